@@ -1,0 +1,110 @@
+package client
+
+import (
+	"crypto/md5"
+	"errors"
+	"time"
+)
+
+// Every error of a Client matches one of these with errors.Is, or is the error of the context.
+var (
+	// ErrNotFound means that the tile does not exist.
+	ErrNotFound = errors.New("tile not found")
+	// ErrNoSuchBucket means that the bucket does not exist.
+	ErrNoSuchBucket = errors.New("bucket not found")
+	// ErrBucketExists means that CreateBucket found the bucket.
+	ErrBucketExists = errors.New("bucket already exists")
+	// ErrBucketNotEmpty means that DeleteBucket found a tile.
+	ErrBucketNotEmpty = errors.New("bucket is not empty")
+	// ErrConditionFailed means that a write's Condition did not hold. It had no effect.
+	ErrConditionFailed = errors.New("condition failed")
+	// ErrInvalid means that an argument is malformed or exceeds a limit. It had no effect.
+	ErrInvalid = errors.New("invalid argument")
+	// ErrTooLarge means that a tile exceeds the cluster's limit. It also matches ErrInvalid.
+	ErrTooLarge = errors.New("tile is too large")
+	// ErrDenied means that the credential is wrong or its scope excludes the request.
+	ErrDenied = errors.New("access denied")
+	// ErrRefused means that the cluster cannot serve the request now. A refused write has no
+	// effect. The error also matches ErrFull, ErrOverloaded or ErrUnavailable.
+	ErrRefused = errors.New("request refused")
+	// ErrFull means that the cluster has no space for the write.
+	ErrFull = errors.New("cluster is full")
+	// ErrOverloaded means that disks or queues are saturated.
+	ErrOverloaded = errors.New("cluster is overloaded")
+	// ErrUnavailable means that too few nodes are reachable.
+	ErrUnavailable = errors.New("too few nodes are reachable")
+	// ErrUnknownOutcome means that a write may have been applied. It can never replace the effect
+	// of a write that starts after this error.
+	ErrUnknownOutcome = errors.New("outcome of the write is unknown")
+)
+
+// Attributes are the content headers and user metadata that are stored with a tile.
+type Attributes struct {
+	ContentType        string
+	ContentEncoding    string
+	ContentDisposition string
+	ContentLanguage    string
+	CacheControl       string
+	Expires            string
+	// ChecksumAlgorithm names an additional checksum, such as "CRC32", and Checksum is its raw
+	// value. They are stored as given.
+	ChecksumAlgorithm string
+	Checksum          []byte
+	Metadata          map[string]string
+}
+
+// Info describes a stored tile.
+type Info struct {
+	Key        string
+	Size       int
+	MD5        [md5.Size]byte
+	ModifiedAt time.Time
+	Attributes Attributes
+}
+
+// Condition is a precondition of a write. The zero value always holds.
+type Condition struct {
+	// IfAbsent requires that the tile does not exist.
+	IfAbsent bool
+	// IfMD5 requires that the tile exists and has this MD5.
+	IfMD5 *[md5.Size]byte
+}
+
+// Tile is one tile to write.
+type Tile struct {
+	Key string
+	// Data must stay unmodified until the call returns, and for good after ErrUnknownOutcome or
+	// an error of the context.
+	Data       []byte
+	Attributes Attributes
+	Condition  Condition
+	// MD5 is the MD5 of Data, if the caller has already computed it.
+	MD5 *[md5.Size]byte
+}
+
+// Result is the outcome for one key of a batch.
+type Result struct {
+	Info Info
+	// Data is the verified content, for a read.
+	Data []byte
+	Err  error
+}
+
+// ListOptions selects one page of a listing.
+type ListOptions struct {
+	Prefix string
+	// Delimiter, if not empty, folds the keys that contain it after Prefix into CommonPrefixes.
+	Delimiter string
+	// StartAfter skips the keys and common prefixes up to and including it.
+	StartAfter string
+	// Limit is the most tiles and common prefixes together. Zero means 1000.
+	Limit int
+}
+
+// ListPage is one page of a listing, in byte order.
+type ListPage struct {
+	Tiles          []Info
+	CommonPrefixes []string
+	// NextStartAfter is the StartAfter of the next page, or empty after the last page.
+	NextStartAfter string
+}

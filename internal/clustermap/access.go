@@ -1,0 +1,52 @@
+package clustermap
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// Bucket is a namespace of tiles. Routing keys contain its name.
+type Bucket struct {
+	CreatedAt time.Time       `json:"created_at"`
+	Lifecycle []LifecycleRule `json:"lifecycle,omitempty"`
+	// CORS is the S3 CORSConfiguration document, or empty.
+	CORS string `json:"cors,omitempty"`
+}
+
+// LifecycleRule expires the tiles under Prefix that are older than Age, or all of them from Date.
+type LifecycleRule struct {
+	ID        string        `json:"id,omitempty"`
+	IsEnabled bool          `json:"is_enabled"`
+	Prefix    string        `json:"prefix,omitempty"`
+	Age       time.Duration `json:"age,omitempty"`
+	Date      time.Time     `json:"date,omitzero"`
+}
+
+// Verb is a class of operations that a credential can be limited to.
+type Verb string
+
+// The verbs. VerbAdmin covers buckets, credentials, nodes, status and purge.
+const (
+	VerbRead   Verb = "read"
+	VerbList   Verb = "list"
+	VerbWrite  Verb = "write"
+	VerbDelete Verb = "delete"
+	VerbAdmin  Verb = "admin"
+)
+
+// Credential is a secret key and its scope.
+type Credential struct {
+	SecretKey string `json:"secret_key"`
+	Verbs     []Verb `json:"verbs"`
+	// Bucket limits the credential to one bucket, unless it is empty.
+	Bucket string `json:"bucket,omitempty"`
+	// Prefix limits the credential to the keys that start with it.
+	Prefix string `json:"prefix,omitempty"`
+}
+
+// Allows reports whether the scope includes verb on key, or on a listing or delete of that prefix.
+// Cluster-wide operations pass an empty bucket and key.
+func (c *Credential) Allows(verb Verb, bucket, key string) bool {
+	return slices.Contains(c.Verbs, verb) && (c.Bucket == "" || c.Bucket == bucket) && strings.HasPrefix(key, c.Prefix)
+}

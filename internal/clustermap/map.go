@@ -1,0 +1,130 @@
+// Package clustermap defines the cluster map: the nodes, shards, buckets and credentials that the
+// control group replicates and that every node and client caches.
+package clustermap
+
+import (
+	"context"
+	"sort"
+	"time"
+
+	"stripeseal/internal/tile"
+)
+
+// NodeID identifies a machine. IDs count from 1, survive the loss of its disks and are never
+// reused. Zero means no node.
+type NodeID uint32
+
+// ShardID identifies a Raft group. Data shards count from 1.
+type ShardID uint32
+
+const (
+	// ControlShard is the ID of the control group.
+	ControlShard ShardID = 0
+	// VoterCount is the number of voters of every Raft group.
+	VoterCount = 5
+	// PayloadCopyCount is the number of replicas that store each staged payload.
+	PayloadCopyCount = 3
+)
+
+// NodeState is the control group's view of a node.
+type NodeState string
+
+const (
+	// NodeUp is a node that sends heartbeats.
+	NodeUp NodeState = "up"
+	// NodeDown is a silent node. It gets no new chunks, and nothing is rebuilt yet.
+	NodeDown NodeState = "down"
+	// NodeLost is a node that has been silent for Settings.RepairDelay. Its data is rebuilt.
+	NodeLost NodeState = "lost"
+	// NodeRemoved is a node that an operator has removed permanently.
+	NodeRemoved NodeState = "removed"
+)
+
+// Node is one machine.
+type Node struct {
+	ID         NodeID    `json:"id"`
+	Address    string    `json:"address"`
+	S3Endpoint string    `json:"s3_endpoint,omitempty"`
+	Rack       string    `json:"rack,omitempty"`
+	State      NodeState `json:"state"`
+	// IsDraining marks a node whose replicas and chunks are being moved to other nodes.
+	IsDraining bool `json:"is_draining,omitempty"`
+	// Incarnation is chosen at random when the node's SSD is formatted.
+	Incarnation uint64 `json:"incarnation"`
+	// StorageEpoch changes whenever the node may have lost a chunk. See chunkstore.Client.
+	StorageEpoch uint64 `json:"storage_epoch"`
+	// FillPercent is the allocated share of the node's capacity disks, in coarse steps. It is 100
+	// if the node has no working capacity disk.
+	FillPercent int `json:"fill_percent,omitempty"`
+}
+
+// Shard is one Raft group.
+type Shard struct {
+	ID    ShardID    `json:"id"`
+	Range tile.Range `json:"range"`
+	// Nodes is the intended placement: VoterCount distinct nodes, the preferred leader first. The
+	// group's leader changes the Raft membership to match it.
+	Nodes []NodeID `json:"nodes"`
+}
+
+// Settings are the cluster-wide parameters.
+type Settings struct {
+	// ChunkSize is the largest chunk on a capacity disk, header included; a multiple of 4 KiB.
+	ChunkSize int `json:"chunk_size"`
+	// RepairDelay is how long a node stays NodeDown before it becomes NodeLost.
+	RepairDelay time.Duration `json:"repair_delay"`
+	// ReclaimTime is the time T of the reclaim bound.
+	ReclaimTime time.Duration `json:"reclaim_time"`
+}
+
+// GetMaxTileSize returns the limit of a tile's content. It fits the narrowest stripe.
+func (s Settings) GetMaxTileSize() int { return min(tile.MaxSize, 2*s.ChunkSize) }
+
+// Map is one immutable version of the cluster map.
+type Map struct {
+	ClusterID string   `json:"cluster_id"`
+	Version   uint64   `json:"version"`
+	Settings  Settings `json:"settings"`
+	// Nodes has the node with ID n at index n-1.
+	Nodes   []Node `json:"nodes"`
+	Control Shard  `json:"control"`
+	// Shards is ordered by range, and covers all routing keys.
+	Shards  []Shard           `json:"shards"`
+	Buckets map[string]Bucket `json:"buckets"`
+	// Credentials is keyed by access key. It is empty in a map that is sent to a client.
+	Credentials map[string]Credential `json:"credentials,omitempty"`
+}
+
+// GetNode returns the node with the given ID, or nil.
+func (m *Map) GetNode(id NodeID) *Node {
+	if id == 0 || int(id) > len(m.Nodes) {
+		return nil
+	}
+	return &m.Nodes[id-1]
+}
+
+// FindShard returns the shard whose range contains key.
+func (m *Map) FindShard(key tile.RoutingKey) *Shard {
+	return &m.Shards[sort.Search(len(m.Shards), func(index int) bool { return m.Shards[index].Range.Start > key })-1]
+}
+
+// GetShard returns the shard or the control group with the given ID, or nil.
+func (m *Map) GetShard(id ShardID) *Shard {
+	if id == ControlShard {
+		return &m.Control
+	}
+	for index := range m.Shards {
+		if m.Shards[index].ID == id {
+			return &m.Shards[index]
+		}
+	}
+	return nil
+}
+
+// Source is a process's cache of the map.
+type Source interface {
+	// GetMap returns the cached map without blocking, or nil before the first one has arrived.
+	GetMap() *Map
+	// RefreshMap returns a map that includes every change committed before the call.
+	RefreshMap(ctx context.Context) (*Map, error)
+}

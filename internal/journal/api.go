@@ -1,0 +1,101 @@
+// Package journal is the group-committed log on a node's SSD, shared by all its replicas.
+//
+// A record has log bytes and payloads. Log bytes are replayed in order after a restart and are
+// released as a prefix. Payloads are found by ID and released one by one; the journal moves
+// long-lived payloads so that they do not pin extents.
+package journal
+
+import (
+	"errors"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+)
+
+var (
+	// ErrPayloadMissing means that the journal does not hold the payload.
+	ErrPayloadMissing = errors.New("payload is not in the journal")
+	// ErrCorrupt means that synced bytes failed their checksum.
+	ErrCorrupt = errors.New("journal is corrupt")
+)
+
+// MaxRecordSize is the limit of a record's log bytes and payloads together.
+const MaxRecordSize = 12 << 20
+
+// Sequence numbers the records from 1, without gaps, across restarts.
+type Sequence uint64
+
+// PayloadID identifies the payload of one Raft entry.
+type PayloadID struct {
+	Shard clustermap.ShardID
+	Term  uint64
+	Index uint64
+}
+
+// Payload is the concatenation of Parts, which must stay unmodified. Appending an ID that the
+// journal already holds replaces that copy.
+type Payload struct {
+	ID    PayloadID
+	Parts [][]byte
+	// Checksum is the CRC32C of the payload, computed by the caller.
+	Checksum uint32
+}
+
+// Record is the unit of atomicity: a crash keeps a prefix of the records, each one whole.
+type Record struct {
+	Log      []byte
+	Payloads []Payload
+	// Cause is device.CauseJournal or device.CauseRepair.
+	Cause device.Cause
+	// MaxDelay lets the record wait this long for another record's sync, to save padding.
+	MaxDelay time.Duration
+	// OnDurable, if not nil, is called after the sync, in sequence order. It must not block.
+	// After a device failure it is never called.
+	OnDurable func()
+}
+
+// Usage is the journal's space, in bytes.
+type Usage struct {
+	// Capacity is the configured limit, lowered while the file system is full.
+	Capacity int64
+	// Used is the size of all extents that cannot be reused yet, plus Queued.
+	Used int64
+	// LivePayloads is the size of all payloads that are not released.
+	LivePayloads int64
+	// Queued is the size of the records that are not durable yet.
+	Queued int64
+	// SinceLogRelease is the size of the extents that unreleased log bytes pin.
+	SinceLogRelease int64
+}
+
+// Journal is safe for concurrent use. Only ReadPayload, VerifyPayload and Erase block.
+type Journal interface {
+	// Append queues a record. It never refuses: the caller bounds its appends by GetUsage. If no
+	// extent is free, the record waits for one.
+	Append(record Record) Sequence
+	// GetDurableSequence returns the sequence of the last synced record.
+	GetDurableSequence() Sequence
+	// ReleaseLog declares that the log bytes of records below sequence are no longer needed. A
+	// restart replays all records from some sequence at or below it, without gaps.
+	ReleaseLog(sequence Sequence)
+
+	// HasPayload reports whether a payload is held, durable or still queued.
+	HasPayload(id PayloadID) bool
+	// ListPayloads returns the held payloads in ID order. After a restart it can include
+	// payloads that were released before it.
+	ListPayloads() []PayloadID
+	// ReadPayload returns length bytes from offset, or the rest if length is -1, without
+	// verifying them. The result must not be modified.
+	ReadPayload(id PayloadID, offset, length int, cause device.Cause) ([]byte, error)
+	// VerifyPayload reads a payload from the device. If its checksum does not match, it releases
+	// the payload and returns ErrCorrupt.
+	VerifyPayload(id PayloadID) error
+	// ReleasePayload frees a payload, if it is held.
+	ReleasePayload(id PayloadID)
+
+	// Erase returns once the device holds no byte of any payload or log record that was released
+	// before the call. The caller first calls ReleaseLog with a recent sequence.
+	Erase() error
+	GetUsage() Usage
+}

@@ -1,0 +1,63 @@
+// Package kv is the ordered key-value store that holds the applied state of all replicas of a
+// node. It has no write-ahead log: a crash keeps a prefix of the committed batches, which includes
+// all batches committed before the last Flush.
+//
+// The first byte of a key selects its owner: 'r' replication, 'c' control, 's' the records of
+// one shard, 't' tiles and catalog records by routing key.
+//
+// Only Flush and Compact block in the sense of package sched; the other methods may be called
+// with a mutex held. Any error means that the store is corrupt or that its device has failed.
+package kv
+
+// Span is the keys from Start up to but excluding End.
+type Span struct {
+	Start []byte
+	End   []byte
+}
+
+// Reader reads one state of the store.
+type Reader interface {
+	// NewIterator returns an unpositioned iterator over span, which sees the state at this call.
+	NewIterator(span Span) (Iterator, error)
+}
+
+// Iterator is not safe for concurrent use. Slices that it returns are valid until its next call.
+type Iterator interface {
+	// Find returns the value of exactly key, using Bloom filters. It is fastest for ascending
+	// keys. Next is not valid after it.
+	Find(key []byte) (value []byte, isFound bool)
+	SeekGE(key []byte) bool
+	Next() bool
+	Key() []byte
+	Value() []byte
+	// Close returns the first error of any operation. Results count only if it returns nil.
+	Close() error
+}
+
+// Batch is an atomic, write-only set of changes. It copies its arguments.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteSpan(span Span)
+	// Commit makes the changes visible and releases the batch.
+	Commit() error
+}
+
+// Snapshot is a fixed state of the store.
+type Snapshot interface {
+	Reader
+	Close() error
+}
+
+// Store is safe for concurrent use.
+type Store interface {
+	Reader
+	NewBatch() Batch
+	NewSnapshot() Snapshot
+	// Flush makes all batches durable that were committed before the call.
+	Flush() error
+	// Compact rewrites span so that no file holds its deleted keys or values.
+	Compact(span Span) error
+	// IsOverloaded reports that Commit will soon stall, so that new writes should wait.
+	IsOverloaded() bool
+}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/wire"
+)
+
+// DeletePrefixRequest deletes a bounded slice from the start of a selection. It is fenced and
+// deduplicated as a WriteRequest is.
+type DeletePrefixRequest struct {
+	ID     RequestID
+	Fence  Fence
+	Bucket string
+	Selection
+	// ModifiedBefore, in Unix milliseconds, keeps the tiles from that time on. Zero keeps none.
+	ModifiedBefore int64
+}
+
+// Encode returns the request's slices.
+func (r *DeletePrefixRequest) Encode() [][]byte {
+	buffer := wire.AppendBytes(r.Fence.Append(append([]byte(nil), r.ID[:]...)), r.Bucket)
+	return [][]byte{wire.AppendUvarint(r.append(buffer), r.ModifiedBefore)}
+}
+
+// Decode reads what Encode wrote.
+func (r *DeletePrefixRequest) Decode(reader *wire.Reader) {
+	copy(r.ID[:], reader.Raw(len(r.ID)))
+	r.Fence, r.Bucket, r.Selection = ReadFence(reader), reader.Text(), readSelection(reader)
+	r.ModifiedBefore = int64(reader.Uvarint())
+}
+
+// DeletePrefixResponse is the result of one slice.
+type DeletePrefixResponse struct {
+	DeletedCount int
+	Cursor
+}
+
+// Encode returns the response's slices.
+func (r *DeletePrefixResponse) Encode() [][]byte {
+	return [][]byte{r.append(wire.AppendUvarint(nil, r.DeletedCount))}
+}
+
+// Decode reads what Encode wrote.
+func (r *DeletePrefixResponse) Decode(reader *wire.Reader) {
+	r.DeletedCount, r.Cursor = reader.Int(MaxMutationCount), readCursor(reader)
+}
+
+// PurgeRequest has a shard physically erase the tiles under Prefix that were deleted or
+// overwritten before the first request with this ID. The sender repeats it, to every shard,
+// until the response is complete.
+type PurgeRequest struct {
+	ID     RequestID
+	Bucket string
+	Prefix string
+}
+
+// Encode returns the request's slices.
+func (r *PurgeRequest) Encode() [][]byte {
+	return [][]byte{wire.AppendBytes(wire.AppendBytes(append([]byte(nil), r.ID[:]...), r.Bucket), r.Prefix)}
+}
+
+// Decode reads what Encode wrote.
+func (r *PurgeRequest) Decode(reader *wire.Reader) {
+	copy(r.ID[:], reader.Raw(len(r.ID)))
+	r.Bucket, r.Prefix = reader.Text(), reader.Text()
+}
+
+// PurgeResponse is the progress of a purge in one shard. It is complete if IsRunning is false
+// and PendingNodes is empty.
+type PurgeResponse struct {
+	IsRunning bool
+	// PendingNodes is the unreachable nodes that may still hold purged bytes.
+	PendingNodes []clustermap.NodeID
+}
+
+// Encode returns the response's slices.
+func (r *PurgeResponse) Encode() [][]byte {
+	buffer := wire.AppendUvarint(wire.AppendBool(nil, r.IsRunning), len(r.PendingNodes))
+	for _, node := range r.PendingNodes {
+		buffer = wire.AppendUvarint(buffer, node)
+	}
+	return [][]byte{buffer}
+}
+
+// Decode reads what Encode wrote.
+func (r *PurgeResponse) Decode(reader *wire.Reader) {
+	r.IsRunning, r.PendingNodes = reader.Bool(), make([]clustermap.NodeID, reader.Count())
+	for index := range r.PendingNodes {
+		r.PendingNodes[index] = clustermap.NodeID(reader.Uvarint())
+	}
+}

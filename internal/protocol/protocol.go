@@ -1,0 +1,116 @@
+// Package protocol defines the messages between clients and nodes.
+//
+// Every request to a shard starts with the shard's ID as a varint, and every response with a
+// Header. The rest of a response is present only if the status is StatusOK.
+package protocol
+
+import (
+	"fmt"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/wire"
+)
+
+// The methods of a shard leader.
+const (
+	MethodWrite        = 1 | rpc.Public            // WriteRequest, WriteResponse
+	MethodWriteDirect  = 2 | rpc.Public | rpc.Bulk // as MethodWrite; full stripes skip the journal
+	MethodRead         = 3 | rpc.Public            // ReadRequest, ReadResponse
+	MethodScan         = 4 | rpc.Public            // ScanRequest, ScanResponse
+	MethodScanCatalog  = 5 | rpc.Public            // CatalogRequest, CatalogResponse
+	MethodDeletePrefix = 6 | rpc.Public            // DeletePrefixRequest, DeletePrefixResponse
+	MethodPurge        = 7 | rpc.Public            // PurgeRequest, PurgeResponse
+)
+
+// Status is the outcome of a request to a shard.
+type Status uint8
+
+// The statuses. Except for StatusOK and StatusInterrupted, this attempt had no effect.
+const (
+	StatusOK Status = iota
+	// StatusNotLeader asks for a retry at Header.Leader, or at another replica if that is 0.
+	StatusNotLeader
+	// StatusWrongShard means that a key is outside the shard's range: the caller's map is old.
+	StatusWrongShard
+	// StatusStaleFence means that no attempt with the request's ID and fence has been applied or
+	// ever will be. The sender checks that its caller still waits, and resends with Header.Fence.
+	StatusStaleFence
+	// StatusFenceExpired is StatusStaleFence, except that the leader no longer knows whether an
+	// earlier attempt was applied. If one may have been, the outcome is unknown.
+	StatusFenceExpired
+	// StatusInterrupted means that the write may still commit. The sender repeats it unchanged.
+	StatusInterrupted
+	// StatusOverloaded means that a queue stayed full. A later attempt may succeed.
+	StatusOverloaded
+	// StatusFull means that the capacity disks or staging have no room.
+	StatusFull
+	// StatusUnavailable means that too few nodes are reachable.
+	StatusUnavailable
+	// StatusInvalid means that the request is malformed or exceeds a limit.
+	StatusInvalid
+	// StatusDenied means that the credential's scope excludes the request.
+	StatusDenied
+)
+
+// Fence is a position in a shard's log. A write is applied only in the fence's term, and only if
+// none of its keys has changed after the fence. The sender must have received the fence before
+// it last checked that its caller still waits. The zero Fence is always stale.
+type Fence struct {
+	Term  uint64
+	Index uint64
+}
+
+// IsBefore reports whether f is an earlier position than other.
+func (f Fence) IsBefore(other Fence) bool {
+	return f.Term < other.Term || (f.Term == other.Term && f.Index < other.Index)
+}
+
+// Append appends the encoding of the fence.
+func (f Fence) Append(buffer []byte) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(buffer, f.Term), f.Index)
+}
+
+// ReadFence reads what Fence.Append wrote.
+func ReadFence(reader *wire.Reader) Fence {
+	return Fence{Term: reader.Uvarint(), Index: reader.Uvarint()}
+}
+
+// Header starts every response of a shard.
+type Header struct {
+	Status Status
+	Leader clustermap.NodeID
+	// Fence is the leader's latest position, or zero. Senders cache the latest one of each shard.
+	Fence Fence
+	// Message names the cause of a failure. It contains no tile key.
+	Message string
+}
+
+// Append appends the encoding of the header.
+func (h *Header) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(append(buffer, byte(h.Status)), h.Leader)
+	return wire.AppendBytes(h.Fence.Append(buffer), h.Message)
+}
+
+// ReadHeader reads what Header.Append wrote.
+func ReadHeader(reader *wire.Reader) Header {
+	return Header{
+		Status:  Status(reader.Byte()),
+		Leader:  clustermap.NodeID(reader.Uvarint()),
+		Fence:   ReadFence(reader),
+		Message: reader.Text(),
+	}
+}
+
+// Error is a Status other than StatusOK.
+type Error struct {
+	Status  Status
+	Message string
+}
+
+// NewError returns an Error with a formatted message.
+func NewError(status Status, format string, arguments ...any) *Error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return e.Message }

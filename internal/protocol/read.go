@@ -1,0 +1,99 @@
+package protocol
+
+import (
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// MaxReadCount limits the keys of one ReadRequest.
+	MaxReadCount = 4096
+	// MaxReadBytes limits the contents of one ReadResponse.
+	MaxReadBytes = 8 << 20
+)
+
+// ReadRequest reads tiles of one shard.
+type ReadRequest struct {
+	Bucket string
+	// IsInfoOnly leaves out the contents.
+	IsInfoOnly bool
+	Keys       []string
+}
+
+// Encode returns the request's slices.
+func (r *ReadRequest) Encode() [][]byte {
+	buffer := wire.AppendBool(wire.AppendBytes(make([]byte, 0, 128+16*len(r.Keys)), r.Bucket), r.IsInfoOnly)
+	return [][]byte{appendKeys(buffer, r.Keys)}
+}
+
+// Decode reads what Encode wrote.
+func (r *ReadRequest) Decode(reader *wire.Reader) {
+	r.Bucket, r.IsInfoOnly, r.Keys = reader.Text(), reader.Bool(), readKeys(reader, MaxReadCount)
+}
+
+func appendKeys(buffer []byte, keys []string) []byte {
+	buffer = wire.AppendUvarint(buffer, len(keys))
+	previous := ""
+	for _, key := range keys {
+		buffer, previous = wire.AppendKey(buffer, previous, key), key
+	}
+	return buffer
+}
+
+func readKeys(reader *wire.Reader, maxCount int) []string {
+	keys := make([]string, reader.Int(min(maxCount, reader.Len())))
+	previous := ""
+	for index := range keys {
+		if previous = reader.Key(previous); len(previous) > tile.MaxKeyLength {
+			reader.Fail()
+			return nil
+		}
+		keys[index] = previous
+	}
+	return keys
+}
+
+// ReadResult is the result for one key. Info and Data are set only with OutcomeOK.
+type ReadResult struct {
+	Outcome Outcome
+	Info    tile.Info
+	Data    []byte
+}
+
+// ReadResponse has one result for each key of a ReadRequest.
+type ReadResponse struct {
+	IsInfoOnly bool
+	Results    []ReadResult
+}
+
+// Encode returns the response's slices, which alias the results' Data.
+func (r *ReadResponse) Encode() [][]byte {
+	parts := make([][]byte, 1, 1+len(r.Results))
+	buffer := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, 16+48*len(r.Results)), r.IsInfoOnly), len(r.Results))
+	for index := range r.Results {
+		result := &r.Results[index]
+		if buffer = append(buffer, byte(result.Outcome)); result.Outcome == OutcomeOK {
+			buffer = result.Info.Append(buffer)
+			parts = append(parts, result.Data)
+		}
+	}
+	parts[0] = buffer
+	return parts
+}
+
+// Decode reads what Encode wrote.
+func (r *ReadResponse) Decode(reader *wire.Reader) {
+	r.IsInfoOnly = reader.Bool()
+	r.Results = make([]ReadResult, reader.Int(min(MaxReadCount, reader.Len())))
+	for index := range r.Results {
+		result := &r.Results[index]
+		if result.Outcome = Outcome(reader.Byte()); result.Outcome == OutcomeOK {
+			result.Info = tile.ReadInfo(reader)
+		}
+	}
+	for index := range r.Results {
+		if result := &r.Results[index]; result.Outcome == OutcomeOK && !r.IsInfoOnly {
+			result.Data = reader.Raw(result.Info.Size)
+		}
+	}
+}

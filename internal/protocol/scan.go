@@ -1,0 +1,182 @@
+package protocol
+
+import (
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// MaxScanCount limits the scans of one request, and the items of one response.
+const MaxScanCount = 4096
+
+// Selection is the tiles of one locality prefix whose keys start with Prefix and are at least From.
+type Selection struct {
+	LocalityPrefix string
+	Prefix         string
+	From           string
+}
+
+// GetStart returns the least routing key of the selection. Its shard serves the request.
+func (s *Selection) GetStart(bucket string) tile.RoutingKey {
+	return tile.NewPositionKey(bucket, s.LocalityPrefix, max(s.LocalityPrefix, s.Prefix, s.From))
+}
+
+func (s *Selection) append(buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, s.LocalityPrefix), s.Prefix), s.From)
+}
+
+func readSelection(reader *wire.Reader) Selection {
+	return Selection{LocalityPrefix: reader.Text(), Prefix: reader.Text(), From: reader.Text()}
+}
+
+// ScanRequest lists selections that start in one shard.
+type ScanRequest struct {
+	Bucket string
+	// Delimiter, if not empty, folds the keys that contain it after the selection's Prefix into
+	// one item for each common prefix.
+	Delimiter string
+	// Limit is the most items for each selection.
+	Limit      int
+	Selections []Selection
+}
+
+// Encode returns the request's slices.
+func (r *ScanRequest) Encode() [][]byte {
+	buffer := wire.AppendUvarint(wire.AppendBytes(wire.AppendBytes(nil, r.Bucket), r.Delimiter), r.Limit)
+	buffer = wire.AppendUvarint(buffer, len(r.Selections))
+	for index := range r.Selections {
+		buffer = r.Selections[index].append(buffer)
+	}
+	return [][]byte{buffer}
+}
+
+// Decode reads what Encode wrote.
+func (r *ScanRequest) Decode(reader *wire.Reader) {
+	r.Bucket, r.Delimiter, r.Limit = reader.Text(), reader.Text(), reader.Int(MaxScanCount)
+	r.Selections = make([]Selection, reader.Int(min(MaxScanCount, reader.Len())))
+	for index := range r.Selections {
+		r.Selections[index] = readSelection(reader)
+	}
+}
+
+// Item is a tile, or a common prefix that has at least one tile.
+type Item struct {
+	Key            string
+	IsCommonPrefix bool
+	Info           tile.Info
+}
+
+// Cursor says where a partial result continues, possibly in another shard.
+type Cursor struct {
+	HasMore bool
+	// From is the next request's From.
+	From string
+}
+
+func (c Cursor) append(buffer []byte) []byte {
+	return wire.AppendBytes(wire.AppendBool(buffer, c.HasMore), c.From)
+}
+
+func readCursor(reader *wire.Reader) Cursor {
+	return Cursor{HasMore: reader.Bool(), From: reader.Text()}
+}
+
+// Page is the first items of one selection, in byte order. It may be short or empty and still
+// have more.
+type Page struct {
+	Items []Item
+	Cursor
+}
+
+// ScanResponse has one page for each selection.
+type ScanResponse struct {
+	Pages []Page
+}
+
+// Encode returns the response's slices.
+func (r *ScanResponse) Encode() [][]byte {
+	buffer := wire.AppendUvarint(nil, len(r.Pages))
+	previous := ""
+	for _, page := range r.Pages {
+		buffer = wire.AppendUvarint(page.append(buffer), len(page.Items))
+		for index := range page.Items {
+			item := &page.Items[index]
+			buffer, previous = wire.AppendBool(wire.AppendKey(buffer, previous, item.Key), item.IsCommonPrefix), item.Key
+			if !item.IsCommonPrefix {
+				buffer = item.Info.Append(buffer)
+			}
+		}
+	}
+	return [][]byte{buffer}
+}
+
+// Decode reads what Encode wrote.
+func (r *ScanResponse) Decode(reader *wire.Reader) {
+	r.Pages = make([]Page, reader.Int(MaxScanCount))
+	previous := ""
+	for pageIndex := range r.Pages {
+		page := &r.Pages[pageIndex]
+		page.Cursor = readCursor(reader)
+		page.Items = make([]Item, reader.Int(min(MaxScanCount, reader.Len())))
+		for index := range page.Items {
+			item := &page.Items[index]
+			item.Key, item.IsCommonPrefix = reader.Key(previous), reader.Bool()
+			if previous = item.Key; !item.IsCommonPrefix {
+				item.Info = tile.ReadInfo(reader)
+			}
+		}
+	}
+}
+
+// CatalogRequest lists the locality prefixes of a bucket that start with Prefix and are at least
+// From. It goes to the shard of tile.NewCatalogKey(Bucket, max(Prefix, From)).
+//
+// The catalog has every locality prefix that has a tile, and may have empty ones. It does not
+// return the proper prefixes of max(Prefix, From), which can also hold matching tiles: see
+// ListAncestors.
+type CatalogRequest struct {
+	Bucket string
+	Prefix string
+	From   string
+	Limit  int
+}
+
+// Encode returns the request's slices.
+func (r *CatalogRequest) Encode() [][]byte {
+	buffer := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(nil, r.Bucket), r.Prefix), r.From)
+	return [][]byte{wire.AppendUvarint(buffer, r.Limit)}
+}
+
+// Decode reads what Encode wrote.
+func (r *CatalogRequest) Decode(reader *wire.Reader) {
+	r.Bucket, r.Prefix, r.From, r.Limit = reader.Text(), reader.Text(), reader.Text(), reader.Int(MaxScanCount)
+}
+
+// ListAncestors returns the proper prefixes of key that can be locality prefixes, shortest first.
+func ListAncestors(key string) []string {
+	var ancestors []string
+	for length := range len(key) {
+		if prefix := key[:length]; tile.GetLocalityPrefix(prefix) == prefix {
+			ancestors = append(ancestors, prefix)
+		}
+	}
+	return ancestors
+}
+
+// CatalogResponse is locality prefixes in byte order.
+type CatalogResponse struct {
+	// Ancestors is those of ListAncestors(max(Prefix, From)) that are in the catalog, or whose
+	// record would be in another shard.
+	Ancestors []string
+	Prefixes  []string
+	Cursor
+}
+
+// Encode returns the response's slices.
+func (r *CatalogResponse) Encode() [][]byte {
+	return [][]byte{r.append(appendKeys(appendKeys(nil, r.Ancestors), r.Prefixes))}
+}
+
+// Decode reads what Encode wrote.
+func (r *CatalogResponse) Decode(reader *wire.Reader) {
+	r.Ancestors, r.Prefixes, r.Cursor = readKeys(reader, MaxScanCount), readKeys(reader, MaxScanCount), readCursor(reader)
+}

@@ -1,0 +1,85 @@
+// Package rpc carries authenticated requests and one-way messages between processes.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// MaxBodySize is the limit of a request, response or message.
+const MaxBodySize = 64 << 20
+
+// Errors of Transport.Call. After any error other than ErrNotSent, ErrOverloaded and ErrDenied,
+// the handler may have run or may still run.
+var (
+	// ErrNotSent means that no connection could be established, so the handler never runs.
+	ErrNotSent = errors.New("request was not sent")
+	// ErrOverloaded means that a queue was full, so the handler never runs.
+	ErrOverloaded = errors.New("request queue is full")
+	// ErrDenied means that authentication failed or the method is not open to the caller.
+	ErrDenied = errors.New("access denied")
+	// ErrConnectionLost means that the connection closed, or that the peer answered no ping for
+	// SilenceTimeout while a call was outstanding.
+	ErrConnectionLost = errors.New("connection lost")
+	// ErrTimeout means that the call's timeout elapsed.
+	ErrTimeout = errors.New("request timed out")
+)
+
+// SilenceTimeout bounds how long a call waits for a paused or unreachable peer.
+const SilenceTimeout = 700 * time.Millisecond
+
+// RemoteError is the text of an error that a Handler returned.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+// Method selects a handler. Each package declares its methods in its own range:
+//
+//	 1..31  protocol (clients and shards)     32..63   replication
+//	64..95  chunkstore                        96..127  control and node
+//	128..159 shard (between nodes)
+//
+// The flags are part of the value: const methodRead = 64 | rpc.Bulk.
+type Method uint16
+
+const (
+	// Public marks a method that callers with an access key may use. Others need the node secret.
+	Public Method = 1 << 14
+	// Bulk marks a method whose large bodies use a separate connection from latency-critical ones.
+	Bulk Method = 1 << 15
+)
+
+// Request is one incoming call or message.
+type Request struct {
+	// AccessKey identifies an authenticated client. It is empty if the caller is a node.
+	AccessKey string
+	// Body belongs to the handler, which may retain it but must not modify it.
+	Body []byte
+}
+
+// Handler answers a call, in a task of its own. The response is the concatenation of the
+// returned slices, which must stay unmodified afterwards.
+type Handler func(request Request) ([][]byte, error)
+
+// MessageHandler receives one-way messages, in order for each connection. It must not block.
+type MessageHandler func(request Request)
+
+// Server dispatches incoming traffic. Handlers may be added at any time; a call to a method
+// without a handler fails with ErrNotSent.
+type Server interface {
+	Handle(method Method, handler Handler)
+	HandleMessage(method Method, handler MessageHandler)
+}
+
+// Transport sends to other processes, and to its own process without a socket. Connections are
+// opened on first use. A body is the concatenation of its slices, which must stay unmodified
+// afterwards.
+type Transport interface {
+	// Call returns the response, which belongs to the caller.
+	Call(ctx context.Context, address string, method Method, timeout time.Duration, body ...[]byte) ([]byte, error)
+	// Send queues a one-way message and never blocks. It returns false if the message was dropped
+	// at once because the queue is full or the peer is known to be unreachable. Messages may also
+	// be lost later, and may be duplicated or reordered across reconnections.
+	Send(address string, method Method, body ...[]byte) bool
+}

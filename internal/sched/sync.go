@@ -1,0 +1,154 @@
+package sched
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Sleep blocks for duration.
+func Sleep(scheduler Scheduler, duration time.Duration) {
+	scheduler.NewSignal().Wait(context.Background(), duration)
+}
+
+// RunParallel calls task for each index in [0, count) concurrently and waits for all calls.
+func RunParallel(scheduler Scheduler, count int, task func(index int)) {
+	RunLimited(scheduler, count, count, task)
+}
+
+// RunLimited is RunParallel with at most limit calls at a time, started in index order.
+func RunLimited(scheduler Scheduler, count, limit int, task func(index int)) {
+	workerCount := min(count, limit)
+	if workerCount <= 1 {
+		for index := range count {
+			task(index)
+		}
+		return
+	}
+	var nextIndex, finishedCount atomic.Int64
+	done := scheduler.NewSignal()
+	work := func() {
+		for index := int(nextIndex.Add(1)) - 1; index < count; index = int(nextIndex.Add(1)) - 1 {
+			task(index)
+		}
+		if int(finishedCount.Add(1)) == workerCount {
+			done.Notify()
+		}
+	}
+	for range workerCount - 1 {
+		scheduler.Go(work)
+	}
+	work()
+	done.Wait(context.Background(), Forever)
+}
+
+// Event is a one-time broadcast. The zero value is not set.
+type Event struct {
+	mutex   sync.Mutex
+	isSet   atomic.Bool
+	waiters []Signal
+}
+
+// Set releases all current and future waiters. It never blocks.
+func (e *Event) Set() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isSet.Store(true)
+	for _, waiter := range e.waiters {
+		waiter.Notify()
+	}
+	e.waiters = nil
+}
+
+// IsSet reports whether Set was called.
+func (e *Event) IsSet() bool { return e.isSet.Load() }
+
+// Wait returns true once the event is set, or false once timeout has elapsed or ctx is done.
+func (e *Event) Wait(ctx context.Context, scheduler Scheduler, timeout time.Duration) bool {
+	if e.IsSet() {
+		return true
+	}
+	signal := scheduler.NewSignal()
+	e.mutex.Lock()
+	if e.IsSet() {
+		e.mutex.Unlock()
+		return true
+	}
+	e.waiters = append(e.waiters, signal)
+	e.mutex.Unlock()
+	if signal.Wait(ctx, timeout) {
+		return true
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.waiters = slices.DeleteFunc(e.waiters, func(waiter Signal) bool { return waiter == signal })
+	return e.IsSet()
+}
+
+// Semaphore is a weighted semaphore that serves waiters in arrival order.
+type Semaphore struct {
+	scheduler Scheduler
+	capacity  int64
+
+	mutex   sync.Mutex
+	used    int64
+	waiters []*semaphoreWaiter
+}
+
+type semaphoreWaiter struct {
+	weight    int64
+	signal    Signal
+	isGranted bool
+}
+
+// NewSemaphore returns a Semaphore of the given capacity. A weight above the capacity is
+// granted when nothing else is held.
+func NewSemaphore(scheduler Scheduler, capacity int64) *Semaphore {
+	return &Semaphore{scheduler: scheduler, capacity: capacity}
+}
+
+func (s *Semaphore) hasRoom(weight int64) bool { return s.used == 0 || s.used+weight <= s.capacity }
+
+// Acquire takes weight and returns true, or returns false once timeout has elapsed or ctx is done.
+func (s *Semaphore) Acquire(ctx context.Context, weight int64, timeout time.Duration) bool {
+	s.mutex.Lock()
+	isGranted := len(s.waiters) == 0 && s.hasRoom(weight)
+	if isGranted {
+		s.used += weight
+	}
+	if isGranted || timeout <= 0 {
+		s.mutex.Unlock()
+		return isGranted
+	}
+	waiter := &semaphoreWaiter{weight: weight, signal: s.scheduler.NewSignal()}
+	s.waiters = append(s.waiters, waiter)
+	s.mutex.Unlock()
+	if waiter.signal.Wait(ctx, timeout) {
+		return true
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.waiters = slices.DeleteFunc(s.waiters, func(other *semaphoreWaiter) bool { return other == waiter })
+	s.grantWaiters()
+	return waiter.isGranted
+}
+
+// Release returns weight. It never blocks.
+func (s *Semaphore) Release(weight int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.used -= weight
+	s.grantWaiters()
+}
+
+func (s *Semaphore) grantWaiters() {
+	for len(s.waiters) > 0 && s.hasRoom(s.waiters[0].weight) {
+		waiter := s.waiters[0]
+		s.waiters = s.waiters[1:]
+		s.used += waiter.weight
+		waiter.isGranted = true
+		waiter.signal.Notify()
+	}
+}

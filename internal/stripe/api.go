@@ -1,0 +1,61 @@
+// Package stripe writes, reads and rebuilds the chunks of segments across the cluster.
+package stripe
+
+import (
+	"errors"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/segment"
+)
+
+var (
+	// ErrTooFewNodes means that too few nodes can take a chunk.
+	ErrTooFewNodes = errors.New("too few healthy nodes with free capacity")
+	// ErrUnreadable means that too few intact chunks are reachable, as is true of a freed segment.
+	ErrUnreadable = errors.New("too few intact chunks are reachable")
+)
+
+// Written is the outcome of Store.Write or Store.Rebuild.
+type Written struct {
+	Layout *segment.Layout
+	// StorageEpochs has the epoch that each written node reported.
+	StorageEpochs map[clustermap.NodeID]uint64
+}
+
+// TileRead is one tile for Store.ReadTiles, which sets Data or Err.
+type TileRead struct {
+	Layout   *segment.Layout
+	Offset   int
+	Size     int
+	Checksum uint32
+
+	// Data has been verified against Checksum. It may alias the cache and must not be modified.
+	Data []byte
+	Err  error
+}
+
+// Store is shared by all shards of a node and is safe for concurrent use. All methods but
+// ChooseGeometry and Evict block.
+type Store interface {
+	// ChooseGeometry returns the geometry for a stripe written now, or ErrTooFewNodes.
+	ChooseGeometry(cause device.Cause) (segment.Geometry, error)
+	// Write packs tiles in the given order, sets their offsets, and durably stores all chunks on
+	// distinct nodes, under the WriteID of id. The chunks are the smallest that hold the tiles.
+	// A chunk whose write fails goes to another node. After an error, it frees what it can.
+	Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause) (Written, error)
+	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
+	// decodes around chunks that are missing, corrupt or slow.
+	ReadTiles(reads []TileRead)
+	// ReadDirectory returns a segment's tiles in offset order, without Data.
+	ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error)
+	// ReadBackground is ReadTiles at background priority, without the cache.
+	ReadBackground(reads []TileRead, cause device.Cause)
+	// Rebuild stores new copies of the chunks at positions, under write, on nodes that hold no
+	// other chunk of the segment. If there are too few such nodes it rebuilds as many as it can,
+	// and returns ErrTooFewNodes if that is none.
+	Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause) (Written, error)
+	// Evict drops a segment from the cache.
+	Evict(layout *segment.Layout)
+}
