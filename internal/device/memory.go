@@ -1,0 +1,184 @@
+package device
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"stripeseal/internal/sched"
+)
+
+// block is immutable once it is stored, so that clones can share it.
+type block [BlockSize]byte
+
+// MemoryDisk is a sparse, deterministic disk for tests. It outlives the processes that attach it.
+type MemoryDisk struct {
+	*meter
+
+	mutex      sync.Mutex
+	files      map[string]*memoryContent
+	capacity   int64
+	crashCount int
+}
+
+// memoryContent is the content of one file. Absent blocks read as zeros.
+type memoryContent struct {
+	size   int64
+	blocks map[int64]*block
+	// unsynced lists the changes since the last sync, oldest first.
+	unsynced    []blockChange
+	syncedCount int
+}
+
+type blockChange struct {
+	index         int64
+	before, after *block
+}
+
+func (c *memoryContent) setBlock(index int64, content *block) {
+	if content == nil {
+		delete(c.blocks, index)
+	} else {
+		c.blocks[index] = content
+	}
+}
+
+func (c *memoryContent) changeBlock(index int64, content *block) {
+	c.unsynced = append(c.unsynced, blockChange{index: index, before: c.blocks[index], after: content})
+	c.setBlock(index, content)
+}
+
+// NewMemoryDisk returns an empty disk without a space limit.
+func NewMemoryDisk() *MemoryDisk {
+	return &MemoryDisk{meter: &meter{}, files: map[string]*memoryContent{}}
+}
+
+// Attach returns the disk as one process sees it. Operations take 20 to 300 microseconds of
+// the scheduler's time. After the next Crash, they fail.
+func (d *MemoryDisk) Attach(scheduler sched.Scheduler) Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	backend := &memoryBackend{disk: d, scheduler: scheduler, crashCount: d.crashCount}
+	return &meteredDisk{meter: d.meter, scheduler: scheduler, backend: backend}
+}
+
+// SetThrottle adds the service times of a device. It must be called before Attach.
+func (d *MemoryDisk) SetThrottle(throttle Throttle) { d.throttle = throttle }
+
+// SetCapacity makes a write fail with ErrNoSpace if it raises the allocated size above
+// capacity. Zero removes the limit.
+func (d *MemoryDisk) SetCapacity(capacity int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.capacity = capacity
+}
+
+// Crash is a power loss: it keeps a random subset of the unsynced block writes and discards.
+func (d *MemoryDisk) Crash(random *rand.Rand) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.crashCount++
+	keepProbabilities := [...]float64{0, 0.5, 0.9, 1}
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		content := d.files[name]
+		for _, change := range slices.Backward(content.unsynced) {
+			content.setBlock(change.index, change.before)
+		}
+		keepProbability := keepProbabilities[random.IntN(len(keepProbabilities))]
+		for _, change := range content.unsynced {
+			if random.Float64() < keepProbability {
+				content.setBlock(change.index, change.after)
+			}
+		}
+		content.unsynced = nil
+	}
+}
+
+// Clone returns an independent copy of the files and counters, without the injected faults.
+func (d *MemoryDisk) Clone() *MemoryDisk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clone := NewMemoryDisk()
+	clone.setCounters(d.GetCounters())
+	for name, content := range d.files {
+		clone.files[name] = &memoryContent{size: content.size, blocks: maps.Clone(content.blocks), unsynced: slices.Clone(content.unsynced)}
+	}
+	return clone
+}
+
+// CorruptBytes inverts length bytes of a file from offset. It returns false if they do not exist.
+func (d *MemoryDisk) CorruptBytes(name string, offset, length int64) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	content := d.files[name]
+	if content == nil || offset < 0 || offset+length > content.size {
+		return false
+	}
+	for end := offset + length; offset < end; {
+		index, corrupted := offset/BlockSize, new(block)
+		if original := content.blocks[index]; original != nil {
+			*corrupted = *original
+		}
+		for ; offset < end && offset/BlockSize == index; offset++ {
+			corrupted[offset%BlockSize] ^= 0xff
+		}
+		content.blocks[index] = corrupted
+	}
+	return true
+}
+
+// Location is a position in a file.
+type Location struct {
+	Name   string
+	Offset int64
+}
+
+// FindBytes returns every location of pattern, which is 1 to BlockSize bytes long, in order.
+func (d *MemoryDisk) FindBytes(pattern []byte) []Location {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var locations []Location
+	var window []byte
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		blocks := d.files[name].blocks
+		for _, index := range slices.Sorted(maps.Keys(blocks)) {
+			window = append(window[:0], blocks[index][:]...)
+			if next := blocks[index+1]; next != nil {
+				window = append(window, next[:len(pattern)-1]...)
+			}
+			for start := 0; ; start++ {
+				distance := bytes.Index(window[start:], pattern)
+				if distance < 0 {
+					break
+				}
+				start += distance
+				locations = append(locations, Location{Name: name, Offset: index*BlockSize + int64(start)})
+			}
+		}
+	}
+	return locations
+}
+
+// GetAllocatedSize returns the size of all blocks that are written and not discarded.
+func (d *MemoryDisk) GetAllocatedSize() int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sumAllocatedSize()
+}
+
+func (d *MemoryDisk) sumAllocatedSize() (size int64) {
+	for _, content := range d.files {
+		size += int64(len(content.blocks)) * BlockSize
+	}
+	return size
+}
+
+// checkSpace returns ErrNoSpace if blockCount more blocks would exceed the capacity.
+func (d *MemoryDisk) checkSpace(blockCount int) error {
+	if d.capacity > 0 && blockCount > 0 && d.sumAllocatedSize()+int64(blockCount)*BlockSize > d.capacity {
+		return ErrNoSpace
+	}
+	return nil
+}
