@@ -1,0 +1,134 @@
+// Package status collects the reports of all nodes and summarizes them as the cluster's health
+// and counters.
+package status
+
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+)
+
+// Health is the overall condition of a cluster.
+type Health string
+
+const (
+	// HealthOK means that every shard and the control group have full redundancy.
+	HealthOK Health = "ok"
+	// HealthDegraded means that every shard serves, but redundancy is reduced or not yet verified.
+	HealthDegraded Health = "degraded"
+	// HealthUnavailable means that a shard has no leader with a quorum, or has unreadable data.
+	HealthUnavailable Health = "unavailable"
+)
+
+// BytesByCause maps the name of a device.Cause to a byte count.
+type BytesByCause map[string]int64
+
+// GetTotal returns the sum over all causes.
+func (b BytesByCause) GetTotal() int64 {
+	var total int64
+	for _, count := range b {
+		total += count
+	}
+	return total
+}
+
+func (b BytesByCause) add(counts [device.CauseCount]int64) {
+	for cause, count := range counts {
+		if count != 0 {
+			b[device.Cause(cause).String()] += count
+		}
+	}
+}
+
+// Status is the output of `stripeseal status --json`. The logical byte counts are sums of the
+// fields of shard.Report over the ServingShardCount shards that have a leader.
+type Status struct {
+	Health Health `json:"health"`
+	// Problems lists the first reasons why Health is not HealthOK.
+	Problems []string `json:"problems"`
+	// IsDenied reports that no node accepted the credential and at least one rejected it.
+	IsDenied bool `json:"-"`
+
+	ClusterID  string              `json:"cluster_id"`
+	MapVersion uint64              `json:"map_version"`
+	Settings   clustermap.Settings `json:"settings"`
+	// ControlLeader is 0 while the control group is unavailable.
+	ControlLeader       clustermap.NodeID `json:"control_leader"`
+	ShardCount          int               `json:"shard_count"`
+	ServingShardCount   int               `json:"serving_shard_count"`
+	RedundantShardCount int               `json:"redundant_shard_count"`
+	// SurvivableFailures is how many more nodes the worst-placed data can lose, or -1.
+	SurvivableFailures int `json:"survivable_failures"`
+
+	LogicalBytesWritten   int64 `json:"logical_bytes_written"`
+	LogicalBytesSealed    int64 `json:"logical_bytes_sealed"`
+	TileCount             int64 `json:"tile_count"`
+	LiveBytes             int64 `json:"live_bytes"`
+	DeadBytes             int64 `json:"dead_bytes"`
+	StagedBytes           int64 `json:"staged_bytes"`
+	SegmentCount          int   `json:"segment_count"`
+	DegradedSegmentCount  int   `json:"degraded_segment_count"`
+	StoredBytes           int64 `json:"stored_bytes"`
+	PaddingBytes          int64 `json:"padding_bytes"`
+	CompactionBudgetBytes int64 `json:"compaction_budget_bytes"`
+	ReclaimBacklogBytes   int64 `json:"reclaim_backlog_bytes"`
+
+	CapacityBytesWritten BytesByCause `json:"capacity_bytes_written"`
+	CapacityBytesRead    BytesByCause `json:"capacity_bytes_read"`
+	SSDBytesWritten      BytesByCause `json:"ssd_bytes_written"`
+	SSDBytesRead         BytesByCause `json:"ssd_bytes_read"`
+	// CapacityAmplification is CapacityBytesWritten without repair and rebalance, divided by
+	// LogicalBytesSealed. It is 0 before the first seal.
+	CapacityAmplification float64 `json:"capacity_amplification"`
+	// SSDAmplification is SSDBytesWritten divided by LogicalBytesWritten.
+	SSDAmplification float64 `json:"ssd_amplification"`
+
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is the status of one node.
+type Node struct {
+	clustermap.Node
+	// IsReachable reports that the node answered this status request.
+	IsReachable  bool `json:"is_reachable"`
+	LeaderCount  int  `json:"leader_count"`
+	ReplicaCount int  `json:"replica_count"`
+	// DrainingChunkCount is the number of chunks that remain on a draining node.
+	DrainingChunkCount int `json:"draining_chunk_count"`
+	// IsDrained reports a draining node that holds no replica and no chunk.
+	IsDrained            bool  `json:"is_drained"`
+	JournalUsedBytes     int64 `json:"journal_used_bytes"`
+	JournalCapacityBytes int64 `json:"journal_capacity_bytes"`
+	// Devices has the SSD first, and then the capacity disks.
+	Devices []Device `json:"devices"`
+}
+
+// DeviceKind distinguishes a node's SSD from its capacity disks.
+type DeviceKind string
+
+// The kinds of device.
+const (
+	DeviceSSD      DeviceKind = "ssd"
+	DeviceCapacity DeviceKind = "capacity"
+)
+
+// DeviceInfo is what a running node reports about a device, apart from its counters.
+type DeviceInfo struct {
+	Path      string `json:"path,omitempty"`
+	SizeBytes int64  `json:"size_bytes,omitempty"`
+	UsedBytes int64  `json:"used_bytes,omitempty"`
+	// EnduranceBytes is the configured write rating of the drive, or 0.
+	EnduranceBytes int64 `json:"endurance_bytes,omitempty"`
+	// Failure is the reason why the device is out of service, or empty.
+	Failure string `json:"failure,omitempty"`
+}
+
+// Device is the status of one drive.
+type Device struct {
+	Kind DeviceKind `json:"kind"`
+	DeviceInfo
+	BytesWritten BytesByCause `json:"bytes_written"`
+	BytesRead    BytesByCause `json:"bytes_read"`
+	// ProjectedLifeDays is the time until BytesWritten reaches EnduranceBytes, at the mean write
+	// rate since the node joined. It is 0 without a rating or without writes.
+	ProjectedLifeDays float64 `json:"projected_life_days,omitempty"`
+}
