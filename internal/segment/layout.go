@@ -1,11 +1,35 @@
 // Package segment defines a sealed segment: tiles and their directory, packed into the data
 // chunks of one Reed-Solomon stripe. It does no I/O.
+//
+// The concatenated data chunks of a segment hold:
+//
+//	tiles      unpadded, from offset 0, in storage order
+//	directory  version byte (1), varint tile count, one entry for each tile, CRC32C of all these
+//	padding    zeros
+//
+// A directory entry is three varints and a byte string: the tile's size, the lengths of the prefix
+// and of the suffix that its routing key shares with the previous entry's, and the length-prefixed
+// rest of the key. Parity chunks use the default Vandermonde-derived matrix of
+// github.com/klauspost/reedsolomon, over GF(2^8).
+//
+// An encoded Layout is a version byte (1), the segment ID, the varints DataCount, ParityCount,
+// ChunkDataSize, TileBytes and DirectorySize, and for each chunk a varint of twice its node ID,
+// its 4-byte checksum and, if 1 was added to that varint, a WriteID other than the segment's.
 package segment
 
 import (
+	"math"
+
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	layoutVersion    = 1
+	maxWidth         = 64
+	maxChunkDataSize = 64 << 20
 )
 
 // Geometry is the number of data and parity chunks of a stripe.
@@ -48,6 +72,53 @@ func (l *Layout) GetChunkID(position int) chunkstore.ChunkID {
 // GetStoredBytes returns the bytes that the segment takes on capacity disks.
 func (l *Layout) GetStoredBytes() int {
 	return l.GetWidth() * (l.ChunkDataSize + chunkstore.HeaderSize)
+}
+
+// Append appends the encoding of the Layout.
+func (l *Layout) Append(buffer []byte) []byte {
+	buffer = l.ID.Append(append(buffer, layoutVersion))
+	for _, value := range [...]int{l.DataCount, l.ParityCount, l.ChunkDataSize, l.TileBytes, l.DirectorySize} {
+		buffer = wire.AppendUvarint(buffer, value)
+	}
+	for _, chunk := range l.Chunks {
+		taggedNode := uint64(chunk.Node) << 1
+		if chunk.Write != l.ID.WriteID {
+			taggedNode |= 1
+		}
+		buffer = wire.AppendUint32(wire.AppendUvarint(buffer, taggedNode), chunk.Checksum)
+		if taggedNode&1 != 0 {
+			buffer = chunk.Write.Append(buffer)
+		}
+	}
+	return buffer
+}
+
+// ReadLayout reads what Layout.Append wrote. If the input is invalid or has another version, it
+// calls reader.Fail and returns an empty Layout. It never returns nil.
+func ReadLayout(reader *wire.Reader) *Layout {
+	version := reader.Byte()
+	layout := &Layout{
+		ID:            chunkstore.ReadSegmentID(reader),
+		Geometry:      Geometry{DataCount: reader.Int(maxWidth), ParityCount: reader.Int(maxWidth)},
+		ChunkDataSize: reader.Int(maxChunkDataSize),
+		TileBytes:     reader.Int(maxWidth * maxChunkDataSize),
+		DirectorySize: reader.Int(maxWidth * maxChunkDataSize),
+	}
+	layout.Chunks = make([]Chunk, layout.GetWidth())
+	for position := range layout.Chunks {
+		taggedNode := reader.Int(2*math.MaxUint32 + 1)
+		chunk := Chunk{Node: clustermap.NodeID(taggedNode >> 1), Write: layout.ID.WriteID, Checksum: reader.Uint32()}
+		if taggedNode&1 != 0 {
+			chunk.Write = chunkstore.ReadWriteID(reader)
+		}
+		layout.Chunks[position] = chunk
+	}
+	if reader.Err() != nil || version != layoutVersion || !layout.isValid() || layout.ChunkDataSize == 0 ||
+		layout.TileBytes+layout.DirectorySize > layout.DataCount*layout.ChunkDataSize {
+		reader.Fail()
+		return &Layout{}
+	}
+	return layout
 }
 
 // Tile is one tile of a segment. Tiles of size 0 are never sealed.

@@ -1,0 +1,106 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	directoryVersion = 1
+	checksumSize     = 4
+	// minEntrySize and maxEntryOverhead bound the varints of a directory entry.
+	minEntrySize     = 4
+	maxEntryOverhead = 10
+	// maxRoutingKeyLength leaves room for the hash and the bucket name.
+	maxRoutingKeyLength = 2 * tile.MaxKeyLength
+)
+
+// ErrCorruptDirectory reports a directory that fails its checksum or contradicts its Layout.
+var ErrCorruptDirectory = errors.New("segment directory is corrupt")
+
+// splitKey returns the lengths of the prefix and suffix that key shares with previous. They do
+// not overlap in key.
+func splitKey(previous, key tile.RoutingKey) (prefixLength, suffixLength int) {
+	const stride = 16
+	for prefixLength+stride <= min(len(previous), len(key)) &&
+		previous[prefixLength:prefixLength+stride] == key[prefixLength:prefixLength+stride] {
+		prefixLength += stride
+	}
+	prefixLength += wire.GetSharedLength(previous[prefixLength:], key[prefixLength:])
+	limit := min(len(previous), len(key)-prefixLength)
+	for suffixLength < limit && previous[len(previous)-1-suffixLength] == key[len(key)-1-suffixLength] {
+		suffixLength++
+	}
+	return prefixLength, suffixLength
+}
+
+func getUvarintSize(value int) int { return (bits.Len(uint(value)|1) + 6) / 7 }
+
+// getStoredSize returns the size of a tile and of its directory entry, which follows previous.
+func getStoredSize(previous tile.RoutingKey, entry *Tile) int {
+	prefixLength, suffixLength := splitKey(previous, entry.Key)
+	restLength := len(entry.Key) - prefixLength - suffixLength
+	return entry.Size + getUvarintSize(entry.Size) + getUvarintSize(prefixLength) + getUvarintSize(suffixLength) +
+		getUvarintSize(restLength) + restLength
+}
+
+// getFramingSize returns the size of a directory without its entries.
+func getFramingSize(tileCount int) int { return 1 + getUvarintSize(tileCount) + checksumSize }
+
+// getContentSize returns the size of tiles and their directory.
+func getContentSize(tiles []Tile) int {
+	size := getFramingSize(len(tiles))
+	var previous tile.RoutingKey
+	for index := range tiles {
+		size += getStoredSize(previous, &tiles[index])
+		previous = tiles[index].Key
+	}
+	return size
+}
+
+func appendDirectory(buffer []byte, tiles []Tile) []byte {
+	start := len(buffer)
+	buffer = wire.AppendUvarint(append(buffer, directoryVersion), len(tiles))
+	var previous tile.RoutingKey
+	for index := range tiles {
+		key := tiles[index].Key
+		prefixLength, suffixLength := splitKey(previous, key)
+		buffer = wire.AppendUvarint(buffer, tiles[index].Size)
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, prefixLength), suffixLength)
+		buffer = wire.AppendBytes(buffer, key[prefixLength:len(key)-suffixLength])
+		previous = key
+	}
+	return wire.AppendUint32(buffer, wire.Checksum(buffer[start:]))
+}
+
+// ParseDirectory returns the tiles of the segment's directory in offset order, without Data.
+func (l *Layout) ParseDirectory(directory []byte) ([]Tile, error) {
+	bodySize := len(directory) - checksumSize
+	if bodySize < 1 || wire.Checksum(directory[:bodySize]) != binary.LittleEndian.Uint32(directory[bodySize:]) {
+		return nil, ErrCorruptDirectory
+	}
+	reader := wire.NewReader(directory[:bodySize])
+	if version := reader.Byte(); version != directoryVersion {
+		return nil, fmt.Errorf("segment directory has version %d; only version %d is supported", version, directoryVersion)
+	}
+	tiles := make([]Tile, reader.Int(bodySize/minEntrySize))
+	previous, offset := "", 0
+	for index := range tiles {
+		size, prefixLength, suffixLength := reader.Int(tile.MaxSize), reader.Int(len(previous)), reader.Int(len(previous))
+		previous = previous[:prefixLength] + string(reader.Bytes()) + previous[len(previous)-suffixLength:]
+		if len(previous) > maxRoutingKeyLength {
+			return nil, ErrCorruptDirectory
+		}
+		tiles[index] = Tile{Key: tile.RoutingKey(previous), Size: size, Offset: offset}
+		offset += size
+	}
+	if reader.Err() != nil || reader.Len() != 0 || offset != l.TileBytes {
+		return nil, ErrCorruptDirectory
+	}
+	return tiles, nil
+}

@@ -1,0 +1,60 @@
+package segment
+
+import (
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+)
+
+const (
+	minDataCount   = 3
+	maxDataCount   = 16
+	minParityCount = 2
+	maxParityCount = 3
+	// spareNodeCount nodes hold no chunk of a stripe, so that a repair has a destination.
+	spareNodeCount = 2
+	// minChunkSize keeps the header and the rounding of a chunk small beside its data.
+	minChunkSize = 64 << 10
+)
+
+func (g Geometry) isValid() bool {
+	return g.DataCount > 0 && g.ParityCount > 0 && g.GetWidth() <= maxWidth
+}
+
+// ChooseGeometry returns the geometry for a cluster of nodeCount nodes, of which healthyCount can
+// take a chunk. It narrows only once the spare nodes are used up, and returns false below 3+2.
+func ChooseGeometry(nodeCount, healthyCount int) (Geometry, bool) {
+	parityCount := minParityCount
+	if nodeCount >= maxDataCount+maxParityCount+spareNodeCount && healthyCount >= minDataCount+maxParityCount {
+		parityCount = maxParityCount
+	}
+	dataCount := min(max(nodeCount-spareNodeCount-parityCount, minDataCount), maxDataCount, healthyCount-parityCount)
+	if dataCount < minDataCount {
+		return Geometry{}, false
+	}
+	return Geometry{DataCount: dataCount, ParityCount: parityCount}, true
+}
+
+// GetStripeCapacity returns the bytes of tiles and directory that a largest stripe holds.
+func GetStripeCapacity(g Geometry, maxChunkSize int) int {
+	return g.DataCount * (maxChunkSize - chunkstore.HeaderSize)
+}
+
+// GetMinStripeBytes returns the bytes of tiles and directory in the smallest stripe worth sealing.
+func GetMinStripeBytes(g Geometry, maxChunkSize int) int {
+	return GetStripeCapacity(g, min(maxChunkSize, minChunkSize))
+}
+
+// getChunkDataSize returns the data size of the smallest chunks that hold contentSize bytes.
+func (g Geometry) getChunkDataSize(contentSize int) int {
+	return device.RoundUp((contentSize+g.DataCount-1)/g.DataCount+chunkstore.HeaderSize) - chunkstore.HeaderSize
+}
+
+// getPaddedSize returns the capacity of the smallest stripe that holds contentSize bytes.
+func (g Geometry) getPaddedSize(contentSize int) int {
+	return g.DataCount * g.getChunkDataSize(contentSize)
+}
+
+// getPaddingRatio returns the bytes of padding for each of contentSize bytes.
+func (g Geometry) getPaddingRatio(contentSize int) float64 {
+	return float64(g.getPaddedSize(contentSize)-contentSize) / float64(contentSize)
+}

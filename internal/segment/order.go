@@ -1,0 +1,91 @@
+package segment
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"stripeseal/internal/tile"
+)
+
+const (
+	// bandHeight is the number of rows that are stored column by column. See journal/tile-order.md.
+	bandHeight = 8
+	// maxNumberLength keeps three fields of a position within 64 bits.
+	maxNumberLength = 8
+	coordinateBits  = 27
+)
+
+// gridKey is a key that is split into its plane (the level, and channel if any) and coordinates.
+type gridKey struct {
+	plane       string
+	column, row uint64
+}
+
+func isDigit(character byte) bool { return character >= '0' && character <= '9' }
+
+// cutNumber removes the decimal number at the end of text.
+func cutNumber(text string) (rest string, number uint64, isFound bool) {
+	start := len(text)
+	for scale := uint64(1); start > 0 && len(text)-start < maxNumberLength && isDigit(text[start-1]); scale *= 10 {
+		start--
+		number += scale * uint64(text[start]-'0')
+	}
+	return text[:start], number, start < len(text)
+}
+
+// parseGridKey recognizes "column_row.extension" (DeepZoom), "row/column" and "row.column" (Zarr),
+// and a single number, which becomes the column (DICOM frames). Any other key is its own plane.
+func parseGridKey(key tile.RoutingKey) gridKey {
+	name := string(key)
+	if index := strings.LastIndexAny(name, "./"); index >= 0 && index+1 < len(name) &&
+		name[index] == '.' && !isDigit(name[index+1]) {
+		name = name[:index]
+	}
+	rest, last, isFound := cutNumber(name)
+	if !isFound || rest == "" {
+		return gridKey{plane: string(key)}
+	}
+	plane, first, isFound := cutNumber(rest[:len(rest)-1])
+	switch separator := rest[len(rest)-1]; {
+	case isFound && (separator == '_' || separator == '-'):
+		return gridKey{plane: plane, column: first, row: last}
+	case isFound && (separator == '/' || separator == '.'):
+		return gridKey{plane: plane, column: last, row: first}
+	default:
+		return gridKey{plane: rest, column: last}
+	}
+}
+
+// getBandPosition orders a plane by bands of bandHeight rows, and each band column by column.
+func getBandPosition(column, row uint64) uint64 {
+	return (row/bandHeight<<coordinateBits|column)*bandHeight + row%bandHeight
+}
+
+// getStorageOrder returns the indexes of tiles, sorted by plane and then by getPosition.
+func getStorageOrder(tiles []Tile, getPosition func(column, row uint64) uint64) []int {
+	type sortKey struct {
+		plane    string
+		position uint64
+		index    int
+	}
+	keys := make([]sortKey, len(tiles))
+	for index := range tiles {
+		grid := parseGridKey(tiles[index].Key)
+		if index > 0 && grid.plane == keys[index-1].plane {
+			grid.plane = keys[index-1].plane // Strings at one address compare in constant time.
+		}
+		keys[index] = sortKey{plane: grid.plane, position: getPosition(grid.column, grid.row), index: index}
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.plane != b.plane {
+			return strings.Compare(a.plane, b.plane)
+		}
+		return cmp.Or(cmp.Compare(a.position, b.position), a.index-b.index)
+	})
+	order := make([]int, len(tiles))
+	for rank := range keys {
+		order[rank] = keys[rank].index
+	}
+	return order
+}
