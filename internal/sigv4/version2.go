@@ -1,0 +1,69 @@
+package sigv4
+
+import (
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// version2Subresources lists, in order, the query parameters that a Version 2 signature covers.
+// It must contain every parameter that selects an operation on the server.
+var version2Subresources = []string{
+	"acl", "cors", "delete", "extract", "lifecycle", "location", "partNumber", "policy",
+	"response-cache-control", "response-content-disposition", "response-content-encoding",
+	"response-content-language", "response-content-type", "response-expires",
+	"tagging", "uploadId", "uploads", "versionId", "versioning", "versions",
+}
+
+func parseVersion2(query Fields, now time.Time) (Authorization, error) {
+	result := Authorization{AccessKey: query.Get("AWSAccessKeyId"), PayloadHash: UnsignedPayload, isVersion2: true, signature: query.Get("Signature")}
+	expiresAt, err := strconv.ParseInt(query.Get("Expires"), 10, 64)
+	if err != nil {
+		return result, fmt.Errorf("%w: Expires must be a Unix time", ErrMalformed)
+	}
+	if now.Unix() > expiresAt {
+		return result, ErrExpired
+	}
+	return result, nil
+}
+
+func signVersion2(request *Request, secretKey string) []byte {
+	text := appendStrings(nil, request.Method, "\n", request.Headers.Get("content-md5"), "\n",
+		request.Headers.Get("content-type"), "\n", request.Query.Get("Expires"), "\n")
+
+	// A presigner copies the x-amz headers into the query, and a caller may send both.
+	var headers Fields
+	for _, field := range slices.Concat(request.Headers, request.Query) {
+		field.Name = strings.ToLower(field.Name)
+		if strings.HasPrefix(field.Name, "x-amz-") && !slices.Contains(headers, field) {
+			headers = append(headers, field)
+		}
+	}
+	slices.SortStableFunc(headers, compareNames)
+	for _, header := range headers {
+		text = appendStrings(text, header.Name, ":", header.Value, "\n")
+	}
+
+	if request.HostBucket != "" {
+		text = appendStrings(text, "/", request.HostBucket)
+	}
+	text = AppendEscapedPath(text, request.Path)
+	separator := "?"
+	for _, name := range version2Subresources {
+		if value, isPresent := request.Query.Lookup(name); isPresent {
+			text = appendStrings(text, separator, name)
+			if value != "" {
+				text = appendStrings(text, "=", value)
+			}
+			separator = "&"
+		}
+	}
+	mac := hmac.New(sha1.New, []byte(secretKey))
+	mac.Write(text)
+	return base64.StdEncoding.AppendEncode(nil, mac.Sum(nil))
+}
