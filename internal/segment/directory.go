@@ -20,6 +20,10 @@ const (
 	maxRoutingKeyLength = 2 * tile.MaxKeyLength
 )
 
+// DirectoryChecksum is the CRC32C of every intact directory, as of any bytes that end with their
+// own CRC32C.
+const DirectoryChecksum = 0x48674bc7
+
 // ErrCorruptDirectory reports a directory that fails its checksum or contradicts its Layout.
 var ErrCorruptDirectory = errors.New("segment directory is corrupt")
 
