@@ -36,8 +36,23 @@ type TileRead struct {
 	Err  error
 }
 
+// Stats has the counters of a Store, cumulative except for CacheBytes.
+type Stats struct {
+	// HitCount tiles were served by Store.ReadTiles without a wait, and MissCount after one.
+	HitCount, MissCount int64
+	CacheBytes          int64
+	// ReadAheadBytes were read only in case they would be requested.
+	ReadAheadBytes int64
+	// HedgeCount is the number of reads of a slow chunk that were also sent to other chunks.
+	HedgeCount int64
+	// DecodeCount is the number of ranges that were decoded from other chunks.
+	DecodeCount int64
+	// MismatchCount is the number of tiles whose first read failed their checksum.
+	MismatchCount int64
+}
+
 // Store is shared by all shards of a node and is safe for concurrent use. All methods but
-// ChooseGeometry and Evict block.
+// ChooseGeometry, Evict and GetStats block.
 type Store interface {
 	// ChooseGeometry returns the geometry for a stripe written now, or ErrTooFewNodes.
 	ChooseGeometry(cause device.Cause) (segment.Geometry, error)
@@ -58,4 +73,6 @@ type Store interface {
 	Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause) (Written, error)
 	// Evict drops a segment from the cache.
 	Evict(layout *segment.Layout)
+	// GetStats returns the counters.
+	GetStats() Stats
 }

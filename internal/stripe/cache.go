@@ -1,0 +1,242 @@
+package stripe
+
+import (
+	"container/list"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+)
+
+const (
+	partitionBits = 6
+	// extentOverhead approximates the memory of an extent without its data.
+	extentOverhead = 384
+	// probationShare of the cache's capacity, as a divisor, is kept for new extents.
+	probationShare = 2
+	// maxReplacedSize is the largest cached extent that is read again to save a seek.
+	maxReplacedSize = 48 << 10
+)
+
+// span is the bytes of a segment from start up to but excluding end.
+type span struct{ start, end int }
+
+func (s span) getLength() int { return s.end - s.start }
+
+// extent is a range of one data chunk that is being read or has been read.
+type extent struct {
+	span
+	segmentID chunkstore.SegmentID
+	priority  chunkstore.Priority
+	createdAt time.Duration
+	// runStart is where the run of ascending reads that led to this extent began.
+	runStart int
+	// usage is nil if the extent has no read-ahead.
+	usage *readAheadUsage
+
+	// done publishes the fields after it.
+	done      sched.Event
+	data      []byte
+	isDecoded bool
+	err       error
+	// failedLayout is the layout with which err occurred.
+	failedLayout *segment.Layout
+
+	// servedBytes counts from the extent's last move in the queues, up to just over its length.
+	servedBytes atomic.Int64
+
+	// The fields below are guarded by cache.queueMutex.
+	queue     *extentQueue
+	element   *list.Element
+	isRemoved bool
+}
+
+// serveSpan returns the bytes of part, which is inside the extent, and records their use.
+func (e *extent) serveSpan(part span) []byte {
+	if !e.isReused() {
+		e.servedBytes.Add(int64(part.getLength()))
+	}
+	if e.usage != nil {
+		e.usage.recordUse(part.start-e.start, part.end-e.start)
+	}
+	return e.data[part.start-e.start : part.end-e.start : part.end-e.start]
+}
+
+// isReused reports whether the extent has served more bytes than it holds, which no scan does.
+func (e *extent) isReused() bool { return e.servedBytes.Load() > int64(e.getLength()) }
+
+func (e *extent) getCharge() int64 { return int64(e.getLength() + extentOverhead) }
+
+// extentList is the extents of one segment. They are sorted and do not overlap.
+type extentList []*extent
+
+// findIndex returns the index of the first extent that ends after offset.
+func (l extentList) findIndex(offset int) int {
+	index, _ := slices.BinarySearchFunc(l, offset, func(e *extent, offset int) int { return e.end - 1 - offset })
+	return index
+}
+
+// findExtent returns the extent that contains offset, or nil.
+func (l extentList) findExtent(offset int) *extent {
+	if index := l.findIndex(offset); index < len(l) && l[index].start <= offset {
+		return l[index]
+	}
+	return nil
+}
+
+// findGap returns the largest part of window around the uncached offset that overlaps only small
+// extents, and wholly. Those are l[first:last].
+func (l extentList) findGap(offset int, window span) (gap span, first, last int) {
+	isReplaceable := func(e *extent) bool {
+		return e.getLength() <= maxReplacedSize && e.start > window.start && e.end < window.end
+	}
+	first = l.findIndex(offset)
+	last = first
+	for first > 0 && isReplaceable(l[first-1]) {
+		first--
+	}
+	for last < len(l) && isReplaceable(l[last]) {
+		last++
+	}
+	if first > 0 {
+		window.start = max(window.start, l[first-1].end)
+	}
+	if last < len(l) {
+		window.end = min(window.end, l[last].start)
+	}
+	return window, first, last
+}
+
+type extentQueue struct {
+	extents list.List
+	size    int64
+}
+
+type cachePartition struct {
+	mutex    sync.RWMutex
+	segments map[chunkstore.SegmentID]extentList
+	_        [32]byte // Each partition has its own cache line.
+}
+
+// cache holds extents. A new extent passes through a FIFO probation queue, and moves to the
+// protected queue only if it is reused there. A hit takes only a partition's read lock. The lock
+// order is a partition's mutex, then queueMutex.
+type cache struct {
+	partitions [1 << partitionBits]cachePartition
+	capacity   int64
+
+	queueMutex           sync.Mutex
+	probation, protected extentQueue
+}
+
+func (c *cache) getPartition(id chunkstore.SegmentID) *cachePartition {
+	const multiplier = 0x9e3779b97f4a7c15
+	return &c.partitions[(uint64(id.Shard)<<40^id.Term<<24^id.Sequence)*multiplier>>(64-partitionBits)]
+}
+
+// findReady returns the successfully read extent that contains all of part, or nil.
+func (c *cache) findReady(id chunkstore.SegmentID, part span) *extent {
+	partition := c.getPartition(id)
+	partition.mutex.RLock()
+	e := partition.segments[id].findExtent(part.start)
+	partition.mutex.RUnlock()
+	if e == nil || e.end < part.end || !e.done.IsSet() || e.err != nil {
+		return nil
+	}
+	return e
+}
+
+// updateSegment replaces the extents of a segment with the result of update, which must not block.
+func (c *cache) updateSegment(id chunkstore.SegmentID, update func(extentList) extentList) {
+	partition := c.getPartition(id)
+	partition.mutex.Lock()
+	defer partition.mutex.Unlock()
+	extents := update(partition.segments[id])
+	if len(extents) == 0 {
+		delete(partition.segments, id)
+		return
+	}
+	if partition.segments == nil {
+		partition.segments = map[chunkstore.SegmentID]extentList{}
+	}
+	partition.segments[id] = extents
+}
+
+func (c *cache) removeSegment(id chunkstore.SegmentID) {
+	c.updateSegment(id, func(extents extentList) extentList {
+		c.dequeueExtents(extents...)
+		return nil
+	})
+}
+
+// removeExtent removes e if it is still cached.
+func (c *cache) removeExtent(e *extent) {
+	c.updateSegment(e.segmentID, func(extents extentList) extentList {
+		c.dequeueExtents(e)
+		if index := extents.findIndex(e.start); index < len(extents) && extents[index] == e {
+			return slices.Delete(extents, index, index+1)
+		}
+		return extents
+	})
+}
+
+// dequeueExtents stops charging for extents that leave their extentList.
+func (c *cache) dequeueExtents(extents ...*extent) {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	for _, e := range extents {
+		e.isRemoved = true
+		e.moveToQueue(nil)
+	}
+}
+
+func (e *extent) moveToQueue(queue *extentQueue) {
+	if e.queue != nil {
+		e.queue.extents.Remove(e.element)
+		e.queue.size -= e.getCharge()
+	}
+	e.queue, e.element = queue, nil
+	if queue != nil {
+		e.element = queue.extents.PushBack(e)
+		queue.size += e.getCharge()
+	}
+}
+
+// admitExtent starts charging for an extent that has been read, and evicts others to make room.
+func (c *cache) admitExtent(e *extent) {
+	var victims []*extent
+	c.queueMutex.Lock()
+	if !e.isRemoved {
+		e.moveToQueue(&c.probation)
+	}
+	// The limit ends the loop even if concurrent hits keep every extent reused.
+	moveLimit := c.probation.extents.Len() + c.protected.extents.Len()
+	for c.probation.size+c.protected.size > c.capacity {
+		queue := &c.protected
+		if c.probation.size > c.capacity/probationShare {
+			queue = &c.probation
+		}
+		oldest := queue.extents.Front().Value.(*extent)
+		if moveLimit--; moveLimit >= 0 && oldest.isReused() {
+			oldest.servedBytes.Store(0)
+			oldest.moveToQueue(&c.protected)
+		} else {
+			oldest.moveToQueue(nil)
+			victims = append(victims, oldest)
+		}
+	}
+	c.queueMutex.Unlock()
+	for _, victim := range victims {
+		c.removeExtent(victim)
+	}
+}
+
+func (c *cache) getSize() int64 {
+	c.queueMutex.Lock()
+	defer c.queueMutex.Unlock()
+	return c.probation.size + c.protected.size
+}

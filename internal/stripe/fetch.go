@@ -1,0 +1,293 @@
+package stripe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// forcedHedgeRound hedge delays after its start, a read is hedged even without credit.
+	forcedHedgeRound     = 8
+	scanHedgeFactor      = 3
+	backgroundHedgeDelay = 5 * time.Second
+	// transferTimePerByte extends the hedge delay of a long range, at 50 MB/s.
+	transferTimePerByte = 20 * time.Nanosecond
+	// minDecodeWeight for each input makes decodeMemoryLimit bound the number of decodes too.
+	minDecodeWeight         = 128 << 10
+	clientDecodeTimeout     = 5 * time.Second
+	backgroundDecodeTimeout = 5 * time.Minute
+)
+
+var errUnknownNode = errors.New("node is not in the cluster map, or is removed")
+
+// fetchRequest asks for the same range of one or more chunks of a segment.
+type fetchRequest struct {
+	layout *segment.Layout
+	// targets has the requested positions.
+	targets        []int
+	offset, length int
+	// isVerified reads whole chunks, and checks inputs and outputs against the layout's checksums.
+	isVerified bool
+	// isExhaustive reads every chunk of the segment.
+	isExhaustive bool
+	priority     chunkstore.Priority
+	cause        device.Cause
+}
+
+// fetch reads its targets, and if they fail or are slow, enough other chunks to decode them.
+type fetch struct {
+	fetchRequest
+	store      *store
+	clusterMap *clustermap.Map
+	signal     sched.Signal
+	isStarted  []bool
+
+	mutex    sync.Mutex
+	progress fetchProgress
+	ranges   [][]byte
+}
+
+type fetchProgress struct {
+	pendingCount, readCount, failedCount int
+	readTargetCount, failedTargetCount   int
+	lastErr                              error
+}
+
+// fetchRanges returns ranges indexed by position, which include the request's targets, and whether
+// any target was decoded.
+func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bool, err error) {
+	width := request.layout.GetWidth()
+	f := &fetch{
+		fetchRequest: request, store: s, clusterMap: s.getMap(), signal: s.Scheduler.NewSignal(),
+		isStarted: make([]bool, width), ranges: make([][]byte, width),
+	}
+	memory, timeout := s.clientDecodeMemory, clientDecodeTimeout
+	if request.priority == chunkstore.PriorityBackground {
+		memory, timeout = s.backgroundDecodeMemory, backgroundDecodeTimeout
+	}
+	weight := int64(request.layout.DataCount * max(request.length, minDecodeWeight))
+	if !f.readTargets() {
+		if memory.Acquire(context.Background(), weight, timeout) {
+			defer memory.Release(weight)
+			f.readSources()
+		} else if !f.isComplete(f.getProgress()) {
+			return nil, false, fmt.Errorf("%w: no memory for a degraded read within %v", ErrUnreadable, timeout)
+		}
+	}
+	return f.decodeTargets()
+}
+
+func (f *fetch) getProgress() fetchProgress {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.progress
+}
+
+func (f *fetch) isComplete(progress fetchProgress) bool {
+	return progress.readTargetCount == len(f.targets) || progress.readCount >= f.layout.DataCount
+}
+
+func (f *fetch) getHedgeDelay() time.Duration {
+	if f.priority == chunkstore.PriorityBackground {
+		return backgroundHedgeDelay
+	}
+	delay := f.store.health.getHedgeDelay() + time.Duration(f.length)*transferTimePerByte
+	if f.priority == chunkstore.PriorityScan {
+		delay *= scanHedgeFactor
+	}
+	return delay
+}
+
+// sourceRank orders the chunks that a fetch can read, best first.
+type sourceRank int
+
+const (
+	sourceUp sourceRank = iota
+	sourceSilent
+	sourceDown
+)
+
+func (f *fetch) getSourceRank(position int) sourceRank {
+	id := f.layout.Chunks[position].Node
+	if node := f.clusterMap.GetNode(id); node == nil || node.State != clustermap.NodeUp {
+		return sourceDown
+	}
+	if f.store.health.getNode(id).isSilent {
+		return sourceSilent
+	}
+	return sourceUp
+}
+
+// readTargets returns true once the targets are read, or false once other chunks should be read.
+func (f *fetch) readTargets() bool {
+	startedAt, worstRank := f.store.Scheduler.Now(), sourceUp
+	for _, position := range f.targets {
+		rank := f.getSourceRank(position)
+		worstRank = max(worstRank, rank)
+		// A silent node is still asked, because its response is what clears the mark.
+		if rank != sourceDown {
+			f.startRead(position)
+		}
+	}
+	if worstRank != sourceUp || f.isExhaustive {
+		return false
+	}
+	delay := f.getHedgeDelay()
+	for round := 1; ; {
+		isNotified := f.signal.Wait(context.Background(), delay)
+		if progress := f.getProgress(); f.isComplete(progress) || progress.failedCount > 0 {
+			return f.isComplete(progress)
+		}
+		if isNotified {
+			continue
+		}
+		if f.priority == chunkstore.PriorityBackground {
+			return false
+		}
+		if round == forcedHedgeRound || f.store.health.takeHedgeCredit(f.layout.DataCount) {
+			f.store.hedgeCount.Add(1)
+			f.recordOverdueReads(startedAt)
+			return false
+		}
+		round++
+	}
+}
+
+// recordOverdueReads marks the nodes of the started reads that have not responded since sentAt.
+func (f *fetch) recordOverdueReads(sentAt time.Duration) {
+	for position, isStarted := range f.isStarted {
+		if isStarted && f.priority == chunkstore.PriorityInteractive {
+			f.mutex.Lock()
+			isRead := f.ranges[position] != nil
+			f.mutex.Unlock()
+			if !isRead {
+				f.store.health.recordOverdueRead(f.layout.Chunks[position].Node, sentAt)
+			}
+		}
+	}
+}
+
+// readSources reads other chunks until the fetch is complete or impossible. It keeps DataCount
+// reads successful or pending, not counting slow targets, and reads all chunks after a hedge delay.
+func (f *fetch) readSources() {
+	var sources []int
+	ranks := make([]sourceRank, len(f.isStarted))
+	for position, isStarted := range f.isStarted {
+		if !isStarted {
+			sources, ranks[position] = append(sources, position), f.getSourceRank(position)
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b int) int { return int(ranks[a] - ranks[b]) })
+	startedTargetCount := len(f.isStarted) - len(sources)
+	startedAt := f.store.Scheduler.Now()
+	hedgeAt := startedAt + f.getHedgeDelay()
+	for isHedged := f.isExhaustive; ; {
+		progress := f.getProgress()
+		isImpossible := progress.failedCount > f.layout.ParityCount && progress.failedTargetCount > 0
+		if (f.isComplete(progress) || isImpossible) && (!f.isExhaustive || len(sources) == 0) {
+			return
+		}
+		pendingTargetCount := max(0, startedTargetCount-progress.readTargetCount-progress.failedTargetCount)
+		startCount := f.layout.DataCount - progress.readCount - (progress.pendingCount - pendingTargetCount)
+		if isHedged {
+			startCount = len(sources)
+		}
+		for ; startCount > 0 && len(sources) > 0; startCount-- {
+			f.startRead(sources[0])
+			sources = sources[1:]
+		}
+		if isHedged {
+			f.signal.Wait(context.Background(), sched.Forever)
+		} else if isHedged = !f.signal.Wait(context.Background(), max(hedgeAt-f.store.Scheduler.Now(), 1)); isHedged {
+			f.recordOverdueReads(startedAt)
+		}
+	}
+}
+
+func (f *fetch) startRead(position int) {
+	f.isStarted[position] = true
+	f.mutex.Lock()
+	f.progress.pendingCount++
+	f.mutex.Unlock()
+	f.store.Scheduler.Go(func() {
+		data, err := f.readChunk(position)
+		targetCount := 0
+		if slices.Contains(f.targets, position) {
+			targetCount = 1
+		}
+		f.mutex.Lock()
+		f.progress.pendingCount--
+		if err == nil {
+			f.ranges[position] = data
+			f.progress.readCount++
+			f.progress.readTargetCount += targetCount
+		} else {
+			f.progress.lastErr = fmt.Errorf("chunk %d on node %d: %w", position, f.layout.Chunks[position].Node, err)
+			f.progress.failedCount++
+			f.progress.failedTargetCount += targetCount
+		}
+		f.mutex.Unlock()
+		f.signal.Notify()
+	})
+}
+
+func (f *fetch) readChunk(position int) (data []byte, err error) {
+	s, id := f.store, f.layout.GetChunkID(position)
+	node := f.clusterMap.GetNode(f.layout.Chunks[position].Node)
+	if node == nil || node.State == clustermap.NodeRemoved {
+		return nil, errUnknownNode
+	}
+	startedAt := s.Scheduler.Now()
+	err = s.callNode(node.ID, func() (err error) {
+		if f.isVerified {
+			data, err = s.Chunks.ReadVerified(node.Address, id, f.priority, f.cause)
+		} else {
+			data, err = s.Chunks.Read(node.Address, chunkstore.Extent{Chunk: id, Offset: f.offset, Length: f.length}, f.priority, f.cause)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(data) != f.length || f.isVerified && wire.Checksum(data) != f.layout.Chunks[position].Checksum {
+		s.Logger.Error("chunk does not match its layout", "segment", id.Segment, "position", position, "node", node.ID)
+		return nil, chunkstore.ErrMissing
+	}
+	if f.priority == chunkstore.PriorityInteractive {
+		s.health.recordReadLatency(s.Scheduler.Now() - startedAt)
+	}
+	return data, nil
+}
+
+func (f *fetch) decodeTargets() (ranges [][]byte, isDecoded bool, err error) {
+	f.mutex.Lock()
+	ranges, progress := slices.Clone(f.ranges), f.progress
+	f.mutex.Unlock()
+	if progress.readTargetCount == len(f.targets) {
+		return ranges, false, nil
+	}
+	if progress.readCount < f.layout.DataCount {
+		return nil, false, fmt.Errorf("%w: segment %v: %w", ErrUnreadable, f.layout.ID, progress.lastErr)
+	}
+	f.store.decodeCount.Add(1)
+	if err := f.layout.Decode(ranges, f.targets...); err != nil {
+		return nil, false, err
+	}
+	for _, position := range f.targets {
+		if f.isVerified && wire.Checksum(ranges[position]) != f.layout.Chunks[position].Checksum {
+			return nil, false, fmt.Errorf("%w: segment %v: decoded chunk %d fails its checksum", ErrUnreadable, f.layout.ID, position)
+		}
+	}
+	return ranges, true, nil
+}

@@ -1,0 +1,144 @@
+package stripe
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// avoidanceTime is how long a node gets chunks only as a last resort after a bad write.
+	avoidanceTime = 5 * time.Second
+
+	minHedgeDelay = 60 * time.Millisecond
+	// hedgeLatencyFactor times the mean latency of interactive reads is the hedge delay.
+	hedgeLatencyFactor = 4
+	// Each read of a chunk earns one credit, and each read that a hedge adds costs hedgeReadCost,
+	// so that hedges add at most 10% to the load of busy disks, after a burst of maxHedgeDebt.
+	hedgeReadCost = 10
+	maxHedgeDebt  = 128 * hedgeReadCost
+)
+
+// nodeHealth is what this node has observed of another. It is ahead of the cluster map.
+type nodeHealth struct {
+	// isSilent is set by a failed or overdue request, and cleared by the next response.
+	isSilent    bool
+	respondedAt time.Duration
+
+	failingUntil, slowUntil time.Duration
+	// fullUntil applies to every cause, and reservedUntil to device.CauseSeal.
+	fullUntil, reservedUntil time.Duration
+}
+
+// writeRank orders the destinations of a chunk, best first.
+type writeRank int
+
+const (
+	rankHealthy writeRank = iota
+	rankSlow
+	rankFailing
+	rankIneligible
+)
+
+type health struct {
+	scheduler sched.Scheduler
+
+	mutex       sync.Mutex
+	nodes       map[clustermap.NodeID]nodeHealth
+	meanLatency time.Duration
+	hedgeDebt   int
+}
+
+func (h *health) updateNode(id clustermap.NodeID, update func(node *nodeHealth, now time.Duration)) {
+	now := h.scheduler.Now()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	node := h.nodes[id]
+	update(&node, now)
+	h.nodes[id] = node
+}
+
+func (h *health) getNode(id clustermap.NodeID) nodeHealth {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.nodes[id]
+}
+
+// recordResult notes the outcome of any request to a node.
+func (h *health) recordResult(id clustermap.NodeID, err error) {
+	h.updateNode(id, func(node *nodeHealth, now time.Duration) {
+		switch {
+		case errors.Is(err, chunkstore.ErrBusy):
+			node.slowUntil = now + avoidanceTime
+		case err != nil && !errors.Is(err, chunkstore.ErrMissing) && !errors.Is(err, chunkstore.ErrFull):
+			node.isSilent, node.failingUntil = true, now+avoidanceTime
+			return
+		}
+		node.isSilent, node.respondedAt = false, now
+	})
+}
+
+func (h *health) recordFull(id clustermap.NodeID, cause device.Cause) {
+	h.updateNode(id, func(node *nodeHealth, now time.Duration) {
+		node.reservedUntil = now + avoidanceTime
+		if cause != device.CauseSeal {
+			node.fullUntil = node.reservedUntil
+		}
+	})
+}
+
+func (h *health) recordSlowWrite(id clustermap.NodeID) {
+	h.updateNode(id, func(node *nodeHealth, now time.Duration) { node.slowUntil = now + avoidanceTime })
+}
+
+// recordOverdueRead marks a node as silent unless it has responded since sentAt.
+func (h *health) recordOverdueRead(id clustermap.NodeID, sentAt time.Duration) {
+	h.updateNode(id, func(node *nodeHealth, _ time.Duration) { node.isSilent = node.isSilent || node.respondedAt <= sentAt })
+}
+
+func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRank {
+	observed, now := h.getNode(node.ID), h.scheduler.Now()
+	switch {
+	case node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= 100,
+		now < observed.fullUntil, cause == device.CauseSeal && now < observed.reservedUntil:
+		return rankIneligible
+	case now < observed.failingUntil:
+		return rankFailing
+	case now < observed.slowUntil:
+		return rankSlow
+	default:
+		return rankHealthy
+	}
+}
+
+// recordReadLatency adds a successful interactive read to the mean, and earns a hedge credit.
+func (h *health) recordReadLatency(latency time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	// The limit keeps one stalled disk from raising the hedge delay of all reads.
+	latency = min(latency, max(minHedgeDelay, hedgeLatencyFactor*h.meanLatency))
+	h.meanLatency += (latency - h.meanLatency) / 32
+	h.hedgeDebt = max(h.hedgeDebt-1, 0)
+}
+
+func (h *health) getHedgeDelay() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return max(minHedgeDelay, hedgeLatencyFactor*h.meanLatency)
+}
+
+// takeHedgeCredit reports whether the budget allows readCount more reads, and charges them if so.
+func (h *health) takeHedgeCredit(readCount int) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.hedgeDebt >= maxHedgeDebt {
+		return false
+	}
+	h.hedgeDebt += readCount * hedgeReadCost
+	return true
+}

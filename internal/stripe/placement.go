@@ -1,0 +1,132 @@
+package stripe
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/segment"
+)
+
+func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
+	var nodeCount, eligibleCount, healthyCount int
+	nodes := s.getMap().Nodes
+	for index := range nodes {
+		node := &nodes[index]
+		if node.State != clustermap.NodeRemoved && !node.IsDraining {
+			nodeCount++
+		}
+		rank := s.health.getWriteRank(node, cause)
+		if rank < rankIneligible {
+			eligibleCount++
+		}
+		if rank < rankFailing {
+			healthyCount++
+		}
+	}
+	// If too few nodes are healthy, the write is a retry on those that failed.
+	for _, count := range []int{healthyCount, eligibleCount} {
+		if geometry, isPossible := segment.ChooseGeometry(nodeCount, count); isPossible {
+			return geometry, nil
+		}
+	}
+	return segment.Geometry{}, ErrTooFewNodes
+}
+
+// anyPosition marks a destination that holds no chunk of the segment.
+const anyPosition = -1
+
+type destination struct {
+	node *clustermap.Node
+	rank writeRank
+	// sortKey is exponentially distributed, at a rate that grows with the node's free space.
+	sortKey float64
+	// position is the only one that the node may take, or anyPosition.
+	position int
+}
+
+// placement hands out distinct nodes for the chunks of one segment.
+type placement struct {
+	mutex        sync.Mutex
+	destinations []destination
+	rackCounts   map[string]int
+}
+
+// newPlacement returns the destinations for the chunks of layout at positions. A node that layout
+// names can take only its own position again.
+func (s *store) newPlacement(layout *segment.Layout, positions []int, cause device.Cause) *placement {
+	result := &placement{rackCounts: map[string]int{}}
+	nodes := s.getMap().Nodes
+	for index := range nodes {
+		node := &nodes[index]
+		position := slices.IndexFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID })
+		if position != anyPosition && !slices.Contains(positions, position) {
+			result.rackCounts[node.Rack]++
+			continue
+		}
+		rank := s.health.getWriteRank(node, cause)
+		if rank == rankIneligible || position != anyPosition && cause == device.CauseRebalance {
+			continue
+		}
+		uniform := float64(s.Scheduler.Random()>>11+1) / (1 << 53)
+		freePercent := float64(100 - node.FillPercent)
+		result.destinations = append(result.destinations,
+			destination{node: node, rank: rank, sortKey: -math.Log(uniform) / (freePercent * freePercent), position: position})
+	}
+	return result
+}
+
+// takeNode removes and returns the best node for position, or nil: the healthiest, then the one
+// whose rack has the fewest chunks, then a weighted random one.
+func (p *placement) takeNode(position int) *clustermap.Node {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	bestIndex := -1
+	for index, entry := range p.destinations {
+		if (entry.position == anyPosition || entry.position == position) &&
+			(bestIndex < 0 || p.compareDestinations(entry, p.destinations[bestIndex]) < 0) {
+			bestIndex = index
+		}
+	}
+	if bestIndex < 0 {
+		return nil
+	}
+	node := p.destinations[bestIndex].node
+	p.destinations = slices.Delete(p.destinations, bestIndex, bestIndex+1)
+	p.rackCounts[node.Rack]++
+	return node
+}
+
+func (p *placement) compareDestinations(a, b destination) int {
+	return cmp.Or(cmp.Compare(a.rank, b.rank), p.rackCounts[a.node.Rack]-p.rackCounts[b.node.Rack], cmp.Compare(a.sortKey, b.sortKey))
+}
+
+// releaseRack reverses the rack count of a node that did not store its chunk.
+func (p *placement) releaseRack(node *clustermap.Node) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.rackCounts[node.Rack]--
+}
+
+// assignNodes returns a write for each of positions that has a node. Positions that cannot return
+// to their own node choose first.
+func (p *placement) assignNodes(positions []int) []chunkWrite {
+	var first, last []int
+	for _, position := range positions {
+		if slices.ContainsFunc(p.destinations, func(entry destination) bool { return entry.position == position }) {
+			last = append(last, position)
+		} else {
+			first = append(first, position)
+		}
+	}
+	var writes []chunkWrite
+	for _, position := range append(first, last...) {
+		if node := p.takeNode(position); node != nil {
+			writes = append(writes, chunkWrite{position: position, node: node})
+		}
+	}
+	return writes
+}

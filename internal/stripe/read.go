@@ -1,0 +1,274 @@
+package stripe
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// Two tiles of a chunk are read together if the gap between them is at most mergeTileCount
+	// tiles of their batch's mean size, within minMergeGap and maxMergeGap.
+	mergeTileCount = 16
+	minMergeGap    = 32 << 10
+	maxMergeGap    = 512 << 10
+	// maxParallelReadCount bounds the chunk reads of one call.
+	maxParallelReadCount = 48
+)
+
+// piece is the part of a tile that lies in one chunk.
+type piece struct {
+	span
+	tile *pendingTile
+}
+
+// pendingTile is a TileRead that no single cached extent could serve.
+type pendingTile struct {
+	*TileRead
+	// parts cover the tile, in order.
+	parts []extentPart
+}
+
+type extentPart struct {
+	span
+	extent *extent
+}
+
+// extentRead is an extent that the call which created it must read.
+type extentRead struct {
+	extent *extent
+	layout *segment.Layout
+}
+
+func (r *TileRead) getSpan() span { return span{r.Offset, r.Offset + r.Size} }
+
+// resetResult clears the result and reports whether the read is inside its segment.
+func (r *TileRead) resetResult() bool {
+	r.Data, r.Err = nil, nil
+	if limit := r.Layout.DataCount * r.Layout.ChunkDataSize; r.Offset < 0 || r.Size < 0 || r.Size > limit-r.Offset {
+		r.Err = fmt.Errorf("%d bytes at offset %d are outside segment %v of %d bytes", r.Size, r.Offset, r.Layout.ID, limit)
+	}
+	return r.Err == nil
+}
+
+// acceptData sets Data if data matches Checksum.
+func (r *TileRead) acceptData(data []byte) bool {
+	if wire.Checksum(data) != r.Checksum {
+		return false
+	}
+	r.Data = data
+	return true
+}
+
+func (s *store) ReadTiles(reads []TileRead) {
+	var pending []pendingTile
+	for index := range reads {
+		read := &reads[index]
+		if !read.resetResult() {
+			continue
+		}
+		// A cached tile that fails its checksum fails again in readPending, which recovers it.
+		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e == nil || !read.acceptData(e.serveSpan(read.getSpan())) {
+			pending = append(pending, pendingTile{TileRead: read})
+		}
+	}
+	missCount := 0
+	if len(pending) > 0 {
+		extentReads := planReads(pending, s.claimExtents)
+		for index := range pending {
+			if slices.ContainsFunc(pending[index].parts, func(part extentPart) bool { return !part.extent.done.IsSet() }) {
+				missCount++
+			}
+		}
+		s.missCount.Add(int64(missCount))
+		s.readPending(pending, extentReads, chunkstore.PriorityInteractive, device.CauseRead)
+	}
+	s.hitCount.Add(int64(len(reads) - missCount))
+}
+
+func (s *store) ReadBackground(reads []TileRead, cause device.Cause) {
+	var pending []pendingTile
+	for index := range reads {
+		if reads[index].resetResult() {
+			pending = append(pending, pendingTile{TileRead: &reads[index]})
+		}
+	}
+	s.readPending(pending, planReads(pending, createUncachedExtent), chunkstore.PriorityBackground, cause)
+}
+
+func (s *store) ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error) {
+	reads := []TileRead{{Layout: layout, Offset: layout.TileBytes, Size: layout.DirectorySize, Checksum: segment.DirectoryChecksum}}
+	if s.ReadBackground(reads, cause); reads[0].Err != nil {
+		return nil, reads[0].Err
+	}
+	return layout.ParseDirectory(reads[0].Data)
+}
+
+// splitByChunk calls visit with each part of whole that lies in one data chunk.
+func splitByChunk(layout *segment.Layout, whole span, visit func(part span)) {
+	for start := whole.start; start < whole.end; {
+		end := min(whole.end, (start/layout.ChunkDataSize+1)*layout.ChunkDataSize)
+		visit(span{start, end})
+		start = end
+	}
+}
+
+// planReads sorts pending and merges its tiles into ranges of one chunk. It calls assignExtents
+// for each range, which appends to the parts of its tiles and returns the extents to be read.
+func planReads(pending []pendingTile, assignExtents func(*segment.Layout, span, []piece) []*extent) []extentRead {
+	slices.SortFunc(pending, func(a, b pendingTile) int {
+		first, second := a.Layout.ID, b.Layout.ID
+		return cmp.Or(cmp.Compare(first.Shard, second.Shard), cmp.Compare(first.Term, second.Term),
+			cmp.Compare(first.Sequence, second.Sequence), a.Offset-b.Offset)
+	})
+	totalSize := 0
+	for index := range pending {
+		totalSize += pending[index].Size
+	}
+	mergeGap := min(max(mergeTileCount*totalSize/max(len(pending), 1), minMergeGap), maxMergeGap)
+
+	var (
+		extentReads []extentRead
+		layout      *segment.Layout
+		merged      span
+		pieces      []piece
+	)
+	flushRange := func() {
+		if len(pieces) > 0 {
+			for _, e := range assignExtents(layout, merged, pieces) {
+				extentReads = append(extentReads, extentRead{extent: e, layout: layout})
+			}
+		}
+		pieces = pieces[:0]
+	}
+	for index := range pending {
+		tile := &pending[index]
+		splitByChunk(tile.Layout, tile.getSpan(), func(part span) {
+			if len(pieces) == 0 || tile.Layout.ID != layout.ID || part.start > merged.end+mergeGap ||
+				part.start/layout.ChunkDataSize != merged.start/layout.ChunkDataSize {
+				flushRange()
+				layout, merged = tile.Layout, part
+			}
+			merged = span{min(merged.start, part.start), max(merged.end, part.end)}
+			pieces = append(pieces, piece{span: part, tile: tile})
+		})
+	}
+	flushRange()
+	return extentReads
+}
+
+func createUncachedExtent(layout *segment.Layout, required span, pieces []piece) []*extent {
+	e := &extent{span: required, segmentID: layout.ID, priority: chunkstore.PriorityBackground, isRemoved: true}
+	for _, piece := range pieces {
+		piece.tile.parts = append(piece.tile.parts, extentPart{span: piece.span, extent: e})
+	}
+	return []*extent{e}
+}
+
+// alignToBlocks limits window to the chunk that contains offset, and extends it to the disk blocks
+// that a read of it transfers anyway.
+func alignToBlocks(layout *segment.Layout, offset int, window span) span {
+	chunkStart := offset - offset%layout.ChunkDataSize
+	slotStart := chunkStart - chunkstore.HeaderSize
+	return span{
+		start: max(chunkStart, window.start-(window.start-slotStart)%device.BlockSize),
+		end:   min(chunkStart+layout.ChunkDataSize, slotStart+device.RoundUp(window.end-slotStart)),
+	}
+}
+
+// claimExtents covers pieces with cached extents, and with new ones that later misses wait for.
+func (s *store) claimExtents(layout *segment.Layout, required span, pieces []piece) (created []*extent) {
+	required = alignToBlocks(layout, required.start, required)
+	s.cache.updateSegment(layout.ID, func(extents extentList) extentList {
+		var plan readPlan
+		for _, piece := range pieces {
+			for offset := piece.start; offset < piece.end; {
+				e := extents.findExtent(offset)
+				if e == nil {
+					now := s.Scheduler.Now()
+					if created == nil {
+						plan = s.readAhead.planRead(extents, required, len(pieces) > 1, now)
+					}
+					gap, first, last := extents.findGap(offset, alignToBlocks(layout, offset, plan.window))
+					e = &extent{
+						span: gap, segmentID: layout.ID, priority: plan.priority, createdAt: now, runStart: plan.runStart,
+						usage: s.readAhead.trackUsage(plan.controller, gap, required),
+					}
+					s.cache.dequeueExtents(extents[first:last]...)
+					extents, created = slices.Replace(extents, first, last, e), append(created, e)
+				}
+				part := span{offset, min(piece.end, e.end)}
+				piece.tile.parts = append(piece.tile.parts, extentPart{span: part, extent: e})
+				offset = part.end
+			}
+		}
+		return extents
+	})
+	return created
+}
+
+// readPending reads the extents that the call owns, and then sets the result of each tile.
+func (s *store) readPending(pending []pendingTile, extentReads []extentRead, priority chunkstore.Priority, cause device.Cause) {
+	sched.RunLimited(s.Scheduler, len(extentReads), maxParallelReadCount, func(index int) {
+		s.readExtent(extentReads[index].extent, extentReads[index].layout, cause)
+	})
+	recovery := tileRecovery{store: s, priority: priority, cause: cause}
+	for index := range pending {
+		if tile := &pending[index]; !s.assembleTile(tile) {
+			recovery.recoverTile(tile)
+		}
+	}
+}
+
+func (s *store) readExtent(e *extent, layout *segment.Layout, cause device.Cause) {
+	position := e.start / layout.ChunkDataSize
+	ranges, isDecoded, err := s.fetchRanges(fetchRequest{
+		layout: layout, targets: []int{position}, offset: e.start % layout.ChunkDataSize, length: e.getLength(),
+		priority: e.priority, cause: cause,
+	})
+	if err != nil {
+		e.err, e.failedLayout = err, layout
+		s.cache.removeExtent(e)
+	} else {
+		e.data, e.isDecoded = ranges[position], isDecoded
+		s.cache.admitExtent(e)
+	}
+	e.done.Set()
+}
+
+// assembleTile waits for the tile's extents. It sets Data or Err and returns true, or returns
+// false if the tile needs recovery.
+func (s *store) assembleTile(tile *pendingTile) bool {
+	for _, part := range tile.parts {
+		part.extent.done.Wait(context.Background(), s.Scheduler, sched.Forever)
+	}
+	var data []byte
+	for _, part := range tile.parts {
+		if e := part.extent; e.err != nil {
+			tile.Err = e.err
+			// The failed read may have used a layout from before a repair.
+			return slices.Equal(e.failedLayout.Chunks, tile.Layout.Chunks)
+		}
+		data = appendPart(data, part.extent.serveSpan(part.span), tile.Size)
+	}
+	if tile.acceptData(data) {
+		return true
+	}
+	s.mismatchCount.Add(1)
+	return false
+}
+
+// appendPart appends to a tile of size bytes. It does not copy a part that is the whole tile.
+func appendPart(data, part []byte, size int) []byte {
+	if len(part) == size {
+		return part
+	}
+	return append(slices.Grow(data, size-len(data)), part...)
+}

@@ -1,0 +1,87 @@
+package stripe
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+)
+
+const (
+	defaultCacheSize = 256 << 20
+	// writeMemoryLimit bounds the stripe buffers of concurrent writes.
+	writeMemoryLimit = 256 << 20
+	// decodeMemoryLimit bounds the inputs of concurrent decodes, for clients and for background
+	// work separately.
+	decodeMemoryLimit = 128 << 20
+)
+
+// Config holds the dependencies of a Store.
+type Config struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	Maps      clustermap.Source
+	Chunks    chunkstore.Client
+	// CacheSize is the limit of the read cache in bytes. The default is 256 MiB.
+	CacheSize int64
+}
+
+type store struct {
+	Config
+	health    health
+	cache     *cache
+	readAhead *readAhead
+
+	writeMemory            *sched.Semaphore
+	clientDecodeMemory     *sched.Semaphore
+	backgroundDecodeMemory *sched.Semaphore
+	// stripeBuffers holds *[]byte.
+	stripeBuffers sync.Pool
+
+	recoveryMutex sync.Mutex
+	recoveries    map[recoveryKey]*recovery
+
+	hitCount, missCount, hedgeCount, decodeCount, mismatchCount atomic.Int64
+}
+
+// New returns a Store. It starts no task and preallocates no memory.
+func New(config Config) Store {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return &store{
+		Config:                 config,
+		health:                 health{scheduler: config.Scheduler, nodes: map[clustermap.NodeID]nodeHealth{}},
+		cache:                  &cache{capacity: cmp.Or(config.CacheSize, defaultCacheSize)},
+		readAhead:              newReadAhead(),
+		writeMemory:            sched.NewSemaphore(config.Scheduler, writeMemoryLimit),
+		clientDecodeMemory:     sched.NewSemaphore(config.Scheduler, decodeMemoryLimit),
+		backgroundDecodeMemory: sched.NewSemaphore(config.Scheduler, decodeMemoryLimit),
+		recoveries:             map[recoveryKey]*recovery{},
+	}
+}
+
+// getMap returns the cached map, or an empty one before the first has arrived.
+func (s *store) getMap() *clustermap.Map {
+	if clusterMap := s.Maps.GetMap(); clusterMap != nil {
+		return clusterMap
+	}
+	return &clustermap.Map{}
+}
+
+func (s *store) Evict(layout *segment.Layout) { s.cache.removeSegment(layout.ID) }
+
+func (s *store) GetStats() Stats {
+	return Stats{
+		HitCount:       s.hitCount.Load(),
+		MissCount:      s.missCount.Load(),
+		CacheBytes:     s.cache.getSize(),
+		ReadAheadBytes: s.readAhead.totalBytes.Load(),
+		HedgeCount:     s.hedgeCount.Load(),
+		DecodeCount:    s.decodeCount.Load(),
+		MismatchCount:  s.mismatchCount.Load(),
+	}
+}
