@@ -1,0 +1,40 @@
+// Package bytesize parses and prints byte counts such as "2MiB" and "600TB".
+package bytesize
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+)
+
+// Size is a byte count in a flag or a configuration file.
+type Size int64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Size) UnmarshalText(text []byte) error {
+	count, err := humanize.ParseBytes(string(text))
+	if err != nil || count > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 512KiB, 16GiB or 600TB", text)
+	}
+	*s = Size(count)
+	return nil
+}
+
+// MarshalText implements encoding.TextMarshaler. Unlike String, it is exact.
+func (s Size) MarshalText() ([]byte, error) {
+	units := []string{"B", "KiB", "MiB", "GiB", "TiB"}
+	for s != 0 && s%1024 == 0 && len(units) > 1 {
+		s, units = s/1024, units[1:]
+	}
+	return []byte(strconv.FormatInt(int64(s), 10) + units[0]), nil
+}
+
+// String returns the size rounded to a binary unit.
+func (s Size) String() string {
+	if s < 0 {
+		return "-" + humanize.IBytes(uint64(-s))
+	}
+	return humanize.IBytes(uint64(s))
+}
