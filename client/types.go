@@ -4,6 +4,8 @@ import (
 	"crypto/md5"
 	"errors"
 	"time"
+
+	"stripeseal/internal/router"
 )
 
 // Every error of a Client matches one of these with errors.Is, or is the error of the context.
@@ -35,7 +37,7 @@ var (
 	ErrUnavailable = errors.New("too few nodes are reachable")
 	// ErrUnknownOutcome means that a write may have been applied. It can never replace the effect
 	// of a write that starts after this error.
-	ErrUnknownOutcome = errors.New("outcome of the write is unknown")
+	ErrUnknownOutcome = router.ErrUnknownOutcome
 )
 
 // Attributes are the content headers and user metadata that are stored with a tile.

@@ -50,6 +50,9 @@ const (
 	Bulk Method = 1 << 15
 )
 
+// MethodPing is answered by every Server, with an empty response.
+const MethodPing = 0 | Public
+
 // Request is one incoming call or message.
 type Request struct {
 	// AccessKey identifies an authenticated client. It is empty if the caller is a node.

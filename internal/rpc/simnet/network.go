@@ -66,6 +66,7 @@ func (n *Network) Attach(process *sim.Process, address, accessKey string) *Endpo
 		messageHandlers: map[rpc.Method]rpc.MessageHandler{},
 		lastArrival:     map[connectionKey]time.Duration{},
 	}
+	endpoint.Handle(rpc.MethodPing, func(rpc.Request) ([][]byte, error) { return nil, nil })
 	n.endpoints[address] = endpoint
 	return endpoint
 }

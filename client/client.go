@@ -1,0 +1,184 @@
+// Package client is the Go client of Stripeseal. It sends each request directly to the leader of
+// the tile's shard, retries across failovers, and verifies the checksum of every tile it reads.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// maxParallelRequests limits the requests that one call has in flight.
+	maxParallelRequests = 64
+	retryInterval       = 50 * time.Millisecond
+)
+
+// Client is safe for concurrent use. One Client is enough for a process.
+type Client struct {
+	scheduler sched.Scheduler
+	maps      clustermap.Source
+	router    *router.Router
+	control   *controlCaller
+	timeout   time.Duration
+	// closeTransport is nil unless the Client owns its transport.
+	closeTransport func() error
+}
+
+// NewEmbedded returns a Client that uses the transport and the cluster map of a node.
+func NewEmbedded(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source) *Client {
+	return newClient(&controlCaller{scheduler: scheduler, transport: transport, maps: maps, timeout: router.DefaultTimeout})
+}
+
+func newClient(control *controlCaller) *Client {
+	return &Client{
+		scheduler: control.scheduler,
+		maps:      control.maps,
+		router:    router.New(control.scheduler, control.transport, control.maps),
+		control:   control,
+		timeout:   control.timeout,
+	}
+}
+
+// Close closes the connections that Dial opened.
+func (c *Client) Close() error {
+	if c.closeTransport == nil {
+		return nil
+	}
+	return c.closeTransport()
+}
+
+// WithCallerCheck returns a context for writes on behalf of a remote caller. A write calls
+// isWaiting before each attempt that could replace a newer tile, and fails with context.Canceled
+// if it returns false. A gateway checks its caller's socket there, so that a write that was held
+// in a paused gateway cannot undo the caller's later writes. A batch calls it concurrently.
+func WithCallerCheck(ctx context.Context, isWaiting func() bool) context.Context {
+	return router.WithCallerCheck(ctx, isWaiting)
+}
+
+// GetMaxTileSize returns the cluster's limit of a tile's content, in bytes.
+func (c *Client) GetMaxTileSize() int {
+	if clusterMap := c.maps.GetMap(); clusterMap != nil {
+		return clusterMap.Settings.GetMaxTileSize()
+	}
+	return tile.MaxSize
+}
+
+// getMapWithBucket returns the cached map if it has bucket, and otherwise refreshes it.
+func (c *Client) getMapWithBucket(ctx context.Context, bucket string) (*clustermap.Map, error) {
+	if clusterMap := c.maps.GetMap(); hasBucket(clusterMap, bucket) {
+		return clusterMap, nil
+	}
+	if err := validateBucketName(bucket); err != nil {
+		return nil, err
+	}
+	clusterMap, err := c.refreshMap(ctx)
+	if err == nil && !hasBucket(clusterMap, bucket) {
+		return nil, newNoSuchBucketError(bucket)
+	}
+	return clusterMap, err
+}
+
+func (c *Client) refreshMap(ctx context.Context) (*clustermap.Map, error) {
+	clusterMap, err := c.maps.RefreshMap(ctx)
+	return clusterMap, convertError(err)
+}
+
+func hasBucket(clusterMap *clustermap.Map, bucket string) bool {
+	if clusterMap == nil {
+		return false
+	}
+	_, exists := clusterMap.Buckets[bucket]
+	return exists
+}
+
+// runWithMap calls operation with a map that has bucket. It calls it again with a refreshed map
+// for as long as it returns errWrongShard, up to the timeout.
+func (c *Client) runWithMap(ctx context.Context, bucket string, operation func(*clustermap.Map) error) error {
+	var deadline time.Duration
+	for {
+		clusterMap, err := c.getMapWithBucket(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		if err = operation(clusterMap); !errors.Is(err, errWrongShard) {
+			return err
+		}
+		switch {
+		case deadline == 0:
+			deadline = c.scheduler.Now() + c.timeout
+		case c.scheduler.Now() >= deadline:
+			return err
+		default:
+			c.sleep(ctx, retryInterval)
+		}
+		if _, err := c.refreshMap(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) sleep(ctx context.Context, duration time.Duration) {
+	c.scheduler.NewSignal().Wait(ctx, duration)
+}
+
+type decoder interface {
+	Decode(reader *wire.Reader)
+}
+
+// callShard sends an idempotent request, and decodes its response.
+func (c *Client) callShard(ctx context.Context, bucket string, shard clustermap.ShardID, method rpc.Method, body [][]byte, response decoder) error {
+	reader, err := c.router.Call(ctx, shard, method, c.timeout, body...)
+	if err != nil {
+		return c.convertShardError(ctx, bucket, err)
+	}
+	if response.Decode(reader); reader.Err() != nil {
+		return newMalformedResponseError(shard)
+	}
+	return nil
+}
+
+// writeShard sends a fenced request, and decodes its response.
+func (c *Client) writeShard(ctx context.Context, write router.Write, response decoder) error {
+	reader, err := c.router.Write(ctx, write)
+	if err != nil {
+		return c.convertShardError(ctx, write.Bucket, err)
+	}
+	if response.Decode(reader); reader.Err() != nil {
+		return fmt.Errorf("%w: shard %d sent a malformed response", ErrUnknownOutcome, write.Shard)
+	}
+	return nil
+}
+
+// convertShardError is convertError, except that it checks whether a request was invalid because
+// another client has deleted the bucket.
+func (c *Client) convertShardError(ctx context.Context, bucket string, err error) error {
+	var failure *protocol.Error
+	if errors.As(err, &failure) && failure.Status == protocol.StatusInvalid {
+		if clusterMap, err := c.refreshMap(ctx); err == nil && !hasBucket(clusterMap, bucket) {
+			return newNoSuchBucketError(bucket)
+		}
+	}
+	return convertError(err)
+}
+
+// runRequests calls task for each index in parallel. After an error it starts no more tasks. An
+// ErrUnknownOutcome takes precedence over other errors.
+func (c *Client) runRequests(count int, task func(index int) error) error {
+	var outcome errorCollector
+	sched.RunLimited(c.scheduler, count, maxParallelRequests, func(index int) {
+		if outcome.getError() == nil {
+			outcome.addError(task(index))
+		}
+	})
+	return outcome.getError()
+}

@@ -1,0 +1,49 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// Config selects a cluster and a credential.
+type Config struct {
+	// Addresses is the host:port of one or more nodes. The Client learns the others from them.
+	Addresses []string
+	AccessKey string
+	SecretKey string
+	// TLS is required if and only if the nodes use TLS.
+	TLS *tls.Config
+	// Timeout is how long a request is retried without progress. Zero means 5 seconds.
+	Timeout time.Duration
+}
+
+// DialTransport is Dial over the given transport, which supplies the credential.
+func DialTransport(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, config Config) (*Client, error) {
+	if len(config.Addresses) == 0 {
+		return nil, fmt.Errorf("%w: Config.Addresses is empty", ErrInvalid)
+	}
+	if config.Timeout < 0 {
+		return nil, fmt.Errorf("%w: Config.Timeout %v is negative", ErrInvalid, config.Timeout)
+	}
+	maps := &remoteMaps{}
+	maps.control = &controlCaller{
+		scheduler:     scheduler,
+		transport:     transport,
+		maps:          maps,
+		seedAddresses: slices.Clone(config.Addresses),
+		timeout:       cmp.Or(config.Timeout, router.DefaultTimeout),
+	}
+	if _, err := maps.fetchMap(ctx, protocol.GetMapRequest{}); err != nil {
+		return nil, convertError(err)
+	}
+	return newClient(maps.control), nil
+}

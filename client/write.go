@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// maxBytesInFlight limits the contents that one batch has sent and not had answered.
+	maxBytesInFlight = 4 * protocol.MaxDirectWriteBytes
+	// Checksums are computed by one task for each checksumTaskBytes of a request.
+	checksumTaskBytes    = 128 << 10
+	maxChecksumTaskCount = 8
+	// timeoutPerByte extends the timeout of a write, for capacity disks that give it 1 MB/s.
+	timeoutPerByte = time.Microsecond
+)
+
+// Put stores a tile. Once it returns, the tile survives the loss of any two machines.
+func (c *Client) Put(ctx context.Context, bucket string, source Tile) (Info, error) {
+	result := &c.PutBatch(ctx, bucket, []Tile{source})[0]
+	return result.Info, result.Err
+}
+
+// PutBatch stores tiles through staging, and returns one Result for each. It is not atomic. Tiles
+// with the same key are applied in order.
+func (c *Client) PutBatch(ctx context.Context, bucket string, tiles []Tile) []Result {
+	return c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationPut, tiles)
+}
+
+// Upload is PutBatch for bulk ingest: full stripes are sealed directly and skip staging. It is
+// most efficient with tens of megabytes of one slide in each call.
+func (c *Client) Upload(ctx context.Context, bucket string, tiles []Tile) []Result {
+	return c.writeBatch(ctx, bucket, protocol.MethodWriteDirect, protocol.MutationPut, tiles)
+}
+
+// Delete removes a tile. It succeeds if the tile does not exist.
+func (c *Client) Delete(ctx context.Context, bucket, key string) error {
+	return c.DeleteIf(ctx, bucket, key, Condition{})
+}
+
+// DeleteIf removes a tile if condition holds.
+func (c *Client) DeleteIf(ctx context.Context, bucket, key string, condition Condition) error {
+	return c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationDelete, []Tile{{Key: key, Condition: condition}})[0].Err
+}
+
+// DeleteBatch removes tiles, and returns one Result for each key. It is not atomic.
+func (c *Client) DeleteBatch(ctx context.Context, bucket string, keys []string) []Result {
+	tiles := make([]Tile, len(keys))
+	for index, key := range keys {
+		tiles[index].Key = key
+	}
+	return c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationDelete, tiles)
+}
+
+// SetAttributes replaces the attributes and the modification time of an existing tile, if
+// condition holds.
+func (c *Client) SetAttributes(ctx context.Context, bucket, key string, attributes Attributes, condition Condition) (Info, error) {
+	// The response has no size or MD5, so the write is conditional on those that Head returned.
+	for deadline := c.scheduler.Now() + c.timeout; c.scheduler.Now() < deadline; {
+		info, err := c.Head(ctx, bucket, key)
+		if err != nil {
+			return Info{}, err
+		}
+		if condition.IfAbsent || (condition.IfMD5 != nil && *condition.IfMD5 != info.MD5) {
+			return Info{}, ErrConditionFailed
+		}
+		change := Tile{Key: key, Attributes: attributes, Condition: Condition{IfMD5: &info.MD5}}
+		result := c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{change})[0]
+		if result.Err == nil {
+			info.Attributes, info.ModifiedAt = attributes, result.Info.ModifiedAt
+			return info, nil
+		}
+		if !errors.Is(result.Err, ErrConditionFailed) {
+			return Info{}, result.Err
+		}
+	}
+	return Info{}, newRefusal(ErrOverloaded, "concurrent writes kept changing the tile")
+}
+
+// mutationBatch is one call's mutations. Its slices are indexed by batchEntry.index.
+type mutationBatch struct {
+	bucket    string
+	method    rpc.Method
+	tiles     []Tile
+	mutations []protocol.Mutation
+	results   []Result
+}
+
+func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Method, kind protocol.MutationKind, tiles []Tile) []Result {
+	batch := &mutationBatch{bucket, method, tiles, make([]protocol.Mutation, len(tiles)), make([]Result, len(tiles))}
+	entries := make([]batchEntry, 0, len(tiles))
+	maxTileSize, totalSize := c.GetMaxTileSize(), 0
+	for index := range tiles {
+		source, result := &tiles[index], &batch.results[index]
+		result.Info.Key = source.Key
+		if batch.mutations[index], result.Err = newMutation(kind, source, maxTileSize); result.Err == nil {
+			entries = append(entries, batchEntry{index, tile.NewRoutingKey(bucket, source.Key)})
+			totalSize += len(source.Data)
+		}
+	}
+	c.runBatch(ctx, bucket, entries, batch.results, func(shardBatches []shardBatch) {
+		sequences := batch.planRequests(shardBatches)
+		limit := min(max(maxBytesInFlight*len(sequences)/(totalSize+1), 1), maxParallelRequests)
+		sched.RunLimited(c.scheduler, len(sequences), limit, func(index int) {
+			var err error
+			for _, request := range sequences[index] {
+				// A request that will be repeated must not be overtaken by the rest of its sequence.
+				if !errors.Is(err, errWrongShard) {
+					err = c.sendMutations(ctx, batch, request)
+				}
+				if err != nil {
+					failEntries(request.entries, batch.results, err)
+				}
+			}
+		})
+	})
+	return batch.results
+}
+
+// newMutation validates source. It leaves the checksums unset.
+func newMutation(kind protocol.MutationKind, source *Tile, maxTileSize int) (protocol.Mutation, error) {
+	mutation := protocol.Mutation{Kind: kind, Key: source.Key, Data: source.Data}
+	mutation.Info = tile.Info{Size: len(source.Data), Attributes: appendAttributes(nil, &source.Attributes)}
+	switch condition := source.Condition; {
+	case len(source.Data) > maxTileSize:
+		return mutation, fmt.Errorf("%w: %w: it has %d bytes, and the limit is %d", ErrInvalid, ErrTooLarge, len(source.Data), maxTileSize)
+	case len(mutation.Info.Attributes) > tile.MaxAttributesSize:
+		return mutation, fmt.Errorf("%w: attributes have %d bytes, and the limit is %d", ErrInvalid, len(mutation.Info.Attributes), tile.MaxAttributesSize)
+	case condition.IfAbsent && condition.IfMD5 != nil:
+		return mutation, fmt.Errorf("%w: a Condition has both IfAbsent and IfMD5", ErrInvalid)
+	case condition.IfAbsent:
+		mutation.Condition = protocol.ConditionAbsent
+	case condition.IfMD5 != nil:
+		mutation.Condition, mutation.ExpectedMD5 = protocol.ConditionMD5, *condition.IfMD5
+	}
+	return mutation, validateKey(source.Key)
+}
+
+// sendMutations sends one request. Unless it fails as a whole, it sets the results of its entries.
+func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part shardBatch) error {
+	mutations, size := c.prepareMutations(batch, part.entries)
+	var response protocol.WriteResponse
+	err := c.writeShard(ctx, router.Write{
+		Shard:   part.shard,
+		Method:  batch.method,
+		Bucket:  batch.bucket,
+		Timeout: c.timeout + time.Duration(size)*timeoutPerByte,
+		Size:    size,
+		Encode: func(id protocol.RequestID, fence protocol.Fence) [][]byte {
+			request := protocol.WriteRequest{ID: id, Fence: fence, Bucket: batch.bucket, Mutations: mutations}
+			return request.Encode()
+		},
+	}, &response)
+	if err != nil {
+		return err
+	}
+	if len(response.Outcomes) != 0 && len(response.Outcomes) != len(mutations) {
+		return fmt.Errorf("%w: shard %d sent %d outcomes for %d mutations", ErrUnknownOutcome, part.shard, len(response.Outcomes), len(mutations))
+	}
+	for index, entry := range part.entries {
+		result := &batch.results[entry.index]
+		if result.Err = nil; len(response.Outcomes) > 0 {
+			result.Err = convertWriteOutcome(response.Outcomes[index])
+		}
+		if result.Err == nil {
+			result.Info.Size, result.Info.MD5 = mutations[index].Info.Size, mutations[index].Info.MD5
+			result.Info.ModifiedAt, result.Info.Attributes = convertTime(response.ModifiedAt), batch.tiles[entry.index].Attributes
+		}
+	}
+	return nil
+}
+
+// prepareMutations returns the mutations of entries with their checksums, and their total size.
+func (c *Client) prepareMutations(batch *mutationBatch, entries []batchEntry) ([]protocol.Mutation, int) {
+	mutations, size := make([]protocol.Mutation, len(entries)), 0
+	for index, entry := range entries {
+		mutations[index] = batch.mutations[entry.index]
+		size += len(mutations[index].Data)
+	}
+	sched.RunLimited(c.scheduler, len(entries), min(size/checksumTaskBytes, maxChecksumTaskCount), func(index int) {
+		mutation := &mutations[index]
+		if mutation.Kind != protocol.MutationPut {
+			return
+		}
+		mutation.Info.Checksum = wire.Checksum(mutation.Data)
+		if known := batch.tiles[entries[index].index].MD5; known != nil {
+			mutation.Info.MD5 = *known
+		} else {
+			mutation.Info.MD5 = md5.Sum(mutation.Data)
+		}
+	})
+	return mutations, size
+}
+
+func convertWriteOutcome(outcome protocol.Outcome) error {
+	switch outcome {
+	case protocol.OutcomeOK:
+		return nil
+	case protocol.OutcomeNotFound:
+		return ErrNotFound
+	case protocol.OutcomeConditionFailed:
+		return ErrConditionFailed
+	default:
+		return fmt.Errorf("%w: unexpected outcome %d", ErrUnknownOutcome, outcome)
+	}
+}

@@ -1,0 +1,222 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/wire"
+)
+
+const (
+	minBackoff = 500 * time.Microsecond
+	maxBackoff = 50 * time.Millisecond
+	// mapRefreshDelay is how long a request fails before it suspects the map.
+	mapRefreshDelay = 300 * time.Millisecond
+	// denialQuorum is the number of nodes that must reject a credential. Fewer may have an old map.
+	denialQuorum = clustermap.VoterCount/2 + 1
+)
+
+// request is the retry state of one call or write.
+type request struct {
+	router    *Router
+	ctx       context.Context
+	shardID   clustermap.ShardID
+	shard     *shardState
+	startedAt time.Duration
+	timeout   time.Duration
+
+	hasStarted bool
+	// delay precedes the next attempt, and backoff is the upper bound of the last delay.
+	delay, backoff time.Duration
+	// requiresPing restricts attempts to the nodes that have recently answered a ping.
+	requiresPing  bool
+	wasRedirected bool
+	nextNodeIndex int
+	denyingNodes  []clustermap.NodeID
+	// lastFailure is the cause that a timeout reports.
+	lastFailure protocol.Header
+}
+
+// result is the outcome of one attempt. Transport errors are mapped to statuses.
+type result struct {
+	protocol.Header
+	reader *wire.Reader
+}
+
+func (r *result) getError() error { return &protocol.Error{Status: r.Status, Message: r.Message} }
+
+func (r *Router) newRequest(ctx context.Context, shard clustermap.ShardID, timeout time.Duration) request {
+	return request{router: r, ctx: ctx, shardID: shard, shard: r.getShardState(shard), startedAt: r.scheduler.Now(), timeout: timeout}
+}
+
+func (r *request) getRemainingTime() time.Duration {
+	return r.timeout - (r.router.scheduler.Now() - r.startedAt)
+}
+
+func (r *request) increaseBackoff() {
+	r.backoff = min(max(2*r.backoff, minBackoff), maxBackoff)
+	r.delay = r.backoff/2 + time.Duration(r.router.scheduler.Random()%uint64(r.backoff/2))
+}
+
+// waitForNode waits out the backoff, and returns the node for the next attempt.
+func (r *request) waitForNode() (*clustermap.Node, error) {
+	for {
+		if r.delay > 0 {
+			if r.timeout-r.getRemainingTime() > mapRefreshDelay && r.lastFailure.Status != protocol.StatusOverloaded {
+				r.router.startMapRefresh()
+			}
+			r.router.scheduler.NewSignal().Wait(r.ctx, min(r.delay, r.getRemainingTime()))
+			r.delay = 0
+		}
+		if err := r.ctx.Err(); err != nil {
+			return nil, err
+		}
+		if r.hasStarted && r.getRemainingTime() <= 0 {
+			return nil, r.getTimeoutError()
+		}
+		r.hasStarted = true
+		if node := r.chooseNode(r.router.maps.GetMap()); node != nil {
+			return node, nil
+		}
+		r.increaseBackoff()
+	}
+}
+
+func (r *request) getTimeoutError() error {
+	status, cause := protocol.StatusUnavailable, r.lastFailure.Message
+	if r.lastFailure.Status == protocol.StatusOverloaded {
+		status = protocol.StatusOverloaded
+	}
+	if cause == "" {
+		cause = "no leader is reachable"
+	}
+	return protocol.NewError(status, "shard %d did not serve the request within %v: %s", r.shardID, r.timeout, cause)
+}
+
+// chooseNode returns the cached leader if it is eligible, else the next eligible replica, or nil.
+func (r *request) chooseNode(clusterMap *clustermap.Map) *clustermap.Node {
+	if clusterMap == nil {
+		return nil
+	}
+	r.router.mutex.Lock()
+	defer r.router.mutex.Unlock()
+	if leader := clusterMap.GetNode(r.shard.leader); leader != nil && r.checkEligibility(leader) {
+		return leader
+	}
+	shard := clusterMap.GetShard(r.shardID)
+	if shard == nil {
+		return nil
+	}
+	var chosen *clustermap.Node
+	firstIndex := r.nextNodeIndex
+	for offset := range shard.Nodes {
+		node := clusterMap.GetNode(shard.Nodes[(firstIndex+offset)%len(shard.Nodes)])
+		if node == nil {
+			continue
+		}
+		r.requiresPing = r.requiresPing || node.State != clustermap.NodeUp
+		if r.checkEligibility(node) && chosen == nil {
+			chosen, r.nextNodeIndex = node, firstIndex+offset+1
+			if !r.requiresPing {
+				break
+			}
+		}
+	}
+	return chosen
+}
+
+// checkEligibility reports whether node may get the next attempt, and pings it if it may not.
+// It requires the router's mutex.
+func (r *request) checkEligibility(node *clustermap.Node) bool {
+	state := r.router.getNodeState(node.ID)
+	if !state.isSuspect && (!r.requiresPing || r.router.scheduler.Now() < state.responsiveUntil) {
+		return true
+	}
+	r.requiresPing = true
+	r.router.startPing(node)
+	return false
+}
+
+// send makes one attempt, updates the caches and sets the delay before the next one. After an
+// error the request cannot be retried, and the handler may have run.
+func (r *request) send(node *clustermap.Node, method rpc.Method, timeout time.Duration, body [][]byte) (result, error) {
+	response, err := r.router.transport.Call(r.ctx, node.Address, method, timeout, body...)
+	if err != nil {
+		header, err := r.classifyError(node.ID, err)
+		r.lastFailure = header
+		r.increaseBackoff()
+		return result{Header: header}, err
+	}
+	reader := wire.NewReader(response)
+	header := protocol.ReadHeader(reader)
+	if reader.Err() != nil {
+		return result{}, rpc.RemoteError(fmt.Sprintf("node %d sent a malformed response header", node.ID))
+	}
+	r.recordResponse(node.ID, header)
+	if isRetryable(header.Status) {
+		r.lastFailure = header
+		// Two consecutive redirects may be a cycle of old hints, so the second one is delayed.
+		r.wasRedirected = !r.wasRedirected && header.Leader != 0 && header.Leader != node.ID
+		if !r.wasRedirected {
+			r.increaseBackoff()
+		}
+	}
+	return result{header, reader}, nil
+}
+
+func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Header, error) {
+	header := protocol.Header{Message: fmt.Sprintf("node %d: %v", node, err)}
+	switch {
+	case errors.Is(err, rpc.ErrOverloaded):
+		header.Status = protocol.StatusOverloaded
+		return header, nil
+	case errors.Is(err, rpc.ErrDenied):
+		if !slices.Contains(r.denyingNodes, node) {
+			r.denyingNodes = append(r.denyingNodes, node)
+		}
+		header.Status = protocol.StatusUnavailable
+		if len(r.denyingNodes) >= denialQuorum {
+			header.Status = protocol.StatusDenied
+		}
+	case errors.Is(err, rpc.ErrNotSent):
+		header.Status = protocol.StatusUnavailable
+	case errors.Is(err, rpc.ErrConnectionLost), errors.Is(err, rpc.ErrTimeout):
+		header.Status = protocol.StatusInterrupted
+	default:
+		return header, err
+	}
+	r.requiresPing = true
+	r.router.mutex.Lock()
+	defer r.router.mutex.Unlock()
+	r.router.getNodeState(node).isSuspect = true
+	if r.shard.leader == node {
+		r.shard.leader, r.shard.isLeaderConfirmed = 0, false
+	}
+	return header, nil
+}
+
+func (r *request) recordResponse(node clustermap.NodeID, header protocol.Header) {
+	now := r.router.scheduler.Now()
+	r.router.mutex.Lock()
+	defer r.router.mutex.Unlock()
+	shard := r.shard
+	if header.Fence != (protocol.Fence{}) && !header.Fence.IsBefore(shard.fence) {
+		shard.fence, shard.fenceReceivedAt = header.Fence, now
+	}
+	switch {
+	case !isRetryable(header.Status), header.Status == protocol.StatusOverloaded:
+		shard.leader, shard.isLeaderConfirmed = node, true
+	case header.Leader != 0 && header.Leader != node:
+		if header.Leader != shard.leader {
+			shard.leader, shard.isLeaderConfirmed = header.Leader, false
+		}
+	case shard.leader == node:
+		shard.leader, shard.isLeaderConfirmed = 0, false
+	}
+}

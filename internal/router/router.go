@@ -1,0 +1,172 @@
+// Package router sends requests to shard leaders. It caches each shard's leader and latest fence,
+// retries across failovers, and tracks whether a write may have been applied.
+//
+// A node that fails a request is suspect, and gets no request until it answers a ping. A request
+// that meets a suspect node pings the shard's other nodes in parallel and continues only with
+// those that answer. Any number of silent nodes therefore costs it one rpc.SilenceTimeout.
+package router
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// DefaultTimeout is the usual time for which a request is retried. It covers several elections.
+	DefaultTimeout = 5 * time.Second
+
+	pingInterval       = 25 * time.Millisecond
+	pingValidity       = 250 * time.Millisecond
+	mapRefreshInterval = time.Second
+)
+
+// Router is safe for concurrent use.
+type Router struct {
+	scheduler sched.Scheduler
+	transport rpc.Transport
+	maps      clustermap.Source
+
+	mutex           sync.Mutex
+	shards          map[clustermap.ShardID]*shardState
+	nodes           map[clustermap.NodeID]*nodeState
+	isRefreshingMap bool
+	nextMapRefresh  time.Duration
+}
+
+type shardState struct {
+	leader clustermap.NodeID
+	// isLeaderConfirmed is false if leader is only another node's hint.
+	isLeaderConfirmed bool
+	fence             protocol.Fence
+	fenceReceivedAt   time.Duration
+}
+
+type nodeState struct {
+	isSuspect bool
+	isPinging bool
+	nextPing  time.Duration
+	// responsiveUntil is when the node's last answer to a ping expires.
+	responsiveUntil time.Duration
+}
+
+// New returns a Router with empty caches.
+func New(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source) *Router {
+	return &Router{
+		scheduler: scheduler,
+		transport: transport,
+		maps:      maps,
+		shards:    map[clustermap.ShardID]*shardState{},
+		nodes:     map[clustermap.NodeID]*nodeState{},
+	}
+}
+
+// Call sends an idempotent request to the leader of shard, and retries until timeout. It prepends
+// the shard's ID to body, and returns a reader that is positioned after the protocol.Header.
+//
+// The error is that of ctx, an rpc.RemoteError, or a *protocol.Error. After the timeout its status
+// is StatusInterrupted if an attempt may have run, and else StatusUnavailable or StatusOverloaded.
+func (r *Router) Call(ctx context.Context, shard clustermap.ShardID, method rpc.Method, timeout time.Duration, body ...[]byte) (*wire.Reader, error) {
+	request := r.newRequest(ctx, shard, timeout)
+	body = prependShardID(shard, body)
+	isAmbiguous := false
+	for {
+		node, err := request.waitForNode()
+		if err != nil {
+			var failure *protocol.Error
+			if isAmbiguous && errors.As(err, &failure) && failure.Status == protocol.StatusUnavailable {
+				failure.Status = protocol.StatusInterrupted
+			}
+			return nil, err
+		}
+		result, err := request.send(node, method, max(request.getRemainingTime(), time.Millisecond), body)
+		switch {
+		case err != nil:
+			return nil, err
+		case result.Status == protocol.StatusOK:
+			return result.reader, nil
+		case !isRetryable(result.Status):
+			return nil, result.getError()
+		}
+		isAmbiguous = isAmbiguous || result.Status == protocol.StatusInterrupted
+	}
+}
+
+func prependShardID(shard clustermap.ShardID, body [][]byte) [][]byte {
+	return append(append(make([][]byte, 0, 1+len(body)), wire.AppendUvarint(nil, shard)), body...)
+}
+
+func isRetryable(status protocol.Status) bool {
+	switch status {
+	case protocol.StatusNotLeader, protocol.StatusInterrupted, protocol.StatusOverloaded, protocol.StatusUnavailable:
+		return true
+	default:
+		return false
+	}
+}
+
+func (r *Router) getShardState(id clustermap.ShardID) *shardState {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := r.shards[id]
+	if state == nil {
+		state = &shardState{}
+		r.shards[id] = state
+	}
+	return state
+}
+
+// getNodeState requires r.mutex.
+func (r *Router) getNodeState(id clustermap.NodeID) *nodeState {
+	state := r.nodes[id]
+	if state == nil {
+		state = &nodeState{}
+		r.nodes[id] = state
+	}
+	return state
+}
+
+// startPing pings node in the background, unless a ping is running or recent. It requires r.mutex.
+func (r *Router) startPing(node *clustermap.Node) {
+	state := r.getNodeState(node.ID)
+	if state.isPinging || r.scheduler.Now() < state.nextPing {
+		return
+	}
+	state.isPinging = true
+	r.scheduler.Go(func() {
+		_, err := r.transport.Call(context.Background(), node.Address, rpc.MethodPing, 2*rpc.SilenceTimeout)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		state.isPinging = false
+		state.isSuspect = err != nil && !errors.Is(err, rpc.ErrOverloaded) && !errors.Is(err, rpc.ErrDenied)
+		if now := r.scheduler.Now(); state.isSuspect {
+			state.nextPing = now + pingInterval
+		} else {
+			state.responsiveUntil = now + pingValidity
+		}
+	})
+}
+
+// startMapRefresh refreshes the map in the background, because the control group may be down
+// while the shard is not.
+func (r *Router) startMapRefresh() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRefreshingMap || r.scheduler.Now() < r.nextMapRefresh {
+		return
+	}
+	r.isRefreshingMap = true
+	r.scheduler.Go(func() {
+		_, _ = r.maps.RefreshMap(context.Background()) // Requests report their own timeouts.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.isRefreshingMap, r.nextMapRefresh = false, r.scheduler.Now()+mapRefreshInterval
+	})
+}

@@ -1,0 +1,187 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// A write of largeWriteSize is sent only to a confirmed leader, and with a fence of at most
+	// maxLargeWriteFenceAge, because an empty write costs less than sending its body twice.
+	largeWriteSize        = 256 << 10
+	maxLargeWriteFenceAge = time.Second
+	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
+	resendTimePerByte = 10 * time.Nanosecond
+)
+
+// ErrUnknownOutcome means that a write may have been applied, or may still be. Its fence keeps it
+// from replacing the effect of any write that starts later.
+var ErrUnknownOutcome = errors.New("outcome of the write is unknown")
+
+type callerCheckKey struct{}
+
+// WithCallerCheck returns a context whose writes call isWaiting after they choose a fence and
+// before they first send it. If it returns false, the write fails with context.Canceled.
+func WithCallerCheck(ctx context.Context, isWaiting func() bool) context.Context {
+	return context.WithValue(ctx, callerCheckKey{}, isWaiting)
+}
+
+func checkCaller(ctx context.Context) error {
+	if isWaiting, ok := ctx.Value(callerCheckKey{}).(func() bool); ok && !isWaiting() {
+		return context.Canceled
+	}
+	return ctx.Err()
+}
+
+// NewRequestID returns a random ID.
+func NewRequestID(scheduler sched.Scheduler) protocol.RequestID {
+	var id protocol.RequestID
+	wire.AppendUint64(wire.AppendUint64(id[:0], scheduler.Random()), scheduler.Random())
+	return id
+}
+
+// Write is a fenced, deduplicated request.
+type Write struct {
+	Shard   clustermap.ShardID
+	Method  rpc.Method
+	Bucket  string
+	Timeout time.Duration
+	// Size is the approximate length of the body.
+	Size int
+	// Encode returns a new body with the given ID and fence.
+	Encode func(id protocol.RequestID, fence protocol.Fence) [][]byte
+}
+
+// Write applies write at most once, and returns a reader that is positioned after the header.
+//
+// If the error matches ErrUnknownOutcome, it may also match the error of ctx. Any other error is
+// that of ctx or a *protocol.Error, and means that the write has no effect. No attempt starts
+// after write.Timeout; the last one may take half as long again.
+func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
+	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
+	reader, err := state.run()
+	switch {
+	case err == nil, !state.isAmbiguous:
+		return reader, err
+	case ctx.Err() != nil:
+		return nil, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())
+	default:
+		// The cause is not wrapped, so that it cannot be mistaken for a refusal.
+		return nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+	}
+}
+
+type writeState struct {
+	request
+	write Write
+	id    protocol.RequestID
+	fence protocol.Fence
+	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
+	isAmbiguous bool
+}
+
+func (w *writeState) run() (*wire.Reader, error) {
+	var body [][]byte
+	hasJustFetched := false
+	for {
+		node, err := w.waitForNode()
+		if err != nil {
+			return nil, err
+		}
+		fence, isFresh := w.getCachedFence(node.ID)
+		needsFence := !w.isAmbiguous && fence == (protocol.Fence{})
+		if needsFence || (w.write.Size >= largeWriteSize && !isFresh && !hasJustFetched) {
+			if hasJustFetched, err = w.fetchFence(node); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		hasJustFetched = false
+		if !w.isAmbiguous && fence != w.fence {
+			// The order matters: any write that the caller starts after giving up is after fence.
+			if err := checkCaller(w.ctx); err != nil {
+				return nil, err
+			}
+			w.fence, body = fence, prependShardID(w.shardID, w.write.Encode(w.id, fence))
+		}
+		// A short last attempt would time out, and turn a refusal into an unknown outcome.
+		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), w.timeout/2), body)
+		switch {
+		case err != nil:
+			w.isAmbiguous = true
+			return nil, err
+		case result.Status == protocol.StatusOK:
+			return result.reader, nil
+		case result.Status == protocol.StatusInterrupted:
+			w.isAmbiguous = true
+		case result.Status == protocol.StatusOverloaded:
+			w.delay += time.Duration(w.write.Size) * resendTimePerByte
+		case isFenceRejection(result.Status):
+			if err := w.handleFenceRejection(result.Header); err != nil {
+				return nil, err
+			}
+		case !isRetryable(result.Status):
+			return nil, result.getError()
+		}
+	}
+}
+
+func isFenceRejection(status protocol.Status) bool {
+	return status == protocol.StatusStaleFence || status == protocol.StatusFenceExpired
+}
+
+// getCachedFence also reports whether the fence is recent and node is the confirmed leader.
+func (w *writeState) getCachedFence(node clustermap.NodeID) (fence protocol.Fence, isFresh bool) {
+	w.router.mutex.Lock()
+	defer w.router.mutex.Unlock()
+	shard := w.shard
+	isRecent := w.router.scheduler.Now()-shard.fenceReceivedAt < maxLargeWriteFenceAge
+	return shard.fence, isRecent && shard.leader == node && shard.isLeaderConfirmed
+}
+
+// fetchFence sends an empty write, and reports whether node answered it as the leader.
+func (w *writeState) fetchFence(node *clustermap.Node) (bool, error) {
+	empty := protocol.WriteRequest{ID: NewRequestID(w.router.scheduler), Bucket: w.write.Bucket}
+	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, empty.Encode()))
+	switch {
+	case err != nil:
+		return false, err
+	case isRetryable(result.Status):
+		return false, nil
+	case result.Status != protocol.StatusOK && !isFenceRejection(result.Status):
+		return false, result.getError()
+	case result.Fence == (protocol.Fence{}):
+		w.increaseBackoff()
+		return false, nil
+	default:
+		return true, nil
+	}
+}
+
+func (w *writeState) handleFenceRejection(header protocol.Header) error {
+	if header.Fence != (protocol.Fence{}) && header.Fence.Term < w.fence.Term {
+		// A deposed leader knows nothing about the attempts in a later term.
+		w.router.mutex.Lock()
+		defer w.router.mutex.Unlock()
+		*w.shard = shardState{}
+		w.increaseBackoff()
+		return nil
+	}
+	if w.isAmbiguous && header.Status == protocol.StatusFenceExpired {
+		return protocol.NewError(header.Status, "the leader of shard %d has no record of the interrupted attempt", w.shardID)
+	}
+	w.isAmbiguous = false
+	w.lastFailure = protocol.Header{Status: protocol.StatusOverloaded, Message: "concurrent writes kept changing the same keys"}
+	if !w.fence.IsBefore(header.Fence) {
+		w.increaseBackoff()
+	}
+	return nil
+}
