@@ -1,0 +1,124 @@
+package s3
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sigv4"
+)
+
+const (
+	refreshInterval = 100 * time.Millisecond
+	refreshTimeout  = 2 * time.Second
+)
+
+var (
+	errUnknownAccessKey       = newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist")
+	errCredentialsUnavailable = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the access key is not cached and the control group is unreachable")
+)
+
+// credentialSource finds credentials in the cluster map.
+type credentialSource struct {
+	maps clustermap.Source
+
+	// mutex is held during a refresh.
+	mutex        sync.Mutex
+	refreshedAt  time.Time
+	refreshedMap *clustermap.Map
+}
+
+// findCredential reports an access key as unknown only after a refresh that started after the call.
+func (c *credentialSource) findCredential(accessKey string) (clustermap.Credential, error) {
+	if cached := c.maps.GetMap(); cached != nil {
+		if credential, isKnown := cached.Credentials[accessKey]; isKnown {
+			return credential, nil
+		}
+	}
+	refreshed := c.refreshMap()
+	if refreshed == nil {
+		return clustermap.Credential{}, errCredentialsUnavailable
+	}
+	credential, isKnown := refreshed.Credentials[accessKey]
+	if !isKnown {
+		return credential, errUnknownAccessKey
+	}
+	return credential, nil
+}
+
+// refreshMap returns a current map, or nil. Concurrent callers share a refresh, and refreshes
+// start at least refreshInterval apart.
+func (c *credentialSource) refreshMap() *clustermap.Map {
+	calledAt := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.refreshedAt.After(calledAt) {
+		return c.refreshedMap
+	}
+	time.Sleep(time.Until(c.refreshedAt.Add(refreshInterval)))
+	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
+	defer cancel()
+	c.refreshedAt, c.refreshedMap = time.Now(), nil
+	if refreshed, err := c.maps.RefreshMap(ctx); err == nil {
+		c.refreshedMap = refreshed
+	}
+	return c.refreshedMap
+}
+
+// authenticate verifies the signature or the token, and sets r.scope.
+func (r *request) authenticate() (err error) {
+	if text, hasToken := r.Query.Lookup(TokenParameter); hasToken {
+		r.authorization = sigv4.Authorization{PayloadHash: sigv4.UnsignedPayload}
+		return r.authenticateToken(text)
+	}
+	if r.authorization, err = sigv4.ParseAuthorization(&r.Request, time.Now()); err != nil {
+		return err
+	}
+	if r.scope, err = r.server.credentials.findCredential(r.authorization.AccessKey); err != nil {
+		return err
+	}
+	if err = r.connection.verifier.Verify(&r.Request, &r.authorization, r.scope.SecretKey); err != nil {
+		return err
+	}
+	// A presigner moves x-amz headers into the query, where the signature covers them.
+	for _, parameter := range r.Query {
+		if !isHeaderParameter(parameter.Name) {
+			continue
+		}
+		if name := strings.ToLower(parameter.Name); !r.Headers.Has(name) {
+			r.Headers = append(r.Headers, sigv4.Field{Name: name, Value: parameter.Value})
+		}
+	}
+	return nil
+}
+
+func isHeaderParameter(name string) bool {
+	const prefix = "x-amz-"
+	return len(name) > len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
+}
+
+// authorize checks the verb of the operation. The handlers of listings, copies and batch deletes
+// check the further keys that they access.
+func (r *request) authorize() error {
+	switch {
+	case r.operation.verb != "":
+		return r.checkScope(r.operation.verb, r.bucket, r.key)
+	case r.bucket != "" && !r.isBucketVisible(r.bucket):
+		return errOutOfScope
+	}
+	return nil
+}
+
+func (r *request) checkScope(verb clustermap.Verb, bucket, key string) error {
+	if !r.scope.Allows(verb, bucket, key) {
+		return errOutOfScope
+	}
+	return nil
+}
+
+func (r *request) isBucketVisible(bucket string) bool {
+	return r.scope.Bucket == "" || r.scope.Bucket == bucket
+}

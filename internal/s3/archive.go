@@ -1,0 +1,164 @@
+package s3
+
+import (
+	"archive/tar"
+	"bytes"
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"io"
+	"math"
+	"mime"
+	"net/http"
+	"path"
+	"strings"
+
+	"stripeseal/client"
+)
+
+const (
+	extractParameter = "extract"
+	// archiveBatchSize is the memory of the tiles of one Upload call, excluding the last tile.
+	archiveBatchSize = 32 << 20
+	// entryOverhead bounds the memory of a tile apart from its key and data.
+	entryOverhead = 512
+)
+
+// getArchiveLimit limits an archive that has a digest, because it is verified in memory before
+// any tile is stored.
+func (r *request) getArchiveLimit() int64 {
+	if r.hasDigest() {
+		return archiveBatchSize
+	}
+	return math.MaxInt64
+}
+
+// extraction is the state of one tar upload.
+type extraction struct {
+	request    *request
+	attributes client.Attributes
+
+	batch       []client.Tile
+	batchSize   int
+	storedCount int
+	storedSize  int
+}
+
+// extractArchive stores each regular file of a tar body under the request's key, which is a prefix.
+func (r *request) extractArchive() error {
+	if r.Query.Get(extractParameter) != "tar" {
+		return newNotImplemented("%s with a value other than tar", extractParameter)
+	}
+	for _, name := range []string{"if-match", "if-none-match", "if-unmodified-since", "x-amz-copy-source", "content-encoding"} {
+		if removeAWSChunked(r.Headers.Get(name)) != "" {
+			return newNotImplemented("the header %s on a tar upload", name)
+		}
+	}
+	attributes, err := r.parseAttributes()
+	if err != nil {
+		return err
+	}
+	stream, err := r.openArchive()
+	if err != nil {
+		return err
+	}
+	state := &extraction{request: r, attributes: attributes}
+	if err := state.storeEntries(tar.NewReader(stream)); err != nil {
+		return state.describeFailure(err)
+	}
+	return writeXML(r.exchange, struct {
+		XMLName   xml.Name `xml:"ExtractResult"`
+		TileCount int
+		Size      int
+	}{TileCount: state.storedCount, Size: state.storedSize})
+}
+
+// openArchive returns the tar stream, and reserves the memory of one batch.
+func (r *request) openArchive() (io.Reader, error) {
+	if !r.hasDigest() {
+		stream := cmp.Or(r.exchange.RequestBodyStream(), io.Reader(http.NoBody))
+		return stream, r.connection.reserveMemory(archiveBatchSize+r.getTileLimit(), reserveTimeout)
+	}
+	body, err := r.readBody()
+	if err != nil {
+		return nil, err
+	}
+	return bytes.NewReader(body), r.connection.reserveMemory(int64(len(body)), reserveTimeout)
+}
+
+func (e *extraction) storeEntries(archive *tar.Reader) error {
+	for {
+		e.request.extendReadDeadline(0)
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return e.storeBatch()
+		}
+		if err != nil {
+			return convertReadError(err, "InvalidArchive")
+		}
+		if header.Typeflag == tar.TypeDir || header.Typeflag == tar.TypeXGlobalHeader {
+			continue
+		}
+		if err := e.addEntry(header, archive); err != nil {
+			return err
+		}
+		if e.batchSize >= archiveBatchSize {
+			if err := e.storeBatch(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
+	name := path.Clean(header.Name)
+	tile := client.Tile{Key: e.request.key + name, Attributes: e.attributes}
+	switch limit := e.request.getTileLimit(); {
+	case header.Typeflag != tar.TypeReg:
+		return newNotImplemented("the entry %.200q is not a regular file; its type %q", name, header.Typeflag)
+	case path.IsAbs(name) || name == "." || strings.HasPrefix(name+"/", "../"):
+		return newBadRequest("InvalidArchive", "the entry %.200q is not a relative path inside the archive", name)
+	case header.Size > limit:
+		return newBadRequest("EntityTooLarge", "the entry %.200q has %d bytes; the limit is %d", name, header.Size, limit)
+	}
+	if err := checkKey(tile.Key); err != nil {
+		return err
+	}
+	if header.Size > unreservedSize {
+		e.request.extendReadDeadline(header.Size)
+	}
+	tile.Data = make([]byte, header.Size)
+	if _, err := io.ReadFull(content, tile.Data); err != nil {
+		return convertReadError(err, "InvalidArchive")
+	}
+	tile.Attributes.ContentType = mime.TypeByExtension(path.Ext(name))
+	e.batchSize += len(tile.Key) + len(tile.Data) + entryOverhead
+	e.batch = append(e.batch, tile)
+	return nil
+}
+
+func (e *extraction) storeBatch() error {
+	var failure error
+	for index, result := range e.request.server.store.Upload(e.request.connection.ctx, e.request.bucket, e.batch) {
+		if result.Err == nil {
+			e.storedCount++
+			e.storedSize += len(e.batch[index].Data)
+		} else if failure == nil || errors.Is(result.Err, client.ErrUnknownOutcome) {
+			failure = result.Err
+		}
+	}
+	// The client may retain the batch, so the next one is a new slice.
+	e.batch, e.batchSize = nil, 0
+	return failure
+}
+
+// describeFailure adds the number of stored tiles to err. 503 means that a request had no effect,
+// so a refusal after a stored tile becomes 500.
+func (e *extraction) describeFailure(err error) error {
+	failure := convertError(err)
+	status, code := failure.Status, failure.Code
+	if status == http.StatusServiceUnavailable && e.storedCount > 0 {
+		status, code = http.StatusInternalServerError, "InternalError"
+	}
+	return newError(status, code, "%s (%d tiles of the archive were stored)", failure.Message, e.storedCount)
+}

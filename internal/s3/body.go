@@ -1,0 +1,202 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/md5"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"stripeseal/internal/sigv4"
+)
+
+const (
+	// chunkedLength is fasthttp's content length of a body with Transfer-Encoding: chunked.
+	chunkedLength = -1
+	// minTransferRate is the slowest accepted upload, in bytes a second after Config.Timeout.
+	minTransferRate = 32 << 10
+	reserveTimeout  = 5 * time.Second
+)
+
+// bodyDescription is what the headers declare about the request body.
+type bodyDescription struct {
+	// size is the decoded size, or chunkedLength if it is not declared.
+	size  int64
+	limit int64
+	// contentMD5 and checksumText are the expected digests in base64, or empty.
+	contentMD5   string
+	checksumText string
+	algorithm    *checksumAlgorithm
+	// hasTrailer means that checksumText follows the body.
+	hasTrailer bool
+
+	// checksum is set by readBody, if there is an algorithm.
+	checksum []byte
+	// md5 is set by readBody. It is a separate allocation because the client may retain it.
+	md5 *[md5.Size]byte
+}
+
+// prepareBody sets r.body, and refuses a body that is declared to exceed the operation's limit.
+func (r *request) prepareBody() error {
+	if r.operation.getBodyLimit == nil {
+		return nil
+	}
+	r.body = bodyDescription{size: int64(r.exchange.Request.Header.ContentLength())}
+	switch payloadHash := r.authorization.PayloadHash; {
+	case r.authorization.IsChunked():
+		size, err := strconv.ParseUint(r.Headers.Get("x-amz-decoded-content-length"), 10, 63)
+		if err != nil {
+			return newError(http.StatusLengthRequired, "MissingContentLength", "an aws-chunked body needs x-amz-decoded-content-length")
+		}
+		r.body.size = int64(size)
+	case payloadHash != sigv4.UnsignedPayload && len(payloadHash) != hex.EncodedLen(sha256.Size):
+		return newBadRequest("InvalidArgument", "x-amz-content-sha256 is neither a SHA-256 nor a supported payload mode")
+	case r.Headers.Has("x-amz-decoded-content-length") && strings.Contains(r.Headers.Get("content-encoding"), awsChunked):
+		return newBadRequest("InvalidRequest", "an aws-chunked body needs a STREAMING value in x-amz-content-sha256")
+	}
+	if err := r.parseDigests(); err != nil {
+		return err
+	}
+	if r.body.limit = r.operation.getBodyLimit(r); r.body.size > r.body.limit {
+		return newBadRequest("EntityTooLarge", "the body has %d bytes; the limit is %d", r.body.size, r.body.limit)
+	}
+	return nil
+}
+
+func (r *request) parseDigests() (err error) {
+	for _, header := range r.Headers {
+		name, hasTrailer := header.Name, header.Name == "x-amz-trailer"
+		if hasTrailer {
+			name = strings.ToLower(header.Value)
+		}
+		algorithmName, isChecksum := strings.CutPrefix(name, checksumHeaderPrefix)
+		switch {
+		case header.Name == "content-md5":
+			if digest, err := base64.StdEncoding.DecodeString(header.Value); err != nil || len(digest) != md5.Size {
+				return newBadRequest("InvalidDigest", "Content-MD5 is not an MD5 in base64")
+			}
+			r.body.contentMD5 = header.Value
+		case hasTrailer && (!isChecksum || !r.authorization.IsChunked()):
+			return newBadRequest("InvalidRequest", "x-amz-trailer must name a checksum of an aws-chunked body")
+		case !isChecksum || !hasTrailer && (algorithmName == "algorithm" || algorithmName == "mode" || algorithmName == "type"):
+		case r.body.algorithm != nil:
+			return newBadRequest("InvalidRequest", "the request has more than one x-amz-checksum")
+		default:
+			if r.body.algorithm, err = findChecksumAlgorithm(algorithmName); err != nil {
+				return err
+			}
+			r.body.checksumText, r.body.hasTrailer = header.Value, hasTrailer
+		}
+	}
+	return nil
+}
+
+// hasDigest reports whether the body can be verified only at its end.
+func (r *request) hasDigest() bool {
+	return r.authorization.PayloadHash != sigv4.UnsignedPayload || r.body.contentMD5 != "" || r.body.algorithm != nil
+}
+
+// readBody returns the decoded body in a new buffer, after verifying every digest of the request.
+func (r *request) readBody() ([]byte, error) {
+	data, err := r.readEncodedBody()
+	if err != nil {
+		return nil, err
+	}
+	if r.authorization.IsChunked() {
+		if data, err = r.decodeChunks(data); err != nil {
+			return nil, err
+		}
+	} else if r.authorization.PayloadHash != sigv4.UnsignedPayload {
+		digest := sha256.Sum256(data)
+		r.scratch = hex.AppendEncode(r.scratch[:0], digest[:])
+		if !strings.EqualFold(string(r.scratch), r.authorization.PayloadHash) {
+			return nil, newBadRequest("XAmzContentSHA256Mismatch", "the SHA-256 of the body differs from x-amz-content-sha256")
+		}
+	}
+	r.body.md5 = new(md5.Sum(data))
+	if r.body.contentMD5 != "" && !r.matchesBase64(r.body.md5[:], r.body.contentMD5) {
+		return nil, newBadRequest("BadDigest", "the MD5 of the body differs from Content-MD5")
+	}
+	if r.body.algorithm != nil {
+		r.body.checksum = r.body.algorithm.compute(data)
+		if !r.matchesBase64(r.body.checksum, r.body.checksumText) {
+			return nil, newBadRequest("BadDigest", "the %s of the body differs from %s", r.body.algorithm.name, r.body.algorithm.header)
+		}
+	}
+	return data, nil
+}
+
+func (r *request) matchesBase64(digest []byte, text string) bool {
+	r.scratch = base64.StdEncoding.AppendEncode(r.scratch[:0], digest)
+	return string(r.scratch) == text
+}
+
+func (r *request) decodeChunks(encoded []byte) ([]byte, error) {
+	data, trailers, err := r.connection.verifier.DecodeChunks(&r.authorization, encoded)
+	switch {
+	case err != nil:
+		return nil, err
+	case int64(len(data)) != r.body.size:
+		return nil, newBadRequest("IncompleteBody", "the body has %d bytes, but x-amz-decoded-content-length is %d", len(data), r.body.size)
+	case r.body.hasTrailer && len(trailers) == 1 && trailers[0].Name == r.body.algorithm.header:
+		r.body.checksumText = trailers[0].Value
+	case r.body.hasTrailer || len(trailers) > 0:
+		return nil, newBadRequest("MalformedTrailerError", "the trailers differ from x-amz-trailer")
+	}
+	return data, nil
+}
+
+// readEncodedBody reads the body as it was sent, apart from HTTP chunking.
+func (r *request) readEncodedBody() ([]byte, error) {
+	limit, capacity := r.body.limit, int64(0)
+	if r.authorization.IsChunked() {
+		// Signed chunks of 8 KiB, the minimum of S3, add 1.1%.
+		limit, capacity = r.body.size+r.body.size/8+4096, r.body.size+r.body.size/64+1024
+	}
+	size := int64(r.exchange.Request.Header.ContentLength())
+	if size > limit {
+		return nil, newBadRequest("EntityTooLarge", "the encoded body has %d bytes; the limit is %d", size, limit)
+	}
+	if size != chunkedLength {
+		limit = size
+	}
+	if limit == 0 {
+		return nil, nil
+	}
+	if err := r.connection.reserveMemory(limit, reserveTimeout); err != nil {
+		return nil, err
+	}
+	if limit > unreservedSize {
+		r.extendReadDeadline(limit)
+	}
+
+	var data []byte
+	var err error
+	if stream := r.exchange.RequestBodyStream(); size == chunkedLength {
+		buffer := bytes.NewBuffer(make([]byte, 0, capacity))
+		_, err = buffer.ReadFrom(io.LimitReader(stream, limit+1))
+		data = buffer.Bytes()
+	} else {
+		data = make([]byte, size)
+		_, err = io.ReadFull(stream, data)
+	}
+	switch {
+	case err != nil:
+		return nil, convertReadError(err, "IncompleteBody")
+	case int64(len(data)) > limit:
+		return nil, newBadRequest("EntityTooLarge", "the body exceeds %d bytes", limit)
+	}
+	r.connection.hasUnreadBody = false
+	return data, nil
+}
+
+// extendReadDeadline allows the time to receive size further bytes.
+func (r *request) extendReadDeadline(size int64) {
+	// The call fails only on a closed connection, on which the next read fails too.
+	_ = r.connection.SetReadDeadline(time.Now().Add(r.server.config.Timeout + time.Duration(size/minTransferRate)*time.Second))
+}

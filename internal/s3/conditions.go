@@ -1,0 +1,110 @@
+package s3
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+
+	"stripeseal/client"
+)
+
+// readConditions holds the values of the conditional headers of a read.
+type readConditions struct {
+	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
+}
+
+// evaluate returns 200, 304 or 412, with the precedence of RFC 9110, section 13.2.2.
+func (c readConditions) evaluate(info *client.Info) int {
+	if c.ifMatch != "" {
+		if !matchesETag(c.ifMatch, info) {
+			return http.StatusPreconditionFailed
+		}
+	} else if isModified, isValid := isModifiedSince(c.ifUnmodifiedSince, info); isValid && isModified {
+		return http.StatusPreconditionFailed
+	}
+	if c.ifNoneMatch != "" {
+		if matchesETag(strings.ReplaceAll(c.ifNoneMatch, "W/", ""), info) {
+			return http.StatusNotModified
+		}
+	} else if isModified, isValid := isModifiedSince(c.ifModifiedSince, info); isValid && !isModified {
+		return http.StatusNotModified
+	}
+	return http.StatusOK
+}
+
+func matchesETag(list string, info *client.Info) bool {
+	for text := range strings.SplitSeq(list, ",") {
+		if digest, isValid := parseETag(text); isValid && digest == info.MD5 {
+			return true
+		}
+	}
+	return list == "*"
+}
+
+func isModifiedSince(date string, info *client.Info) (isModified, isValid bool) {
+	if date == "" {
+		return false, false
+	}
+	limit, err := http.ParseTime(date)
+	return info.ModifiedAt.Unix() > limit.Unix(), err == nil
+}
+
+// parseWriteCondition returns the precondition of a put, a copy or a delete.
+func (r *request) parseWriteCondition() (client.Condition, error) {
+	condition, err := parseIfMatch(r.Headers.Get("if-match"))
+	switch ifNoneMatch := r.Headers.Get("if-none-match"); {
+	case r.Headers.Has("if-unmodified-since"):
+		return condition, newNotImplemented("If-Unmodified-Since on a write")
+	case ifNoneMatch == "*" && r.Method == http.MethodPut:
+		condition.IfAbsent = true
+	case ifNoneMatch != "":
+		return condition, newNotImplemented("If-None-Match on a write, other than * on a PUT,")
+	}
+	return condition, err
+}
+
+func parseIfMatch(text string) (client.Condition, error) {
+	if text == "" {
+		return client.Condition{}, nil
+	}
+	if text == "*" || strings.Contains(text, ",") {
+		return client.Condition{}, newNotImplemented("If-Match on a write, other than one ETag,")
+	}
+	digest, isValid := parseETag(text)
+	if !isValid {
+		return client.Condition{}, errPreconditionFailed
+	}
+	return client.Condition{IfMD5: &digest}, nil
+}
+
+// parseRange applies a Range header to a tile of size bytes. It returns 206 and the selected
+// bytes, 416, or 200 and all bytes if the header is absent, malformed or has several ranges.
+func parseRange(header string, size int) (start, end, status int) {
+	specification, isBytes := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, hasSeparator := strings.Cut(specification, "-")
+	if !isBytes || !hasSeparator {
+		return 0, size, http.StatusOK
+	}
+	first, hasFirst := parseOffset(firstText, size)
+	last, hasLast := parseOffset(lastText, size)
+	switch {
+	case firstText == "" && hasLast:
+		start, end = size-last, size
+	case hasFirst && lastText == "":
+		start, end = first, size
+	case hasFirst && hasLast && first <= last:
+		start, end = first, min(last+1, size)
+	default:
+		return 0, size, http.StatusOK
+	}
+	if start == end {
+		return 0, 0, http.StatusRequestedRangeNotSatisfiable
+	}
+	return start, end, http.StatusPartialContent
+}
+
+// parseOffset parses a decimal number and clamps it to size.
+func parseOffset(text string, size int) (offset int, isValid bool) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	return int(min(value, uint64(size))), err == nil
+}

@@ -1,0 +1,103 @@
+package s3
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"stripeseal/client"
+	"stripeseal/internal/sigv4"
+)
+
+const (
+	lingerTimeout = 2 * time.Second
+	// A body of up to unreservedSize bytes is bounded by Config.MaxConnections alone.
+	unreservedSize = 64 << 10
+)
+
+// listener attaches a connection's state to every accepted socket.
+type listener struct {
+	net.Listener
+	server *Server
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	result := &connection{Conn: accepted}
+	if result.socket, err = accepted.(syscall.Conn).SyscallConn(); err != nil {
+		_ = accepted.Close()
+		return nil, err
+	}
+	if l.server.config.TLS != nil {
+		result.Conn = tls.Server(accepted, l.server.config.TLS)
+	}
+	result.ctx = client.WithCallerCheck(context.Background(), result.isCallerWaiting)
+	result.request = request{server: l.server, connection: result}
+	return result, nil
+}
+
+// connection is the state that the sequential requests of one socket reuse.
+type connection struct {
+	net.Conn
+	socket syscall.RawConn
+	// ctx is passed to every client call. It stops a write whose caller has closed the socket.
+	ctx           context.Context
+	verifier      sigv4.Verifier
+	request       request
+	reservedSize  int64
+	hasUnreadBody bool
+}
+
+// isCallerWaiting reports whether the kernel has received neither a FIN nor a reset. It does not
+// read from the socket, so unread request data and TLS alerts do not affect it.
+func (c *connection) isCallerWaiting() bool {
+	isOpen := false
+	err := c.socket.Control(func(descriptor uintptr) { isOpen = isPeerOpen(int(descriptor)) })
+	return err == nil && isOpen
+}
+
+// Close first discards the rest of a refused body. Closing with unread data sends a reset, and
+// a caller that is still sending would report that instead of the error response.
+func (c *connection) Close() error {
+	if c.hasUnreadBody && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
+		_, _ = io.Copy(io.Discard, c.Conn)
+	}
+	return c.Conn.Close()
+}
+
+// reserveMemory counts size bytes against Config.MemoryLimit until the response has been sent.
+// It waits for at most timeout.
+func (c *connection) reserveMemory(size int64, timeout time.Duration) error {
+	if size <= unreservedSize {
+		return nil
+	}
+	if memory := c.request.server.memory; !memory.TryAcquire(size) {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		if memory.Acquire(ctx, size) != nil {
+			return errMemoryExhausted
+		}
+	}
+	c.reservedSize += size
+	return nil
+}
+
+func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
+	current := accepted.(*connection)
+	if state == fasthttp.StateIdle {
+		current.hasUnreadBody = false
+	}
+	if current.reservedSize > 0 {
+		current.request.server.memory.Release(current.reservedSize)
+		current.reservedSize = 0
+	}
+}

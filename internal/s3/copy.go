@@ -1,0 +1,129 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+)
+
+// maxReplaceAttempts limits the retries of a metadata update that races with overwrites.
+const maxReplaceAttempts = 3
+
+// copySource is what a CopyObject request reads.
+type copySource struct {
+	bucket, key string
+	conditions  readConditions
+	// algorithm is the checksum to compute, or nil to keep the source's.
+	algorithm *checksumAlgorithm
+}
+
+func parseCopySource(header string) (source copySource, err error) {
+	escaped, version, hasVersion := strings.Cut(header, "?versionId=")
+	if hasVersion && version != "null" {
+		return source, newNotImplemented("copying a version")
+	}
+	path, err := url.PathUnescape(escaped)
+	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.bucket == "" || source.key == "" {
+		return source, newBadRequest("InvalidArgument", "x-amz-copy-source must be a percent-encoded BUCKET/KEY")
+	}
+	return source, checkKey(source.key)
+}
+
+// copyTile serves CopyObject. target has the key, the condition and the request's attributes.
+func (r *request) copyTile(header string, target client.Tile) error {
+	source, err := parseCopySource(header)
+	if err != nil {
+		return err
+	}
+	if err := r.checkScope(clustermap.VerbRead, source.bucket, source.key); err != nil {
+		return err
+	}
+	source.conditions = readConditions{
+		ifMatch: r.Headers.Get("x-amz-copy-source-if-match"), ifNoneMatch: r.Headers.Get("x-amz-copy-source-if-none-match"),
+		ifModifiedSince: r.Headers.Get("x-amz-copy-source-if-modified-since"), ifUnmodifiedSince: r.Headers.Get("x-amz-copy-source-if-unmodified-since"),
+	}
+	if name := r.Headers.Get("x-amz-checksum-algorithm"); name != "" {
+		if source.algorithm, err = findChecksumAlgorithm(name); err != nil {
+			return err
+		}
+	}
+
+	var info client.Info
+	directive := r.Headers.Get("x-amz-metadata-directive")
+	switch isReplace := directive == "REPLACE"; {
+	case !isReplace && directive != "" && directive != "COPY":
+		err = newBadRequest("InvalidArgument", "x-amz-metadata-directive must be COPY or REPLACE")
+	case source.bucket != r.bucket || source.key != r.key:
+		info, err = r.copyData(source, target, isReplace)
+	case isReplace:
+		info, err = r.replaceAttributes(source, target)
+	default:
+		err = newBadRequest("InvalidRequest", "a copy onto the same key needs x-amz-metadata-directive: REPLACE")
+	}
+	if err != nil {
+		return err
+	}
+	return writeXML(r.exchange, struct {
+		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
+		LastModified string
+		ETag         string
+	}{LastModified: formatXMLTime(info.ModifiedAt), ETag: string(appendETag(nil, &info.MD5))})
+}
+
+// loadSource checks the source's conditions. The returned Info has the checksum of the copy.
+func (r *request) loadSource(source copySource, needsData bool) (data []byte, info client.Info, err error) {
+	if needsData || source.algorithm != nil {
+		data, info, err = r.server.store.Get(r.connection.ctx, source.bucket, source.key)
+	} else {
+		info, err = r.server.store.Head(r.connection.ctx, source.bucket, source.key)
+	}
+	if err != nil {
+		return nil, info, err
+	}
+	if source.conditions.evaluate(&info) != http.StatusOK {
+		return nil, info, errPreconditionFailed
+	}
+	if source.algorithm != nil {
+		info.Attributes.ChecksumAlgorithm, info.Attributes.Checksum = source.algorithm.name, source.algorithm.compute(data)
+	}
+	return data, info, r.connection.reserveMemory(int64(len(data)), 0)
+}
+
+func (r *request) copyData(source copySource, target client.Tile, isReplace bool) (client.Info, error) {
+	data, info, err := r.loadSource(source, true)
+	if err != nil {
+		return info, err
+	}
+	if !isReplace {
+		target.Attributes = info.Attributes
+	}
+	target.Attributes.ChecksumAlgorithm, target.Attributes.Checksum = info.Attributes.ChecksumAlgorithm, info.Attributes.Checksum
+	target.Data, target.MD5 = data, &info.MD5
+	return r.server.store.Put(r.connection.ctx, r.bucket, target)
+}
+
+// replaceAttributes rewrites only the index entry. The update is conditional on the MD5, because
+// it keeps the checksum of the content that it has read.
+func (r *request) replaceAttributes(source copySource, target client.Tile) (client.Info, error) {
+	for range maxReplaceAttempts {
+		_, info, err := r.loadSource(source, false)
+		if err != nil {
+			return info, err
+		}
+		if target.Condition.IfAbsent || target.Condition.IfMD5 != nil && *target.Condition.IfMD5 != info.MD5 {
+			return info, errPreconditionFailed
+		}
+		target.Attributes.ChecksumAlgorithm, target.Attributes.Checksum = info.Attributes.ChecksumAlgorithm, info.Attributes.Checksum
+		updated, err := r.server.store.SetAttributes(r.connection.ctx, r.bucket, r.key, target.Attributes, client.Condition{IfMD5: &info.MD5})
+		if !errors.Is(err, client.ErrConditionFailed) {
+			return updated, err
+		}
+	}
+	return client.Info{}, newError(http.StatusServiceUnavailable, "SlowDown", "the tile was overwritten during each of %d attempts", maxReplaceAttempts)
+}

@@ -1,0 +1,150 @@
+package s3
+
+import (
+	"encoding/base64"
+	"encoding/xml"
+	"strconv"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sigv4"
+)
+
+const (
+	maxListCount = 1000
+	// A continuation token is the unpadded base64url encoding of this byte and the StartAfter key.
+	continuationVersion = 1
+)
+
+type listEntry struct {
+	Key          keyText
+	LastModified string
+	ETag         string
+	Size         int
+	StorageClass string
+	Owner        *owner
+}
+
+type prefixEntry struct{ Prefix keyText }
+
+// listResponse has the elements of both listing versions. A nil element is omitted.
+type listResponse struct {
+	XMLName               xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListBucketResult"`
+	Name                  string
+	Prefix                keyText
+	Delimiter             *keyText
+	Marker                *keyText
+	NextMarker            *keyText
+	StartAfter            *keyText
+	ContinuationToken     *string
+	NextContinuationToken string `xml:",omitempty"`
+	KeyCount              *int
+	MaxKeys               int
+	EncodingType          string `xml:",omitempty"`
+	IsTruncated           bool
+	Contents              []listEntry
+	CommonPrefixes        []prefixEntry
+}
+
+func (l *listResponse) encodeKey(key string) keyText {
+	if l.EncodingType == "" {
+		return newKeyText(key)
+	}
+	return keyText{string(sigv4.AppendEscapedPath(nil, key))}
+}
+
+func (l *listResponse) encodeOptionalKey(key string) *keyText {
+	if key == "" {
+		return nil
+	}
+	return new(l.encodeKey(key))
+}
+
+// listTiles serves ListObjects and ListObjectsV2.
+func (r *request) listTiles() error {
+	isVersion2 := r.Query.Get("list-type") == "2"
+	options, err := parseListOptions(r.Query, isVersion2)
+	if err != nil {
+		return err
+	}
+	if err := r.checkScope(clustermap.VerbList, r.bucket, options.Prefix); err != nil {
+		return err
+	}
+	response := &listResponse{Name: r.bucket, MaxKeys: options.Limit, EncodingType: r.Query.Get("encoding-type")}
+	if response.EncodingType != "" && response.EncodingType != "url" {
+		return newBadRequest("InvalidArgument", "encoding-type must be url")
+	}
+	var page client.ListPage
+	if options.Limit == 0 {
+		err = r.headBucket()
+	} else {
+		page, err = r.server.store.List(r.connection.ctx, r.bucket, options)
+	}
+	if err != nil {
+		return err
+	}
+
+	response.Prefix, response.Delimiter = response.encodeKey(options.Prefix), response.encodeOptionalKey(options.Delimiter)
+	response.addPage(page, !isVersion2 || r.Query.Get("fetch-owner") == "true")
+	if !isVersion2 {
+		response.Marker, response.NextMarker = new(response.encodeKey(options.StartAfter)), response.encodeOptionalKey(page.NextStartAfter)
+		return writeXML(r.exchange, response)
+	}
+	response.KeyCount = new(len(page.Tiles) + len(page.CommonPrefixes))
+	response.StartAfter = response.encodeOptionalKey(r.Query.Get("start-after"))
+	if token, hasToken := r.Query.Lookup("continuation-token"); hasToken {
+		response.ContinuationToken = &token
+	}
+	if response.IsTruncated {
+		response.NextContinuationToken = base64.RawURLEncoding.EncodeToString(append([]byte{continuationVersion}, page.NextStartAfter...))
+	}
+	return writeXML(r.exchange, response)
+}
+
+func (l *listResponse) addPage(page client.ListPage, hasOwner bool) {
+	l.IsTruncated = page.NextStartAfter != ""
+	l.Contents = make([]listEntry, len(page.Tiles))
+	for index := range page.Tiles {
+		info := &page.Tiles[index]
+		l.Contents[index] = listEntry{
+			Key: l.encodeKey(info.Key), LastModified: formatXMLTime(info.ModifiedAt), ETag: string(appendETag(nil, &info.MD5)),
+			Size: info.Size, StorageClass: "STANDARD",
+		}
+		if hasOwner {
+			l.Contents[index].Owner = clusterOwner
+		}
+	}
+	for _, prefix := range page.CommonPrefixes {
+		l.CommonPrefixes = append(l.CommonPrefixes, prefixEntry{l.encodeKey(prefix)})
+	}
+}
+
+// parseListOptions returns a Limit of zero for max-keys=0.
+func parseListOptions(query sigv4.Fields, isVersion2 bool) (options client.ListOptions, err error) {
+	options = client.ListOptions{Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), StartAfter: query.Get("marker")}
+	if options.Limit, err = parseCount(query, "max-keys", maxListCount); err != nil || !isVersion2 {
+		return options, err
+	}
+	options.StartAfter = query.Get("start-after")
+	if token := query.Get("continuation-token"); token != "" {
+		decoded, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil || len(decoded) == 0 || decoded[0] != continuationVersion {
+			return options, newBadRequest("InvalidArgument", "continuation-token is malformed or has an unsupported version")
+		}
+		options.StartAfter = string(decoded[1:])
+	}
+	return options, nil
+}
+
+// parseCount returns the query parameter name clamped to limit, or limit if it is absent.
+func parseCount(query sigv4.Fields, name string, limit int) (int, error) {
+	text := query.Get(name)
+	if text == "" {
+		return limit, nil
+	}
+	count, err := strconv.Atoi(text)
+	if err != nil || count < 0 {
+		return 0, newBadRequest("InvalidArgument", "%s must be a non-negative integer", name)
+	}
+	return min(count, limit), nil
+}

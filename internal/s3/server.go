@@ -1,0 +1,224 @@
+// Package s3 is the S3 gateway: it serves the S3 API over HTTP or TLS on top of the Go client.
+//
+// A request is prepared from its headers alone (parsed, authenticated, routed, authorized and
+// checked for size), so a refusal never waits for the body. Its handler then reads and verifies
+// the whole body before it calls the client. docs/s3.md lists the supported operations.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+	"github.com/valyala/fasthttp/fasthttpadaptor"
+	"golang.org/x/sync/semaphore"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+)
+
+// ExtraPathPrefix is the path prefix of Config.ExtraHandler. It is not a valid bucket name.
+const ExtraPathPrefix = "/_stripeseal/"
+
+const (
+	defaultMaxConnections = 4096
+	defaultMemoryLimit    = 512 << 20
+	defaultTimeout        = 30 * time.Second
+	idleTimeout           = 2 * time.Minute
+	maxHeaderSize         = 16 << 10
+	// A response that fits the write buffer takes one write call, and a larger one takes two.
+	writeBufferSize = 32 << 10
+)
+
+// Store is the part of *client.Client that the gateway uses.
+type Store interface {
+	Put(ctx context.Context, bucket string, tile client.Tile) (client.Info, error)
+	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
+	Get(ctx context.Context, bucket, key string) ([]byte, client.Info, error)
+	Head(ctx context.Context, bucket, key string) (client.Info, error)
+	Delete(ctx context.Context, bucket, key string) error
+	DeleteBatch(ctx context.Context, bucket string, keys []string) []client.Result
+	DeleteIf(ctx context.Context, bucket, key string, condition client.Condition) error
+	SetAttributes(ctx context.Context, bucket, key string, attributes client.Attributes, condition client.Condition) (client.Info, error)
+	List(ctx context.Context, bucket string, options client.ListOptions) (client.ListPage, error)
+	CreateBucket(ctx context.Context, name string) error
+	DeleteBucket(ctx context.Context, name string) error
+	GetBucket(ctx context.Context, name string) (client.Bucket, error)
+	ListBuckets(ctx context.Context) ([]client.Bucket, error)
+	SetBucketLifecycle(ctx context.Context, name string, rules []client.LifecycleRule) error
+	SetBucketCORS(ctx context.Context, name, document string) error
+	GetMaxTileSize() int
+}
+
+// Config configures a Server. Zero values mean the defaults.
+type Config struct {
+	// Client is a *client.Client.
+	Client Store
+	// Maps provides the credentials and the CORS rules.
+	Maps   clustermap.Source
+	Logger *slog.Logger
+	// TLS, if not nil, makes the server accept only TLS.
+	TLS *tls.Config
+	// Domains enables host addressing: BUCKET.DOMAIN selects a bucket. localhost is always included.
+	Domains []string
+	// ExtraHandler serves GET and HEAD under ExtraPathPrefix. It sees the full path, and the
+	// gateway does not authenticate its requests.
+	ExtraHandler http.Handler
+	// MaxConnections limits the open connections; further ones get 503. The default is 4096.
+	MaxConnections int
+	// MemoryLimit limits the total size of large bodies in flight. The default is 512 MiB.
+	MemoryLimit int64
+	// Timeout limits the time to receive a request or send a response. A large request body gets
+	// additional time. The default is 30 seconds.
+	Timeout time.Duration
+}
+
+// Server is an S3 gateway.
+type Server struct {
+	config       Config
+	store        Store
+	http         *fasthttp.Server
+	extraHandler fasthttp.RequestHandler
+	memory       *semaphore.Weighted
+	credentials  credentialSource
+	// corsCache maps a bucket name to its *corsConfiguration.
+	corsCache sync.Map
+}
+
+// NewServer returns a Server. It starts no background work.
+func NewServer(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	config.Domains = slices.Concat(config.Domains, []string{"localhost"})
+	if config.TLS != nil {
+		config.TLS = config.TLS.Clone()
+		config.TLS.NextProtos = []string{"http/1.1"}
+	}
+	if config.ExtraHandler == nil {
+		config.ExtraHandler = http.NotFoundHandler()
+	}
+	server := &Server{
+		config:       config,
+		store:        config.Client,
+		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),
+		memory:       semaphore.NewWeighted(cmp.Or(config.MemoryLimit, defaultMemoryLimit)),
+		credentials:  credentialSource{maps: config.Maps},
+	}
+	server.http = &fasthttp.Server{
+		Handler:       server.handleRequest,
+		ExpectHandler: server.handleExpect,
+		ErrorHandler:  handleProtocolError,
+		ConnState:     handleStateChange,
+		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		Concurrency:   cmp.Or(config.MaxConnections, defaultMaxConnections),
+		ReadTimeout:   config.Timeout,
+		WriteTimeout:  config.Timeout,
+		IdleTimeout:   idleTimeout,
+
+		ReadBufferSize:  maxHeaderSize,
+		WriteBufferSize: writeBufferSize,
+		// With streaming, this limits only how much of a body is read before the handler runs.
+		MaxRequestBodySize:           1,
+		StreamRequestBody:            true,
+		DisablePreParseMultipartForm: true,
+		SecureErrorLogMessage:        true,
+		NoDefaultServerHeader:        true,
+		NoDefaultContentType:         true,
+		LazyRequestTime:              true,
+	}
+	return server
+}
+
+// Serve serves the connections of a TCP listener until it is closed, and then returns nil.
+func (s *Server) Serve(tcpListener net.Listener) error {
+	return s.http.Serve(&listener{Listener: tcpListener, server: s})
+}
+
+// handleExpect answers "Expect: 100-continue" with 100, or with the request's error.
+func (s *Server) handleExpect(exchange *fasthttp.RequestCtx) int {
+	current := &exchange.Conn().(*connection).request
+	if err := current.runStep(exchange, (*request).prepare); err != nil {
+		return exchange.Response.StatusCode()
+	}
+	current.isPrepared = true
+	return http.StatusContinue
+}
+
+func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
+	current := &exchange.Conn().(*connection).request
+	if current.isPrepared || current.runStep(exchange, (*request).prepare) == nil {
+		_ = current.runStep(exchange, current.operation.handle)
+	}
+	current.isPrepared = false
+}
+
+// runStep runs step, and writes its error as the response. A panic fails only this request.
+func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) error) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.server.config.Logger.Error("S3 request panicked", "cause", cause, "stack", string(debug.Stack()))
+			exchange.SetConnectionClose()
+			err = errors.New("the gateway failed; see its log")
+		}
+		if err != nil {
+			writeError(exchange, err)
+		}
+	}()
+	r.exchange = exchange
+	return step(r)
+}
+
+// prepare does everything that needs only the headers, and sets r.operation.
+func (r *request) prepare() error {
+	r.connection.hasUnreadBody = r.exchange.Request.Header.ContentLength() > 0 || r.exchange.Request.Header.ContentLength() == chunkedLength
+	r.exchange.Response.Header.DisableNormalizing()
+	if err := r.parse(); err != nil {
+		return err
+	}
+	if r.HostBucket == "" && strings.HasPrefix(r.Path, ExtraPathPrefix) {
+		r.operation = &operation{handle: (*request).serveExtraPath}
+		return nil
+	}
+	if r.Method == http.MethodOptions {
+		r.operation = &operation{handle: (*request).answerPreflight}
+		return nil
+	}
+	r.applyCORS(r.Method, "")
+	for _, step := range [...]func(*request) error{
+		(*request).authenticate, (*request).checkHeaders, (*request).route, (*request).authorize, (*request).prepareBody,
+	} {
+		if err := step(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *request) serveExtraPath() error {
+	if r.connection.hasUnreadBody || !r.isRead() {
+		return errMethodNotAllowed
+	}
+	r.server.extraHandler(r.exchange)
+	return nil
+}
+
+func handleProtocolError(exchange *fasthttp.RequestCtx, err error) {
+	exchange.Conn().(*connection).hasUnreadBody = true
+	var smallBuffer *fasthttp.ErrSmallBuffer
+	if errors.As(err, &smallBuffer) {
+		writeError(exchange, newBadRequest("RequestHeaderSectionTooLarge", "the request headers exceed %d bytes", maxHeaderSize))
+		return
+	}
+	writeError(exchange, convertReadError(fmt.Errorf("read the request: %w", err), "BadRequest"))
+}

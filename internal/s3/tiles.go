@@ -1,0 +1,98 @@
+package s3
+
+import (
+	"fmt"
+	"net/http"
+
+	"stripeseal/client"
+)
+
+// getTile serves GetObject and HeadObject.
+func (r *request) getTile() error {
+	conditions := readConditions{
+		ifMatch: r.Headers.Get("if-match"), ifNoneMatch: r.Headers.Get("if-none-match"),
+		ifModifiedSince: r.Headers.Get("if-modified-since"), ifUnmodifiedSince: r.Headers.Get("if-unmodified-since"),
+	}
+	data, info, err := r.loadTile(conditions)
+	if err != nil {
+		return err
+	}
+	switch conditions.evaluate(&info) {
+	case http.StatusPreconditionFailed:
+		return errPreconditionFailed
+	case http.StatusNotModified:
+		r.setCacheHeaders(&info)
+		r.exchange.SetStatusCode(http.StatusNotModified)
+		return nil
+	}
+	// The data is loaded already, so waiting for memory would not bound it.
+	if err := r.connection.reserveMemory(int64(len(data)), 0); err != nil {
+		return err
+	}
+
+	rangeHeader := r.Headers.Get("range")
+	if ifRange := r.Headers.Get("if-range"); ifRange != "" && !matchesETag(ifRange, &info) {
+		rangeHeader = ""
+	}
+	start, end, status := parseRange(rangeHeader, info.Size)
+	switch {
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		r.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
+		return newError(status, "InvalidRange", "the range selects none of the %d bytes", info.Size)
+	case status == http.StatusPartialContent:
+		r.exchange.Response.Header.SetContentRange(start, end-1, info.Size)
+	case r.Headers.Get("x-amz-checksum-mode") == "ENABLED":
+		r.setChecksumHeaders(&info.Attributes)
+	}
+	r.exchange.SetStatusCode(status)
+	r.setHeader("Accept-Ranges", "bytes")
+	r.setCacheHeaders(&info)
+	r.setAttributeHeaders(&info.Attributes)
+	if r.Method == http.MethodHead {
+		r.exchange.Response.Header.SetContentLength(end - start)
+	} else {
+		r.exchange.Response.SetBodyRaw(data[start:end])
+	}
+	return nil
+}
+
+// loadTile returns the Info, and the data unless the response will have no body. A revalidation
+// thus reads only the index.
+func (r *request) loadTile(conditions readConditions) ([]byte, client.Info, error) {
+	if r.Method == http.MethodHead || conditions.ifNoneMatch != "" || conditions.ifModifiedSince != "" {
+		info, err := r.server.store.Head(r.connection.ctx, r.bucket, r.key)
+		if err != nil || r.Method == http.MethodHead || conditions.evaluate(&info) != http.StatusOK {
+			return nil, info, err
+		}
+	}
+	return r.server.store.Get(r.connection.ctx, r.bucket, r.key)
+}
+
+func (r *request) getTileLimit() int64 { return int64(r.server.store.GetMaxTileSize()) }
+
+// putTile serves PutObject and CopyObject.
+func (r *request) putTile() (err error) {
+	tile := client.Tile{Key: r.key}
+	if tile.Condition, err = r.parseWriteCondition(); err != nil {
+		return err
+	}
+	if tile.Attributes, err = r.parseAttributes(); err != nil {
+		return err
+	}
+	if source, isCopy := r.Headers.Lookup("x-amz-copy-source"); isCopy {
+		return r.copyTile(source, tile)
+	}
+	if tile.Data, err = r.readBody(); err != nil {
+		return err
+	}
+	tile.MD5 = r.body.md5
+	if r.body.algorithm != nil {
+		tile.Attributes.ChecksumAlgorithm, tile.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
+	}
+	if _, err = r.server.store.Put(r.connection.ctx, r.bucket, tile); err != nil {
+		return err
+	}
+	r.setETag(tile.MD5)
+	r.setChecksumHeaders(&tile.Attributes)
+	return nil
+}

@@ -1,0 +1,85 @@
+package s3
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"net/http"
+	"strings"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/wire"
+)
+
+// TokenParameter is the query parameter that carries a Token.
+const TokenParameter = "stripeseal-token"
+
+const (
+	tokenVersion = 1
+	// tokenKeyPrefix separates the token key from every other key derived from a secret key.
+	tokenKeyPrefix = "stripeseal token:"
+)
+
+// Token permits GetObject and HeadObject under a prefix, as far as its credential does.
+//
+// Its text is the unpadded base64url encoding of a version byte, the expiry in Unix seconds as a
+// uvarint, the length-prefixed access key, bucket and prefix, and an HMAC-SHA256 of these bytes.
+type Token struct {
+	AccessKey string
+	Bucket    string
+	Prefix    string
+	ExpiresAt time.Time
+}
+
+// Sign returns the text of the token. secretKey belongs to t.AccessKey.
+func (t Token) Sign(secretKey string) string {
+	buffer := wire.AppendUvarint([]byte{tokenVersion}, t.ExpiresAt.Unix())
+	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, t.AccessKey), t.Bucket), t.Prefix)
+	mac := hmac.New(sha256.New, []byte(tokenKeyPrefix+secretKey))
+	mac.Write(buffer)
+	return base64.RawURLEncoding.EncodeToString(mac.Sum(buffer))
+}
+
+func newTokenError(reason string) error {
+	return newError(http.StatusForbidden, "AccessDenied", "the token %s", reason)
+}
+
+// parseToken decodes text without verifying it.
+func parseToken(text string) (Token, error) {
+	buffer, err := base64.RawURLEncoding.DecodeString(text)
+	reader := wire.NewReader(buffer)
+	if version := reader.Byte(); err == nil && version > tokenVersion {
+		return Token{}, newTokenError("has an unsupported version")
+	}
+	token := Token{ExpiresAt: time.Unix(int64(reader.Uvarint()), 0), AccessKey: reader.Text(), Bucket: reader.Text(), Prefix: reader.Text()}
+	if err != nil || reader.Err() != nil {
+		return Token{}, newTokenError("is malformed")
+	}
+	return token, nil
+}
+
+// authenticateToken verifies the token and that it covers the request.
+func (r *request) authenticateToken(text string) error {
+	token, err := parseToken(text)
+	if err != nil {
+		return err
+	}
+	if r.scope, err = r.server.credentials.findCredential(token.AccessKey); err != nil {
+		return err
+	}
+	switch {
+	case !hmac.Equal([]byte(text), []byte(token.Sign(r.scope.SecretKey))):
+		return newTokenError("has an invalid signature")
+	case time.Now().After(token.ExpiresAt):
+		return newTokenError("has expired")
+	case !r.isRead() || r.key == "" || r.bucket != token.Bucket || !strings.HasPrefix(r.key, token.Prefix):
+		return newTokenError("permits only reads of the tiles under its prefix")
+	}
+	for _, parameter := range r.Query {
+		if strings.HasPrefix(parameter.Name, overridePrefix) {
+			return newTokenError("does not permit overriding response headers")
+		}
+	}
+	return r.checkScope(clustermap.VerbRead, r.bucket, r.key)
+}
