@@ -10,8 +10,8 @@ import (
 
 const (
 	// bandHeight is the number of rows that are stored column by column. See journal/tile-order.md.
-	bandHeight = 8
-	// maxNumberLength keeps three fields of a position within 64 bits.
+	bandHeight = 4
+	// maxNumberLength keeps a coordinate within coordinateBits.
 	maxNumberLength = 8
 	coordinateBits  = 27
 )
@@ -62,8 +62,8 @@ func getBandPosition(column, row uint64) uint64 {
 	return (row/bandHeight<<coordinateBits|column)*bandHeight + row%bandHeight
 }
 
-// getStorageOrder returns the indexes of tiles, sorted by plane and then by getPosition.
-func getStorageOrder(tiles []Tile, getPosition func(column, row uint64) uint64) []int {
+// getStorageOrder returns the indexes of tiles, sorted by plane and then by band position.
+func getStorageOrder(tiles []Tile) []int {
 	type sortKey struct {
 		plane    string
 		position uint64
@@ -75,7 +75,7 @@ func getStorageOrder(tiles []Tile, getPosition func(column, row uint64) uint64) 
 		if index > 0 && grid.plane == keys[index-1].plane {
 			grid.plane = keys[index-1].plane // Strings at one address compare in constant time.
 		}
-		keys[index] = sortKey{plane: grid.plane, position: getPosition(grid.column, grid.row), index: index}
+		keys[index] = sortKey{plane: grid.plane, position: getBandPosition(grid.column, grid.row), index: index}
 	}
 	slices.SortFunc(keys, func(a, b sortKey) int {
 		if a.plane != b.plane {

@@ -122,7 +122,7 @@ func (p *packer) addGroup(group []Tile) {
 		previous = p.candidates[p.storageOrder[start-1]].tile.Key
 	}
 	p.candidates = append(p.candidates, make([]candidate, count)...)
-	for _, index := range getStorageOrder(group[:count], getBandPosition) {
+	for _, index := range getStorageOrder(group[:count]) {
 		storedSize := getStoredSize(previous, &group[index])
 		p.candidates[start+index] = candidate{tile: &group[index], storedSize: storedSize}
 		p.storageOrder = append(p.storageOrder, start+index)

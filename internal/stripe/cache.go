@@ -37,6 +37,9 @@ type extent struct {
 	runStart int
 	// usage is nil if the extent has no read-ahead.
 	usage *readAheadUsage
+	// awaitingFollower is set from a read with read-ahead off until a nearby miss follows it. It
+	// is guarded by the partition's mutex.
+	awaitingFollower *windowController
 
 	// done publishes the fields after it.
 	done      sched.Event

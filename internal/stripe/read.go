@@ -172,20 +172,11 @@ func createUncachedExtent(layout *segment.Layout, required span, pieces []piece)
 	return []*extent{e}
 }
 
-// alignToBlocks limits window to the chunk that contains offset, and extends it to the disk blocks
-// that a read of it transfers anyway.
-func alignToBlocks(layout *segment.Layout, offset int, window span) span {
-	chunkStart := offset - offset%layout.ChunkDataSize
-	slotStart := chunkStart - chunkstore.HeaderSize
-	return span{
-		start: max(chunkStart, window.start-(window.start-slotStart)%device.BlockSize),
-		end:   min(chunkStart+layout.ChunkDataSize, slotStart+device.RoundUp(window.end-slotStart)),
-	}
-}
-
 // claimExtents covers pieces with cached extents, and with new ones that later misses wait for.
 func (s *store) claimExtents(layout *segment.Layout, required span, pieces []piece) (created []*extent) {
-	required = alignToBlocks(layout, required.start, required)
+	chunkStart := required.start - required.start%layout.ChunkDataSize
+	chunk := span{chunkStart, chunkStart + layout.ChunkDataSize}
+	required = alignToBlocks(chunk, required)
 	s.cache.updateSegment(layout.ID, func(extents extentList) extentList {
 		var plan readPlan
 		for _, piece := range pieces {
@@ -194,13 +185,11 @@ func (s *store) claimExtents(layout *segment.Layout, required span, pieces []pie
 				if e == nil {
 					now := s.Scheduler.Now()
 					if created == nil {
-						plan = s.readAhead.planRead(extents, required, len(pieces) > 1, now)
+						plan = s.readAhead.planRead(extents, chunk, required, len(pieces) > 1, now)
 					}
-					gap, first, last := extents.findGap(offset, alignToBlocks(layout, offset, plan.window))
-					e = &extent{
-						span: gap, segmentID: layout.ID, priority: plan.priority, createdAt: now, runStart: plan.runStart,
-						usage: s.readAhead.trackUsage(plan.controller, gap, required),
-					}
+					gap, first, last := extents.findGap(offset, plan.window)
+					e = &extent{span: gap, segmentID: layout.ID, priority: plan.priority, createdAt: now, runStart: plan.runStart}
+					s.readAhead.trackExtent(e, plan, required)
 					s.cache.dequeueExtents(extents[first:last]...)
 					extents, created = slices.Replace(extents, first, last, e), append(created, e)
 				}
@@ -239,6 +228,9 @@ func (s *store) readExtent(e *extent, layout *segment.Layout, cause device.Cause
 	} else {
 		e.data, e.isDecoded = ranges[position], isDecoded
 		s.cache.admitExtent(e)
+		if e.usage != nil {
+			e.usage.controller.recordReadAhead(e.usage.aheadBytes)
+		}
 	}
 	e.done.Set()
 }

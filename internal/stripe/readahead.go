@@ -22,17 +22,31 @@ const (
 	sequentialRunLength = 1 << 20
 	scanRunLength       = 4 << 20
 
-	minWindow           = 32 << 10
+	minWindow           = 96 << 10
 	maxWindow           = 256 << 10
 	maxSequentialWindow = 1 << 20
-	// While read-ahead is off, one miss in probeInterval still gets minWindow, to measure its use.
-	probeInterval = 32
-	// After epochLength reads with read-ahead, the window grows if at least growUsePercent of their
-	// read-ahead was used, and shrinks if less than shrinkUsePercent was.
+	// After epochLength reads, the window grows if at least growUsePercent of their read-ahead
+	// was used, and shrinks if less than shrinkUsePercent was.
 	epochLength      = 24
 	growUsePercent   = 42
 	shrinkUsePercent = 32
 )
+
+// patternPolicy has the limits of one accessPattern.
+type patternPolicy struct {
+	maxWindow int
+	// Read-ahead is turned off if less than offUsePercent of it is used. It is turned on if
+	// onFollowedPercent of the reads are followed by a miss within minWindow.
+	offUsePercent, onFollowedPercent int
+}
+
+// The isolated pattern is strict, because it has all random samples, and because a viewport
+// without its read-ahead still gets that of the nearby pattern, for one more seek.
+var patternPolicies = [patternCount]patternPolicy{
+	patternIsolated:   {maxWindow: maxWindow, offUsePercent: 22, onFollowedPercent: 65},
+	patternNearby:     {maxWindow: maxWindow, offUsePercent: 8, onFollowedPercent: 30},
+	patternSequential: {maxWindow: maxSequentialWindow, offUsePercent: 8, onFollowedPercent: 30},
+}
 
 // accessPattern classifies a miss by the recent reads around it.
 type accessPattern int
@@ -53,9 +67,9 @@ type readAhead struct {
 
 func newReadAhead() *readAhead {
 	result := &readAhead{}
-	for pattern, limit := range [patternCount]int{maxWindow, maxWindow, maxSequentialWindow} {
-		result.single[pattern].limit, result.batch[pattern].limit = limit, limit
-		result.single[pattern].window = limit / 2
+	for pattern, policy := range patternPolicies {
+		result.single[pattern].patternPolicy, result.batch[pattern].patternPolicy = policy, policy
+		result.single[pattern].window = policy.maxWindow / 2
 	}
 	result.batch[patternSequential].window = maxSequentialWindow / 2
 	return result
@@ -63,15 +77,16 @@ func newReadAhead() *readAhead {
 
 // readPlan is how a miss is read.
 type readPlan struct {
-	window   span
-	runStart int
-	priority chunkstore.Priority
-	// controller is nil if the window has no read-ahead.
-	controller *windowController
+	window       span
+	runStart     int
+	priority     chunkstore.Priority
+	controller   *windowController
+	hasReadAhead bool
 }
 
-// planRead returns the window, not yet limited to its chunk, for a miss on the required span.
-func (r *readAhead) planRead(extents extentList, required span, isBatch bool, now time.Duration) readPlan {
+// planRead returns the plan for a miss on the required span of chunk. The caller holds the lock
+// of extents.
+func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch bool, now time.Duration) readPlan {
 	plan := readPlan{window: required, runStart: required.start, priority: chunkstore.PriorityInteractive}
 	pattern := patternIsolated
 	for _, e := range extents[extents.findIndex(required.start-nearbyDistance):] {
@@ -80,6 +95,11 @@ func (r *readAhead) planRead(extents extentList, required span, isBatch bool, no
 		}
 		if now-e.createdAt < nearbyAge {
 			pattern = patternNearby
+			if e.awaitingFollower != nil && e.start >= chunk.start && e.end <= chunk.end &&
+				max(required.start-e.end, e.start-required.end) < minWindow {
+				e.awaitingFollower.followedCount.Add(1)
+				e.awaitingFollower = nil
+			}
 		}
 		if now-e.createdAt < runAge && e.start <= required.start && required.start-e.end <= runDistance {
 			plan.runStart = min(plan.runStart, e.runStart)
@@ -92,82 +112,109 @@ func (r *readAhead) planRead(extents extentList, required span, isBatch bool, no
 	if runLength >= scanRunLength {
 		plan.priority = chunkstore.PriorityScan
 	}
-	controller := &r.single[pattern]
-	if isBatch {
-		controller = &r.batch[pattern]
+	if plan.controller = &r.single[pattern]; isBatch {
+		plan.controller = &r.batch[pattern]
 	}
-	if window := controller.chooseWindow(); window > 0 {
-		plan.controller = controller
+	if window := plan.controller.chooseWindow(); window > 0 {
+		plan.hasReadAhead = true
 		plan.window.end += window
 		if pattern == patternSequential {
-			window = runDistance
+			window = min(window, runDistance)
 		}
 		plan.window.start -= window
 	}
+	plan.window = alignToBlocks(chunk, plan.window)
 	return plan
 }
 
-// trackUsage returns the usage record of a new extent, or nil if it has no read-ahead.
-func (r *readAhead) trackUsage(controller *windowController, whole, required span) *readAheadUsage {
-	required = span{max(required.start, whole.start), min(required.end, whole.end)}
-	if controller == nil || required == whole {
-		return nil
+// alignToBlocks limits window to chunk, and extends it to the disk blocks that a read of it
+// transfers anyway.
+func alignToBlocks(chunk, window span) span {
+	slotStart := chunk.start - chunkstore.HeaderSize
+	return span{
+		start: max(chunk.start, window.start-(window.start-slotStart)%device.BlockSize),
+		end:   min(chunk.end, slotStart+device.RoundUp(window.end-slotStart)),
 	}
-	usage := &readAheadUsage{controller: controller, usedBlocks: make([]atomic.Uint64, whole.getLength()/device.BlockSize/64+1)}
-	usage.markBlocks(required.start-whole.start, required.end-whole.start)
-	aheadBytes := whole.getLength() - required.getLength()
-	r.totalBytes.Add(int64(aheadBytes))
-	controller.recordReadAhead(aheadBytes)
-	return usage
+}
+
+// trackExtent prepares a new extent to give feedback to the controller of plan.
+func (r *readAhead) trackExtent(e *extent, plan readPlan, required span) {
+	if !plan.hasReadAhead {
+		e.awaitingFollower = plan.controller
+		return
+	}
+	required = span{max(required.start, e.start), min(required.end, e.end)}
+	if required == e.span {
+		return
+	}
+	e.usage = &readAheadUsage{
+		controller: plan.controller, aheadBytes: e.getLength() - required.getLength(),
+		usedBlocks: make([]atomic.Uint64, e.getLength()/device.BlockSize/64+1),
+	}
+	e.usage.markBlocks(required.start-e.start, required.end-e.start)
+	r.totalBytes.Add(int64(e.usage.aheadBytes))
 }
 
 // windowController adapts the bytes that are read on each side of a miss.
 type windowController struct {
-	limit int
-	// usedBytes is the read-ahead, of any epoch, that was first used in this epoch.
+	patternPolicy
+	// usedBytes is the read-ahead that was used. It and aheadBytes halve with each epoch.
 	usedBytes atomic.Int64
+	// followedCount is the number of reads without read-ahead that a nearby miss has followed.
+	followedCount atomic.Int64
 
 	mutex sync.Mutex
 	// window is 0 while read-ahead is off.
 	window                int
-	missCount             int
 	readCount, aheadBytes int
 }
 
 func (c *windowController) chooseWindow() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.missCount++; c.window == 0 && c.missCount%probeInterval == 0 {
-		return minWindow
+	if c.window > 0 {
+		return c.window
+	}
+	if c.readCount++; c.readCount >= epochLength {
+		if 100*int(c.followedCount.Swap(0)) >= c.onFollowedPercent*c.readCount {
+			c.window = minWindow
+		}
+		c.readCount, c.aheadBytes = 0, 0
+		c.usedBytes.Store(0)
 	}
 	return c.window
 }
 
+// recordReadAhead counts a read when it completes. Counted at its start, read-ahead would seem
+// unused while disk queues grow, and turning it off would lengthen them further.
 func (c *windowController) recordReadAhead(aheadBytes int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.aheadBytes += aheadBytes
-	// Probes are rare, so their epoch is shorter.
-	if c.readCount++; c.readCount < epochLength && (c.window > 0 || c.readCount < epochLength/4) {
+	if c.window == 0 {
 		return
 	}
-	switch usePercent := 100 * int(c.usedBytes.Swap(0)) / c.aheadBytes; {
+	c.aheadBytes += aheadBytes
+	if c.readCount++; c.readCount < epochLength {
+		return
+	}
+	usedBytes := c.usedBytes.Load()
+	switch usePercent := 100 * int(usedBytes) / c.aheadBytes; {
 	case usePercent >= growUsePercent:
-		c.window = min(max(c.window*5/4, 2*minWindow), c.limit)
-	case usePercent < shrinkUsePercent/4:
-		c.window /= 2
-	case usePercent < shrinkUsePercent:
-		c.window = c.window * 7 / 8
-	}
-	if c.window < minWindow {
+		c.window = min(c.window*5/4, c.maxWindow)
+	case usePercent < c.offUsePercent:
 		c.window = 0
+		c.followedCount.Store(0)
+	case usePercent < shrinkUsePercent:
+		c.window = max(c.window*7/8, minWindow)
 	}
-	c.readCount, c.aheadBytes = 0, 0
+	c.readCount, c.aheadBytes = 0, c.aheadBytes/2
+	c.usedBytes.Add(-usedBytes / 2)
 }
 
 // readAheadUsage credits the first use of each block of an extent to its controller.
 type readAheadUsage struct {
 	controller *windowController
+	aheadBytes int
 	usedBlocks []atomic.Uint64
 }
 

@@ -1,0 +1,278 @@
+package stripe
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+)
+
+func checkDegradedReads(t *testing.T, seed uint64, nodeCount int, positions []int) uint64 {
+	return runSimulation(t, seed, nodeCount, func(cluster *fakeCluster, store Store) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		written := cluster.writeSegment(t, store, newTiles(seed, 40, 1000<<random.IntN(6)))
+		for _, position := range positions {
+			cluster.injectFault(written.layout, position, fault(random.IntN(int(faultCount))))
+		}
+		store = cluster.newStore(8192 << random.IntN(10))
+		readBackground := func(reads []TileRead) { store.ReadBackground(reads, device.CauseCompaction) }
+		sched.RunParallel(cluster.scheduler, 6, func(index int) {
+			start := random.IntN(40)
+			written.checkTiles(t, []func([]TileRead){store.ReadTiles, readBackground}[index%3/2], start, start+1+random.IntN(40-start))
+		})
+		written.checkTiles(t, store.ReadTiles, 0, 40)
+		tiles, err := store.ReadDirectory(written.layout, device.CauseCompaction)
+		if err != nil || len(tiles) != 40 || tiles[39].Key != written.tiles[39].Key || tiles[39].Offset != written.tiles[39].Offset {
+			t.Fatalf("directory has %d tiles, error %v", len(tiles), err)
+		}
+	})
+}
+
+func TestReadWithAnyTwoFaultyChunks(t *testing.T) {
+	for seed := range uint64(1000) {
+		if first, second := int(seed%10), int(seed/10%10); first != second {
+			checkDegradedReads(t, seed, 12, []int{first, second})
+		}
+	}
+}
+
+func TestReadWithAnyThreeFaultyChunks(t *testing.T) {
+	for seed := range uint64(19 * 19 * 19) {
+		if first, second, third := int(seed%19), int(seed/19%19), int(seed/19/19); first < second && second < third {
+			checkDegradedReads(t, seed, 21, []int{first, second, third})
+		}
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		if first, second := checkDegradedReads(t, seed, 12, []int{1, 4}), checkDegradedReads(t, seed, 12, []int{1, 4}); first != second {
+			t.Fatalf("seed %d gave traces %x and %x", seed, first, second)
+		}
+	}
+}
+
+func TestTooManyFaultsGiveNoWrongData(t *testing.T) {
+	for seed := range uint64(100) {
+		runSimulation(t, seed, 12, func(cluster *fakeCluster, store Store) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			written := cluster.writeSegment(t, store, newTiles(seed, 100, 9000))
+			for position := range 3 {
+				cluster.injectFault(written.layout, position, fault(random.IntN(int(faultCount))))
+			}
+			reads := written.newReads(0, 100)
+			store.ReadTiles(reads)
+			failedCount := 0
+			for index, read := range reads {
+				if errors.Is(read.Err, ErrUnreadable) && read.Data == nil && read.Offset < 3*written.layout.ChunkDataSize {
+					failedCount++
+				} else if read.Err != nil || string(read.Data) != string(written.tiles[index].Data) {
+					t.Fatalf("tile %d is wrong, error %v", index, read.Err)
+				}
+			}
+			if failedCount == 0 {
+				t.Fatal("no read failed")
+			}
+		})
+	}
+}
+
+func TestMismatchDropsCorruptChunk(t *testing.T) {
+	// With chunk 0 missing, the corrupt chunk 1 is only an input of the decode.
+	for corruptPosition := range 2 {
+		runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+			written := cluster.writeSegment(t, store, newTiles(1, 200, 9000))
+			cluster.injectFault(written.layout, corruptPosition, faultCorrupt)
+			if corruptPosition != 0 {
+				cluster.injectFault(written.layout, 0, faultMissing)
+			}
+			written.checkTiles(t, store.ReadTiles, 0, 5)
+			if cluster.getChunk(written.layout, corruptPosition).data != nil {
+				t.Fatal("the corrupt chunk was not dropped")
+			}
+			mismatchCount := store.GetStats().MismatchCount
+			written.checkTiles(t, store.ReadTiles, 0, 5)
+			if store.GetStats().MismatchCount != mismatchCount {
+				t.Fatal("corrupt bytes stayed in the cache")
+			}
+		})
+	}
+}
+
+func TestInvalidReadsFail(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+		reads := cluster.writeSegment(t, store, newTiles(1, 4, 9000)).newReads(0, 4)
+		reads[0].Offset, reads[1].Size, reads[2].Checksum = -1, 1<<30, 0
+		store.ReadTiles(reads)
+		for index, read := range reads {
+			if (read.Err == nil) != (index == 3) {
+				t.Errorf("read %d has error %v", index, read.Err)
+			}
+		}
+	})
+}
+
+func TestOnlyFirstReadWaitsForSilentNode(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+		written := cluster.writeSegment(t, store, newTiles(1, 200, 9000))
+		measureRead := func() time.Duration {
+			store.Evict(written.layout)
+			startedAt := cluster.scheduler.Now()
+			written.checkTiles(t, store.ReadTiles, 0, 1)
+			return cluster.scheduler.Now() - startedAt
+		}
+		cluster.injectFault(written.layout, 0, faultSilent)
+		cluster.injectFault(written.layout, 1, faultSilent)
+		if latency := measureRead(); latency > 150*time.Millisecond {
+			t.Fatalf("the first read took %v", latency)
+		}
+		for range 200 {
+			if latency := measureRead(); latency > 15*time.Millisecond {
+				t.Fatalf("a later read took %v", latency)
+			}
+		}
+		node := cluster.getHolder(written.layout, 0)
+		node.delay, node.err = time.Millisecond, nil
+		sched.Sleep(cluster.scheduler, time.Second)
+		measureRead()
+		sched.Sleep(cluster.scheduler, time.Second)
+		cluster.readCount = 0
+		if measureRead(); cluster.readCount != 1 {
+			t.Fatalf("a tile took %d reads after its node recovered", cluster.readCount)
+		}
+	})
+}
+
+func TestReadWithOutdatedLayoutDoesNotFailOthers(t *testing.T) {
+	runSimulation(t, 1, 24, func(cluster *fakeCluster, store Store) {
+		outdated := cluster.writeSegment(t, store, newTiles(1, 200, 9000))
+		positions := []int{0, 1, 2, 3}
+		written, err := store.Rebuild(outdated.layout, positions, repairWrite, device.CauseRebalance)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, position := range positions {
+			cluster.injectFault(outdated.layout, position, faultMissing)
+		}
+		cluster.scheduler.Go(func() { store.ReadTiles(outdated.newReads(0, 1)) })
+		sched.Sleep(cluster.scheduler, time.Millisecond)
+		testSegment{layout: written.Layout, tiles: outdated.tiles}.checkTiles(t, store.ReadTiles, 0, 1)
+	})
+}
+
+func TestStaleMapDoesNotFailReads(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+		written := cluster.writeSegment(t, store, newTiles(1, 100, 9000))
+		for index := range cluster.clusterMap.Nodes {
+			cluster.clusterMap.Nodes[index].State = clustermap.NodeDown
+		}
+		written.checkTiles(t, store.ReadTiles, 0, 100)
+	})
+}
+
+func TestConcurrentMissesShareReads(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+		written := cluster.writeSegment(t, store, newTiles(1, 300, 9000))
+		startedAt := cluster.scheduler.Now()
+		sched.RunParallel(cluster.scheduler, 20, func(int) { written.checkTiles(t, store.ReadTiles, 0, 300) })
+		if latency := cluster.scheduler.Now() - startedAt; cluster.readCount != 8 || latency > 15*time.Millisecond {
+			t.Fatalf("%d reads in %v, expected 8 in parallel", cluster.readCount, latency)
+		}
+		if store.Evict(written.layout); store.GetStats().CacheBytes != 0 {
+			t.Fatal("the cache is not empty after Evict")
+		}
+	})
+}
+
+func TestScanDoesNotEvictReusedTiles(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, _ Store) {
+		const cacheSize = 4 << 20
+		store := cluster.newStore(cacheSize)
+		hot := cluster.writeSegment(t, store, newTiles(1, 200, 9000))
+		for range 2 {
+			hot.checkTiles(t, store.ReadTiles, 0, 200)
+		}
+		for range 20 {
+			cluster.writeSegment(t, store, newTiles(2, 200, 9000)).checkTiles(t, store.ReadTiles, 0, 200)
+		}
+		cluster.readCount = 0
+		hot.checkTiles(t, store.ReadTiles, 0, 200)
+		if size := store.GetStats().CacheBytes; cluster.readCount != 0 || size > cacheSize {
+			t.Fatalf("%d reads, %d cached bytes", cluster.readCount, size)
+		}
+	})
+}
+
+func TestHitDoesNotAllocate(t *testing.T) {
+	cluster := newFakeCluster(sched.Real{}, 12, 0)
+	store := cluster.newStore(0)
+	reads := cluster.writeSegment(t, store, newTiles(1, 300, 9000)).newReads(0, 10)
+	if count := testing.AllocsPerRun(100, func() { store.ReadTiles(reads) }); count != 0 || reads[9].Data == nil {
+		t.Fatalf("%v allocations, error %v", count, reads[9].Err)
+	}
+}
+
+func TestConcurrentUseOnGoroutines(t *testing.T) {
+	cluster := newFakeCluster(sched.Real{}, 12, 0)
+	store := cluster.newStore(1 << 20)
+	var segments []testSegment
+	for seed := range uint64(4) {
+		written := cluster.writeSegment(t, store, newTiles(seed, 300, 9000))
+		cluster.injectFault(written.layout, 1, faultCorrupt)
+		cluster.injectFault(written.layout, 5, faultMissing)
+		segments = append(segments, written)
+	}
+	sched.RunParallel(sched.Real{}, 8, func(index int) {
+		random := rand.New(rand.NewPCG(uint64(index), 0))
+		for range 200 {
+			written, start := segments[random.IntN(len(segments))], random.IntN(290)
+			written.checkTiles(t, store.ReadTiles, start, start+1+random.IntN(10))
+			if random.IntN(20) == 0 {
+				store.Evict(written.layout)
+			}
+		}
+	})
+}
+
+func BenchmarkWarmRead(b *testing.B) {
+	cluster := newFakeCluster(sched.Real{}, 12, 0)
+	store := cluster.newStore(0)
+	var reads []TileRead
+	for seed := range uint64(8) {
+		reads = append(reads, cluster.writeSegment(b, store, newTiles(seed, 2700, 12000)).newReads(0, 2700)...)
+	}
+	store.ReadTiles(reads)
+	b.ResetTimer()
+	b.RunParallel(func(iterator *testing.PB) {
+		for batch := make([]TileRead, 1); iterator.Next(); {
+			batch[0] = reads[rand.IntN(len(reads))]
+			if store.ReadTiles(batch); batch[0].Err != nil {
+				b.Error(batch[0].Err)
+			}
+		}
+	})
+}
+
+type discardingClient struct{ chunkstore.Client }
+
+func (discardingClient) Write(string, chunkstore.ChunkID, []byte, uint32, device.Cause) (uint64, error) {
+	return 0, nil
+}
+
+func BenchmarkWrite(b *testing.B) {
+	store := New(Config{Scheduler: sched.Real{}, Maps: newFakeCluster(sched.Real{}, 24, 0), Chunks: discardingClient{}})
+	tiles := newTiles(1, 5400, 12000)
+	for b.Loop() {
+		written, err := store.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 16, ParityCount: 3}, tiles, device.CauseSeal)
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.SetBytes(int64(written.Layout.TileBytes))
+	}
+}
