@@ -1,4 +1,3 @@
-// Package chunkstore keeps immutable chunks in slots on a node's capacity disks.
 package chunkstore
 
 import (

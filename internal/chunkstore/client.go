@@ -1,0 +1,112 @@
+package chunkstore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+const (
+	interactiveTimeout = 5 * time.Second
+	// defaultTimeout exceeds a full queue's service time under the smallest share.
+	defaultTimeout = 30 * time.Second
+	// maxSmallReadSize is the largest interactive read on the latency-critical connection.
+	maxSmallReadSize = 256 << 10
+	// maxBatchSize is the number of chunk IDs in one request.
+	maxBatchSize = 4096
+)
+
+type rpcClient struct{ transport rpc.Transport }
+
+// NewClient returns a Client that calls nodes through transport.
+func NewClient(_ sched.Scheduler, transport rpc.Transport) Client { return rpcClient{transport} }
+
+func newRequest() []byte { return append(make([]byte, 0, 64), protocolVersion) }
+
+func (c rpcClient) call(address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	response, err := c.transport.Call(context.Background(), address, method, timeout, body...)
+	if err != nil {
+		return nil, err
+	}
+	last := len(response) - 1
+	if last < 0 || int(response[last]) >= len(statusErrors) {
+		return nil, fmt.Errorf("chunk response from %s: %w", address, wire.ErrMalformed)
+	}
+	if err := statusErrors[response[last]]; err != nil {
+		return nil, err
+	}
+	return response[:last], nil
+}
+
+func (c rpcClient) Write(address string, id ChunkID, data []byte, checksum uint32, cause device.Cause) (uint64, error) {
+	header := wire.AppendUint32(append(id.Append(newRequest()), byte(cause)), checksum)
+	response, err := c.call(address, methodWrite, defaultTimeout, header, data)
+	if err != nil {
+		return 0, err
+	}
+	reader := wire.NewReader(response)
+	return reader.Uint64(), reader.Err()
+}
+
+func getReadTimeout(priority Priority) time.Duration {
+	if priority == PriorityInteractive {
+		return interactiveTimeout
+	}
+	return defaultTimeout
+}
+
+func (c rpcClient) Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error) {
+	method := methodReadBulk
+	if priority == PriorityInteractive && extent.Length <= maxSmallReadSize {
+		method = methodRead
+	}
+	request := append(extent.Chunk.Append(newRequest()), byte(priority), byte(cause))
+	data, err := c.call(address, method, getReadTimeout(priority), wire.AppendUvarint(wire.AppendUvarint(request, extent.Offset), extent.Length))
+	if err == nil && len(data) != extent.Length {
+		return nil, fmt.Errorf("read from %s returned %d bytes, expected %d: %w", address, len(data), extent.Length, wire.ErrMalformed)
+	}
+	return data, err
+}
+
+func (c rpcClient) ReadVerified(address string, id ChunkID, priority Priority, cause device.Cause) ([]byte, error) {
+	return c.call(address, methodReadVerified, getReadTimeout(priority), append(id.Append(newRequest()), byte(priority), byte(cause)))
+}
+
+func (c rpcClient) Free(address string, ids []ChunkID, isErased bool) error {
+	for {
+		count := min(len(ids), maxBatchSize)
+		isLast := count == len(ids)
+		request := appendIDs(wire.AppendBool(newRequest(), isErased && isLast), ids[:count])
+		if _, err := c.call(address, methodFree, defaultTimeout, request); err != nil || isLast {
+			return err
+		}
+		ids = ids[count:]
+	}
+}
+
+// FindMissing returns the epoch of its first request, so a loss during later ones shows as a change.
+func (c rpcClient) FindMissing(address string, ids []ChunkID) (missing []int, storageEpoch uint64, err error) {
+	for start := 0; start == 0 || start < len(ids); start += maxBatchSize {
+		batch := ids[start:min(start+maxBatchSize, len(ids))]
+		response, err := c.call(address, methodFindMissing, interactiveTimeout, appendIDs(newRequest(), batch))
+		if err != nil {
+			return nil, 0, err
+		}
+		reader := wire.NewReader(response)
+		if epoch := reader.Uint64(); start == 0 {
+			storageEpoch = epoch
+		}
+		for range reader.Int(len(batch)) {
+			missing = append(missing, start+reader.Int(len(batch)-1))
+		}
+		if err := reader.Err(); err != nil {
+			return nil, 0, err
+		}
+	}
+	return missing, storageEpoch, nil
+}

@@ -1,0 +1,130 @@
+package chunkstore
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+// crashModel records what the node has acknowledged.
+type crashModel struct {
+	*testNode
+	// lengths has every chunk whose write was attempted, by number.
+	lengths       []int
+	stored        map[int]bool
+	uncertain     []int
+	freed, erased []int
+}
+
+func (m *crashModel) runOperation() error {
+	random := m.world.Rand
+	numbers := slices.Sorted(maps.Keys(m.stored))
+	if random.IntN(40) >= len(numbers) {
+		number := len(m.lengths)
+		m.lengths = append(m.lengths, (1+random.IntN(testChunkSize/device.BlockSize))*device.BlockSize-HeaderSize)
+		err := m.write(number, m.lengths[number], device.CauseSeal)
+		if err == nil {
+			m.stored[number] = true
+		} else {
+			m.uncertain = append(m.uncertain, number)
+		}
+		return err
+	}
+	number, isErased := numbers[random.IntN(len(numbers))], random.IntN(8) == 0
+	if random.IntN(4) == 0 {
+		if _, err := m.client.ReadVerified(testAddress, makeID(number), PriorityInteractive, device.CauseRead); errors.Is(err, ErrMissing) && m.stored[number] {
+			m.t.Fatalf("chunk %d is missing", number)
+		}
+		return nil
+	}
+	delete(m.stored, number)
+	earlierCount := len(m.freed)
+	err := m.client.Free(testAddress, []ChunkID{makeID(number)}, isErased)
+	if err != nil {
+		m.uncertain = append(m.uncertain, number)
+		return err
+	}
+	if isErased {
+		m.erased = append(append(m.erased, number), m.freed[max(earlierCount-2, 0):earlierCount]...)
+	}
+	m.freed = append(m.freed, number)
+	return nil
+}
+
+func (m *crashModel) checkAfterRestart(isWiped bool) {
+	for _, number := range m.erased[max(len(m.erased)-4, 0):] {
+		for _, hdd := range m.hdds {
+			if len(hdd.FindBytes(getMarker(number))) > 0 {
+				m.t.Fatalf("erased chunk %d is still on a disk", number)
+			}
+		}
+	}
+	for _, number := range m.uncertain {
+		m.requireError(m.write(number, m.lengths[number], device.CauseRepair), nil)
+		m.stored[number] = true
+	}
+	var freedIDs []ChunkID
+	for _, number := range m.freed {
+		freedIDs = append(freedIDs, makeID(number))
+	}
+	if isWiped {
+		m.requireError(m.client.Free(testAddress, freedIDs, false), nil)
+	}
+	m.requireMissingCount(freedIDs, len(freedIDs))
+	for _, number := range slices.Sorted(maps.Keys(m.stored)) {
+		m.requireChunk(number, m.lengths[number])
+	}
+	m.uncertain, m.erased = nil, nil
+}
+
+func runCrashes(t *testing.T, seed uint64) (traceHash uint64) {
+	return runSimulation(t, seed, 1+int(seed%2), func(n *testNode) {
+		n.diskSize = 12 << 20
+		n.start()
+		model, random := &crashModel{testNode: n, stored: map[int]bool{}}, n.world.Rand
+		for range 10 {
+			isCrashed := false
+			sched.RunParallel(n.main, 5, func(index int) {
+				if index == 0 {
+					n.sleep(time.Duration(random.IntN(30_000)) * time.Microsecond)
+					n.crash()
+					isCrashed = true
+				}
+				for !isCrashed {
+					if err := model.runOperation(); err != nil && !isCrashed {
+						t.Fatalf("seed %d: %v", seed, err)
+					}
+				}
+			})
+			isWiped := random.IntN(4) == 0
+			if isWiped {
+				n.ssd = device.NewMemoryDisk()
+			}
+			n.start()
+			model.checkAfterRestart(isWiped)
+			if random.IntN(2) == 0 {
+				n.requireNoLeak()
+			}
+		}
+	}).GetTraceHash()
+}
+
+func TestCrashesKeepAcknowledgedOperations(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			runCrashes(t, seed)
+		})
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	if first, second := runCrashes(t, 101), runCrashes(t, 101); first != second {
+		t.Fatalf("trace hashes are %x and %x, expected equal values", first, second)
+	}
+}

@@ -1,0 +1,346 @@
+package chunkstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// discardDelay is how long a freed slot may wait to be reused.
+	discardDelay     = 2 * time.Second
+	discardBatchSize = 256
+	// maxReadErrorCount is the number of consecutive read errors that fail a disk.
+	maxReadErrorCount = 8
+)
+
+// capacityDisk is one capacity disk with its slot table.
+type capacityDisk struct {
+	store  *Store
+	config DiskConfig
+	label  Label
+	file   device.File
+	io     *diskScheduler
+	log    *tableLog
+
+	commitLock, discardLock *sched.Semaphore
+	discardSignal           sched.Signal
+	readErrorCount          atomic.Int32
+
+	mutex   sync.Mutex
+	state   DiskState
+	failure error
+	// table is set before state becomes DiskOK.
+	table  *table
+	writes []*diskWrite
+	// changeCount counts the table's changes that must be durable; committedCount of them are.
+	changeCount, committedCount int64
+	corruptChunkCount           int64
+	scrubbedBytes               int64
+}
+
+// diskWrite is a chunk write in progress.
+type diskWrite struct {
+	// allocated is the slot and the size of its old data.
+	allocated freedExtent
+	done      sched.Event
+	hasFailed bool
+}
+
+func (d *capacityDisk) getState() DiskState {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.state
+}
+
+// fail takes the disk out of service until the next start.
+func (d *capacityDisk) fail(err error) {
+	d.mutex.Lock()
+	wasFailed := d.state == DiskFailed
+	if !wasFailed {
+		d.state, d.failure = DiskFailed, err
+	}
+	d.mutex.Unlock()
+	if !wasFailed {
+		d.store.config.Logger.Error("capacity disk is out of service", "file", d.config.FileName, "error", err)
+		d.store.changeEpoch()
+	}
+}
+
+// checkWriteError returns nil, ErrBusy or ErrFull. A device error fails the disk, which then has
+// no free slot.
+func (d *capacityDisk) checkWriteError(err error) error {
+	if err == nil || errors.Is(err, ErrBusy) {
+		return err
+	}
+	if !errors.Is(err, device.ErrNoSpace) {
+		d.fail(err)
+	}
+	return ErrFull
+}
+
+// commit makes the changes so far durable. Concurrent callers share a frame.
+func (d *capacityDisk) commit() error {
+	d.mutex.Lock()
+	targetCount, isCommitted := d.changeCount, d.committedCount == d.changeCount
+	d.mutex.Unlock()
+	if isCommitted {
+		return nil
+	}
+	d.commitLock.Acquire(context.Background(), 1, sched.Forever)
+	defer d.commitLock.Release(1)
+	d.mutex.Lock()
+	if d.committedCount >= targetCount {
+		d.mutex.Unlock()
+		return nil
+	}
+	records, changeCount := slices.Clip(d.table.pending), d.changeCount
+	var err error
+	if d.log.canAppend(len(records)) {
+		d.mutex.Unlock()
+		err = d.log.appendFrame(records)
+	} else {
+		state := d.table.takeSnapshot()
+		d.mutex.Unlock()
+		err = d.log.writeCheckpoint(&state, d.store.config.Scheduler.Random())
+	}
+	if err != nil {
+		return d.store.checkMetadataError(err)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.table.pending, d.committedCount = slices.Clone(d.table.pending[len(records):]), changeCount
+	return nil
+}
+
+// findSlot returns a copy of the entry of a chunk that can be read.
+func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.state == DiskOK {
+		if entry := d.table.findStored(id); entry != nil {
+			return *entry, true
+		}
+	}
+	return slot{}, false
+}
+
+// beginWrite returns nil if no slot is ready. canRetry means that a discard may provide one.
+func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *diskWrite, canRetry bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.state != DiskOK || !d.table.hasRoomFor(cause) {
+		return nil, false
+	}
+	allocated, isFound := d.table.beginWrite(header.ID, header.Length)
+	if !isFound {
+		return nil, d.table.freedUnitCount > 0
+	}
+	write = &diskWrite{allocated: allocated}
+	d.writes = append(d.writes, write)
+	d.changeCount++
+	return write, false
+}
+
+// writeChunk stores buffer, which has room for the header before the data.
+func (d *capacityDisk) writeChunk(header Header, buffer []byte, class ioClass, cause device.Cause) error {
+	write, canRetry := d.beginWrite(header, cause)
+	if canRetry && d.erase() == nil {
+		write, _ = d.beginWrite(header, cause)
+	}
+	if write == nil {
+		return ErrFull
+	}
+	err := d.commit()
+	if err == nil {
+		d.label.encodeHeader(buffer, write.allocated.unit, header)
+		err = d.checkWriteError(d.writeSlot(write.allocated, buffer, class, cause))
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err == nil && d.state != DiskOK {
+		// A failed sync of another write may have consumed the error of this one.
+		err = ErrFull
+	}
+	if entry := d.table.index.find(header.ID); err == nil {
+		d.table.completeWrite(entry)
+	} else {
+		d.table.free(entry)
+		d.discardSignal.Notify()
+	}
+	d.writes = slices.DeleteFunc(d.writes, func(other *diskWrite) bool { return other == write })
+	write.hasFailed = err != nil
+	write.done.Set()
+	return err
+}
+
+func (d *capacityDisk) writeSlot(allocated freedExtent, buffer []byte, class ioClass, cause device.Cause) error {
+	offset, size := d.label.getOffset(allocated.unit), int64(len(buffer))
+	if allocated.size > size {
+		// The tail is durably discarded first, so that an intact chunk implies a clean tail.
+		if err := errors.Join(d.file.Discard(offset+size, allocated.size-size), d.file.Sync()); err != nil {
+			return err
+		}
+	}
+	if err := d.io.write(buffer, offset, class, cause); err != nil {
+		return err
+	}
+	return d.file.Sync()
+}
+
+// readAt returns ErrBusy, or ErrMissing for a device error.
+func (d *capacityDisk) readAt(offset int64, length int, class ioClass, cause device.Cause) ([]byte, error) {
+	data, err := d.io.read(offset, length, class, cause)
+	switch {
+	case err == nil:
+		d.readErrorCount.Store(0)
+		return data, nil
+	case errors.Is(err, ErrBusy):
+		return nil, err
+	}
+	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.FileName, "offset", offset, "error", err)
+	if d.readErrorCount.Add(1) >= maxReadErrorCount {
+		d.fail(fmt.Errorf("%d consecutive reads failed: %w", maxReadErrorCount, err))
+	}
+	return nil, ErrMissing
+}
+
+// readRange reads part of a chunk's data. It returns ErrMissing if the chunk is freed meanwhile.
+func (d *capacityDisk) readRange(entry slot, offset, length int, class ioClass, cause device.Cause) ([]byte, error) {
+	data, err := d.readAt(d.label.getOffset(int(entry.unit))+int64(HeaderSize+offset), length, class, cause)
+	if current, isFound := d.findSlot(entry.getID()); !isFound || current.sequence != entry.sequence {
+		return nil, ErrMissing
+	}
+	return data, err
+}
+
+// readVerified returns a chunk's header and data, and drops the chunk if it is damaged.
+func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Cause) (Header, []byte, error) {
+	offset, size := d.label.getOffset(int(entry.unit)), HeaderSize+int(entry.length)
+	stored, err := d.readAt(offset, size, class, cause)
+	if errors.Is(err, ErrMissing) {
+		// A read error is evidence against the chunk only if it repeats on a disk that works.
+		if _, err := d.readAt(0, labelSize, class, cause); err != nil {
+			return Header{}, nil, err
+		}
+		stored, err = d.readAt(offset, size, class, cause)
+	}
+	if errors.Is(err, ErrBusy) {
+		return Header{}, nil, err
+	}
+	header, isIntact := d.label.decodeChunk(stored, int(entry.unit), entry.getID())
+	if !isIntact {
+		d.dropChunk(entry)
+		return Header{}, nil, ErrMissing
+	}
+	return header, stored[HeaderSize:], nil
+}
+
+// dropChunk frees a damaged chunk, unless it was freed while it was read.
+func (d *capacityDisk) dropChunk(damaged slot) {
+	d.mutex.Lock()
+	entry := d.table.findStored(damaged.getID())
+	isDropped := entry != nil && entry.sequence == damaged.sequence
+	if isDropped {
+		d.freeEntry(entry)
+		d.corruptChunkCount++
+	}
+	d.mutex.Unlock()
+	if isDropped {
+		d.store.config.Logger.Error("dropped a corrupt chunk", "file", d.config.FileName,
+			"offset", d.label.getOffset(int(damaged.unit)), "chunk", damaged.getID())
+		d.store.changeEpoch()
+		_ = d.commit() // after an error the record stays pending
+	}
+}
+
+// freeEntry needs the mutex.
+func (d *capacityDisk) freeEntry(entry *slot) {
+	d.table.free(entry)
+	d.changeCount++
+	d.discardSignal.Notify()
+}
+
+// freeChunks durably frees the chunks that the disk holds.
+func (d *capacityDisk) freeChunks(ids []ChunkID, isErased bool) error {
+	d.mutex.Lock()
+	state := d.state
+	for index := 0; state == DiskOK && index < len(ids); index++ {
+		if entry := d.table.findStored(ids[index]); entry != nil {
+			d.freeEntry(entry)
+		}
+	}
+	d.mutex.Unlock()
+	switch {
+	case state == DiskRebuilding && isErased:
+		return ErrBusy
+	case state != DiskOK:
+		return nil
+	}
+	if err := d.commit(); err != nil || !isErased {
+		return err
+	}
+	return d.erase()
+}
+
+// erase returns once all data that was freed before the call is discarded or overwritten.
+func (d *capacityDisk) erase() error {
+	for {
+		writes, _, err := d.discardFreed(math.MaxInt)
+		isComplete := true
+		for _, write := range writes {
+			if write.allocated.size > 0 {
+				write.done.Wait(context.Background(), d.store.config.Scheduler, sched.Forever)
+				isComplete = isComplete && !write.hasFailed
+			}
+		}
+		if err != nil || isComplete {
+			return err
+		}
+	}
+}
+
+// discardFreed discards up to limit freed extents. It returns the writes that were in progress
+// when it chose them, and whether it left any.
+func (d *capacityDisk) discardFreed(limit int) (writes []*diskWrite, hasMore bool, err error) {
+	d.discardLock.Acquire(context.Background(), 1, sched.Forever)
+	defer d.discardLock.Release(1)
+	d.mutex.Lock()
+	extents := d.table.beginDiscard(limit)
+	writes, hasMore = slices.Clone(d.writes), len(d.table.freed) > 0
+	d.mutex.Unlock()
+	for index := 0; err == nil && index < len(extents); index++ {
+		err = d.file.Discard(d.label.getOffset(extents[index].unit), extents[index].size)
+	}
+	if err == nil && len(extents) > 0 {
+		err = d.file.Sync()
+	}
+	err = d.checkWriteError(err)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err == nil {
+		d.table.completeDiscard()
+	} else {
+		d.table.cancelDiscard()
+		d.discardSignal.Notify()
+	}
+	return writes, hasMore, err
+}
+
+func (d *capacityDisk) runDiscards() {
+	for d.getState() == DiskOK {
+		sched.Sleep(d.store.config.Scheduler, discardDelay)
+		for hasMore, err := true, error(nil); hasMore && err == nil; {
+			_, hasMore, err = d.discardFreed(discardBatchSize)
+		}
+		d.discardSignal.Wait(context.Background(), sched.Forever)
+	}
+}

@@ -1,0 +1,158 @@
+package chunkstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// orphanDelay is the time from a write, a start or an inconclusive answer to the next query.
+	orphanDelay = 10 * time.Second
+	// orphanBatchDelay lets the chunks of a busy node accumulate into batches.
+	orphanBatchDelay  = 2 * time.Second
+	fullSweepInterval = time.Hour
+	sweepPageSize     = 1 << 16
+	orphanQuerySize   = 4096
+	orphanQueryLimit  = 8
+)
+
+type dueChunk struct {
+	id    ChunkID
+	dueAt time.Duration
+}
+
+// orphanSweeper frees the chunks that their shard will never reference.
+type orphanSweeper struct {
+	store  *Store
+	signal sched.Signal
+
+	mutex sync.Mutex
+	// queue is ordered by dueAt. Each full sweep replaces it, which bounds it by the chunk count.
+	queue       []dueChunk
+	fullSweepAt time.Duration
+}
+
+func (o *orphanSweeper) enqueue(ids ...ChunkID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.queue) == 0 && len(ids) > 0 {
+		o.signal.Notify()
+	}
+	dueAt := o.store.config.Scheduler.Now() + orphanDelay
+	for _, id := range ids {
+		o.queue = append(o.queue, dueChunk{id: id, dueAt: dueAt})
+	}
+}
+
+func (o *orphanSweeper) requestFullSweep() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.fullSweepAt = o.store.config.Scheduler.Now() + orphanDelay
+	o.signal.Notify()
+}
+
+// takeDue returns the work that is due, or else the time until there is some.
+func (o *orphanSweeper) takeDue(now time.Duration) (ids []ChunkID, isFullSweep bool, delay time.Duration) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if now >= o.fullSweepAt {
+		o.queue, o.fullSweepAt = nil, now+fullSweepInterval
+		return nil, true, 0
+	}
+	delay = o.fullSweepAt - now
+	if len(o.queue) > 0 {
+		delay = min(delay, o.queue[0].dueAt+orphanBatchDelay-now)
+	}
+	for delay <= 0 && len(o.queue) > 0 && o.queue[0].dueAt <= now && len(ids) < sweepPageSize {
+		ids, o.queue = append(ids, o.queue[0].id), o.queue[1:]
+	}
+	return ids, false, delay
+}
+
+func (o *orphanSweeper) run() {
+	for {
+		switch ids, isFullSweep, delay := o.takeDue(o.store.config.Scheduler.Now()); {
+		case isFullSweep:
+			o.sweepAll()
+		case len(ids) > 0:
+			o.sweep(ids)
+		default:
+			o.signal.Wait(context.Background(), delay)
+		}
+	}
+}
+
+func (o *orphanSweeper) sweepAll() {
+	for _, disk := range o.store.disks {
+		for start, hasMore := 0, true; hasMore; start += sweepPageSize {
+			var ids []ChunkID
+			ids, hasMore = disk.listIDs(start, sweepPageSize)
+			o.sweep(ids)
+		}
+	}
+}
+
+// listIDs returns the chunks in count table entries from start.
+func (d *capacityDisk) listIDs(start, count int) (ids []ChunkID, hasMore bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.state != DiskOK {
+		return nil, false
+	}
+	entries := d.table.index.entries
+	for index := start; index < min(start+count, len(entries)); index++ {
+		if entries[index].state == slotStored {
+			ids = append(ids, entries[index].getID())
+		}
+	}
+	return ids, start+count < len(entries)
+}
+
+func (o *orphanSweeper) sweep(ids []ChunkID) {
+	idsByShard := map[clustermap.ShardID][]ChunkID{}
+	for _, id := range ids {
+		if disk, _ := o.store.findChunk(id); disk != nil {
+			idsByShard[id.Segment.Shard] = append(idsByShard[id.Segment.Shard], id)
+		}
+	}
+	shards := slices.Sorted(maps.Keys(idsByShard))
+	sched.RunLimited(o.store.config.Scheduler, len(shards), orphanQueryLimit, func(index int) {
+		for batch := range slices.Chunk(idsByShard[shards[index]], orphanQuerySize) {
+			if !o.resolveBatch(shards[index], batch) {
+				o.enqueue(batch...)
+			}
+		}
+	})
+}
+
+// resolveBatch frees the orphans in ids and queues the undecided. It returns false after an error.
+func (o *orphanSweeper) resolveBatch(shard clustermap.ShardID, ids []ChunkID) bool {
+	config := &o.store.config
+	orphans, undecided, err := config.FindOrphans(shard, config.NodeID, ids)
+	isOutOfRange := func(index int) bool { return index < 0 || index >= len(ids) }
+	if err != nil || slices.ContainsFunc(slices.Concat(orphans, undecided), isOutOfRange) {
+		return false
+	}
+	if len(orphans) > 0 {
+		if o.store.freeChunks(selectIDs(ids, orphans), false) != nil {
+			return false
+		}
+		config.Logger.Info("freed orphan chunks", "shard", shard, "count", len(orphans))
+	}
+	o.enqueue(selectIDs(ids, undecided)...)
+	return true
+}
+
+func selectIDs(ids []ChunkID, indexes []int) []ChunkID {
+	selected := make([]ChunkID, len(indexes))
+	for position, index := range indexes {
+		selected[position] = ids[index]
+	}
+	return selected
+}

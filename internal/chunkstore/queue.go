@@ -1,0 +1,261 @@
+package chunkstore
+
+import (
+	"slices"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+// ioClass is a class of the disk scheduler. Lower values have priority.
+type ioClass uint8
+
+const (
+	classInteractive ioClass = iota
+	classScan
+	classSeal
+	classBackground
+	classCount
+)
+
+var (
+	// minSharePercent is the disk time that a class gets while higher ones saturate the disk.
+	minSharePercent = [classCount]time.Duration{classScan: 15, classSeal: 25, classBackground: 10}
+	// maxQueuedTime is the estimated service time at which a class refuses requests.
+	maxQueuedTime = [classCount]time.Duration{time.Second, time.Second, 2 * time.Second, time.Second}
+	// maxParallelCount is the number of concurrent I/Os of a class on a parallel disk.
+	maxParallelCount = [classCount]int{64, 32, 8, 8}
+)
+
+const (
+	// sliceSize is the largest I/O on a serial disk: 3 ms of transfer.
+	sliceSize = 512 << 10
+	// maxMergeGap is the largest range that is read only to join two reads.
+	maxMergeGap    = 32 << 10
+	maxQueuedCount = 4096
+	maxQueuedBytes = 256 << 20
+	// pacedParallelCount replaces maxParallelCount for background work under foreground load.
+	pacedParallelCount = 2
+	loadWindow         = 500 * time.Millisecond
+
+	// An I/O is slow if it takes slowSeekTime, or from largeIOSize up, is below slowBytesPerSecond.
+	slowSeekTime       = 2 * time.Millisecond
+	slowBytesPerSecond = 250e6
+	largeIOSize        = 256 << 10
+	// A slow I/O adds slowWeight to the score and a fast one subtracts 1. The gap between
+	// parallelScore and serialScore is the hysteresis.
+	slowWeight    = 3
+	parallelScore = 16
+	serialScore   = 32
+	maxScore      = 64
+)
+
+// transfer is one read or write. offset and length are those of the part that remains.
+type transfer struct {
+	class   ioClass
+	cause   device.Cause
+	isWrite bool
+	offset  int64
+	length  int
+	// isStarted marks a transfer that has completed a slice.
+	isStarted bool
+	signal    sched.Signal
+
+	// The queue sets these before the transfer runs: the size of its next I/O, and the reads that
+	// this I/O serves too.
+	ioSize    int
+	followers []*transfer
+	// The transfer that serves a follower sets these.
+	isServed bool
+	data     []byte
+	err      error
+}
+
+func (t *transfer) getEnd() int64 { return t.offset + int64(t.length) }
+
+func (t *transfer) countSlices() int { return t.length/(sliceSize+1) + 1 }
+
+type classQueue struct {
+	waiting     []*transfer
+	sliceCount  int
+	byteCount   int
+	activeCount int
+	// credit is the disk time that the class is owed under its minimum share.
+	credit time.Duration
+	// nextOffset is the position of the class's elevator.
+	nextOffset int64
+}
+
+func (c *classQueue) take(index int) *transfer {
+	taken := c.waiting[index]
+	c.waiting = slices.Delete(c.waiting, index, index+1)
+	c.sliceCount -= taken.countSlices()
+	c.byteCount -= taken.length
+	return taken
+}
+
+// ioQueue decides the order of one disk's I/O. It does no I/O and has no lock. A serial disk,
+// whose I/Os are slow, gets one slice at a time; a parallel disk gets several whole transfers.
+type ioQueue struct {
+	classes     [classCount]classQueue
+	activeCount int
+	headOffset  int64
+
+	isSerial        bool
+	slowScore       int
+	meanServiceTime time.Duration
+
+	// The foreground service time of the load window from windowStart, and of the one before.
+	windowStart               time.Duration
+	currentLoad, previousLoad time.Duration
+	backgroundResumesAt       time.Duration
+}
+
+func newIOQueue() ioQueue { return ioQueue{isSerial: true, slowScore: serialScore} }
+
+func (q *ioQueue) isFull(class ioClass) bool {
+	queue := &q.classes[class]
+	return time.Duration(queue.sliceCount)*q.meanServiceTime >= maxQueuedTime[class] ||
+		len(queue.waiting) >= maxQueuedCount || queue.byteCount >= maxQueuedBytes
+}
+
+func (q *ioQueue) add(added *transfer) {
+	queue := &q.classes[added.class]
+	queue.waiting = append(queue.waiting, added)
+	queue.sliceCount += added.countSlices()
+	queue.byteCount += added.length
+}
+
+// getForegroundLoad returns the foreground's service time in a recent loadWindow.
+func (q *ioQueue) getForegroundLoad(now time.Duration) time.Duration {
+	if elapsed := now - q.windowStart; elapsed >= 2*loadWindow {
+		q.windowStart, q.previousLoad, q.currentLoad = now, 0, 0
+	} else if elapsed >= loadWindow {
+		q.windowStart, q.previousLoad, q.currentLoad = q.windowStart+loadWindow, q.currentLoad, 0
+	}
+	return max(q.previousLoad, q.currentLoad)
+}
+
+func (q *ioQueue) canStart(class ioClass, now time.Duration) bool {
+	queue := &q.classes[class]
+	switch {
+	case len(queue.waiting) == 0:
+		return false
+	case q.isSerial:
+		return q.activeCount == 0 && (class != classBackground || now >= q.backgroundResumesAt)
+	case class == classBackground && q.getForegroundLoad(now) > 0:
+		return queue.activeCount < pacedParallelCount
+	default:
+		return queue.activeCount < maxParallelCount[class]
+	}
+}
+
+// chooseClass prefers the class that is owed the most time, and then the highest priority.
+func (q *ioQueue) chooseClass(now time.Duration) (chosen ioClass, isFound bool) {
+	for class := range classCount {
+		if q.canStart(class, now) && (!isFound || q.classes[class].credit > max(q.classes[chosen].credit, 0)) {
+			chosen, isFound = class, true
+		}
+	}
+	return chosen, isFound
+}
+
+// chooseIndex continues a started transfer, or else follows a one-way elevator. Writes go in
+// arrival order, because new slots ascend and would starve a write to a reused one.
+func (c *classQueue) chooseIndex() int {
+	best := 0
+	for index, candidate := range c.waiting {
+		if candidate.isStarted {
+			return index
+		}
+		// As unsigned values, the offsets behind the elevator sort last.
+		if !c.waiting[0].isWrite && uint64(candidate.offset-c.nextOffset) < uint64(c.waiting[best].offset-c.nextOffset) {
+			best = index
+		}
+	}
+	return best
+}
+
+// startNext returns the transfer that may run now, or nil.
+func (q *ioQueue) startNext(now time.Duration) *transfer {
+	class, isFound := q.chooseClass(now)
+	if !isFound {
+		return nil
+	}
+	queue := &q.classes[class]
+	queue.activeCount++
+	q.activeCount++
+	if !q.isSerial {
+		next := queue.take(0)
+		next.ioSize = next.length
+		return next
+	}
+	next := queue.take(queue.chooseIndex())
+	next.ioSize = min(next.length, sliceSize)
+	if !next.isWrite && !next.isStarted {
+		queue.mergeReads(next)
+	}
+	queue.nextOffset = next.offset + int64(next.ioSize)
+	return next
+}
+
+// mergeReads extends the I/O of first, up to sliceSize, over the reads that follow it closely.
+func (c *classQueue) mergeReads(first *transfer) {
+	for first.length <= sliceSize {
+		index := slices.IndexFunc(c.waiting, func(other *transfer) bool {
+			return !other.isWrite && !other.isStarted && other.cause == first.cause && other.offset >= first.offset &&
+				other.offset <= first.offset+int64(first.ioSize)+maxMergeGap && other.getEnd() <= first.offset+sliceSize
+		})
+		if index < 0 {
+			return
+		}
+		follower := c.take(index)
+		first.followers = append(first.followers, follower)
+		first.ioSize = max(first.ioSize, int(follower.getEnd()-first.offset))
+	}
+}
+
+// finishIO accounts for the I/O that startNext granted to done.
+func (q *ioQueue) finishIO(done *transfer, serviceTime, now time.Duration) {
+	q.activeCount--
+	q.classes[done.class].activeCount--
+	q.measureDisk(done, serviceTime)
+	for class := range classCount {
+		queue := &q.classes[class]
+		if len(queue.waiting) > 0 || queue.credit < 0 {
+			queue.credit += serviceTime * minSharePercent[class] / 100
+		}
+		if class == done.class && queue.credit > 0 {
+			// Only the time that was taken ahead of higher classes is charged.
+			queue.credit = min(queue.credit-serviceTime, serviceTime)
+		}
+	}
+	load := q.getForegroundLoad(now)
+	if done.class != classBackground {
+		q.currentLoad += serviceTime
+		return
+	}
+	// Background work gets all of an idle disk, and its minimum share from 45% load up.
+	sharePercent := max(100-200*load/loadWindow, minSharePercent[classBackground])
+	q.backgroundResumesAt = now + min(serviceTime*(100-sharePercent)/sharePercent, loadWindow)
+}
+
+func (q *ioQueue) measureDisk(done *transfer, serviceTime time.Duration) {
+	isSequential := done.offset == q.headOffset
+	q.headOffset = done.offset + int64(done.ioSize)
+	sliceTime := serviceTime / time.Duration(done.ioSize/(sliceSize+1)+1)
+	q.meanServiceTime += (sliceTime - q.meanServiceTime) / 16
+	threshold := slowSeekTime
+	if done.ioSize >= largeIOSize {
+		threshold = time.Duration(int64(done.ioSize) * int64(time.Second) / slowBytesPerSecond)
+	} else if isSequential {
+		return
+	}
+	if serviceTime >= threshold {
+		q.slowScore = min(q.slowScore+slowWeight, maxScore)
+	} else {
+		q.slowScore = max(q.slowScore-1, 0)
+	}
+	q.isSerial = q.slowScore >= serialScore || (q.isSerial && q.slowScore > parallelScore)
+}

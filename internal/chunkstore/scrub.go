@@ -1,0 +1,99 @@
+package chunkstore
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+const (
+	minScrubBytesPerSecond = 1 << 20
+	// scrubTimeShare is the part of the period in which a pass is planned to finish.
+	scrubTimeShare = 0.8
+	// scrubWindowCount is the number of ranges of a disk, each found by one scan of the table.
+	scrubWindowCount    = 256
+	scrubCommitInterval = time.Minute
+)
+
+// runScrub verifies all chunks in offset order, once in each period.
+func (d *capacityDisk) runScrub() {
+	scheduler, period := d.store.config.Scheduler, d.store.config.ScrubPeriod
+	d.mutex.Lock()
+	position := d.table.scrub
+	d.mutex.Unlock()
+	for d.getState() == DiskOK {
+		if position.unit == d.label.UnitCount {
+			sched.Sleep(scheduler, min(time.Unix(position.startedAt, 0).Add(period).Sub(scheduler.WallTime()), period))
+			position.unit = 0
+		}
+		if position.unit == 0 {
+			position.startedAt = scheduler.WallTime().Unix()
+		}
+		startedAt := scheduler.Now()
+		d.scrubFrom(position)
+		position.unit = d.label.UnitCount
+		// The start time has a resolution of one second, which a shorter period must not spin on.
+		sched.Sleep(scheduler, min(period, time.Second)-(scheduler.Now()-startedAt))
+	}
+}
+
+// scrubFrom completes a pass.
+func (d *capacityDisk) scrubFrom(position scrubPosition) {
+	scheduler := d.store.config.Scheduler
+	committedAt, nextReadAt := scheduler.Now(), scheduler.Now()
+	for position.unit < d.label.UnitCount {
+		end := min(position.unit+d.label.UnitCount/scrubWindowCount+1, d.label.UnitCount)
+		entries, storedBytes := d.listSlots(position.unit, end)
+		bytesPerSecond := max(float64(storedBytes)/(scrubTimeShare*d.store.config.ScrubPeriod.Seconds()), minScrubBytesPerSecond)
+		for _, entry := range entries {
+			sched.Sleep(scheduler, nextReadAt-scheduler.Now())
+			nextReadAt = scheduler.Now() + time.Duration(float64(getStoredSize(int(entry.length)))/bytesPerSecond*float64(time.Second))
+			d.scrubChunk(entry.getID())
+			if scheduler.Now()-committedAt >= scrubCommitInterval {
+				d.saveScrubPosition(scrubPosition{startedAt: position.startedAt, unit: int(entry.unit) + 1})
+				committedAt = scheduler.Now()
+			}
+		}
+		position.unit = end
+	}
+	d.saveScrubPosition(position)
+}
+
+// listSlots returns the chunks that start in a range of units, and the size of all chunks.
+func (d *capacityDisk) listSlots(firstUnit, endUnit int) (entries []slot, storedBytes int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for entry := range d.table.index.iterate(slotStored) {
+		if unit := int(entry.unit); d.state == DiskOK && unit >= firstUnit && unit < endUnit {
+			entries = append(entries, *entry)
+		}
+	}
+	slices.SortFunc(entries, func(a, b slot) int { return cmp.Compare(a.unit, b.unit) })
+	return entries, d.table.storedBytes
+}
+
+func (d *capacityDisk) scrubChunk(id ChunkID) {
+	for entry, isFound := d.findSlot(id); isFound; entry, isFound = d.findSlot(id) {
+		if _, data, err := d.readVerified(entry, classBackground, device.CauseScrub); !errors.Is(err, ErrBusy) {
+			d.mutex.Lock()
+			d.scrubbedBytes += int64(len(data))
+			d.mutex.Unlock()
+			return
+		}
+		sched.Sleep(d.store.config.Scheduler, time.Second)
+	}
+}
+
+func (d *capacityDisk) saveScrubPosition(position scrubPosition) {
+	d.mutex.Lock()
+	if d.state == DiskOK {
+		d.table.setScrubPosition(position)
+		d.changeCount++
+	}
+	d.mutex.Unlock()
+	_ = d.commit() // after an error the record stays pending
+}

@@ -1,0 +1,127 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/wire"
+)
+
+// A request is protocolVersion (1 byte) and the fields on the left. A response is the fields on
+// the right and then an index in statusErrors (1 byte); after an error it is only that index.
+const (
+	methodWrite        = 64 | rpc.Bulk  // ID, cause, checksum, data -> epoch
+	methodRead         = rpc.Method(65) // ID, priority, cause, offset, length -> data
+	methodReadBulk     = 66 | rpc.Bulk  // as methodRead
+	methodReadVerified = 67 | rpc.Bulk  // ID, priority, cause -> data
+	methodFree         = rpc.Method(68) // isErased, count, IDs -> nothing
+	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes
+
+	protocolVersion = 1
+)
+
+var (
+	statusErrors = [...]error{nil, ErrMissing, ErrFull, ErrBusy}
+	statusBytes  = [...][]byte{{0}, {1}, {2}, {3}}
+)
+
+func (s *Store) addHandlers() {
+	server := s.config.Server
+	server.Handle(methodWrite, newHandler(s.handleWrite))
+	server.Handle(methodRead, newHandler(s.handleRead))
+	server.Handle(methodReadBulk, newHandler(s.handleRead))
+	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
+	server.Handle(methodFree, newHandler(s.handleFree))
+	server.Handle(methodFindMissing, newHandler(s.handleFindMissing))
+}
+
+func newHandler(handle func(reader *wire.Reader) ([]byte, error)) rpc.Handler {
+	return func(request rpc.Request) ([][]byte, error) {
+		reader := wire.NewReader(request.Body)
+		if version := reader.Byte(); version != protocolVersion {
+			return nil, fmt.Errorf("chunk request has version %d, but only version %d is supported", version, protocolVersion)
+		}
+		response, err := handle(reader)
+		if err != nil {
+			response = nil
+		}
+		for status, known := range statusErrors {
+			if errors.Is(err, known) {
+				return [][]byte{response, statusBytes[status]}, nil
+			}
+		}
+		return nil, err
+	}
+}
+
+func readCause(reader *wire.Reader) device.Cause {
+	return device.Cause(reader.Int(int(device.CauseCount) - 1))
+}
+
+func readPriority(reader *wire.Reader) Priority { return Priority(reader.Int(int(PriorityBackground))) }
+
+func appendIDs(buffer []byte, ids []ChunkID) []byte {
+	buffer = wire.AppendUvarint(buffer, len(ids))
+	for _, id := range ids {
+		buffer = id.Append(buffer)
+	}
+	return buffer
+}
+
+func readIDs(reader *wire.Reader) []ChunkID {
+	ids := make([]ChunkID, reader.Int(maxBatchSize))
+	for index := range ids {
+		ids[index] = ReadChunkID(reader)
+	}
+	return ids
+}
+
+func (s *Store) handleWrite(reader *wire.Reader) ([]byte, error) {
+	id, cause, checksum, data := ReadChunkID(reader), readCause(reader), reader.Uint32(), reader.Rest()
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	response := wire.AppendUint64(nil, s.epoch.Load())
+	return response, s.writeChunk(id, data, checksum, cause)
+}
+
+func (s *Store) handleRead(reader *wire.Reader) ([]byte, error) {
+	id, priority, cause := ReadChunkID(reader), readPriority(reader), readCause(reader)
+	extent := Extent{Chunk: id, Offset: reader.Int(chunkSizeLimit), Length: reader.Int(chunkSizeLimit)}
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	return s.readRange(extent, priority, cause)
+}
+
+func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
+	id, priority, cause := ReadChunkID(reader), readPriority(reader), readCause(reader)
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	return s.readVerified(id, priority, cause)
+}
+
+func (s *Store) handleFree(reader *wire.Reader) ([]byte, error) {
+	isErased, ids := reader.Bool(), readIDs(reader)
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	return nil, s.freeChunks(ids, isErased)
+}
+
+func (s *Store) handleFindMissing(reader *wire.Reader) ([]byte, error) {
+	ids := readIDs(reader)
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	response := wire.AppendUint64(nil, s.epoch.Load())
+	missing := s.findMissing(ids)
+	response = wire.AppendUvarint(response, len(missing))
+	for _, index := range missing {
+		response = wire.AppendUvarint(response, index)
+	}
+	return response, nil
+}

@@ -1,0 +1,210 @@
+package chunkstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+// Store serves the chunks of one node.
+type Store struct {
+	config  Config
+	disks   []*capacityDisk
+	orphans *orphanSweeper
+	// buffers holds aligned *[]byte of MaxChunkSize.
+	buffers sync.Pool
+	// epoch changes after a chunk is lost, so a handler reads it before it looks for a chunk.
+	epoch                    atomic.Uint64
+	isOpen, isMetadataFailed atomic.Bool
+
+	mutex sync.Mutex
+	// writes has an event for each chunk that is being written.
+	writes map[ChunkID]*sched.Event
+}
+
+func (s *Store) changeEpoch() {
+	// Epochs are not zero, and are exact in a JSON number.
+	s.epoch.Store(s.config.Scheduler.Random()>>12 + 1)
+	if s.isOpen.Load() && s.config.OnEpochChange != nil {
+		s.config.OnEpochChange()
+	}
+}
+
+// checkMetadataError returns the error for a request whose commit failed with err.
+func (s *Store) checkMetadataError(err error) error {
+	if errors.Is(err, device.ErrNoSpace) {
+		return ErrFull
+	}
+	err = fmt.Errorf("writing the slot table: %w", err)
+	if !s.isMetadataFailed.Swap(true) {
+		s.config.OnFailure(err)
+	}
+	return err
+}
+
+// findChunk returns the disk that holds a chunk, or nil.
+func (s *Store) findChunk(id ChunkID) (*capacityDisk, slot) {
+	for _, disk := range s.disks {
+		if entry, isFound := disk.findSlot(id); isFound {
+			return disk, entry
+		}
+	}
+	return nil, slot{}
+}
+
+func (s *Store) getBackgroundClass() ioClass {
+	if s.config.IsPacingDisabled {
+		return classSeal
+	}
+	return classBackground
+}
+
+func (s *Store) getReadClass(priority Priority) ioClass {
+	return [...]ioClass{classInteractive, classScan, s.getBackgroundClass()}[priority]
+}
+
+// waitForWrite returns once no write of id is in progress. With isClaimed it then begins one.
+func (s *Store) waitForWrite(id ChunkID, isClaimed bool) {
+	for {
+		s.mutex.Lock()
+		done := s.writes[id]
+		if done == nil && isClaimed {
+			s.writes[id] = &sched.Event{}
+		}
+		s.mutex.Unlock()
+		if done == nil {
+			return
+		}
+		done.Wait(context.Background(), s.config.Scheduler, sched.Forever)
+	}
+}
+
+func (s *Store) endWrite(id ChunkID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writes[id].Set()
+	delete(s.writes, id)
+}
+
+func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause device.Cause) error {
+	if limit := s.config.MaxChunkSize - HeaderSize; len(data) > limit {
+		return fmt.Errorf("chunk has %d bytes of data, but the limit is %d", len(data), limit)
+	}
+	if actual := wire.Checksum(data); actual != checksum {
+		return fmt.Errorf("chunk data has checksum %08x, expected %08x", actual, checksum)
+	}
+	class := classSeal
+	if cause != device.CauseSeal {
+		class = s.getBackgroundClass()
+	}
+	s.waitForWrite(id, true)
+	defer s.endWrite(id)
+	if disk, entry := s.findChunk(id); disk != nil {
+		// A rebuilt table may list a torn chunk, so a repeated write verifies the stored copy.
+		stored, _, err := disk.readVerified(entry, class, cause)
+		if err == nil && (stored.Checksum != checksum || stored.Length != len(data)) {
+			return fmt.Errorf("chunk %v is already stored with different data", id)
+		}
+		if holder, _ := s.findChunk(id); holder != nil {
+			return err
+		}
+	}
+	pooled := s.buffers.Get().(*[]byte)
+	buffer := (*pooled)[:getStoredSize(len(data))]
+	clear(buffer[HeaderSize+copy(buffer[HeaderSize:], data):])
+	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, buffer, class, cause)
+	s.buffers.Put(pooled)
+	if err == nil {
+		s.orphans.enqueue(id)
+	}
+	return err
+}
+
+func (s *Store) writeToAnyDisk(header Header, buffer []byte, class ioClass, cause device.Cause) error {
+	refusal := ErrFull
+	for _, disk := range s.rankDisks(header.Length) {
+		if err := disk.writeChunk(header, buffer, class, cause); errors.Is(err, ErrBusy) {
+			refusal = ErrBusy
+		} else if !errors.Is(err, ErrFull) {
+			return err
+		}
+	}
+	return refusal
+}
+
+// rankDisks orders the disks in service for a write: least busy, then with a freed slot to reuse,
+// then emptiest.
+func (s *Store) rankDisks(length int) []*capacityDisk {
+	type rank struct{ writeCount, newSlotCount, usedPermille int }
+	ranks := make(map[*capacityDisk]rank, len(s.disks))
+	var disks []*capacityDisk
+	for _, disk := range s.disks {
+		disk.mutex.Lock()
+		if table := disk.table; disk.state == DiskOK {
+			current := rank{writeCount: len(disk.writes), usedPermille: 1000 - 1000*table.countAvailableSlots()/table.totalSlotCount}
+			if table.findReusable(length) < 0 {
+				current.newSlotCount = 1
+			}
+			ranks[disk], disks = current, append(disks, disk)
+		}
+		disk.mutex.Unlock()
+	}
+	if len(disks) > 1 {
+		// The rotation spreads ties.
+		first := s.config.Scheduler.Random() % uint64(len(disks))
+		disks = slices.Concat(disks[first:], disks[:first])
+	}
+	slices.SortStableFunc(disks, func(left, right *capacityDisk) int {
+		a, b := ranks[left], ranks[right]
+		return cmp.Or(a.writeCount-b.writeCount, a.newSlotCount-b.newSlotCount, a.usedPermille-b.usedPermille)
+	})
+	return disks
+}
+
+func (s *Store) readRange(extent Extent, priority Priority, cause device.Cause) ([]byte, error) {
+	disk, entry := s.findChunk(extent.Chunk)
+	if disk == nil {
+		return nil, ErrMissing
+	}
+	if extent.Offset+extent.Length > int(entry.length) {
+		return nil, fmt.Errorf("offset %d and length %d are outside the chunk's %d bytes", extent.Offset, extent.Length, entry.length)
+	}
+	return disk.readRange(entry, extent.Offset, extent.Length, s.getReadClass(priority), cause)
+}
+
+func (s *Store) readVerified(id ChunkID, priority Priority, cause device.Cause) ([]byte, error) {
+	disk, entry := s.findChunk(id)
+	if disk == nil {
+		return nil, ErrMissing
+	}
+	_, data, err := disk.readVerified(entry, s.getReadClass(priority), cause)
+	return data, err
+}
+
+func (s *Store) freeChunks(ids []ChunkID, isErased bool) error {
+	for _, id := range ids {
+		s.waitForWrite(id, false)
+	}
+	errs := make([]error, len(s.disks))
+	sched.RunParallel(s.config.Scheduler, len(s.disks), func(index int) {
+		errs[index] = s.disks[index].freeChunks(ids, isErased)
+	})
+	return errors.Join(errs...)
+}
+
+func (s *Store) findMissing(ids []ChunkID) (missing []int) {
+	for index, id := range ids {
+		if disk, _ := s.findChunk(id); disk == nil {
+			missing = append(missing, index)
+		}
+	}
+	return missing
+}

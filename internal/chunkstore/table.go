@@ -1,0 +1,161 @@
+package chunkstore
+
+import (
+	"slices"
+
+	"stripeseal/internal/device"
+)
+
+const (
+	// reserveDivisor gives the share of a disk that device.CauseSeal cannot use.
+	reserveDivisor = 20
+	// reuseSearchLimit bounds the search for a freed extent of the right size.
+	reuseSearchLimit = 256
+)
+
+// freedExtent is space that holds no chunk but may hold old data.
+type freedExtent struct {
+	unit int
+	// size is the number of bytes, from the first unit, that may not be zero.
+	size int64
+}
+
+// scrubPosition is the progress of the current scrub pass.
+type scrubPosition struct {
+	// startedAt is in Unix seconds.
+	startedAt int64
+	unit      int
+}
+
+// table is the slot table of one disk. It does no I/O and has no lock. Each change appends a
+// record to pending, for the log.
+type table struct {
+	label     *Label
+	index     slotIndex
+	allocator *allocator
+	// freed is available for reuse, newest last. discarding is being discarded.
+	freed, discarding []freedExtent
+	freedUnitCount    int
+	totalSlotCount    int
+	storedBytes       int64
+	lastSequence      uint32
+	scrub             scrubPosition
+
+	pending []byte
+}
+
+func newTable(label *Label, maxChunkSize int) *table {
+	allocator := newAllocator(label.UnitCount, label.countUnits(int64(maxChunkSize)))
+	return &table{label: label, allocator: allocator, totalSlotCount: allocator.fullSlotCount}
+}
+
+// findStored returns the entry of a durable chunk, or nil.
+func (t *table) findStored(id ChunkID) *slot {
+	if entry := t.index.find(id); entry != nil && entry.state == slotStored {
+		return entry
+	}
+	return nil
+}
+
+// countAvailableSlots returns how many more chunks of the largest size fit.
+func (t *table) countAvailableSlots() int {
+	return t.allocator.fullSlotCount + t.freedUnitCount/t.allocator.fullUnitCount
+}
+
+// findReusable returns the index in freed of an extent for a chunk of length bytes, or -1.
+func (t *table) findReusable(length int) int {
+	unitCount := t.label.countUnits(getStoredSize(length))
+	for index := len(t.freed) - 1; index >= max(len(t.freed)-reuseSearchLimit, 0); index-- {
+		if t.label.countUnits(t.freed[index].size) == unitCount {
+			return index
+		}
+	}
+	return -1
+}
+
+func (t *table) hasRoomFor(cause device.Cause) bool {
+	return cause != device.CauseSeal || t.countAvailableSlots() > (t.totalSlotCount+reserveDivisor-1)/reserveDivisor
+}
+
+// beginWrite allocates a slot for a chunk that is not in the table. The size of the result is
+// that of the old data in the slot.
+func (t *table) beginWrite(id ChunkID, length int) (allocated freedExtent, isFound bool) {
+	if index := t.findReusable(length); index >= 0 {
+		allocated = t.freed[index]
+		t.freed = slices.Delete(t.freed, index, index+1)
+		t.freedUnitCount -= t.label.countUnits(allocated.size)
+	} else if allocated.unit, isFound = t.allocator.allocate(t.label.countUnits(getStoredSize(length))); !isFound {
+		return allocated, false
+	}
+	entry := newSlot(id, allocated.unit, length, slotWriting)
+	entry.sequence = t.lastSequence + 1
+	t.insert(entry)
+	t.pending = appendSlotRecord(t.pending, &entry)
+	return allocated, true
+}
+
+func (t *table) insert(entry slot) {
+	size := getStoredSize(int(entry.length))
+	t.index.insert(entry)
+	t.allocator.mark(int(entry.unit), t.label.countUnits(size), false)
+	t.storedBytes += size
+	t.lastSequence = max(t.lastSequence, entry.sequence)
+}
+
+func (t *table) completeWrite(entry *slot) {
+	entry.state = slotStored
+	t.pending = entry.getID().Append(append(t.pending, recordCompletion))
+}
+
+// remove deletes an entry and returns its space, which stays allocated.
+func (t *table) remove(entry *slot) freedExtent {
+	extent := freedExtent{unit: int(entry.unit), size: getStoredSize(int(entry.length))}
+	t.storedBytes -= extent.size
+	if entry.state == slotWriting {
+		// The tail of a reused slot may not have been discarded yet.
+		extent.size = int64(t.label.countUnits(extent.size)) * int64(t.label.UnitSize)
+	}
+	t.index.remove(entry)
+	return extent
+}
+
+func (t *table) free(entry *slot) {
+	t.pending = entry.getID().Append(append(t.pending, recordFree))
+	t.addFreed(t.remove(entry))
+}
+
+func (t *table) addFreed(extent freedExtent) {
+	unitCount := t.label.countUnits(extent.size)
+	t.allocator.mark(extent.unit, unitCount, false)
+	t.freed = append(t.freed, extent)
+	t.freedUnitCount += unitCount
+}
+
+// beginDiscard withdraws up to limit of the oldest freed extents from reuse, and returns them.
+// They still count as available.
+func (t *table) beginDiscard(limit int) []freedExtent {
+	count := min(limit, len(t.freed))
+	t.discarding, t.freed = slices.Clone(t.freed[:count]), t.freed[count:]
+	return t.discarding
+}
+
+// completeDiscard makes the extents of beginDiscard clean.
+func (t *table) completeDiscard() {
+	for _, extent := range t.discarding {
+		unitCount := t.label.countUnits(extent.size)
+		t.allocator.mark(extent.unit, unitCount, true)
+		t.freedUnitCount -= unitCount
+		t.pending = appendDiscardRecord(t.pending, extent.unit)
+	}
+	t.discarding = nil
+}
+
+// cancelDiscard reverses beginDiscard.
+func (t *table) cancelDiscard() {
+	t.freed, t.discarding = slices.Concat(t.discarding, t.freed), nil
+}
+
+func (t *table) setScrubPosition(position scrubPosition) {
+	t.scrub = position
+	t.pending = appendScrubRecord(t.pending, position)
+}
