@@ -1,0 +1,130 @@
+// Package compaction decides which segments a shard compacts, and when. It does no I/O.
+package compaction
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"stripeseal/internal/device"
+)
+
+const (
+	// PressureFillPercent is the fill level from which due segments are compacted over budget.
+	PressureFillPercent = 85
+	// CriticalFillPercent is the fill level from which that extends to segments that are at least
+	// one fifth dead.
+	CriticalFillPercent = 90
+	// MaxVictimCount is the largest number of segments in one job.
+	MaxVictimCount = 32
+
+	criticalDeadFraction = 0.2
+	// maxSelfPayingFraction bounds dead space even if sealing alone exhausts the budget.
+	maxSelfPayingFraction = 0.95
+	// maxDeadFractionSpread keeps a job from spending the budget on poor victims to fill a stripe.
+	maxDeadFractionSpread = 0.1
+
+	minDeferral  = 2 * time.Second
+	maxQuietTime = time.Minute
+)
+
+// Candidate is a segment that has both live and dead tiles.
+type Candidate struct {
+	// TileBytes is the size of all its tiles, and LiveBytes that of the live ones.
+	TileBytes, LiveBytes int
+	// StoredBytes is its size on capacity disks.
+	StoredBytes int
+	// SinceDue is the time since IsDue became true, and Age the time since it was written.
+	SinceLastDelete, SinceDue, Age time.Duration
+}
+
+// Conditions is the state of the shard and the cluster.
+type Conditions struct {
+	// BudgetBytes is the result of Ledger.GetBudget.
+	BudgetBytes int64
+	// StripeCapacity is the tile bytes that fit one stripe beside their directory. Survivors under
+	// MinStripeBytes are restaged.
+	StripeCapacity, MinStripeBytes int
+	ReclaimTime                    time.Duration
+	FillPercent                    int
+}
+
+// IsDue reports whether a segment is at least one third dead.
+func IsDue(tileBytes, liveBytes int) bool {
+	return tileBytes > 0 && 3*(tileBytes-liveBytes) >= tileBytes
+}
+
+func (c *Candidate) getDeadFraction() float64 { return 1 - float64(c.LiveBytes)/float64(c.TileBytes) }
+
+// estimateCost returns the capacity-disk bytes that rewriting the live tiles takes.
+func (c *Candidate) estimateCost() int64 {
+	return int64(c.StoredBytes) * int64(c.LiveBytes) / int64(c.TileBytes)
+}
+
+// isSelfPaying reports whether the dead tiles have earned the cost of the whole segment, so that
+// compacting only such segments keeps to the budget in the long run.
+func (c *Candidate) isSelfPaying() bool {
+	return computeEarned(int64(c.TileBytes-c.LiveBytes)) >= int64(c.StoredBytes) || c.getDeadFraction() >= maxSelfPayingFraction
+}
+
+// getQuietTime returns the time without a delete after which a study's deletion counts as over.
+func (c *Conditions) getQuietTime() time.Duration { return min(c.ReclaimTime/120, maxQuietTime) }
+
+// isBeingDeleted reports whether the rest of a segment is likely to die soon. The deferral is
+// relative to its age, so that it ends under continuous deletes at any rate of turnover.
+func (c *Conditions) isBeingDeleted(candidate *Candidate) bool {
+	return candidate.SinceLastDelete < c.getQuietTime() && candidate.SinceDue < min(max(candidate.Age/4, minDeferral), c.ReclaimTime/4)
+}
+
+// Choose returns the victims of the next job, as indexes in candidates, or none. Their live bytes
+// fit one stripe unless there is only one. The cause is device.CausePressure if the job is forced
+// over budget, and otherwise device.CauseCompaction. Candidates that are not due matter only from
+// CriticalFillPercent up.
+func Choose(candidates []Candidate, conditions Conditions) (indexes []int, cause device.Cause) {
+	indexes = packJob(candidates, &conditions, func(candidate *Candidate) bool {
+		return IsDue(candidate.TileBytes, candidate.LiveBytes) && !conditions.isBeingDeleted(candidate)
+	}, func(candidate *Candidate, jobCost int64) bool {
+		return jobCost <= conditions.BudgetBytes || (candidate.isSelfPaying() && candidate.SinceDue >= conditions.ReclaimTime/2)
+	})
+	if len(indexes) > 0 || conditions.FillPercent < PressureFillPercent {
+		return indexes, device.CauseCompaction
+	}
+	indexes = packJob(candidates, &conditions, func(candidate *Candidate) bool {
+		if IsDue(candidate.TileBytes, candidate.LiveBytes) {
+			return !conditions.isBeingDeleted(candidate)
+		}
+		return conditions.FillPercent >= CriticalFillPercent && candidate.getDeadFraction() >= criticalDeadFraction &&
+			candidate.SinceLastDelete >= conditions.getQuietTime()
+	}, func(*Candidate, int64) bool { return true })
+	if len(indexes) == 0 {
+		return nil, device.CauseCompaction
+	}
+	return indexes, device.CausePressure
+}
+
+// packJob fills one stripe with eligible candidates, deadest first. jobCost includes the candidate.
+func packJob(candidates []Candidate, conditions *Conditions, isEligible func(*Candidate) bool, isFunded func(candidate *Candidate, jobCost int64) bool) []int {
+	var eligible []int
+	for index := range candidates {
+		if candidate := &candidates[index]; candidate.TileBytes > 0 && isEligible(candidate) && isFunded(candidate, candidate.estimateCost()) {
+			eligible = append(eligible, index)
+		}
+	}
+	slices.SortStableFunc(eligible, func(a, b int) int {
+		return cmp.Compare(candidates[b].getDeadFraction(), candidates[a].getDeadFraction())
+	})
+	var victims []int
+	var liveBytes int
+	var cost int64
+	for _, index := range eligible {
+		candidate := &candidates[index]
+		isPoor := candidate.getDeadFraction() < candidates[eligible[0]].getDeadFraction()-maxDeadFractionSpread
+		if len(victims) == MaxVictimCount || (isPoor && liveBytes >= conditions.MinStripeBytes && len(victims) > 0) {
+			break
+		}
+		if len(victims) == 0 || (liveBytes+candidate.LiveBytes <= conditions.StripeCapacity && isFunded(candidate, cost+candidate.estimateCost())) {
+			victims, liveBytes, cost = append(victims, index), liveBytes+candidate.LiveBytes, cost+candidate.estimateCost()
+		}
+	}
+	return victims
+}

@@ -1,0 +1,150 @@
+package compaction
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"stripeseal/internal/wire"
+)
+
+const (
+	// budgetPercent is the capacity-disk bytes that 100 logical bytes earn.
+	budgetPercent = 190
+	// intervalsPerWindow is the resolution of the sliding window.
+	intervalsPerWindow = 16
+	intervalCount      = intervalsPerWindow + 4
+	ledgerVersion      = 1
+)
+
+// interval is a run of consecutive seals, and the compaction that followed each of them.
+type interval struct {
+	logicalBytes    int64
+	sealBytes       int64
+	compactionBytes int64
+	// peakStoredBytes is the largest storedLogicalBytes of its seals.
+	peakStoredBytes int64
+}
+
+// Ledger is one shard's write budget. The zero value is empty, and assignment copies it.
+//
+// Its encoding is a version (1 byte), the balance as a signed varint, the number of intervals and
+// four varints for each.
+type Ledger struct {
+	// balance is all that was earned less all that was written.
+	balance int64
+	// intervals[:count] is the recent history, oldest first.
+	intervals [intervalCount]interval
+	count     int
+}
+
+func computeEarned(logicalBytes int64) int64 { return logicalBytes * budgetPercent / 100 }
+
+// scale returns value*numerator/denominator for 0 <= numerator <= denominator, without overflow.
+func scale(value, numerator, denominator int64) int64 {
+	high, low := bits.Mul64(uint64(value), uint64(numerator))
+	quotient, _ := bits.Div64(high, low, uint64(denominator))
+	return int64(quotient)
+}
+
+// getWindowSize returns one turnover: the most bytes that were stored in the recent history. The
+// current value alone would cancel the credit of the tiles that a wave has just deleted.
+func (l *Ledger) getWindowSize(storedLogicalBytes int64) int64 {
+	for _, past := range l.intervals[:l.count] {
+		storedLogicalBytes = max(storedLogicalBytes, past.peakStoredBytes)
+	}
+	return storedLogicalBytes
+}
+
+// RecordSeal accounts for a seal of logicalBytes of tiles, which wrote writtenBytes to capacity
+// disks. storedLogicalBytes is the shard's live sealed bytes, these tiles included.
+func (l *Ledger) RecordSeal(logicalBytes, writtenBytes, storedLogicalBytes int64) {
+	windowSize := l.getWindowSize(storedLogicalBytes)
+	if l.count == 0 || l.intervals[l.count-1].logicalBytes >= windowSize/intervalsPerWindow {
+		l.addInterval(windowSize)
+	}
+	last := &l.intervals[l.count-1]
+	last.logicalBytes += logicalBytes
+	last.sealBytes += writtenBytes
+	last.peakStoredBytes = max(last.peakStoredBytes, storedLogicalBytes)
+	l.balance += computeEarned(logicalBytes) - writtenBytes
+}
+
+// addInterval drops the intervals that have left the window, and merges two if there is no room.
+func (l *Ledger) addInterval(windowSize int64) {
+	first := l.count
+	for coveredBytes := int64(0); first > 0 && coveredBytes < windowSize; first-- {
+		coveredBytes += l.intervals[first-1].logicalBytes
+	}
+	l.count = copy(l.intervals[:], l.intervals[first:l.count])
+	if l.count == intervalCount {
+		sumPair := func(index int) int64 { return l.intervals[index].logicalBytes + l.intervals[index+1].logicalBytes }
+		smallest := 0
+		for index := range l.count - 1 {
+			if sumPair(index) < sumPair(smallest) {
+				smallest = index
+			}
+		}
+		older, newer := l.intervals[smallest], &l.intervals[smallest+1]
+		newer.logicalBytes += older.logicalBytes
+		newer.sealBytes += older.sealBytes
+		newer.compactionBytes += older.compactionBytes
+		newer.peakStoredBytes = max(newer.peakStoredBytes, older.peakStoredBytes)
+		copy(l.intervals[smallest:], l.intervals[smallest+1:])
+		l.count--
+	}
+	clear(l.intervals[l.count:])
+	l.count++
+}
+
+// RecordCompaction accounts for writtenBytes of compaction within the budget.
+func (l *Ledger) RecordCompaction(writtenBytes int64) {
+	l.count = max(l.count, 1)
+	l.intervals[l.count-1].compactionBytes += writtenBytes
+	l.balance -= writtenBytes
+}
+
+// RecordRestage accounts for survivors that return to staging, if their later seal is recorded
+// like any other. It cancels the credit that they earn then.
+func (l *Ledger) RecordRestage(logicalBytes int64) { l.RecordCompaction(computeEarned(logicalBytes)) }
+
+// GetBudget returns the bytes that compaction may write now. A negative value is debt.
+func (l *Ledger) GetBudget(storedLogicalBytes int64) int64 {
+	var budget int64
+	remainingBytes := l.getWindowSize(storedLogicalBytes)
+	for index := l.count - 1; index >= 0 && remainingBytes > 0; index-- {
+		past := l.intervals[index]
+		if past.logicalBytes > remainingBytes {
+			// The oldest interval earns in proportion, but all of its compaction counts.
+			past.sealBytes, past.logicalBytes = scale(past.sealBytes, remainingBytes, past.logicalBytes), remainingBytes
+		}
+		budget += computeEarned(past.logicalBytes) - past.sealBytes - past.compactionBytes
+		remainingBytes -= past.logicalBytes
+	}
+	return min(budget, l.balance)
+}
+
+// Append appends the encoding of the ledger.
+func (l *Ledger) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(binary.AppendVarint(append(buffer, ledgerVersion), l.balance), l.count)
+	for _, past := range l.intervals[:l.count] {
+		for _, value := range [...]int64{past.logicalBytes, past.sealBytes, past.compactionBytes, past.peakStoredBytes} {
+			buffer = wire.AppendUvarint(buffer, value)
+		}
+	}
+	return buffer
+}
+
+// ReadLedger reads what Ledger.Append wrote. Another version fails the reader.
+func ReadLedger(reader *wire.Reader) Ledger {
+	const maxBytes = 1 << 55
+	if reader.Byte() != ledgerVersion {
+		reader.Fail()
+	}
+	zigzag := reader.Uvarint()
+	ledger := Ledger{balance: int64(zigzag>>1) ^ -int64(zigzag&1), count: reader.Int(intervalCount)}
+	readBytes := func() int64 { return int64(reader.Int(maxBytes)) }
+	for index := range ledger.count {
+		ledger.intervals[index] = interval{logicalBytes: readBytes(), sealBytes: readBytes(), compactionBytes: readBytes(), peakStoredBytes: readBytes()}
+	}
+	return ledger
+}
