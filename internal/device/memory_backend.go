@@ -13,6 +13,7 @@ import (
 const (
 	memoryTransferTime = 20 * time.Microsecond
 	memorySyncTime     = 100 * time.Microsecond
+	unlimitedSpace     = 1 << 60
 )
 
 var errDetached = errors.New("disk was attached before the last crash")
@@ -95,6 +96,17 @@ func (b *memoryBackend) list() (names []string, err error) {
 		return nil
 	})
 	return names, err
+}
+
+func (b *memoryBackend) getFreeSpace() (int64, error) {
+	freeSpace := int64(unlimitedSpace)
+	err := b.runLocked(func() error {
+		if b.disk.capacity > 0 {
+			freeSpace = max(0, b.disk.capacity-b.disk.sumAllocatedSize())
+		}
+		return nil
+	})
+	return freeSpace, err
 }
 
 type memoryFile struct {

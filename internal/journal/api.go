@@ -3,6 +3,28 @@
 // A record has log bytes and payloads. Log bytes are replayed in order after a restart and are
 // released as a prefix. Payloads are found by ID and released one by one; the journal moves
 // long-lived payloads so that they do not pin extents.
+//
+// # Format
+//
+// Integers are little-endian, and checksums are CRC32C. The file journal.manifest has two blocks,
+// each a copy of:
+//
+//	version (1), journal ID (8), first unreleased sequence (8), a synced sequence (8), checksum (4)
+//
+// An extent is a file journal-NUMBER of block-aligned frames. Each use of an extent has a higher
+// generation, and frames of an earlier generation are stale. A frame is:
+//
+//	header    version (1), is move (1), journal ID (8), generation (8), first sequence (8),
+//	          record count (4), payloads size (4), metadata size (4), metadata checksum (4),
+//	          header checksum (4)
+//	payloads  concatenated
+//	metadata  for each record: log length (varint), log bytes
+//	          for each payload: shard, term, index, sequence, size (varints), checksum (4)
+//	padding   zeros
+//
+// The journal ID is random, so a payload cannot imitate a frame. A move frame holds copies from
+// other extents. Of the other frames only one is unsynced at a time, so only the one with the
+// highest sequence can be torn, and only if the manifest does not record it as synced.
 package journal
 
 import (

@@ -1,0 +1,204 @@
+package journal
+
+import (
+	"math"
+	"math/bits"
+	"sync"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/wire"
+)
+
+const (
+	formatVersion     = 1
+	frameHeaderSize   = 46
+	checksumSize      = 4
+	maxLogOverhead    = 5
+	maxDescriptorSize = 44
+)
+
+// frameHeader is the decoded header of a frame.
+type frameHeader struct {
+	isMove           bool
+	journalID        uint64
+	generation       uint64
+	firstSequence    Sequence
+	recordCount      int
+	payloadsSize     int
+	metadataSize     int
+	metadataChecksum uint32
+}
+
+func (h *frameHeader) getEndSequence() Sequence { return h.firstSequence + Sequence(h.recordCount) }
+
+func (h *frameHeader) getUnpaddedSize() int { return frameHeaderSize + h.payloadsSize + h.metadataSize }
+
+func (h *frameHeader) getSize() int64 { return int64(device.RoundUp(h.getUnpaddedSize())) }
+
+// encode overwrites the start of buffer.
+func (h *frameHeader) encode(buffer []byte) {
+	header := wire.AppendBool(append(buffer[:0], formatVersion), h.isMove)
+	header = wire.AppendUint64(header, h.journalID)
+	header = wire.AppendUint64(header, h.generation)
+	header = wire.AppendUint64(header, uint64(h.firstSequence))
+	header = wire.AppendUint32(header, uint32(h.recordCount))
+	header = wire.AppendUint32(header, uint32(h.payloadsSize))
+	header = wire.AppendUint32(header, uint32(h.metadataSize))
+	header = wire.AppendUint32(header, h.metadataChecksum)
+	wire.AppendUint32(header, wire.Checksum(header))
+}
+
+// decodeFrameHeader returns false unless content starts with a frame of the given journal.
+func decodeFrameHeader(content []byte, journalID uint64) (frameHeader, bool) {
+	reader := wire.NewReader(content)
+	if reader.Byte() != formatVersion {
+		return frameHeader{}, false
+	}
+	header := frameHeader{
+		isMove: reader.Bool(), journalID: reader.Uint64(), generation: reader.Uint64(),
+		firstSequence: Sequence(reader.Uint64()), recordCount: int(reader.Uint32()),
+		payloadsSize: int(reader.Uint32()), metadataSize: int(reader.Uint32()), metadataChecksum: reader.Uint32(),
+	}
+	checksum := reader.Uint32()
+	return header, reader.Err() == nil && header.journalID == journalID &&
+		checksum == wire.Checksum(content[:frameHeaderSize-checksumSize]) &&
+		header.getSize() <= int64(len(content)) && header.recordCount <= header.metadataSize &&
+		header.firstSequence < math.MaxInt64
+}
+
+// frameBuffer is the reusable memory of a frameBuilder.
+type frameBuffer struct {
+	blocks      []byte
+	logs        []byte
+	descriptors []byte
+}
+
+// bufferPools holds buffers by the base-2 logarithm of their size.
+var bufferPools [bits.UintSize]sync.Pool
+
+func getBufferPool(size int) (pool *sync.Pool, bufferSize int) {
+	class := bits.Len(uint(size - 1))
+	return &bufferPools[class], 1 << class
+}
+
+// frameBuilder assembles one frame.
+type frameBuilder struct {
+	frameHeader
+	*frameBuffer
+	sizeLimit int
+	payloads  []*storedPayload
+}
+
+func newFrameBuilder(sizeLimit int) frameBuilder {
+	pool, bufferSize := getBufferPool(sizeLimit)
+	buffer, isReused := pool.Get().(*frameBuffer)
+	if !isReused {
+		buffer = &frameBuffer{blocks: device.AllocateBuffer(bufferSize)}
+	}
+	buffer.logs, buffer.descriptors = buffer.logs[:0], buffer.descriptors[:0]
+	return frameBuilder{frameBuffer: buffer, sizeLimit: sizeLimit}
+}
+
+func (b *frameBuilder) releaseBuffer() {
+	pool, _ := getBufferPool(len(b.blocks))
+	pool.Put(b.frameBuffer)
+	b.frameBuffer = nil
+}
+
+func (b *frameBuilder) hasRoom(size int) bool { return b.getUnpaddedSize()+size <= b.sizeLimit }
+
+func (b *frameBuilder) addLog(sequence Sequence, log []byte) {
+	if b.recordCount == 0 {
+		b.firstSequence = sequence
+	}
+	b.recordCount++
+	b.logs = wire.AppendBytes(b.logs, log)
+	b.metadataSize = len(b.logs) + len(b.descriptors)
+}
+
+// addPayload returns the space that the caller fills with the content of payload.
+func (b *frameBuilder) addPayload(payload *storedPayload) []byte {
+	for _, field := range [...]uint64{uint64(payload.id.Shard), payload.id.Term, payload.id.Index, uint64(payload.sequence), uint64(payload.size)} {
+		b.descriptors = wire.AppendUvarint(b.descriptors, field)
+	}
+	b.descriptors = wire.AppendUint32(b.descriptors, payload.checksum)
+	b.metadataSize = len(b.logs) + len(b.descriptors)
+	b.payloads = append(b.payloads, payload)
+	b.payloadsSize += payload.size
+	return b.blocks[frameHeaderSize+b.payloadsSize-payload.size:][:payload.size]
+}
+
+// encodeFrame returns the padded frame.
+func (b *frameBuilder) encodeFrame(journalID, generation uint64) []byte {
+	frame := b.blocks[:b.getSize()]
+	metadata := frame[frameHeaderSize+b.payloadsSize:][:b.metadataSize]
+	copy(metadata[copy(metadata, b.logs):], b.descriptors)
+	clear(frame[b.getUnpaddedSize():])
+	b.journalID, b.generation, b.metadataChecksum = journalID, generation, wire.Checksum(metadata)
+	b.encode(frame)
+	return frame
+}
+
+// scannedFrame is a frame with a valid header. It does not refer to the scanned content.
+type scannedFrame struct {
+	frameHeader
+	offset           int64
+	hasValidMetadata bool
+	logs             [][]byte
+	// payloads holds those that match their checksum.
+	payloads            []*storedPayload
+	corruptPayloadCount int
+}
+
+func (f *scannedFrame) isIntact() bool { return f.hasValidMetadata && f.corruptPayloadCount == 0 }
+
+// scanFrames returns the frames of the highest generation in the content of an extent.
+func scanFrames(content []byte, journalID uint64) []*scannedFrame {
+	var frames []*scannedFrame
+	var generation uint64
+	for offset := int64(0); offset < int64(len(content)); {
+		header, isValid := decodeFrameHeader(content[offset:], journalID)
+		if !isValid || header.generation < generation {
+			offset += device.BlockSize
+			continue
+		}
+		if header.generation > generation {
+			frames, generation = nil, header.generation
+		}
+		frame := &scannedFrame{frameHeader: header, offset: offset}
+		frame.decodeBody(content[offset+frameHeaderSize:])
+		frames = append(frames, frame)
+		offset += header.getSize()
+	}
+	return frames
+}
+
+func (f *scannedFrame) decodeBody(body []byte) {
+	metadata := body[f.payloadsSize:][:f.metadataSize]
+	if wire.Checksum(metadata) != f.metadataChecksum {
+		return
+	}
+	reader := wire.NewReader(append([]byte{}, metadata...))
+	logs := make([][]byte, f.recordCount)
+	for index := range logs {
+		logs[index] = reader.Bytes()
+	}
+	var payloads []*storedPayload
+	for position := 0; reader.Len() > 0; {
+		payload := &storedPayload{
+			id:       PayloadID{Shard: clustermap.ShardID(reader.Uvarint()), Term: reader.Uvarint(), Index: reader.Uvarint()},
+			sequence: Sequence(reader.Uvarint()), size: reader.Int(f.payloadsSize - position), checksum: reader.Uint32(),
+			offset: f.offset + int64(frameHeaderSize+position),
+		}
+		if wire.Checksum(body[position:][:payload.size]) == payload.checksum {
+			payloads = append(payloads, payload)
+		} else {
+			f.corruptPayloadCount++
+		}
+		position += payload.size
+	}
+	if reader.Err() == nil {
+		f.hasValidMetadata, f.logs, f.payloads = true, logs, payloads
+	}
+}

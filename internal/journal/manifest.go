@@ -1,0 +1,61 @@
+package journal
+
+import (
+	"fmt"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/wire"
+)
+
+const (
+	manifestName      = "journal.manifest"
+	manifestCopyCount = 2
+	manifestSize      = 29
+)
+
+// manifest bounds the records that a replay must find. It is overwritten in place, so that a
+// full file system cannot prevent the release of extents.
+type manifest struct {
+	journalID      uint64
+	logStart       Sequence
+	syncedSequence Sequence
+}
+
+// writeManifest syncs each copy before it writes the next, so that a crash leaves one intact.
+func writeManifest(file device.File, content manifest) error {
+	block := device.AllocateBuffer(device.BlockSize)
+	encoded := wire.AppendUint64(append(block[:0], formatVersion), content.journalID)
+	encoded = wire.AppendUint64(encoded, uint64(content.logStart))
+	encoded = wire.AppendUint64(encoded, uint64(content.syncedSequence))
+	wire.AppendUint32(encoded, wire.Checksum(encoded))
+	for index := range int64(manifestCopyCount) {
+		if err := file.WriteAt(block, index*device.BlockSize, device.CauseJournal); err != nil {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readManifest returns the first intact copy, which is the newest, or ErrCorrupt.
+func readManifest(file device.File) (manifest, error) {
+	block := make([]byte, manifestSize)
+	for index := range min(manifestCopyCount, file.Size()/device.BlockSize) {
+		if err := file.ReadAt(block, index*device.BlockSize, device.CauseJournal); err != nil {
+			return manifest{}, err
+		}
+		reader := wire.NewReader(block)
+		version := reader.Byte()
+		content := manifest{journalID: reader.Uint64(), logStart: Sequence(reader.Uint64()), syncedSequence: Sequence(reader.Uint64())}
+		if reader.Uint32() != wire.Checksum(block[:manifestSize-checksumSize]) {
+			continue
+		}
+		if version != formatVersion {
+			return manifest{}, fmt.Errorf("journal format version is %d, but only version %d is supported", version, formatVersion)
+		}
+		return content, nil
+	}
+	return manifest{}, fmt.Errorf("%w: %s has no intact copy", ErrCorrupt, manifestName)
+}

@@ -1,0 +1,182 @@
+package journal
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+const noSpaceRetryInterval = 100 * time.Millisecond
+
+// queuedFrame is the records of one group commit.
+type queuedFrame struct {
+	frameBuilder
+	timing frameTiming
+	// copyLock is read-locked by each Append that still copies payloads into the frame.
+	copyLock   sync.RWMutex
+	queuedSize int64
+	repairSize int
+	callbacks  []func()
+	// replaced holds earlier copies of the payloads, which are kept until the frame is durable.
+	replaced []*storedPayload
+}
+
+// Append copies payloads on the caller's task and outside the mutex, so that the copies overlap
+// each other and the I/O of the previous frame.
+func (j *extentJournal) Append(record Record) Sequence {
+	payloadsSize := 0
+	for _, payload := range record.Payloads {
+		payloadsSize += wire.SumLengths(payload.Parts)
+	}
+	sequence, frame, destination := j.enqueueRecord(&record, payloadsSize)
+	defer frame.copyLock.RUnlock()
+	for _, payload := range record.Payloads {
+		for _, part := range payload.Parts {
+			destination = destination[copy(destination, part):]
+		}
+	}
+	return sequence
+}
+
+// enqueueRecord returns the record's frame, read-locked, and the space for its payloads.
+func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequence, *queuedFrame, []byte) {
+	size := len(record.Log) + payloadsSize
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	now := j.config.Scheduler.Now()
+	frame := j.getFillingFrame(size + maxLogOverhead + len(record.Payloads)*maxDescriptorSize)
+	frame.copyLock.RLock()
+	sequence := j.nextSequence
+	j.nextSequence++
+	destination := frame.blocks[frameHeaderSize+frame.payloadsSize:][:payloadsSize]
+	frame.addLog(sequence, record.Log)
+	for _, payload := range record.Payloads {
+		stored := &storedPayload{id: payload.ID, sequence: sequence, size: wire.SumLengths(payload.Parts), checksum: payload.Checksum, parts: payload.Parts}
+		frame.addPayload(stored)
+		if previous := j.indexPayload(stored); previous != nil {
+			frame.replaced = append(frame.replaced, previous)
+		}
+	}
+	if record.OnDurable != nil {
+		frame.callbacks = append(frame.callbacks, record.OnDurable)
+	}
+	if record.Cause == device.CauseRepair {
+		frame.repairSize += size
+	}
+	frame.queuedSize += int64(size)
+	j.queuedSize += int64(size)
+	previousDeadline := frame.timing.deadline
+	j.window.addRecord(&frame.timing, now, record.MaxDelay, frame.getUnpaddedSize())
+	if frame.timing.deadline < previousDeadline {
+		j.writerSignal.Notify()
+	}
+	return sequence, frame, destination
+}
+
+func (j *extentJournal) getFillingFrame(encodedSize int) *queuedFrame {
+	if len(j.queue) > 0 {
+		if last := j.queue[len(j.queue)-1]; last.hasRoom(encodedSize) {
+			return last
+		}
+		j.writerSignal.Notify()
+	}
+	frame := &queuedFrame{frameBuilder: j.startFrame(encodedSize), timing: frameTiming{deadline: sched.Forever}}
+	j.queue = append(j.queue, frame)
+	return frame
+}
+
+// startFrame returns an empty frame with room for at least encodedSize bytes.
+func (j *extentJournal) startFrame(encodedSize int) frameBuilder {
+	return newFrameBuilder(max(j.frameLimit, device.RoundUp(frameHeaderSize+encodedSize)))
+}
+
+func (j *extentJournal) runWriter() {
+	for {
+		frame, timeout := j.takeDueFrame()
+		if frame == nil {
+			j.writerSignal.Wait(context.Background(), timeout)
+		} else if err := j.commitFrame(frame); err != nil {
+			j.reportFailure(err)
+			return
+		}
+	}
+}
+
+// takeDueFrame dequeues the first frame, or returns the time until it is due.
+func (j *extentJournal) takeDueFrame() (*queuedFrame, time.Duration) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if len(j.queue) == 0 || j.failure != nil {
+		return nil, sched.Forever
+	}
+	frame := j.queue[0]
+	if remaining := frame.timing.deadline - j.config.Scheduler.Now(); remaining > 0 && len(j.queue) == 1 {
+		return nil, remaining
+	}
+	remainingCount := copy(j.queue, j.queue[1:])
+	j.queue[remainingCount] = nil
+	j.queue = j.queue[:remainingCount]
+	return frame, 0
+}
+
+func (j *extentJournal) commitFrame(frame *queuedFrame) error {
+	frame.copyLock.Lock()
+	frame.copyLock.Unlock() //nolint:staticcheck,gocritic // The lock only waits for the copies.
+	destination, err := j.persistFrame(frame)
+	if err != nil {
+		return err
+	}
+	frame.releaseBuffer()
+	j.runLocked(func() {
+		if err = j.failure; err != nil {
+			return
+		}
+		if j.durableSequence == j.manifest.syncedSequence {
+			j.cleanerSignal.Notify()
+		}
+		j.completeFrame(destination, &frame.frameBuilder)
+		for _, payload := range frame.replaced {
+			j.releasePayload(payload)
+		}
+		j.durableSequence, j.lastCommitTime = frame.getEndSequence()-1, j.config.Scheduler.Now()
+		j.queuedSize -= frame.queuedSize
+		j.isWriterOutOfSpace = false
+		j.window.completeFrame(&frame.timing)
+		j.advanceLogStart()
+	})
+	if err != nil {
+		return err
+	}
+	for _, callback := range frame.callbacks {
+		callback()
+	}
+	return nil
+}
+
+// persistFrame waits for space as long as necessary. It repeats a failed write at the same
+// offset, so that no partial copy of the frame remains.
+func (j *extentJournal) persistFrame(frame *queuedFrame) (destination *extent, err error) {
+	for {
+		if destination == nil {
+			destination, err = j.acquireExtent(&frame.frameBuilder)
+		}
+		if destination != nil {
+			err = j.writeFrame(destination, &frame.frameBuilder, device.CauseJournal, frame.repairSize)
+		}
+		switch {
+		case errors.Is(err, device.ErrNoSpace):
+			j.runLocked(func() { j.isWriterOutOfSpace = true })
+			j.cleanerSignal.Notify()
+			sched.Sleep(j.config.Scheduler, noSpaceRetryInterval)
+		case err == nil && destination == nil:
+			j.writerSignal.Wait(context.Background(), sched.Forever)
+		default:
+			return destination, err
+		}
+	}
+}
