@@ -48,7 +48,10 @@ func (m *meter) reserveDevice(now time.Duration, io request) time.Duration {
 }
 
 func sleepUntil(scheduler sched.Scheduler, deadline time.Duration) {
-	if remaining := deadline - scheduler.Now(); remaining > 0 {
+	remaining := deadline - scheduler.Now()
+	if _, isReal := scheduler.(sched.Real); isReal && remaining > 0 {
+		sleepPrecisely(remaining)
+	} else if remaining > 0 {
 		sched.Sleep(scheduler, remaining)
 	}
 }

@@ -3,11 +3,16 @@
 // all batches committed before the last Flush.
 //
 // The first byte of a key selects its owner: 'r' replication, 'c' control, 's' the records of
-// one shard, 't' tiles and catalog records by routing key.
+// one shard, 't' tiles and catalog records by routing key. Byte 0 is reserved for this package.
 //
 // Only Flush and Compact block in the sense of package sched; the other methods may be called
 // with a mutex held. Any error means that the store is corrupt or that its device has failed.
 package kv
+
+import "errors"
+
+// ErrCorrupt reports that the store's files are damaged, or have lost flushed batches.
+var ErrCorrupt = errors.New("index is corrupt")
 
 // Span is the keys from Start up to but excluding End.
 type Span struct {

@@ -1,0 +1,232 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"stripeseal/internal/sched"
+)
+
+// temporaryPrefix marks a file that is not yet renamed to its name.
+const temporaryPrefix = ".tmp-"
+
+// Options is the argument of OpenDirectory.
+type Options struct {
+	Throttle Throttle
+	// IsVolatile keeps writes in memory until they are synced, so that killing the process loses
+	// or tears them as a power failure would. It costs a copy of each write and is meant for fault tests.
+	IsVolatile      bool
+	InitialCounters Counters
+}
+
+// Directory is a Disk on the local file system. Writes are direct, so that the kernel counts the
+// same bytes as GetCounters. Reads use the page cache, without read-ahead.
+type Directory struct {
+	meteredDisk
+	files *directoryBackend
+}
+
+// OpenDirectory returns the Disk at path, and creates the directory if it is missing.
+func OpenDirectory(path string, options Options) (*Directory, error) {
+	if err := makeDirectory(path); err != nil {
+		return nil, err
+	}
+	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, writeCaches: map[string]*writeCache{}}
+	directory := &Directory{files: files, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle}, scheduler: sched.Real{}, backend: files}}
+	directory.setCounters(options.InitialCounters)
+	return directory, nil
+}
+
+// makeDirectory durably creates path and its missing parents.
+func makeDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := makeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+// GetPath returns the argument of OpenDirectory.
+func (d *Directory) GetPath() string { return d.files.path }
+
+// RemoveAllExcept durably removes every file and subdirectory that keptNames does not list.
+func (d *Directory) RemoveAllExcept(keptNames ...string) error {
+	entries, err := os.ReadDir(d.files.path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !slices.Contains(keptNames, entry.Name()) {
+			d.files.dropWriteCache(entry.Name())
+			if err := os.RemoveAll(filepath.Join(d.files.path, entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	return syncDirectory(d.files.path)
+}
+
+// markNoSpace makes the errors of a full file system match ErrNoSpace.
+func markNoSpace(err error) error {
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrNoSpace, err)
+	}
+	return err
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+type directoryBackend struct {
+	path       string
+	isVolatile bool
+	// installMutex gives each temporary file one writer.
+	installMutex sync.Mutex
+	cacheMutex   sync.Mutex
+	writeCaches  map[string]*writeCache
+}
+
+func (b *directoryBackend) open(name string) (backendFile, error) {
+	path := filepath.Join(b.path, name)
+	reader, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	file := &directFile{reader: reader}
+	var seekErr error
+	file.size, seekErr = reader.Seek(0, io.SeekEnd)
+	file.writer, err = os.OpenFile(path, os.O_WRONLY|directFlag, 0)
+	if err = errors.Join(err, seekErr, disableReadAhead(reader)); err != nil {
+		_ = file.close()
+		return nil, err
+	}
+	if !b.isVolatile {
+		return file, nil
+	}
+	b.cacheMutex.Lock()
+	defer b.cacheMutex.Unlock()
+	if b.writeCaches[name] == nil {
+		b.writeCaches[name] = &writeCache{}
+	}
+	return &volatileFile{backendFile: file, cache: b.writeCaches[name]}, nil
+}
+
+func (b *directoryBackend) dropWriteCache(name string) {
+	b.cacheMutex.Lock()
+	defer b.cacheMutex.Unlock()
+	delete(b.writeCaches, name)
+}
+
+// installFile atomically and durably replaces name with a file that fill has prepared.
+func (b *directoryBackend) installFile(name string, fill func(*os.File) error) error {
+	b.installMutex.Lock()
+	defer b.installMutex.Unlock()
+	path, temporaryPath := filepath.Join(b.path, name), filepath.Join(b.path, temporaryPrefix+name)
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file and cannot be replaced", path)
+	}
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|directFlag, 0o600)
+	if err != nil {
+		return markNoSpace(err)
+	}
+	if err = errors.Join(fill(file), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(temporaryPath, path)
+	}
+	if err != nil {
+		_ = os.Remove(temporaryPath)
+		return markNoSpace(err)
+	}
+	b.dropWriteCache(name)
+	return markNoSpace(syncDirectory(b.path))
+}
+
+func (b *directoryBackend) create(name string, size int64) (backendFile, error) {
+	if err := b.installFile(name, func(file *os.File) error { return file.Truncate(size) }); err != nil {
+		return nil, err
+	}
+	return b.open(name)
+}
+
+func (b *directoryBackend) replace(name string, blocks []byte) error {
+	return b.installFile(name, func(file *os.File) error {
+		_, err := file.Write(blocks)
+		return err
+	})
+}
+
+func (b *directoryBackend) remove(name string) error {
+	if err := os.Remove(filepath.Join(b.path, name)); err != nil {
+		return err
+	}
+	b.dropWriteCache(name)
+	return syncDirectory(b.path)
+}
+
+func (b *directoryBackend) list() ([]string, error) {
+	entries, err := os.ReadDir(b.path)
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() && !strings.HasPrefix(entry.Name(), temporaryPrefix) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (b *directoryBackend) getFreeSpace() (int64, error) {
+	var stats unix.Statfs_t
+	err := unix.Statfs(b.path, &stats)
+	return int64(stats.Bavail * uint64(stats.Bsize)), err
+}
+
+type directFile struct {
+	reader, writer *os.File
+	size           int64
+}
+
+func (f *directFile) readAt(buffer []byte, offset int64) error {
+	_, err := f.reader.ReadAt(buffer, offset)
+	return err
+}
+
+func (f *directFile) writeAt(buffer []byte, offset int64) error {
+	_, err := f.writer.WriteAt(buffer, offset)
+	return markNoSpace(err)
+}
+
+func (f *directFile) describeError(operation string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return markNoSpace(&fs.PathError{Op: operation, Path: f.writer.Name(), Err: err})
+}
+
+func (f *directFile) sync() error { return f.describeError("sync", syncData(f.writer)) }
+
+func (f *directFile) discard(offset, length int64) error {
+	return f.describeError("discard", punchHole(f.writer, offset, length))
+}
+
+func (f *directFile) getSize() int64 { return f.size }
+
+func (f *directFile) close() error { return errors.Join(f.reader.Close(), f.writer.Close()) }

@@ -1,0 +1,33 @@
+package device
+
+import (
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const directFlag = 0
+
+func disableReadAhead(file *os.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_RDAHEAD, 0)
+	return err
+}
+
+func syncData(file *os.File) error { return file.Sync() }
+
+func punchHole(file *os.File, offset, length int64) error {
+	// The layout is that of fpunchhole_t.
+	hole := struct {
+		flags, reserved uint32
+		offset, length  int64
+	}{offset: offset, length: length}
+	if _, _, errno := syscall.Syscall(syscall.SYS_FCNTL, file.Fd(), unix.F_PUNCHHOLE, uintptr(unsafe.Pointer(&hole))); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }

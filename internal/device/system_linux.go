@@ -1,0 +1,34 @@
+package device
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const directFlag = unix.O_DIRECT
+
+func disableReadAhead(file *os.File) error {
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
+}
+
+func syncData(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }
+
+// punchHole zeroes the range if the file is a block device that cannot unmap it.
+func punchHole(file *os.File, offset, length int64) error {
+	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	}
+	return err
+}
+
+// sleepPrecisely avoids Go's timers, which an idle process rounds up to a millisecond.
+func sleepPrecisely(duration time.Duration) {
+	remaining := unix.NsecToTimespec(int64(duration))
+	for errors.Is(unix.Nanosleep(&remaining, &remaining), unix.EINTR) {
+		continue
+	}
+}

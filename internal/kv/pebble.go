@@ -1,0 +1,226 @@
+package kv
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// Pebble takes a damaged manifest record for the end of the manifest, and opens an older state.
+	// So each Flush stores its number under flushCountKey and then in the file NAME.flushed, as 8
+	// little-endian bytes. A store whose number is below the file's has lost flushed batches.
+	flushCountKey    = "\x00flush-count"
+	flushCountSuffix = ".flushed"
+
+	monitorInterval = 10 * time.Millisecond
+)
+
+// Pebble is the Store on a node's SSD. While the file system is full, Flush blocks and
+// IsOverloaded is true.
+type Pebble struct {
+	options       PebbleOptions
+	directory     *device.Directory
+	name, path    string
+	fileSystem    *device.IndexFS
+	engineOptions *pebble.Options
+	database      *pebble.DB
+
+	// lifetime ends at the first failure, which is its cause, or at Close.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+	failureOnce sync.Once
+	isOpen      atomic.Bool
+	isWedged    atomic.Bool
+
+	monitorSignal       sched.Signal
+	monitorDone         chan struct{}
+	isOverloaded        atomic.Bool
+	useLastLevelFilters atomic.Bool
+
+	flushMutex sync.Mutex
+	flushCount uint64
+
+	snapshotMutex sync.Mutex
+	snapshots     map[*pebbleSnapshot]struct{}
+}
+
+// OpenPebble opens or creates the store in the subdirectory name. It also owns the file name +
+// ".flushed". Damage gives an error that matches ErrCorrupt.
+func OpenPebble(directory *device.Directory, name string, options PebbleOptions) (*Pebble, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	p := &Pebble{
+		options: options, directory: directory, name: name, path: filepath.Join(directory.GetPath(), name),
+		fileSystem: directory.NewIndexFS(), monitorSignal: sched.Real{}.NewSignal(), monitorDone: make(chan struct{}),
+		snapshots: map[*pebbleSnapshot]struct{}{},
+	}
+	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
+	p.engineOptions = p.buildEngineOptions()
+	if err := p.runUntilFailure(p.openDatabase); err != nil {
+		return nil, fmt.Errorf("open index %s: %w", p.path, err)
+	}
+	p.isOpen.Store(true)
+	go p.runMonitor()
+	return p, nil
+}
+
+func (p *Pebble) openDatabase() (err error) {
+	if err := p.fileSystem.MkdirAll(p.path, 0o700); err != nil {
+		return err
+	}
+	if p.engineOptions.Lock, err = pebble.LockDirectory(p.path, p.fileSystem); err != nil {
+		return fmt.Errorf("directory is locked by another store: %w", err)
+	}
+	if p.database, err = pebble.Open(p.path, p.engineOptions); err == nil {
+		if err = p.verifyFlushCount(); err != nil {
+			_ = p.database.Close()
+		}
+	}
+	if err == nil {
+		return nil
+	}
+	_ = p.engineOptions.Lock.Close()
+	// Pebble does not mark all damage, so whatever the device or a newer version does not explain is damage.
+	var pathError *fs.PathError
+	isDeviceError := errors.As(err, &pathError) && !errors.Is(err, fs.ErrNotExist)
+	if isDeviceError || strings.Contains(err.Error(), "format major version") || strings.Contains(err.Error(), "format version is") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+func (p *Pebble) verifyFlushCount() error {
+	value, closer, err := p.database.Get([]byte(flushCountKey))
+	if err == nil {
+		p.flushCount = decodeFlushCount(value)
+		err = closer.Close()
+	}
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	content, err := p.directory.ReadFile(p.name + flushCountSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if expected := decodeFlushCount(content); p.flushCount < expected {
+		return fmt.Errorf("the store holds flush %d, but flush %d had completed", p.flushCount, expected)
+	}
+	return nil
+}
+
+func decodeFlushCount(encoded []byte) uint64 {
+	var padded [8]byte
+	copy(padded[:], encoded)
+	return binary.LittleEndian.Uint64(padded[:])
+}
+
+// runUntilFailure returns early on a failure, after which Pebble may never complete operation.
+func (p *Pebble) runUntilFailure(operation func() error) error {
+	if p.lifetime.Err() != nil {
+		return context.Cause(p.lifetime)
+	}
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	select {
+	case err := <-result:
+		return err
+	case <-p.lifetime.Done():
+	}
+	if !p.isOpen.Load() && !p.isWedged.Load() {
+		// Open has to release its files first.
+		if err := <-result; err != nil {
+			return err
+		}
+		_ = errors.Join(p.database.Close(), p.engineOptions.Lock.Close())
+	}
+	return context.Cause(p.lifetime)
+}
+
+// classifyError marks corruption, and records every error but lack of space as a failure.
+func (p *Pebble) classifyError(err error) error {
+	if err == nil || errors.Is(err, device.ErrNoSpace) || errors.Is(err, context.Canceled) || errors.Is(err, pebble.ErrCancelledCompaction) {
+		return err
+	}
+	if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	p.recordFailure(err)
+	return err
+}
+
+func (p *Pebble) recordFailure(err error) {
+	p.failureOnce.Do(func() {
+		p.endLifetime(err)
+		if p.isOpen.Load() && p.options.OnFailure != nil {
+			go p.options.OnFailure(err)
+		}
+	})
+}
+
+// runMonitor keeps Pebble's metrics off the write path. It polls only during a flush.
+func (p *Pebble) runMonitor() {
+	defer close(p.monitorDone)
+	for p.lifetime.Err() == nil {
+		metrics := p.database.Metrics()
+		p.isOverloaded.Store(metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
+			metrics.Levels[0].Sublevels >= overloadSublevelCount)
+		// A filter that misses the cache costs far more than the block that it would save.
+		filterSize := metrics.Total().TablesSize / tableBytesPerFilterByte
+		p.useLastLevelFilters.Store(filterSize < p.options.CacheSize/2)
+		timeout := sched.Forever
+		if metrics.Flush.NumInProgress > 0 || metrics.MemTable.Count > 1 {
+			timeout = monitorInterval
+		}
+		p.monitorSignal.Wait(p.lifetime, timeout)
+	}
+}
+
+// IsOverloaded implements Store.
+func (p *Pebble) IsOverloaded() bool { return p.isOverloaded.Load() || p.fileSystem.IsOutOfSpace() }
+
+// Flush implements Store.
+func (p *Pebble) Flush() error {
+	p.flushMutex.Lock()
+	defer p.flushMutex.Unlock()
+	p.flushCount++
+	count := binary.LittleEndian.AppendUint64(nil, p.flushCount)
+	return p.runUntilFailure(func() error {
+		err := p.database.Set([]byte(flushCountKey), count, pebble.NoSync)
+		if err == nil {
+			err = p.database.Flush()
+		}
+		if err == nil {
+			// An old count is valid; it only detects less.
+			if err = p.directory.WriteFile(p.name+flushCountSuffix, count); errors.Is(err, device.ErrNoSpace) {
+				return nil
+			}
+		}
+		return p.classifyError(err)
+	})
+}
+
+// Close releases the store's files without a flush. No other call may be in progress, and all
+// iterators and snapshots must be closed.
+func (p *Pebble) Close() error {
+	p.failureOnce.Do(func() { p.endLifetime(pebble.ErrClosed) })
+	p.fileSystem.AbortWaits()
+	if p.isWedged.Load() {
+		return context.Cause(p.lifetime)
+	}
+	<-p.monitorDone
+	return errors.Join(p.database.Close(), p.engineOptions.Lock.Close())
+}

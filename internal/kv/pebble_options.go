@@ -1,0 +1,115 @@
+package kv
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// The defaults of PebbleOptions.
+const (
+	DefaultCacheSize    = 64 << 20
+	DefaultMemTableSize = 64 << 20
+)
+
+const (
+	minMemTableSize = 256 << 10
+	maxMemTableSize = 1 << 30
+	// Pebble stalls at the first value of each pair; IsOverloaded is true from the second.
+	stallMemTableCount, overloadMemTableCount = 5, 3
+	stallSublevelCount, overloadSublevelCount = 40, 20
+	filterBitsPerKey                          = 10
+	// tableBytesPerFilterByte is a low estimate, for entries of about 40 bytes.
+	tableBytesPerFilterByte = 32
+)
+
+// PebbleOptions is the argument of OpenPebble. Zero values mean the defaults.
+type PebbleOptions struct {
+	// CacheSize is the cache for data, index and filter blocks. Pebble charges memtables to the
+	// same budget, so twice MemTableSize is added to it.
+	CacheSize int64
+	// MemTableSize is the limit to which the memtable grows from 256 KiB as it fills.
+	MemTableSize int64
+	Logger       *slog.Logger
+	// OnFailure is called once, on a goroutine of its own, when the store finds corruption
+	// (ErrCorrupt) or its device fails. Later writes return the same error.
+	OnFailure func(error)
+}
+
+func (o *PebbleOptions) applyDefaults() error {
+	o.CacheSize = cmp.Or(o.CacheSize, DefaultCacheSize)
+	o.MemTableSize = cmp.Or(o.MemTableSize, DefaultMemTableSize)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.CacheSize < 0 {
+		return fmt.Errorf("index cache size %d must not be negative", o.CacheSize)
+	}
+	if o.MemTableSize < minMemTableSize || o.MemTableSize > maxMemTableSize {
+		return fmt.Errorf("memtable size %d must be from %d to %d", o.MemTableSize, minMemTableSize, maxMemTableSize)
+	}
+	return nil
+}
+
+// buildEngineOptions returns the settings that journal/pebble.md explains.
+func (p *Pebble) buildEngineOptions() *pebble.Options {
+	comparer := *pebble.DefaultComparer
+	comparer.FormatKey = func([]byte) fmt.Formatter { return redactedKey{} }
+	options := &pebble.Options{
+		FS:                          p.fileSystem,
+		Comparer:                    &comparer,
+		Logger:                      engineLogger{store: p},
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatNewest,
+		CacheSize:                   p.options.CacheSize + 2*p.options.MemTableSize,
+		MemTableSize:                uint64(p.options.MemTableSize),
+		MemTableStopWritesThreshold: stallMemTableCount,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       stallSublevelCount,
+		LBaseMaxBytes:               256 << 20,
+		TargetFileSizes:             [...]int64{16 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		MaxManifestFileSize:         1 << 20,
+		MaxOpenFiles:                4096,
+		BytesPerSync:                1 << 20,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = p.classifyError(err) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				p.recordFailure(fmt.Errorf("%w: %s is damaged", ErrCorrupt, info.Path))
+			},
+			FlushBegin:    func(pebble.FlushInfo) { p.monitorSignal.Notify() },
+			FlushEnd:      func(pebble.FlushInfo) { p.monitorSignal.Notify() },
+			CompactionEnd: func(pebble.CompactionInfo) { p.monitorSignal.Notify() },
+		},
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.FileCacheShards = 4
+	// Reads must not cause compactions, which would make SSD writes depend on the read rate.
+	options.Experimental.ReadSamplingMultiplier = -1
+	// Scrub and Compact rely on each table having a file of its own.
+	options.Experimental.EnableDeleteOnlyCompactionExcises = func() bool { return false }
+	options.EnsureDefaults()
+	return options
+}
+
+// redactedKey keeps tile keys out of Pebble's error messages.
+type redactedKey struct{}
+
+func (redactedKey) Format(state fmt.State, _ rune) { _, _ = state.Write([]byte("<key>")) }
+
+type engineLogger struct{ store *Pebble }
+
+func (engineLogger) Infof(string, ...any) {}
+
+func (l engineLogger) Errorf(format string, arguments ...any) {
+	l.store.options.Logger.Error("index error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. The goroutine is parked while the owner of the store shuts down.
+func (l engineLogger) Fatalf(format string, arguments ...any) {
+	l.store.isWedged.Store(true)
+	l.store.recordFailure(fmt.Errorf("index failed: "+format, arguments...))
+	select {}
+}
