@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,20 @@ type Config struct {
 	TLS *tls.Config
 	// Timeout is how long a request is retried without progress. Zero means 5 seconds.
 	Timeout time.Duration
+}
+
+// Dial connects to a cluster and fetches its map. ctx applies only to this call.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	endpoint, err := rpc.NewEndpoint(rpc.Config{AccessKey: config.AccessKey, SecretKey: config.SecretKey, TLS: config.TLS})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	client, err := DialTransport(ctx, sched.Real{}, endpoint, config)
+	if err != nil {
+		return nil, errors.Join(err, endpoint.Close())
+	}
+	client.closeTransport = endpoint.Close
+	return client, nil
 }
 
 // DialTransport is Dial over the given transport, which supplies the credential.

@@ -1,0 +1,225 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"stripeseal/internal/wire"
+)
+
+const (
+	// keepAliveIdle is long because a node has hundreds of idle connections. Pings detect failures.
+	keepAliveIdle        = 2 * time.Minute
+	maxPendingHandshakes = 1024
+	acceptRetryDelay     = 50 * time.Millisecond
+)
+
+var errEndpointClosed = errors.New("endpoint is closed")
+
+var clockOrigin = time.Now()
+
+func getMonotonicTime() time.Duration { return time.Since(clockOrigin) }
+
+// Config configures an Endpoint. It has either a NodeSecret, or an AccessKey and a SecretKey.
+type Config struct {
+	// ListenAddress is empty for an endpoint that only calls others.
+	ListenAddress string
+	// AdvertisedAddress is the endpoint's address in calls. The default is the listener's.
+	AdvertisedAddress string
+	NodeSecret        string
+	AccessKey         string
+	SecretKey         string
+	// LookupSecret returns the secret key of a client. It is called for every request of a client,
+	// so that revocation applies to open connections, and must not block.
+	LookupSecret func(accessKey string) (secretKey string, exists bool)
+	// TLS, if not nil, applies to both accepted and dialed connections. Without it, peers are
+	// authenticated, but traffic is neither encrypted nor protected from modification.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Endpoint is the Server and Transport over TCP.
+type Endpoint struct {
+	dispatcher
+	config   Config
+	listener net.Listener
+	sweeper  sweeper
+	loopback loopback
+
+	mutex    sync.RWMutex
+	outgoing map[connectionKey]*outgoingConnection
+	incoming map[net.Conn]struct{}
+	isClosed bool
+}
+
+type connectionKey struct {
+	address string
+	isBulk  bool
+}
+
+// NewEndpoint returns an Endpoint, which listens from now on if config has a ListenAddress.
+func NewEndpoint(config Config) (*Endpoint, error) {
+	switch {
+	case config.NodeSecret == "" && (config.ListenAddress != "" || config.AccessKey == "" || config.SecretKey == ""):
+		return nil, errors.New("a node needs a node secret, and a client an access key and a secret key")
+	case config.NodeSecret != "" && config.AccessKey != "":
+		return nil, errors.New("an endpoint cannot have both a node secret and an access key")
+	case len(config.AccessKey) > maxAccessKeyLength:
+		return nil, fmt.Errorf("access key has %d bytes, expected at most %d", len(config.AccessKey), maxAccessKeyLength)
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	endpoint := &Endpoint{config: config, outgoing: map[connectionKey]*outgoingConnection{}, incoming: map[net.Conn]struct{}{}}
+	endpoint.loopback.dispatcher = &endpoint.dispatcher
+	endpoint.Handle(MethodPing, func(Request) ([][]byte, error) { return nil, nil })
+	if config.ListenAddress == "" {
+		return endpoint, nil
+	}
+	listenConfig := net.ListenConfig{KeepAlive: keepAliveIdle}
+	listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	endpoint.listener = listener
+	endpoint.config.AdvertisedAddress = cmp.Or(config.AdvertisedAddress, listener.Addr().String())
+	go endpoint.acceptConnections()
+	return endpoint, nil
+}
+
+// GetAddress returns the advertised address.
+func (e *Endpoint) GetAddress() string { return e.config.AdvertisedAddress }
+
+// Close closes the listener and all connections. It does not wait for running handlers.
+func (e *Endpoint) Close() error {
+	e.mutex.Lock()
+	outgoing, incoming, wasClosed := e.outgoing, e.incoming, e.isClosed
+	e.outgoing, e.incoming, e.isClosed = nil, nil, true
+	e.mutex.Unlock()
+	var err error
+	if e.listener != nil && !wasClosed {
+		err = e.listener.Close()
+	}
+	for _, connection := range outgoing {
+		connection.close(errEndpointClosed)
+	}
+	for socket := range incoming {
+		socket.Close()
+	}
+	e.workers.close()
+	return err
+}
+
+// Call implements Transport. The timeout has a resolution of about 20 ms.
+func (e *Endpoint) Call(ctx context.Context, address string, method Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	size := wire.SumLengths(body)
+	if size > MaxBodySize {
+		return nil, fmt.Errorf("%w: body of %d bytes exceeds %d", ErrNotSent, size, MaxBodySize)
+	}
+	if e.isOwnAddress(address) {
+		return e.loopback.call(ctx, method, timeout, body)
+	}
+	for {
+		connection, err := e.getConnection(address, method)
+		if err != nil {
+			return nil, err
+		}
+		response, err := connection.call(ctx, frameHeader{size: size, kind: frameRequest, method: method}, timeout, body)
+		if !errors.Is(err, errConnectionClosed) {
+			return response, err
+		}
+	}
+}
+
+// Send implements Transport.
+func (e *Endpoint) Send(address string, method Method, body ...[]byte) bool {
+	size := wire.SumLengths(body)
+	if size > MaxBodySize {
+		return false
+	}
+	if e.isOwnAddress(address) {
+		return e.loopback.send(method, body)
+	}
+	connection, err := e.getConnection(address, method)
+	return err == nil && connection.send(frameHeader{size: size, kind: frameMessage, method: method}, body)
+}
+
+func (e *Endpoint) isOwnAddress(address string) bool {
+	return e.listener != nil && address == e.config.AdvertisedAddress
+}
+
+// getConnection returns an open or opening connection, or the error of a recent attempt to open one.
+func (e *Endpoint) getConnection(address string, method Method) (*outgoingConnection, error) {
+	key := connectionKey{address, method&Bulk != 0}
+	e.mutex.RLock()
+	known := e.outgoing[key]
+	e.mutex.RUnlock()
+	if known != nil {
+		if !known.isClosed.Load() {
+			return known, nil
+		}
+		if err := known.getRecentDialError(); err != nil {
+			return nil, err
+		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, errEndpointClosed)
+	}
+	if e.outgoing[key] == known {
+		e.outgoing[key] = openConnection(e, address)
+	}
+	return e.outgoing[key], nil
+}
+
+func (e *Endpoint) acceptConnections() {
+	handshakeSlots := make(chan struct{}, maxPendingHandshakes)
+	for {
+		handshakeSlots <- struct{}{}
+		socket, err := e.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			<-handshakeSlots
+			e.config.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		go func() {
+			defer socket.Close()
+			connection, err := acceptConnection(e, socket.(*net.TCPConn))
+			<-handshakeSlots
+			if err != nil {
+				e.config.Logger.Debug("handshake failed", "peer", socket.RemoteAddr(), "error", err)
+			} else if e.addIncoming(socket) {
+				connection.serve()
+				e.removeIncoming(socket)
+			}
+		}()
+	}
+}
+
+func (e *Endpoint) addIncoming(socket net.Conn) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isClosed {
+		e.incoming[socket] = struct{}{}
+	}
+	return !e.isClosed
+}
+
+func (e *Endpoint) removeIncoming(socket net.Conn) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	delete(e.incoming, socket)
+}

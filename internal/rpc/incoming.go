@@ -1,0 +1,144 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+const (
+	// Above maxQueuedResponseBytes a connection's new requests are refused. The handlers that are
+	// running can still add responses; above responseBytesHardLimit the connection is closed.
+	maxQueuedResponseBytes = 128 << 20
+	responseBytesHardLimit = 1 << 30
+)
+
+// incomingConnection is the acceptor's side.
+type incomingConnection struct {
+	endpoint *Endpoint
+	socket   *socket
+	writer   frameWriter
+	// accessKey is empty if the peer is a node.
+	accessKey string
+	secret    string
+
+	// The reader owns the remaining fields. admitted is the request whose body is arriving.
+	admitted admission
+	pongedAt time.Duration
+}
+
+func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection, error) {
+	if err := tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	var session *tls.Conn
+	if endpoint.config.TLS != nil {
+		session = tls.Server(tcp, endpoint.config.TLS)
+	}
+	socket, err := newSocket(tcp, session)
+	if err != nil {
+		return nil, err
+	}
+	c := &incomingConnection{endpoint: endpoint, socket: socket}
+	c.accessKey, c.secret, err = authenticateAsAcceptor(socket.getStream(), func(accessKey string) (string, error) {
+		secret := endpoint.lookupSecret(accessKey)
+		if secret == "" && !endpoint.hasPublicHandler() {
+			// A node that is starting may not have loaded its credentials.
+			return "", errors.New("endpoint does not serve clients yet")
+		}
+		return secret, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, tcp.SetDeadline(time.Time{})
+}
+
+// lookupSecret returns an empty secret for an unknown accessKey.
+func (e *Endpoint) lookupSecret(accessKey string) string {
+	if accessKey == "" {
+		return e.config.NodeSecret
+	}
+	if e.config.LookupSecret != nil {
+		if secret, exists := e.config.LookupSecret(accessKey); exists {
+			return secret
+		}
+	}
+	return ""
+}
+
+// serve returns when the connection has failed.
+func (c *incomingConnection) serve() {
+	c.writer.onError = c.close
+	c.writer.start(c.socket)
+	c.close(c.socket.readFrames(&frameParser{receiver: c}))
+	if c.admitted.handler != nil {
+		c.admitted.release()
+	}
+}
+
+func (c *incomingConnection) close(error) {
+	c.writer.close()
+	go c.socket.close()
+}
+
+func (c *incomingConnection) mayUse(method Method) bool {
+	return c.accessKey == "" || (method&Public != 0 && c.endpoint.lookupSecret(c.accessKey) == c.secret)
+}
+
+func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
+	switch header.kind {
+	case framePing:
+		c.sendPong()
+		return false, nil
+	case frameMessage:
+		return c.mayUse(header.method) && c.endpoint.getMessageHandler(header.method) != nil, nil
+	case frameRequest:
+		var refusal frameKind
+		switch {
+		case !c.mayUse(header.method):
+			refusal = frameDenied
+		case !c.writer.hasRoom(0, maxQueuedResponseBytes):
+			refusal = frameOverloaded
+		default:
+			c.admitted, refusal = c.endpoint.admitRequest(header.method, header.size)
+		}
+		if refusal != 0 {
+			c.sendReply(frameHeader{kind: refusal, callID: header.callID}, nil)
+		}
+		return refusal == 0, nil
+	default:
+		return false, fmt.Errorf("unexpected frame of kind %d from a dialer", header.kind)
+	}
+}
+
+func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
+	request := Request{AccessKey: c.accessKey, Body: body}
+	if header.kind == frameMessage {
+		c.endpoint.getMessageHandler(header.method)(request)
+		return
+	}
+	c.endpoint.workers.startJob(job{c.admitted, request, header.callID, c})
+	c.admitted = admission{}
+}
+
+// recordRead sends pongs while a backlog arrives, because the dialer's ping is queued behind it.
+func (c *incomingConnection) recordRead(isPartial bool) {
+	if isPartial && getMonotonicTime()-c.pongedAt >= pingDelay {
+		c.sendPong()
+	}
+}
+
+func (c *incomingConnection) sendPong() {
+	c.pongedAt = getMonotonicTime()
+	c.sendReply(frameHeader{kind: framePong}, nil)
+}
+
+func (c *incomingConnection) sendReply(header frameHeader, body [][]byte) {
+	if !c.writer.hasRoom(header.size, responseBytesHardLimit) {
+		c.close(ErrOverloaded)
+	}
+	c.writer.writeFrame(header, body)
+}
