@@ -80,8 +80,8 @@ func (l *lifecycleRule) convertRule() (rule client.LifecycleRule, err error) {
 		return rule, nil
 	}
 	rule.Date, err = time.Parse(time.RFC3339, l.Expiration.Date)
-	if err != nil || l.Expiration.Days != 0 || rule.Date.IsZero() {
-		return rule, newBadRequest("InvalidArgument", "Expiration must have either Days from 1 to %d or an ISO 8601 Date", maxExpirationDays)
+	if err != nil || l.Expiration.Days != 0 || rule.Date.IsZero() || !rule.Date.Equal(rule.Date.Truncate(day)) {
+		return rule, newBadRequest("InvalidArgument", "Expiration must have either Days from 1 to %d or an ISO 8601 Date at midnight UTC", maxExpirationDays)
 	}
 	return rule, nil
 }

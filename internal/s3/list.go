@@ -87,6 +87,8 @@ func (r *request) listTiles() error {
 	response.Prefix, response.Delimiter = response.encodeKey(options.Prefix), response.encodeOptionalKey(options.Delimiter)
 	response.addPage(page, !isVersion2 || r.Query.Get("fetch-owner") == "true")
 	if !isVersion2 {
+		// Clients do not percent-decode this element in version 1.
+		response.Prefix = newKeyText(options.Prefix)
 		response.Marker, response.NextMarker = new(response.encodeKey(options.StartAfter)), response.encodeOptionalKey(page.NextStartAfter)
 		return writeXML(r.exchange, response)
 	}

@@ -140,6 +140,22 @@ func TestCopy(t *testing.T) {
 	checkEqual(t, "put count", putCount, 2)
 }
 
+func TestListPrefixEncoding(t *testing.T) {
+	gateway := startGateway(t, Config{})
+	for listType, expected := range map[string]string{"1": "<Prefix>a b</Prefix>", "2": "<Prefix>a%20b</Prefix>"} {
+		body := gateway.checkRequest("200", adminKey, "GET", "/tiles?encoding-type=url&prefix=a+b&list-type="+listType, "").body
+		checkEqual(t, body+" contains "+expected, strings.Contains(body, expected), true)
+	}
+}
+
+func TestLifecycleDate(t *testing.T) {
+	gateway := startGateway(t, Config{})
+	const document = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Date>%s</Date></Expiration></Rule></LifecycleConfiguration>"
+	gateway.checkRequest("200", adminKey, "PUT", "/tiles?lifecycle", fmt.Sprintf(document, "2030-01-01T00:00:00.000Z"))
+	// boto3 sends this for the date "20200101", which it reads as a Unix time.
+	gateway.checkRequest("400 InvalidArgument", adminKey, "PUT", "/tiles?lifecycle", fmt.Sprintf(document, "1970-08-22T19:08:21Z"))
+}
+
 func TestCORS(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	const origin, document = "origin: https://viewer.example.com", `<CORSConfiguration><CORSRule><AllowedOrigin>https://*.example.com</AllowedOrigin>
