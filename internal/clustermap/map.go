@@ -65,6 +65,16 @@ type Shard struct {
 	// Nodes is the intended placement: VoterCount distinct nodes, the preferred leader first. The
 	// group's leader changes the Raft membership to match it.
 	Nodes []NodeID `json:"nodes"`
+	// Parent is the shard that a pending shard is being split from.
+	Parent ShardID `json:"parent,omitempty"`
+	// Founders is the first members of a pending shard.
+	Founders []Founder `json:"founders,omitempty"`
+}
+
+// Founder is one incarnation of a node that creates a replica of a new shard.
+type Founder struct {
+	Node        NodeID `json:"node"`
+	Incarnation uint64 `json:"incarnation"`
 }
 
 // Settings are the cluster-wide parameters.
@@ -89,8 +99,10 @@ type Map struct {
 	Nodes   []Node `json:"nodes"`
 	Control Shard  `json:"control"`
 	// Shards is ordered by range, and covers all routing keys.
-	Shards  []Shard           `json:"shards"`
-	Buckets map[string]Bucket `json:"buckets"`
+	Shards []Shard `json:"shards"`
+	// PendingShards is the children of unfinished splits. They serve no client yet.
+	PendingShards []Shard           `json:"pending_shards,omitempty"`
+	Buckets       map[string]Bucket `json:"buckets"`
 	// Credentials is keyed by access key. It is empty in a map that is sent to a client.
 	Credentials map[string]Credential `json:"credentials,omitempty"`
 }
@@ -113,9 +125,11 @@ func (m *Map) GetShard(id ShardID) *Shard {
 	if id == ControlShard {
 		return &m.Control
 	}
-	for index := range m.Shards {
-		if m.Shards[index].ID == id {
-			return &m.Shards[index]
+	for _, shards := range [...][]Shard{m.Shards, m.PendingShards} {
+		for index := range shards {
+			if shards[index].ID == id {
+				return &shards[index]
+			}
 		}
 	}
 	return nil

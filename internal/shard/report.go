@@ -1,6 +1,9 @@
 package shard
 
-import "stripeseal/internal/clustermap"
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+)
 
 // Report is a leader's summary of its shard. Byte counts are of tile contents unless noted.
 type Report struct {
@@ -42,4 +45,89 @@ type Report struct {
 	DegradedSegmentCount int `json:"degraded_segment_count"`
 	// DrainingChunkCount counts the chunks that are still on each draining node.
 	DrainingChunkCount map[clustermap.NodeID]int `json:"draining_chunk_count,omitempty"`
+}
+
+// GetReports returns a Report for each shard that this node leads.
+func (s *Service) GetReports() []Report {
+	clusterMap := s.Maps.GetMap()
+	if clusterMap == nil {
+		return nil
+	}
+	var reports []Report
+	for _, current := range s.listLeaders() {
+		if current.lineage.Load().phase != phaseImporting {
+			reports = append(reports, current.buildReport(clusterMap))
+		}
+	}
+	return reports
+}
+
+func (l *leader) buildReport(clusterMap *clustermap.Map) Report {
+	status := l.replica.GetStatus()
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	const quorum = clustermap.VoterCount/2 + 1
+	report := Report{
+		Shard:                 l.id,
+		Term:                  l.term,
+		MapVersion:            clusterMap.Version,
+		Voters:                status.Voters,
+		HealthyVoterCount:     status.HealthyVoterCount,
+		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
+		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - quorum,
+		LogicalBytesWritten:   l.totals.logicalWritten,
+		LogicalBytesSealed:    l.totals.logicalSealed,
+		TileCount:             l.totals.tileCount,
+		LiveBytes:             l.totals.liveBytes,
+		StagedBytes:           int64(l.stagedBytes),
+		CompactionBudgetBytes: l.totals.ledger.GetBudget(l.getSealedLiveBytes()),
+	}
+	if len(l.payloads) > 0 {
+		report.IsFullyRedundant = report.IsFullyRedundant && status.MinPayloadCopies >= clustermap.PayloadCopyCount
+		report.SurvivableFailures = min(report.SurvivableFailures, max(status.MinPayloadCopies-1, 0))
+	}
+	for id, counted := range l.segments {
+		if _, isFreed := l.freeing.freedAt[id]; !isFreed {
+			l.addSegmentToReport(&report, counted, clusterMap)
+		}
+	}
+	return report
+}
+
+func (l *leader) addSegmentToReport(report *Report, counted *sealedSegment, clusterMap *clustermap.Map) {
+	layout := counted.layout
+	if counted.lender == 0 {
+		report.SegmentCount++
+		report.StoredBytes += int64(layout.GetStoredBytes())
+		report.PaddingBytes += int64(layout.DataCount*layout.ChunkDataSize - layout.TileBytes - layout.DirectorySize)
+	}
+	if l.isFilling(counted) {
+		return
+	}
+	deadBytes := int64(max(counted.shareBytes-counted.liveBytes, 0))
+	report.DeadBytes += deadBytes
+	if compaction.IsDue(counted.shareBytes, counted.liveBytes) && (counted.liveBytes > 0 || len(counted.loans) == 0) {
+		report.ReclaimBacklogBytes += deadBytes
+	}
+	if !counted.isReferenced() {
+		return
+	}
+	margin := layout.ParityCount
+	l.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
+		node := clusterMap.GetNode(layout.Chunks[position].Node)
+		if node != nil && node.IsDraining {
+			if report.DrainingChunkCount == nil {
+				report.DrainingChunkCount = map[clustermap.NodeID]int{}
+			}
+			report.DrainingChunkCount[node.ID]++
+		}
+		report.IsFullyRedundant = report.IsFullyRedundant && health <= chunkDraining
+		if health >= chunkOffline {
+			margin--
+		}
+	})
+	if margin < layout.ParityCount {
+		report.DegradedSegmentCount++
+	}
+	report.SurvivableFailures = min(report.SurvivableFailures, margin)
 }

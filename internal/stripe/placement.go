@@ -2,22 +2,27 @@ package stripe
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/segment"
 )
 
 func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
-	var nodeCount, eligibleCount, healthyCount int
+	var nodeCount, upCount, eligibleCount, healthyCount int
 	nodes := s.getMap().Nodes
 	for index := range nodes {
 		node := &nodes[index]
 		if node.State != clustermap.NodeRemoved && !node.IsDraining {
 			nodeCount++
+		}
+		if node.State == clustermap.NodeUp && !node.IsDraining {
+			upCount++
 		}
 		rank := s.health.getWriteRank(node, cause)
 		if rank < rankIneligible {
@@ -32,6 +37,9 @@ func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 		if geometry, isPossible := segment.ChooseGeometry(nodeCount, count); isPossible {
 			return geometry, nil
 		}
+	}
+	if _, isPossible := segment.ChooseGeometry(nodeCount, upCount); isPossible {
+		return segment.Geometry{}, fmt.Errorf("%w: %w", ErrTooFewNodes, chunkstore.ErrFull)
 	}
 	return segment.Geometry{}, ErrTooFewNodes
 }

@@ -84,6 +84,16 @@ func (k RoutingKey) Split() (bucket, key string) {
 	return rest[:index], rest[index+1:]
 }
 
+// IsCatalog reports whether the key is that of a catalog record.
+func (k RoutingKey) IsCatalog() bool {
+	for index := hashLength; index < len(k); index++ {
+		if k[index] <= catalogSeparator[0] {
+			return k[index] == catalogSeparator[0]
+		}
+	}
+	return false
+}
+
 // GetLocality returns the routing key's first bytes, up to the end of its locality prefix.
 func (k RoutingKey) GetLocality() RoutingKey {
 	_, key := k.Split()

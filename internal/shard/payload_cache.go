@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// payloadCache keeps the payloads that a leader has proposed until they are released, so that
+// reads and seals of recent tiles do not read the journal. The leaders of a node share one budget.
+type payloadCache struct {
+	freeBytes *atomic.Int64
+
+	mutex sync.RWMutex
+	// payloads is nil after clear.
+	payloads map[uint64]cachedPayload
+}
+
+// cachedPayload has one part for each tile, and the offset of each part followed by the total size.
+type cachedPayload struct {
+	parts   [][]byte
+	offsets []int
+}
+
+// partOverhead estimates the memory of a part beyond its content: its slice and its request header.
+const partOverhead = 256
+
+func (p cachedPayload) getCost() int64 {
+	return int64(p.offsets[len(p.parts)] + partOverhead*len(p.parts))
+}
+
+func (c *payloadCache) add(index uint64, parts [][]byte) {
+	if len(parts) == 0 || c.freeBytes.Load() <= 0 {
+		return
+	}
+	added := cachedPayload{parts: parts, offsets: make([]int, len(parts)+1)}
+	for position, part := range parts {
+		added.offsets[position+1] = added.offsets[position] + len(part)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.payloads != nil {
+		c.payloads[index] = added
+		c.freeBytes.Add(-added.getCost())
+	}
+}
+
+// find returns the content of the tile at a staged location, or nil.
+func (c *payloadCache) find(staged location) []byte {
+	c.mutex.RLock()
+	cached := c.payloads[staged.payloadIndex]
+	c.mutex.RUnlock()
+	if position, isFound := slices.BinarySearch(cached.offsets, staged.offset); isFound && position < len(cached.parts) {
+		return cached.parts[position]
+	}
+	return nil
+}
+
+func (c *payloadCache) remove(indexes []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, index := range indexes {
+		if removed, isFound := c.payloads[index]; isFound {
+			delete(c.payloads, index)
+			c.freeBytes.Add(removed.getCost())
+		}
+	}
+}
+
+func (c *payloadCache) clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, removed := range c.payloads {
+		c.freeBytes.Add(removed.getCost())
+	}
+	c.payloads = nil
+}

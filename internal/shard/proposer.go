@@ -1,0 +1,287 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// maxEntriesInFlight is how many small entries may be unapplied. Later operations share an entry.
+	maxEntriesInFlight = 4
+	// entryTargetSize is the size from which an entry takes no more operations and does not wait.
+	entryTargetSize = 512 << 10
+)
+
+var (
+	errStaleFence   = protocol.NewError(protocol.StatusStaleFence, "fence is stale")
+	errFenceExpired = protocol.NewError(protocol.StatusFenceExpired, "fence is older than the remembered history")
+	errInterrupted  = protocol.NewError(protocol.StatusInterrupted, "leadership ended before the write was applied")
+)
+
+// submission is an operation on its way into the log.
+type submission struct {
+	encoded     []byte
+	payload     [][]byte
+	payloadSize int
+	usesReserve bool
+	// guard is nil for an operation of the leader itself.
+	guard *guard
+	// keys is the records that an operation without a guard changes for another shard.
+	keys []tile.RoutingKey
+
+	done   sched.Event
+	result writeResult
+	err    error
+}
+
+// guard is what the leader checks before it accepts a client's write.
+type guard struct {
+	id    protocol.RequestID
+	fence protocol.Fence
+	keys  []tile.RoutingKey
+}
+
+// keyChange is the last accepted write to a key.
+type keyChange struct {
+	sequence uint64
+	// requestHash lets a request that replication has refused try again with the same fence.
+	requestHash uint64
+}
+
+type proposedEntry struct {
+	index       uint64
+	submissions []*submission
+}
+
+// proposer orders the operations of one term. It fences and deduplicates writes, merges operations
+// into log entries, and reports their results.
+//
+// Only the leader of a fence's term accepts a write with that fence, and it proposes accepted
+// writes in order. So the history of keys is its own, and only results are kept by every replica.
+type proposer struct {
+	machine *stateMachine
+	term    uint64
+	cache   *payloadCache
+	// sequence counts the accepted writes. It is the index of the current fence.
+	sequence atomic.Uint64
+
+	mutex     sync.Mutex
+	isStopped bool
+	// restriction, unless nil, is the range that stays writable while a split hands off the rest.
+	restriction *tile.Range
+	changes     history[uint64, keyChange]
+	pending     map[protocol.RequestID]*submission
+	queue       []*submission
+	inFlight    []proposedEntry
+}
+
+func (p *proposer) getFence() protocol.Fence {
+	return protocol.Fence{Term: p.term, Index: p.sequence.Load()}
+}
+
+// submit commits an operation and returns its result. Any error but errInterrupted means that this
+// call had no effect. isDuplicate reports that the result or error is that of an earlier attempt.
+func (p *proposer) submit(submitted operation, template *submission) (result writeResult, isDuplicate bool, err error) {
+	template.payloadSize = wire.SumLengths(template.payload)
+	template.encoded = submitted.append(wire.AppendUvarint(make([]byte, 0, 192), template.payloadSize))
+	accepted, err := p.accept(template)
+	if err != nil {
+		return writeResult{}, false, err
+	}
+	accepted.done.Wait(context.Background(), p.machine.service.Scheduler, sched.Forever)
+	return accepted.result, accepted != template, accepted.err
+}
+
+// commit submits an operation of the leader itself that has no payload.
+func (p *proposer) commit(submitted operation) error {
+	_, _, err := p.submit(submitted, &submission{})
+	return err
+}
+
+func (p *proposer) accept(submitted *submission) (*submission, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		return nil, replication.ErrNotLeader
+	}
+	if err := p.checkRange(submitted.keys); err != nil {
+		return nil, err
+	}
+	if checked := submitted.guard; checked != nil {
+		if earlier, err := p.checkGuard(checked); earlier != nil || err != nil {
+			return earlier, err
+		}
+		accepted := keyChange{sequence: p.sequence.Add(1), requestHash: xxh3.Hash(checked.id[:])}
+		position, now := p.getFence(), p.machine.service.Scheduler.Now()
+		for _, key := range checked.keys {
+			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
+		}
+		p.pending[checked.id] = submitted
+	}
+	p.queue = append(p.queue, submitted)
+	p.proposeQueue()
+	return submitted, nil
+}
+
+// precheck reports whether an attempt of the write is known, or why submit would reject it.
+func (p *proposer) precheck(checked *guard) (isKnown bool, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		return false, replication.ErrNotLeader
+	}
+	earlier, err := p.checkGuard(checked)
+	return earlier != nil, err
+}
+
+// checkGuard returns an earlier attempt of the write, or an error, or neither if it may proceed.
+func (p *proposer) checkGuard(checked *guard) (*submission, error) {
+	if earlier := p.pending[checked.id]; earlier != nil {
+		return earlier, nil
+	}
+	p.machine.resultsMutex.Lock()
+	result, isApplied := p.machine.results.find(checked.id)
+	isRemembered := p.machine.results.covers(checked.fence)
+	p.machine.resultsMutex.Unlock()
+	switch fence := checked.fence; {
+	case isApplied:
+		earlier := &submission{result: result}
+		earlier.done.Set()
+		return earlier, nil
+	case p.getFence().IsBefore(fence):
+		return nil, replication.ErrNotLeader
+	case !isRemembered && fence != (protocol.Fence{}):
+		return nil, errFenceExpired
+	case fence.Term != p.term || !p.changes.covers(fence):
+		return nil, errStaleFence
+	}
+	requestHash := xxh3.Hash(checked.id[:])
+	for _, key := range checked.keys {
+		last, _ := p.changes.find(xxh3.HashString(string(key)))
+		if last.sequence > checked.fence.Index && last.requestHash != requestHash {
+			return nil, errStaleFence
+		}
+	}
+	return nil, p.checkRange(checked.keys)
+}
+
+func (p *proposer) checkRange(keys []tile.RoutingKey) error {
+	writable := p.machine.getRange()
+	if p.restriction != nil {
+		writable = *p.restriction
+	}
+	if slices.ContainsFunc(keys, func(key tile.RoutingKey) bool { return !writable.Contains(key) }) {
+		return errWrongShard
+	}
+	return nil
+}
+
+func (p *proposer) restrictRange(restriction *tile.Range) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.restriction = restriction
+}
+
+// proposeQueue turns queued submissions into log entries, as far as the window allows.
+func (p *proposer) proposeQueue() {
+	for len(p.queue) > 0 {
+		count, isFull := countNextEntry(p.queue)
+		if !isFull && len(p.inFlight) >= maxEntriesInFlight {
+			return
+		}
+		submissions := slices.Clone(p.queue[:count])
+		p.queue = slices.Delete(p.queue, 0, count)
+		err := p.propose(submissions)
+		if err == nil {
+			continue
+		}
+		// Deletes and relocations must get through when there is no room for payloads.
+		for _, refused := range submissions {
+			if refused.payloadSize > 0 || count == 1 || p.propose([]*submission{refused}) != nil {
+				p.finish(refused, writeResult{}, err)
+			}
+		}
+	}
+}
+
+// countNextEntry returns how many submissions share the next entry, and whether it is full.
+func countNextEntry(queue []*submission) (count int, isFull bool) {
+	size := 0
+	for index, next := range queue {
+		size += len(next.encoded) + next.payloadSize
+		if index > 0 && (size > entryTargetSize || next.usesReserve != queue[0].usesReserve) {
+			return index, true
+		}
+	}
+	return len(queue), size >= entryTargetSize
+}
+
+func (p *proposer) propose(submissions []*submission) error {
+	commandSize, partCount := 24, 0
+	for _, included := range submissions {
+		commandSize, partCount = commandSize+len(included.encoded), partCount+len(included.payload)
+	}
+	proposal := replication.Proposal{
+		Command:     appendCommandHeader(make([]byte, 0, commandSize), p.getFence()),
+		Payload:     make([][]byte, 0, partCount),
+		UsesReserve: submissions[0].usesReserve,
+	}
+	for _, included := range submissions {
+		proposal.Command = append(proposal.Command, included.encoded...)
+		proposal.Payload = append(proposal.Payload, included.payload...)
+	}
+	index, err := p.machine.replica.Propose(p.term, proposal)
+	if err != nil {
+		return err
+	}
+	p.inFlight = append(p.inFlight, proposedEntry{index: index, submissions: submissions})
+	p.cache.add(index, proposal.Payload)
+	return nil
+}
+
+// complete reports the results of an applied entry, if this proposer made it.
+func (p *proposer) complete(index, term uint64, results []writeResult) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if term != p.term || len(p.inFlight) == 0 || p.inFlight[0].index != index {
+		return
+	}
+	for position, applied := range p.inFlight[0].submissions {
+		p.finish(applied, results[position], nil)
+	}
+	p.inFlight = slices.Delete(p.inFlight, 0, 1)
+	p.proposeQueue()
+}
+
+func (p *proposer) finish(finished *submission, result writeResult, err error) {
+	if finished.guard != nil {
+		delete(p.pending, finished.guard.id)
+	}
+	finished.result, finished.err = result, err
+	finished.done.Set()
+}
+
+func (p *proposer) stop() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isStopped = true
+	for _, entry := range p.inFlight {
+		for _, interrupted := range entry.submissions {
+			p.finish(interrupted, writeResult{}, errInterrupted)
+		}
+	}
+	for _, queued := range p.queue {
+		p.finish(queued, writeResult{}, replication.ErrNotLeader)
+	}
+	p.inFlight, p.queue = nil, nil
+}

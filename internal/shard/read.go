@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/stripe"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// maxLookupCount bounds how often a read follows a tile that is relocated under it.
+	maxLookupCount = 4
+	// readAdmissionTimeout is how long a read waits for memory before it is refused.
+	readAdmissionTimeout = time.Second
+	// unmeteredReadBytes is the size of a read that the limit on running handlers bounds well enough.
+	unmeteredReadBytes = 64 << 10
+	// stagedReadConcurrency limits the journal reads of one request or job.
+	stagedReadConcurrency = 8
+)
+
+var errReadMemory = protocol.NewError(protocol.StatusOverloaded, "too many bytes are being read")
+
+// tileRead is one key of a read request.
+type tileRead struct {
+	key    tile.RoutingKey
+	result *protocol.ReadResult
+	// location is where the last lookup found the tile.
+	location location
+}
+
+// read serves protocol.MethodRead.
+func (l *leader) read(sender caller, request *protocol.ReadRequest) (encodable, error) {
+	response := &protocol.ReadResponse{IsInfoOnly: request.IsInfoOnly, Results: make([]protocol.ReadResult, len(request.Keys))}
+	reads := make([]tileRead, len(request.Keys))
+	for index, key := range request.Keys {
+		reads[index] = tileRead{key: tile.NewRoutingKey(request.Bucket, key), result: &response.Results[index]}
+		if err := sender.checkAccess(clustermap.VerbRead, request.Bucket, key, reads[index].key); err != nil {
+			return nil, err
+		}
+		l.load.record(reads[index].key, 1, l.service.Scheduler.Random)
+	}
+	return response, l.readForCaller(sender, func() error {
+		for range maxLookupCount {
+			var err error
+			if reads, err = l.lookUpTiles(reads, request.IsInfoOnly); err != nil || len(reads) == 0 {
+				return err
+			}
+			if reads, err = l.readContents(reads); err != nil || len(reads) == 0 {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// lookUpTiles sets each result from the index, and returns the reads that need their content. It
+// leaves out a read that has already failed at the tile's current location.
+func (l *leader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead, error) {
+	remaining, totalBytes := reads[:0], 0
+	err := l.readIndex(allKeys, func(index *indexReader) {
+		for _, read := range reads {
+			entry, isFound := index.findEntry(read.key)
+			totalBytes += len(entry.info.Attributes)
+			switch {
+			case !isFound:
+				*read.result = protocol.ReadResult{Outcome: protocol.OutcomeNotFound}
+			case isInfoOnly || entry.info.Size == 0:
+				*read.result = protocol.ReadResult{Info: entry.info}
+			case entry.location == read.location:
+			case len(remaining) > 0 && totalBytes+entry.info.Size > protocol.MaxReadBytes:
+				read.result.Outcome = protocol.OutcomeDeferred
+			default:
+				*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.info}
+				read.location = entry.location
+				remaining, totalBytes = append(remaining, read), totalBytes+entry.info.Size
+			}
+		}
+	})
+	return remaining, err
+}
+
+// readContents completes the reads that it can, and returns the others.
+func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
+	totalBytes := 0
+	for _, read := range reads {
+		totalBytes += read.result.Info.Size
+	}
+	if totalBytes > unmeteredReadBytes {
+		if !l.service.readMemory.Acquire(background, int64(totalBytes), readAdmissionTimeout) {
+			return nil, errReadMemory
+		}
+		defer l.service.readMemory.Release(int64(totalBytes))
+	}
+
+	type stagedRead struct {
+		tileRead
+		ref replication.PayloadRef
+	}
+	var stagedReads []stagedRead
+	var sealedReads []stripe.TileRead
+	var sealedResults []*protocol.ReadResult
+	l.mutex.RLock()
+	for index, read := range reads {
+		info := &read.result.Info
+		if read.location.isSealed() {
+			if holder := l.segments[read.location.segment]; holder != nil {
+				if sealedReads == nil {
+					sealedReads, sealedResults = make([]stripe.TileRead, 0, len(reads)-index), make([]*protocol.ReadResult, 0, len(reads)-index)
+				}
+				sealedReads = append(sealedReads, stripe.TileRead{Layout: holder.layout, Offset: read.location.offset, Size: info.Size, Checksum: info.Checksum})
+				sealedResults = append(sealedResults, read.result)
+			}
+		} else if read.result.Data = l.cache.find(read.location); read.result.Data == nil {
+			if holder := l.payloads[read.location.payloadIndex]; holder != nil {
+				stagedReads = append(stagedReads, stagedRead{tileRead: read, ref: holder.ref})
+			}
+		}
+	}
+	l.mutex.RUnlock()
+
+	if len(stagedReads) > 0 {
+		sched.RunLimited(l.service.Scheduler, len(stagedReads), stagedReadConcurrency, func(index int) {
+			read := stagedReads[index]
+			if data, err := l.replica.ReadPayload(read.ref, read.location.offset, read.result.Info.Size, read.result.Info.Checksum, device.CauseRead); err == nil {
+				read.result.Data = data
+			}
+		})
+	}
+	if len(sealedReads) > 0 {
+		l.service.Stripes.ReadTiles(sealedReads)
+		for index, read := range sealedReads {
+			if read.Err == nil {
+				sealedResults[index].Data = read.Data
+			}
+		}
+	}
+
+	failed := reads[:0]
+	for _, read := range reads {
+		if read.result.Data == nil {
+			failed = append(failed, read)
+		} else {
+			read.result.Outcome = protocol.OutcomeOK
+		}
+	}
+	return failed, nil
+}

@@ -1,0 +1,193 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/stripe"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// relocateSliceCount bounds the moves of one log entry, so that no apply delays writes for long.
+	relocateSliceCount = 1024
+	// restageSliceBytes is the payload size from which a restaging operation takes no more tiles.
+	restageSliceBytes = 512 << 10
+	// stripeWriteConcurrency limits the stripes that one request or job writes at a time.
+	stripeWriteConcurrency = 4
+)
+
+// liveTile is a tile that is being stored in a new location.
+type liveTile struct {
+	key      tile.RoutingKey
+	source   location
+	size     int
+	checksum uint32
+	data     []byte
+	// targetOffset is the tile's offset in its new segment.
+	targetOffset int
+}
+
+func newLiveTile(key tile.RoutingKey, entry indexEntry) *liveTile {
+	return &liveTile{key: key, source: entry.location, size: entry.info.Size, checksum: entry.info.Checksum}
+}
+
+func sumSizes(tiles []*liveTile) int {
+	total := 0
+	for _, counted := range tiles {
+		total += counted.size
+	}
+	return total
+}
+
+// stripeLimits is what the next stripe may look like.
+type stripeLimits struct {
+	geometry     segment.Geometry
+	maxChunkSize int
+}
+
+func (s stripeLimits) getCapacity() int { return segment.GetStripeCapacity(s.geometry, s.maxChunkSize) }
+
+func (s stripeLimits) getMinBytes() int { return segment.GetMinStripeBytes(s.geometry, s.maxChunkSize) }
+
+func (l *leader) chooseStripeLimits(cause device.Cause) (stripeLimits, error) {
+	geometry, err := l.service.Stripes.ChooseGeometry(cause)
+	return stripeLimits{geometry: geometry, maxChunkSize: l.service.Maps.GetMap().Settings.ChunkSize}, err
+}
+
+// packStripes divides tiles, which have distinct keys and are oldest first, into full stripes. It
+// stops when no stripe can be filled, or when isEnough accepts the size and count of the rest.
+func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes, restCount int) bool) (stripes [][]*liveTile, rest []*liveTile) {
+	unpacked := make(map[tile.RoutingKey]*liveTile, len(tiles))
+	var groups [][]segment.Tile
+	groupIndexes := map[tile.RoutingKey]int{}
+	var locality tile.RoutingKey
+	groupIndex := 0
+	for _, added := range tiles {
+		if locality == "" || !strings.HasPrefix(string(added.key), string(locality)) {
+			locality = added.key.GetLocality()
+			var isKnown bool
+			if groupIndex, isKnown = groupIndexes[locality]; !isKnown {
+				groupIndex, groupIndexes[locality], groups = len(groups), len(groups), append(groups, nil)
+			}
+		}
+		groups[groupIndex], unpacked[added.key] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size}), added
+	}
+	for restBytes := sumSizes(tiles); len(unpacked) > 0 && !isEnough(restBytes, len(unpacked)); {
+		chosen := segment.PackStripe(groups, limits.geometry, limits.maxChunkSize)
+		if len(chosen) == 0 {
+			break
+		}
+		packed := make([]*liveTile, len(chosen))
+		for index, member := range chosen {
+			packed[index], restBytes = unpacked[member.Key], restBytes-member.Size
+			delete(unpacked, member.Key)
+		}
+		stripes = append(stripes, packed)
+		for index, group := range groups {
+			groups[index] = slices.DeleteFunc(group, func(member segment.Tile) bool { return unpacked[member.Key] == nil })
+		}
+		groups = slices.DeleteFunc(groups, func(group []segment.Tile) bool { return len(group) == 0 })
+	}
+	for _, candidate := range tiles {
+		if unpacked[candidate.key] != nil {
+			rest = append(rest, candidate)
+		}
+	}
+	return stripes, rest
+}
+
+// writtenStripe is a stripe whose chunks are durable. Its writer must pass it to finishStripe.
+type writtenStripe struct {
+	stripe.Written
+	record segmentRecord
+	tiles  []*liveTile
+}
+
+func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause device.Cause) (*writtenStripe, error) {
+	record := segmentRecord{firstKey: tiles[0].key, lastKey: tiles[0].key}
+	members := make([]segment.Tile, len(tiles))
+	for index, member := range tiles {
+		members[index] = segment.Tile{Key: member.key, Size: member.size, Data: member.data}
+		record.firstKey, record.lastKey = min(record.firstKey, member.key), max(record.lastKey, member.key)
+	}
+	id := chunkstore.SegmentID{Shard: l.id, WriteID: l.openWrite()}
+	written, err := l.service.Stripes.Write(id, geometry, members, cause)
+	if err != nil {
+		l.closeWrite(id.WriteID)
+		return nil, err
+	}
+	for index, member := range members {
+		tiles[index].targetOffset = member.Offset
+	}
+	record.layout = written.Layout
+	return &writtenStripe{Written: written, record: record, tiles: tiles}, nil
+}
+
+// writeStripes stores as many of tiles as fill stripes. It returns the tiles that fill none. After
+// an error, the returned stripes are those that were written nevertheless.
+func (l *leader) writeStripes(tiles []*liveTile, cause device.Cause) (stripes []*writtenStripe, rest []*liveTile, err error) {
+	limits, err := l.chooseStripeLimits(cause)
+	if err != nil {
+		return nil, tiles, err
+	}
+	packed, rest := packStripes(tiles, limits, func(int, int) bool { return false })
+	stripes = make([]*writtenStripe, len(packed))
+	failures := make([]error, len(packed))
+	sched.RunLimited(l.service.Scheduler, len(packed), stripeWriteConcurrency, func(index int) {
+		stripes[index], failures[index] = l.writeStripe(packed[index], limits.geometry, cause)
+	})
+	return slices.DeleteFunc(stripes, func(written *writtenStripe) bool { return written == nil }), rest, errors.Join(failures...)
+}
+
+// finishStripe ends a stripe write. mayBeReferenced is false only if no log entry has its record.
+func (l *leader) finishStripe(written *writtenStripe, mayBeReferenced bool) {
+	if mayBeReferenced {
+		l.recordPresence(written.Written, written.Layout.ID.WriteID)
+	} else {
+		l.freeChunks(listChunks(written.Layout), false)
+	}
+	l.closeWrite(written.Layout.ID.WriteID)
+}
+
+// commitStripe relocates the stripe's tiles into it, and finishes it.
+func (l *leader) commitStripe(written *writtenStripe, cause device.Cause) error {
+	// Key order compresses best, and is the order of the index.
+	slices.SortFunc(written.tiles, func(a, b *liveTile) int { return strings.Compare(string(a.key), string(b.key)) })
+	added := []segmentRecord{written.record}
+	var err error
+	for tiles := range slices.Chunk(written.tiles, relocateSliceCount) {
+		relocation := &relocateOperation{cause: cause, target: written.Layout.ID, added: added, moves: make([]move, len(tiles))}
+		for index, moved := range tiles {
+			relocation.moves[index] = move{key: moved.key, source: moved.source, offset: moved.targetOffset}
+		}
+		if err = l.commitWithRetry(relocation, nil); err != nil {
+			break
+		}
+		added = nil
+	}
+	l.finishStripe(written, added == nil || errors.Is(err, errInterrupted))
+	return err
+}
+
+// restageTiles relocates tiles into new payloads.
+func (l *leader) restageTiles(tiles []*liveTile, cause device.Cause) error {
+	for len(tiles) > 0 {
+		relocation := &relocateOperation{cause: cause}
+		var payload [][]byte
+		for offset := 0; len(tiles) > 0 && offset < restageSliceBytes && len(payload) < relocateSliceCount; tiles = tiles[1:] {
+			relocation.moves = append(relocation.moves, move{key: tiles[0].key, source: tiles[0].source, offset: offset})
+			// The copy keeps the payload cache from retaining the larger buffer that data is part of.
+			payload, offset = append(payload, slices.Clone(tiles[0].data)), offset+tiles[0].size
+		}
+		if err := l.commitWithRetry(relocation, payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"strings"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// deleteSliceCount bounds the tiles that one request of a prefix delete removes.
+	deleteSliceCount = 1024
+	// deleteSliceVisitCount bounds the tiles that it examines.
+	deleteSliceVisitCount = 16 * deleteSliceCount
+)
+
+// keyScan visits the keys that have one prefix within one run of adjacent routing keys.
+type keyScan struct {
+	// base is the part of each routing key before the key.
+	base   tile.RoutingKey
+	prefix string
+	from   string
+}
+
+func newTileScan(bucket string, selection protocol.Selection) keyScan {
+	scan := keyScan{base: tile.NewPositionKey(bucket, selection.LocalityPrefix, ""), prefix: selection.Prefix, from: selection.From}
+	if strings.HasPrefix(selection.LocalityPrefix, selection.Prefix) {
+		scan.prefix = selection.LocalityPrefix
+	}
+	return scan
+}
+
+// scanKeys calls visit for each key of scan in this shard, with the index positioned at it. visit
+// returns the least key to continue from, or "" for the next key, or isFull to stop before this key.
+func (l *leader) scanKeys(sender caller, scan keyScan, visit func(index *indexReader, key string) (skipTo string, isFull bool)) (protocol.Cursor, error) {
+	var cursor protocol.Cursor
+	keys := tile.Range{Start: scan.base + tile.RoutingKey(max(scan.prefix, scan.from)), End: tile.GetPrefixEnd(scan.base + tile.RoutingKey(scan.prefix))}
+	if keys.Start >= keys.End {
+		return cursor, nil
+	}
+	if sender.keys.End != "" && sender.keys.End < keys.End {
+		keys.End = sender.keys.End
+		cursor = protocol.Cursor{HasMore: true, From: string(keys.End[len(scan.base):])}
+	}
+	err := l.readIndex(keys, func(index *indexReader) {
+		for isValid := index.seek(keys.Start); isValid; {
+			key := string(index.getKey()[len(scan.base):])
+			skipTo, isFull := visit(index, key)
+			switch {
+			case isFull:
+				cursor = protocol.Cursor{HasMore: true, From: key}
+				return
+			case skipTo == "":
+				isValid = index.iterator.Next()
+			default:
+				isValid = index.seek(scan.base + tile.RoutingKey(skipTo))
+				if cursor.HasMore {
+					cursor.From = max(cursor.From, skipTo)
+				}
+			}
+		}
+	})
+	return cursor, err
+}
+
+// scan serves protocol.MethodScan.
+func (l *leader) scan(sender caller, request *protocol.ScanRequest) (encodable, error) {
+	for _, selection := range request.Selections {
+		if err := sender.checkAccess(clustermap.VerbList, request.Bucket, selection.Prefix, selection.GetStart(request.Bucket)); err != nil {
+			return nil, err
+		}
+	}
+	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections))}
+	return response, l.readForCaller(sender, func() (err error) {
+		remainingCount := protocol.MaxScanCount
+		for index, selection := range request.Selections {
+			if response.Pages[index], err = l.scanSelection(sender, request, selection, min(request.Limit, remainingCount)); err != nil {
+				return err
+			}
+			remainingCount -= len(response.Pages[index].Items)
+		}
+		return nil
+	})
+}
+
+func (l *leader) scanSelection(sender caller, request *protocol.ScanRequest, selection protocol.Selection, limit int) (page protocol.Page, err error) {
+	scan := newTileScan(request.Bucket, selection)
+	page.Cursor, err = l.scanKeys(sender, scan, func(index *indexReader, key string) (string, bool) {
+		if len(page.Items) >= limit {
+			return "", true
+		}
+		if offset := strings.Index(key[len(selection.Prefix):], request.Delimiter); request.Delimiter != "" && offset >= 0 {
+			commonPrefix := key[:len(selection.Prefix)+offset+len(request.Delimiter)]
+			page.Items = append(page.Items, protocol.Item{Key: commonPrefix, IsCommonPrefix: true})
+			if end := tile.GetPrefixEnd(commonPrefix); end != "" {
+				return end, false
+			}
+			return strings.Repeat("\xff", tile.MaxKeyLength+1), false
+		}
+		page.Items = append(page.Items, protocol.Item{Key: key, Info: index.decodeEntry(index.iterator.Value()).info})
+		return "", false
+	})
+	if len(page.Items) == 0 && !page.HasMore {
+		// This removes the catalog records that a former leader has left behind.
+		l.catalog.noteShrunk([]tile.RoutingKey{scan.base + tile.RoutingKey(selection.LocalityPrefix)}, l.now())
+	}
+	return page, err
+}
+
+// deletePrefix serves protocol.MethodDeletePrefix.
+func (l *leader) deletePrefix(sender caller, request *protocol.DeletePrefixRequest) (encodable, error) {
+	if err := sender.checkAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
+		return nil, err
+	}
+	scan := newTileScan(request.Bucket, request.Selection)
+	write := &writeOperation{id: request.ID, bucket: request.Bucket, modifiedBefore: request.ModifiedBefore}
+	checked := &guard{id: request.ID, fence: request.Fence}
+	response := &protocol.DeletePrefixResponse{}
+	err := l.readForCaller(sender, func() (err error) {
+		visitCount := 0
+		response.Cursor, err = l.scanKeys(sender, scan, func(index *indexReader, key string) (string, bool) {
+			if visitCount++; visitCount > deleteSliceVisitCount || len(write.mutations) == deleteSliceCount {
+				return "", true
+			}
+			if request.ModifiedBefore == 0 || index.decodeEntry(index.iterator.Value()).info.ModifiedAt < request.ModifiedBefore {
+				write.mutations = append(write.mutations, protocol.Mutation{Kind: protocol.MutationDelete, Key: key})
+				checked.keys = append(checked.keys, scan.base+tile.RoutingKey(key))
+			}
+			return "", false
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if isKnown, _ := l.proposer.precheck(checked); len(write.mutations) == 0 && !isKnown {
+		return response, nil
+	}
+	result, isDuplicate, err := l.submitWrite(write, checked)
+	response.DeletedCount = result.deletedCount
+	if isDuplicate {
+		// The earlier attempt may have deleted another slice than this one has found.
+		response.Cursor = protocol.Cursor{HasMore: true, From: request.From}
+	}
+	return response, err
+}

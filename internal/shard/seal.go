@@ -1,0 +1,251 @@
+package shard
+
+import (
+	"errors"
+	"maps"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+)
+
+const (
+	// maxSealJobs limits the stripes that one shard seals at a time.
+	maxSealJobs = 8
+	// sealTileCount is the number of staged tiles from which a shard seals, whatever their size.
+	sealTileCount = 1 << 14
+	// planWindowStripes bounds the staged data that one plan considers, in largest stripes.
+	planWindowStripes = 4
+
+	// A shard with more live staged data than this delays puts, and then refuses them.
+	maxStagedBytes = 384 << 20
+	maxStagedCount = 1 << 18
+)
+
+// sealState is a leader's bookkeeping of seals. Nothing seals on a timer: a shard seals when it has
+// staged threshold bytes, which is one largest stripe unless a journal is running out of room.
+type sealState struct {
+	planning  jobClass
+	jobs      jobClass
+	restaging jobClass
+
+	// threshold is 0 until the first map has arrived.
+	threshold       int
+	minStripeBytes  int
+	isUnderPressure bool
+	// retryBytes is the unclaimed size that must be exceeded after a plan has filled no stripe.
+	retryBytes int
+
+	// claimed is the staged tiles that a running seal has chosen.
+	claimed          map[location]struct{}
+	claimedByPayload map[uint64]int
+	claimedBytes     int
+	// progress is set and replaced whenever a seal ends.
+	progress *sched.Event
+}
+
+// updateSealThreshold lowers the threshold for as long as the pressure lasts, so that the shards
+// with the most staged data seal first. The caller holds the mutex.
+func (l *leader) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure bool) {
+	const pressureDivisor = 4
+	s := &l.sealing
+	geometry, err := l.service.Stripes.ChooseGeometry(device.CauseSeal)
+	if err != nil {
+		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
+	}
+	limits := stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize}
+	s.minStripeBytes, s.isUnderPressure = limits.getMinBytes(), isUnderPressure
+	threshold := limits.getCapacity()
+	if isUnderPressure && s.threshold > 0 {
+		threshold = max(s.threshold/pressureDivisor, s.minStripeBytes)
+	}
+	if threshold != s.threshold || !s.isDue(l.stagedBytes, l.stagedCount) {
+		s.threshold, s.retryBytes, s.planning.lastError, s.jobs.lastError = threshold, 0, nil, nil
+	}
+	l.scheduleRestage(limits.getCapacity())
+}
+
+func (s *sealState) isDue(unclaimedBytes, unclaimedCount int) bool {
+	return unclaimedBytes >= s.threshold || unclaimedCount >= sealTileCount
+}
+
+// scheduleSeal starts planning stripes if enough is staged. The caller holds the mutex.
+func (l *leader) scheduleSeal() {
+	s := &l.sealing
+	unclaimedBytes := l.stagedBytes - s.claimedBytes
+	if s.threshold == 0 || !s.isDue(unclaimedBytes, l.stagedCount-len(s.claimed)) || unclaimedBytes <= s.retryBytes ||
+		!l.canStart(&s.planning, 1) || !l.canStart(&s.jobs, maxSealJobs) {
+		return
+	}
+	var payloadIndexes []uint64
+	windowBytes, windowCount := 0, 0
+	for _, payload := range l.listPayloads() {
+		if freeBytes := payload.liveBytes - s.claimedByPayload[payload.ref.Index]; freeBytes > 0 {
+			payloadIndexes = append(payloadIndexes, payload.ref.Index)
+			windowBytes, windowCount = windowBytes+freeBytes, windowCount+payload.liveCount
+		}
+		if windowBytes >= planWindowStripes*s.threshold || (windowCount >= planWindowStripes*sealTileCount && windowBytes >= s.minStripeBytes) {
+			break
+		}
+	}
+	l.startJob(&s.planning, "seal", func() error { return l.planSeals(payloadIndexes, unclaimedBytes) }, l.scheduleSeal)
+}
+
+// planSeals packs the unclaimed tiles of payloads, and starts a job for each stripe.
+func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
+	limits, err := l.chooseStripeLimits(device.CauseSeal)
+	if err != nil {
+		return err
+	}
+	s := &l.sealing
+	// Claims are read before the index, so that a tile which is sealed meanwhile is left out by one of them.
+	l.mutex.RLock()
+	claimed := maps.Clone(s.claimed)
+	due := sealState{threshold: s.threshold}
+	l.mutex.RUnlock()
+	staged, err := l.listStagedTiles(payloadIndexes)
+	if err != nil {
+		return err
+	}
+	var unclaimed []*liveTile
+	for _, candidate := range staged {
+		if _, isClaimed := claimed[candidate.source]; !isClaimed {
+			unclaimed = append(unclaimed, candidate)
+		}
+	}
+	stripes, _ := packStripes(unclaimed, limits, func(restBytes, restCount int) bool { return !due.isDue(restBytes, restCount) })
+
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s.retryBytes = 0
+	if len(stripes) == 0 {
+		s.retryBytes = unclaimedBytes + unclaimedBytes/16
+	}
+	for _, tiles := range stripes {
+		s.claimTiles(tiles, 1)
+		l.startJob(&s.jobs, "seal", func() error { return l.sealTiles(tiles, limits) }, func() {
+			s.claimTiles(tiles, -1)
+			s.progress.Set()
+			s.progress, s.retryBytes = &sched.Event{}, 0
+			l.scheduleSeal()
+		})
+	}
+	return nil
+}
+
+// claimTiles adds (sign 1) or removes (sign -1) the claims on tiles.
+func (s *sealState) claimTiles(tiles []*liveTile, sign int) {
+	for _, member := range tiles {
+		index := member.source.payloadIndex
+		s.claimedBytes += sign * member.size
+		if s.claimedByPayload[index] += sign * member.size; s.claimedByPayload[index] == 0 {
+			delete(s.claimedByPayload, index)
+		}
+		if sign > 0 {
+			s.claimed[member.source] = struct{}{}
+		} else {
+			delete(s.claimed, member.source)
+		}
+	}
+}
+
+func (l *leader) sealTiles(tiles []*liveTile, limits stripeLimits) error {
+	size := int64(sumSizes(tiles))
+	l.service.sealMemory.Acquire(background, size, sched.Forever)
+	defer l.service.sealMemory.Release(size)
+	if l.stopped.IsSet() {
+		return replication.ErrNotLeader
+	}
+	readable, readErr := l.readStagedTiles(tiles, device.CauseSeal)
+	if len(readable) < len(tiles) {
+		// The stripe is packed again, so that it is still full.
+		_, err := l.rewriteIntoStripes(readable, device.CauseSeal)
+		return errors.Join(readErr, err)
+	}
+	written, err := l.writeStripe(readable, limits.geometry, device.CauseSeal)
+	if err != nil {
+		return err
+	}
+	return l.commitStripe(written, device.CauseSeal)
+}
+
+// rewriteIntoStripes relocates tiles into full stripes, and returns those that fill none.
+func (l *leader) rewriteIntoStripes(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
+	stripes, rest, err := l.writeStripes(tiles, cause)
+	for _, written := range stripes {
+		err = errors.Join(err, l.commitStripe(written, cause))
+	}
+	return rest, err
+}
+
+// scheduleRestage rewrites mostly dead payloads, whose few live tiles would otherwise pin journal
+// space without ever filling a stripe. The caller holds the mutex.
+func (l *leader) scheduleRestage(stripeCapacity int) {
+	s := &l.sealing
+	deadBytes := l.pinnedBytes - l.stagedBytes
+	isDue := deadBytes > 2*stripeCapacity || (s.isUnderPressure && deadBytes > l.stagedBytes)
+	if !isDue || s.jobs.runningCount > 0 || !l.canStart(&s.restaging, 1) {
+		return
+	}
+	var sparse []uint64
+	for _, payload := range l.listPayloads() {
+		if 4*payload.liveBytes < payload.ref.Size {
+			sparse = append(sparse, payload.ref.Index)
+		}
+	}
+	if len(sparse) > 0 {
+		l.startJob(&s.restaging, "restage", func() error { return l.restagePayloads(sparse, device.CauseJournalMove) }, nil)
+	}
+}
+
+// waitForStagingRoom returns nil once the shard may stage more, or a refusal at deadline.
+func (l *leader) waitForStagingRoom(deadline time.Duration) error {
+	for {
+		l.mutex.RLock()
+		s := &l.sealing
+		hasRoom := l.stagedBytes < maxStagedBytes && l.stagedCount < maxStagedCount
+		// Staging bridges an outage, but must not accept what the capacity disks will never take.
+		isFull := l.stagedBytes >= s.threshold && errors.Is(s.getLastError(), chunkstore.ErrFull)
+		progress := s.progress
+		l.mutex.RUnlock()
+		if hasRoom && !isFull {
+			return nil
+		}
+		if isFull || !progress.Wait(background, l.service.Scheduler, deadline-l.now()) {
+			return l.explainFullStaging()
+		}
+	}
+}
+
+func (s *sealState) getLastError() error {
+	if s.planning.lastError != nil {
+		return s.planning.lastError
+	}
+	return s.jobs.lastError
+}
+
+// explainFullStaging returns the refusal for a put that staging has no room for.
+func (l *leader) explainFullStaging() error {
+	l.mutex.RLock()
+	err := l.sealing.getLastError()
+	l.mutex.RUnlock()
+	if err == nil {
+		return protocol.NewError(protocol.StatusOverloaded, "staging of shard %d is full: writes arrive faster than they are sealed", l.id)
+	}
+	return l.explainSealFailure(err)
+}
+
+func (l *leader) explainSealFailure(err error) error {
+	status := protocol.StatusUnavailable
+	if errors.Is(err, chunkstore.ErrFull) {
+		status = protocol.StatusFull
+	} else if errors.Is(err, chunkstore.ErrBusy) {
+		status = protocol.StatusOverloaded
+	}
+	return protocol.NewError(status, "shard %d cannot seal: %v", l.id, err)
+}

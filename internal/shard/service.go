@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/stripe"
+)
+
+const (
+	defaultPayloadCacheSize = 256 << 20
+	// scheduleInterval is how often leaders look for background work without being prompted.
+	scheduleInterval = 500 * time.Millisecond
+
+	// These bound the memory of a node's requests and jobs, in bytes of tile content.
+	readMemory       = 256 << 20
+	sealMemory       = 256 << 20
+	backgroundMemory = 128 << 20
+)
+
+// Config is the dependencies of a Service.
+type Config struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	NodeID    clustermap.NodeID
+	Maps      clustermap.Source
+	Store     kv.Store
+	Server    rpc.Server
+	Router    *router.Router
+	Stripes   stripe.Store
+	Chunks    chunkstore.Client
+	// PayloadCacheSize limits the staged payloads that leaders keep in memory, in bytes.
+	PayloadCacheSize int64
+
+	// Splits is nil if shards never split.
+	Splits SplitRegistry
+	// A shard splits above SplitTileCount tiles, or above SplitLoad: reads, plus five times writes,
+	// per second.
+	SplitTileCount int64
+	SplitLoad      int64
+}
+
+// Service runs the data shards of one node. It implements replication.Application.
+type Service struct {
+	Config
+	payloadCacheFreeBytes atomic.Int64
+	readMemory            *sched.Semaphore
+	sealMemory            *sched.Semaphore
+	backgroundMemory      *sched.Semaphore
+	mapChanged            sched.Signal
+
+	mutex    sync.RWMutex
+	machines map[clustermap.ShardID]*stateMachine
+}
+
+// NewService adds the shard methods to config.Server and starts scheduling background work.
+func NewService(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.SplitTileCount, config.SplitLoad = cmp.Or(config.SplitTileCount, defaultSplitTileCount), cmp.Or(config.SplitLoad, defaultSplitLoad)
+	s := &Service{
+		Config:           config,
+		readMemory:       sched.NewSemaphore(config.Scheduler, readMemory),
+		sealMemory:       sched.NewSemaphore(config.Scheduler, sealMemory),
+		backgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
+		mapChanged:       config.Scheduler.NewSignal(),
+		machines:         map[clustermap.ShardID]*stateMachine{},
+	}
+	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, defaultPayloadCacheSize))
+	s.addHandlers()
+	config.Scheduler.Go(s.runScheduler)
+	return s
+}
+
+// GetSpans implements replication.Application.
+func (s *Service) GetSpans(shard clustermap.Shard) []kv.Span {
+	return []kv.Span{getShardSpan(shard.ID)}
+}
+
+// NewStateMachine implements replication.Application.
+func (s *Service) NewStateMachine(shard clustermap.Shard, replica replication.Replica) replication.StateMachine {
+	machine := &stateMachine{service: s, id: shard.ID, initialKeys: shard.Range, replica: replica}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.machines[shard.ID] = machine
+	return machine
+}
+
+func (s *Service) removeStateMachine(machine *stateMachine) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.machines[machine.id] == machine {
+		delete(s.machines, machine.id)
+	}
+}
+
+func (s *Service) getStateMachine(id clustermap.ShardID) *stateMachine {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.machines[id]
+}
+
+// listLeaders returns the shards that this node leads, in ID order.
+func (s *Service) listLeaders() []*leader {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var leaders []*leader
+	for _, id := range slices.Sorted(maps.Keys(s.machines)) {
+		if current := s.machines[id].leader.Load(); current != nil {
+			leaders = append(leaders, current)
+		}
+	}
+	return leaders
+}
+
+// NotifyMapChanged has the leaders look for work that the new map causes. It never blocks.
+func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
+
+func (s *Service) runScheduler() {
+	for {
+		s.mapChanged.Wait(background, scheduleInterval)
+		for _, current := range s.listLeaders() {
+			current.scheduleJobs()
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// readPayloadKeys returns the keys of all tiles, live or not, of each payload that is still staged.
+func (l *leader) readPayloadKeys(payloadIndexes []uint64) ([][]tile.RoutingKey, error) {
+	iterator, err := l.service.Store.NewIterator(getRecordSpan(l.id))
+	if err != nil {
+		return nil, err
+	}
+	keys := make([][]tile.RoutingKey, len(payloadIndexes))
+	for position, index := range payloadIndexes {
+		if value, isFound := iterator.Find(getPayloadKey(l.id, payloadRecordKind, index)); isFound && err == nil {
+			err = decodeVersioned("payload record", value, func(reader *wire.Reader) {
+				readPayloadRef(reader, index)
+				keys[position] = readRoutingKeys(reader)
+			})
+		}
+	}
+	return keys, errors.Join(err, iterator.Close())
+}
+
+// listStagedTiles returns the live tiles of payloads, in arrival order and without their data.
+func (l *leader) listStagedTiles(payloadIndexes []uint64) ([]*liveTile, error) {
+	keys, err := l.readPayloadKeys(payloadIndexes)
+	if err != nil {
+		return nil, err
+	}
+	var tiles []*liveTile
+	err = l.readIndex(allKeys, func(index *indexReader) {
+		for position, payloadIndex := range payloadIndexes {
+			// A key can occur twice in a payload. Offsets rise, so the live one is listed once.
+			listed := map[int]struct{}{}
+			for _, key := range keys[position] {
+				entry, isFound := index.findEntry(key)
+				if _, isListed := listed[entry.location.offset]; isFound && !isListed && entry.location.payloadIndex == payloadIndex {
+					tiles, listed[entry.location.offset] = append(tiles, newLiveTile(key, entry)), struct{}{}
+				}
+			}
+		}
+	})
+	return tiles, err
+}
+
+// readStagedTiles sets the data of tiles, and returns those that it has read. It leaves out the
+// tiles that have died, and with an error those that are unreadable.
+func (l *leader) readStagedTiles(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
+	var refs []replication.PayloadRef
+	uncached := map[uint64][]*liveTile{}
+	l.mutex.RLock()
+	for _, staged := range tiles {
+		// A payload in memory may have been damaged since it was verified.
+		if data := l.cache.find(staged.source); data != nil && wire.Checksum(data) == staged.checksum {
+			staged.data = data
+		} else if payload := l.payloads[staged.source.payloadIndex]; payload != nil {
+			if uncached[payload.ref.Index] == nil {
+				refs = append(refs, payload.ref)
+			}
+			uncached[payload.ref.Index] = append(uncached[payload.ref.Index], staged)
+		}
+	}
+	l.mutex.RUnlock()
+
+	failures := make([]error, len(refs))
+	sched.RunLimited(l.service.Scheduler, len(refs), stagedReadConcurrency, func(index int) {
+		if err := l.readFromPayload(refs[index], uncached[refs[index].Index], cause); err != nil && l.isPayloadStaged(refs[index].Index) {
+			failures[index] = fmt.Errorf("read payload %d: %w", refs[index].Index, err)
+		}
+	})
+	return slices.DeleteFunc(slices.Clone(tiles), func(staged *liveTile) bool { return staged.data == nil }), getFirstError(failures)
+}
+
+func (l *leader) readFromPayload(ref replication.PayloadRef, tiles []*liveTile, cause device.Cause) error {
+	// One large read costs less than many small ones, unless most of it is discarded.
+	if len(tiles) > 1 && 4*sumSizes(tiles) >= ref.Size {
+		if data, err := l.replica.ReadPayload(ref, 0, ref.Size, ref.Checksum, cause); err == nil {
+			for _, staged := range tiles {
+				staged.data = data[staged.source.offset : staged.source.offset+staged.size]
+			}
+			return nil
+		}
+	}
+	for _, staged := range tiles {
+		data, err := l.replica.ReadPayload(ref, staged.source.offset, staged.size, staged.checksum, cause)
+		if err != nil {
+			return err
+		}
+		staged.data = data
+	}
+	return nil
+}
+
+func (l *leader) isPayloadStaged(index uint64) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.payloads[index] != nil
+}
+
+// restagePayloads moves the live tiles of payloads into new ones, which releases their dead bytes.
+func (l *leader) restagePayloads(payloadIndexes []uint64, cause device.Cause) error {
+	const payloadsPerStep = 16
+	for step := range slices.Chunk(payloadIndexes, payloadsPerStep) {
+		tiles, err := l.listStagedTiles(step)
+		if err != nil {
+			return err
+		}
+		tiles, readErr := l.readStagedTiles(tiles, cause)
+		if err := errors.Join(readErr, l.restageTiles(tiles, cause)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func getFirstError(failures []error) error {
+	for _, err := range failures {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"errors"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// admissionTimeout is how long a write waits for room before it is refused.
+	admissionTimeout = time.Second
+	// admissionRetryDelay is the pause before a write that replication has refused is proposed again.
+	admissionRetryDelay = 5 * time.Millisecond
+)
+
+// write serves protocol.MethodWrite.
+func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable, error) {
+	return l.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
+		result, _, err := l.submitWrite(write, checked)
+		return result, err
+	})
+}
+
+// writeDirect serves protocol.MethodWriteDirect.
+func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (encodable, error) {
+	return l.serveWrite(sender, request, protocol.MaxDirectWriteBytes, l.sealWrite)
+}
+
+func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit func(*writeOperation, *guard) (writeResult, error)) (encodable, error) {
+	if len(request.Mutations) == 0 {
+		return &protocol.WriteResponse{}, nil
+	}
+	keys, err := validateWrite(sender, request, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	var putKeys []tile.RoutingKey
+	for index, key := range keys {
+		l.load.record(key, writeLoad, l.service.Scheduler.Random)
+		if request.Mutations[index].Kind == protocol.MutationPut {
+			putKeys = append(putKeys, key)
+		}
+	}
+	registrations, err := l.pinLocalities(putKeys)
+	defer l.catalog.unpin(registrations)
+	if err != nil {
+		return nil, err
+	}
+	result, err := commit(
+		&writeOperation{id: request.ID, bucket: request.Bucket, mutations: request.Mutations},
+		&guard{id: request.ID, fence: request.Fence, keys: keys})
+	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
+}
+
+// validateWrite returns the routing key of each mutation.
+func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) ([]tile.RoutingKey, error) {
+	keys := make([]tile.RoutingKey, len(request.Mutations))
+	maxTileSize := sender.clusterMap.Settings.GetMaxTileSize()
+	contentBytes, headerBytes := 0, 0
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
+		verb := clustermap.VerbWrite
+		if mutation.Kind == protocol.MutationDelete {
+			verb = clustermap.VerbDelete
+		}
+		keys[index] = tile.NewRoutingKey(request.Bucket, mutation.Key)
+		if err := sender.checkAccess(verb, request.Bucket, mutation.Key, keys[index]); err != nil {
+			return nil, err
+		}
+		switch {
+		case mutation.Key == "":
+			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d is empty", index)
+		case len(mutation.Data) > maxTileSize:
+			return nil, protocol.NewError(protocol.StatusInvalid, "tile of %d bytes exceeds the limit of %d", len(mutation.Data), maxTileSize)
+		case mutation.Kind == protocol.MutationPut && wire.Checksum(mutation.Data) != mutation.Info.Checksum:
+			return nil, protocol.NewError(protocol.StatusInvalid, "content of mutation %d does not match its checksum", index)
+		}
+		contentBytes += len(mutation.Data)
+		headerBytes += len(mutation.Key) + len(mutation.Info.Attributes)
+	}
+	if contentBytes > maxBytes || headerBytes > protocol.MaxWriteHeaderBytes {
+		return nil, protocol.NewError(protocol.StatusInvalid, "request has %d content bytes and %d key and attribute bytes; the limits are %d and %d",
+			contentBytes, headerBytes, maxBytes, protocol.MaxWriteHeaderBytes)
+	}
+	return keys, nil
+}
+
+// submitWrite commits a write, and stages the puts that have no placement.
+func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writeResult, isDuplicate bool, err error) {
+	var payload [][]byte
+	for index := range write.mutations {
+		if data := write.mutations[index].Data; len(data) > 0 && write.getPlacement(index).segmentNumber == 0 {
+			payload = append(payload, data)
+		}
+	}
+	deadline := l.now() + admissionTimeout
+	if len(payload) > 0 {
+		if err := l.waitForStagingRoom(deadline); err != nil {
+			// The earlier attempt of a retried write may be what has filled staging.
+			if isKnown, _ := l.proposer.precheck(checked); !isKnown {
+				return writeResult{}, false, err
+			}
+		}
+	}
+	for {
+		write.modifiedAt = l.service.Scheduler.WallTime().UnixMilli()
+		result, isDuplicate, err = l.proposer.submit(write, &submission{payload: payload, guard: checked})
+		if !errors.Is(err, replication.ErrOverloaded) && !errors.Is(err, replication.ErrStagingFull) {
+			return result, isDuplicate, err
+		}
+		if l.now() >= deadline {
+			if errors.Is(err, replication.ErrStagingFull) {
+				err = l.explainFullStaging()
+			}
+			return result, isDuplicate, err
+		}
+		if err := l.sleep(admissionRetryDelay); err != nil {
+			return writeResult{}, false, err
+		}
+	}
+}
+
+// sealWrite commits a write whose puts go straight into stripes. What fills no stripe is staged.
+func (l *leader) sealWrite(write *writeOperation, checked *guard) (writeResult, error) {
+	isKnown, err := l.proposer.precheck(checked)
+	if err != nil {
+		return writeResult{}, err
+	}
+	var stripes []*writtenStripe
+	if !isKnown {
+		if stripes, err = l.writeDirectStripes(write, checked.keys); err != nil {
+			return writeResult{}, err
+		}
+	}
+	result, isDuplicate, err := l.submitWrite(write, checked)
+	for _, written := range stripes {
+		l.finishStripe(written, !isDuplicate && (err == nil || errors.Is(err, errInterrupted)))
+	}
+	return result, err
+}
+
+// writeDirectStripes stores full stripes of the write's puts, and sets its segments and placements.
+func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKey) ([]*writtenStripe, error) {
+	var tiles []*liveTile
+	mutationIndexes := make(map[tile.RoutingKey]int, len(keys))
+	stagedBytes := 0
+	for index, key := range keys {
+		data := write.mutations[index].Data
+		stagedBytes += len(data)
+		if _, isRepeated := mutationIndexes[key]; len(data) > 0 && !isRepeated {
+			mutationIndexes[key] = index
+			tiles = append(tiles, &liveTile{key: key, size: len(data), data: data})
+		}
+	}
+	stripes, _, err := l.writeStripes(tiles, device.CauseSeal)
+	write.placements = make([]placement, len(keys))
+	for _, written := range stripes {
+		write.segments = append(write.segments, written.record)
+		stagedBytes -= written.record.layout.TileBytes
+		for _, placed := range written.tiles {
+			write.placements[mutationIndexes[placed.key]] = placement{segmentNumber: len(write.segments), offset: placed.targetOffset}
+		}
+	}
+	if stagedBytes <= protocol.MaxWriteBytes {
+		return stripes, nil
+	}
+	for _, written := range stripes {
+		l.finishStripe(written, false)
+	}
+	if err == nil {
+		return nil, protocol.NewError(protocol.StatusInvalid, "direct write has %d bytes under repeated keys; the limit is %d", stagedBytes, protocol.MaxWriteBytes)
+	}
+	return nil, l.explainSealFailure(err)
+}
