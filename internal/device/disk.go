@@ -41,6 +41,7 @@ type backendFile interface {
 	writeAt(buffer []byte, offset int64) error
 	sync() error
 	discard(offset, length int64) error
+	findData(offset int64) (int64, error)
 	getSize() int64
 	close() error
 }

@@ -1,17 +1,16 @@
 package device
 
-// sparseFile is a backendFile that knows its holes.
-type sparseFile interface {
-	findData(offset int64) (int64, error)
-}
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // FindData returns the first offset at or after offset that is not known to be in a hole, or the
 // file's size. It transfers no data. Only synced writes and discards are certain to be reflected.
 func FindData(file File, offset int64) (int64, error) {
 	if metered, isMetered := file.(*meteredFile); isMetered && offset < file.Size() {
-		if sparse, isSparse := metered.backend.(sparseFile); isSparse {
-			return sparse.findData(offset)
-		}
+		return metered.backend.findData(offset)
 	}
 	return offset, nil
 }
@@ -30,5 +29,16 @@ func (f *memoryFile) findData(offset int64) (int64, error) {
 		}
 		return nil
 	})
+	return found, err
+}
+
+func (f *directFile) findData(offset int64) (int64, error) {
+	found, err := f.reader.Seek(offset, unix.SEEK_DATA)
+	switch {
+	case errors.Is(err, unix.ENXIO):
+		return f.size, nil
+	case errors.Is(err, unix.EINVAL): // a block device
+		return offset, nil
+	}
 	return found, err
 }
