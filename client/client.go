@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -121,6 +120,9 @@ func (c *Client) runWithMap(ctx context.Context, bucket string, operation func(*
 		default:
 			c.sleep(ctx, retryInterval)
 		}
+		if c.maps.GetMap().Version > clusterMap.Version {
+			continue
+		}
 		if _, err := c.refreshMap(ctx); err != nil {
 			return err
 		}
@@ -136,10 +138,10 @@ type decoder interface {
 }
 
 // callShard sends an idempotent request, and decodes its response.
-func (c *Client) callShard(ctx context.Context, bucket string, shard clustermap.ShardID, method rpc.Method, body [][]byte, response decoder) error {
+func (c *Client) callShard(ctx context.Context, shard clustermap.ShardID, method rpc.Method, body [][]byte, response decoder) error {
 	reader, err := c.router.Call(ctx, shard, method, c.timeout, body...)
 	if err != nil {
-		return c.convertShardError(ctx, bucket, err)
+		return convertError(err)
 	}
 	if response.Decode(reader); reader.Err() != nil {
 		return newMalformedResponseError(shard)
@@ -151,24 +153,12 @@ func (c *Client) callShard(ctx context.Context, bucket string, shard clustermap.
 func (c *Client) writeShard(ctx context.Context, write router.Write, response decoder) error {
 	reader, err := c.router.Write(ctx, write)
 	if err != nil {
-		return c.convertShardError(ctx, write.Bucket, err)
+		return convertError(err)
 	}
 	if response.Decode(reader); reader.Err() != nil {
 		return fmt.Errorf("%w: shard %d sent a malformed response", ErrUnknownOutcome, write.Shard)
 	}
 	return nil
-}
-
-// convertShardError is convertError, except that it checks whether a request was invalid because
-// another client has deleted the bucket.
-func (c *Client) convertShardError(ctx context.Context, bucket string, err error) error {
-	var failure *protocol.Error
-	if errors.As(err, &failure) && failure.Status == protocol.StatusInvalid {
-		if clusterMap, err := c.refreshMap(ctx); err == nil && !hasBucket(clusterMap, bucket) {
-			return newNoSuchBucketError(bucket)
-		}
-	}
-	return convertError(err)
 }
 
 // runRequests calls task for each index in parallel. After an error it starts no more tasks. An

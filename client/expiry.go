@@ -83,22 +83,45 @@ func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult,
 	if err := validatePrefix(prefix); err != nil {
 		return PurgeResult{}, err
 	}
-	clusterMap, err := c.getMapWithBucket(ctx, bucket)
-	if err != nil {
+	if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
 		return PurgeResult{}, err
 	}
 	request := protocol.PurgeRequest{ID: router.NewRequestID(c.scheduler), Bucket: bucket, Prefix: prefix}
-	body := request.Encode()
 	var result PurgeResult
-	for shards, interval := clusterMap.Shards, retryInterval; ; interval = min(2*interval, maxPurgePollInterval) {
-		responses := make([]protocol.PurgeResponse, len(shards))
-		err := c.runRequests(len(shards), func(index int) error {
-			return c.callShard(ctx, bucket, shards[index].ID, protocol.MethodPurge, body, &responses[index])
-		})
+	isPurged := map[clustermap.ShardID]bool{}
+	// The purge is complete once a current map has no other shard, because a shard may split.
+	for {
+		clusterMap, err := c.refreshMap(ctx)
 		if err != nil {
 			return PurgeResult{}, err
 		}
-		var running []clustermap.Shard
+		var shards []clustermap.ShardID
+		for _, shard := range clusterMap.Shards {
+			if !isPurged[shard.ID] {
+				shards, isPurged[shard.ID] = append(shards, shard.ID), true
+			}
+		}
+		if len(shards) == 0 {
+			slices.Sort(result.PendingNodes)
+			return PurgeResult{PendingNodes: slices.Compact(result.PendingNodes)}, nil
+		}
+		if err := c.purgeShards(ctx, shards, request.Encode(), &result); err != nil {
+			return PurgeResult{}, err
+		}
+	}
+}
+
+// purgeShards polls shards until none is running, and adds their pending nodes to result.
+func (c *Client) purgeShards(ctx context.Context, shards []clustermap.ShardID, body [][]byte, result *PurgeResult) error {
+	for interval := retryInterval; ; interval = min(2*interval, maxPurgePollInterval) {
+		responses := make([]protocol.PurgeResponse, len(shards))
+		err := c.runRequests(len(shards), func(index int) error {
+			return c.callShard(ctx, shards[index], protocol.MethodPurge, body, &responses[index])
+		})
+		if err != nil {
+			return err
+		}
+		var running []clustermap.ShardID
 		for index, response := range responses {
 			if response.IsRunning {
 				running = append(running, shards[index])
@@ -109,8 +132,7 @@ func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult,
 			}
 		}
 		if shards = running; len(shards) == 0 {
-			slices.Sort(result.PendingNodes)
-			return PurgeResult{PendingNodes: slices.Compact(result.PendingNodes)}, nil
+			return nil
 		}
 		c.sleep(ctx, interval)
 	}

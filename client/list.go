@@ -124,7 +124,7 @@ func (c *Client) runScans(ctx context.Context, clusterMap *clustermap.Map, templ
 			request.Selections = append(request.Selections, scan.selection)
 		}
 		var response protocol.ScanResponse
-		if err := c.callShard(ctx, request.Bucket, shard, protocol.MethodScan, request.Encode(), &response); err != nil {
+		if err := c.callShard(ctx, shard, protocol.MethodScan, request.Encode(), &response); err != nil {
 			return err
 		}
 		if len(response.Pages) != len(scans) {
@@ -143,7 +143,7 @@ func (c *Client) readCatalog(ctx context.Context, request protocol.CatalogReques
 	var response protocol.CatalogResponse
 	err := c.runWithMap(ctx, request.Bucket, func(clusterMap *clustermap.Map) error {
 		shard := clusterMap.FindShard(tile.NewCatalogKey(request.Bucket, max(request.Prefix, request.From))).ID
-		return c.callShard(ctx, request.Bucket, shard, protocol.MethodScanCatalog, request.Encode(), &response)
+		return c.callShard(ctx, shard, protocol.MethodScanCatalog, request.Encode(), &response)
 	})
 	shortest := tile.GetLocalityPrefix(request.Prefix)
 	response.Ancestors = slices.DeleteFunc(response.Ancestors, func(ancestor string) bool { return !strings.HasPrefix(ancestor, shortest) })

@@ -236,7 +236,7 @@ func (m *listMerge) advanceSource(source *listSource, scans []listScan) {
 			unfinished = append(unfinished, scan.selection)
 		}
 	}
-	source.selections = append(unfinished, source.selections[len(scans):]...) //nolint:gocritic // unfinished is not used again.
+	source.selections = append(unfinished, source.selections[len(scans):]...)
 	switch {
 	case source.isFolded && source.itemCount > 0:
 		source.selections, source.catalog = nil, protocol.Cursor{}

@@ -70,7 +70,7 @@ func (c *Client) readShard(ctx context.Context, batch protocol.ReadRequest, pend
 			request.Keys[index] = batch.Keys[entry.index]
 		}
 		var response protocol.ReadResponse
-		err := c.callShard(ctx, batch.Bucket, pending.shard, protocol.MethodRead, request.Encode(), &response)
+		err := c.callShard(ctx, pending.shard, protocol.MethodRead, request.Encode(), &response)
 		if err == nil && (len(response.Results) != len(request.Keys) || response.IsInfoOnly != request.IsInfoOnly) {
 			err = newMalformedResponseError(pending.shard)
 		}

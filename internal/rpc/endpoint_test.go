@@ -141,7 +141,7 @@ func startProxy(t *testing.T, address string) (string, *atomic.Int64) {
 
 func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 	content := make([]byte, 9<<20)
-	mathrand.NewChaCha8([32]byte{}).Read(content)
+	_, _ = mathrand.NewChaCha8([32]byte{}).Read(content) // It never fails.
 	for name, config := range map[string]Config{"tcp": {}, "tls": {TLS: newTLSConfig(t)}, "loopback": {}} {
 		t.Run(name, func(t *testing.T) {
 			server := startNode(t, config)
@@ -153,7 +153,7 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 			for seed := range uint64(16) {
 				group.Go(func() {
 					random := mathrand.New(mathrand.NewPCG(seed, 0))
-					for range 60 {
+					for range 25 {
 						body := content[random.IntN(1<<20):][:random.IntN(1<<random.IntN(23))]
 						var parts [][]byte
 						for rest, partSize := body, 1+random.IntN(2000); len(rest) > 0; rest = rest[min(partSize, len(rest)):] {

@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	// dialTimeout is below the kernel's second SYN retransmission: a new attempt is sooner.
 	dialTimeout = 2 * time.Second
 	redialDelay = 50 * time.Millisecond
 	idleTimeout = 2 * time.Minute
