@@ -126,7 +126,7 @@ func (j *extentJournal) takeDueFrame() (*queuedFrame, time.Duration) {
 
 func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 	frame.copyLock.Lock()
-	frame.copyLock.Unlock() //nolint:staticcheck,gocritic // The lock only waits for the copies.
+	frame.copyLock.Unlock() //nolint:staticcheck // The lock only waits for the copies.
 	destination, err := j.persistFrame(frame)
 	if err != nil {
 		return err

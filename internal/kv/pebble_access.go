@@ -16,9 +16,10 @@ func (p *Pebble) openIterator(reader pebble.Reader, span Span) (Iterator, error)
 		return nil, p.classifyError(err)
 	}
 	opened := &pebbleIterator{store: p, iterator: iterator}
-	opened.span.Start = append(opened.bounds[:0], span.Start...)
+	bounds := append(append(opened.bounds[:0], span.Start...), span.End...)
+	opened.span.Start = bounds[:len(span.Start)]
 	if span.End != nil {
-		opened.span.End = append(opened.span.Start[len(span.Start):], span.End...)
+		opened.span.End = bounds[len(span.Start):]
 	}
 	return opened, nil
 }

@@ -1,0 +1,97 @@
+package device_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+)
+
+func getKernelWriteSize(t *testing.T) (size int64) {
+	content, err := os.ReadFile("/proc/self/io")
+	if err != nil {
+		t.Skipf("the kernel has no I/O accounting: %v", err)
+	}
+	_, rest, _ := strings.Cut(string(content), "\nwrite_bytes:")
+	if _, err := fmt.Sscan(rest, &size); err != nil {
+		t.Fatal(err)
+	}
+	return size
+}
+
+// compareWithKernel allows the kernel to count more, for the file system's own metadata.
+func compareWithKernel(t *testing.T, directory *device.Directory, maxRatio float64, write func() error) {
+	sumWritten := func() (size int64) {
+		for _, written := range directory.GetCounters().Written {
+			size += written
+		}
+		return size
+	}
+	kernelSize, countedSize := -getKernelWriteSize(t), -sumWritten()
+	if err := write(); err != nil {
+		t.Fatal(err)
+	}
+	kernelSize, countedSize = kernelSize+getKernelWriteSize(t), countedSize+sumWritten()
+	if kernelSize == 0 {
+		t.Skip("the temporary directory is not on a block device")
+	}
+	ratio := float64(kernelSize) / float64(countedSize)
+	t.Logf("the kernel counted %d bytes, %.3f times ours", kernelSize, ratio)
+	if ratio < 0.98 || ratio > maxRatio {
+		t.Errorf("ratio is %.3f, expected 0.98 to %.2f", ratio, maxRatio)
+	}
+}
+
+func TestDirectWritesMatchKernelCount(t *testing.T) {
+	directory, err := device.OpenDirectory(t.TempDir(), device.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, writeSize := range []int64{16 << 10, 1 << 20} {
+		file, err := directory.Create("data", 8<<20)
+		if err != nil {
+			t.Fatal(err)
+		}
+		buffer := device.AllocateBuffer(int(writeSize))
+		writeFile := func() (err error) {
+			for offset := int64(0); offset < file.Size(); offset += writeSize {
+				err = errors.Join(err, file.WriteAt(buffer, offset, device.CauseSeal), file.Sync())
+			}
+			return err
+		}
+		// The first write of a block also changes the inode and the allocation bitmap.
+		compareWithKernel(t, directory, 1.02+3*device.BlockSize/float64(writeSize), writeFile)
+		compareWithKernel(t, directory, 1.05, writeFile)
+		if err := file.Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestIndexWritesMatchKernelCount(t *testing.T) {
+	directory, err := device.OpenDirectory(t.TempDir(), device.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	store, err := kv.OpenPebble(directory, "index", kv.PebbleOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	compareWithKernel(t, directory, 1.1, func() (err error) {
+		random, entry := rand.NewChaCha8([32]byte{}), make([]byte, 80)
+		for range 10 {
+			batch := store.NewBatch()
+			for range 20000 {
+				_, _ = random.Read(entry)
+				batch.Set(entry[:30], entry[30:])
+			}
+			err = errors.Join(err, batch.Commit(), store.Flush())
+		}
+		return errors.Join(err, store.Close())
+	})
+}
