@@ -104,6 +104,10 @@ func (a *allocator) allocate(count int) (unit int, isFound bool) {
 			}
 			word &^= makeMask(start, length)
 		}
+		if unit%a.fullUnitCount != 0 && (unit+bestLength)%a.fullUnitCount == 0 {
+			// The unaligned end stays clean, to merge with its neighbor when that is freed.
+			unit += bestLength - count
+		}
 		a.mark(unit, count, false)
 		return unit, true
 	}

@@ -115,7 +115,9 @@ func runCrashes(t *testing.T, seed uint64) (traceHash uint64) {
 }
 
 func TestCrashesKeepAcknowledgedOperations(t *testing.T) {
-	for seed := range uint64(24) {
+	// Seed 465 crashes between a free record and the discard of a concurrent erase. Seeds 789
+	// and 792 tear the reuse of a slot, and then rebuild the table.
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 465, 789, 792} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			runCrashes(t, seed)

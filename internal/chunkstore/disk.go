@@ -137,10 +137,10 @@ func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
 func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *diskWrite, canRetry bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.state != DiskOK || !d.table.hasRoomFor(cause) {
+	if d.state != DiskOK {
 		return nil, false
 	}
-	allocated, isFound := d.table.beginWrite(header.ID, header.Length)
+	allocated, isFound := d.table.beginWrite(header.ID, header.Length, cause)
 	if !isFound {
 		return nil, d.table.freedUnitCount > 0
 	}
@@ -317,6 +317,9 @@ func (d *capacityDisk) discardFreed(limit int) (writes []*diskWrite, hasMore boo
 	extents := d.table.beginDiscard(limit)
 	writes, hasMore = slices.Clone(d.writes), len(d.table.freed) > 0
 	d.mutex.Unlock()
+	// Without durable free records, a crash would leave a table that does not match the disk. That
+	// costs only a rebuild, so a full metadata disk does not stop the discard that may relieve it.
+	_ = d.commit()
 	for index := 0; err == nil && index < len(extents); index++ {
 		err = d.file.Discard(d.label.getOffset(extents[index].unit), extents[index].size)
 	}

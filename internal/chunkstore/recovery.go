@@ -170,7 +170,7 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 	rebuilt := newTable(&d.label, d.store.config.MaxChunkSize)
 	unitSize := int64(d.label.UnitSize)
 	var unknown []freedExtent
-	var verifyErr error
+	var slotErr error
 	err := scanUnits(d.file, &d.label, func(unit int, header *Header) {
 		if header == nil {
 			if last := len(unknown) - 1; last >= 0 && unknown[last].unit+d.label.countUnits(unknown[last].size) == unit {
@@ -180,11 +180,12 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 			}
 			return
 		}
+		slotErr = errors.Join(slotErr, d.discardTail(unit, getStoredSize(header.Length)))
 		if duplicate := rebuilt.index.find(header.ID); duplicate != nil {
 			isIntact, err := d.verifySlot(duplicate)
-			verifyErr = errors.Join(verifyErr, err)
+			slotErr = errors.Join(slotErr, err)
 			if isIntact {
-				rebuilt.addFreed(freedExtent{unit: unit, size: int64(d.label.countUnits(getStoredSize(header.Length))) * unitSize})
+				rebuilt.addFreed(freedExtent{unit: unit, size: getStoredSize(header.Length)})
 				return
 			}
 			rebuilt.addFreed(rebuilt.remove(duplicate))
@@ -196,7 +197,17 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 	for _, extent := range unknown {
 		rebuilt.addFreed(extent)
 	}
-	return rebuilt, errors.Join(err, verifyErr)
+	return rebuilt, errors.Join(err, slotErr, d.file.Sync())
+}
+
+// discardTail empties a slot after its first size bytes. A torn write of a longer chunk can leave
+// data there, behind the header of the slot's previous chunk.
+func (d *capacityDisk) discardTail(unit int, size int64) error {
+	start, end := d.label.getOffset(unit)+size, d.label.getOffset(unit+d.label.countUnits(size))
+	if offset, err := device.FindData(d.file, start); err != nil || offset >= end {
+		return err
+	}
+	return d.file.Discard(start, end-start)
 }
 
 // rebuild puts the disk in service with a rebuilt table.

@@ -73,13 +73,12 @@ func (t *table) findReusable(length int) int {
 	return -1
 }
 
-func (t *table) hasRoomFor(cause device.Cause) bool {
-	return cause != device.CauseSeal || t.countAvailableSlots() > (t.totalSlotCount+reserveDivisor-1)/reserveDivisor
-}
-
 // beginWrite allocates a slot for a chunk that is not in the table. The size of the result is
 // that of the old data in the slot.
-func (t *table) beginWrite(id ChunkID, length int) (allocated freedExtent, isFound bool) {
+func (t *table) beginWrite(id ChunkID, length int, cause device.Cause) (allocated freedExtent, isFound bool) {
+	if cause == device.CauseSeal && t.countAvailableSlots()*reserveDivisor < t.totalSlotCount+reserveDivisor {
+		return allocated, false
+	}
 	if index := t.findReusable(length); index >= 0 {
 		allocated = t.freed[index]
 		t.freed = slices.Delete(t.freed, index, index+1)

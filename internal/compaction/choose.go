@@ -1,4 +1,3 @@
-// Package compaction decides which segments a shard compacts, and when. It does no I/O.
 package compaction
 
 import (

@@ -3,6 +3,7 @@ package compaction
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"stripeseal/internal/wire"
 )
@@ -10,9 +11,12 @@ import (
 const (
 	// budgetPercent is the capacity-disk bytes that 100 logical bytes earn.
 	budgetPercent = 190
+	// firstWavePercent is added after a turnover without compaction, so that a first wave of 50%
+	// is reclaimed in full at 8+2.
+	firstWavePercent = 8
 	// intervalsPerWindow is the resolution of the sliding window.
 	intervalsPerWindow = 16
-	intervalCount      = intervalsPerWindow + 4
+	intervalCount      = intervalsPerWindow + 8
 	ledgerVersion      = 1
 )
 
@@ -69,10 +73,10 @@ func (l *Ledger) RecordSeal(logicalBytes, writtenBytes, storedLogicalBytes int64
 	l.balance += computeEarned(logicalBytes) - writtenBytes
 }
 
-// addInterval drops the intervals that have left the window, and merges two if there is no room.
+// addInterval drops the intervals older than 1.25 turnovers, and merges two if there is no room.
 func (l *Ledger) addInterval(windowSize int64) {
 	first := l.count
-	for coveredBytes := int64(0); first > 0 && coveredBytes < windowSize; first-- {
+	for coveredBytes := int64(0); first > 0 && coveredBytes < windowSize+windowSize/4; first-- {
 		coveredBytes += l.intervals[first-1].logicalBytes
 	}
 	l.count = copy(l.intervals[:], l.intervals[first:l.count])
@@ -108,19 +112,38 @@ func (l *Ledger) RecordCompaction(writtenBytes int64) {
 func (l *Ledger) RecordRestage(logicalBytes int64) { l.RecordCompaction(computeEarned(logicalBytes)) }
 
 // GetBudget returns the bytes that compaction may write now. A negative value is debt.
+//
+// It is the least balance of the windows from one turnover up to the whole history, so that two
+// bursts that are just over one turnover apart cannot both spend a full budget.
 func (l *Ledger) GetBudget(storedLogicalBytes int64) int64 {
-	var budget int64
-	remainingBytes := l.getWindowSize(storedLogicalBytes)
-	for index := l.count - 1; index >= 0 && remainingBytes > 0; index-- {
-		past := l.intervals[index]
-		if past.logicalBytes > remainingBytes {
-			// The oldest interval earns in proportion, but all of its compaction counts.
-			past.sealBytes, past.logicalBytes = scale(past.sealBytes, remainingBytes, past.logicalBytes), remainingBytes
+	budget, windowBalance := l.balance, int64(0)
+	remainingBytes := l.getWindowSize(max(storedLogicalBytes, 0))
+	for _, past := range slices.Backward(l.intervals[:l.count]) {
+		// The compaction of an interval may have come at its very end.
+		windowBalance -= past.compactionBytes
+		credit := computeEarned(past.logicalBytes) - past.sealBytes
+		if remainingBytes < past.logicalBytes {
+			includedBytes := max(remainingBytes, 0)
+			includedCredit := computeEarned(includedBytes) - scale(past.sealBytes, includedBytes, max(past.logicalBytes, 1))
+			budget = min(budget, windowBalance+includedCredit)
 		}
-		budget += computeEarned(past.logicalBytes) - past.sealBytes - past.compactionBytes
+		windowBalance += credit
 		remainingBytes -= past.logicalBytes
 	}
-	return min(budget, l.balance)
+	return min(budget, windowBalance) + l.getFirstWaveAllowance(storedLogicalBytes)
+}
+
+// getFirstWaveAllowance returns firstWavePercent of a turnover, less the compaction that preceded
+// the newest interval.
+func (l *Ledger) getFirstWaveAllowance(storedLogicalBytes int64) int64 {
+	var logicalBytes, earlierBytes int64
+	for index, past := range l.intervals[:l.count] {
+		logicalBytes += past.logicalBytes
+		if index < l.count-1 {
+			earlierBytes += past.compactionBytes
+		}
+	}
+	return max(min(logicalBytes, l.getWindowSize(storedLogicalBytes))*firstWavePercent/100-earlierBytes, 0)
 }
 
 // Append appends the encoding of the ledger.

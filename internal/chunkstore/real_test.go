@@ -1,0 +1,88 @@
+package chunkstore
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+// nullServer is the rpc.Server of a Store that a test calls directly.
+type nullServer struct{ rpc.Server }
+
+func (nullServer) Handle(rpc.Method, rpc.Handler) {}
+
+func openReal(tb testing.TB, ssd, hdd device.Disk, maxChunkSize int) *Store {
+	store, err := Open(Config{
+		Scheduler: sched.Real{}, Logger: slog.New(slog.DiscardHandler), NodeID: 1, MetadataDisk: ssd, MaxChunkSize: maxChunkSize,
+		Disks:  []DiskConfig{{Disk: hdd, FileName: testFileName, Size: 16 << 30, MayFormat: true}},
+		Server: nullServer{}, OnFailure: func(error) {},
+		FindOrphans: func(clustermap.ShardID, clustermap.NodeID, []ChunkID) ([]int, []int, error) { return nil, nil, nil },
+	})
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return store
+}
+
+func openDirectory(tb testing.TB) *device.Directory {
+	directory, err := device.OpenDirectory(tb.TempDir(), device.Options{})
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return directory
+}
+
+func writeChunks(tb testing.TB, store *Store, count, parallelCount int) {
+	data := makeData(0, store.config.MaxChunkSize-HeaderSize)
+	checksum := wire.Checksum(data)
+	sched.RunLimited(sched.Real{}, count, parallelCount, func(number int) {
+		if err := store.writeChunk(makeID(number), data, checksum, device.CauseSeal); err != nil {
+			tb.Error(err)
+		}
+	})
+}
+
+func TestSparseFileIsRebuiltWithoutReadingHoles(t *testing.T) {
+	hdd := openDirectory(t)
+	store := openReal(t, openDirectory(t), hdd, testChunkSize)
+	writeChunks(t, store, 40, 4)
+	if err := store.freeChunks(makeIDs(0, 30), true); err != nil {
+		t.Fatal(err)
+	}
+	startedAt := time.Now()
+	rebuilt := openReal(t, openDirectory(t), hdd, testChunkSize)
+	t.Logf("the rebuild took %v", time.Since(startedAt))
+	missing, read := rebuilt.findMissing(makeIDs(0, 40)), hdd.GetCounters().Read[device.CauseMetadata]
+	if len(missing) != 30 || read > 100*device.BlockSize {
+		t.Fatalf("%d chunks are missing after reading %d bytes, expected 30 after a few headers", len(missing), read)
+	}
+}
+
+func BenchmarkWrite(b *testing.B) {
+	store := openReal(b, openDirectory(b), openDirectory(b), defaultMaxChunkSize)
+	b.SetBytes(defaultMaxChunkSize)
+	b.ResetTimer()
+	writeChunks(b, store, b.N, 8)
+}
+
+func BenchmarkCachedRead(b *testing.B) {
+	const chunkCount, length = 8, 6000
+	store := openReal(b, openDirectory(b), openDirectory(b), defaultMaxChunkSize)
+	writeChunks(b, store, chunkCount, 1)
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			extent := Extent{Chunk: makeID(rand.IntN(chunkCount)), Offset: rand.IntN(largeLength - length), Length: length}
+			if _, err := store.readRange(extent, PriorityInteractive, device.CauseRead); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}

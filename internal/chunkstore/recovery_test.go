@@ -1,0 +1,111 @@
+package chunkstore
+
+import (
+	"testing"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/wire"
+)
+
+func (n *testNode) openChunkFile() device.File {
+	file, err := n.hdds[0].Attach(n.main).Open(testFileName)
+	n.requireError(err, nil)
+	return file
+}
+
+func TestRestartReadsOnlyASpotCheck(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.diskSize = 1 << 30
+		n.start()
+		const chunkCount = 600 // more than two checkpoints
+		n.writeRange(0, chunkCount)
+		if written := n.ssd.GetCounters().Written[device.CauseMetadata]; written > chunkCount*(device.BlockSize+100) {
+			t.Fatalf("wrote %d metadata bytes for %d chunks", written, chunkCount)
+		}
+		n.restart()
+		n.requireMissingCount(makeIDs(0, chunkCount), 0)
+		if read := n.hdds[0].GetCounters().Read[device.CauseMetadata]; read > testChunkSize+20*device.BlockSize {
+			t.Fatalf("restart read %d bytes, expected one chunk and a few headers", read)
+		}
+	})
+}
+
+func TestUnusableTableIsRebuilt(t *testing.T) {
+	for name, test := range map[string]struct {
+		damage       func(n *testNode, oldSSD, oldHDD *device.MemoryDisk, tableName string)
+		missingCount int
+	}{
+		"wiped":   {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) { n.ssd = device.NewMemoryDisk() }},
+		"old SSD": {damage: func(n *testNode, oldSSD, _ *device.MemoryDisk, _ string) { n.ssd = oldSSD }},
+		"old HDD": {damage: func(n *testNode, _, oldHDD *device.MemoryDisk, _ string) { n.hdds[0] = oldHDD }, missingCount: 20},
+		"log": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) {
+			n.ssd.CorruptBytes(name+".log", 3*device.BlockSize+10, 1)
+		}},
+		"checkpoint": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) { n.ssd.CorruptBytes(name+".checkpoint", 8, 1) }},
+		"label":      {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) { n.hdds[0].CorruptBytes(testFileName, 0, 64) }, missingCount: 40},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, 2, 1, func(n *testNode) {
+				n.start()
+				n.writeRange(0, 20)
+				oldSSD, oldHDD := n.ssd.Clone(), n.hdds[0].Clone()
+				n.writeRange(20, 40)
+				n.crash()
+				test.damage(n, oldSSD, oldHDD, n.store.disks[0].log.name)
+				n.start()
+				n.requireMissingCount(makeIDs(0, 40), test.missingCount)
+				n.writeRange(40, 50)
+				n.restart()
+				for number := range 40 - test.missingCount {
+					n.requireChunk(number, fullLength)
+				}
+				n.requireNoLeak()
+			})
+		})
+	}
+}
+
+func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
+	runSimulation(t, 3, 1, func(n *testNode) {
+		n.diskSize = 16 << 30
+		n.start()
+		n.writeRange(0, 1)
+		header := make([]byte, HeaderSize)
+		n.requireError(n.openChunkFile().ReadAt(header, n.findOffset(0), device.CauseRead), nil)
+		data := make([]byte, 0, fullLength)
+		for len(data) < fullLength {
+			data = append(data, header...)
+		}
+		_, err := n.client.Write(testAddress, makeID(1), data, wire.Checksum(data), device.CauseSeal)
+		n.requireError(err, nil)
+		n.writeRange(2, 3)
+		n.hdds[0].CorruptBytes(testFileName, n.findOffset(1), 1)
+		n.ssd = device.NewMemoryDisk()
+		n.restart()
+		if read := n.hdds[0].GetCounters().Read[device.CauseMetadata]; read > 30*device.BlockSize {
+			t.Fatalf("the rebuild read %d bytes", read)
+		}
+		_, headers, err := ListHeaders(n.openChunkFile())
+		if err != nil || len(headers) != 2 || headers[0].ID != makeID(0) || headers[1].ID != makeID(2) {
+			t.Fatalf("ListHeaders returned %v and error %v, expected chunks 0 and 2", headers, err)
+		}
+		n.requireChunk(2, fullLength)
+		n.requireNoLeak()
+	})
+}
+
+func TestForeignAndNewerDisksAreRefused(t *testing.T) {
+	runSimulation(t, 4, 1, func(n *testNode) {
+		n.requireError(n.open(false), nil)
+		if status := n.store.GetStatus(); status.FillPercent != 100 || n.hdds[0].GetAllocatedSize() > 0 {
+			t.Fatalf("status is %+v, expected an unformatted disk out of service", status)
+		}
+		n.restart()
+		n.crash()
+		n.config.NodeID++
+		n.requireError(n.open(true), ErrIncompatible)
+		n.config.NodeID--
+		n.hdds[0].CorruptBytes(testFileName, 0, 1)
+		n.requireError(n.open(true), ErrIncompatible)
+	})
+}

@@ -1,0 +1,51 @@
+package compaction
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/internal/device"
+)
+
+func TestChoose(t *testing.T) {
+	const minute = time.Minute
+	makeCandidate := func(liveBytes int, sinceLastDelete, sinceDue time.Duration) Candidate {
+		return Candidate{TileBytes: 1000, LiveBytes: liveBytes, StoredBytes: 1200, SinceLastDelete: sinceLastDelete, SinceDue: sinceDue, Age: time.Hour}
+	}
+	makeQuiet := func(liveBytes ...int) (candidates []Candidate) {
+		for _, size := range liveBytes {
+			candidates = append(candidates, makeCandidate(size, minute, minute))
+		}
+		return candidates
+	}
+	for name, test := range map[string]struct {
+		candidates  []Candidate
+		budgetBytes int64
+		fillPercent int
+		expected    []int
+		isPressure  bool
+	}{
+		"not due":                 {candidates: makeQuiet(700), budgetBytes: 1e6},
+		"deadest first":           {candidates: makeQuiet(450, 400, 420), budgetBytes: 1e6, expected: []int{1, 2}},
+		"budget limits the job":   {candidates: makeQuiet(450, 400), budgetBytes: 900, expected: []int{1}},
+		"no budget":               {candidates: makeQuiet(300), budgetBytes: 100},
+		"being deleted":           {candidates: []Candidate{makeCandidate(400, time.Second, minute)}, budgetBytes: 1e6},
+		"continuous deletes":      {candidates: []Candidate{makeCandidate(400, 0, 3*minute)}, budgetBytes: 1e6, expected: []int{0}},
+		"deadline overrides debt": {candidates: []Candidate{makeCandidate(400, 0, 5*minute), makeCandidate(360, 0, 5*minute)}, budgetBytes: -1e6, expected: []int{1}},
+		"pressure":                {candidates: makeQuiet(600, 750), fillPercent: PressureFillPercent, expected: []int{0}, isPressure: true},
+		"pressure within budget":  {candidates: makeQuiet(600), budgetBytes: 1e6, fillPercent: 100, expected: []int{0}},
+		"critical":                {candidates: makeQuiet(750), fillPercent: CriticalFillPercent, expected: []int{0}, isPressure: true},
+		"full without dead space": {candidates: makeQuiet(850, 900), budgetBytes: 1e6, fillPercent: 100},
+	} {
+		indexes, cause := Choose(test.candidates, Conditions{
+			BudgetBytes: test.budgetBytes, StripeCapacity: 1000, MinStripeBytes: 100, ReclaimTime: 10 * minute, FillPercent: test.fillPercent,
+		})
+		if !slices.Equal(indexes, test.expected) || (cause == device.CausePressure) != test.isPressure {
+			t.Errorf("%s: chose %v for cause %v, expected %v and isPressure %v", name, indexes, cause, test.expected, test.isPressure)
+		}
+	}
+	if indexes, _ := Choose(slices.Repeat(makeQuiet(1), 100), Conditions{BudgetBytes: 1e6, StripeCapacity: 1000}); len(indexes) != MaxVictimCount {
+		t.Errorf("chose %d victims, expected %d", len(indexes), MaxVictimCount)
+	}
+}
