@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,8 @@ type incomingConnection struct {
 	// accessKey is empty if the peer is a node.
 	accessKey string
 	secret    string
+	// callCount is the number of requests that have not been answered.
+	callCount atomic.Int64
 
 	// The reader owns the remaining fields. admitted is the request whose body is arriving.
 	admitted admission
@@ -96,6 +99,7 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 	case frameMessage:
 		return c.mayUse(header.method) && c.endpoint.getMessageHandler(header.method) != nil, nil
 	case frameRequest:
+		c.callCount.Add(1)
 		var refusal frameKind
 		switch {
 		case !c.mayUse(header.method):
@@ -133,12 +137,16 @@ func (c *incomingConnection) recordRead(isPartial bool) {
 
 func (c *incomingConnection) sendPong() {
 	c.pongedAt = getMonotonicTime()
-	c.sendReply(frameHeader{kind: framePong}, nil)
+	c.writeFrame(frameHeader{kind: framePong}, nil, 0)
 }
 
 func (c *incomingConnection) sendReply(header frameHeader, body [][]byte) {
+	c.writeFrame(header, body, int(c.callCount.Add(-1))+1)
+}
+
+func (c *incomingConnection) writeFrame(header frameHeader, body [][]byte, callCount int) {
 	if !c.writer.hasRoom(header.size, responseBytesHardLimit) {
 		c.close(ErrOverloaded)
 	}
-	c.writer.writeFrame(header, body)
+	c.writer.writeFrame(header, body, callCount)
 }

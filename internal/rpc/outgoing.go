@@ -219,7 +219,7 @@ func (c *outgoingConnection) startPing(now time.Duration) bool {
 
 func (c *outgoingConnection) getHeardAt() time.Duration { return time.Duration(c.heardAt.Load()) }
 
-func (c *outgoingConnection) sendPing() { c.writer.writeFrame(frameHeader{kind: framePing}, nil) }
+func (c *outgoingConnection) sendPing() { c.writer.writeFrame(frameHeader{kind: framePing}, nil, 0) }
 
 func (c *outgoingConnection) send(header frameHeader, body [][]byte) bool {
 	now := getMonotonicTime()
@@ -229,7 +229,7 @@ func (c *outgoingConnection) send(header frameHeader, body [][]byte) bool {
 	c.mutex.Unlock()
 	isAccepted := !c.isClosed.Load() && c.writer.hasRoom(header.size, maxQueuedMessageBytes)
 	if isAccepted {
-		c.writer.writeFrame(header, body)
+		c.writer.writeFrame(header, body, 0)
 	}
 	if needsPing {
 		c.sendPing()
@@ -244,11 +244,11 @@ func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeo
 		pendingCalls.Put(call)
 	}()
 	call.startedAt, call.timeout = getMonotonicTime(), timeout
-	var err error
-	if header.callID, err = c.addCall(call, header.size); err != nil {
+	callCount, err := c.addCall(call, &header)
+	if err != nil {
 		return nil, err
 	}
-	c.writer.writeFrame(header, body)
+	c.writer.writeFrame(header, body, callCount)
 	if cancelled := ctx.Done(); cancelled == nil {
 		<-call.done
 	} else {
@@ -264,26 +264,27 @@ func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeo
 	return call.response, call.err
 }
 
-func (c *outgoingConnection) addCall(call *pendingCall, size int) (uint32, error) {
+// addCall sets the call ID of header, and returns the number of waiting calls.
+func (c *outgoingConnection) addCall(call *pendingCall, header *frameHeader) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordUse(call.startedAt)
 	if c.isClosed.Load() {
 		return 0, errConnectionClosed
 	}
-	if !c.writer.hasRoom(size, maxQueuedRequestBytes) {
+	if !c.writer.hasRoom(header.size, maxQueuedRequestBytes) {
 		return 0, ErrOverloaded
 	}
 	if len(c.calls) == 0 {
 		c.silence, c.silenceCheckedAt = 0, call.startedAt
 	}
 	c.nextCallID++
-	c.calls[c.nextCallID] = call
+	c.calls[c.nextCallID], header.callID = call, c.nextCallID
 	if !c.isSwept {
 		c.isSwept = true
 		c.endpoint.sweeper.addConnection(c)
 	}
-	return c.nextCallID, nil
+	return len(c.calls), nil
 }
 
 func (c *outgoingConnection) removeCall(callID uint32) *pendingCall {

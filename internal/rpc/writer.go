@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -11,6 +12,9 @@ const (
 	// maxInlineWriteSize limits the time that a sender spends in the kernel's copy.
 	maxInlineWriteSize = 256 << 10
 	maxPooledBatchSize = 256 << 10
+	// busyCallCount is the number of a connection's calls in progress from which a frame waits for
+	// others. See journal/rpc-transport.md.
+	busyCallCount = 4
 )
 
 var frameBatches = sync.Pool{New: func() any { return new(frameBatch) }}
@@ -50,8 +54,8 @@ func (b *frameBatch) release() {
 	}
 }
 
-// frameWriter queues frames without blocking. A sender that finds the socket idle writes its frame
-// itself. Frames that arrive meanwhile are written together, by a goroutine that ends with them.
+// frameWriter queues frames without blocking. On a quiet connection a sender writes its frame
+// itself. Otherwise a goroutine, which ends with the queue, writes many frames in one system call.
 type frameWriter struct {
 	// onError must not block.
 	onError func(err error)
@@ -90,7 +94,8 @@ func (w *frameWriter) hasRoom(size, limit int) bool {
 	return queuedSize == 0 || queuedSize+size <= limit
 }
 
-func (w *frameWriter) writeFrame(header frameHeader, body [][]byte) {
+// writeFrame takes the number of calls in progress, which predicts whether more frames follow.
+func (w *frameWriter) writeFrame(header frameHeader, body [][]byte, callCount int) {
 	w.mutex.Lock()
 	if w.isClosed {
 		w.mutex.Unlock()
@@ -106,7 +111,16 @@ func (w *frameWriter) writeFrame(header frameHeader, body [][]byte) {
 		w.mutex.Unlock()
 		return
 	}
-	w.isWriting, w.queued = true, nil
+	if w.isWriting = true; callCount >= busyCallCount {
+		w.mutex.Unlock()
+		go func() {
+			// The goroutines that are already runnable add their frames first.
+			runtime.Gosched()
+			w.drainQueue(nil, nil)
+		}()
+		return
+	}
+	w.queued = nil
 	w.mutex.Unlock()
 
 	parts := batch.getParts()
