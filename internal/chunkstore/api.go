@@ -102,9 +102,10 @@ type Client interface {
 	// ReadVerified returns a chunk's whole data. If its header or checksum does not match, the
 	// node drops the chunk, changes its storage epoch and returns ErrMissing.
 	ReadVerified(address string, id ChunkID, priority Priority, cause device.Cause) ([]byte, error)
-	// Free durably removes the chunks that exist. With isErased it returns only after their
-	// slots, and all slots freed before, are discarded; otherwise that takes a few seconds.
-	Free(address string, ids []ChunkID, isErased bool) error
+	// Free durably removes the chunks that exist. Their slots are discarded within a few seconds.
+	Free(address string, ids []ChunkID) error
+	// Erase frees the node's orphan chunks of a shard, and returns once all free slots are discarded.
+	Erase(address string, shard clustermap.ShardID) error
 	// FindMissing returns the indexes in ids of the chunks that the node does not hold.
 	FindMissing(address string, ids []ChunkID) (missing []int, storageEpoch uint64, err error)
 }

@@ -3,8 +3,10 @@ package chunkstore
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -77,16 +79,18 @@ func (c rpcClient) ReadVerified(address string, id ChunkID, priority Priority, c
 	return c.call(address, methodReadVerified, getReadTimeout(priority), append(id.Append(newRequest()), byte(priority), byte(cause)))
 }
 
-func (c rpcClient) Free(address string, ids []ChunkID, isErased bool) error {
-	for {
-		count := min(len(ids), maxBatchSize)
-		isLast := count == len(ids)
-		request := appendIDs(wire.AppendBool(newRequest(), isErased && isLast), ids[:count])
-		if _, err := c.call(address, methodFree, defaultTimeout, request); err != nil || isLast {
+func (c rpcClient) Free(address string, ids []ChunkID) error {
+	for batch := range slices.Chunk(ids, maxBatchSize) {
+		if _, err := c.call(address, methodFree, defaultTimeout, appendIDs(newRequest(), batch)); err != nil {
 			return err
 		}
-		ids = ids[count:]
 	}
+	return nil
+}
+
+func (c rpcClient) Erase(address string, shard clustermap.ShardID) error {
+	_, err := c.call(address, methodErase, defaultTimeout, wire.AppendUvarint(newRequest(), shard))
+	return err
 }
 
 // FindMissing returns the epoch of its first request, so a loss during later ones shows as a change.

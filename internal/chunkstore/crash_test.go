@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 )
@@ -44,7 +45,10 @@ func (m *crashModel) runOperation() error {
 	}
 	delete(m.stored, number)
 	earlierCount := len(m.freed)
-	err := m.client.Free(testAddress, []ChunkID{makeID(number)}, isErased)
+	err := m.client.Free(testAddress, []ChunkID{makeID(number)})
+	if err == nil && isErased {
+		err = m.client.Erase(testAddress, clustermap.ControlShard)
+	}
 	if err != nil {
 		m.uncertain = append(m.uncertain, number)
 		return err
@@ -73,7 +77,7 @@ func (m *crashModel) checkAfterRestart(isWiped bool) {
 		freedIDs = append(freedIDs, makeID(number))
 	}
 	if isWiped {
-		m.requireError(m.client.Free(testAddress, freedIDs, false), nil)
+		m.requireError(m.client.Free(testAddress, freedIDs), nil)
 	}
 	m.requireMissingCount(freedIDs, len(freedIDs))
 	for _, number := range slices.Sorted(maps.Keys(m.stored)) {

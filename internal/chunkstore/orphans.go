@@ -79,7 +79,7 @@ func (o *orphanSweeper) run() {
 	for {
 		switch ids, isFullSweep, delay := o.takeDue(o.store.config.Scheduler.Now()); {
 		case isFullSweep:
-			o.sweepAll()
+			o.visitPages(o.sweep)
 		case len(ids) > 0:
 			o.sweep(ids)
 		default:
@@ -88,12 +88,29 @@ func (o *orphanSweeper) run() {
 	}
 }
 
-func (o *orphanSweeper) sweepAll() {
+// SweepOrphans checks all chunks soon. A node that was unreachable calls it, since it missed frees.
+func (s *Store) SweepOrphans() { s.orphans.requestFullSweep() }
+
+// sweepShard frees the orphans of one shard now. It returns false after an error.
+func (o *orphanSweeper) sweepShard(shard clustermap.ShardID) bool {
+	var selected []ChunkID
+	o.visitPages(func(ids []ChunkID) {
+		selected = append(selected, slices.DeleteFunc(ids, func(id ChunkID) bool { return id.Segment.Shard != shard })...)
+	})
+	for batch := range slices.Chunk(selected, orphanQuerySize) {
+		if !o.resolveBatch(shard, batch) {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *orphanSweeper) visitPages(visit func(ids []ChunkID)) {
 	for _, disk := range o.store.disks {
 		for start, hasMore := 0, true; hasMore; start += sweepPageSize {
 			var ids []ChunkID
 			ids, hasMore = disk.listIDs(start, sweepPageSize)
-			o.sweep(ids)
+			visit(ids)
 		}
 	}
 }

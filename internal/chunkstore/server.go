@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/wire"
@@ -16,8 +17,9 @@ const (
 	methodRead         = rpc.Method(65) // ID, priority, cause, offset, length -> data
 	methodReadBulk     = 66 | rpc.Bulk  // as methodRead
 	methodReadVerified = 67 | rpc.Bulk  // ID, priority, cause -> data
-	methodFree         = rpc.Method(68) // isErased, count, IDs -> nothing
+	methodFree         = rpc.Method(68) // count, IDs -> nothing
 	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes
+	methodErase        = rpc.Method(70) // shard -> nothing
 
 	protocolVersion = 1
 )
@@ -34,6 +36,7 @@ func (s *Store) addHandlers() {
 	server.Handle(methodReadBulk, newHandler(s.handleRead))
 	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
 	server.Handle(methodFree, newHandler(s.handleFree))
+	server.Handle(methodErase, newHandler(s.handleErase))
 	server.Handle(methodFindMissing, newHandler(s.handleFindMissing))
 }
 
@@ -105,11 +108,22 @@ func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
 }
 
 func (s *Store) handleFree(reader *wire.Reader) ([]byte, error) {
-	isErased, ids := reader.Bool(), readIDs(reader)
+	ids := readIDs(reader)
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	return nil, s.freeChunks(ids, isErased)
+	return nil, s.freeChunks(ids, false)
+}
+
+func (s *Store) handleErase(reader *wire.Reader) ([]byte, error) {
+	shard := clustermap.ShardID(reader.Uvarint())
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	if !s.orphans.sweepShard(shard) {
+		return nil, fmt.Errorf("the leader of shard %d did not list its orphan chunks", shard)
+	}
+	return nil, s.freeChunks(nil, true)
 }
 
 func (s *Store) handleFindMissing(reader *wire.Reader) ([]byte, error) {

@@ -54,7 +54,7 @@ func TestFullDiskKeepsReserveAndChangesSlotSize(t *testing.T) {
 		n.start()
 		smallEnd := n.fill(0, 3*device.BlockSize, device.CauseSeal)
 		n.restart()
-		n.requireError(n.client.Free(testAddress, makeIDs(0, smallEnd), false), nil)
+		n.requireError(n.client.Free(testAddress, makeIDs(0, smallEnd)), nil)
 		sealEnd := n.fill(smallEnd, fullLength, device.CauseSeal)
 		if count, percent := sealEnd-smallEnd, n.store.GetStatus().FillPercent; count != 95 || percent != 95 {
 			t.Fatalf("sealed %d chunks to %d%%, expected 95 and 95%%", count, percent)
@@ -93,7 +93,7 @@ func TestFreedSlotIsReusedWithoutOldBytes(t *testing.T) {
 		n.start()
 		n.writeRange(0, 3)
 		offset := n.findOffset(1)
-		n.requireError(n.client.Free(testAddress, makeIDs(1, 2), false), nil)
+		n.requireError(n.client.Free(testAddress, makeIDs(1, 2)), nil)
 		n.requireError(n.write(3, fullLength-device.BlockSize-100, device.CauseSeal), nil)
 		if n.findOffset(3) != offset || len(n.hdds[0].FindBytes(getMarker(1))) > 0 {
 			t.Fatal("the slot was not reused, or it keeps old bytes")

@@ -60,9 +60,9 @@ func (l *leader) callNodes(chunks chunksByNode, call func(node *clustermap.Node,
 }
 
 // freeChunks returns the nodes that have not confirmed. Their orphan sweep frees the chunks later.
-func (l *leader) freeChunks(chunks chunksByNode, isErased bool) []clustermap.NodeID {
+func (l *leader) freeChunks(chunks chunksByNode) []clustermap.NodeID {
 	return l.callNodes(chunks, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
-		return l.service.Chunks.Free(node.Address, ids, isErased)
+		return l.service.Chunks.Free(node.Address, ids)
 	})
 }
 
@@ -112,7 +112,7 @@ func (l *leader) freeSegments(records []segmentRecord, clusterMap *clustermap.Ma
 		layouts[index] = record.layout
 		l.service.Stripes.Evict(record.layout)
 	}
-	pending := slices.DeleteFunc(l.freeChunks(listChunks(layouts...), false), func(id clustermap.NodeID) bool { return isGone(clusterMap.GetNode(id)) })
+	pending := slices.DeleteFunc(l.freeChunks(listChunks(layouts...)), func(id clustermap.NodeID) bool { return isGone(clusterMap.GetNode(id)) })
 	removal := &removeSegmentsOperation{}
 	for _, layout := range layouts {
 		if !slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return slices.Contains(pending, chunk.Node) }) {

@@ -119,7 +119,7 @@ func (l *leader) runPurge(target purgeTarget) ([]clustermap.NodeID, error) {
 		}
 	}
 	pending := l.callNodes(chunks, func(node *clustermap.Node, _ []chunkstore.ChunkID) error {
-		return l.service.Chunks.Free(node.Address, nil, true)
+		return l.service.Chunks.Erase(node.Address, l.id)
 	})
 	l.mutex.RLock()
 	appliedIndex := l.appliedIndex

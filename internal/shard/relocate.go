@@ -150,7 +150,7 @@ func (l *leader) finishStripe(written *writtenStripe, mayBeReferenced bool) {
 	if mayBeReferenced {
 		l.recordPresence(written.Written, written.Layout.ID.WriteID)
 	} else {
-		l.freeChunks(listChunks(written.Layout), false)
+		l.freeChunks(listChunks(written.Layout))
 	}
 	l.closeWrite(written.Layout.ID.WriteID)
 }

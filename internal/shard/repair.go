@@ -253,6 +253,6 @@ func (l *leader) rebuildChunks(layout *segment.Layout, positions []int, cause de
 			replaced[chunk.Node] = append(replaced[chunk.Node], layout.GetChunkID(position))
 		}
 	}
-	l.freeChunks(replaced, false)
+	l.freeChunks(replaced)
 	return nil
 }

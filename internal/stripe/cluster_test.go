@@ -3,6 +3,7 @@ package stripe
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -117,7 +118,9 @@ func (c *fakeCluster) ReadVerified(address string, id chunkstore.ChunkID, _ chun
 	return data, err
 }
 
-func (c *fakeCluster) Free(address string, ids []chunkstore.ChunkID, _ bool) error {
+func (c *fakeCluster) Erase(string, clustermap.ShardID) error { return errors.ErrUnsupported }
+
+func (c *fakeCluster) Free(address string, ids []chunkstore.ChunkID) error {
 	return c.handleRequest(address, func(node *fakeNode) error {
 		for _, id := range ids {
 			delete(node.chunks, id)

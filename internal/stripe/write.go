@@ -160,7 +160,7 @@ func (s *store) writeChunk(write *chunkWrite, id chunkstore.ChunkID, data []byte
 func (s *store) freeChunks(layout *segment.Layout, writes []chunkWrite) {
 	sched.RunParallel(s.Scheduler, len(writes), func(index int) {
 		if write := writes[index]; write.err == nil {
-			err := s.Chunks.Free(write.node.Address, []chunkstore.ChunkID{layout.GetChunkID(write.position)}, false)
+			err := s.Chunks.Free(write.node.Address, []chunkstore.ChunkID{layout.GetChunkID(write.position)})
 			s.health.recordResult(write.node.ID, err)
 		}
 	})
