@@ -1,0 +1,203 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"mime"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"stripeseal/client"
+	"stripeseal/internal/tile"
+)
+
+// contentTypes has the extensions of slide formats, which the system's table may lack.
+var contentTypes = map[string]string{
+	".dzi": "application/xml", ".dcm": "application/dicom", ".jp2": "image/jp2", ".jxl": "image/jxl",
+	".tif": "image/tiff", ".tiff": "image/tiff",
+	".zarray": "application/json", ".zattrs": "application/json", ".zgroup": "application/json",
+}
+
+type sourceFile struct {
+	path, key string
+	size      int
+}
+
+type importer struct {
+	tracker
+	store       Store
+	destination Location
+	uploads     *errgroup.Group
+
+	batch          []sourceFile
+	batchByteCount int
+}
+
+// Import copies the regular files below inputDirectory to destination, whose bucket it creates if
+// needed. It does not follow symbolic links below inputDirectory. A nil error does not imply that
+// Summary.FailureCount is zero.
+func Import(ctx context.Context, store Store, inputDirectory string, destination Location, observer Observer) (Summary, error) {
+	entries, err := os.ReadDir(inputDirectory)
+	if err != nil {
+		return Summary{}, fmt.Errorf("read the directory %q: %w", inputDirectory, errors.Unwrap(err))
+	}
+	// A credential that may only write cannot create a bucket, so look first.
+	if _, err = store.GetBucket(ctx, destination.Bucket); errors.Is(err, client.ErrNoSuchBucket) {
+		err = store.CreateBucket(ctx, destination.Bucket)
+	}
+	if err != nil && !errors.Is(err, client.ErrBucketExists) {
+		return Summary{}, fmt.Errorf("open the bucket %q: %w", destination.Bucket, err)
+	}
+	uploads, uploadContext := errgroup.WithContext(ctx)
+	uploads.SetLimit(batchConcurrency)
+	i := &importer{tracker: tracker{observer: observer}, store: store, destination: destination, uploads: uploads}
+	i.addEntries(uploadContext, inputDirectory, destination.Prefix, entries)
+	i.startUpload(uploadContext)
+	if err = uploads.Wait(); err == nil {
+		err = ctx.Err()
+	}
+	return i.summary, err
+}
+
+func (i *importer) addEntries(ctx context.Context, directory, prefix string, entries []fs.DirEntry) {
+	for chunk := range slices.Chunk(entries, maxBatchFileCount) {
+		infos, errs := make([]fs.FileInfo, len(chunk)), make([]error, len(chunk))
+		runConcurrently(len(chunk), func(index int) { infos[index], errs[index] = chunk[index].Info() })
+		for index, entry := range chunk {
+			if ctx.Err() != nil {
+				return
+			}
+			entryPath, err := filepath.Join(directory, entry.Name()), errs[index]
+			if err == nil {
+				err = i.addEntry(ctx, entryPath, prefix+entry.Name(), infos[index])
+			}
+			if err != nil {
+				i.addProgress(1, 0, 0)
+				i.addFailure(entryPath, err)
+			}
+		}
+	}
+}
+
+func (i *importer) addEntry(ctx context.Context, entryPath, key string, info fs.FileInfo) error {
+	switch {
+	case info.IsDir():
+		entries, err := os.ReadDir(entryPath)
+		i.addEntries(ctx, entryPath, key+"/", entries)
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("not a regular file (mode %v)", info.Mode())
+	case info.Size() > int64(i.store.GetMaxTileSize()):
+		return fmt.Errorf("%w: %d bytes exceed the limit of %d", client.ErrTooLarge, info.Size(), i.store.GetMaxTileSize())
+	}
+	// A batch that is large enough for its own stripe ends with its slide. Smaller ones are merged.
+	const minSlideByteCount = 1 << 20
+	if i.batchByteCount >= maxBatchByteCount || len(i.batch) >= maxBatchFileCount ||
+		i.batchByteCount >= minSlideByteCount && tile.GetLocalityPrefix(key) != tile.GetLocalityPrefix(i.batch[len(i.batch)-1].key) {
+		i.startUpload(ctx)
+	}
+	i.batch = append(i.batch, sourceFile{path: entryPath, key: key, size: int(info.Size())})
+	i.batchByteCount += int(info.Size())
+	return nil
+}
+
+// startUpload blocks while batchConcurrency batches are in flight.
+func (i *importer) startUpload(ctx context.Context) {
+	batch, byteCount := i.batch, i.batchByteCount
+	i.batch, i.batchByteCount = nil, 0
+	if len(batch) == 0 || ctx.Err() != nil {
+		return
+	}
+	i.addProgress(len(batch), 0, 0)
+	i.uploads.Go(func() error { return i.uploadBatch(ctx, batch, byteCount) })
+}
+
+func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCount int) error {
+	// Each file has one more byte than its size, to detect growth.
+	buffer, tiles, errs := make([]byte, byteCount+len(files)), make([]client.Tile, len(files)), make([]error, len(files))
+	for index, file := range files {
+		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1]}
+		tiles[index].Attributes.ContentType = getContentType(file.key)
+		buffer = buffer[file.size+1:]
+	}
+	runConcurrently(len(files), func(index int) { errs[index] = readFile(files[index].path, tiles[index].Data) })
+	readCount := 0
+	for index, err := range errs {
+		if err != nil {
+			i.addFailure(files[index].path, err)
+			continue
+		}
+		files[readCount], tiles[readCount] = files[index], tiles[index]
+		readCount++
+	}
+	return i.uploadTiles(ctx, files[:readCount], tiles[:readCount])
+}
+
+// uploadTiles repeats the tiles that fail transiently, which is safe because their content is the same.
+func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []client.Tile) error {
+	const retryTimeout, retryDelay = time.Minute, 200 * time.Millisecond
+	for deadline := time.Now().Add(retryTimeout); len(tiles) > 0; {
+		var failedFiles []sourceFile
+		var failedTiles []client.Tile
+		var copiedCount int
+		var copiedBytes int64
+		var lastError error
+		for index, result := range i.store.Upload(ctx, i.destination.Bucket, tiles) {
+			switch {
+			case result.Err == nil:
+				copiedCount, copiedBytes = copiedCount+1, copiedBytes+int64(files[index].size)
+			case isTileError(result.Err):
+				i.addFailure(files[index].path, result.Err)
+			default:
+				failedFiles, failedTiles, lastError = append(failedFiles, files[index]), append(failedTiles, tiles[index]), result.Err
+			}
+		}
+		i.addProgress(0, copiedCount, copiedBytes)
+		if files, tiles = failedFiles, failedTiles; lastError == nil {
+			break
+		}
+		isTransient := errors.Is(lastError, client.ErrOverloaded) || errors.Is(lastError, client.ErrUnavailable) || errors.Is(lastError, client.ErrUnknownOutcome)
+		if !isTransient || time.Now().After(deadline) {
+			return fmt.Errorf("upload %q: %w", files[len(files)-1].path, lastError)
+		}
+		time.Sleep(retryDelay)
+	}
+	return nil
+}
+
+// readFile fills content, which has capacity for one more byte, from a file of exactly its length.
+func readFile(filePath string, content []byte) error {
+	// O_NONBLOCK saves os.OpenFile's fcntl calls, and prevents blocking on a file that became a FIFO.
+	file, err := os.OpenFile(filePath, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := io.ReadAtLeast(file, content[:len(content)+1], max(1, len(content)))
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	if size != len(content) {
+		return fmt.Errorf("the size changed from %d bytes during the import", len(content))
+	}
+	return nil
+}
+
+// getContentType returns "" for an unknown extension.
+func getContentType(key string) string {
+	extension := strings.ToLower(path.Ext(key))
+	if contentType, isKnown := contentTypes[extension]; isKnown {
+		return contentType
+	}
+	return mime.TypeByExtension(extension)
+}

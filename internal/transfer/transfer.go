@@ -1,0 +1,116 @@
+// Package transfer copies a directory tree into a bucket and back, in bounded memory.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"sync"
+
+	"stripeseal/client"
+)
+
+const (
+	// A batch ends at either limit.
+	maxBatchByteCount = 32 << 20
+	maxBatchFileCount = 16384
+	// batchConcurrency batches are in memory at a time, each with fileConcurrency open files.
+	batchConcurrency = 8
+	fileConcurrency  = 4
+)
+
+// Store is the part of client.Client that a transfer uses.
+type Store interface {
+	CreateBucket(ctx context.Context, name string) error
+	GetBucket(ctx context.Context, name string) (client.Bucket, error)
+	GetMaxTileSize() int
+	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
+	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
+	List(ctx context.Context, bucket string, options client.ListOptions) (client.ListPage, error)
+}
+
+// Location is a bucket and a key prefix that stands for a directory.
+type Location struct {
+	Bucket string
+	// Prefix is empty or ends with a slash.
+	Prefix string
+}
+
+// UnmarshalText parses BUCKET[/PREFIX].
+func (l *Location) UnmarshalText(text []byte) error {
+	l.Bucket, l.Prefix, _ = strings.Cut(string(text), "/")
+	if l.Bucket == "" || strings.Contains(l.Bucket, ":") {
+		return fmt.Errorf("location %q is invalid; expected BUCKET or BUCKET/PREFIX", text)
+	}
+	if l.Prefix != "" && !strings.HasSuffix(l.Prefix, "/") {
+		l.Prefix += "/"
+	}
+	return nil
+}
+
+// Summary counts the files of a transfer.
+type Summary struct {
+	// FoundCount grows while the source is being enumerated.
+	FoundCount   int64
+	CopiedCount  int64
+	CopiedBytes  int64
+	FailureCount int64
+}
+
+// Observer receives the events of a transfer, one at a time. Both functions are required.
+type Observer struct {
+	OnProgress func(Summary)
+	// OnFailure reports a file or key that was not copied. The transfer continues.
+	OnFailure func(name string, err error)
+}
+
+// tracker counts events and passes them to an Observer.
+type tracker struct {
+	observer Observer
+	mutex    sync.Mutex
+	summary  Summary
+}
+
+func (t *tracker) addProgress(foundCount, copiedCount int, copiedBytes int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.summary.FoundCount += int64(foundCount)
+	t.summary.CopiedCount += int64(copiedCount)
+	t.summary.CopiedBytes += copiedBytes
+	t.observer.OnProgress(t.summary)
+}
+
+// addFailure removes the path from err, because it may hold control characters. Observers quote name.
+func (t *tracker) addFailure(name string, err error) {
+	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+		err = fmt.Errorf("%s: %w", pathError.Op, pathError.Err)
+	} else if linkError, isLinkError := errors.AsType[*os.LinkError](err); isLinkError {
+		err = fmt.Errorf("%s: %w", linkError.Op, linkError.Err)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.summary.FailureCount++
+	t.observer.OnFailure(name, err)
+}
+
+// isTileError reports whether err concerns one tile. Any other error of the store ends a transfer.
+func isTileError(err error) bool {
+	return errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound)
+}
+
+// runConcurrently calls process for the indexes below count. Each goroutine has a contiguous range,
+// so that they mostly work in different directories.
+func runConcurrently(count int, process func(index int)) {
+	var tasks sync.WaitGroup
+	for part := range fileConcurrency {
+		tasks.Go(func() {
+			for index := part * count / fileConcurrency; index < (part+1)*count/fileConcurrency; index++ {
+				process(index)
+			}
+		})
+	}
+	tasks.Wait()
+}
