@@ -1,5 +1,3 @@
-// Package replication runs the Raft groups of one node: five voters for each group, and three
-// durable copies of each payload.
 package replication
 
 import (

@@ -1,0 +1,161 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/journal"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// checkpointPause lets the journal's usage reflect one checkpoint before the next is considered.
+	checkpointPause = 10 * time.Millisecond
+	// laggingLogFactor times its share of the log is what a leader keeps for a live follower.
+	laggingLogFactor    = 16
+	appliedPollInterval = 10 * time.Millisecond
+	eraseApplyTimeout   = 5 * time.Second
+	// storeCallTimeout is for calls that flush or compact the store.
+	storeCallTimeout = 10 * time.Minute
+)
+
+var errNotApplied = errors.New("replica has not applied the index")
+
+func (h *Host) runCheckpoints() {
+	for h.failure.Load() == nil {
+		h.checkpointSignal.Wait(context.Background(), sched.Forever)
+		if h.isCheckpointDue(h.journal.GetUsage()) && h.Checkpoint() == nil {
+			sched.Sleep(h.scheduler, checkpointPause)
+		}
+	}
+}
+
+// Checkpoint flushes the store and releases the journal's log records. Concurrent calls share one.
+func (h *Host) Checkpoint() error {
+	previousCount := h.checkpointCount.Load()
+	acquireLock(h.structureLock)
+	defer h.structureLock.Release(1)
+	if failure := h.failure.Load(); failure != nil {
+		return *failure
+	}
+	if h.checkpointCount.Load() > previousCount {
+		return nil
+	}
+	return h.writeCheckpoint()
+}
+
+// writeCheckpoint rewrites everything that a restart needs beside the flushed store, and releases
+// the records before that. It is called with structureLock held.
+func (h *Host) writeCheckpoint() error {
+	h.checkpointCount.Add(1)
+	h.logSizeSinceCheckpoint.Store(0)
+	firstSequence := h.saveMarks(lazySyncDelay)
+	replicas := h.replicas.list()
+	flushed := []byte{formatVersion, recordFlushed}
+	for _, r := range replicas {
+		r.runLocked(func() {
+			flushed = wire.AppendUvarint(r.key.appendTo(flushed), r.applied.index)
+			if r.node != nil {
+				r.rewriteUnapplied()
+				r.truncateLog(h.config.CheckpointLogSize / int64(len(replicas)))
+			}
+		})
+	}
+	if err := h.checkStorage(h.config.Store.Flush()); err != nil {
+		return err
+	}
+	sequence := h.journal.Append(journal.Record{Log: flushed, Cause: device.CauseJournal, MaxDelay: lazySyncDelay})
+	if err := h.syncThrough(sequence); err != nil {
+		return err
+	}
+	h.journal.ReleaseLog(firstSequence)
+	return nil
+}
+
+// rewriteUnapplied does not count towards the next checkpoint, or an idle node would repeat them.
+func (r *replica) rewriteUnapplied() {
+	for index, isDone := r.applied.index, false; !isDone; isDone = index == r.log.getLastIndex() {
+		entries := limitEntries(r.log.getEntriesAfter(index), maxMessageSize)
+		r.writeRecord(index, entries, nil, true)
+		index += uint64(len(entries))
+	}
+}
+
+// truncateLog keeps keptSize bytes of applied entries, so that a short outage needs no snapshot.
+func (r *replica) truncateLog(keptSize int64) {
+	index := min(r.applied.index, r.log.findSuffixBase(keptSize))
+	if r.leader != nil {
+		limit := r.log.findSuffixBase(keptSize * laggingLogFactor)
+		for _, f := range r.leader.followers {
+			if r.table.Load().isLive(f.memberIndex) {
+				index = min(index, max(f.match, f.snapshotBase, limit))
+			}
+		}
+	}
+	r.log.discardThrough(index)
+}
+
+func (r *replica) waitForApplied(index uint64, timeout time.Duration) bool {
+	for deadline := r.host.scheduler.Now() + timeout; ; sched.Sleep(r.host.scheduler, appliedPollInterval) {
+		r.mutex.Lock()
+		isApplied := r.state == stateActive && r.applied.index >= index
+		r.mutex.Unlock()
+		if isApplied || r.host.scheduler.Now() >= deadline {
+			return isApplied
+		}
+	}
+}
+
+// Erase includes the learners, which hold applied state too.
+func (r *replica) Erase(index uint64, span kv.Span) (pending []clustermap.NodeID) {
+	table := r.table.Load()
+	body := wire.AppendBytes(wire.AppendBytes(wire.AppendUvarint(nil, index), span.Start), span.End)
+	isErased := make([]bool, len(table.members))
+	sched.RunParallel(r.host.scheduler, len(table.members), func(memberIndex int) {
+		if table.isLive(memberIndex) {
+			_, err := r.host.callPeer(table.peers[memberIndex], methodErase, replicaKey{r.key.shard, table.members[memberIndex].id}, body)
+			isErased[memberIndex] = err == nil
+		}
+	})
+	for memberIndex, p := range table.peers {
+		if !isErased[memberIndex] {
+			pending = append(pending, p.node)
+		}
+	}
+	slices.Sort(pending)
+	return slices.Compact(pending)
+}
+
+func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) {
+	r, index, span := h.findReplica(key), reader.Uvarint(), kv.Span{Start: reader.Bytes(), End: reader.Bytes()}
+	switch {
+	case reader.Err() != nil:
+		return nil, reader.Err()
+	case r == nil:
+		return nil, errReplicaMissing
+	case !r.waitForApplied(index, eraseApplyTimeout):
+		return nil, errNotApplied
+	}
+	if err := h.Checkpoint(); err != nil {
+		return nil, err
+	}
+	r.runLocked(func() {
+		// The checkpoint has made the commit index durable, but its completion may still be queued.
+		for _, write := range r.writes {
+			if write.sequence <= h.journal.GetDurableSequence() {
+				r.durableCommit = max(r.durableCommit, write.commit)
+			}
+		}
+		r.releaseRecoverable()
+	})
+	if err := h.journal.Erase(); err != nil {
+		return nil, err
+	}
+	return nil, h.checkStorage(h.config.Store.Compact(span))
+}

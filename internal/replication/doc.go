@@ -1,0 +1,39 @@
+// Package replication runs the Raft groups of one node: five voters for each group, and three
+// durable copies of each payload.
+//
+// # Appends
+//
+// A Raft entry holds a command and the size and checksum of its payload. The payload travels
+// beside the entry and goes into the same journal record. A leader sends each entry at once to two
+// active followers. The other two are standbys: they get committed entries once per tick, without
+// payloads, or uncommitted ones with payloads when an active follower is late (hedging).
+//
+// Invariant: a replica stores an entry without its payload only together with a commit index that
+// covers the entry. Every committed payload was therefore durable on three machines. The leader
+// audits the holders after every change that can have lost a copy, and restores three.
+//
+// # Time
+//
+// Raft is never ticked. A node ticks every 100 ms and sends one batch to each peer, with a
+// heartbeat and a claim for each group that it leads. Timeouts count ticks, so a process that is
+// paused or starved does not declare its peers dead. No answer depends on a clock.
+//
+// # Old disks
+//
+// A mark is a node's incarnation, its boot, and the last durable journal record with Raft state.
+// Every batch carries the sender's mark, and each peer keeps the highest one. A peer ignores the
+// messages of a new boot until that boot has found the peer's mark in its own history; a node that
+// does not find it fails with ErrRolledBack. A restarted replica takes part only after all other
+// voters have reported their state, or, after 300 ms, its leader or two voters. It then never votes
+// for a log that is behind a live voter's report, nor in a term that the report had reached.
+//
+// Assumed: a node on an old disk reaches, within those 300 ms, one peer that heard from it after
+// the copy was taken, and that peer has not lost the mark (marks are durable within 2 s). If not,
+// the old disk counts as one of the two tolerated failures, and the reports of the other voters
+// protect committed entries. A node remembers its last 1024 boots.
+//
+// # Formats
+//
+// Every format starts with formatVersion. They are described at their encoders: batches in
+// message.go, journal records in record.go, store records in descriptor.go, boots in mark.go.
+package replication

@@ -1,0 +1,234 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// campaignStagger separates the first campaigns of the live voters, in placement order.
+	campaignStagger = 30 * time.Millisecond
+	campaignRetry   = 60 * time.Millisecond
+	// maxBackoffShift limits the doubling of campaignRetry after elections that failed.
+	maxBackoffShift = 4
+	// preVoteLeniencyTicks covers the skew between the timeouts of a leader's followers.
+	preVoteLeniencyTicks = 2
+	// verificationGraceTicks is how long a restarted replica waits for the reports of all voters.
+	verificationGraceTicks = 4
+	// catchUpBacklogSize is the apply backlog above which a node declines leadership.
+	catchUpBacklogSize = 1 << 20
+)
+
+// stateReport is a voter's state at some time after this node's boot, and proves that the voter's
+// node has accepted this node's mark.
+type stateReport struct {
+	from     replicaID
+	term     uint64
+	last     entryID
+	isLeader bool
+}
+
+type electionState struct {
+	startTick  int64
+	isVerified bool
+	reports    []stateReport
+	// contactTick is when the leader was last heard.
+	contactTick  int64
+	campaignTime time.Duration
+	failedCount  int
+	// abstainTick is the tick until which the replica does not campaign.
+	abstainTick int64
+}
+
+func (e *electionState) hasReport(id replicaID) bool {
+	return slices.ContainsFunc(e.reports, func(report stateReport) bool { return report.from == id })
+}
+
+func (r *replica) queryState(id replicaID) {
+	if !r.election.hasReport(id) {
+		r.sendMessage(message{kind: kindStateQuery, to: id, hint: r.host.boots.getCurrent().bootID, flag: r.table.Load().hasVoter(id)})
+	}
+}
+
+func (r *replica) reportState(query *message) {
+	if query.flag || r.table.Load().hasVoter(r.key.id) {
+		last := r.log.getLastID()
+		r.sendMessage(message{
+			kind: kindStateReport, to: query.from, hint: query.hint, term: r.term, logTerm: last.term, index: last.index, flag: r.leader != nil,
+		})
+	}
+	if query.from == r.leaderID { // It has restarted.
+		r.forgetLeader()
+	}
+}
+
+func (r *replica) recordReport(m *message) {
+	e := &r.election
+	if e.isVerified || m.hint != r.host.boots.getCurrent().bootID || e.hasReport(m.from) {
+		return
+	}
+	e.reports = append(e.reports, stateReport{from: m.from, term: m.term, last: entryID{m.logTerm, m.index}, isLeader: m.flag})
+	r.checkVerification(r.host.tick.Load())
+}
+
+func (r *replica) pollVerification(tick int64) {
+	table := r.table.Load()
+	for _, index := range table.followerOrder {
+		if table.isLive(index) {
+			r.queryState(table.members[index].id)
+		}
+	}
+	r.checkVerification(tick)
+}
+
+func (r *replica) checkVerification(tick int64) {
+	e := &r.election
+	isComplete := !slices.ContainsFunc(r.table.Load().members, func(m member) bool {
+		return m.id != r.key.id && !m.isLearner() && !e.hasReport(m.id)
+	})
+	isSufficient := len(e.reports) >= clustermap.VoterCount/2 || slices.ContainsFunc(e.reports, func(s stateReport) bool { return s.isLeader })
+	if r.node == nil || !isComplete && (!isSufficient || tick-e.startTick < verificationGraceTicks) {
+		return
+	}
+	for _, report := range e.reports {
+		if report.term > r.term {
+			r.stepLocal(raftpb.MsgAppResp, report.term)
+		}
+	}
+	e.isVerified = true
+	r.updateRole()
+	r.pollFollower(tick)
+}
+
+// mayVoteFor guards against a rollback that no mark has revealed: this replica may have voted in
+// any reported term, and acknowledged any reported entry. A dead voter's log is ignored, because it
+// would block the election of the survivors.
+func (r *replica) mayVoteFor(term uint64, last entryID) bool {
+	table := r.table.Load()
+	return !slices.ContainsFunc(r.election.reports, func(report stateReport) bool {
+		index := table.findIndex(report.from)
+		return term <= report.term || last.isBehind(report.last) && index >= 0 && table.isLive(index)
+	})
+}
+
+func (r *replica) noteLeaderContact(m *message) {
+	if m.term >= r.term {
+		r.election.contactTick = r.host.tick.Load()
+	}
+}
+
+func (r *replica) handleClaim(m *message) {
+	if m.term >= r.term && m.commit > r.log.getLastIndex() {
+		r.host.fail(fmt.Errorf("%w: shard %d has acknowledged index %d, but its log ends at %d",
+			ErrRolledBack, r.key.shard, m.commit, r.log.getLastIndex()))
+		return
+	}
+	r.noteLeaderContact(m)
+	if m.term != r.term || m.from != r.leaderID || m.commit > r.commit {
+		r.stepRaft(m.convertToRaft(raftpb.MsgHeartbeat))
+	}
+}
+
+func (r *replica) pollFollower(tick int64) {
+	switch {
+	case r.leaderID == 0:
+		if r.election.campaignTime == sched.Forever && r.canCampaign() {
+			r.scheduleCampaign(r.getStaggerDelay())
+		}
+	case r.getLeaderSilence(tick) >= r.host.timeoutTicks.Load() || r.host.getPeer(r.leaderID.getNode()).isUnreachable():
+		r.forgetLeader()
+	case r.payloads.hasLostCopy:
+		r.sendMessage(message{kind: kindAuditRequest, to: r.leaderID})
+	}
+	if r.getApplyBacklog() > catchUpBacklogSize {
+		raiseTo(&r.host.declineLeadershipTick, tick+2)
+	}
+}
+
+func (r *replica) getLeaderSilence(tick int64) int64 { return tick - r.election.contactTick }
+
+// forgetLeader lets the replica vote again: Raft ignores vote requests while it knows a leader.
+func (r *replica) forgetLeader() {
+	_ = r.node.ForgetLeader()
+	r.processReady()
+	r.scheduleCampaign(r.getStaggerDelay())
+}
+
+func (r *replica) canCampaign() bool {
+	table := r.table.Load()
+	return r.state == stateActive && r.election.isVerified && table.hasVoter(r.key.id) &&
+		r.host.tick.Load() >= r.election.abstainTick && table.hasLiveQuorum() && r.mayVoteFor(r.term+1, r.log.getLastID())
+}
+
+func (r *replica) getStaggerDelay() (delay time.Duration) {
+	for _, node := range r.table.Load().placement {
+		if node == r.host.config.NodeID {
+			break
+		}
+		if r.host.getPeer(node).isLive.Load() {
+			delay += campaignStagger
+		}
+	}
+	return delay
+}
+
+func (r *replica) getRetryDelay() time.Duration {
+	delay := campaignRetry << min(r.election.failedCount, maxBackoffShift)
+	return delay + time.Duration(r.host.scheduler.Random()%uint64(delay))
+}
+
+func (r *replica) scheduleCampaign(delay time.Duration) {
+	r.election.campaignTime = r.host.scheduler.Now() + delay
+	r.setDeadline(r.election.campaignTime)
+}
+
+func (r *replica) campaignIfDue() {
+	e := &r.election
+	switch {
+	case e.campaignTime > r.host.scheduler.Now():
+		r.setDeadline(e.campaignTime)
+	case r.leaderID != 0 || !r.canCampaign():
+		e.campaignTime, e.failedCount = sched.Forever, 0
+	default:
+		if r.role == raft.StateCandidate {
+			e.failedCount++
+		}
+		r.scheduleCampaign(r.getRetryDelay())
+		_ = r.node.Campaign()
+		r.processReady()
+	}
+}
+
+func (r *replica) handleVoteRequest(m *message) {
+	if r.role == raft.StateFollower && r.leaderID != 0 {
+		isSuspect := r.getLeaderSilence(r.host.tick.Load()) >= r.host.timeoutTicks.Load()-preVoteLeniencyTicks
+		if isSuspect || m.from == r.leaderID && m.term > r.term || r.host.getPeer(r.leaderID.getNode()).isSendFailing.Load() {
+			r.forgetLeader()
+		}
+	}
+	candidateLast := entryID{m.logTerm, m.index}
+	isBehind := candidateLast.isBehind(r.log.getLastID())
+	if isBehind || m.term < r.term || r.mayVoteFor(m.term, candidateLast) {
+		r.stepRaft(m.convertToRaft(raftpb.MessageType(m.kind)))
+	}
+	if r.leaderID != 0 || r.role != raft.StateFollower {
+		return
+	}
+	remaining := r.election.campaignTime - r.host.scheduler.Now()
+	switch {
+	case isBehind: // The candidate may need this vote, so this replica campaigns soon instead.
+		r.scheduleCampaign(min(remaining, r.getStaggerDelay()/2))
+	case m.kind == kindVote:
+		r.election.failedCount++
+		r.scheduleCampaign(r.getRetryDelay())
+	case remaining < campaignStagger/2:
+		r.scheduleCampaign(campaignStagger / 2)
+	}
+}

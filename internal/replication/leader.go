@@ -1,0 +1,240 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// stallTicks without progress make the leader probe a follower. It exceeds the time that a
+	// standby's entries are held plus lazySyncDelay.
+	stallTicks        = 4
+	probingStallTicks = 2
+	// caughtUpTicks is how far a follower may lag and still count as caught up.
+	caughtUpTicks = 5
+)
+
+// admission is a proposal that is not applied yet.
+type admission struct {
+	index uint64
+	size  int64
+	time  time.Duration
+}
+
+// leaderState exists for one term of leadership.
+type leaderState struct {
+	term      uint64
+	startTick int64
+	// followers is in memberTable.followerOrder.
+	followers  []*follower
+	admissions []admission
+	// recentCommits has the commit index at each of the last ticks, the latest first.
+	recentCommits [caughtUpTicks]uint64
+	lastTick      int64
+	// pendingConfigIndex is the index of the last proposed membership change.
+	pendingConfigIndex uint64
+	isLoadingTail      bool
+	transfer           transferState
+	audit              auditState
+}
+
+func (r *replica) beginLeadership() {
+	r.logger.Debug("started leading", "term", r.term)
+	r.leader = &leaderState{term: r.term, startTick: r.host.tick.Load()}
+	for index := range r.leader.recentCommits {
+		r.leader.recentCommits[index] = r.commit
+	}
+	r.updateFollowers()
+	r.leadingTerm.Store(r.term)
+	r.host.pollSignal.Notify()
+}
+
+func (r *replica) endLeadership() {
+	r.logger.Debug("stopped leading", "term", r.leader.term)
+	r.leadingTerm.Store(0)
+	r.releaseAdmissions(^uint64(0))
+	if r.leader.term == r.term {
+		for _, f := range r.leader.followers {
+			r.sendMessage(message{kind: kindResign, to: f.id, term: r.term})
+		}
+	}
+	r.leader, r.election.contactTick = nil, r.host.tick.Load()
+	r.applySignal.Notify()
+}
+
+// stepDown relies on Raft's quorum check, whose first call only resets the activity flags.
+func (r *replica) stepDown() {
+	r.stepLocal(raftpb.MsgCheckQuorum, 0)
+	r.stepLocal(raftpb.MsgCheckQuorum, 0)
+}
+
+// isServing reports whether the replica leads and has applied all entries of earlier terms.
+func (r *replica) isServing() bool { return r.leader != nil && r.applied.term == r.term }
+
+func (r *replica) updateFollowers() {
+	table := r.table.Load()
+	var followers []*follower
+	for _, index := range table.followerOrder {
+		f := r.findFollower(table.members[index].id)
+		if f == nil {
+			f = &follower{peer: table.peers[index], isProbing: true, progressTick: r.host.tick.Load()}
+		}
+		f.member, f.memberIndex = table.members[index], index
+		followers = append(followers, f)
+	}
+	r.leader.followers = followers
+}
+
+// findFollower returns nil unless the replica leads and id is a member.
+func (r *replica) findFollower(id replicaID) *follower {
+	if r.leader != nil {
+		for _, f := range r.leader.followers {
+			if f.id == id {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+func (r *replica) isCaughtUp(f *follower) bool {
+	return r.table.Load().isLive(f.memberIndex) && f.match >= r.leader.recentCommits[caughtUpTicks-1] && f.match > 0 && !f.isSendingSnapshot
+}
+
+func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
+	payloadSize := wire.SumLengths(proposal.Payload)
+	if len(proposal.Command) > MaxCommandSize || payloadSize > MaxPayloadSize {
+		return 0, fmt.Errorf("command size %d or payload size %d exceeds its limit of %d or %d bytes",
+			len(proposal.Command), payloadSize, MaxCommandSize, MaxPayloadSize)
+	}
+	data := encodeProposal(proposal, payloadSize)
+	defer r.host.flushPeers()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	size := int64(len(data) + payloadSize + entryOverhead)
+	if err := r.admitProposal(term, size, payloadSize, proposal.UsesReserve); err != nil {
+		return 0, err
+	}
+	index := r.log.getLastIndex() + 1
+	if err := r.node.Propose(data); err != nil {
+		return 0, ErrNotLeader
+	}
+	r.host.pendingSize.Add(size)
+	r.leader.admissions = append(r.leader.admissions, admission{index: index, size: size, time: r.host.scheduler.Now()})
+	if payloadSize > 0 {
+		r.offered = append(r.offered, tailPayload{entryID{term, index}, proposal.Payload})
+	}
+	r.processOffered()
+	return index, nil
+}
+
+// admitProposal also selects the followers that get the payload.
+func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesReserve bool) error {
+	h := r.host
+	if r.leader == nil || r.term != term || r.leader.transfer.isBlockingProposals || h.failure.Load() != nil {
+		return ErrNotLeader
+	}
+	if !r.table.Load().hasLiveQuorum() {
+		return ErrNoQuorum
+	}
+	usage := h.refreshUsage()
+	space, pendingSize, pendingLimit := packSpace(usage), h.pendingSize.Load(), getPendingLimit(usage)
+	limit := int64(clientLimit)
+	if usesReserve || payloadSize == 0 {
+		limit, pendingLimit = reserveLimit, 2*pendingLimit
+	}
+	if pendingSize > 0 && pendingSize+size > pendingLimit || h.config.Store.IsOverloaded() ||
+		!space.hasRoom(0, logLimit) && h.isCheckpointDue(usage) {
+		return ErrOverloaded
+	}
+	hasRoom := r.selectActiveFollowers(payloadSize, limit)
+	if payloadSize > 0 && (!hasRoom || !space.hasRoom(payloadSize, limit)) {
+		return ErrStagingFull
+	}
+	return nil
+}
+
+func (r *replica) releaseAdmissions(throughIndex uint64) {
+	l := r.leader
+	count, size := 0, int64(0)
+	for ; count < len(l.admissions) && l.admissions[count].index <= throughIndex; count++ {
+		size += l.admissions[count].size
+	}
+	l.admissions = slices.Delete(l.admissions, 0, count)
+	r.host.pendingSize.Add(-size)
+}
+
+func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
+	l, table := r.leader, r.table.Load()
+	if !table.hasLiveQuorum() {
+		r.logger.Info("stepping down without a quorum", "term", r.term)
+		r.stepDown()
+		return
+	}
+	if l.lastTick != tick {
+		l.lastTick = tick
+		copy(l.recentCommits[1:], l.recentCommits[:])
+		l.recentCommits[0] = r.commit
+		r.measureSyncLag(tick)
+	}
+	for _, f := range l.followers {
+		r.sendCommitted(f)
+		r.sendMessage(message{kind: kindClaim, to: f.id, term: r.term, commit: min(f.match, r.commit)})
+		if table.isLive(f.memberIndex) {
+			r.probeIfStalled(f, tick)
+		}
+	}
+	if r.isServing() {
+		r.pollAudit(current, tick)
+		r.reconcileGroup(current, tick)
+	}
+}
+
+// probeIfStalled recovers from lost messages. A heartbeat response makes Raft send an append.
+func (r *replica) probeIfStalled(f *follower, tick int64) {
+	if f.match == r.log.getLastIndex() || f.isSendingSnapshot {
+		f.progressTick = tick
+	}
+	if stalledTicks := tick - f.progressTick; stalledTicks >= stallTicks || f.isProbing && stalledTicks >= probingStallTicks {
+		f.progressTick, f.isProbing = tick, true
+		r.stepRaft((&message{from: f.id, term: r.term}).convertToRaft(raftpb.MsgHeartbeatResp))
+		r.startSnapshotIfBehindLog(f)
+	}
+}
+
+func (r *replica) startSnapshotIfBehindLog(f *follower) {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if replicaID(id) == f.id && progress.Next <= r.log.baseIndex {
+			r.startSnapshot(f)
+		}
+	})
+}
+
+func (r *replica) handleAppendResponse(m *message) {
+	f := r.findFollower(m.from)
+	if m.term > r.term {
+		r.stepLocal(raftpb.MsgAppResp, m.term)
+		return
+	}
+	// An acceptance of index 0 answers a message of an earlier term, and would force a snapshot.
+	if f == nil || m.term != r.term || m.index == 0 || m.index > r.log.getLastIndex() {
+		return
+	}
+	if m.flag {
+		f.isProbing = f.isProbing || m.index > f.match
+	} else if m.index >= f.match {
+		r.recordAcknowledgement(f, m.index)
+	}
+	r.stepRaft(m.convertToRaft(raftpb.MsgAppResp))
+	if m.flag {
+		r.startSnapshotIfBehindLog(f)
+	}
+}

@@ -1,0 +1,88 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"stripeseal/internal/wire"
+)
+
+const (
+	bootFileName = "replication-boots"
+	maxBootCount = 1024
+)
+
+// mark is a point in the history of a node's SSD. The zero mark precedes all others.
+type mark struct {
+	incarnation uint64
+	// epoch counts the boots from 1. bootID is random, and tells apart the boots of a restored copy.
+	epoch, bootID uint64
+	sequence      uint64
+}
+
+func (m mark) appendTo(buffer []byte) []byte {
+	return appendUvarints(wire.AppendUint64(wire.AppendUint64(buffer, m.incarnation), m.bootID), m.epoch, m.sequence)
+}
+
+func readMark(reader *wire.Reader) mark {
+	return mark{incarnation: reader.Uint64(), bootID: reader.Uint64(), epoch: reader.Uvarint(), sequence: reader.Uvarint()}
+}
+
+// bootHistory has one mark for each recent boot, with the last journal sequence that the boot
+// recovered. Its file has the version, a count and the marks.
+type bootHistory []mark
+
+// recordBoot durably adds this boot to the history.
+func recordBoot(config *Config, recoveredSequence uint64) (bootHistory, error) {
+	history, err := loadBootHistory(config)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", bootFileName, err)
+	}
+	boot := mark{incarnation: config.Incarnation, epoch: 1, bootID: config.Scheduler.Random(), sequence: recoveredSequence}
+	if len(history) > 0 {
+		boot.epoch = history.getCurrent().epoch + 1
+	}
+	history = append(history[max(0, len(history)+1-maxBootCount):], boot)
+	content := wire.AppendUvarint([]byte{formatVersion}, len(history))
+	for _, recorded := range history {
+		content = recorded.appendTo(content)
+	}
+	return history, config.Disk.WriteFile(bootFileName, content)
+}
+
+func loadBootHistory(config *Config) (history bootHistory, err error) {
+	content, err := config.Disk.ReadFile(bootFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	reader, err := newVersionedReader(content)
+	if err != nil {
+		return nil, err
+	}
+	for range reader.Int(maxBootCount) {
+		history = append(history, readMark(reader))
+	}
+	return history, reader.Err()
+}
+
+func (h bootHistory) getCurrent() mark { return h[len(h)-1] }
+
+// contains reports whether the SSD has everything that it had at the recorded mark.
+// currentSequence is the sequence that the current boot has reached.
+func (h bootHistory) contains(recorded mark, currentSequence uint64) bool {
+	if recorded.epoch < h[0].epoch {
+		return true
+	}
+	if recorded.epoch > h.getCurrent().epoch {
+		return false
+	}
+	index := int(recorded.epoch - h[0].epoch)
+	endSequence := currentSequence
+	if index+1 < len(h) {
+		endSequence = h[index+1].sequence
+	}
+	return recorded.bootID == h[index].bootID && recorded.sequence <= endSequence
+}

@@ -1,0 +1,64 @@
+package replication
+
+import "stripeseal/internal/journal"
+
+// The journal's usage limits, in sixteenths of its capacity. The space above the last one is for
+// log records, so that a full journal can still commit a seal and take a checkpoint.
+const (
+	pressureLimit = 8  // live payloads above which shards seal early
+	clientLimit   = 12 // proposals
+	reserveLimit  = 13 // proposals with UsesReserve, and repair
+	hardLimit     = 14 // payloads that a leader has admitted already
+	logLimit      = 15 // entries without a payload, while a checkpoint can free space
+)
+
+// journalSpace is a journal.Usage packed into one word: the capacity and the used size in units of
+// spaceUnit, and a bit for pressure.
+type journalSpace uint64
+
+const (
+	spaceUnit      = 4096
+	spaceFieldBits = 31
+	spaceFieldMask = 1<<spaceFieldBits - 1
+)
+
+func packSpace(usage journal.Usage) journalSpace {
+	getUnits := func(size int64) journalSpace { return journalSpace(min(size/spaceUnit, spaceFieldMask)) }
+	space := getUnits(usage.Capacity)<<(spaceFieldBits+1) | getUnits(usage.Used)<<1
+	if usage.LivePayloads > usage.Capacity/16*pressureLimit {
+		space |= 1
+	}
+	return space
+}
+
+func (s journalSpace) isUnderPressure() bool { return s&1 != 0 }
+
+func (s journalSpace) hasRoom(size int, limit int64) bool {
+	capacity, used := int64(s>>(spaceFieldBits+1))*spaceUnit, int64(s>>1&spaceFieldMask)*spaceUnit
+	return used+int64(size) <= capacity/16*limit
+}
+
+func (h *Host) getSpace() journalSpace { return journalSpace(h.space.Load()) }
+
+// refreshUsage publishes the journal's usage and starts a checkpoint if one is due.
+func (h *Host) refreshUsage() journal.Usage {
+	usage := h.journal.GetUsage()
+	h.space.Store(uint64(packSpace(usage)))
+	if h.isCheckpointDue(usage) {
+		h.checkpointSignal.Notify()
+	}
+	return usage
+}
+
+// isCheckpointDue is true once the log is large in memory or pins much of the journal. When space
+// is scarce, it is enough that the log pins more than the extent that is being written.
+func (h *Host) isCheckpointDue(usage journal.Usage) bool {
+	logSize := h.logSizeSinceCheckpoint.Load()
+	if logSize == 0 || usage.SinceLogRelease <= max(h.config.JournalExtentSize, usage.Capacity/16) {
+		return logSize >= h.config.CheckpointLogSize
+	}
+	return logSize >= h.config.CheckpointLogSize || usage.SinceLogRelease > usage.Capacity*3/8 || usage.Used > usage.Capacity*5/8
+}
+
+// getPendingLimit bounds the bytes that this node has proposed and not applied.
+func getPendingLimit(usage journal.Usage) int64 { return min(64<<20, usage.Capacity/16) }
