@@ -67,7 +67,7 @@ type Shard struct {
 	Nodes []NodeID `json:"nodes"`
 	// Parent is the shard that a pending shard is being split from.
 	Parent ShardID `json:"parent,omitempty"`
-	// Founders is the first members of a pending shard.
+	// Founders is the first members of a shard that a split has created.
 	Founders []Founder `json:"founders,omitempty"`
 }
 

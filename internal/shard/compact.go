@@ -70,7 +70,7 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 	}
 	indexes, cause := compaction.Choose(candidates, compaction.Conditions{
 		BudgetBytes:    l.totals.ledger.GetBudget(l.getSealedLiveBytes()) - l.compacting.reservedBytes,
-		StripeCapacity: limits.getCapacity(),
+		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
 		MinStripeBytes: limits.getMinBytes(),
 		ReclaimTime:    clusterMap.Settings.ReclaimTime,
 		FillPercent:    getMeanFillPercent(clusterMap),

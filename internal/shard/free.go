@@ -165,7 +165,7 @@ func (l *leader) findOrphans(_ caller, query *orphanQuery) (encodable, error) {
 				continue
 			}
 			verdicts[index] = chunkOrphaned
-			if holder := l.segments[id.Segment]; holder != nil && int(id.Position) < len(holder.layout.Chunks) {
+			if holder := l.segments[id.Segment]; holder != nil && !l.isFreeable(holder) && int(id.Position) < len(holder.layout.Chunks) {
 				if chunk := holder.layout.Chunks[id.Position]; chunk.Node == query.node && chunk.Write == id.Write {
 					verdicts[index] = chunkReferenced
 				}
