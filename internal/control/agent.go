@@ -1,0 +1,231 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// ErrRemoved means that an operator has removed this node from the cluster.
+var ErrRemoved = errors.New("this node has been removed from the cluster; to add the machine again, empty its directories")
+
+// AgentConfig is the environment of Join and of an Agent.
+type AgentConfig struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	// ClusterID, if not empty, is the only cluster that the node may belong to.
+	ClusterID string
+	Location  Location
+	// Seeds are addresses of other nodes. There must be at least one.
+	Seeds     []string
+	Disk      device.Disk
+	Store     kv.Store
+	Server    rpc.Server
+	Transport rpc.Transport
+	// OnFailure receives an error of the SSD, ErrRemoved or replication.ErrRolledBack.
+	OnFailure func(error)
+}
+
+// Source supplies the content of heartbeats and is told about new maps. No method may block.
+type Source interface {
+	GetNodeReport() NodeReport
+	GetDeviceCounters() []device.Counters
+	NotifyMapChanged()
+}
+
+// Agent is a node's clustermap.Source and its connection to the control group.
+type Agent struct {
+	config   AgentConfig
+	identity Identity
+	client   leaderClient
+	cache    mapCache
+	state    atomic.Pointer[state]
+	// group is the node's replica of the control group, or nil.
+	group           atomic.Pointer[group]
+	heartbeatSignal sched.Signal
+	saveSignal      sched.Signal
+
+	mutex  sync.Mutex
+	source Source
+	// nextRefresh is shared by the callers of RefreshMap that arrive while isRefreshing.
+	nextRefresh  *refresh
+	isRefreshing bool
+}
+
+type refresh struct {
+	done sched.Event
+	err  *protocol.Error
+}
+
+// NewAgent loads the cached map of a node that has joined, and serves it.
+func NewAgent(config AgentConfig, identity Identity) (*Agent, error) {
+	agent := &Agent{
+		config: config, identity: identity,
+		client:          leaderClient{scheduler: config.Scheduler, transport: config.Transport, seeds: config.Seeds},
+		cache:           mapCache{disk: config.Disk},
+		heartbeatSignal: config.Scheduler.NewSignal(),
+		saveSignal:      config.Scheduler.NewSignal(),
+	}
+	cached, err := agent.cache.load()
+	if err != nil {
+		return nil, err
+	}
+	if cached.GetNode(identity.NodeID).State == clustermap.NodeRemoved {
+		return nil, ErrRemoved
+	}
+	agent.state.Store(cached)
+	agent.addHandlers()
+	config.Scheduler.Go(agent.runCacheWriter)
+	return agent, nil
+}
+
+// Start begins the heartbeats, once the node serves.
+func (a *Agent) Start(source Source) {
+	a.mutex.Lock()
+	a.source = source
+	a.mutex.Unlock()
+	source.NotifyMapChanged()
+	a.config.Scheduler.Go(func() { a.runHeartbeats(source) })
+}
+
+// SendHeartbeat makes the next heartbeat leave at once. It does not block.
+func (a *Agent) SendHeartbeat() { a.heartbeatSignal.Notify() }
+
+// GetMap implements clustermap.Source.
+func (a *Agent) GetMap() *clustermap.Map { return &a.state.Load().Map }
+
+// GetPublicMap returns the cached map without credentials, and the version in which a node's
+// record last changed.
+func (a *Agent) GetPublicMap() (public *clustermap.Map, nodesVersion uint64) {
+	current := a.state.Load()
+	copied := current.Map
+	copied.Credentials = nil
+	return &copied, current.getNodesVersion()
+}
+
+// GetOwnHealthVersion returns the map version in which this node's state last changed.
+func (a *Agent) GetOwnHealthVersion() uint64 {
+	return a.state.Load().nodeRecords[a.identity.NodeID-1].HealthVersion
+}
+
+// RefreshMap implements clustermap.Source. A failure of the control group is a *protocol.Error.
+func (a *Agent) RefreshMap(ctx context.Context) (*clustermap.Map, error) {
+	a.mutex.Lock()
+	if a.nextRefresh == nil {
+		a.nextRefresh = &refresh{}
+	}
+	awaited := a.nextRefresh
+	if !a.isRefreshing {
+		a.isRefreshing = true
+		a.config.Scheduler.Go(a.runRefreshes)
+	}
+	a.mutex.Unlock()
+	if !awaited.done.Wait(ctx, a.config.Scheduler, sched.Forever) {
+		return nil, ctx.Err()
+	}
+	if awaited.err != nil {
+		return nil, protocol.NewError(protocol.StatusUnavailable, "%s", awaited.err.Message)
+	}
+	return a.GetMap(), nil
+}
+
+// runRefreshes starts each request after all its callers have arrived, which makes it
+// linearizable for each of them.
+func (a *Agent) runRefreshes() {
+	for {
+		a.mutex.Lock()
+		next := a.nextRefresh
+		a.nextRefresh, a.isRefreshing = nil, next != nil
+		a.mutex.Unlock()
+		if next == nil {
+			return
+		}
+		_, next.err = a.callLeader(leaderRequest{}, refreshTimeout)
+		next.done.Set()
+	}
+}
+
+// callLeader installs the changes that come with the response.
+func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
+	response, failure := a.client.call(context.Background(), a.GetMap(), request, timeout)
+	if failure == nil {
+		if err := a.install(response.Delta); err != nil {
+			failure = protocol.NewError(protocol.StatusInterrupted, "install the cluster map: %v", err)
+		}
+	}
+	return response, failure
+}
+
+func (a *Agent) install(changes *delta) error {
+	a.mutex.Lock()
+	current, source := a.state.Load(), a.source
+	next, err := current.apply(changes)
+	if err != nil || next == current {
+		a.mutex.Unlock()
+		return err
+	}
+	node := next.GetNode(a.identity.NodeID)
+	if node.Incarnation != a.identity.Incarnation {
+		a.mutex.Unlock()
+		err := fmt.Errorf("%w: the SSD has incarnation %d, but the cluster map has %d", replication.ErrRolledBack, a.identity.Incarnation, node.Incarnation)
+		a.config.OnFailure(err)
+		return err
+	}
+	a.state.Store(next)
+	a.mutex.Unlock()
+	if node.State == clustermap.NodeRemoved {
+		a.config.OnFailure(ErrRemoved)
+		return nil
+	}
+	a.saveSignal.Notify()
+	if source != nil {
+		source.NotifyMapChanged()
+	}
+	return nil
+}
+
+func (a *Agent) runCacheWriter() {
+	const minSaveInterval = 500 * time.Millisecond
+	for {
+		a.saveSignal.Wait(context.Background(), sched.Forever)
+		if err := a.cache.save(a.state.Load()); errors.Is(err, device.ErrNoSpace) {
+			a.saveSignal.Notify()
+		} else if err != nil {
+			a.config.OnFailure(fmt.Errorf("cache the cluster map: %w", err))
+			return
+		}
+		sched.Sleep(a.config.Scheduler, minSaveInterval)
+	}
+}
+
+func (a *Agent) runHeartbeats(source Source) {
+	isConnected := true
+	for {
+		sent := &heartbeat{
+			Location:     a.config.Location,
+			NodeCounters: NodeCounters{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation, Devices: source.GetDeviceCounters()},
+			NodeReport:   source.GetNodeReport(),
+		}
+		startedAt := a.config.Scheduler.Now()
+		_, failure := a.callLeader(leaderRequest{Heartbeat: sent}, refreshTimeout)
+		if failure != nil && isConnected {
+			a.config.Logger.Warn("heartbeat failed", "error", failure.Message)
+		} else if failure == nil && !isConnected {
+			a.config.Logger.Info("heartbeats have resumed")
+		}
+		isConnected = failure == nil
+		a.heartbeatSignal.Wait(context.Background(), max(0, startedAt+heartbeatInterval-a.config.Scheduler.Now()))
+	}
+}

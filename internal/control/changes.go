@@ -1,0 +1,231 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+)
+
+const (
+	maxNodeCount = 2048
+	// maxAccessSize limits the encoded buckets and credentials, which are one record.
+	maxAccessSize = 1 << 20
+	// Below exactFillPercent, a node's FillPercent changes only by fillStep or more.
+	exactFillPercent = 90
+	fillStep         = 3
+)
+
+var (
+	errBucketExists   = errors.New("bucket already exists")
+	errBucketNotFound = errors.New("bucket not found")
+
+	bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
+	accessKeyPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]{3,128}$`)
+
+	allVerbs = []clustermap.Verb{clustermap.VerbRead, clustermap.VerbList, clustermap.VerbWrite, clustermap.VerbDelete, clustermap.VerbAdmin}
+)
+
+func newInvalidError(format string, arguments ...any) error {
+	return protocol.NewError(protocol.StatusInvalid, format, arguments...)
+}
+
+// Location is the part of a node's record that comes from its configuration.
+type Location struct {
+	Address    string `json:"address"`
+	S3Endpoint string `json:"s3_endpoint,omitempty"`
+	Rack       string `json:"rack,omitempty"`
+}
+
+func (l Location) copyTo(node *clustermap.Node) {
+	node.Address, node.S3Endpoint, node.Rack = l.Address, l.S3Endpoint, l.Rack
+}
+
+// findNodeByAddress returns the node at address that is not removed, or nil.
+func (s *state) findNodeByAddress(address string) *nodeRecord {
+	for index := range s.nodeRecords {
+		if record := &s.nodeRecords[index]; record.Address == address && record.State != clustermap.NodeRemoved {
+			return record
+		}
+	}
+	return nil
+}
+
+// planJoin admits an empty node, under the ID of its address if that is known. The change is
+// empty unless request.Replaces is the current incarnation at that address, so a delayed request
+// cannot displace a later incarnation.
+func planJoin(current *state, request *joinRequest) (*delta, error) {
+	changes := current.newDelta()
+	var record nodeRecord
+	switch known := current.findNodeByAddress(request.Address); {
+	case known != nil && known.Incarnation == request.Replaces:
+		record = *known
+	case known != nil || request.Replaces != 0:
+		return changes, nil
+	case len(current.Nodes) >= maxNodeCount:
+		return nil, newInvalidError("the cluster has reached the limit of %d node IDs", maxNodeCount)
+	default:
+		record.ID = clustermap.NodeID(len(current.Nodes) + 1)
+		record.RingPosition = buildRing(current.nodeRecords).choosePosition(request.Rack)
+	}
+	request.copyTo(&record.Node)
+	record.State, record.Incarnation, record.StorageEpoch = clustermap.NodeUp, request.Incarnation, 0
+	changes.setNode(record)
+	return changes, nil
+}
+
+// planNodeState returns node as its last heartbeat describes it, or as down or lost after silence.
+// last is nil if the leader has received no heartbeat of the node's incarnation.
+func planNodeState(node clustermap.Node, last *heartbeat, silence time.Duration, settings clustermap.Settings) clustermap.Node {
+	switch {
+	case node.State == clustermap.NodeRemoved:
+	case silence >= downTimeout+settings.RepairDelay:
+		node.State = clustermap.NodeLost
+	case silence >= downTimeout:
+		if node.State == clustermap.NodeUp {
+			node.State = clustermap.NodeDown
+		}
+	case last != nil && last.Incarnation == node.Incarnation:
+		last.copyTo(&node)
+		node.State, node.StorageEpoch = clustermap.NodeUp, last.StorageEpoch
+		if max(last.FillPercent-node.FillPercent, node.FillPercent-last.FillPercent) >= fillStep || max(last.FillPercent, node.FillPercent) >= exactFillPercent {
+			node.FillPercent = last.FillPercent
+		}
+	}
+	return node
+}
+
+// cloneMap is maps.Clone with a result that is never nil.
+func cloneMap[V any](original map[string]V) map[string]V {
+	clone := make(map[string]V, len(original)+1)
+	maps.Copy(clone, original)
+	return clone
+}
+
+func planAccess(current *state, access accessRecord) (*delta, error) {
+	encoded, err := json.Marshal(access)
+	if err != nil {
+		return nil, newInvalidError("encode buckets and credentials: %v", err)
+	}
+	if len(encoded) > maxAccessSize {
+		return nil, newInvalidError("buckets and credentials would take %d bytes, above the limit of %d", len(encoded), maxAccessSize)
+	}
+	changes := current.newDelta()
+	changes.setAccess(access)
+	return changes, nil
+}
+
+func planBucketChange(current *state, request *protocol.BucketRequest, now time.Time) (*delta, error) {
+	bucket, exists := current.Buckets[request.Name]
+	switch {
+	case request.Action != protocol.BucketCreate && !exists:
+		return nil, errBucketNotFound
+	case request.Action == protocol.BucketCreate && exists:
+		return nil, errBucketExists
+	case !bucketNamePattern.MatchString(request.Name):
+		return nil, newInvalidError("bucket name %q does not match %v", request.Name, bucketNamePattern)
+	}
+	switch request.Action {
+	case protocol.BucketCreate:
+		bucket.CreatedAt = now.UTC()
+	case protocol.BucketSetLifecycle:
+		bucket.Lifecycle = request.Lifecycle
+	case protocol.BucketSetCORS:
+		bucket.CORS = request.CORS
+	case protocol.BucketDelete:
+	default:
+		return nil, newInvalidError("bucket action %q is unknown", request.Action)
+	}
+	access := current.access
+	access.Buckets = cloneMap(access.Buckets)
+	access.Buckets[request.Name] = bucket
+	if request.Action == protocol.BucketDelete {
+		delete(access.Buckets, request.Name)
+	}
+	return planAccess(current, access)
+}
+
+func planAdminChange(current *state, request *AdminRequest) (*delta, error) {
+	switch request.Action {
+	case DrainNode, UndrainNode, RemoveNode:
+		return planNodeChange(current, request.Action, request.Node)
+	case CreateCredential:
+		return planCredentialCreation(current, request.AccessKey, request.Credential)
+	case RevokeCredential:
+		return planCredentialRevocation(current, request.AccessKey)
+	case ListCredentials:
+		return current.newDelta(), nil
+	}
+	return nil, newInvalidError("admin action %q is unknown", request.Action)
+}
+
+func planNodeChange(current *state, action AdminAction, id clustermap.NodeID) (*delta, error) {
+	if node := current.GetNode(id); node == nil || node.State == clustermap.NodeRemoved {
+		return nil, newInvalidError("the cluster has no node with ID %d", id)
+	}
+	remainingCount := 0
+	for _, node := range current.Nodes {
+		if node.ID != id && node.State != clustermap.NodeRemoved && !node.IsDraining {
+			remainingCount++
+		}
+	}
+	if action != UndrainNode && remainingCount < clustermap.VoterCount {
+		return nil, newInvalidError("without node %d the cluster would have %d nodes, below the minimum of %d; add a node first", id, remainingCount, clustermap.VoterCount)
+	}
+	record := current.nodeRecords[id-1]
+	record.IsDraining = action == DrainNode
+	if action == RemoveNode {
+		record.State = clustermap.NodeRemoved
+	}
+	changes := current.newDelta()
+	changes.setNode(record)
+	return changes, nil
+}
+
+func validateCredential(accessKey string, credential clustermap.Credential) error {
+	const minSecretLength = 16
+	switch {
+	case !accessKeyPattern.MatchString(accessKey):
+		return newInvalidError("access key does not match %v", accessKeyPattern)
+	case len(credential.SecretKey) < minSecretLength:
+		return newInvalidError("secret key has %d characters, below the minimum of %d", len(credential.SecretKey), minSecretLength)
+	case len(credential.Verbs) == 0 || slices.ContainsFunc(credential.Verbs, func(verb clustermap.Verb) bool { return !slices.Contains(allVerbs, verb) }):
+		return newInvalidError("verbs %v must be one or more of %v", credential.Verbs, allVerbs)
+	case credential.Bucket != "" && !bucketNamePattern.MatchString(credential.Bucket):
+		return newInvalidError("bucket name %q does not match %v", credential.Bucket, bucketNamePattern)
+	}
+	return nil
+}
+
+func planCredentialCreation(current *state, accessKey string, credential clustermap.Credential) (*delta, error) {
+	if err := validateCredential(accessKey, credential); err != nil {
+		return nil, err
+	}
+	if _, exists := current.Credentials[accessKey]; exists {
+		return nil, newInvalidError("access key %s already exists", accessKey)
+	}
+	access := current.access
+	access.Credentials = cloneMap(access.Credentials)
+	access.Credentials[accessKey] = credential
+	return planAccess(current, access)
+}
+
+func planCredentialRevocation(current *state, accessKey string) (*delta, error) {
+	if _, exists := current.Credentials[accessKey]; !exists {
+		return nil, newInvalidError("access key %s does not exist", accessKey)
+	}
+	access := current.access
+	access.Credentials = cloneMap(access.Credentials)
+	delete(access.Credentials, accessKey)
+	for _, credential := range access.Credentials {
+		if credential.Allows(clustermap.VerbAdmin, "", "") {
+			return planAccess(current, access)
+		}
+	}
+	return nil, newInvalidError("access key %s is the last cluster-wide admin credential; create another first", accessKey)
+}

@@ -1,0 +1,122 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+)
+
+// ErrNotAdmin is the error of AuthorizeAdmin.
+var ErrNotAdmin = errors.New("access denied: the credential lacks the admin verb for this request")
+
+func (a *Agent) addHandlers() {
+	server := a.config.Server
+	rpc.HandleJSON(server, methodCallLeader, a.handleLeaderRequest)
+	rpc.HandleJSON(server, methodPushDelta, a.handlePush)
+	rpc.HandleJSON(server, methodAdminister, a.handleAdminRequest)
+	rpc.HandleJSON(server, methodRecordCounters, a.handleCounters)
+	rpc.HandleJSON(server, protocol.MethodGetMap, a.handleGetMap)
+	rpc.HandleJSON(server, protocol.MethodChangeBucket, a.handleBucketRequest)
+}
+
+// AuthorizeAdmin returns an error unless the caller is a node or has the admin verb on bucket. An
+// empty bucket means the whole cluster.
+func (a *Agent) AuthorizeAdmin(accessKey, bucket string) error {
+	if credential := a.GetMap().Credentials[accessKey]; accessKey != "" && !credential.Allows(clustermap.VerbAdmin, bucket, "") {
+		return ErrNotAdmin
+	}
+	return nil
+}
+
+func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResponse, error) {
+	if err := checkFormat(request.Format); err != nil {
+		return leaderResponse{}, err
+	}
+	if request.ClusterID != "" && request.ClusterID != a.identity.ClusterID {
+		return leaderResponse{}, fmt.Errorf("the request is for cluster %s, but this node belongs to cluster %s", request.ClusterID, a.identity.ClusterID)
+	}
+	if current := a.getLeader(); current != nil {
+		return current.handleRequest(&request), nil
+	}
+	response := leaderResponse{Status: protocol.StatusNotLeader, LeaderAddress: a.client.getLeaderAddress()}
+	if member := a.group.Load(); member != nil {
+		if node := a.GetMap().GetNode(member.replica.GetStatus().Leader); node != nil {
+			response.LeaderAddress = node.Address
+		}
+	}
+	return response, nil
+}
+
+func (a *Agent) handlePush(_ string, changes *delta) (uint64, error) {
+	err := a.install(changes)
+	if errors.Is(err, errDeltaGap) {
+		a.SendHeartbeat()
+	} else if err != nil {
+		return 0, err
+	}
+	return a.GetMap().Version, nil
+}
+
+func (a *Agent) handleGetMap(accessKey string, request protocol.GetMapRequest) (response protocol.MapResponse, _ error) {
+	if request.IsLinearizable {
+		if _, err := a.RefreshMap(context.Background()); err != nil {
+			response.Status, response.Message = protocol.StatusUnavailable, err.Error()
+		}
+	}
+	if _, exists := a.GetMap().Credentials[accessKey]; accessKey != "" && !exists {
+		return protocol.MapResponse{Status: protocol.StatusDenied, Message: "the credential has been revoked"}, nil
+	}
+	if response.Status == protocol.StatusOK && a.GetMap().Version > request.KnownVersion {
+		response.Map, _ = a.GetPublicMap()
+	}
+	return response, nil
+}
+
+func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketRequest) (response protocol.MapResponse, _ error) {
+	if err := a.AuthorizeAdmin(accessKey, request.Name); err != nil {
+		response.Status, response.Message = protocol.StatusDenied, err.Error()
+	} else if result, failure := a.callLeader(leaderRequest{Bucket: &request}, changeTimeout); failure != nil {
+		response.Status, response.Message = failure.Status, failure.Message
+	} else {
+		response.Outcome = result.Outcome
+		response.Map, _ = a.GetPublicMap()
+	}
+	return response, nil
+}
+
+func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (AdminResponse, error) {
+	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
+		return AdminResponse{}, err
+	}
+	if _, failure := a.callLeader(leaderRequest{Admin: &request}, changeTimeout); failure != nil {
+		if failure.Status == protocol.StatusInterrupted {
+			return AdminResponse{}, fmt.Errorf("the outcome is unknown: %w", failure)
+		}
+		return AdminResponse{}, failure
+	}
+	response := AdminResponse{Credentials: map[string]clustermap.Credential{}}
+	for key, credential := range a.GetMap().Credentials {
+		credential.SecretKey = ""
+		response.Credentials[key] = credential
+	}
+	return response, nil
+}
+
+func (a *Agent) handleCounters(accessKey string, request countersRequest) ([]CounterRecord, error) {
+	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
+		return nil, err
+	}
+	if len(request.Counters) > 0 {
+		if response, failure := a.callLeader(leaderRequest{Counters: request.Counters}, refreshTimeout); failure == nil {
+			return response.Counters, nil
+		}
+	}
+	if member := a.group.Load(); member != nil {
+		return member.getCounters(), nil
+	}
+	return nil, errors.New("this node is not a member of the control group")
+}

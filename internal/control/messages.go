@@ -1,0 +1,133 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// The JSON methods of this package. Methods 112 to 127 are left to package status.
+const (
+	methodCallLeader     rpc.Method = 96               // leaderRequest, leaderResponse
+	methodPushDelta      rpc.Method = 97               // delta, the node's map version
+	methodGetMembership  rpc.Method = 98               // membershipRequest, membershipResponse
+	methodBootstrap      rpc.Method = 99               // delta, the node's map version
+	methodAdminister                = 100 | rpc.Public // AdminRequest, AdminResponse
+	methodRecordCounters            = 101 | rpc.Public // countersRequest, []CounterRecord
+)
+
+const (
+	heartbeatInterval = time.Second
+	// downTimeout is the silence after which the leader marks a node down.
+	downTimeout = 3 * time.Second
+	// commitTimeout bounds each wait of the leader for its log.
+	commitTimeout = 2 * time.Second
+	// refreshTimeout bounds a request that changes nothing, and changeTimeout one that does,
+	// including the search for the leader.
+	refreshTimeout = 2 * time.Second
+	changeTimeout  = 3 * time.Second
+)
+
+// NodeReport is what a node sends in each heartbeat.
+type NodeReport struct {
+	StorageEpoch uint64        `json:"storage_epoch"`
+	FillPercent  int           `json:"fill_percent"`
+	Groups       []GroupReport `json:"groups,omitempty"`
+}
+
+type heartbeat struct {
+	Location
+	NodeCounters
+	NodeReport
+}
+
+type joinRequest struct {
+	Location
+	Incarnation uint64 `json:"incarnation"`
+	// Replaces is the incarnation that the map has at Address, or 0 if the address is unknown.
+	Replaces uint64 `json:"replaces"`
+}
+
+// leaderRequest has at most one operation. Without any, it is a linearizable read of the map.
+type leaderRequest struct {
+	Format       int                     `json:"format"`
+	ClusterID    string                  `json:"cluster_id"`
+	KnownVersion uint64                  `json:"known_version"`
+	Heartbeat    *heartbeat              `json:"heartbeat,omitempty"`
+	Join         *joinRequest            `json:"join,omitempty"`
+	Bucket       *protocol.BucketRequest `json:"bucket,omitempty"`
+	Admin        *AdminRequest           `json:"admin,omitempty"`
+	Split        *splitRequest           `json:"split,omitempty"`
+	Counters     []NodeCounters          `json:"counters,omitempty"`
+}
+
+type leaderResponse struct {
+	// Status is StatusOK or StatusInvalid. The sender retries after any other.
+	Status  protocol.Status  `json:"status,omitempty"`
+	Message string           `json:"message,omitempty"`
+	Outcome protocol.Outcome `json:"outcome,omitempty"`
+	// LeaderAddress is a hint that comes with StatusNotLeader, or empty.
+	LeaderAddress string          `json:"leader_address,omitempty"`
+	Delta         *delta          `json:"delta,omitempty"`
+	Counters      []CounterRecord `json:"counters,omitempty"`
+}
+
+// AdminAction selects what an AdminRequest does.
+type AdminAction string
+
+// The admin actions.
+const (
+	DrainNode        AdminAction = "drain_node"
+	UndrainNode      AdminAction = "undrain_node"
+	RemoveNode       AdminAction = "remove_node"
+	CreateCredential AdminAction = "create_credential"
+	RevokeCredential AdminAction = "revoke_credential"
+	ListCredentials  AdminAction = "list_credentials"
+)
+
+// AdminRequest changes a node or a credential. It needs a cluster-wide admin credential.
+type AdminRequest struct {
+	// ID is set by Administer, and deduplicates its attempts.
+	ID         protocol.RequestID    `json:"id"`
+	Action     AdminAction           `json:"action"`
+	Node       clustermap.NodeID     `json:"node,omitempty"`
+	AccessKey  string                `json:"access_key,omitempty"`
+	Credential clustermap.Credential `json:"credential,omitzero"`
+}
+
+// AdminResponse has the credentials after the request, without their secret keys.
+type AdminResponse struct {
+	Credentials map[string]clustermap.Credential `json:"credentials"`
+}
+
+type countersRequest struct {
+	Counters []NodeCounters `json:"counters"`
+}
+
+// Administer sends request to the first node of addresses that answers. Once it returns, every
+// reachable node has the change.
+func Administer(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string, request AdminRequest) (response AdminResponse, err error) {
+	for index := range request.ID {
+		request.ID[index] = byte(scheduler.Random())
+	}
+	for _, address := range addresses {
+		response, err = rpc.CallJSON[AdminResponse](ctx, transport, address, methodAdminister, 2*changeTimeout, request)
+		if _, isAnswer := errors.AsType[rpc.RemoteError](err); err == nil || isAnswer {
+			return response, err
+		}
+	}
+	return response, fmt.Errorf("none of %d nodes answered: %w", len(addresses), err)
+}
+
+// RecordCounters durably merges counters into the control group's records, and returns the records
+// of all nodes. Without counters, or if that fails, it returns the records that the member of the
+// control group at address has applied.
+func RecordCounters(ctx context.Context, transport rpc.Transport, address string, counters []NodeCounters) ([]CounterRecord, error) {
+	return rpc.CallJSON[[]CounterRecord](ctx, transport, address, methodRecordCounters, 2*refreshTimeout, countersRequest{Counters: counters})
+}

@@ -1,0 +1,139 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+)
+
+const (
+	monitorInterval = 500 * time.Millisecond
+	// batchDelay is the least time between two rounds of the monitor, so that the changes of nodes
+	// that start together share a version.
+	batchDelay = 100 * time.Millisecond
+	// The counters of a node are committed every counterInterval if they have grown by
+	// minCounterGrowth. The threshold keeps that commit from causing the next one.
+	counterInterval  = 10 * time.Second
+	minCounterGrowth = 1 << 20
+)
+
+// session is what the leader knows about one node.
+type session struct {
+	// last is the latest heartbeat, or nil.
+	last *heartbeat
+	// silentSince is the time of that heartbeat, or of the start of the leader's observation.
+	silentSince time.Duration
+	mapVersion  uint64
+}
+
+type timedReport struct {
+	GroupReport
+	receivedAt time.Duration
+}
+
+// newSession allows one more heartbeatInterval, in which the node finds the leader.
+func (l *leader) newSession(current *state) session {
+	return session{silentSince: l.config.Scheduler.Now() + heartbeatInterval, mapVersion: current.Version}
+}
+
+// getSession requires l.mutex.
+func (l *leader) getSession(current *state, id clustermap.NodeID) *session {
+	for len(l.sessions) < int(id) {
+		l.sessions = append(l.sessions, l.newSession(current))
+	}
+	return &l.sessions[id-1]
+}
+
+func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
+	current, now := l.group.getState(), l.config.Scheduler.Now()
+	node := current.GetNode(received.Node)
+	if node == nil || node.Incarnation != received.Incarnation {
+		return
+	}
+	l.mergeCounters(received.NodeCounters)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	*l.getSession(current, node.ID) = session{last: received, silentSince: now, mapVersion: mapVersion}
+	for _, report := range received.Groups {
+		if report.Term >= l.reports[report.Shard].Term {
+			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now}
+		}
+	}
+	if planNodeState(*node, received, 0, current.Settings) != *node {
+		l.monitorSignal.Notify()
+	}
+}
+
+func (l *leader) runMonitor() {
+	scheduler := l.config.Scheduler
+	countersCommittedAt, observedAt := scheduler.Now(), scheduler.Now()
+	planNodes := func(current *state) (command, error) {
+		if current.Version == 0 {
+			// No later map can exist, so the cached map is the initial one.
+			return command{Delta: l.group.agent.state.Load().getDelta(0)}, nil
+		}
+		// Time in which this process did not run is not silence of the other nodes.
+		stall := max(0, scheduler.Now()-observedAt-2*monitorInterval)
+		observedAt = scheduler.Now()
+		return command{Delta: l.planNodeStates(current, stall)}, nil
+	}
+	planShards := func(current *state) (command, error) {
+		return command{Delta: planPlacement(current, l.getRecentReports())}, nil
+	}
+	for !l.isStopped.Load() {
+		err := l.commit(planNodes)
+		if err == nil {
+			err = l.commit(planShards)
+		}
+		if err == nil && scheduler.Now()-countersCommittedAt >= counterInterval {
+			countersCommittedAt, err = scheduler.Now(), l.commitCounters(minCounterGrowth)
+		}
+		if err != nil && !l.isStopped.Load() {
+			l.config.Logger.Warn("cannot update the cluster map", "error", err)
+		}
+		sched.Sleep(scheduler, batchDelay)
+		l.monitorSignal.Wait(context.Background(), monitorInterval-batchDelay)
+	}
+}
+
+// planNodeStates first subtracts stall from the silence of every node.
+func (l *leader) planNodeStates(current *state, stall time.Duration) *delta {
+	changes, now := current.newDelta(), l.config.Scheduler.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, record := range current.nodeRecords {
+		observed := l.getSession(current, record.ID)
+		if stall > 0 {
+			observed.last, observed.silentSince = nil, min(observed.silentSince+stall, now)
+		}
+		node := planNodeState(record.Node, observed.last, now-observed.silentSince, current.Settings)
+		if node.State != record.State {
+			l.config.Logger.Info("node state changed", "id", node.ID, "address", node.Address, "from", record.State, "to", node.State)
+		}
+		isFillChanged := node.FillPercent != record.FillPercent
+		record.FillPercent = node.FillPercent
+		if node != record.Node {
+			record.Node = node
+			changes.setNode(record)
+		} else if isFillChanged {
+			record.Version = changes.Version
+			changes.Nodes = append(changes.Nodes, record)
+		}
+	}
+	return changes
+}
+
+func (l *leader) getRecentReports() map[clustermap.ShardID]GroupReport {
+	now := l.config.Scheduler.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	recent := make(map[clustermap.ShardID]GroupReport, len(l.reports))
+	for id, report := range l.reports {
+		if now-report.receivedAt < downTimeout {
+			recent[id] = report.GroupReport
+		}
+	}
+	return recent
+}
