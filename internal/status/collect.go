@@ -1,0 +1,187 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard"
+)
+
+// MethodGetReport is the JSON method from ReportRequest to NodeReport. It needs a cluster-wide
+// admin credential.
+const MethodGetReport = 112 | rpc.Public
+
+const (
+	reportTimeout = 1500 * time.Millisecond
+	// settleTimeout bounds the repeats of a collection that met an election or a map change. A
+	// shard without a leader is missing from the sums, so it is worth the wait.
+	settleTimeout  = 3 * time.Second
+	settleInterval = 100 * time.Millisecond
+	// hedgeDelay is how long a node may stay silent before the next one is asked for the map.
+	hedgeDelay = 50 * time.Millisecond
+)
+
+// ReportRequest asks a node for its report.
+type ReportRequest struct {
+	IncludesMap bool `json:"includes_map"`
+}
+
+// NodeReport is a node's state at the time of the request.
+type NodeReport struct {
+	control.NodeCounters
+	ClusterID    string `json:"cluster_id"`
+	StorageEpoch uint64 `json:"storage_epoch"`
+	MapVersion   uint64 `json:"map_version"`
+	// NodesVersion is the last version, up to MapVersion, that changed a node.
+	NodesVersion uint64          `json:"nodes_version"`
+	Map          *clustermap.Map `json:"map,omitempty"`
+	// Control and Shards are the groups that the node leads.
+	Control *control.GroupReport `json:"control,omitempty"`
+	Shards  []shard.Report       `json:"shards,omitempty"`
+	// DeviceInfos is indexed like NodeCounters.Devices.
+	DeviceInfos          []DeviceInfo `json:"device_infos"`
+	JournalUsedBytes     int64        `json:"journal_used_bytes"`
+	JournalCapacityBytes int64        `json:"journal_capacity_bytes"`
+}
+
+type collector struct {
+	scheduler sched.Scheduler
+	transport rpc.Transport
+
+	mutex sync.Mutex
+	// failures has the error of each address that has not answered. It is not asked again.
+	failures map[string]error
+}
+
+// Collect asks every node of the cluster at addresses for its report. It returns a Status with
+// HealthUnavailable if none answers.
+func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string) *Status {
+	c := &collector{scheduler: scheduler, transport: transport, failures: map[string]error{}}
+	deadline := scheduler.Now() + settleTimeout
+	source := c.findMap(ctx, addresses)
+	if source == nil {
+		return c.describeOutage(addresses)
+	}
+	for {
+		view := newView(source.Map, source.NodesVersion, c.getReports(ctx, source.Map))
+		newest := view.findNewerMap()
+		if (newest == nil && !view.isSettling()) || scheduler.Now() >= deadline || ctx.Err() != nil {
+			return view.summarize(c.recordCounters(ctx, view), scheduler.WallTime())
+		}
+		if newest == nil {
+			sched.Sleep(scheduler, settleInterval)
+		} else if report := c.getReport(ctx, newest.Address, true); report != nil {
+			source = report
+		}
+	}
+}
+
+func (c *collector) getFailure(address string) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.failures[address]
+}
+
+// getReport returns nil if the node does not answer.
+func (c *collector) getReport(ctx context.Context, address string, includesMap bool) *NodeReport {
+	if c.getFailure(address) != nil {
+		return nil
+	}
+	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, MethodGetReport, reportTimeout, ReportRequest{IncludesMap: includesMap})
+	if err != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.failures[address] = err
+		return nil
+	}
+	return report
+}
+
+// findMap returns the first report, with its map, that a node at addresses sends, or nil.
+func (c *collector) findMap(ctx context.Context, addresses []string) *NodeReport {
+	var mutex sync.Mutex
+	var found *NodeReport
+	finishedCount := 0
+	finished := c.scheduler.NewSignal()
+	for startedCount := 0; ; {
+		mutex.Lock()
+		report, isExhausted := found, finishedCount == len(addresses)
+		mutex.Unlock()
+		if report != nil || isExhausted || ctx.Err() != nil {
+			return report
+		}
+		if startedCount < len(addresses) {
+			address := addresses[startedCount]
+			startedCount++
+			c.scheduler.Go(func() {
+				report := c.getReport(ctx, address, true)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if finishedCount++; report != nil && report.Map != nil {
+					found = report
+				}
+				finished.Notify()
+			})
+		}
+		finished.Wait(ctx, hedgeDelay)
+	}
+}
+
+func (c *collector) describeOutage(addresses []string) *Status {
+	outage := newStatus()
+	outage.lowerHealth(HealthUnavailable, "none of %d nodes answers", len(addresses))
+	for _, address := range addresses {
+		err := c.getFailure(address)
+		remote, _ := errors.AsType[rpc.RemoteError](err)
+		if errors.Is(err, rpc.ErrDenied) || remote == rpc.RemoteError(control.ErrNotAdmin.Error()) {
+			outage.IsDenied = true
+			outage.lowerHealth(HealthUnavailable, "%s: %v", address, err)
+			break
+		}
+	}
+	return outage
+}
+
+// getReports returns the report of the node with ID n at index n-1, or nil.
+func (c *collector) getReports(ctx context.Context, current *clustermap.Map) []*NodeReport {
+	reports := make([]*NodeReport, len(current.Nodes))
+	sched.RunParallel(c.scheduler, len(reports), func(index int) {
+		if node := &current.Nodes[index]; node.State != clustermap.NodeRemoved {
+			if report := c.getReport(ctx, node.Address, false); report != nil && report.Node == node.ID && report.ClusterID == current.ClusterID {
+				reports[index] = report
+			}
+		}
+	})
+	return reports
+}
+
+// recordCounters commits the reported counters before they are shown, so that no later status
+// shows less. It returns the records of all nodes, or nil if no member of the control group answers.
+func (c *collector) recordCounters(ctx context.Context, observed *view) []control.CounterRecord {
+	var counters []control.NodeCounters
+	members := observed.clusterMap.Control.Nodes
+	if leader := observed.controlLeader; leader != 0 {
+		members = slices.Concat([]clustermap.NodeID{leader}, members)
+		for _, report := range observed.nodes {
+			if report != nil {
+				counters = append(counters, report.NodeCounters)
+			}
+		}
+	}
+	for _, id := range members {
+		if observed.nodes[id-1] != nil {
+			if records, err := control.RecordCounters(ctx, c.transport, observed.clusterMap.GetNode(id).Address, counters); err == nil {
+				return records
+			}
+			counters = nil
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"stripeseal/internal/bytesize"
+	"stripeseal/internal/device"
+)
+
+// newTable aligns the tab-separated columns of consecutive lines.
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+// String returns the total, and the nonzero causes in parentheses.
+func (b BytesByCause) String() string {
+	var parts []string
+	for cause := range device.CauseCount {
+		if count := b[cause.String()]; count != 0 {
+			parts = append(parts, fmt.Sprintf("%v %v", cause, bytesize.Size(count)))
+		}
+	}
+	if len(parts) == 0 {
+		return "0 B"
+	}
+	return fmt.Sprintf("%v (%s)", bytesize.Size(b.GetTotal()), strings.Join(parts, ", "))
+}
+
+func formatRatio(ratio float64) string {
+	if ratio == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2fx", ratio)
+}
+
+func formatPercent(part, whole int64) string {
+	if whole == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f%%", 100*float64(part)/float64(whole))
+}
+
+// printHealth returns false if the status has nothing but its health.
+func (s *Status) printHealth(table io.Writer) bool {
+	fmt.Fprintf(table, "Health:\t%s\n", s.Health)
+	for _, problem := range s.Problems {
+		fmt.Fprintf(table, "\t%s\n", problem)
+	}
+	return len(s.Nodes) > 0
+}
+
+func (s *Status) printTraffic(table io.Writer) {
+	fmt.Fprintf(table, "Logical bytes written:\t%v, of which %v sealed\n", bytesize.Size(s.LogicalBytesWritten), bytesize.Size(s.LogicalBytesSealed))
+	fmt.Fprintf(table, "Capacity bytes written:\t%v\n", s.CapacityBytesWritten)
+	fmt.Fprintf(table, "SSD bytes written:\t%v\n", s.SSDBytesWritten)
+	fmt.Fprintf(table, "Amplification:\tcapacity disks %s, SSDs %s\n", formatRatio(s.CapacityAmplification), formatRatio(s.SSDAmplification))
+	fmt.Fprintf(table, "Dead bytes:\t%v (%s of sealed tiles)\n", bytesize.Size(s.DeadBytes), formatPercent(s.DeadBytes, s.DeadBytes+s.LiveBytes-s.StagedBytes))
+}
+
+// PrintSummary writes the output of `stripeseal status`.
+func (s *Status) PrintSummary(output io.Writer) error {
+	table := newTable(output)
+	if !s.printHealth(table) {
+		return table.Flush()
+	}
+	fmt.Fprintf(table, "Shards:\t%d, of which %d serve and %d have full redundancy\n", s.ShardCount, s.ServingShardCount, s.RedundantShardCount)
+	fmt.Fprintf(table, "Survivable failures:\t%d\n", max(0, s.SurvivableFailures))
+	fmt.Fprintf(table, "Tiles:\t%s in %v, of which %v staged\n", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
+	fmt.Fprintf(table, "Segments:\t%d in %v, of which %d degraded\n", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
+	s.printTraffic(table)
+	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tNOTES")
+	for index := range s.Nodes {
+		node := &s.Nodes[index]
+		var usedBytes, sizeBytes int64
+		for _, drive := range node.Devices {
+			if drive.Kind == DeviceCapacity {
+				usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
+			}
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Rack, "-"), node.State, node.LeaderCount, node.ReplicaCount,
+			formatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), formatPercent(usedBytes, sizeBytes), strings.Join(s.listNotes(node), "; "))
+	}
+	return table.Flush()
+}
+
+func (s *Status) listNotes(node *Node) (notes []string) {
+	if !node.IsReachable {
+		notes = append(notes, "no answer")
+	}
+	if node.ID == s.ControlLeader {
+		notes = append(notes, "control leader")
+	}
+	if node.IsDrained {
+		notes = append(notes, "drained")
+	} else if node.IsDraining {
+		notes = append(notes, fmt.Sprintf("draining, %d chunks left", node.DrainingChunkCount))
+	}
+	for _, drive := range node.Devices {
+		if drive.Failure != "" {
+			notes = append(notes, fmt.Sprintf("%s failed: %s", drive.Path, drive.Failure))
+		}
+	}
+	return notes
+}
+
+func (d *Device) formatLife() string {
+	const daysPerYear = 365.25
+	switch {
+	case d.ProjectedLifeDays >= 1000*daysPerYear:
+		return "over 1000 years"
+	case d.ProjectedLifeDays >= daysPerYear:
+		return fmt.Sprintf("%.1f years", d.ProjectedLifeDays/daysPerYear)
+	case d.ProjectedLifeDays > 0:
+		return fmt.Sprintf("%.1f days", d.ProjectedLifeDays)
+	}
+	return "-"
+}
+
+// PrintWear writes the output of `stripeseal wear`.
+func (s *Status) PrintWear(output io.Writer) error {
+	table := newTable(output)
+	if !s.printHealth(table) {
+		return table.Flush()
+	}
+	s.printTraffic(table)
+	fmt.Fprintf(table, "Reclaim backlog:\t%v\n", bytesize.Size(s.ReclaimBacklogBytes))
+	fmt.Fprintf(table, "Compaction budget left:\t%v\n", bytesize.Size(s.CompactionBudgetBytes))
+	fmt.Fprintf(table, "Capacity bytes read:\t%v\n", s.CapacityBytesRead)
+	fmt.Fprintf(table, "SSD bytes read:\t%v\n", s.SSDBytesRead)
+	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWRITTEN\tREAD")
+	for _, node := range s.Nodes {
+		for index, drive := range node.Devices {
+			name := string(drive.Kind)
+			if drive.Kind == DeviceCapacity {
+				name = fmt.Sprintf("%s %d", name, index-1)
+			}
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%v\t%v\n", node.ID, name,
+				formatPercent(drive.BytesWritten.GetTotal(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead)
+		}
+	}
+	return table.Flush()
+}

@@ -1,0 +1,266 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/device"
+	"stripeseal/internal/shard"
+)
+
+const (
+	quorumSize      = clustermap.VoterCount/2 + 1
+	maxProblemCount = 10
+)
+
+// view is one round of reports and the map that they are compared with.
+type view struct {
+	clusterMap   *clustermap.Map
+	nodesVersion uint64
+	// nodes has the report of the node with ID n at index n-1, or nil.
+	nodes []*NodeReport
+	// shards and control have the report with the highest term of each group.
+	shards        map[clustermap.ShardID]leaderReport
+	control       *control.GroupReport
+	controlLeader clustermap.NodeID
+}
+
+type leaderReport struct {
+	*shard.Report
+	leader clustermap.NodeID
+}
+
+func newView(clusterMap *clustermap.Map, nodesVersion uint64, nodes []*NodeReport) *view {
+	v := &view{clusterMap: clusterMap, nodesVersion: nodesVersion, nodes: nodes, shards: map[clustermap.ShardID]leaderReport{}}
+	for _, node := range nodes {
+		if node == nil {
+			continue
+		}
+		for index := range node.Shards {
+			report := &node.Shards[index]
+			if known, exists := v.shards[report.Shard]; !exists || report.Term > known.Term {
+				v.shards[report.Shard] = leaderReport{report, node.Node}
+			}
+		}
+		if node.Control != nil && (v.control == nil || node.Control.Term > v.control.Term) {
+			v.control, v.controlLeader = node.Control, node.Node
+		}
+	}
+	if v.control != nil && v.countReachable(v.control.Voters) < quorumSize {
+		v.control, v.controlLeader = nil, 0
+	}
+	return v
+}
+
+func (v *view) countReachable(ids []clustermap.NodeID) int {
+	count := 0
+	for _, id := range ids {
+		if node := v.clusterMap.GetNode(id); node != nil && v.nodes[id-1] != nil && v.nodes[id-1].Incarnation == node.Incarnation {
+			count++
+		}
+	}
+	return count
+}
+
+// findNewerMap returns a node whose map has a later change of a node, or nil.
+func (v *view) findNewerMap() *clustermap.Node {
+	var newest *clustermap.Node
+	version := v.nodesVersion
+	for index, report := range v.nodes {
+		if report != nil && report.NodesVersion > version {
+			newest, version = &v.clusterMap.Nodes[index], report.NodesVersion
+		}
+	}
+	return newest
+}
+
+// isSettling reports whether a group that has a reachable quorum is between two leaders.
+func (v *view) isSettling() bool {
+	hasQuorum := func(group *clustermap.Shard) bool { return v.countReachable(group.Nodes) >= quorumSize }
+	for index := range v.clusterMap.Shards {
+		if group := &v.clusterMap.Shards[index]; v.shards[group.ID].Report == nil && hasQuorum(group) {
+			return true
+		}
+	}
+	return v.control == nil && hasQuorum(&v.clusterMap.Control)
+}
+
+func newStatus() *Status {
+	return &Status{
+		Health: HealthOK, Problems: []string{}, Nodes: []Node{}, SurvivableFailures: -1,
+		CapacityBytesWritten: BytesByCause{"seal": 0, "compaction": 0, "repair": 0}, CapacityBytesRead: BytesByCause{},
+		SSDBytesWritten: BytesByCause{"journal": 0, "index": 0}, SSDBytesRead: BytesByCause{},
+	}
+}
+
+func (s *Status) lowerHealth(health Health, format string, arguments ...any) {
+	if s.Health != HealthUnavailable {
+		s.Health = health
+	}
+	if len(s.Problems) < maxProblemCount {
+		s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// summarize is a pure function of the view and the control group's counter records.
+func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status {
+	summary := newStatus()
+	summary.ClusterID, summary.MapVersion, summary.Settings = v.clusterMap.ClusterID, v.clusterMap.Version, v.clusterMap.Settings
+	summary.ControlLeader, summary.ShardCount = v.controlLeader, len(v.clusterMap.Shards)
+	for index, node := range v.clusterMap.Nodes {
+		var record control.CounterRecord
+		if index < len(records) {
+			record = records[index]
+		}
+		summary.addNode(node, v.nodes[index], record, now)
+	}
+	summary.addShards(v)
+	switch {
+	case v.control == nil:
+		summary.lowerHealth(HealthDegraded, "the control group has no leader")
+	case min(v.control.HealthyVoterCount, v.countReachable(v.control.Voters)) < clustermap.VoterCount:
+		summary.lowerHealth(HealthDegraded, "the control group has fewer than %d healthy voters", clustermap.VoterCount)
+	}
+	summary.checkNodes(v)
+	if sealed := summary.LogicalBytesSealed; sealed > 0 {
+		written := summary.CapacityBytesWritten
+		summary.CapacityAmplification = float64(written.GetTotal()-written[device.CauseRepair.String()]-written[device.CauseRebalance.String()]) / float64(sealed)
+	}
+	if logical := summary.LogicalBytesWritten; logical > 0 {
+		summary.SSDAmplification = float64(summary.SSDBytesWritten.GetTotal()) / float64(logical)
+	}
+	return summary
+}
+
+func (s *Status) addNode(member clustermap.Node, report *NodeReport, record control.CounterRecord, now time.Time) {
+	node := Node{Node: member, IsReachable: report != nil, Devices: []Device{}}
+	var infos []DeviceInfo
+	if report != nil {
+		record, infos = record.Merge(report.NodeCounters, now), report.DeviceInfos
+		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
+	}
+	for index, counters := range record.GetTotals() {
+		drive := Device{Kind: DeviceCapacity, BytesWritten: BytesByCause{}, BytesRead: BytesByCause{}}
+		written, read := s.CapacityBytesWritten, s.CapacityBytesRead
+		if index == 0 {
+			drive.Kind, written, read = DeviceSSD, s.SSDBytesWritten, s.SSDBytesRead
+		}
+		if index < len(infos) {
+			drive.DeviceInfo = infos[index]
+		}
+		drive.BytesWritten.add(counters.Written)
+		drive.BytesRead.add(counters.Read)
+		written.add(counters.Written)
+		read.add(counters.Read)
+		if total := drive.BytesWritten.GetTotal(); total > 0 && drive.EnduranceBytes > total {
+			drive.ProjectedLifeDays = now.Sub(record.Since).Hours() / 24 * float64(drive.EnduranceBytes-total) / float64(total)
+		}
+		node.Devices = append(node.Devices, drive)
+	}
+	s.Nodes = append(s.Nodes, node)
+}
+
+func (s *Status) addShards(v *view) {
+	var leaderless, unreadable, degraded []clustermap.ShardID
+	s.SurvivableFailures = clustermap.VoterCount - quorumSize
+	if v.control != nil {
+		s.countReplicas(v.clusterMap.Control.Nodes, v.control.Voters)
+	}
+	for _, group := range v.clusterMap.Shards {
+		report := v.shards[group.ID]
+		if report.Report == nil {
+			s.countReplicas(group.Nodes, nil)
+			leaderless, s.SurvivableFailures = append(leaderless, group.ID), -1
+			continue
+		}
+		s.countReplicas(group.Nodes, report.Voters)
+		s.addReport(report)
+		reachableCount := v.countReachable(report.Voters)
+		s.SurvivableFailures = max(-1, min(s.SurvivableFailures, report.SurvivableFailures, reachableCount-quorumSize))
+		if reachableCount < quorumSize {
+			leaderless = append(leaderless, group.ID)
+			continue
+		}
+		s.ServingShardCount++
+		switch {
+		case report.SurvivableFailures < 0:
+			unreadable = append(unreadable, group.ID)
+		case report.IsFullyRedundant && report.MapVersion >= v.nodesVersion && reachableCount >= clustermap.VoterCount:
+			s.RedundantShardCount++
+		default:
+			degraded = append(degraded, group.ID)
+		}
+	}
+	s.reportShards(HealthUnavailable, leaderless, "no leader with a quorum")
+	s.reportShards(HealthUnavailable, unreadable, "unreadable data")
+	s.reportShards(HealthDegraded, degraded, "reduced or unverified redundancy")
+}
+
+func (s *Status) reportShards(health Health, ids []clustermap.ShardID, condition string) {
+	if len(ids) > 0 {
+		s.lowerHealth(health, "%d of %d shards have %s, including %v", len(ids), s.ShardCount, condition, ids[:min(len(ids), 5)])
+	}
+}
+
+func (s *Status) getNode(id clustermap.NodeID) *Node {
+	if id == 0 || int(id) > len(s.Nodes) {
+		// A report can name a node that has joined since the map was read.
+		return &Node{}
+	}
+	return &s.Nodes[id-1]
+}
+
+func (s *Status) countReplicas(placement, voters []clustermap.NodeID) {
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(placement, voters)))) {
+		s.getNode(id).ReplicaCount++
+	}
+}
+
+func (s *Status) addReport(report leaderReport) {
+	s.getNode(report.leader).LeaderCount++
+	for id, count := range report.DrainingChunkCount {
+		s.getNode(id).DrainingChunkCount += count
+	}
+	s.LogicalBytesWritten += report.LogicalBytesWritten
+	s.LogicalBytesSealed += report.LogicalBytesSealed
+	s.TileCount += report.TileCount
+	s.LiveBytes += report.LiveBytes
+	s.DeadBytes += report.DeadBytes
+	s.StagedBytes += report.StagedBytes
+	s.SegmentCount += report.SegmentCount
+	s.DegradedSegmentCount += report.DegradedSegmentCount
+	s.StoredBytes += report.StoredBytes
+	s.PaddingBytes += report.PaddingBytes
+	s.CompactionBudgetBytes += report.CompactionBudgetBytes
+	s.ReclaimBacklogBytes += report.ReclaimBacklogBytes
+}
+
+// checkNodes requires that the map describes every node as it is now, because the shards judge
+// their redundancy by the map.
+func (s *Status) checkNodes(v *view) {
+	for index := range s.Nodes {
+		node, report := &s.Nodes[index], v.nodes[index]
+		problem := ""
+		switch {
+		case report == nil && (node.State == clustermap.NodeLost || node.State == clustermap.NodeRemoved):
+		case report == nil:
+			problem = "does not answer"
+		case node.State != clustermap.NodeUp:
+			problem = "answers, but is " + string(node.State) + " in the cluster map"
+		case report.Incarnation != node.Incarnation || report.StorageEpoch != node.StorageEpoch:
+			problem = "has restarted or lost chunks, and is not verified yet"
+		}
+		if problem != "" {
+			s.lowerHealth(HealthDegraded, "node %d (%s) %s", node.ID, node.Address, problem)
+		}
+	}
+	if s.RedundantShardCount == s.ShardCount && v.control != nil {
+		for index := range s.Nodes {
+			node := &s.Nodes[index]
+			node.IsDrained = node.IsDraining && node.ReplicaCount == 0 && node.DrainingChunkCount == 0
+		}
+	}
+}
