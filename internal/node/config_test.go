@@ -1,0 +1,91 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const exampleConfigPath = "../../docs/node.example.toml"
+
+func TestExampleConfigIsValidAndDocumentsEveryKey(t *testing.T) {
+	example, err := LoadConfig(exampleConfigPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if endpoint := example.getLocation().S3Endpoint; endpoint != "http://10.0.0.1:7401" {
+		t.Errorf("S3 endpoint is %s", endpoint)
+	}
+	path := filepath.Join(t.TempDir(), "node.toml")
+	if err := example.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if saved, err := LoadConfig(path); err != nil || !reflect.DeepEqual(saved, example) {
+		t.Errorf("the saved configuration loads as %+v with error %v", saved, err)
+	}
+	content, _ := os.ReadFile(exampleConfigPath)
+	for _, table := range []any{FileConfig{}, DiskFileConfig{}, TLSFiles{}} {
+		for field := range reflect.TypeOf(table).Fields() {
+			key, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+			if !regexp.MustCompile(`(?m)^(# )?\[*` + key + `( =|\])`).Match(content) {
+				t.Errorf("the example lacks the key %s", key)
+			}
+		}
+	}
+}
+
+func TestInvalidConfigNamesTheKey(t *testing.T) {
+	content, err := os.ReadFile(exampleConfigPath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct{ original, replacement, expected string }{
+		{"rack =", "rak =", "unknown key rak"},
+		{"may_format", "may_fromat", "unknown key capacity_disk.may_fromat"},
+		{"replace-this-with-a-random-secret", "short", "node_secret"},
+		{`address = "10.0.0.1:7400"`, `address = "0.0.0.0:7400"`, "other nodes can reach"},
+		{"10.0.0.2:7400", "10.0.0.2", `seed "10.0.0.2"`},
+		{`# pprof_address = "127.0.0.1`, `pprof_address = "10.0.0.1`, "loopback"},
+		{`# journal_size = "4GiB"`, `journal_size = "4KiB"`, "journal_size"},
+		{`"16TB"`, `"large"`, "is not a size"},
+		{"/mnt/disk-0", "/var/lib/stripeseal/state", "must be outside"},
+	} {
+		path := filepath.Join(t.TempDir(), "node.toml")
+		if err := os.WriteFile(path, []byte(strings.Replace(string(content), test.original, test.replacement, 1)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := LoadConfig(path); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%s gave %v, expected %q", test.replacement, err, test.expected)
+		}
+	}
+}
+
+func TestWipeRemovesOnlyTheStateOfALockedDirectory(t *testing.T) {
+	path := t.TempDir()
+	directory, err := lockDirectory(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer directory.file.Close()
+	if _, err := lockDirectory(path); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("a second lock gave %v", err)
+	}
+	stateFile, otherFile := filepath.Join(path, stateDirectoryName, "identity"), filepath.Join(path, "chunks")
+	exists := func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	}
+	for _, err := range []error{directory.prepareState(), os.WriteFile(stateFile, nil, 0o600), os.WriteFile(otherFile, nil, 0o600), directory.prepareState()} {
+		if err != nil || !exists(stateFile) {
+			t.Fatalf("a start without a requested wipe failed or removed the state: %v", err)
+		}
+	}
+	for _, err := range []error{directory.requestWipe(), directory.prepareState()} {
+		if err != nil || exists(stateFile) || exists(directory.getPath(wipeMarkerName)) || !exists(otherFile) {
+			t.Fatalf("the wipe failed or removed the wrong files: %v", err)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+const (
+	counterFileName = "counters"
+	counterFormat   = 1
+	// Counters are saved every writeSaveInterval while bytes are written. Scrub reads at all times,
+	// so reads alone are saved only every readSaveInterval.
+	writeSaveInterval = time.Second
+	readSaveInterval  = time.Minute
+)
+
+// counterFile is the JSON content of the SSD's counter file.
+type counterFile struct {
+	Format int `json:"format"`
+	// Devices has the SSD first, and then the capacity disks in the order of the configuration.
+	Devices []device.Counters `json:"devices"`
+}
+
+// readCounters returns the saved counters of deviceCount devices, which are zero on an empty SSD.
+func readCounters(ssd device.Disk, deviceCount int) ([]device.Counters, error) {
+	counters := make([]device.Counters, deviceCount)
+	content, err := ssd.ReadFile(counterFileName)
+	// The control group also has the counters, so a damaged file does not justify a wipe.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, device.ErrChecksum) {
+		return counters, nil
+	}
+	var stored counterFile
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	if err == nil && stored.Format != counterFormat {
+		err = fmt.Errorf("format version %d is not supported; this program supports version %d", stored.Format, counterFormat)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the SSD's %s: %w", counterFileName, err)
+	}
+	copy(counters, stored.Devices)
+	return counters, nil
+}
+
+type counterWriter struct {
+	config      *Config
+	getCounters func() []device.Counters
+	// lock serializes the writes of the file.
+	lock *sched.Semaphore
+}
+
+func startCounterWriter(config *Config, getCounters func() []device.Counters) *counterWriter {
+	writer := &counterWriter{config: config, getCounters: getCounters, lock: sched.NewSemaphore(config.Scheduler, 1)}
+	config.Scheduler.Go(writer.run)
+	return writer
+}
+
+func (w *counterWriter) save() error {
+	w.lock.Acquire(context.Background(), 1, sched.Forever)
+	defer w.lock.Release(1)
+	content, err := json.Marshal(counterFile{Format: counterFormat, Devices: w.getCounters()})
+	if err != nil {
+		return err
+	}
+	return w.config.SSD.WriteFile(counterFileName, content)
+}
+
+func (w *counterWriter) run() {
+	scheduler := w.config.Scheduler
+	var saved []device.Counters
+	savedAt := scheduler.Now()
+	for {
+		sched.Sleep(scheduler, writeSaveInterval)
+		current := w.getCounters()
+		// The write of the counter file must not cause the next one.
+		current[0].Written[device.CauseMetadata] = 0
+		hasWritten := !slices.EqualFunc(current, saved, func(a, b device.Counters) bool { return a.Written == b.Written })
+		if !hasWritten && (scheduler.Now()-savedAt < readSaveInterval || slices.Equal(current, saved)) {
+			continue
+		}
+		if err := w.save(); err == nil {
+			saved, savedAt = current, scheduler.Now()
+		} else if !errors.Is(err, device.ErrNoSpace) {
+			w.config.OnFailure(fmt.Errorf("save the device counters: %w", err))
+			return
+		}
+	}
+}

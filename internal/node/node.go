@@ -1,0 +1,142 @@
+// Package node assembles one node. Start wires the components on any scheduler, disks and
+// network, including those of the simulation. Run is the process that a machine runs.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"stripeseal/client"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/device"
+	"stripeseal/internal/journal"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard"
+	"stripeseal/internal/status"
+	"stripeseal/internal/stripe"
+)
+
+// Config is the environment of a node. Zero sizes mean the defaults of the components.
+type Config struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	// ClusterID, if not empty, is the only cluster that the node may belong to.
+	ClusterID string
+	Location  control.Location
+	// Seeds are addresses through which an empty node joins. There must be at least one.
+	Seeds []string
+
+	SSD           device.Disk
+	Store         kv.Store
+	CapacityDisks []chunkstore.DiskConfig
+	// DeviceInfos describes the SSD and then the capacity disks in status reports. It may be empty.
+	DeviceInfos []status.DeviceInfo
+	Server      rpc.Server
+	Transport   rpc.Transport
+
+	JournalCapacity   int64
+	JournalExtentSize int64
+	CacheSize         int64
+	// These are described at shard.Config.
+	PayloadCacheSize, SplitTileCount, SplitLoad int64
+
+	// OnJoined, if not nil, receives the node's map source before the node serves.
+	OnJoined func(maps clustermap.Source)
+	// OnFailure must end the process. If RequiresWipe(err), the next start needs an empty SSD and
+	// an empty Store. The same holds for an error of Start.
+	OnFailure func(err error)
+}
+
+// RequiresWipe reports whether err means that the SSD is corrupt or an old copy.
+func RequiresWipe(err error) bool {
+	for _, cause := range []error{replication.ErrRolledBack, journal.ErrCorrupt, kv.ErrCorrupt, device.ErrChecksum, control.ErrCorrupt} {
+		if errors.Is(err, cause) {
+			return true
+		}
+	}
+	return false
+}
+
+// Node is a running node. It has no shutdown path.
+type Node struct {
+	Identity control.Identity
+	Agent    *control.Agent
+	Host     *replication.Host
+	Chunks   *chunkstore.Store
+	Shards   *shard.Service
+	// Client has all permissions.
+	Client *client.Client
+
+	config      Config
+	application *application
+	mapChanged  sched.Signal
+	counters    *counterWriter
+}
+
+// Start returns once the node serves. An empty node blocks until control.Bootstrap includes it or
+// it has joined through a seed.
+func Start(config Config) (*Node, error) {
+	agentConfig := control.AgentConfig{
+		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
+		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
+	}
+	membership, err := control.Join(agentConfig)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{Identity: membership.GetIdentity(), config: config, mapChanged: config.Scheduler.NewSignal()}
+	if node.Agent, err = control.NewAgent(agentConfig, node.Identity); err != nil {
+		return nil, err
+	}
+	if config.OnJoined != nil {
+		config.OnJoined(node.Agent)
+	}
+	if err := node.openStorage(); err != nil {
+		return nil, err
+	}
+	if err := membership.FinishBootstrap(node.Host.Bootstrap); err != nil {
+		return nil, err
+	}
+	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent)
+	node.counters = startCounterWriter(&node.config, node.GetDeviceCounters)
+	rpc.HandleJSON(config.Server, status.MethodGetReport, node.handleGetReport)
+	node.Agent.Start(node)
+	config.Scheduler.Go(node.runLifecycle)
+	config.Scheduler.Go(node.runMapWatcher)
+	config.Logger.Info("node is serving", "id", node.Identity.NodeID, "address", config.Location.Address)
+	return node, nil
+}
+
+func (n *Node) openStorage() (err error) {
+	config, id := &n.config, n.Identity.NodeID
+	chunks := chunkstore.NewClient(config.Scheduler, config.Transport)
+	n.Shards = shard.NewService(shard.Config{
+		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: config.Server,
+		Router:  router.New(config.Scheduler, config.Transport, n.Agent),
+		Stripes: stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
+		Chunks:  chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
+	})
+	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
+		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
+		MetadataDisk: config.SSD, Disks: config.CapacityDisks, MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
+		FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+	}); err != nil {
+		return fmt.Errorf("open the chunk store: %w", err)
+	}
+	n.application = &application{agent: n.Agent, shards: n.Shards, leaders: map[clustermap.ShardID]leadership{}}
+	if n.Host, err = replication.Open(replication.Config{
+		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Incarnation: n.Identity.Incarnation,
+		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
+		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
+	}); err != nil {
+		return fmt.Errorf("open the replicas: %w", err)
+	}
+	return nil
+}

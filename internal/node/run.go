@@ -1,0 +1,238 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // registers its handlers on http.DefaultServeMux
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/s3"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
+)
+
+const (
+	indexDirectoryName = "index"
+	// exitTimeout bounds the last save of the counters.
+	exitTimeout = 2 * time.Second
+)
+
+// process is the part of a node that uses the operating system.
+type process struct {
+	config   FileConfig
+	logger   *slog.Logger
+	failures chan error
+	maps     atomic.Pointer[clustermap.Source]
+	node     atomic.Pointer[Node]
+}
+
+// Run runs a node until ctx is done or the node fails, and the caller must then exit. If the SSD
+// is corrupt or an old copy, Run executes the program again under the same process ID, and that
+// start wipes the SSD.
+func Run(ctx context.Context, config FileConfig) error {
+	p := &process{
+		config:   config,
+		logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})),
+		failures: make(chan error, 1),
+	}
+	slog.SetDefault(p.logger)
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	directory, err := lockDirectory(config.Directory)
+	if err != nil {
+		return err
+	}
+	defer directory.file.Close()
+	if err := directory.prepareState(); err != nil {
+		return err
+	}
+	defer runtime.KeepAlive(tuneRuntime(config))
+	go func() { p.reportFailure(p.serve(directory.getPath(stateDirectoryName))) }()
+	select {
+	case <-ctx.Done():
+		p.logger.Info("stopping on a signal")
+		p.saveCounters()
+		return nil
+	case err = <-p.failures:
+	}
+	if !RequiresWipe(err) {
+		return err
+	}
+	p.logger.Error("the SSD state is unusable; wiping it and joining as an empty node", "error", err)
+	if err := directory.requestWipe(); err != nil {
+		return fmt.Errorf("mark the SSD for wiping: %w", err)
+	}
+	return fmt.Errorf("restart %s: %w", executable, syscall.Exec(executable, os.Args, os.Environ()))
+}
+
+// tuneRuntime applies the settings that the environment does not override, and returns a ballast
+// that must stay reachable. The ballast is never touched, so it takes no memory, but it counts as
+// live heap: a collection starts after allocations of the live heap's size plus HeapHeadroom.
+func tuneRuntime(config FileConfig) (ballast []byte) {
+	// baseMemory covers the buffers and tables outside the caches. Near the limit the collector
+	// runs more often, so that a large cache is not doubled by garbage.
+	const baseMemory = 2 << 30
+	if config.CPUCount > 0 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(config.CPUCount)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(config.CacheSize*5/4 + 2*config.HeapHeadroom + baseMemory))
+	}
+	return make([]byte, config.HeapHeadroom)
+}
+
+// reportFailure keeps the first error and never blocks.
+func (p *process) reportFailure(err error) {
+	select {
+	case p.failures <- err:
+	default:
+	}
+}
+
+func (p *process) saveCounters() {
+	running := p.node.Load()
+	if running == nil {
+		return
+	}
+	saved := make(chan error, 1)
+	go func() { saved <- running.counters.save() }()
+	select {
+	case err := <-saved:
+		if err != nil {
+			p.logger.Warn("cannot save the device counters", "error", err)
+		}
+	case <-time.After(exitTimeout):
+	}
+}
+
+func (p *process) lookupSecret(accessKey string) (string, bool) {
+	maps := p.maps.Load()
+	if maps == nil {
+		return "", false
+	}
+	credential, exists := (*maps).GetMap().Credentials[accessKey]
+	return credential.SecretKey, exists
+}
+
+// serve starts the node and its gateway, and returns only after an error.
+func (p *process) serve(stateDirectory string) error {
+	tlsConfig, err := p.config.TLS.Load()
+	if err != nil {
+		return err
+	}
+	endpoint, err := rpc.NewEndpoint(rpc.Config{
+		ListenAddress: cmp.Or(p.config.ListenAddress, p.config.Address), AdvertisedAddress: p.config.Address,
+		NodeSecret: p.config.NodeSecret, LookupSecret: p.lookupSecret, TLS: tlsConfig, Logger: p.logger,
+	})
+	if err != nil {
+		return fmt.Errorf("listen on address: %w", err)
+	}
+	if address := p.config.PprofAddress; address != "" {
+		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
+	}
+	config := Config{
+		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
+		Server: endpoint, Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
+		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
+	}
+	if err := p.openDevices(stateDirectory, &config); err != nil {
+		return err
+	}
+	var s3Listener net.Listener
+	if p.config.S3Address != "" {
+		if s3Listener, err = net.Listen("tcp", p.config.S3Address); err != nil {
+			return fmt.Errorf("listen on s3_address: %w", err)
+		}
+	}
+	running, err := Start(config)
+	if err != nil {
+		return err
+	}
+	p.node.Store(running)
+	if s3Listener == nil {
+		select {}
+	}
+	return fmt.Errorf("serve s3_address: %w", s3.NewServer(s3.Config{Client: running.Client, Maps: running.Agent, Logger: p.logger, TLS: tlsConfig}).Serve(s3Listener))
+}
+
+// openDevices sets the disks and the store of config.
+func (p *process) openDevices(stateDirectory string, config *Config) error {
+	ssdThrottle, capacityThrottle := device.ThrottleNone, device.ThrottleNone
+	if p.config.IsThrottled {
+		ssdThrottle, capacityThrottle = device.ThrottleSSD, device.ThrottleHDD
+	}
+	// The counters are an option of the device that stores them.
+	uncounted, err := device.OpenDirectory(stateDirectory, device.Options{})
+	if err != nil {
+		return err
+	}
+	counters, err := readCounters(uncounted, 1+len(p.config.CapacityDisks))
+	if err != nil {
+		return err
+	}
+	ssd, err := device.OpenDirectory(stateDirectory, device.Options{Throttle: ssdThrottle, IsVolatile: p.config.IsVolatile, InitialCounters: counters[0]})
+	if err != nil {
+		return err
+	}
+	store, err := kv.OpenPebble(ssd, indexDirectoryName, kv.PebbleOptions{
+		CacheSize: int64(p.config.CacheSize / 4), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
+	})
+	if err != nil {
+		return err
+	}
+	go p.scrubIndex(store)
+	config.SSD, config.Store = ssd, store
+	config.DeviceInfos = []status.DeviceInfo{{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)}}
+	for index, disk := range p.config.CapacityDisks {
+		var opened device.Disk
+		opened, err = device.OpenDirectory(filepath.Dir(disk.Path), device.Options{Throttle: capacityThrottle, IsVolatile: p.config.IsVolatile, InitialCounters: counters[1+index]})
+		if err != nil {
+			opened = failedDisk{err: err, counters: counters[1+index]}
+		}
+		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{Disk: opened, FileName: filepath.Base(disk.Path), Size: int64(disk.Size), MayFormat: disk.MayFormat})
+		config.DeviceInfos = append(config.DeviceInfos, status.DeviceInfo{Path: disk.Path, EnduranceBytes: int64(disk.Endurance)})
+	}
+	return nil
+}
+
+// scrubIndex verifies the index once a day. The store reports damage to its OnFailure.
+func (p *process) scrubIndex(store *kv.Pebble) {
+	const firstDelay, interval, bytesPerSecond = time.Hour, 24 * time.Hour, 1 << 20
+	for time.Sleep(firstDelay); ; time.Sleep(interval) {
+		if err := store.Scrub(context.Background(), bytesPerSecond); err != nil {
+			p.logger.Warn("index scrub failed", "error", err)
+		}
+	}
+}
+
+// failedDisk is a capacity disk whose directory cannot be opened. The node serves without it.
+type failedDisk struct {
+	err      error
+	counters device.Counters
+}
+
+func (d failedDisk) Open(string) (device.File, error)          { return nil, d.err }
+func (d failedDisk) Create(string, int64) (device.File, error) { return nil, d.err }
+func (d failedDisk) Remove(string) error                       { return d.err }
+func (d failedDisk) List(string) ([]string, error)             { return nil, d.err }
+func (d failedDisk) ReadFile(string) ([]byte, error)           { return nil, d.err }
+func (d failedDisk) WriteFile(string, []byte) error            { return d.err }
+func (d failedDisk) GetCounters() device.Counters              { return d.counters }
+func (d failedDisk) GetFreeSpace() (int64, error)              { return 0, d.err }
