@@ -1,0 +1,200 @@
+// Package localcluster runs the node processes of a cluster on one machine.
+//
+// The cluster's directory holds:
+//
+//	cluster.json       options, credentials and nodes
+//	node-N/            the SSD of node N, and its capacity disks unless they have a directory
+//	logs/node-N.log    the node's output
+//	run/node-N.toml    the node's configuration, rewritten at each start
+//	run/node-N.pid     the node's process ID; the process holds an flock on this file
+package localcluster
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"stripeseal/client"
+	"stripeseal/internal/bytesize"
+	"stripeseal/internal/control"
+	"stripeseal/internal/node"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
+)
+
+const (
+	formatVersion = 1
+	maxSeedCount  = 16
+)
+
+// Cluster is the content of cluster.json. Its methods may be called concurrently, also from
+// several processes, but StartNode and Up update Nodes[index].PID.
+type Cluster struct {
+	FormatVersion int    `json:"format_version"`
+	ClusterID     string `json:"cluster_id"`
+	AccessKey     string `json:"access_key"`
+	SecretKey     string `json:"secret_key"`
+	NodeSecret    string `json:"node_secret"`
+	// IsInitialized is set once every node has received the initial cluster map.
+	IsInitialized bool    `json:"is_initialized"`
+	Options       Options `json:"options"`
+	// Nodes has the node with ID n at index n-1.
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one node process.
+type Node struct {
+	// PID is the process that was started last. It may have exited.
+	PID             int      `json:"pid"`
+	Address         string   `json:"address"`
+	S3Endpoint      string   `json:"s3_endpoint"`
+	PprofAddress    string   `json:"pprof_address,omitempty"`
+	Directory       string   `json:"directory"`
+	CapacityDevices []string `json:"capacity_devices"`
+	LogFile         string   `json:"log_file"`
+}
+
+func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func newCluster(options Options) *Cluster {
+	cluster := &Cluster{FormatVersion: formatVersion, ClusterID: rand.Text(), NodeSecret: rand.Text(), Options: options}
+	cluster.AccessKey, cluster.SecretKey = control.GenerateKeys()
+	cluster.Nodes = make([]Node, options.NodeCount)
+	cluster.deriveNodes()
+	return cluster
+}
+
+// deriveNodes computes all fields of Nodes but PID from Options, so that a cluster's directory
+// can be moved or copied.
+func (c *Cluster) deriveNodes() {
+	options := &c.Options
+	for index := range c.Nodes {
+		name := fmt.Sprintf("node-%d", index)
+		derived := Node{
+			PID:        c.Nodes[index].PID,
+			Address:    formatAddress(options.BasePort + 2*index),
+			S3Endpoint: "http://" + formatAddress(options.BasePort+2*index+1),
+			Directory:  filepath.Join(options.Directory, name),
+			LogFile:    filepath.Join(options.Directory, "logs", name+".log"),
+		}
+		if options.IsProfiled {
+			derived.PprofAddress = formatAddress(options.BasePort + 2*len(c.Nodes) + index)
+		}
+		capacityDirectory := filepath.Join(derived.Directory, "capacity")
+		if options.CapacityDirectory != "" {
+			capacityDirectory = filepath.Join(options.CapacityDirectory, name)
+		}
+		for disk := range capacityDiskCount {
+			derived.CapacityDevices = append(derived.CapacityDevices, filepath.Join(capacityDirectory, fmt.Sprintf("disk-%d", disk), "chunks"))
+		}
+		c.Nodes[index] = derived
+	}
+}
+
+// Load reads directory/cluster.json. The error matches fs.ErrNotExist if there is no cluster.
+func Load(directory string) (*Cluster, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, "cluster.json")
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no cluster (cluster.json: %w); create one with `stripeseal cluster up`", directory, fs.ErrNotExist)
+	} else if err != nil {
+		return nil, err
+	}
+	var cluster Cluster
+	if err := json.Unmarshal(content, &cluster); err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	if cluster.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s has format_version %d, but this program supports %d", path, cluster.FormatVersion, formatVersion)
+	}
+	cluster.Options.Directory = directory
+	cluster.deriveNodes()
+	return &cluster, nil
+}
+
+// save replaces cluster.json atomically, with the current process IDs. The caller holds the lock.
+func (c *Cluster) save() error {
+	for index := range c.Nodes {
+		if pid := c.readPID(index); pid != 0 && pid != c.Nodes[index].PID {
+			c.Nodes[index].PID = pid
+		}
+	}
+	content, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	temporary, err := os.CreateTemp(filepath.Join(c.Options.Directory, "run"), "cluster.json.")
+	if err != nil {
+		return err
+	}
+	_, err = temporary.Write(append(content, '\n'))
+	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
+		return err
+	}
+	return os.Rename(temporary.Name(), filepath.Join(c.Options.Directory, "cluster.json"))
+}
+
+func (c *Cluster) getAddresses() []string {
+	addresses := make([]string, len(c.Nodes))
+	for index := range c.Nodes {
+		addresses[index] = c.Nodes[index].Address
+	}
+	return addresses
+}
+
+// GetClientConfig returns the addresses and the credential of the cluster.
+func (c *Cluster) GetClientConfig() client.Config {
+	return client.Config{Addresses: c.getAddresses(), AccessKey: c.AccessKey, SecretKey: c.SecretKey}
+}
+
+func (c *Cluster) openEndpoint() (*rpc.Endpoint, error) {
+	return rpc.NewEndpoint(rpc.Config{AccessKey: c.AccessKey, SecretKey: c.SecretKey})
+}
+
+// GetStatus asks the nodes for their status. If none answers, the health is unavailable.
+func (c *Cluster) GetStatus(ctx context.Context) (*status.Status, error) {
+	endpoint, err := c.openEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	defer endpoint.Close()
+	return status.Collect(ctx, sched.Real{}, endpoint, c.getAddresses()), nil
+}
+
+func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
+	options, member := &c.Options, &c.Nodes[index]
+	nodeCount := len(c.Nodes)
+	config := node.FileConfig{
+		ClusterID:    c.ClusterID,
+		NodeSecret:   c.NodeSecret,
+		Seeds:        c.getAddresses()[:min(nodeCount, maxSeedCount)],
+		Address:      member.Address,
+		S3Address:    formatAddress(options.BasePort + 2*index + 1),
+		PprofAddress: member.PprofAddress,
+		Directory:    member.Directory,
+		JournalSize:  bytesize.Size(options.JournalSize),
+		CacheSize:    bytesize.Size(options.CacheSize),
+		MemTableSize: bytesize.Size(min(max(1<<30/nodeCount>>20, 4), 32) << 20),
+		HeapHeadroom: bytesize.Size(min(max(3<<30/nodeCount>>20, 16), 256) << 20),
+		CPUCount:     min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount)),
+		IsThrottled:  options.IsThrottled,
+		IsVolatile:   options.IsVolatile,
+	}
+	for _, path := range member.CapacityDevices {
+		config.CapacityDisks = append(config.CapacityDisks, node.DiskFileConfig{Path: path, Size: bytesize.Size(options.CapacitySize / capacityDiskCount), MayFormat: true})
+	}
+	return config
+}

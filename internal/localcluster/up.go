@@ -1,0 +1,196 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"stripeseal/internal/control"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
+)
+
+const (
+	serveTimeout = 2 * time.Minute
+	// redundancyTimeout is how long Up waits for full redundancy once every shard serves.
+	redundancyTimeout = 5 * time.Second
+	statusInterval    = 100 * time.Millisecond
+)
+
+// Up creates the cluster in options.Directory or loads it, starts every stopped node, and returns
+// once every shard serves. After an error it stops the nodes that it has started.
+func Up(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.resolvePaths(); err != nil {
+		return nil, err
+	}
+	cluster, err := loadOrCreate(options)
+	if err != nil {
+		return nil, err
+	}
+	cluster.Options.Executable = options.Executable
+	startup := &startup{cluster: cluster}
+	if err := startup.run(ctx); err != nil {
+		return nil, errors.Join(err, cluster.stopNodes(startup.started))
+	}
+	return cluster, nil
+}
+
+func loadOrCreate(options Options) (*Cluster, error) {
+	cluster, err := Load(options.Directory)
+	if err == nil {
+		return cluster, options.checkConflicts(cluster.Options)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	options.applyDefaults()
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	if options.BasePort == 0 {
+		options.BasePort, err = findFreePorts(options.getPortCount())
+	} else {
+		err = checkPorts(options.BasePort, options.getPortCount())
+	}
+	if err != nil {
+		return nil, err
+	}
+	cluster = newCluster(options)
+	if err := cluster.buildNodeConfig(0).Validate(); err != nil {
+		return nil, err
+	}
+	for _, member := range cluster.Nodes {
+		for _, path := range append([]string{member.Directory}, member.CapacityDevices...) {
+			if _, err := os.Lstat(path); err == nil {
+				return nil, fmt.Errorf("%s exists, but %s has no cluster.json; remove it or use another directory", path, options.Directory)
+			}
+		}
+	}
+	lock, err := lockCluster(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if _, err := Load(options.Directory); err == nil {
+		return nil, fmt.Errorf("another process is creating a cluster in %s", options.Directory)
+	}
+	return cluster, cluster.save()
+}
+
+func checkPorts(firstPort, count int) error {
+	for port := firstPort; port < firstPort+count; port++ {
+		listener, err := net.Listen("tcp", formatAddress(port))
+		if err != nil {
+			return fmt.Errorf("ports %d to %d, which follow from --base-port, must be free: %w", firstPort, firstPort+count-1, err)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+// findFreePorts returns the first of count free ports. They are below the ephemeral range, so no
+// outgoing connection takes the port of a stopped node.
+func findFreePorts(count int) (int, error) {
+	const firstPort, endPort, attemptCount = 10000, 20000, 100
+	for range attemptCount {
+		if port := firstPort + rand.IntN(endPort-firstPort-count); checkPorts(port, count) == nil {
+			return port, nil
+		}
+	}
+	return 0, fmt.Errorf("found no %d consecutive free ports in %d to %d; pass --base-port", count, firstPort, endPort)
+}
+
+// startup is the state of one call of Up.
+type startup struct {
+	cluster *Cluster
+	started []int
+}
+
+func (s *startup) run(ctx context.Context) error {
+	cluster := s.cluster
+	if cluster.IsInitialized && !slices.ContainsFunc(cluster.Nodes, func(member Node) bool {
+		_, err := os.Stat(member.Directory)
+		return err == nil
+	}) {
+		return fmt.Errorf("the directories of all nodes are gone; remove %s to create a new cluster", cluster.Options.Directory)
+	}
+	if err := s.startStoppedNodes(ctx); err != nil {
+		return err
+	}
+	if !cluster.IsInitialized {
+		if err := cluster.initialize(ctx); err != nil {
+			return err
+		}
+	}
+	return s.waitUntilServing(ctx)
+}
+
+// startStoppedNodes starts each node at most once. It is called repeatedly, because a node that
+// was killed just before Up still counts as running at first.
+func (s *startup) startStoppedNodes(ctx context.Context) error {
+	stopped := s.cluster.listNodes(false)
+	if len(stopped) == 0 {
+		return nil
+	}
+	for _, index := range stopped {
+		if slices.Contains(s.started, index) {
+			return s.cluster.describeExit(index)
+		}
+	}
+	s.started = append(s.started, stopped...)
+	return s.cluster.startNodes(ctx, stopped)
+}
+
+func (c *Cluster) initialize(ctx context.Context) error {
+	endpoint, err := rpc.NewEndpoint(rpc.Config{NodeSecret: c.NodeSecret})
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	if _, err := control.Bootstrap(ctx, sched.Real{}, endpoint, control.BootstrapOptions{
+		Addresses: c.getAddresses(), ClusterID: c.ClusterID, ShardCount: c.Options.ShardCount,
+		Settings: c.Options.getSettings(), AccessKey: c.AccessKey, SecretKey: c.SecretKey,
+	}); err != nil {
+		return err
+	}
+	lock, err := lockCluster(c.Options.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	c.IsInitialized = true
+	return c.save()
+}
+
+func (s *startup) waitUntilServing(ctx context.Context) error {
+	endpoint, err := s.cluster.openEndpoint()
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	deadline := time.Now().Add(serveTimeout)
+	for ; ctx.Err() == nil; time.Sleep(statusInterval) {
+		current := status.Collect(ctx, sched.Real{}, endpoint, s.cluster.getAddresses())
+		if err := s.startStoppedNodes(ctx); err != nil {
+			return err
+		}
+		isServing := current.Health != status.HealthUnavailable && current.ControlLeader != 0
+		isExpired := time.Now().After(deadline)
+		switch {
+		case current.Health == status.HealthOK || (isServing && isExpired):
+			return nil
+		case isExpired && time.Since(deadline) > redundancyTimeout:
+			return fmt.Errorf("the cluster does not serve: %s; see the logs in %s/logs", strings.Join(current.Problems, "; "), s.cluster.Options.Directory)
+		case isServing && time.Until(deadline) > redundancyTimeout:
+			deadline = time.Now().Add(redundancyTimeout)
+		}
+	}
+	return ctx.Err()
+}
