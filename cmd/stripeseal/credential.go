@@ -1,0 +1,76 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+)
+
+type credentialCommand struct {
+	Create credentialCreateCommand `cmd:"" help:"Generate a credential and print its keys."`
+	List   credentialListCommand   `cmd:"" help:"List the credentials, without their secret keys."`
+	Revoke credentialRevokeCommand `cmd:"" help:"Revoke a credential."`
+}
+
+// printKeys prints the lines of an environment file.
+func printKeys(accessKey, secretKey string) {
+	fmt.Printf("%s=%s\n%s=%s\n", accessKeyVariable, accessKey, secretKeyVariable, secretKey)
+}
+
+type credentialCreateCommand struct {
+	connectionFlags
+	Verbs  []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, delete, admin."`
+	Bucket string            `help:"Limit the credential to one bucket."`
+	Prefix string            `help:"Limit the credential to the keys with this prefix."`
+}
+
+func (c *credentialCreateCommand) Run(ctx context.Context) error {
+	accessKey, secretKey := control.GenerateKeys()
+	credential := clustermap.Credential{SecretKey: secretKey, Verbs: c.Verbs, Bucket: c.Bucket, Prefix: c.Prefix}
+	if _, err := c.administer(ctx, control.AdminRequest{Action: control.CreateCredential, AccessKey: accessKey, Credential: credential}); err != nil {
+		return err
+	}
+	printKeys(accessKey, secretKey)
+	return nil
+}
+
+type credentialListCommand struct{ connectionFlags }
+
+func (c *credentialListCommand) Run(ctx context.Context) error {
+	response, err := c.administer(ctx, control.AdminRequest{Action: control.ListCredentials})
+	if err != nil {
+		return err
+	}
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "ACCESS KEY\tVERBS\tBUCKET\tPREFIX")
+	for _, accessKey := range slices.Sorted(maps.Keys(response.Credentials)) {
+		credential := response.Credentials[accessKey]
+		var verbs []string
+		for _, verb := range credential.Verbs {
+			verbs = append(verbs, string(verb))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", accessKey, strings.Join(verbs, ","), cmp.Or(credential.Bucket, "*"), credential.Prefix+"*")
+	}
+	return table.Flush()
+}
+
+type credentialRevokeCommand struct {
+	connectionFlags
+	AccessKey string `arg:"" help:"Access key of the credential."`
+}
+
+func (c *credentialRevokeCommand) Run(ctx context.Context) error {
+	if _, err := c.administer(ctx, control.AdminRequest{Action: control.RevokeCredential, AccessKey: c.AccessKey}); err != nil {
+		return err
+	}
+	fmt.Printf("Credential %s is revoked.\n", c.AccessKey)
+	return nil
+}

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"strings"
+
+	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
+)
+
+type statusCommand struct {
+	connectionFlags
+	JSON bool `name:"json" help:"Print JSON, with the counters of every node and device."`
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	current, err := c.getStatus(ctx)
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		encoder := json.NewEncoder(os.Stdout)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(current)
+	}
+	return current.PrintSummary(os.Stdout)
+}
+
+type wearCommand struct{ connectionFlags }
+
+func (c *wearCommand) Run(ctx context.Context) error {
+	current, err := c.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return current.PrintWear(os.Stdout)
+}
+
+func (f *connectionFlags) getStatus(ctx context.Context) (*status.Status, error) {
+	endpoint, addresses, err := f.openEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	defer endpoint.Close()
+	current := status.Collect(ctx, sched.Real{}, endpoint, addresses)
+	// The credential in cluster.json is rejected only by nodes that have not joined yet.
+	if current.IsDenied && f.Directory == "" {
+		return nil, errors.New(strings.Join(current.Problems, "; "))
+	}
+	return current, ctx.Err()
+}
