@@ -35,9 +35,16 @@ A hand-written HTTP parser could save at most the 9% that fasthttp spends on par
 - **A refused body is discarded for up to 2 s before the socket closes.** Closing with unread data sends a reset, which
   a client that is still sending reports instead of `EntityTooLarge`.
 - **The caller check polls for `POLLRDHUP`.** A one-byte peek was rejected: under TLS it sees the queued close_notify alert and
-  takes the connection for open.
+  takes the connection for open. With the check disabled, `TestPausedGatewayDropsAbandonedPut` fails: the abandoned put is applied.
 - **A tar upload with a digest is limited to 32 MiB.** A digest at the end of a stream cannot be verified before the first
   batch is stored, and a signed hash that is checked afterwards authenticates nothing.
+
+## On a cluster
+
+`stripeseal bench put|get --s3 --concurrency 512 --duration 8s` on 12 nodes gave 20,485 PUTs and 33,357 GETs a second, with
+588 and 259 us of node CPU each. Other work kept the load average at 64 to 77 on 32 cores, so these are not a measurement of the
+target. In a 3 s profile of one node under GETs, request preparation took 16%, the client's `Get` 15%, the response write 10% and the
+Go scheduler 24%. Preparation thus cost several times more than in the benchmark above; cold caches are a guess that was not tested.
 
 ## What failed
 
