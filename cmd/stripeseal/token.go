@@ -1,0 +1,30 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"stripeseal/internal/s3"
+)
+
+type tokenCommand struct {
+	connectionFlags `embed:""`
+
+	Bucket   string        `arg:"" help:"Bucket that the token can read."`
+	Prefix   string        `arg:"" help:"Key prefix that the token can read."`
+	Lifetime time.Duration `default:"1h" help:"Time until the token expires."`
+}
+
+// Run prints the token as a query parameter. It does not contact the cluster.
+func (c *tokenCommand) Run() error {
+	if c.Lifetime <= 0 {
+		return fmt.Errorf("--lifetime is %v; it must be positive", c.Lifetime)
+	}
+	config, err := c.getClientConfig()
+	if err != nil {
+		return err
+	}
+	token := s3.Token{AccessKey: config.AccessKey, Bucket: c.Bucket, Prefix: c.Prefix, ExpiresAt: time.Now().Add(c.Lifetime)}
+	fmt.Printf("%s=%s\n", s3.TokenParameter, token.Sign(config.SecretKey))
+	return nil
+}
