@@ -1,0 +1,73 @@
+package target
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"stripeseal/client"
+)
+
+// startStatusServer answers each request with the status code that its key names. Key "0" closes
+// the connection without an answer.
+func startStatusServer(t *testing.T, requestCount *atomic.Int64) *httptest.Server {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		requestCount.Add(1)
+		code, _ := strconv.Atoi(path.Base(request.URL.Path))
+		if code == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		writer.WriteHeader(code)
+	}))
+	t.Cleanup(server.Close)
+	return server
+}
+
+func putKey(t *testing.T, store *S3, key string) error {
+	errs := make([]error, 1)
+	store.PutTiles(t.Context(), []client.Tile{{Key: key, Data: []byte("tile")}}, false, errs)
+	return errs[0]
+}
+
+func TestS3ClassifiesFailuresWithoutRetrying(t *testing.T) {
+	var requestCount atomic.Int64
+	store, err := NewS3(S3Config{Endpoints: []string{startStatusServer(t, &requestCount).URL}, Bucket: "bucket"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for key, expected := range map[string]error{
+		"200": nil, "403": client.ErrDenied, "404": client.ErrNotFound, "503": client.ErrRefused, "500": errServerFailed, "0": ErrConnectionFailed,
+	} {
+		requestCount.Store(0)
+		if err := putKey(t, store, key); !errors.Is(err, expected) || requestCount.Load() != 1 {
+			t.Errorf("status %s: error %v after %d requests, expected %v after 1", key, err, requestCount.Load(), expected)
+		}
+	}
+}
+
+func TestS3SkipsAStoppedEndpoint(t *testing.T) {
+	var requestCount atomic.Int64
+	running, stopped := startStatusServer(t, &requestCount), startStatusServer(t, &requestCount)
+	stopped.Close()
+	store, err := NewS3(S3Config{Endpoints: []string{running.URL, stopped.URL}, Bucket: "bucket"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 4 {
+		if err := putKey(t, store, "200"); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestS3RefusesInvalidEndpoints(t *testing.T) {
+	for _, endpoint := range []string{"", "127.0.0.1:80", "ftp://127.0.0.1", "http://127.0.0.1/bucket", "http://:80"} {
+		if _, err := NewS3(S3Config{Endpoints: []string{endpoint}}); err == nil {
+			t.Errorf("endpoint %q was accepted", endpoint)
+		}
+	}
+}
