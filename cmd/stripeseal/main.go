@@ -13,12 +13,19 @@ import (
 // commandLine lists the commands. A Run method may take a context.Context, which is canceled by
 // the first SIGINT or SIGTERM. Size flags have the type bytesize.Size.
 type commandLine struct {
+	Demo       demoCommand       `cmd:"" help:"Start a temporary cluster, store slides, kill two nodes and verify every tile."`
 	Cluster    clusterCommand    `cmd:"" help:"Run a cluster on this machine."`
 	Status     statusCommand     `cmd:"" help:"Show the cluster's health and counters."`
 	Wear       wearCommand       `cmd:"" help:"Show the bytes written to and read from each drive."`
+	Import     importCommand     `cmd:"" help:"Copy a directory tree into a bucket."`
+	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
+	Delete     deleteCommand     `cmd:"" help:"Delete every tile with a key prefix."`
+	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
+	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run one node, or drain or remove one."`
 	Init       initCommand       `cmd:"" help:"Create a cluster from running, empty nodes."`
 	Credential credentialCommand `cmd:"" help:"Create, list and revoke credentials."`
+	Token      tokenCommand      `cmd:"" help:"Print a token that lets a viewer read one prefix."`
 }
 
 func main() {

@@ -1,0 +1,20 @@
+package main
+
+import (
+	"context"
+
+	"stripeseal/client"
+	"stripeseal/internal/transfer"
+)
+
+type exportCommand struct {
+	connectionFlags
+	Source          transfer.Location `arg:"" name:"bucket[/prefix]" help:"Tiles to copy: the whole bucket, or the keys that start with PREFIX/."`
+	OutputDirectory string            `arg:"" name:"directory" help:"Destination. It is created if needed, and existing files are replaced."`
+}
+
+func (c *exportCommand) Run(ctx context.Context) error {
+	return c.runTransfer(ctx, "exported", func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
+		return transfer.Export(ctx, connection, c.Source, c.OutputDirectory, observer)
+	})
+}
