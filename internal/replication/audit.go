@@ -190,8 +190,9 @@ func (a *audit) queryHolders(references []PayloadRef) []memberSet {
 	a.answering = slices.DeleteFunc(a.answering, func(memberIndex int) bool {
 		response := responses[memberIndex]
 		if len(response) != 1+len(references) {
-			a.assumedCount++
-			a.isIncomplete = true
+			if a.isIncomplete = true; !a.state.isForced {
+				a.assumedCount++
+			}
 			return true
 		}
 		a.isIncomplete = a.isIncomplete || response[0] == 0

@@ -21,8 +21,6 @@ const (
 	laggingLogFactor    = 16
 	appliedPollInterval = 10 * time.Millisecond
 	eraseApplyTimeout   = 5 * time.Second
-	// storeCallTimeout is for calls that flush or compact the store.
-	storeCallTimeout = 10 * time.Minute
 )
 
 var errNotApplied = errors.New("replica has not applied the index")

@@ -22,8 +22,6 @@ const (
 	slowFollowerTicks = 20
 	// maxMessageSize applies unless a single entry with its payload is larger.
 	maxMessageSize = 4 << 20
-	// abstainTicks is how long a leader that cannot replicate its log lets others campaign.
-	abstainTicks = 20
 )
 
 // latencyEstimate is a smoothed mean and deviation, as in TCP. The zero value has no sample.
@@ -261,9 +259,7 @@ func (r *replica) startTailLoad(reference PayloadRef) {
 				return
 			}
 			if err != nil && reference.Index > r.commit {
-				r.logger.Warn("stepping down without the payload of an uncommitted entry", "index", reference.Index)
-				r.election.abstainTick = r.host.tick.Load() + abstainTicks
-				r.stepDown()
+				r.abstainFromLeading("the payload of an uncommitted entry is unavailable")
 				return
 			}
 			if reference.Index > r.commit {

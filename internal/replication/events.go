@@ -22,8 +22,13 @@ const (
 	// markSaveTicks and markSaveDelay together bound the age of the durable marks.
 	markSaveTicks = 10
 	markSaveDelay = time.Second
-	callTimeout   = 10 * time.Second
 )
+
+var callTimeouts = map[rpc.Method]time.Duration{
+	methodReadPayload: 2 * time.Second, methodCheckRemoval: 2 * time.Second,
+	methodStorePayload: 10 * time.Second, methodQueryHolder: 10 * time.Second,
+	methodSnapshot: time.Minute, methodErase: 10 * time.Minute,
+}
 
 var errReplicaMissing = errors.New("node does not have the replica")
 
@@ -93,12 +98,8 @@ func (h *Host) registerHandler(method rpc.Method, handler func(replicaKey, *wire
 
 // callPeer is the counterpart of registerHandler. The peer may be this node.
 func (h *Host) callPeer(p *peer, method rpc.Method, key replicaKey, body ...[]byte) ([]byte, error) {
-	timeout := callTimeout
-	if method == methodErase || method == methodSnapshot {
-		timeout = storeCallTimeout
-	}
 	body = append([][]byte{key.appendTo([]byte{formatVersion})}, body...)
-	return h.config.Transport.Call(context.Background(), p.getAddress(), method, timeout, body...)
+	return h.config.Transport.Call(context.Background(), p.getAddress(), method, callTimeouts[method], body...)
 }
 
 // runTicker polls the replicas at every tick, and whenever liveness or the map has changed.

@@ -20,6 +20,8 @@ const (
 	probingStallTicks = 2
 	// caughtUpTicks is how far a follower may lag and still count as caught up.
 	caughtUpTicks = 5
+	// abstainTicks is how long a leader that cannot serve lets others campaign.
+	abstainTicks = 20
 )
 
 // admission is a proposal that is not applied yet.
@@ -31,8 +33,7 @@ type admission struct {
 
 // leaderState exists for one term of leadership.
 type leaderState struct {
-	term      uint64
-	startTick int64
+	term uint64
 	// followers is in memberTable.followerOrder.
 	followers  []*follower
 	admissions []admission
@@ -48,7 +49,7 @@ type leaderState struct {
 
 func (r *replica) beginLeadership() {
 	r.logger.Debug("started leading", "term", r.term)
-	r.leader = &leaderState{term: r.term, startTick: r.host.tick.Load()}
+	r.leader = &leaderState{term: r.term}
 	for index := range r.leader.recentCommits {
 		r.leader.recentCommits[index] = r.commit
 	}
@@ -74,6 +75,13 @@ func (r *replica) endLeadership() {
 func (r *replica) stepDown() {
 	r.stepLocal(raftpb.MsgCheckQuorum, 0)
 	r.stepLocal(raftpb.MsgCheckQuorum, 0)
+}
+
+// abstainFromLeading steps down and lets the other voters campaign first.
+func (r *replica) abstainFromLeading(reason string) {
+	r.logger.Warn("stepping down", "term", r.term, "reason", reason)
+	r.election.abstainTick = r.host.tick.Load() + abstainTicks
+	r.stepDown()
 }
 
 // isServing reports whether the replica leads and has applied all entries of earlier terms.
@@ -185,6 +193,10 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 		l.recentCommits[0] = r.commit
 		r.measureSyncLag(tick)
 	}
+	if l.transfer.slowSyncCount >= slowSyncTicks && !r.isServing() && r.log.getTerm(r.commit) == r.term {
+		r.abstainFromLeading("the SSD has not synced an entry that the followers have committed")
+		return
+	}
 	for _, f := range l.followers {
 		r.sendCommitted(f)
 		r.sendMessage(message{kind: kindClaim, to: f.id, term: r.term, commit: min(f.match, r.commit)})
@@ -204,8 +216,11 @@ func (r *replica) probeIfStalled(f *follower, tick int64) {
 		f.progressTick = tick
 	}
 	if stalledTicks := tick - f.progressTick; stalledTicks >= stallTicks || f.isProbing && stalledTicks >= probingStallTicks {
+		// Only this one append bypasses the queue, or a stalled standby would get every payload.
+		wasProbing := f.isProbing
 		f.progressTick, f.isProbing = tick, true
 		r.stepRaft((&message{from: f.id, term: r.term}).convertToRaft(raftpb.MsgHeartbeatResp))
+		f.isProbing = wasProbing
 		r.startSnapshotIfBehindLog(f)
 	}
 }

@@ -50,12 +50,6 @@ type groupHistory struct {
 	leadingTerm uint64
 }
 
-func (h *groupHistory) getState() (entryCount int, leadingTerm uint64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return len(h.digests), h.leadingTerm
-}
-
 func (h *groupHistory) recordDigest(entryCount int, digest uint32) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -180,10 +174,10 @@ func (m *testMachine) StopLeading() {
 
 func (m *testMachine) Close() { m.application.machines.set(m.shard.ID, nil) }
 
-func (m *testMachine) getState() (term uint64, entryCount int, retained []PayloadRef) {
+func (m *testMachine) getState() (term uint64, retained []PayloadRef) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.term, m.entryCount, m.retained
+	return m.term, m.retained
 }
 
 var errUnknownOutcome = errors.New("outcome is unknown")

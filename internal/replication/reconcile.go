@@ -168,7 +168,10 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 			plan.caughtUp |= 1 << f.memberIndex
 		}
 	}
-	if r.applied.index < l.pendingConfigIndex {
+	if l.transfer.slowSyncCount >= slowSyncTicks {
+		r.startTransfer(plan.placement, tick)
+	}
+	if l.transfer.target != nil || r.applied.index < l.pendingConfigIndex {
 		return
 	}
 	switch change, replaced := plan.planChange(); {
@@ -176,8 +179,6 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 		r.startTransfer(plan.placement, tick)
 	case change != nil:
 		r.proposeChange(change)
-	case l.transfer.slowSyncCount >= slowSyncTicks:
-		r.startTransfer(plan.placement, tick)
 	case plan.placement[0] != r.host.config.NodeID:
 		r.startTransfer(plan.placement[:1], tick)
 	}
