@@ -1,0 +1,114 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/simcluster"
+)
+
+func TestInterleavedSlidesExpireWithoutRewrite(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 8, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 512 << 10}}, func(m *model) {
+		slides := [][]client.Tile{m.newSlide("a", 1600), m.newSlide("b", 1600), m.newSlide("c", 1600)}
+		for start := 0; start < 1600; start += 8 {
+			for _, slide := range slides {
+				m.put(slide[start : start+8]...)
+			}
+		}
+		m.deletePrefix("b/")
+		current := m.waitUntilReclaimed(time.Minute)
+		if current.CapacityBytesWritten["compaction"] > 0 || current.DeadBytes > current.LiveBytes/50 {
+			m.Fatalf("expiry left %d dead bytes and wrote %d", current.DeadBytes, current.CapacityBytesWritten["compaction"])
+		}
+		m.verify()
+	})
+}
+
+func TestRandomDeletesAreReclaimedAcrossRestarts(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 12}, func(m *model) {
+		m.put(m.newSlide("a", 3000)...)
+		m.deleteKeys(m.chooseKeys(0.7))
+		m.restartAll()
+		if current := m.waitUntilReclaimed(time.Minute); current.DeadBytes > current.LiveBytes/10 || current.CapacityAmplification > 2 {
+			m.Fatalf("%d dead bytes remain at %.2fx", current.DeadBytes, current.CapacityAmplification)
+		}
+		m.restartAll()
+		m.verify()
+	})
+}
+
+func TestOverwritesRaceWithSealsAndCompaction(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 256 << 10}}, func(m *model) {
+		m.put(m.newSlide("a", 1500)...)
+		keys := m.listKeys("")
+		for range 7500 {
+			m.put(m.newTile(keys[m.random.IntN(len(keys))], 200+m.random.IntN(11800)))
+			m.Sleep(5 * time.Millisecond)
+		}
+		if current := m.verify(); current.CapacityAmplification > 2 || current.CapacityBytesWritten["compaction"] == 0 {
+			m.Fatalf("amplification is %.2fx with %d bytes of compaction", current.CapacityAmplification, current.CapacityBytesWritten["compaction"])
+		}
+	})
+}
+
+func TestEmptiedPrefixIsListedAgainAfterAPut(t *testing.T) {
+	runModel(t, simcluster.Options{ShardCount: 4}, func(m *model) {
+		for round := range 40 {
+			key := fmt.Sprintf("study/%d", round)
+			m.put(m.newTile(key, 10))
+			m.verify()
+			m.deleteKeys([]string{key})
+			m.Sleep(4900*time.Millisecond + time.Duration(m.random.IntN(700))*time.Millisecond)
+		}
+	})
+}
+
+// requireErased fails if a device of a running machine holds the start of any of the contents.
+func (m *model) requireErased(contents [][]byte) {
+	m.T.Helper()
+	for _, machine := range m.Machines {
+		for _, content := range contents {
+			if found := slices.Concat(machine.SSD.FindBytes(content[:32]), machine.CapacityDisk.FindBytes(content[:32])); machine.IsRunning() && len(found) > 0 {
+				m.Fatalf("%s still has a purged tile at %v", machine.Address, found)
+			}
+		}
+	}
+}
+
+// deleteSample deletes every nth key, and returns the deleted contents.
+func (m *model) deleteSample(prefix string, n int) (contents [][]byte) {
+	var keys []string
+	for index, key := range m.listKeys(prefix) {
+		if index%n == 0 {
+			keys, contents = append(keys, key), append(contents, m.tiles[key])
+		}
+	}
+	m.deleteKeys(keys)
+	return contents
+}
+
+func TestPurgeErasesDeletedTiles(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 9}, func(m *model) {
+		m.put(slices.Concat(m.newSlide("study/a", 400), m.newSlide("other", 400), m.newSlide("study/b", 30))...)
+		m.Sleep(time.Second)
+		m.Machines[3].Kill()
+		contents := m.deleteSample("study/", 20)
+		result, err := m.client.Purge(background, simcluster.Bucket, "study/")
+		if m.Require(err); !slices.Equal(result.PendingNodes, []int{4}) {
+			m.Fatalf("pending nodes are %v, expected [4]", result.PendingNodes)
+		}
+		m.requireErased(contents)
+		m.Machines[3].Start()
+		m.WaitUntilHealthy()
+		result, err = m.client.Purge(background, simcluster.Bucket, "study/")
+		if m.Require(err); len(result.PendingNodes) > 0 {
+			m.Fatalf("pending nodes are %v, expected none", result.PendingNodes)
+		}
+		m.requireErased(contents)
+		m.verify()
+	})
+}

@@ -1,0 +1,123 @@
+package shard_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+func TestSealedTilesSurviveRestartAndTwoLosses(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 12}, func(m *model) {
+		m.put(m.newSlide("a", 1500)...)
+		m.put(m.newSlide("b", 500)...)
+		m.put(m.newTile("empty", 0), m.newTile("largest", 128<<10))
+		m.Sleep(2 * time.Second)
+		if current := m.verify(); current.StagedBytes > current.LiveBytes/10 {
+			m.Fatalf("%d of %d bytes are still staged", current.StagedBytes, current.LiveBytes)
+		}
+		m.restartAll()
+		m.verify()
+		for _, index := range []int{0, 2} {
+			m.Machines[index].Destroy()
+			m.Machines[index+1].Destroy()
+			m.verify()
+			m.WaitUntilHealthy()
+		}
+		m.Machines[4].Destroy()
+		m.Machines[9].Destroy()
+		m.verify()
+	})
+}
+
+func TestNothingSealsOnATimer(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 24, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 128 << 10}}, func(m *model) {
+		tiles := m.newSlide("trickle", 1200)
+		m.put(tiles[:250]...)
+		m.Sleep(2 * time.Minute)
+		if current := m.verify(); current.SegmentCount != 0 {
+			m.Fatalf("%d segments were sealed from %d bytes", current.SegmentCount, current.LiveBytes)
+		}
+		for start := 250; start < len(tiles); start += 50 {
+			m.put(tiles[start : start+50]...)
+			m.Sleep(2 * time.Second)
+		}
+		if current := m.verify(); current.SegmentCount < 3 || current.CapacityAmplification > 1.25 {
+			m.Fatalf("%d segments cost %.3fx, expected at least 3 and at most 1.25x", current.SegmentCount, current.CapacityAmplification)
+		}
+	})
+}
+
+func TestDirectSealSkipsTheJournal(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 12, Settings: clustermap.Settings{ChunkSize: 256 << 10}}, func(m *model) {
+		tiles := m.newSlide("direct", 2000)
+		tiles = append(tiles, m.newTile(tiles[3].Key, 999), m.newTile("direct/12/empty", 0))
+		m.recordPuts(tiles, m.client.Upload(background, simcluster.Bucket, tiles))
+		if current := m.verify(); current.SSDBytesWritten["journal"] > current.LiveBytes/2 {
+			m.Fatalf("the journals took %d bytes for an upload of %d", current.SSDBytesWritten["journal"], current.LiveBytes)
+		}
+		m.Machines[0].Destroy()
+		m.Machines[1].Destroy()
+		m.verify()
+	})
+}
+
+func TestSparsePayloadsDoNotPinTheJournal(t *testing.T) {
+	runModel(t, simcluster.Options{ShardCount: 1}, func(m *model) {
+		for index := range 1500 {
+			m.put(m.newTile(fmt.Sprintf("kept/%d", index), 10), m.newTile("kept/overwritten", 120<<10))
+		}
+		m.verify()
+	})
+}
+
+func TestFullClusterRefusesWritesAndRecovers(t *testing.T) {
+	runModel(t, simcluster.Options{CapacitySize: 8 << 20}, func(m *model) {
+		var refusal error
+		for index := 0; refusal == nil; index++ {
+			if index > 1000 {
+				m.Fatalf("%d bytes were accepted", m.getLiveBytes())
+			}
+			for _, added := range m.newSlide(fmt.Sprintf("slide-%d", index), 200) {
+				if _, refusal = m.client.Put(background, simcluster.Bucket, added); refusal != nil {
+					m.recordDeletes([]string{added.Key})
+					break
+				}
+				m.tiles[added.Key] = added.Data
+			}
+		}
+		if !errors.Is(refusal, client.ErrFull) {
+			m.Fatalf("the refusal is %v, expected ErrFull", refusal)
+		}
+		m.restartAll()
+		m.verify()
+		m.deleteKeys(m.chooseKeys(0.7))
+		m.waitUntilReclaimed(2 * time.Minute)
+		m.Sleep(6 * time.Second)
+		m.put(m.newSlide("after", 1000)...)
+		m.verify()
+	})
+}
+
+func TestDrainedNodesCanBeDestroyed(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 10}, func(m *model) {
+		m.put(m.newSlide("a", 1000)...)
+		for index := range 3 {
+			_, err := m.Administer(control.AdminRequest{Action: control.DrainNode, Node: clustermap.NodeID(index + 1)})
+			m.Require(err)
+		}
+		m.WaitForStatus("three drained nodes", 2*time.Minute, func(current *status.Status) bool {
+			return current.Nodes[0].IsDrained && current.Nodes[1].IsDrained && current.Nodes[2].IsDrained && current.Health == status.HealthOK
+		})
+		for _, machine := range m.Machines[:5] {
+			machine.Destroy()
+		}
+		m.verify()
+	})
+}

@@ -1,0 +1,77 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+func (m *model) newFlatTiles(count int) []client.Tile {
+	tiles := make([]client.Tile, count)
+	for index := range tiles {
+		tiles[index] = m.newTile(fmt.Sprintf("tiles/%016x", m.random.Uint64()), 200+m.random.IntN(4000))
+	}
+	return tiles
+}
+
+func (m *model) waitForShardCount(count int) *status.Status {
+	m.T.Helper()
+	return m.WaitForStatus(fmt.Sprintf("%d healthy shards", count), time.Minute, func(current *status.Status) bool {
+		return current.ShardCount >= count && current.Health == status.HealthOK
+	})
+}
+
+func TestSplitBySizeLendsSegments(t *testing.T) {
+	configure := func(config *node.Config) { config.SplitTileCount = 1000 }
+	runModel(t, simcluster.Options{NodeCount: 10, ShardCount: 1, Configure: configure}, func(m *model) {
+		for range 35 {
+			m.put(m.newFlatTiles(100)...)
+			m.Sleep(100 * time.Millisecond)
+		}
+		if current := m.waitForShardCount(4); current.CapacityBytesWritten["compaction"] > 0 {
+			m.Fatalf("splits rewrote %d bytes", current.CapacityBytesWritten["compaction"])
+		}
+		m.verify()
+		m.restartAll()
+		for _, index := range []int{0, 2} {
+			m.Machines[index].Destroy()
+			m.Machines[index+1].Destroy()
+			m.verify()
+			m.Machines[index].Start()
+			m.Machines[index+1].Start()
+			m.WaitUntilHealthy()
+		}
+		contents := m.deleteSample("", 200)
+		_, err := m.client.Purge(background, simcluster.Bucket, "tiles/")
+		m.Require(err)
+		m.requireErased(contents)
+		m.verify()
+		m.deletePrefix("tiles/")
+		if current := m.waitUntilReclaimed(time.Minute); current.SegmentCount > 0 {
+			m.Fatalf("%d segments remain", current.SegmentCount)
+		}
+		m.verify()
+	})
+}
+
+func TestSplitByLoadNeedsASteadyKeyRange(t *testing.T) {
+	configure := func(config *node.Config) { config.SplitLoad = 2000 }
+	runModel(t, simcluster.Options{ShardCount: 1, Configure: configure}, func(m *model) {
+		for index := range 8000 {
+			m.put(m.newTile(fmt.Sprintf("ascending/k%06d", index), 100))
+		}
+		if current := m.verify(); current.ShardCount != 1 {
+			m.Fatalf("ascending keys made %d shards", current.ShardCount)
+		}
+		for deadline := m.World.Now() + 8*time.Second; m.World.Now() < deadline; m.Sleep(20 * time.Millisecond) {
+			m.put(m.newFlatTiles(16)...)
+		}
+		m.waitForShardCount(2)
+		m.verify()
+	})
+}
