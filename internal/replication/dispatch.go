@@ -125,17 +125,19 @@ func (r *replica) selectActiveFollowers(size int, limit int64) bool {
 	return hasRoom
 }
 
+// getHedgeDelay follows the slower active follower, but only up to a multiple of the faster one's
+// timeout, so that jitter causes no hedges and one slow SSD does.
 func (r *replica) getHedgeDelay() time.Duration {
-	delay := sched.Forever
+	shortest, longest := sched.Forever, time.Duration(0)
 	for _, f := range r.leader.followers {
 		if f.isActive && f.latency.mean > 0 {
-			delay = min(delay, f.latency.getTimeout())
+			shortest, longest = min(shortest, f.latency.getTimeout()), max(longest, f.latency.getTimeout())
 		}
 	}
-	if delay == sched.Forever {
+	if longest == 0 {
 		return minSwapLag
 	}
-	return min(max(delay, minHedgeDelay), maxHedgeDelay)
+	return min(max(min(longest, 3*shortest), minHedgeDelay), maxHedgeDelay)
 }
 
 // dispatchAppends sends what must not wait for the next tick.

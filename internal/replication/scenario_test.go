@@ -331,17 +331,38 @@ func TestCopiesAreRestoredAfterRepairDelay(t *testing.T) {
 	})
 }
 
-func TestRemovedReplicaKeepsLastCopy(t *testing.T) {
+func TestRemovedReplicasKeepPayloadsUntilRestored(t *testing.T) {
 	runCluster(t, 1, clusterOptions{nodeCount: 8, groupCount: 1}, func(c *testCluster) {
 		c.commitPuts(0, 20, 1000)
-		for _, index := range []int{1, 2} {
-			c.wipeNode(c.nodes[index])
+		for _, holder := range c.nodes[:3] {
+			holder.disk.InjectError(device.OperationRead, errors.New("injected read error"))
 		}
 		c.changePlacement(0, []clustermap.NodeID{4, 5, 6, 7, 8})
 		c.publishMap(c.nodes...)
-		c.startStoppedNodes()
+		c.sleepFor(15 * time.Second)
+		if status := c.findLeader(0).getMachine(0).replica.GetStatus(); status.Voters[0] != 4 || status.MinPayloadCopies != 0 {
+			t.Fatalf("status is %+v; expected new voters without copies", status)
+		}
+		c.healFaults()
 		c.waitForConvergence()
 		c.readAllPayloads()
+	})
+}
+
+func TestReleaseWaitsForDurableCommit(t *testing.T) {
+	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1}, func(c *testCluster) {
+		c.commitPuts(0, 1, 1000)
+		reference := c.nodes[0].getMachine(0).retained[0]
+		if err := c.commitProposal(0, newSeal(reference.Index)); err != nil {
+			t.Fatal(err)
+		}
+		if count := c.countCopies(0, reference); count != 3 {
+			t.Errorf("%d copies before any journal has the seal's commit; expected 3", count)
+		}
+		c.sleepFor(500 * time.Millisecond)
+		if count := c.countCopies(0, reference); count != 0 {
+			t.Errorf("%d copies remain 500 ms after the seal", count)
+		}
 	})
 }
 
