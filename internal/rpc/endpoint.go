@@ -34,13 +34,16 @@ type Config struct {
 	// AdvertisedAddress is the endpoint's address in calls. The default is the listener's.
 	AdvertisedAddress string
 	NodeSecret        string
-	AccessKey         string
-	SecretKey         string
+	// AcceptedNodeSecret, if not empty, also authenticates dialing nodes, during a rotation.
+	AcceptedNodeSecret string
+	AccessKey          string
+	SecretKey          string
 	// LookupSecret returns the secret key of a client. It is called for every request of a client,
 	// so that revocation applies to open connections, and must not block.
 	LookupSecret func(accessKey string) (secretKey string, exists bool)
 	// TLS, if not nil, applies to both accepted and dialed connections. Without it, peers are
-	// authenticated, but traffic is neither encrypted nor protected from modification.
+	// authenticated, but traffic is neither encrypted nor protected from modification. If it has
+	// ClientCAs, a dialing node needs a verified certificate as well as the node secret.
 	TLS    *tls.Config
 	Logger *slog.Logger
 }

@@ -25,7 +25,8 @@ const (
 	methodNodeEcho   = Method(40)
 	methodNodeNotify = Method(41)
 
-	testTimeout = 30 * time.Second
+	testTimeout    = 30 * time.Second
+	testNodeSecret = "node secret"
 )
 
 func echoRequest(request Request) ([][]byte, error) {
@@ -45,7 +46,7 @@ func openEndpoint(t testing.TB, config Config) *Endpoint {
 
 func startNode(t testing.TB, config Config) *Endpoint {
 	t.Helper()
-	config.NodeSecret = "node secret"
+	config.NodeSecret = testNodeSecret
 	if config.ListenAddress == "" {
 		config.ListenAddress = "127.0.0.1:0"
 	}
@@ -383,4 +384,21 @@ func FuzzFrameParserIgnoresReadBoundaries(f *testing.F) {
 			t.Errorf("split reads gave %x and %v, expected %x and %v", split.frames, err, whole.frames, expectedError)
 		}
 	})
+}
+
+func TestNodeNeedsACertificateUnderMutualTLS(t *testing.T) {
+	mutual := newTLSConfig(t)
+	mutual.ClientCAs, mutual.ClientAuth = mutual.RootCAs, tls.VerifyClientCertIfGiven
+	address := startNode(t, Config{TLS: mutual}).GetAddress()
+	anonymous := &tls.Config{RootCAs: mutual.RootCAs}
+	expectCallError(t, openEndpoint(t, Config{NodeSecret: testNodeSecret, TLS: mutual}), address, methodEcho, nil)
+	expectCallError(t, openEndpoint(t, Config{NodeSecret: testNodeSecret, TLS: anonymous}), address, methodEcho, ErrDenied)
+	expectCallError(t, openEndpoint(t, Config{NodeSecret: "other secret", TLS: mutual}), address, methodEcho, ErrDenied)
+}
+
+func TestAcceptedNodeSecretAdmitsBothSecrets(t *testing.T) {
+	address := startNode(t, Config{AcceptedNodeSecret: "next secret"}).GetAddress()
+	for secret, expected := range map[string]error{testNodeSecret: nil, "next secret": nil, "other secret": ErrDenied} {
+		expectCallError(t, openEndpoint(t, Config{NodeSecret: secret}), address, methodEcho, expected)
+	}
 }

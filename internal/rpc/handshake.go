@@ -101,9 +101,9 @@ func authenticateAsDialer(stream net.Conn, accessKey, secret string, onProgress 
 	return nil
 }
 
-// authenticateAsAcceptor returns the dialer's credential. lookupSecret returns an empty secret to
-// reject an access key, or an error to close the connection without a verdict.
-func authenticateAsAcceptor(stream net.Conn, lookupSecret func(accessKey string) (string, error)) (accessKey, secret string, err error) {
+// authenticateAsAcceptor returns the dialer's credential. listSecrets returns the valid secrets of
+// an access key, or an error to close the connection without a verdict. An empty one is not valid.
+func authenticateAsAcceptor(stream net.Conn, listSecrets func(accessKey string) ([]string, error)) (accessKey, secret string, err error) {
 	hello, err := readExactly(stream, helloSize)
 	if err != nil {
 		return "", "", err
@@ -128,13 +128,16 @@ func authenticateAsAcceptor(stream net.Conn, lookupSecret func(accessKey string)
 	if err != nil {
 		return "", "", err
 	}
-	if secret, err = lookupSecret(string(keyBytes)); err != nil {
+	secrets, err := listSecrets(string(keyBytes))
+	if err != nil {
 		return "", "", err
 	}
-	if !hmac.Equal(proof, computeProof(secret, roleDialer, transcript)) || secret == "" {
-		_, err := stream.Write(make([]byte, 1+sha256.Size))
-		return "", "", errors.Join(ErrDenied, err)
+	for _, secret := range secrets {
+		if hmac.Equal(proof, computeProof(secret, roleDialer, transcript)) && secret != "" {
+			_, err = stream.Write(append([]byte{1}, computeProof(secret, roleAcceptor, transcript)...))
+			return string(keyBytes), secret, err
+		}
 	}
-	_, err = stream.Write(append([]byte{1}, computeProof(secret, roleAcceptor, transcript)...))
-	return string(keyBytes), secret, err
+	_, err = stream.Write(make([]byte, 1+sha256.Size))
+	return "", "", errors.Join(ErrDenied, err)
 }

@@ -45,13 +45,16 @@ func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection
 		return nil, err
 	}
 	c := &incomingConnection{endpoint: endpoint, socket: socket}
-	c.accessKey, c.secret, err = authenticateAsAcceptor(socket.getStream(), func(accessKey string) (string, error) {
+	c.accessKey, c.secret, err = authenticateAsAcceptor(socket.getStream(), func(accessKey string) ([]string, error) {
+		if accessKey == "" {
+			return endpoint.listNodeSecrets(session), nil
+		}
 		secret := endpoint.lookupSecret(accessKey)
 		if secret == "" && !endpoint.hasPublicHandler() {
 			// A node that is starting may not have loaded its credentials.
-			return "", errors.New("endpoint does not serve clients yet")
+			return nil, errors.New("endpoint does not serve clients yet")
 		}
-		return secret, nil
+		return []string{secret}, nil
 	})
 	if err != nil {
 		return nil, err
@@ -59,11 +62,16 @@ func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection
 	return c, tcp.SetDeadline(time.Time{})
 }
 
+// listNodeSecrets returns the secrets that the dialer of session may prove in order to act as a node.
+func (e *Endpoint) listNodeSecrets(session *tls.Conn) []string {
+	if session != nil && e.config.TLS.ClientCAs != nil && len(session.ConnectionState().VerifiedChains) == 0 {
+		return nil
+	}
+	return []string{e.config.NodeSecret, e.config.AcceptedNodeSecret}
+}
+
 // lookupSecret returns an empty secret for an unknown accessKey.
 func (e *Endpoint) lookupSecret(accessKey string) string {
-	if accessKey == "" {
-		return e.config.NodeSecret
-	}
 	if e.config.LookupSecret != nil {
 		if secret, exists := e.config.LookupSecret(accessKey); exists {
 			return secret
