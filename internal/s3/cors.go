@@ -86,7 +86,7 @@ func matchesAnyPattern(patterns []string, text string) bool {
 
 // findCORSRules returns the rules of bucket in the cached map.
 func (s *Server) findCORSRules(bucket string) []corsRule {
-	cachedMap := s.config.Maps.GetMap()
+	cachedMap := s.credentials.maps.GetMap()
 	if cachedMap == nil {
 		return nil
 	}

@@ -39,6 +39,7 @@ var (
 	errMethodNotAllowed   = newError(http.StatusMethodNotAllowed, "MethodNotAllowed", "the method is not allowed on this resource")
 	errOutOfScope         = newError(http.StatusForbidden, "AccessDenied", "the request is outside the scope of the credential")
 	errPreconditionFailed = newError(http.StatusPreconditionFailed, "PreconditionFailed", "a precondition does not hold")
+	errStarting           = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the node is starting or has not joined a cluster")
 	errMemoryExhausted    = newError(http.StatusServiceUnavailable, "SlowDown", "the gateway has too many large requests in flight")
 )
 

@@ -26,6 +26,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
 )
 
 // ExtraPathPrefix is the path prefix of Config.ExtraHandler. It is not a valid bucket name.
@@ -63,7 +64,7 @@ type Store interface {
 
 // Config configures a Server. Zero values mean the defaults.
 type Config struct {
-	// Client is a *client.Client.
+	// Client is a *client.Client. If it is nil, S3 requests wait for Server.Attach.
 	Client Store
 	// Maps provides the credentials and the CORS rules.
 	Maps   clustermap.Source
@@ -94,6 +95,9 @@ type Server struct {
 	credentials  credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
+	// attached is set once store and credentials may be used.
+	attached      sched.Event
+	requestCounts requestCounts
 }
 
 // NewServer returns a Server. It starts no background work.
@@ -110,10 +114,11 @@ func NewServer(config Config) *Server {
 	}
 	server := &Server{
 		config:       config,
-		store:        config.Client,
 		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),
 		memory:       semaphore.NewWeighted(cmp.Or(config.MemoryLimit, defaultMemoryLimit)),
-		credentials:  credentialSource{maps: config.Maps},
+	}
+	if config.Client != nil {
+		server.Attach(config.Client, config.Maps)
 	}
 	server.http = &fasthttp.Server{
 		Handler:       server.handleRequest,
@@ -140,6 +145,13 @@ func NewServer(config Config) *Server {
 	return server
 }
 
+// Attach supplies the Client and the Maps that Config lacked. Until then the server answers only
+// under ExtraPathPrefix, and holds other requests for at most Config.Timeout.
+func (s *Server) Attach(store Store, maps clustermap.Source) {
+	s.store, s.credentials.maps = store, maps
+	s.attached.Set()
+}
+
 // Serve serves the connections of a TCP listener until it is closed, and then returns nil.
 func (s *Server) Serve(tcpListener net.Listener) error {
 	return s.http.Serve(&listener{Listener: tcpListener, server: s})
@@ -149,6 +161,7 @@ func (s *Server) Serve(tcpListener net.Listener) error {
 func (s *Server) handleExpect(exchange *fasthttp.RequestCtx) int {
 	current := &exchange.Conn().(*connection).request
 	if err := current.runStep(exchange, (*request).prepare); err != nil {
+		current.recordOutcome(err)
 		return exchange.Response.StatusCode()
 	}
 	current.isPrepared = true
@@ -157,9 +170,14 @@ func (s *Server) handleExpect(exchange *fasthttp.RequestCtx) int {
 
 func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 	current := &exchange.Conn().(*connection).request
-	if current.isPrepared || current.runStep(exchange, (*request).prepare) == nil {
-		_ = current.runStep(exchange, current.operation.handle)
+	var err error
+	if !current.isPrepared {
+		err = current.runStep(exchange, (*request).prepare)
 	}
+	if err == nil {
+		err = current.runStep(exchange, current.operation.handle)
+	}
+	current.recordOutcome(err)
 	current.isPrepared = false
 }
 
@@ -186,9 +204,12 @@ func (r *request) prepare() error {
 	if err := r.parse(); err != nil {
 		return err
 	}
-	if r.HostBucket == "" && strings.HasPrefix(r.Path, ExtraPathPrefix) {
+	if r.isExtraPath() {
 		r.operation = &operation{handle: (*request).serveExtraPath}
 		return nil
+	}
+	if attached := &r.server.attached; !attached.IsSet() && !attached.Wait(r.connection.ctx, sched.Real{}, r.server.config.Timeout) {
+		return errStarting
 	}
 	if r.Method == http.MethodOptions {
 		r.operation = &operation{handle: (*request).answerPreflight}
@@ -203,6 +224,10 @@ func (r *request) prepare() error {
 		}
 	}
 	return nil
+}
+
+func (r *request) isExtraPath() bool {
+	return r.HostBucket == "" && strings.HasPrefix(r.Path, ExtraPathPrefix)
 }
 
 func (r *request) serveExtraPath() error {
