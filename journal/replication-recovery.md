@@ -28,7 +28,9 @@ configuration durably. Otherwise survivors could restart in the joint configurat
 replica's vote.
 
 **Found by the simulation.** After a restart, committed entries were applied only at the next Raft event. Three
-survivors with different stale configurations then never verified each other.
+survivors with different stale configurations then never verified each other. And a restarted replica that knew
+only one current voter stayed unverified if that voter was elected after it had reported (1 of 3,100 seeds);
+the leader is now recognized by its claims.
 
 **Strength of the tests.** Five checks were removed one at a time: vote floors, the term comparison of a
 confirmation, the checkpoint's rewrite, the durable commit before a release, and the audit before a removal.

@@ -29,16 +29,17 @@ const (
 // stateReport is a voter's state at some time after this node's boot, and proves that the voter's
 // node has accepted this node's mark.
 type stateReport struct {
-	from     replicaID
-	term     uint64
-	last     entryID
-	isLeader bool
+	from replicaID
+	term uint64
+	last entryID
 }
 
 type electionState struct {
 	startTick  int64
 	isVerified bool
 	reports    []stateReport
+	// claimant is the sender of the last claim before the verification.
+	claimant replicaID
 	// contactTick is when the leader was last heard.
 	contactTick  int64
 	campaignTime time.Duration
@@ -61,7 +62,7 @@ func (r *replica) reportState(query *message) {
 	if query.flag || r.table.Load().hasVoter(r.key.id) {
 		last := r.log.getLastID()
 		r.sendMessage(message{
-			kind: kindStateReport, to: query.from, hint: query.hint, term: r.term, logTerm: last.term, index: last.index, flag: r.leader != nil,
+			kind: kindStateReport, to: query.from, hint: query.hint, term: r.term, logTerm: last.term, index: last.index,
 		})
 	}
 	if query.from == r.leaderID { // It has restarted.
@@ -74,7 +75,7 @@ func (r *replica) recordReport(m *message) {
 	if e.isVerified || m.hint != r.host.boots.getCurrent().bootID || e.hasReport(m.from) {
 		return
 	}
-	e.reports = append(e.reports, stateReport{from: m.from, term: m.term, last: entryID{m.logTerm, m.index}, isLeader: m.flag})
+	e.reports = append(e.reports, stateReport{from: m.from, term: m.term, last: entryID{m.logTerm, m.index}})
 	r.checkVerification(r.host.tick.Load())
 }
 
@@ -93,7 +94,7 @@ func (r *replica) checkVerification(tick int64) {
 	isComplete := !slices.ContainsFunc(r.table.Load().members, func(m member) bool {
 		return m.id != r.key.id && !m.isLearner() && !e.hasReport(m.id)
 	})
-	isSufficient := len(e.reports) >= clustermap.VoterCount/2 || slices.ContainsFunc(e.reports, func(s stateReport) bool { return s.isLeader })
+	isSufficient := len(e.reports) >= clustermap.VoterCount/2 || e.hasReport(e.claimant)
 	if r.node == nil || !isComplete && (!isSufficient || tick-e.startTick < verificationGraceTicks) {
 		return
 	}

@@ -73,7 +73,7 @@ const (
 	// kindStateQuery asks for a kindStateReport. hint is the sender's boot ID. flag is set if
 	// the sender knows the recipient as a voter, which the recipient may not have learned yet.
 	kindStateQuery
-	// kindStateReport has a voter's term and last entry, and repeats hint. flag is set by a leader.
+	// kindStateReport has a voter's term and last entry, and repeats hint.
 	kindStateReport
 	// kindSnapshotRequest answers an append to a replica that has no applied state.
 	kindSnapshotRequest

@@ -221,6 +221,9 @@ func (r *replica) receiveMessage(m *message) {
 	case m.kind == kindAppend && r.state == stateInstalling:
 		r.sendMessage(message{kind: kindSnapshotRequest, to: m.from, term: m.term})
 	case !r.election.isVerified:
+		if m.kind == kindClaim {
+			r.election.claimant = m.from
+		}
 		r.queryState(m.from)
 	case r.node != nil:
 		r.handleMessage(m)

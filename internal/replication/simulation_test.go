@@ -199,6 +199,9 @@ func TestRandomFaults(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed) })
 }
 
+// In seed 3699, a restarted replica knows one current voter, which is elected after it has reported.
+func TestReporterThatLeadsLaterVerifiesReplica(t *testing.T) { runFaultSimulation(t, 3699) }
+
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := uint64(2); seed < 4; seed++ {
 		if first, second := runFaultSimulation(t, seed), runFaultSimulation(t, seed); first != second {
