@@ -58,9 +58,14 @@ func NewMemoryDisk() *MemoryDisk {
 // Attach returns the disk as one process sees it. Operations take 20 to 300 microseconds of
 // the scheduler's time. After the next Crash, they fail.
 func (d *MemoryDisk) Attach(scheduler sched.Scheduler) Disk {
+	return d.AttachObserved(scheduler, func(Operation) {})
+}
+
+// AttachObserved is Attach with a function that is called before each change and each sync. It may block.
+func (d *MemoryDisk) AttachObserved(scheduler sched.Scheduler, observe func(Operation)) Disk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	backend := &memoryBackend{disk: d, scheduler: scheduler, crashCount: d.crashCount}
+	backend := &memoryBackend{disk: d, scheduler: scheduler, observe: observe, crashCount: d.crashCount}
 	return &meteredDisk{meter: d.meter, scheduler: scheduler, backend: backend}
 }
 
@@ -127,6 +132,24 @@ func (d *MemoryDisk) CorruptBytes(name string, offset, length int64) bool {
 		content.blocks[index] = corrupted
 	}
 	return true
+}
+
+// CorruptRandomByte inverts one byte of an allocated block, if there is one. Half of the calls
+// choose a byte near the start of its block, where headers are.
+func (d *MemoryDisk) CorruptRandomByte(random *rand.Rand) {
+	const headerLength = 64
+	var blocks []Location
+	d.mutex.Lock()
+	for _, name := range slices.Sorted(maps.Keys(d.files)) {
+		for _, index := range slices.Sorted(maps.Keys(d.files[name].blocks)) {
+			blocks = append(blocks, Location{Name: name, Offset: index * BlockSize})
+		}
+	}
+	d.mutex.Unlock()
+	if len(blocks) > 0 {
+		chosen := blocks[random.IntN(len(blocks))]
+		d.CorruptBytes(chosen.Name, chosen.Offset+random.Int64N([...]int64{headerLength, BlockSize}[random.IntN(2)]), 1)
+	}
 }
 
 // Location is a position in a file.

@@ -22,6 +22,7 @@ var errDetached = errors.New("disk was attached before the last crash")
 type memoryBackend struct {
 	disk       *MemoryDisk
 	scheduler  sched.Scheduler
+	observe    func(Operation)
 	crashCount int
 }
 
@@ -42,6 +43,7 @@ func (b *memoryBackend) runLocked(operation func() error) error {
 
 // runAtomic has latency on both sides of operation, so that a crash can precede or follow it.
 func (b *memoryBackend) runAtomic(operation func() error) error {
+	b.observe(OperationCreate)
 	b.simulateLatency(memoryTransferTime)
 	err := b.runLocked(operation)
 	b.simulateLatency(memoryTransferTime)
@@ -141,6 +143,7 @@ func (f *memoryFile) readAt(buffer []byte, offset int64) error {
 }
 
 func (f *memoryFile) writeAt(buffer []byte, offset int64) error {
+	f.backend.observe(OperationWrite)
 	err := f.runLocked(func() error {
 		first, count := offset/BlockSize, int64(len(buffer)/BlockSize)
 		newBlockCount := 0
@@ -163,6 +166,7 @@ func (f *memoryFile) writeAt(buffer []byte, offset int64) error {
 
 // sync covers only the changes that precede the call.
 func (f *memoryFile) sync() error {
+	f.backend.observe(OperationSync)
 	content, targetCount := f.content, 0
 	if err := f.runLocked(func() error {
 		targetCount = content.syncedCount + len(content.unsynced)
@@ -181,6 +185,7 @@ func (f *memoryFile) sync() error {
 }
 
 func (f *memoryFile) discard(offset, length int64) error {
+	f.backend.observe(OperationWrite)
 	err := f.runLocked(func() error {
 		for index := offset / BlockSize; index < (offset+length)/BlockSize; index++ {
 			if f.content.blocks[index] != nil {
