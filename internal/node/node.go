@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/chunkstore"
@@ -46,6 +47,11 @@ type Config struct {
 	CacheSize         int64
 	// These are described at shard.Config.
 	PayloadCacheSize, SplitTileCount, SplitLoad int64
+	// These are described at replication.Config.
+	CheckpointLogSize int64
+	SnapshotChunkSize int
+	// ScrubPeriod is the time in which every chunk and every staged payload is verified once.
+	ScrubPeriod time.Duration
 
 	// OnJoined, if not nil, receives the node's map source before the node serves.
 	OnJoined func(maps clustermap.Source)
@@ -126,7 +132,7 @@ func (n *Node) openStorage() (err error) {
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: config.CapacityDisks, MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
-		FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+		ScrubPeriod: config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}
@@ -135,6 +141,7 @@ func (n *Node) openStorage() (err error) {
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Incarnation: n.Identity.Incarnation,
 		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
 		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
+		CheckpointLogSize: config.CheckpointLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
 	}); err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
 	}
