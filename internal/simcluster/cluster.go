@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -34,10 +32,15 @@ type Options struct {
 	NodeCount  int
 	ShardCount int
 	Settings   clustermap.Settings
-	// CapacitySize is the size of each machine's capacity disk.
-	CapacitySize int64
+	// Each machine has CapacityDiskCount capacity disks of CapacitySize bytes.
+	CapacityDiskCount int
+	CapacitySize      int64
+	// IsThrottled gives the disks the service times of the reference node.
+	IsThrottled bool
 	// Configure, if not nil, changes the configuration of each starting node.
 	Configure func(config *node.Config)
+	// Observer, if not nil, is told what the nodes do.
+	Observer Observer
 }
 
 // Cluster is the machines of one simulation. Its methods are called from tasks of World.
@@ -59,6 +62,8 @@ func Run(t testing.TB, options Options, scenario func(c *Cluster)) uint64 {
 	t.Helper()
 	options.NodeCount = cmp.Or(options.NodeCount, 7)
 	options.ShardCount = cmp.Or(options.ShardCount, 2)
+	options.CapacityDiskCount = cmp.Or(options.CapacityDiskCount, 1)
+	options.Observer = cmp.Or[Observer](options.Observer, discardObserver{})
 	options.CapacitySize = cmp.Or(options.CapacitySize, 256<<20)
 	options.Settings.ChunkSize = cmp.Or(options.Settings.ChunkSize, 64<<10)
 	options.Settings.RepairDelay = cmp.Or(options.Settings.RepairDelay, 20*time.Second)
@@ -84,7 +89,7 @@ func Run(t testing.TB, options Options, scenario func(c *Cluster)) uint64 {
 func (c *Cluster) AddMachine() *Machine {
 	added := &Machine{Address: fmt.Sprintf("node-%d:1", len(c.Machines)+1), cluster: c}
 	added.WipeSSD()
-	added.WipeCapacityDisk()
+	added.WipeCapacityDisks()
 	c.Machines = append(c.Machines, added)
 	return added
 }
@@ -95,18 +100,6 @@ func (c *Cluster) GetAddresses() (addresses []string) {
 		addresses = append(addresses, member.Address)
 	}
 	return addresses
-}
-
-func (c *Cluster) newLogger(address string) *slog.Logger {
-	if os.Getenv("STRIPESEAL_TEST_LOG") == "" {
-		return slog.New(slog.DiscardHandler)
-	}
-	return slog.New(slog.NewTextHandler(c.T.Output(), &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-		if attribute.Key == slog.TimeKey {
-			attribute.Value = slog.DurationValue(c.World.Now())
-		}
-		return attribute
-	}})).With("machine", address)
 }
 
 // Fatalf fails the test with the seed and the virtual time.

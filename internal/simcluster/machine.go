@@ -1,6 +1,8 @@
 package simcluster
 
 import (
+	"time"
+
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
@@ -15,11 +17,11 @@ const CapacityFileName = "chunks"
 // Machine is the disks and the current process of one node. Its disks may be replaced while it is
 // not running.
 type Machine struct {
-	Address      string
-	SSD          *device.MemoryDisk
-	Store        *kv.Memory
-	CapacityDisk *device.MemoryDisk
-	Process      *sim.Process
+	Address       string
+	SSD           *device.MemoryDisk
+	Store         *kv.Memory
+	CapacityDisks []*device.MemoryDisk
+	Process       *sim.Process
 	// Node is nil until the process serves.
 	Node *node.Node
 	// Failure is the last error that stopped the node.
@@ -31,8 +33,18 @@ type Machine struct {
 // WipeSSD replaces the SSD with an empty one.
 func (m *Machine) WipeSSD() { m.SSD, m.Store = device.NewMemoryDisk(), kv.NewMemory() }
 
-// WipeCapacityDisk replaces the capacity disk with an empty one.
-func (m *Machine) WipeCapacityDisk() { m.CapacityDisk = device.NewMemoryDisk() }
+// WipeCapacityDisks replaces the capacity disks with empty ones.
+func (m *Machine) WipeCapacityDisks() {
+	m.CapacityDisks = nil
+	for range m.cluster.options.CapacityDiskCount {
+		m.CapacityDisks = append(m.CapacityDisks, device.NewMemoryDisk())
+	}
+}
+
+// GetDisks returns the SSD and then the capacity disks.
+func (m *Machine) GetDisks() []*device.MemoryDisk {
+	return append([]*device.MemoryDisk{m.SSD}, m.CapacityDisks...)
+}
 
 // IsRunning reports whether the machine has a process, which may be paused.
 func (m *Machine) IsRunning() bool { return m.Process != nil && !m.Process.IsKilled() }
@@ -40,28 +52,27 @@ func (m *Machine) IsRunning() bool { return m.Process != nil && !m.Process.IsKil
 // Start starts a process, which handles its failures as node.Run does.
 func (m *Machine) Start() {
 	c := m.cluster
+	var wallClockOffset time.Duration
+	if m.Process != nil {
+		wallClockOffset = m.Process.WallClockOffset
+	}
 	process := c.World.NewProcess()
-	m.Process, m.Node = process, nil
-	endpoint := c.Network.Attach(process, m.Address, "")
-	onFailure := func(err error) {
+	m.Process, m.Node, process.WallClockOffset = process, nil, wallClockOffset
+	config := m.buildConfig()
+	config.OnFailure = func(err error) {
 		m.Failure = err
 		process.Pause()
 		c.Main.Go(func() {
 			if process.IsKilled() {
 				return
 			}
-			c.newLogger(m.Address).Error("node failed", "error", err)
-			if m.Kill(); node.RequiresWipe(err) {
+			config.Logger.Error("node failed", "error", err)
+			m.Kill()
+			if c.options.Observer.ObserveFailure(m, err); node.RequiresWipe(err) {
 				m.WipeSSD()
 				m.Start()
 			}
 		})
-	}
-	config := node.Config{
-		Scheduler: process, Logger: c.newLogger(m.Address), Location: control.Location{Address: m.Address}, Seeds: c.GetAddresses(),
-		SSD: m.SSD.Attach(process), Store: m.Store.Attach(process), Server: endpoint, Transport: endpoint,
-		CapacityDisks:   []chunkstore.DiskConfig{{Disk: m.CapacityDisk.Attach(process), FileName: CapacityFileName, Size: c.options.CapacitySize, MayFormat: true}},
-		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20, OnFailure: onFailure,
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
@@ -69,23 +80,47 @@ func (m *Machine) Start() {
 	process.Go(func() {
 		var err error
 		if m.Node, err = node.Start(config); err != nil {
-			onFailure(err)
+			config.OnFailure(err)
 		}
 	})
+}
+
+func (m *Machine) buildConfig() node.Config {
+	c := m.cluster
+	if c.options.IsThrottled {
+		m.SSD.SetThrottle(device.ThrottleSSD)
+		for _, disk := range m.CapacityDisks {
+			disk.SetThrottle(device.ThrottleHDD)
+		}
+	}
+	endpoint := c.Network.Attach(m.Process, m.Address, "")
+	config := node.Config{
+		Scheduler: m.Process, Logger: c.NewLogger(m.Address), Location: control.Location{Address: m.Address}, Seeds: c.GetAddresses(),
+		SSD: m.attachDisk(m.SSD, StepSSDWrite, StepSSDSync), Store: observedStore{m.Store.Attach(m.Process), m},
+		Server: endpoint, Transport: observedTransport{endpoint, m},
+		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20,
+	}
+	for _, disk := range m.CapacityDisks {
+		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{
+			Disk: m.attachDisk(disk, StepCapacityWrite, StepCapacitySync), FileName: CapacityFileName, Size: c.options.CapacitySize, MayFormat: true,
+		})
+	}
+	return config
 }
 
 // Kill cuts the machine's power.
 func (m *Machine) Kill() {
 	random := m.cluster.World.Rand
 	m.Process.Kill()
-	m.SSD.Crash(random)
 	m.Store.Crash(random)
-	m.CapacityDisk.Crash(random)
+	for _, disk := range m.GetDisks() {
+		disk.Crash(random)
+	}
 }
 
 // Destroy cuts the machine's power and empties its disks.
 func (m *Machine) Destroy() {
 	m.Kill()
 	m.WipeSSD()
-	m.WipeCapacityDisk()
+	m.WipeCapacityDisks()
 }
