@@ -32,7 +32,7 @@ type benchCommand struct {
 func (c *benchCommand) Run(ctx context.Context) error {
 	debug.SetGCPercent(benchGCPercent)
 	var monitor *bench.Monitor
-	if c.Directory != "" || len(c.Addresses) > 0 {
+	if c.Directory != "" || len(c.Addresses) > 0 || len(c.Endpoints) == 0 && os.Getenv(addressVariable) != "" {
 		monitor = &bench.Monitor{GetStatus: c.getStatus, Directory: c.Directory}
 	} else if len(c.Endpoints) == 0 {
 		return errors.New("one of --dir, --address or --endpoint is required")
@@ -66,12 +66,12 @@ func (c *benchCommand) openS3(ctx context.Context) (_ *target.S3, err error) {
 		if err != nil {
 			return nil, err
 		}
-		config.AccessKey, config.SecretKey = cluster.AccessKey, cluster.SecretKey
+		config.AccessKey, config.SecretKey, c.TLSCA = cluster.AccessKey, cluster.SecretKey, cluster.CAFile
 	}
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, fmt.Errorf("S3 without --dir requires the environment variables %s and %s", accessKeyVariable, secretKeyVariable)
 	}
-	if config.TLS, err = (node.TLSFiles{CAFile: c.TLSCA}).Load(); err != nil {
+	if config.TLS, err = node.LoadClientTLS(c.TLSCA); err != nil {
 		return nil, err
 	}
 	if len(c.Endpoints) == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/internal/bytesize"
 	"stripeseal/internal/localcluster"
+	"stripeseal/internal/s3"
 )
 
 type clusterCommand struct {
@@ -38,6 +39,7 @@ type clusterUpCommand struct {
 	RepairDelay    time.Duration `placeholder:"20s" help:"Time for which a node is down before its data is rebuilt."`
 	ReclaimTime    time.Duration `placeholder:"10m" help:"Time within which compaction reclaims dead space."`
 	Pprof          bool          `help:"Serve pprof on a third port of each node."`
+	TLS            bool          `name:"tls" help:"Use TLS, with the CA certificate DIR/tls/ca.crt."`
 }
 
 // Validate rejects an explicit zero, which localcluster.Options would read as the default.
@@ -54,7 +56,7 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	cluster, err := localcluster.Up(ctx, localcluster.Options{
 		Directory: c.Directory, NodeCount: c.Nodes, BasePort: c.BasePort, ShardCount: c.Shards, ChunkSize: int(c.ChunkSize),
 		CapacityDirectory: c.CapacityDir, CapacitySize: int64(c.CapacitySize), CacheSize: int64(c.CacheSize), JournalSize: int64(c.JournalSize),
-		IsThrottled: c.Throttle, IsVolatile: c.VolatileWrites, RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime, IsProfiled: c.Pprof,
+		IsThrottled: c.Throttle, IsVolatile: c.VolatileWrites, RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime, IsProfiled: c.Pprof, UsesTLS: c.TLS,
 	})
 	if err != nil {
 		return err
@@ -62,6 +64,7 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	fmt.Printf("The cluster serves, with %d nodes and %d shards.\n", len(cluster.Nodes), cluster.Options.ShardCount)
 	fmt.Printf("  S3 endpoint:        %s\n", cluster.Nodes[0].S3Endpoint)
 	fmt.Printf("  Go client address:  %s\n", cluster.Nodes[0].Address)
+	fmt.Printf("  Status page:        %s%s (log in with the two keys)\n", cluster.Nodes[0].S3Endpoint, s3.ExtraPathPrefix)
 	fmt.Printf("  Credentials:        access_key and secret_key in %s\n", filepath.Join(c.Directory, "cluster.json"))
 	if c.Detach {
 		fmt.Printf("Stop it with: stripeseal cluster down --dir %s\n", c.Directory)

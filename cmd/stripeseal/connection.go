@@ -2,9 +2,9 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"stripeseal/client"
 	"stripeseal/internal/localcluster"
@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	addressVariable   = "STRIPESEAL_ADDRESS"
+	caFileVariable    = "STRIPESEAL_CA_FILE"
 	accessKeyVariable = "STRIPESEAL_ACCESS_KEY"
 	secretKeyVariable = "STRIPESEAL_SECRET_KEY"
 )
@@ -20,8 +22,8 @@ const (
 // connectionFlags selects the cluster of a command. Embed it with the tag `embed:""`.
 type connectionFlags struct {
 	Directory string   `name:"dir" type:"path" placeholder:"DIR" xor:"connection" help:"Directory of a local cluster."`
-	Addresses []string `name:"address" placeholder:"HOST:PORT" xor:"connection" help:"Nodes of a deployed cluster. The credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
-	TLSCA     string   `name:"tls-ca" type:"existingfile" placeholder:"FILE" help:"With --address: use TLS and trust the CA certificates in FILE."`
+	Addresses []string `name:"address" placeholder:"HOST:PORT" xor:"connection" help:"Nodes of a deployed cluster; the default is STRIPESEAL_ADDRESS. The credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
+	TLSCA     string   `name:"tls-ca" env:"STRIPESEAL_CA_FILE" placeholder:"FILE" help:"With --address: use TLS and trust the CA certificates in FILE."`
 }
 
 func (f *connectionFlags) getClientConfig() (client.Config, error) {
@@ -32,15 +34,18 @@ func (f *connectionFlags) getClientConfig() (client.Config, error) {
 		}
 		return cluster.GetClientConfig(), nil
 	}
-	if len(f.Addresses) == 0 {
-		return client.Config{}, errors.New("either --dir or --address is required")
-	}
 	config := client.Config{Addresses: f.Addresses, AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable)}
+	if len(config.Addresses) == 0 {
+		if os.Getenv(addressVariable) == "" {
+			return config, fmt.Errorf("one of --dir, --address or %s is required", addressVariable)
+		}
+		config.Addresses = strings.Split(os.Getenv(addressVariable), ",")
+	}
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return config, fmt.Errorf("--address requires the environment variables %s and %s", accessKeyVariable, secretKeyVariable)
 	}
 	var err error
-	config.TLS, err = node.TLSFiles{CAFile: f.TLSCA}.Load()
+	config.TLS, err = node.LoadClientTLS(f.TLSCA)
 	return config, err
 }
 
@@ -62,4 +67,15 @@ func (f *connectionFlags) openEndpoint() (*rpc.Endpoint, []string, error) {
 	}
 	endpoint, err := rpc.NewEndpoint(rpc.Config{AccessKey: config.AccessKey, SecretKey: config.SecretKey, TLS: config.TLS})
 	return endpoint, config.Addresses, err
+}
+
+// openNodeEndpoint returns a node's configuration and a transport with that node's permissions.
+// The caller closes the endpoint.
+func openNodeEndpoint(configPath string) (node.FileConfig, *rpc.Endpoint, error) {
+	config, err := node.LoadConfig(configPath)
+	if err != nil {
+		return config, nil, err
+	}
+	endpoint, err := config.OpenEndpoint()
+	return config, endpoint, err
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -20,14 +18,14 @@ type credentialCommand struct {
 	Revoke credentialRevokeCommand `cmd:"" help:"Revoke a credential."`
 }
 
-// printKeys prints the lines of an environment file.
-func printKeys(accessKey, secretKey string) {
-	fmt.Printf("%s=%s\n%s=%s\n", accessKeyVariable, accessKey, secretKeyVariable, secretKey)
+// formatKeys returns the lines of an environment file.
+func formatKeys(accessKey, secretKey string) string {
+	return fmt.Sprintf("%s=%s\n%s=%s\n", accessKeyVariable, accessKey, secretKeyVariable, secretKey)
 }
 
 type credentialCreateCommand struct {
 	connectionFlags
-	Verbs  []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, delete, admin."`
+	Verbs  []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, delete, admin, monitor."`
 	Bucket string            `help:"Limit the credential to one bucket."`
 	Prefix string            `help:"Limit the credential to the keys with this prefix."`
 }
@@ -38,7 +36,7 @@ func (c *credentialCreateCommand) Run(ctx context.Context) error {
 	if _, err := c.administer(ctx, control.AdminRequest{Action: control.CreateCredential, AccessKey: accessKey, Credential: credential}); err != nil {
 		return err
 	}
-	printKeys(accessKey, secretKey)
+	fmt.Print(formatKeys(accessKey, secretKey))
 	return nil
 }
 
@@ -49,7 +47,7 @@ func (c *credentialListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := newTable()
 	fmt.Fprintln(table, "ACCESS KEY\tVERBS\tBUCKET\tPREFIX")
 	for _, accessKey := range slices.Sorted(maps.Keys(response.Credentials)) {
 		credential := response.Credentials[accessKey]

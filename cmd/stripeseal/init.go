@@ -4,10 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
+	"stripeseal/internal/authority"
 	"stripeseal/internal/bytesize"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -17,8 +23,11 @@ import (
 )
 
 type initCommand struct {
-	configFlag
-	Nodes       []string      `placeholder:"HOST:PORT" help:"Addresses of all founding nodes, at least 5. The default is the seeds of the configuration."`
+	Authority string   `required:"" xor:"source" type:"path" placeholder:"DIR" help:"Create a certificate authority and the founding nodes' join tokens in DIR, and wait for the nodes."`
+	Config    string   `required:"" xor:"source" type:"path" placeholder:"FILE" help:"Instead, use the configuration of one of the running nodes."`
+	Nodes     []string `placeholder:"HOST:PORT" help:"Addresses of all founding nodes, at least 5. The default is the seeds of the authority or the configuration."`
+	NoWait    bool     `help:"With --authority: exit after writing the tokens. Run init again once the nodes run."`
+	certificateFlags
 	Shards      int           `placeholder:"N" help:"Number of shards. The default is 8 for each founding node."`
 	ChunkSize   bytesize.Size `placeholder:"2MiB" help:"Largest chunk on a capacity disk."`
 	RepairDelay time.Duration `placeholder:"10m" help:"Time for which a node is down before its data is rebuilt."`
@@ -26,44 +35,126 @@ type initCommand struct {
 }
 
 func (c *initCommand) Help() string {
-	return "The first credential is read from " + accessKeyVariable + " and " + secretKeyVariable + ", or generated and printed. " +
+	return "The first credential is read from " + accessKeyVariable + " and " + secretKeyVariable + ", or generated. " +
 		"If the nodes already form a cluster, init changes nothing, so it can be repeated after an interruption."
 }
 
 func (c *initCommand) Run(ctx context.Context) error {
-	config, err := node.LoadConfig(c.Config)
-	if err != nil {
-		return err
+	if c.Authority != "" {
+		return c.runWithAuthority(ctx)
 	}
-	tlsConfig, err := config.TLS.Load()
-	if err != nil {
-		return err
-	}
-	endpoint, err := rpc.NewEndpoint(rpc.Config{NodeSecret: config.NodeSecret, TLS: tlsConfig})
+	config, endpoint, err := openNodeEndpoint(c.Config)
 	if err != nil {
 		return err
 	}
 	defer endpoint.Close()
+	accessKey, secretKey, err := c.bootstrapCluster(ctx, endpoint, cmp.Or(config.ClusterID, rand.Text()), config.Seeds)
+	if err == nil && secretKey != os.Getenv(secretKeyVariable) {
+		fmt.Print(formatKeys(accessKey, secretKey))
+	}
+	return err
+}
+
+// bootstrapCluster returns the cluster's first credential.
+func (c *initCommand) bootstrapCluster(ctx context.Context, endpoint *rpc.Endpoint, clusterID string, seeds []string) (accessKey, secretKey string, err error) {
 	options := control.BootstrapOptions{
-		Addresses: c.Nodes, ClusterID: cmp.Or(config.ClusterID, rand.Text()), ShardCount: c.Shards,
+		Addresses: c.Nodes, ClusterID: clusterID, ShardCount: c.Shards,
 		Settings:  clustermap.Settings{ChunkSize: int(c.ChunkSize), RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime},
 		AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
 	}
 	if len(options.Addresses) == 0 {
-		options.Addresses = config.Seeds
+		options.Addresses = seeds
 	}
 	if options.AccessKey == "" && options.SecretKey == "" {
 		options.AccessKey, options.SecretKey = control.GenerateKeys()
 	}
 	initial, err := control.Bootstrap(ctx, sched.Real{}, endpoint, options)
 	if err != nil {
-		return err
+		return "", "", err
 	}
 	fmt.Fprintf(os.Stderr, "Cluster %s is initialized, with %d founding nodes and %d shards.\n", initial.ClusterID, len(initial.Nodes), len(initial.Shards))
-	for accessKey, credential := range initial.Credentials {
-		if credential.SecretKey != os.Getenv(secretKeyVariable) {
-			printKeys(accessKey, credential.SecretKey)
+	for key, credential := range initial.Credentials {
+		accessKey, secretKey = key, credential.SecretKey
+	}
+	return accessKey, secretKey, nil
+}
+
+func (c *initCommand) runWithAuthority(ctx context.Context) error {
+	issuer, err := authority.Load(c.Authority)
+	if errors.Is(err, fs.ErrNotExist) {
+		issuer, err = c.createAuthority()
+	} else if err == nil && len(c.Nodes) > 0 && !slices.Equal(c.Nodes, issuer.Seeds) {
+		err = fmt.Errorf("--nodes differs from the seeds %v of the authority in %s; use join-token to add a machine", issuer.Seeds, c.Authority)
+	}
+	if err != nil || c.NoWait {
+		return err
+	}
+	tlsConfig, err := issuer.NewDialerConfig()
+	if err != nil {
+		return err
+	}
+	endpoint, err := rpc.NewEndpoint(rpc.Config{NodeSecret: issuer.NodeSecret, TLS: tlsConfig})
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	fmt.Fprintf(os.Stderr, "Waiting for %d founding nodes.\n", len(issuer.Seeds))
+	for {
+		accessKey, secretKey, err := c.bootstrapCluster(ctx, endpoint, issuer.ClusterID, issuer.Seeds)
+		switch {
+		case err == nil:
+			return c.saveEnvironment(issuer.Seeds, accessKey, secretKey)
+		case ctx.Err() != nil:
+			return errors.New("interrupted; run the same command to continue")
+		case !errors.Is(err, rpc.ErrNotSent):
+			return err
+		}
+		fmt.Fprintf(os.Stderr, "Still waiting for:\n%v\n", err)
+	}
+}
+
+func (c *initCommand) createAuthority() (*authority.Authority, error) {
+	failures := []error{control.ValidateLayout(len(c.Nodes), 1, control.DefaultSettings)}
+	for index, address := range c.Nodes {
+		if failures = append(failures, node.CheckAddress("--nodes", address)); slices.Contains(c.Nodes[:index], address) {
+			failures = append(failures, fmt.Errorf("--nodes lists %s twice", address))
 		}
 	}
+	if err := errors.Join(failures...); err != nil {
+		return nil, err
+	}
+	issuer, err := authority.Create(c.Authority, authority.Cluster{ClusterID: rand.Text(), NodeSecret: rand.Text(), Seeds: c.Nodes})
+	if err != nil {
+		return nil, err
+	}
+	tokenDirectory := filepath.Join(c.Authority, "tokens")
+	if err := os.Mkdir(tokenDirectory, 0o700); err != nil {
+		return nil, err
+	}
+	for _, address := range c.Nodes {
+		token, err := issuer.IssueJoinToken(address, c.Names, c.Lifetime)
+		if err == nil {
+			err = os.WriteFile(filepath.Join(tokenDirectory, address), []byte(token+"\n"), 0o600)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	fmt.Fprintf(os.Stderr, "%s has a token for each machine. Give it to `stripeseal join` there, and start the node.\n", tokenDirectory)
+	return issuer, nil
+}
+
+// saveEnvironment keeps an existing file, which may have a rotated credential.
+func (c *initCommand) saveEnvironment(seeds []string, accessKey, secretKey string) error {
+	path := filepath.Join(c.Authority, "admin.env")
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	caFile := strings.ReplaceAll(filepath.Join(c.Authority, authority.CertificateFileName), "'", `'\''`)
+	content := fmt.Sprintf("%s=%s\n%s='%s'\n%s", addressVariable, strings.Join(seeds[:clustermap.VoterCount], ","), caFileVariable, caFile, formatKeys(accessKey, secretKey))
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "%s has the environment variables for the other commands, with the admin credential.\n", path)
 	return nil
 }

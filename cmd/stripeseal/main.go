@@ -23,9 +23,13 @@ type commandLine struct {
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run one node, or drain or remove one."`
-	Init       initCommand       `cmd:"" help:"Create a cluster from running, empty nodes."`
+	Init       initCommand       `cmd:"" help:"Create a deployed cluster and its certificates."`
+	JoinToken  joinTokenCommand  `cmd:"" help:"Print a token that adds a machine or renews its certificate."`
+	Join       joinCommand       `cmd:"" help:"Write this machine's configuration and certificate from a join token."`
 	Credential credentialCommand `cmd:"" help:"Create, list and revoke credentials."`
 	Token      tokenCommand      `cmd:"" help:"Print a token that lets a viewer read one prefix."`
+	Inspect    inspectCommand    `cmd:"" help:"Show the contents of a journal, a capacity disk or a segment."`
+	Version    versionCommand    `cmd:"" help:"Print the version."`
 }
 
 func main() {

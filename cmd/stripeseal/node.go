@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+
+	"github.com/BurntSushi/toml"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -12,10 +15,11 @@ import (
 )
 
 type nodeCommand struct {
-	Start   nodeRunCommand     `cmd:"" name:"run" default:"withargs" help:"Run one node. This is the default: stripeseal node --config FILE."`
-	Drain   nodeDrainCommand   `cmd:"" help:"Move a node's replicas and chunks to other nodes."`
-	Undrain nodeUndrainCommand `cmd:"" help:"Cancel the drain of a node."`
-	Remove  nodeRemoveCommand  `cmd:"" help:"Remove a drained or lost node permanently."`
+	Start     nodeRunCommand       `cmd:"" name:"run" default:"withargs" help:"Run one node. This is the default: stripeseal node --config FILE."`
+	CheckStop nodeCheckStopCommand `cmd:"" help:"Check whether nodes are safe to stop together."`
+	Drain     nodeDrainCommand     `cmd:"" help:"Move a node's replicas and chunks to other nodes."`
+	Undrain   nodeUndrainCommand   `cmd:"" help:"Cancel the drain of a node."`
+	Remove    nodeRemoveCommand    `cmd:"" help:"Remove a drained or lost node permanently."`
 }
 
 type configFlag struct {
@@ -24,7 +28,7 @@ type configFlag struct {
 
 type nodeRunCommand struct {
 	configFlag
-	Check bool `help:"Validate the configuration and exit."`
+	Check bool `help:"Validate the configuration and its certificates, print its values without secrets, and exit."`
 }
 
 func (c *nodeRunCommand) Run(ctx context.Context) error {
@@ -33,8 +37,12 @@ func (c *nodeRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Check {
-		fmt.Printf("%s is valid.\n", c.Config)
-		return nil
+		if _, err := config.LoadTLS(); err != nil {
+			return err
+		}
+		config.NodeSecret, config.AcceptedNodeSecret = "(hidden)", ""
+		fmt.Println("# The configuration is valid.")
+		return toml.NewEncoder(os.Stdout).Encode(config)
 	}
 	return node.Run(ctx, config)
 }

@@ -4,6 +4,7 @@ package bytesize
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/dustin/go-humanize"
@@ -15,7 +16,8 @@ type Size int64
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Size) UnmarshalText(text []byte) error {
 	count, err := humanize.ParseBytes(string(text))
-	if err != nil || count > math.MaxInt64 {
+	// ParseBytes drops commas, so it would read "1,5TB" as 15 TB.
+	if err != nil || count > math.MaxInt64 || slices.Contains(text, ',') {
 		return fmt.Errorf("%q is not a size such as 512KiB, 16GiB or 600TB", text)
 	}
 	*s = Size(count)

@@ -26,13 +26,15 @@ type LifecycleRule struct {
 // Verb is a class of operations that a credential can be limited to.
 type Verb string
 
-// The verbs. VerbAdmin covers buckets, credentials, nodes, status and purge.
+// The verbs. VerbAdmin covers buckets, credentials, nodes, status and purge. VerbMonitor covers only
+// the metrics and the status page.
 const (
-	VerbRead   Verb = "read"
-	VerbList   Verb = "list"
-	VerbWrite  Verb = "write"
-	VerbDelete Verb = "delete"
-	VerbAdmin  Verb = "admin"
+	VerbRead    Verb = "read"
+	VerbList    Verb = "list"
+	VerbWrite   Verb = "write"
+	VerbDelete  Verb = "delete"
+	VerbAdmin   Verb = "admin"
+	VerbMonitor Verb = "monitor"
 )
 
 // Credential is a secret key and its scope.

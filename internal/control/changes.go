@@ -28,7 +28,7 @@ var (
 	bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
 	accessKeyPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]{3,128}$`)
 
-	allVerbs = []clustermap.Verb{clustermap.VerbRead, clustermap.VerbList, clustermap.VerbWrite, clustermap.VerbDelete, clustermap.VerbAdmin}
+	allVerbs = []clustermap.Verb{clustermap.VerbRead, clustermap.VerbList, clustermap.VerbWrite, clustermap.VerbDelete, clustermap.VerbAdmin, clustermap.VerbMonitor}
 )
 
 func newInvalidError(format string, arguments ...any) error {

@@ -4,6 +4,7 @@
 //
 //	cluster.json       options, credentials and nodes
 //	node-N/            the SSD of node N, and its capacity disks unless they have a directory
+//	tls/               with Options.UsesTLS, the certificate authority and the nodes' key pair
 //	logs/node-N.log    the node's output
 //	run/node-N.toml    the node's configuration, rewritten at each start
 //	run/node-N.pid     the node's process ID; the process holds an flock on this file
@@ -12,6 +13,7 @@ package localcluster
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -49,6 +51,10 @@ type Cluster struct {
 	Options       Options `json:"options"`
 	// Nodes has the node with ID n at index n-1.
 	Nodes []Node `json:"nodes"`
+	// CAFile verifies the nodes' certificate. It is empty without Options.UsesTLS.
+	CAFile string `json:"ca_file,omitempty"`
+
+	tlsConfig *tls.Config
 }
 
 // Node is one node process.
@@ -76,13 +82,16 @@ func newCluster(options Options) *Cluster {
 // deriveNodes computes all fields of Nodes but PID from Options, so that a cluster's directory
 // can be moved or copied.
 func (c *Cluster) deriveNodes() {
-	options := &c.Options
+	options, scheme := &c.Options, "http://"
+	if c.CAFile = c.getTLSFiles().CAFile; options.UsesTLS {
+		scheme = "https://"
+	}
 	for index := range c.Nodes {
 		name := fmt.Sprintf("node-%d", index)
 		derived := Node{
 			PID:        c.Nodes[index].PID,
 			Address:    formatAddress(options.BasePort + 2*index),
-			S3Endpoint: "http://" + formatAddress(options.BasePort+2*index+1),
+			S3Endpoint: scheme + formatAddress(options.BasePort+2*index+1),
 			Directory:  filepath.Join(options.Directory, name),
 			LogFile:    filepath.Join(options.Directory, "logs", name+".log"),
 		}
@@ -122,7 +131,8 @@ func Load(directory string) (*Cluster, error) {
 	}
 	cluster.Options.Directory = directory
 	cluster.deriveNodes()
-	return &cluster, nil
+	cluster.tlsConfig, err = node.LoadClientTLS(cluster.CAFile)
+	return &cluster, err
 }
 
 // save replaces cluster.json atomically, with the current process IDs. The caller holds the lock.
@@ -157,11 +167,11 @@ func (c *Cluster) getAddresses() []string {
 
 // GetClientConfig returns the addresses and the credential of the cluster.
 func (c *Cluster) GetClientConfig() client.Config {
-	return client.Config{Addresses: c.getAddresses(), AccessKey: c.AccessKey, SecretKey: c.SecretKey}
+	return client.Config{Addresses: c.getAddresses(), AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: c.tlsConfig}
 }
 
 func (c *Cluster) openEndpoint() (*rpc.Endpoint, error) {
-	return rpc.NewEndpoint(rpc.Config{AccessKey: c.AccessKey, SecretKey: c.SecretKey})
+	return rpc.NewEndpoint(rpc.Config{AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: c.tlsConfig})
 }
 
 // GetStatus asks the nodes for their status. If none answers, the health is unavailable.
@@ -192,6 +202,7 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 		CPUCount:     min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount)),
 		IsThrottled:  options.IsThrottled,
 		IsVolatile:   options.IsVolatile,
+		TLS:          c.getTLSFiles(),
 	}
 	for _, path := range member.CapacityDevices {
 		config.CapacityDisks = append(config.CapacityDisks, node.DiskFileConfig{Path: path, Size: bytesize.Size(options.CapacitySize / capacityDiskCount), MayFormat: true})

@@ -39,6 +39,8 @@ type Options struct {
 	ReclaimTime       time.Duration `json:"reclaim_time"`
 	// IsProfiled serves pprof on a third port of each node.
 	IsProfiled bool `json:"is_profiled"`
+	// UsesTLS gives the nodes a certificate from an authority in the cluster's directory.
+	UsesTLS bool `json:"uses_tls"`
 }
 
 func (o *Options) resolvePaths() (err error) {
@@ -111,6 +113,7 @@ func (o *Options) checkConflicts(remembered Options) error {
 		checkConflict("--repair-delay", o.RepairDelay, remembered.RepairDelay),
 		checkConflict("--reclaim-time", o.ReclaimTime, remembered.ReclaimTime),
 		checkConflict("--pprof", o.IsProfiled, remembered.IsProfiled),
+		checkConflict("--tls", o.UsesTLS, remembered.UsesTLS),
 	)
 }
 

@@ -146,7 +146,7 @@ func (c *Cluster) waitUntilListening(ctx context.Context, index int) error {
 	isListening := false
 	waitUntil(ctx, listenTimeout, func() bool {
 		// A node binds its S3 port last.
-		if connection, err := net.Dial("tcp", strings.TrimPrefix(c.Nodes[index].S3Endpoint, "http://")); err == nil {
+		if connection, err := net.Dial("tcp", formatAddress(c.Options.BasePort+2*index+1)); err == nil {
 			connection.Close()
 			isListening = true
 		}

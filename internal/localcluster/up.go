@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"stripeseal/internal/control"
-	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
 )
@@ -80,6 +79,9 @@ func loadOrCreate(options Options) (*Cluster, error) {
 	defer lock.Close()
 	if _, err := Load(options.Directory); err == nil {
 		return nil, fmt.Errorf("another process is creating a cluster in %s", options.Directory)
+	}
+	if err := cluster.createCertificates(); err != nil {
+		return nil, err
 	}
 	return cluster, cluster.save()
 }
@@ -149,7 +151,7 @@ func (s *startup) startStoppedNodes(ctx context.Context) error {
 }
 
 func (c *Cluster) initialize(ctx context.Context) error {
-	endpoint, err := rpc.NewEndpoint(rpc.Config{NodeSecret: c.NodeSecret})
+	endpoint, err := c.buildNodeConfig(0).OpenEndpoint()
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,6 @@ package node
 
 import (
 	"cmp"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 
@@ -21,15 +20,17 @@ import (
 
 // FileConfig is a node's TOML configuration file. docs/node.example.toml documents every key.
 type FileConfig struct {
-	ClusterID  string   `toml:"cluster_id,omitempty"`
-	NodeSecret string   `toml:"node_secret"`
-	Seeds      []string `toml:"seeds"`
-	Rack       string   `toml:"rack,omitempty"`
+	ClusterID          string   `toml:"cluster_id,omitempty"`
+	NodeSecret         string   `toml:"node_secret"`
+	AcceptedNodeSecret string   `toml:"accepted_node_secret,omitempty"`
+	Seeds              []string `toml:"seeds"`
+	Rack               string   `toml:"rack,omitempty"`
 
-	Address       string `toml:"address"`
-	ListenAddress string `toml:"listen_address,omitempty"`
-	S3Address     string `toml:"s3_address,omitempty"`
-	PprofAddress  string `toml:"pprof_address,omitempty"`
+	Address       string   `toml:"address"`
+	ListenAddress string   `toml:"listen_address,omitempty"`
+	S3Address     string   `toml:"s3_address,omitempty"`
+	S3Domains     []string `toml:"s3_domains,omitempty"`
+	PprofAddress  string   `toml:"pprof_address,omitempty"`
 
 	Directory    string        `toml:"directory"`
 	SSDEndurance bytesize.Size `toml:"ssd_endurance,omitzero"`
@@ -40,8 +41,9 @@ type FileConfig struct {
 	CPUCount     int           `toml:"cpu_count,omitzero"`
 	LogLevel     slog.Level    `toml:"log_level"`
 
-	IsThrottled bool `toml:"throttle,omitempty"`
-	IsVolatile  bool `toml:"volatile_writes,omitempty"`
+	IsInsecureTestNetwork bool `toml:"insecure_test_network,omitempty"`
+	IsThrottled           bool `toml:"throttle,omitempty"`
+	IsVolatile            bool `toml:"volatile_writes,omitempty"`
 
 	TLS           TLSFiles         `toml:"tls,omitempty"`
 	CapacityDisks []DiskFileConfig `toml:"capacity_disk"`
@@ -55,43 +57,14 @@ type DiskFileConfig struct {
 	Endurance bytesize.Size `toml:"endurance,omitzero"`
 }
 
-// TLSFiles names PEM files. The zero value disables TLS.
-type TLSFiles struct {
-	CertificateFile string `toml:"certificate_file,omitempty"`
-	KeyFile         string `toml:"key_file,omitempty"`
-	// CAFile verifies the certificates of nodes. Without it, the system's roots do.
-	CAFile string `toml:"ca_file,omitempty"`
-}
-
-// Load reads the files. It returns nil if TLS is disabled.
-func (f TLSFiles) Load() (*tls.Config, error) {
-	if f == (TLSFiles{}) {
-		return nil, nil
-	}
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
-	if f.CertificateFile != "" || f.KeyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(f.CertificateFile, f.KeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
-		}
-		config.Certificates = []tls.Certificate{certificate}
-	}
-	if f.CAFile != "" {
-		content, err := os.ReadFile(f.CAFile)
-		if err != nil {
-			return nil, fmt.Errorf("load the CA certificates: %w", err)
-		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(content) {
-			return nil, fmt.Errorf("%s has no PEM certificate", f.CAFile)
-		}
-	}
-	return config, nil
+// GetDefaultConfig returns the values of the keys that a file may omit.
+func GetDefaultConfig() FileConfig {
+	return FileConfig{JournalSize: 4 << 30, CacheSize: 4 << 30, MemTableSize: 64 << 20, HeapHeadroom: 256 << 20}
 }
 
 // LoadConfig reads and validates a configuration file.
 func LoadConfig(path string) (FileConfig, error) {
-	config := FileConfig{JournalSize: 4 << 30, CacheSize: 4 << 30, MemTableSize: 64 << 20, HeapHeadroom: 256 << 20}
+	config := GetDefaultConfig()
 	metadata, err := toml.DecodeFile(path, &config)
 	if err == nil && len(metadata.Undecoded()) > 0 {
 		err = fmt.Errorf("unknown key %s", metadata.Undecoded()[0])
@@ -114,9 +87,10 @@ func (c FileConfig) Save(path string) error {
 	return os.WriteFile(path, content, 0o600)
 }
 
-func checkAddress(key, address string) error {
-	_, port, err := net.SplitHostPort(address)
-	if number, parseErr := strconv.ParseUint(port, 10, 16); err != nil || parseErr != nil || number == 0 {
+// CheckAddress returns an error that names key unless address is HOST:PORT.
+func CheckAddress(key, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if number, parseErr := strconv.ParseUint(port, 10, 16); err != nil || parseErr != nil || number == 0 || strings.ContainsAny(host, " \t/") {
 		return fmt.Errorf("%s %q must be HOST:PORT with a port from 1 to 65535", key, address)
 	}
 	return nil
@@ -134,7 +108,7 @@ func checkSize(key string, size, minSize bytesize.Size) error {
 	return nil
 }
 
-// Validate returns an error that names every invalid key. It reads only the TLS files.
+// Validate returns an error that names every invalid key. It reads no file.
 func (c FileConfig) Validate() error {
 	const minSecretLength = 16
 	var failures []error
@@ -144,19 +118,20 @@ func (c FileConfig) Validate() error {
 		}
 	}
 	require(len(c.NodeSecret) >= minSecretLength, "node_secret must have at least %d characters", minSecretLength)
+	require(c.AcceptedNodeSecret == "" || len(c.AcceptedNodeSecret) >= minSecretLength, "accepted_node_secret must have at least %d characters", minSecretLength)
 	require(len(c.Seeds) > 0, "seeds must list at least one node")
 	for _, seed := range c.Seeds {
-		failures = append(failures, checkAddress("seed", seed))
+		failures = append(failures, CheckAddress("seed", seed))
 	}
-	failures = append(failures, checkAddress("address", c.Address))
+	failures = append(failures, CheckAddress("address", c.Address))
 	for _, optional := range [][2]string{{"listen_address", c.ListenAddress}, {"s3_address", c.S3Address}, {"pprof_address", c.PprofAddress}} {
 		if optional[1] != "" {
-			failures = append(failures, checkAddress(optional[0], optional[1]))
+			failures = append(failures, CheckAddress(optional[0], optional[1]))
 		}
 	}
 	host := getHost(c.Address)
 	require(host != "" && !net.ParseIP(host).IsUnspecified(), "address %q must have a host that other nodes can reach", c.Address)
-	require(c.PprofAddress == "" || net.ParseIP(getHost(c.PprofAddress)).IsLoopback(), "pprof_address %q must have a loopback IP address", c.PprofAddress)
+	failures = append(failures, c.checkExposure())
 	require(filepath.IsAbs(c.Directory), "directory %q must be an absolute path", c.Directory)
 	require(c.CPUCount >= 0, "cpu_count %d must not be negative", c.CPUCount)
 	require(len(c.CapacityDisks) > 0, "at least one [[capacity_disk]] is required")
@@ -167,10 +142,28 @@ func (c FileConfig) Validate() error {
 		relative, err := filepath.Rel(filepath.Join(c.Directory, stateDirectoryName), disk.Path)
 		require(err != nil || !filepath.IsLocal(relative), "capacity_disk.path %q must be outside the %s subdirectory of directory", disk.Path, stateDirectoryName)
 	}
-	require(c.TLS == TLSFiles{} || c.TLS.CertificateFile != "", "[tls] requires certificate_file and key_file")
-	_, err := c.TLS.Load()
-	return errors.Join(append(failures, err,
+	require(c.TLS == TLSFiles{} || c.TLS.CertificateFile != "" && c.TLS.KeyFile != "" && c.TLS.CAFile != "", "[tls] requires certificate_file, key_file and ca_file")
+	require((c.TLS.S3CertificateFile == "") == (c.TLS.S3KeyFile == ""), "tls.s3_certificate_file and tls.s3_key_file require each other")
+	return errors.Join(append(failures,
 		checkSize("journal_size", c.JournalSize, 64<<20), checkSize("cache_size", c.CacheSize, 1<<20), checkSize("memtable_size", c.MemTableSize, 1<<20))...)
+}
+
+// checkExposure refuses plaintext and pprof off loopback.
+func (c FileConfig) checkExposure() error {
+	if c.IsInsecureTestNetwork {
+		return nil
+	}
+	isExposed := func(address string) bool {
+		return address != "" && getHost(address) != "localhost" && !net.ParseIP(getHost(address)).IsLoopback()
+	}
+	if isExposed(c.PprofAddress) {
+		return fmt.Errorf("pprof_address %q must be a loopback address, unless insecure_test_network = true", c.PprofAddress)
+	}
+	addresses := slices.Concat([]string{c.Address, c.ListenAddress, c.S3Address}, c.Seeds)
+	if index := slices.IndexFunc(addresses, isExposed); index >= 0 && c.TLS == (TLSFiles{}) {
+		return fmt.Errorf("%q is not a loopback address, so [tls] is required; `stripeseal join` writes it. On a private test network, set insecure_test_network = true", addresses[index])
+	}
+	return nil
 }
 
 func (c FileConfig) getLocation() control.Location {

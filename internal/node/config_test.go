@@ -16,7 +16,7 @@ func TestExampleConfigIsValidAndDocumentsEveryKey(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if endpoint := example.getLocation().S3Endpoint; endpoint != "http://10.0.0.1:7401" {
+	if endpoint := example.getLocation().S3Endpoint; endpoint != "https://10.0.0.1:7401" {
 		t.Errorf("S3 endpoint is %s", endpoint)
 	}
 	path := filepath.Join(t.TempDir(), "node.toml")
@@ -50,6 +50,8 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 		{"10.0.0.2:7400", "10.0.0.2", `seed "10.0.0.2"`},
 		{`# pprof_address = "127.0.0.1`, `pprof_address = "10.0.0.1`, "loopback"},
 		{`# journal_size = "4GiB"`, `journal_size = "4KiB"`, "journal_size"},
+		{"ca_file =", "# ca_file =", "[tls] requires"},
+		{`"16TB"`, `"1,5TB"`, "is not a size"},
 		{`"16TB"`, `"large"`, "is not a size"},
 		{"/mnt/disk-0", "/var/lib/stripeseal/state", "must be outside"},
 	} {
@@ -59,6 +61,30 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 		}
 		if _, err := LoadConfig(path); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s gave %v, expected %q", test.replacement, err, test.expected)
+		}
+	}
+}
+
+func TestPlaintextOffLoopbackNeedsTheTestSetting(t *testing.T) {
+	local, err := LoadConfig(exampleConfigPath)
+	local.TLS, local.Address, local.S3Address, local.Seeds = TLSFiles{}, "127.0.0.2:7400", "[::1]:7401", []string{"localhost:7400"}
+	if err != nil || local.Validate() != nil {
+		t.Fatalf("errors on loopback: %v, %v", err, local.Validate())
+	}
+	for key, expose := range map[string]func(*FileConfig){
+		"address":        func(config *FileConfig) { config.Address = "node1:7400" },
+		"listen_address": func(config *FileConfig) { config.ListenAddress = ":7400" },
+		"s3_address":     func(config *FileConfig) { config.S3Address = "0.0.0.0:7401" },
+		"pprof_address":  func(config *FileConfig) { config.PprofAddress = "10.0.0.1:7402" },
+		"seeds":          func(config *FileConfig) { config.Seeds = []string{"10.0.0.1:7400"} },
+	} {
+		config := local
+		expose(&config)
+		if err := config.Validate(); err == nil || !strings.Contains(err.Error(), "insecure_test_network") {
+			t.Errorf("%s off loopback gave %v", key, err)
+		}
+		if config.IsInsecureTestNetwork = true; config.Validate() != nil {
+			t.Errorf("%s on a test network gave %v", key, config.Validate())
 		}
 	}
 }

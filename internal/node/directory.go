@@ -16,6 +16,9 @@ const (
 	wipeMarkerName     = "wipe-requested"
 )
 
+// GetStateDirectory returns the path of the SSD state in a node's directory.
+func GetStateDirectory(directory string) string { return filepath.Join(directory, stateDirectoryName) }
+
 // lockedDirectory is a node's directory, open with an exclusive flock.
 type lockedDirectory struct{ file *os.File }
 

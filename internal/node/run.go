@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	_ "net/http/pprof" // registers its handlers on http.DefaultServeMux
 	"os"
@@ -20,8 +19,8 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/operations"
 	"stripeseal/internal/rpc"
-	"stripeseal/internal/s3"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
 )
@@ -64,7 +63,7 @@ func Run(ctx context.Context, config FileConfig) error {
 		return err
 	}
 	defer runtime.KeepAlive(tuneRuntime(config))
-	go func() { p.reportFailure(p.serve(directory.getPath(stateDirectoryName))) }()
+	go func() { p.reportFailure(p.serve(GetStateDirectory(config.Directory))) }()
 	select {
 	case <-ctx.Done():
 		p.logger.Info("stopping on a signal")
@@ -133,13 +132,13 @@ func (p *process) lookupSecret(accessKey string) (string, bool) {
 
 // serve starts the node and its gateway, and returns only after an error.
 func (p *process) serve(stateDirectory string) error {
-	tlsConfig, err := p.config.TLS.Load()
+	tlsConfigs, err := p.config.LoadTLS()
 	if err != nil {
 		return err
 	}
 	endpoint, err := rpc.NewEndpoint(rpc.Config{
 		ListenAddress: cmp.Or(p.config.ListenAddress, p.config.Address), AdvertisedAddress: p.config.Address,
-		NodeSecret: p.config.NodeSecret, LookupSecret: p.lookupSecret, TLS: tlsConfig, Logger: p.logger,
+		NodeSecret: p.config.NodeSecret, AcceptedNodeSecret: p.config.AcceptedNodeSecret, LookupSecret: p.lookupSecret, TLS: tlsConfigs.RPC, Logger: p.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("listen on address: %w", err)
@@ -147,29 +146,26 @@ func (p *process) serve(stateDirectory string) error {
 	if address := p.config.PprofAddress; address != "" {
 		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
 	}
+	service := operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, CertificateExpiries: tlsConfigs.expiries})
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
-		Server: endpoint, Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
+		Server: service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
 		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
 	}
 	if err := p.openDevices(stateDirectory, &config); err != nil {
 		return err
 	}
-	var s3Listener net.Listener
-	if p.config.S3Address != "" {
-		if s3Listener, err = net.Listen("tcp", p.config.S3Address); err != nil {
-			return fmt.Errorf("listen on s3_address: %w", err)
-		}
+	attachGateway, err := p.startGateway(service, tlsConfigs)
+	if err != nil {
+		return err
 	}
 	running, err := Start(config)
 	if err != nil {
 		return err
 	}
 	p.node.Store(running)
-	if s3Listener == nil {
-		select {}
-	}
-	return fmt.Errorf("serve s3_address: %w", s3.NewServer(s3.Config{Client: running.Client, Maps: running.Agent, Logger: p.logger, TLS: tlsConfig}).Serve(s3Listener))
+	attachGateway(running)
+	select {}
 }
 
 // openDevices sets the disks and the store of config.

@@ -32,14 +32,16 @@ func (b BytesByCause) String() string {
 	return fmt.Sprintf("%v (%s)", bytesize.Size(b.GetTotal()), strings.Join(parts, ", "))
 }
 
-func formatRatio(ratio float64) string {
+// FormatRatio returns an amplification, or a dash if it is not known yet.
+func FormatRatio(ratio float64) string {
 	if ratio == 0 {
 		return "-"
 	}
 	return fmt.Sprintf("%.2fx", ratio)
 }
 
-func formatPercent(part, whole int64) string {
+// FormatPercent returns part as a percentage of whole, or a dash if whole is 0.
+func FormatPercent(part, whole int64) string {
 	if whole == 0 {
 		return "-"
 	}
@@ -59,8 +61,8 @@ func (s *Status) printTraffic(table io.Writer) {
 	fmt.Fprintf(table, "Logical bytes written:\t%v, of which %v sealed\n", bytesize.Size(s.LogicalBytesWritten), bytesize.Size(s.LogicalBytesSealed))
 	fmt.Fprintf(table, "Capacity bytes written:\t%v\n", s.CapacityBytesWritten)
 	fmt.Fprintf(table, "SSD bytes written:\t%v\n", s.SSDBytesWritten)
-	fmt.Fprintf(table, "Amplification:\tcapacity disks %s, SSDs %s\n", formatRatio(s.CapacityAmplification), formatRatio(s.SSDAmplification))
-	fmt.Fprintf(table, "Dead bytes:\t%v (%s of sealed tiles)\n", bytesize.Size(s.DeadBytes), formatPercent(s.DeadBytes, s.DeadBytes+s.LiveBytes-s.StagedBytes))
+	fmt.Fprintf(table, "Amplification:\tcapacity disks %s, SSDs %s\n", FormatRatio(s.CapacityAmplification), FormatRatio(s.SSDAmplification))
+	fmt.Fprintf(table, "Dead bytes:\t%v (%s of sealed tiles)\n", bytesize.Size(s.DeadBytes), FormatPercent(s.DeadBytes, s.DeadBytes+s.LiveBytes-s.StagedBytes))
 }
 
 // PrintSummary writes the output of `stripeseal status`.
@@ -84,12 +86,14 @@ func (s *Status) PrintSummary(output io.Writer) error {
 			}
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Rack, "-"), node.State, node.LeaderCount, node.ReplicaCount,
-			formatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), formatPercent(usedBytes, sizeBytes), strings.Join(s.listNotes(node), "; "))
+			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes), s.FormatNotes(node))
 	}
 	return table.Flush()
 }
 
-func (s *Status) listNotes(node *Node) (notes []string) {
+// FormatNotes returns what is notable about node, such as a failed disk or a drain's progress.
+func (s *Status) FormatNotes(node *Node) string {
+	var notes []string
 	if !node.IsReachable {
 		notes = append(notes, "no answer")
 	}
@@ -99,14 +103,14 @@ func (s *Status) listNotes(node *Node) (notes []string) {
 	if node.IsDrained {
 		notes = append(notes, "drained")
 	} else if node.IsDraining {
-		notes = append(notes, fmt.Sprintf("draining, %d chunks left", node.DrainingChunkCount))
+		notes = append(notes, fmt.Sprintf("draining, %d replicas and %d chunks left", node.ReplicaCount, node.DrainingChunkCount))
 	}
 	for _, drive := range node.Devices {
 		if drive.Failure != "" {
 			notes = append(notes, fmt.Sprintf("%s failed: %s", drive.Path, drive.Failure))
 		}
 	}
-	return notes
+	return strings.Join(notes, "; ")
 }
 
 func (d *Device) formatLife() string {
@@ -141,7 +145,7 @@ func (s *Status) PrintWear(output io.Writer) error {
 				name = fmt.Sprintf("%s %d", name, index-1)
 			}
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%v\t%v\n", node.ID, name,
-				formatPercent(drive.BytesWritten.GetTotal(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead)
+				FormatPercent(drive.BytesWritten.GetTotal(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead)
 		}
 	}
 	return table.Flush()

@@ -1,0 +1,68 @@
+package authority
+
+import (
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+)
+
+const (
+	tokenPrefix  = "stripeseal-join-"
+	tokenVersion = "1"
+	maxSeedCount = 16
+)
+
+// JoinToken admits one machine. It is a secret: it has the node secret and the machine's key.
+//
+// Its text is "stripeseal-join-", the version (1), a dot, and its JSON in unpadded base64url.
+type JoinToken struct {
+	Cluster
+	KeyPair
+	Address       string `json:"address"`
+	CACertificate string `json:"ca_certificate"`
+}
+
+// IssueJoinToken returns the text of a token for the node at address. Its certificate is also
+// valid for extraHosts.
+func (a *Authority) IssueJoinToken(address string, extraHosts []string, lifetime time.Duration) (string, error) {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", err
+	}
+	keyPair, err := a.IssueCertificate(append([]string{host}, extraHosts...), lifetime)
+	if err != nil {
+		return "", err
+	}
+	cluster := a.Cluster
+	cluster.Seeds = cluster.Seeds[:min(len(cluster.Seeds), maxSeedCount)]
+	content, err := json.Marshal(JoinToken{Cluster: cluster, KeyPair: keyPair, Address: address, CACertificate: encodeCertificate(a.keyPair.Leaf.Raw)})
+	return tokenPrefix + tokenVersion + "." + base64.RawURLEncoding.EncodeToString(content), err
+}
+
+// ParseJoinToken decodes a token whose certificate has not expired. It ignores white space, and
+// its errors do not quote the text.
+func ParseJoinToken(text string) (JoinToken, error) {
+	text, hasPrefix := strings.CutPrefix(strings.Join(strings.Fields(strings.TrimPrefix(text, "\ufeff")), ""), tokenPrefix)
+	version, encoded, _ := strings.Cut(text, ".")
+	if !hasPrefix {
+		return JoinToken{}, fmt.Errorf("a join token starts with %q", tokenPrefix)
+	} else if version != tokenVersion {
+		return JoinToken{}, fmt.Errorf("the join token has version %.4q, but this program supports %s", version, tokenVersion)
+	}
+	var token JoinToken
+	content, err := base64.RawURLEncoding.DecodeString(encoded)
+	err = errors.Join(err, json.Unmarshal(content, &token))
+	certificate, keyErr := tls.X509KeyPair([]byte(token.Certificate), []byte(token.Key))
+	if err != nil || keyErr != nil {
+		return JoinToken{}, errors.New("the join token is truncated or corrupt")
+	}
+	if expiresAt := certificate.Leaf.NotAfter; time.Now().After(expiresAt) {
+		return JoinToken{}, fmt.Errorf("the join token's certificate expired at %s", expiresAt.Format(time.RFC3339))
+	}
+	return token, nil
+}

@@ -1,0 +1,40 @@
+package localcluster
+
+import (
+	"path/filepath"
+
+	"stripeseal/internal/authority"
+	"stripeseal/internal/node"
+)
+
+// getTLSFiles returns the files that all nodes share, or the zero value without Options.UsesTLS.
+func (c *Cluster) getTLSFiles() node.TLSFiles {
+	if !c.Options.UsesTLS {
+		return node.TLSFiles{}
+	}
+	directory := filepath.Join(c.Options.Directory, "tls")
+	return node.TLSFiles{
+		CertificateFile: filepath.Join(directory, "node.crt"), KeyFile: filepath.Join(directory, "node.key"),
+		CAFile: filepath.Join(directory, authority.CertificateFileName),
+	}
+}
+
+func (c *Cluster) createCertificates() error {
+	if !c.Options.UsesTLS {
+		return nil
+	}
+	files := c.getTLSFiles()
+	issuer, err := authority.Create(filepath.Dir(files.CAFile), authority.Cluster{ClusterID: c.ClusterID, NodeSecret: c.NodeSecret, Seeds: c.getAddresses()})
+	if err != nil {
+		return err
+	}
+	keyPair, err := issuer.IssueCertificate([]string{"127.0.0.1", "localhost"}, 10*authority.DefaultLifetime)
+	if err != nil {
+		return err
+	}
+	if err := keyPair.Save(files.CertificateFile, files.KeyFile); err != nil {
+		return err
+	}
+	c.tlsConfig, err = node.LoadClientTLS(files.CAFile)
+	return err
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"time"
+
+	"stripeseal/internal/rpc"
+)
+
+// TLSFiles names PEM files. The zero value disables TLS.
+type TLSFiles struct {
+	CertificateFile string `toml:"certificate_file,omitempty"`
+	KeyFile         string `toml:"key_file,omitempty"`
+	// CAFile verifies the certificates of nodes.
+	CAFile string `toml:"ca_file,omitempty"`
+	// S3CertificateFile and S3KeyFile, if set, replace the node's key pair on the S3 port.
+	S3CertificateFile string `toml:"s3_certificate_file,omitempty"`
+	S3KeyFile         string `toml:"s3_key_file,omitempty"`
+}
+
+// TLSConfigs is the content of TLSFiles. Its fields are nil if TLS is disabled.
+type TLSConfigs struct {
+	// RPC makes a node present its certificate and verify its peer's. Clients need none.
+	RPC *tls.Config
+	// S3 does not ask for a certificate, because a browser would prompt for one.
+	S3       *tls.Config
+	expiries map[string]time.Time
+}
+
+// LoadClientTLS returns a configuration that trusts the certificates in caFile, or nil without one.
+func LoadClientTLS(caFile string) (*tls.Config, error) {
+	if caFile == "" {
+		return nil, nil
+	}
+	content, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("load the CA certificates: %w", err)
+	}
+	config := &tls.Config{RootCAs: x509.NewCertPool()}
+	if !config.RootCAs.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("%s has no PEM certificate", caFile)
+	}
+	return config, nil
+}
+
+// LoadTLS reads the TLS files, and fails if other nodes would refuse the node's certificate.
+func (c FileConfig) LoadTLS() (TLSConfigs, error) {
+	config, err := LoadClientTLS(c.TLS.CAFile)
+	if config == nil {
+		return TLSConfigs{}, err
+	}
+	keyPair, err := tls.LoadX509KeyPair(c.TLS.CertificateFile, c.TLS.KeyFile)
+	if err != nil {
+		return TLSConfigs{}, fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
+	}
+	chain, err := verifyNodeCertificate(keyPair, config.RootCAs, getHost(c.Address))
+	if err != nil {
+		return TLSConfigs{}, fmt.Errorf("tls.certificate_file must be valid under tls.ca_file as a client and as the server %s: %w", getHost(c.Address), err)
+	}
+	config.Certificates, config.ClientCAs, config.ClientAuth = []tls.Certificate{keyPair}, config.RootCAs, tls.VerifyClientCertIfGiven
+	expiries := map[string]time.Time{"node": keyPair.Leaf.NotAfter, "ca": chain[len(chain)-1].NotAfter}
+	if c.TLS.S3CertificateFile != "" {
+		if keyPair, err = tls.LoadX509KeyPair(c.TLS.S3CertificateFile, c.TLS.S3KeyFile); err != nil {
+			return TLSConfigs{}, fmt.Errorf("load tls.s3_certificate_file and tls.s3_key_file: %w", err)
+		}
+		expiries["s3"] = keyPair.Leaf.NotAfter
+	}
+	return TLSConfigs{RPC: config, S3: &tls.Config{Certificates: []tls.Certificate{keyPair}}, expiries: expiries}, nil
+}
+
+// OpenEndpoint returns a transport that calls other nodes with this node's permissions.
+func (c FileConfig) OpenEndpoint() (*rpc.Endpoint, error) {
+	tlsConfigs, err := c.LoadTLS()
+	if err != nil {
+		return nil, err
+	}
+	return rpc.NewEndpoint(rpc.Config{NodeSecret: c.NodeSecret, TLS: tlsConfigs.RPC})
+}
+
+// verifyNodeCertificate returns a chain from the certificate of keyPair to one of roots.
+func verifyNodeCertificate(keyPair tls.Certificate, roots *x509.CertPool, host string) ([]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), DNSName: host}
+	for _, encoded := range keyPair.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return nil, err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	chains, err := keyPair.Leaf.Verify(options)
+	if err != nil {
+		return nil, err
+	}
+	options.KeyUsages = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	_, err = keyPair.Leaf.Verify(options)
+	return chains[0], err
+}
