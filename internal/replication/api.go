@@ -106,6 +106,9 @@ type Replica interface {
 	// Propose appends an entry if the replica still leads in term, and returns its index. If an
 	// entry of that term is applied at that index, it is this one. An error means no effect.
 	Propose(term uint64, proposal Proposal) (index uint64, err error)
+	// DeferHandover postpones a planned change of leader, by a few seconds at most, until the
+	// returned function is called. It returns ErrNotLeader once such a change has begun.
+	DeferHandover(term uint64) (finish func(), err error)
 	// ConfirmLeadership starts a check that the replica still leads in term. State that is read
 	// after this call is linearizable if the check succeeds. All groups of a node share rounds.
 	ConfirmLeadership(term uint64) Confirmation

@@ -15,7 +15,9 @@ import (
 const (
 	// campaignStagger separates the first campaigns of the live voters, in placement order.
 	campaignStagger = 30 * time.Millisecond
-	campaignRetry   = 60 * time.Millisecond
+	// firstCampaignStagger does so in a new group, whose preferred leader may start a little later.
+	firstCampaignStagger = 500 * time.Millisecond
+	campaignRetry        = 60 * time.Millisecond
 	// maxBackoffShift limits the doubling of campaignRetry after elections that failed.
 	maxBackoffShift = 4
 	// preVoteLeniencyTicks covers the skew between the timeouts of a leader's followers.
@@ -173,7 +175,9 @@ func (r *replica) getStaggerDelay() (delay time.Duration) {
 		if node == r.host.config.NodeID {
 			break
 		}
-		if r.host.getPeer(node).isLive.Load() {
+		if r.term <= 1 {
+			delay += firstCampaignStagger
+		} else if r.host.getPeer(node).isLive.Load() {
 			delay += campaignStagger
 		}
 	}

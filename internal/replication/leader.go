@@ -44,7 +44,9 @@ type leaderState struct {
 	pendingConfigIndex uint64
 	isLoadingTail      bool
 	transfer           transferState
-	audit              auditState
+	// deferralCount counts the unfinished calls of DeferHandover.
+	deferralCount int
+	audit         auditState
 }
 
 func (r *replica) beginLeadership() {

@@ -15,6 +15,8 @@ const (
 	// transferTimeoutTicks bounds each phase of a transfer; transferRetryTicks follows a failed one.
 	transferTimeoutTicks = 4
 	transferRetryTicks   = 30
+	// maxDeferralTicks bounds the wait for the state machine's work before a transfer.
+	maxDeferralTicks = 30
 	// A leader whose records wait for more than minSlowSyncLag and three hedge delays at
 	// slowSyncTicks more ticks than not hands over, and declines leadership for slowDiskTicks.
 	minSlowSyncLag = 30 * time.Millisecond
@@ -26,6 +28,7 @@ const (
 // proposals are refused until the pending ones are applied, so that none has an unknown outcome.
 type transferState struct {
 	target              *follower
+	startTick           int64
 	phaseTick           int64
 	isBlockingProposals bool
 	isStarted           bool
@@ -209,7 +212,7 @@ func (r *replica) startTransfer(nodes []clustermap.NodeID, tick int64) {
 		for _, f := range r.leader.followers {
 			if p := f.peer; p.node == node && f.isVoter && r.isCaughtUp(f) && tick >= max(t.retryTick, f.slowTick) &&
 				tick-p.livenessTick.Load() >= settleTicks && !p.declinesLeadership.Load() {
-				t.target, t.phaseTick = f, tick
+				t.target, t.startTick, t.phaseTick = f, tick, tick
 				r.dispatchAppends()
 				return
 			}
@@ -217,9 +220,26 @@ func (r *replica) startTransfer(nodes []clustermap.NodeID, tick int64) {
 	}
 }
 
+func (r *replica) DeferHandover(term uint64) (func(), error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	l := r.leader
+	if l == nil || l.term != term || l.transfer.target != nil {
+		return nil, ErrNotLeader
+	}
+	l.deferralCount++
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		l.deferralCount--
+	}, nil
+}
+
 func (r *replica) pollTransfer(tick int64) {
 	t := &r.leader.transfer
 	switch {
+	case r.leader.deferralCount > 0 && t.slowSyncCount < slowSyncTicks && tick-t.startTick < maxDeferralTicks:
+		t.phaseTick = tick - 1
 	case tick-t.phaseTick >= transferTimeoutTicks:
 		*t = transferState{retryTick: tick + transferRetryTicks, slowSyncCount: t.slowSyncCount}
 		r.node.TransferLeader(uint64(r.key.id)) // This aborts Raft's transfer.
