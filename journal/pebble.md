@@ -32,5 +32,6 @@ compared one by one, nor run at 333 million entries.
 - **A manual compaction can move a table with its tombstones.** `Compact` first writes a range key deletion
   over the span, which forces a rewrite, and afterwards waits until the old files are gone.
 - **The manifest keeps the first and last key of removed tables.** A test that searched all files for a deleted
-  key found it there. Pebble has no call that rotates the manifest, so such a key stays until two rotations
-  (one at each open, and from 64 KiB). Values never reach the manifest.
+  key found it there. Pebble has no call that rotates the manifest, but it rotates once the edits name more tables
+  than the store has. So `Compact` ingests that many one-tombstone tables, compacts them away, and removes the old
+  manifests. Repeated flushes would also rotate it, but each eight of them rewrite the base level.

@@ -60,8 +60,7 @@ type Store interface {
 	NewSnapshot() Snapshot
 	// Flush makes all batches durable that were committed before the call.
 	Flush() error
-	// Compact rewrites span so that no file holds its deleted values, and no table its deleted
-	// keys. A key that was the first or last of a table stays in Pebble's manifest until that rotates.
+	// Compact rewrites span so that no file holds its deleted keys or values.
 	Compact(span Span) error
 	// IsOverloaded reports that Commit will soon stall, so that new writes should wait.
 	IsOverloaded() bool

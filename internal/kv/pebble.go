@@ -53,6 +53,8 @@ type Pebble struct {
 	flushMutex sync.Mutex
 	flushCount uint64
 
+	manifestMutex sync.Mutex
+
 	snapshotMutex sync.Mutex
 	snapshots     map[*pebbleSnapshot]struct{}
 }

@@ -36,7 +36,13 @@ func (p *Pebble) Compact(span Span) error {
 		case <-p.lifetime.Done():
 		}
 	}
-	return p.runUntilFailure(func() error { return p.classifyError(p.rewriteSpan(span)) })
+	return p.runUntilFailure(func() error {
+		err := p.rewriteSpan(span)
+		if err == nil {
+			err = p.replaceManifests()
+		}
+		return p.classifyError(err)
+	})
 }
 
 func (p *Pebble) rewriteSpan(span Span) error {

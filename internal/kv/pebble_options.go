@@ -70,7 +70,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		LBaseMaxBytes:               256 << 20,
 		TargetFileSizes:             [...]int64{16 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		MaxManifestFileSize:         64 << 10,
+		MaxManifestFileSize:         1, // replaceManifests needs a rotation at any size
 		MaxOpenFiles:                4096,
 		BytesPerSync:                1 << 20,
 		EventListener: &pebble.EventListener{

@@ -186,14 +186,18 @@ func TestCompactRemovesDeletedBytes(t *testing.T) {
 		requireNoError(t, batch.Commit(), store.Compact(testSpan))
 		for _, path := range findFiles(t, directory, "*") {
 			content, _ := os.ReadFile(path)
-			if bytes.Contains(content, secret) || filepath.Ext(path) == tableSuffix && bytes.Contains(content, secretKey) {
+			if bytes.Contains(content, secret) || bytes.Contains(content, secretKey) {
 				t.Errorf("%s holds deleted bytes", filepath.Base(path))
 			}
 		}
 		if count := len(readEntries(t, store, testSpan)); count != 100 {
 			t.Errorf("store has %d entries, expected 100", count)
 		}
+		if tableCount := len(findFiles(t, directory, "*"+tableSuffix)); tableCount > 2 {
+			t.Errorf("store has %d tables, expected at most 2", tableCount)
+		}
 		requireNoError(t, store.Close())
+		requireNoError(t, openTestPebble(t, directory, PebbleOptions{}).Close())
 	}
 }
 
