@@ -18,6 +18,7 @@ const (
 	methodSplitStep     rpc.Method = 130
 	methodImport                   = 131 | rpc.Bulk
 	methodGetLayouts    rpc.Method = 132
+	methodUnregister    rpc.Method = 133
 )
 
 var (
@@ -64,6 +65,7 @@ func (s *Service) addHandlers() {
 	handle(s, methodSplitStep, (*leader).serveSplitStep)
 	handle(s, methodImport, (*leader).serveImport)
 	handle(s, methodGetLayouts, (*leader).getLayouts)
+	handle(s, methodUnregister, (*leader).serveUnregister)
 }
 
 // handle adds a method that the leader of the addressed shard serves.

@@ -111,6 +111,9 @@ func (l *leader) runPurge(target purgeTarget) ([]clustermap.NodeID, error) {
 	if err := l.purgeSegments(target); err != nil {
 		return nil, err
 	}
+	if err := l.purgeCatalog(target); err != nil {
+		return nil, err
+	}
 	// Every node is asked, since segments that are already removed may have left chunks anywhere.
 	chunks := chunksByNode{}
 	for _, node := range l.service.Maps.GetMap().Nodes {

@@ -178,7 +178,7 @@ func (l *leader) scheduleCatalogCleanup() {
 	}
 	if due := l.catalog.takeShrunk(l.now() - catalogLinger); len(due) > 0 {
 		l.startJob(&l.catalog.cleanup, "catalog cleanup", func() error {
-			if err := l.unregisterEmpty(due); err != nil {
+			if _, err := l.unregisterEmpty(due); err != nil {
 				l.catalog.noteShrunk(due, l.now())
 				return fmt.Errorf("remove empty localities: %w", err)
 			}
@@ -202,7 +202,9 @@ func (r *catalogRegistry) takeShrunk(deadline time.Duration) []tile.RoutingKey {
 	return due
 }
 
-func (l *leader) unregisterEmpty(localities []tile.RoutingKey) error {
+// unregisterEmpty removes the catalog records of the localities that have no tile. isComplete is false
+// if it has kept one of them because a put or another check had pinned it.
+func (l *leader) unregisterEmpty(localities []tile.RoutingKey) (isComplete bool, err error) {
 	var pinned []*registration
 	owner := caller{keys: l.getRange()}
 	useCounts := map[*registration]int{}
@@ -221,13 +223,14 @@ func (l *leader) unregisterEmpty(localities []tile.RoutingKey) error {
 	defer l.catalog.unpin(pinned)
 
 	var empty []*registration
-	err := l.readForCaller(owner, func() (err error) {
+	err = l.readForCaller(owner, func() (err error) {
 		empty, err = l.selectEmpty(pinned)
 		return err
 	})
 	if err != nil {
-		return err
+		return false, err
 	}
+	emptyCount := len(empty)
 	l.catalog.mutex.Lock()
 	empty = slices.DeleteFunc(empty, func(candidate *registration) bool { return candidate.useCount != useCounts[candidate] })
 	for _, removed := range empty {
@@ -235,5 +238,5 @@ func (l *leader) unregisterEmpty(localities []tile.RoutingKey) error {
 	}
 	generation := l.takeGeneration()
 	l.catalog.mutex.Unlock()
-	return l.sendCatalogChange(empty, catalogOperation{isRemoval: true, generation: generation})
+	return len(empty) == emptyCount, l.sendCatalogChange(empty, catalogOperation{isRemoval: true, generation: generation})
 }
