@@ -57,7 +57,7 @@ func (c *caller) selectGateway(nodeID int) {
 	}
 	c.gateway, c.s3 = nodeID, nil
 	if nodeID != 0 {
-		c.s3 = newS3Connection(c.target.S3Addresses[nodeID-1], c.target.Client)
+		c.s3 = newS3Connection(c.target, nodeID)
 	}
 }
 

@@ -30,16 +30,23 @@ type s3Connection struct {
 	address     string
 	credentials aws.Credentials
 	signer      *v4.Signer
+	isLingering bool
 	connection  net.Conn
 	reader      *bufio.Reader
 }
 
-func newS3Connection(address string, config client.Config) *s3Connection {
-	return &s3Connection{address: address, signer: v4.NewSigner(), credentials: aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey}}
+func newS3Connection(target Target, nodeID int) *s3Connection {
+	return &s3Connection{
+		address: target.S3Addresses[nodeID-1], signer: v4.NewSigner(), isLingering: target.IsLingering,
+		credentials: aws.Credentials{AccessKeyID: target.Client.AccessKey, SecretAccessKey: target.Client.SecretKey},
+	}
 }
 
 func (c *s3Connection) Close() {
 	if c.connection != nil {
+		if c.isLingering {
+			_ = c.connection.(*net.TCPConn).SetLinger(int(requestTimeout.Seconds()))
+		}
 		c.connection.Close()
 		c.connection = nil
 	}

@@ -1,0 +1,98 @@
+package faulttest
+
+import (
+	"path/filepath"
+	"testing"
+
+	"stripeseal/internal/faulttest/history"
+	"stripeseal/internal/localcluster"
+	"stripeseal/internal/localcluster/clustertest"
+)
+
+// checkReport fails the test for a violation. Missed targets depend on the machine's speed, and are only printed.
+func checkReport(t *testing.T, report *Report, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	report.Print(t.Output())
+	if len(report.Violations) > 0 {
+		t.Errorf("got %d violations, expected none", len(report.Violations))
+	}
+}
+
+func TestRunFaults(t *testing.T) {
+	cluster := clustertest.Start(t, GetClusterOptions(t.TempDir(), 8))
+	faultNames := []string{"kill_two", "pause_two", "kill_all", "destroy_both", "restore_both", "corrupt_chunks"}
+	report, err := RunFaults(t.Context(), cluster, faultNames, Options{RecordDirectory: t.TempDir(), Seed: 1, Progress: t.Output()})
+	checkReport(t, report, err)
+	for _, cause := range []string{"seal", "repair"} {
+		if report.finalStatus.CapacityBytesWritten[cause] == 0 {
+			t.Errorf("capacity_bytes_written has no bytes of cause %s", cause)
+		}
+	}
+}
+
+// scenario is a cluster of 5 nodes by default, so that every node is a voter of every shard and
+// holds a chunk of every stripe.
+type scenario struct {
+	*injector
+	t      *testing.T
+	caller *caller
+}
+
+// runScenario runs steps on a new cluster. It then reads and lists everything, and checks the record.
+func runScenario(t *testing.T, adjustOptions func(*localcluster.Options), steps func(s *scenario)) {
+	options := GetClusterOptions(t.TempDir(), 5)
+	options.ShardCount, options.CapacitySize = 5, 256<<20
+	if adjustOptions != nil {
+		adjustOptions(&options)
+	}
+	i, err := newInjector(t.Context(), clustertest.Start(t, options), Options{RecordDirectory: filepath.Join(t.TempDir(), "record"), Seed: 1, Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	i.name = "scenario"
+	s := &scenario{injector: i, t: t, caller: i.newCaller(1000)}
+	steps(s)
+	s.checkError(nil)
+	report, err := i.finish()
+	checkReport(t, report, err)
+}
+
+// checkError ends the test if err is not nil or the injector has failed.
+func (s *scenario) checkError(err error) {
+	s.t.Helper()
+	if s.err != nil || err != nil {
+		s.t.Fatalf("got injector error %v and error %v", s.err, err)
+	}
+}
+
+func (s *scenario) expectOutcome(description string, outcome, expected history.Outcome) {
+	s.t.Helper()
+	s.checkError(nil)
+	if outcome != expected {
+		s.t.Fatalf("%s has outcome %s, expected %s", description, outcome, expected)
+	}
+}
+
+func (s *scenario) expectNoFailedKeys(description string, failedKeys []string) {
+	s.t.Helper()
+	s.checkError(nil)
+	if len(failedKeys) > 0 {
+		s.t.Fatalf("%s failed for %d keys, first %q", description, len(failedKeys), failedKeys[0])
+	}
+}
+
+// putKeys writes new content to keys through staging.
+func (s *scenario) putKeys(keys []string) {
+	s.t.Helper()
+	s.expectNoFailedKeys("put", s.caller.putBatch(s.caller.generateTiles(keys), false))
+}
+
+func (s *scenario) deleteKeys(keys []string) {
+	s.t.Helper()
+	s.expectNoFailedKeys("delete", s.caller.deleteBatch(keys))
+}
+
+var allNodes = []int{0, 1, 2, 3, 4}
