@@ -38,6 +38,7 @@ type clusterUpCommand struct {
 	VolatileWrites bool          `help:"Keep unsynced writes in memory, so that SIGKILL acts as a power failure."`
 	RepairDelay    time.Duration `placeholder:"20s" help:"Time for which a node is down before its data is rebuilt."`
 	ReclaimTime    time.Duration `placeholder:"10m" help:"Time within which compaction reclaims dead space."`
+	DisablePacing  bool          `help:"Give compaction and repair the priority of seals on capacity disks."`
 	Pprof          bool          `help:"Serve pprof on a third port of each node."`
 	TLS            bool          `name:"tls" help:"Use TLS, with the CA certificate DIR/tls/ca.crt."`
 }
@@ -57,6 +58,7 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 		Directory: c.Directory, NodeCount: c.Nodes, BasePort: c.BasePort, ShardCount: c.Shards, ChunkSize: int(c.ChunkSize),
 		CapacityDirectory: c.CapacityDir, CapacitySize: int64(c.CapacitySize), CacheSize: int64(c.CacheSize), JournalSize: int64(c.JournalSize),
 		IsThrottled: c.Throttle, IsVolatile: c.VolatileWrites, RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime, IsProfiled: c.Pprof, UsesTLS: c.TLS,
+		IsPacingDisabled: c.DisablePacing,
 	})
 	if err != nil {
 		return err

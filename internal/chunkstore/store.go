@@ -24,6 +24,8 @@ type Store struct {
 	// epoch changes after a chunk is lost, so a handler reads it before it looks for a chunk.
 	epoch                    atomic.Uint64
 	isOpen, isMetadataFailed atomic.Bool
+	// writtenBytes is indexed by cause.
+	writtenBytes [device.CauseCount]atomic.Int64
 
 	mutex sync.Mutex
 	// writes has an event for each chunk that is being written.
@@ -124,9 +126,13 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause devic
 	s.buffers.Put(pooled)
 	if err == nil {
 		s.orphans.enqueue(id)
+		s.writtenBytes[cause].Add(int64(len(buffer)))
 	}
 	return err
 }
+
+// GetWrittenBytes returns the size of the chunks that this process has stored for cause.
+func (s *Store) GetWrittenBytes(cause device.Cause) int64 { return s.writtenBytes[cause].Load() }
 
 func (s *Store) writeToAnyDisk(header Header, buffer []byte, class ioClass, cause device.Cause) error {
 	refusal := ErrFull

@@ -33,14 +33,16 @@ type Candidate struct {
 	TileBytes, LiveBytes int
 	// StoredBytes is its size on capacity disks.
 	StoredBytes int
-	// SinceDue is the time since IsDue became true, and Age the time since it was written.
+	// SinceLastDelete is the time since a tile of its slide was deleted, SinceDue the time since IsDue
+	// became true, and Age the time since it was written.
 	SinceLastDelete, SinceDue, Age time.Duration
 }
 
 // Conditions is the state of the shard and the cluster.
 type Conditions struct {
-	// BudgetBytes is the result of Ledger.GetBudget.
-	BudgetBytes int64
+	// BudgetBytes is the result of Ledger.GetBudget, and ClusterBudgetBytes the shard's part of a
+	// ClusterBudget.
+	BudgetBytes, ClusterBudgetBytes int64
 	// StripeCapacity is the tile bytes that fit one stripe beside their directory. Survivors under
 	// MinStripeBytes are restaged.
 	StripeCapacity, MinStripeBytes int
@@ -69,10 +71,22 @@ func (c *Candidate) isSelfPaying() bool {
 // getQuietTime returns the time without a delete after which a study's deletion counts as over.
 func (c *Conditions) getQuietTime() time.Duration { return min(c.ReclaimTime/120, maxQuietTime) }
 
-// isBeingDeleted reports whether the rest of a segment is likely to die soon. The deferral is
-// relative to its age, so that it ends under continuous deletes at any rate of turnover.
+// isBeingDeleted reports whether a segment is deferred because its deletes continue. One that is not
+// self-paying would spend the budget that its survivors need later. For the others the deferral is
+// relative to the age, so that it ends at any rate of turnover. It covers a study whose deletion
+// takes up to three times as long as the segment had existed before.
 func (c *Conditions) isBeingDeleted(candidate *Candidate) bool {
-	return candidate.SinceLastDelete < c.getQuietTime() && candidate.SinceDue < min(max(candidate.Age/4, minDeferral), c.ReclaimTime/4)
+	if candidate.SinceLastDelete >= c.getQuietTime() || candidate.SinceDue >= c.ReclaimTime/4 {
+		return false
+	}
+	isAvoidable := !candidate.isSelfPaying() && c.FillPercent < PressureFillPercent
+	return isAvoidable || candidate.SinceDue < max(candidate.Age/2, minDeferral)
+}
+
+// isFunded reports whether a job that includes candidate may write jobCost bytes. The cluster's
+// budget is an estimate, so it can delay a job but cannot break the reclaim bound.
+func (c *Conditions) isFunded(candidate *Candidate, jobCost int64) bool {
+	return (jobCost <= c.BudgetBytes || candidate.isSelfPaying()) && (jobCost <= c.ClusterBudgetBytes || candidate.SinceDue >= c.ReclaimTime/2)
 }
 
 // Choose returns the victims of the next job, as indexes in candidates, or none. Their live bytes
@@ -82,9 +96,7 @@ func (c *Conditions) isBeingDeleted(candidate *Candidate) bool {
 func Choose(candidates []Candidate, conditions Conditions) (indexes []int, cause device.Cause) {
 	indexes = packJob(candidates, &conditions, func(candidate *Candidate) bool {
 		return IsDue(candidate.TileBytes, candidate.LiveBytes) && !conditions.isBeingDeleted(candidate)
-	}, func(candidate *Candidate, jobCost int64) bool {
-		return jobCost <= conditions.BudgetBytes || (candidate.isSelfPaying() && candidate.SinceDue >= conditions.ReclaimTime/2)
-	})
+	}, conditions.isFunded)
 	if len(indexes) > 0 || conditions.FillPercent < PressureFillPercent {
 		return indexes, device.CauseCompaction
 	}

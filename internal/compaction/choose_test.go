@@ -22,30 +22,35 @@ func TestChoose(t *testing.T) {
 	for name, test := range map[string]struct {
 		candidates  []Candidate
 		budgetBytes int64
-		fillPercent int
-		expected    []int
-		isPressure  bool
+		// clusterExcessBytes is the cluster's budget less the shard's.
+		clusterExcessBytes int64
+		fillPercent        int
+		expected           []int
+		isPressure         bool
 	}{
-		"not due":                 {candidates: makeQuiet(700), budgetBytes: 1e6},
-		"deadest first":           {candidates: makeQuiet(450, 400, 420), budgetBytes: 1e6, expected: []int{1, 2}},
-		"budget limits the job":   {candidates: makeQuiet(450, 400), budgetBytes: 900, expected: []int{1}},
-		"no budget":               {candidates: makeQuiet(300), budgetBytes: 100},
-		"being deleted":           {candidates: []Candidate{makeCandidate(400, time.Second, minute)}, budgetBytes: 1e6},
-		"continuous deletes":      {candidates: []Candidate{makeCandidate(400, 0, 3*minute)}, budgetBytes: 1e6, expected: []int{0}},
-		"deadline overrides debt": {candidates: []Candidate{makeCandidate(400, 0, 5*minute), makeCandidate(360, 0, 5*minute)}, budgetBytes: -1e6, expected: []int{1}},
-		"pressure":                {candidates: makeQuiet(600, 750), fillPercent: PressureFillPercent, expected: []int{0}, isPressure: true},
-		"pressure within budget":  {candidates: makeQuiet(600), budgetBytes: 1e6, fillPercent: 100, expected: []int{0}},
-		"critical":                {candidates: makeQuiet(750), fillPercent: CriticalFillPercent, expected: []int{0}, isPressure: true},
-		"full without dead space": {candidates: makeQuiet(850, 900), budgetBytes: 1e6, fillPercent: 100},
+		"not due":                        {candidates: makeQuiet(700), budgetBytes: 1e6},
+		"deadest first":                  {candidates: makeQuiet(450, 400, 420), budgetBytes: 1e6, expected: []int{1, 2}},
+		"budget limits the job":          {candidates: makeQuiet(450, 400), budgetBytes: 900, expected: []int{1}},
+		"no budget":                      {candidates: makeQuiet(300), budgetBytes: 100},
+		"no cluster budget":              {candidates: makeQuiet(450, 300), budgetBytes: 1e6, clusterExcessBytes: -1e6},
+		"cluster funds the self-paying":  {candidates: makeQuiet(400, 350), clusterExcessBytes: 1e6, expected: []int{1}},
+		"deadline overrides the cluster": {candidates: []Candidate{makeCandidate(450, minute, 5*minute)}, budgetBytes: 1e6, clusterExcessBytes: -1e6, expected: []int{0}},
+		"being deleted":                  {candidates: []Candidate{makeCandidate(400, time.Second, minute)}, budgetBytes: 1e6},
+		"continuous deletes":             {candidates: []Candidate{makeCandidate(400, 0, 3*minute)}, budgetBytes: 1e6, expected: []int{0}},
+		"deadline overrides debt":        {candidates: []Candidate{makeCandidate(400, 0, 5*minute), makeCandidate(360, 0, 5*minute)}, budgetBytes: -1e6, expected: []int{1}},
+		"pressure":                       {candidates: makeQuiet(600, 750), fillPercent: PressureFillPercent, expected: []int{0}, isPressure: true},
+		"pressure within budget":         {candidates: makeQuiet(600), budgetBytes: 1e6, fillPercent: 100, expected: []int{0}},
+		"critical":                       {candidates: makeQuiet(750), fillPercent: CriticalFillPercent, expected: []int{0}, isPressure: true},
+		"full without dead space":        {candidates: makeQuiet(850, 900), budgetBytes: 1e6, fillPercent: 100},
 	} {
 		indexes, cause := Choose(test.candidates, Conditions{
-			BudgetBytes: test.budgetBytes, StripeCapacity: 1000, MinStripeBytes: 100, ReclaimTime: 10 * minute, FillPercent: test.fillPercent,
+			BudgetBytes: test.budgetBytes, ClusterBudgetBytes: test.budgetBytes + test.clusterExcessBytes, StripeCapacity: 1000, MinStripeBytes: 100, ReclaimTime: 10 * minute, FillPercent: test.fillPercent,
 		})
 		if !slices.Equal(indexes, test.expected) || (cause == device.CausePressure) != test.isPressure {
 			t.Errorf("%s: chose %v for cause %v, expected %v and isPressure %v", name, indexes, cause, test.expected, test.isPressure)
 		}
 	}
-	if indexes, _ := Choose(slices.Repeat(makeQuiet(1), 100), Conditions{BudgetBytes: 1e6, StripeCapacity: 1000}); len(indexes) != MaxVictimCount {
+	if indexes, _ := Choose(slices.Repeat(makeQuiet(1), 100), Conditions{BudgetBytes: 1e6, ClusterBudgetBytes: 1e6, StripeCapacity: 1000}); len(indexes) != MaxVictimCount {
 		t.Errorf("chose %d victims, expected %d", len(indexes), MaxVictimCount)
 	}
 }

@@ -116,6 +116,10 @@ func (l *Ledger) RecordRestage(logicalBytes int64) { l.RecordCompaction(computeE
 // It is the least balance of the windows from one turnover up to the whole history, so that two
 // bursts that are just over one turnover apart cannot both spend a full budget.
 func (l *Ledger) GetBudget(storedLogicalBytes int64) int64 {
+	return l.getWindowBudget(storedLogicalBytes) + l.getFirstWaveAllowance(storedLogicalBytes)
+}
+
+func (l *Ledger) getWindowBudget(storedLogicalBytes int64) int64 {
 	budget, windowBalance := l.balance, int64(0)
 	remainingBytes := l.getWindowSize(max(storedLogicalBytes, 0))
 	for _, past := range slices.Backward(l.intervals[:l.count]) {
@@ -130,7 +134,7 @@ func (l *Ledger) GetBudget(storedLogicalBytes int64) int64 {
 		windowBalance += credit
 		remainingBytes -= past.logicalBytes
 	}
-	return min(budget, windowBalance) + l.getFirstWaveAllowance(storedLogicalBytes)
+	return min(budget, windowBalance)
 }
 
 // getFirstWaveAllowance returns firstWavePercent of a turnover, less the compaction that preceded

@@ -185,6 +185,7 @@ func (m *model) compact() {
 			}
 		}
 		conditions.BudgetBytes = m.ledger.GetBudget(m.liveBytes)
+		conditions.ClusterBudgetBytes = conditions.BudgetBytes
 		victims, _ := m.choose(candidates, conditions)
 		if len(victims) == 0 {
 			return

@@ -188,21 +188,22 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 	options, member := &c.Options, &c.Nodes[index]
 	nodeCount := len(c.Nodes)
 	config := node.FileConfig{
-		ClusterID:    c.ClusterID,
-		NodeSecret:   c.NodeSecret,
-		Seeds:        c.getAddresses()[:min(nodeCount, maxSeedCount)],
-		Address:      member.Address,
-		S3Address:    formatAddress(options.BasePort + 2*index + 1),
-		PprofAddress: member.PprofAddress,
-		Directory:    member.Directory,
-		JournalSize:  bytesize.Size(options.JournalSize),
-		CacheSize:    bytesize.Size(options.CacheSize),
-		MemTableSize: bytesize.Size(min(max(1<<30/nodeCount>>20, 4), 32) << 20),
-		HeapHeadroom: bytesize.Size(min(max(3<<30/nodeCount>>20, 16), 256) << 20),
-		CPUCount:     min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount)),
-		IsThrottled:  options.IsThrottled,
-		IsVolatile:   options.IsVolatile,
-		TLS:          c.getTLSFiles(),
+		ClusterID:        c.ClusterID,
+		NodeSecret:       c.NodeSecret,
+		Seeds:            c.getAddresses()[:min(nodeCount, maxSeedCount)],
+		Address:          member.Address,
+		S3Address:        formatAddress(options.BasePort + 2*index + 1),
+		PprofAddress:     member.PprofAddress,
+		Directory:        member.Directory,
+		JournalSize:      bytesize.Size(options.JournalSize),
+		CacheSize:        bytesize.Size(options.CacheSize),
+		MemTableSize:     bytesize.Size(min(max(1<<30/nodeCount>>20, 4), 32) << 20),
+		HeapHeadroom:     bytesize.Size(min(max(3<<30/nodeCount>>20, 16), 256) << 20),
+		CPUCount:         min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount)),
+		IsThrottled:      options.IsThrottled,
+		IsVolatile:       options.IsVolatile,
+		IsPacingDisabled: options.IsPacingDisabled,
+		TLS:              c.getTLSFiles(),
 	}
 	for _, path := range member.CapacityDevices {
 		config.CapacityDisks = append(config.CapacityDisks, node.DiskFileConfig{Path: path, Size: bytesize.Size(options.CapacitySize / capacityDiskCount), MayFormat: true})

@@ -35,6 +35,7 @@ type Options struct {
 	JournalSize       int64         `json:"journal_size"`
 	IsThrottled       bool          `json:"is_throttled"`
 	IsVolatile        bool          `json:"is_volatile"`
+	IsPacingDisabled  bool          `json:"is_pacing_disabled"`
 	RepairDelay       time.Duration `json:"repair_delay"`
 	ReclaimTime       time.Duration `json:"reclaim_time"`
 	// IsProfiled serves pprof on a third port of each node.
@@ -110,6 +111,7 @@ func (o *Options) checkConflicts(remembered Options) error {
 		checkConflict("--journal-size", bytesize.Size(o.JournalSize), bytesize.Size(remembered.JournalSize)),
 		checkConflict("--throttle", o.IsThrottled, remembered.IsThrottled),
 		checkConflict("--volatile-writes", o.IsVolatile, remembered.IsVolatile),
+		checkConflict("--disable-pacing", o.IsPacingDisabled, remembered.IsPacingDisabled),
 		checkConflict("--repair-delay", o.RepairDelay, remembered.RepairDelay),
 		checkConflict("--reclaim-time", o.ReclaimTime, remembered.ReclaimTime),
 		checkConflict("--pprof", o.IsProfiled, remembered.IsProfiled),

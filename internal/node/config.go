@@ -42,6 +42,7 @@ type FileConfig struct {
 	LogLevel     slog.Level    `toml:"log_level"`
 
 	IsInsecureTestNetwork bool `toml:"insecure_test_network,omitempty"`
+	IsPacingDisabled      bool `toml:"disable_pacing,omitempty"`
 	IsThrottled           bool `toml:"throttle,omitempty"`
 	IsVolatile            bool `toml:"volatile_writes,omitempty"`
 

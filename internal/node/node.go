@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
@@ -52,6 +54,8 @@ type Config struct {
 	SnapshotChunkSize int
 	// ScrubPeriod is the time in which every chunk and every staged payload is verified once.
 	ScrubPeriod time.Duration
+	// IsPacingDisabled is described at chunkstore.Config.
+	IsPacingDisabled bool
 
 	// OnJoined, if not nil, receives the node's map source before the node serves.
 	OnJoined func(maps clustermap.Source)
@@ -120,22 +124,38 @@ func Start(config Config) (*Node, error) {
 	return node, nil
 }
 
+// getDiskTraffic returns zeros while store is nil.
+func getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskTraffic) {
+	if store == nil {
+		return traffic
+	}
+	traffic.SealBytes, traffic.CompactionBytes = store.GetWrittenBytes(device.CauseSeal), store.GetWrittenBytes(device.CauseCompaction)
+	for _, disk := range store.GetStatus().Disks {
+		traffic.StoredBytes += disk.StoredBytes
+	}
+	return traffic
+}
+
 func (n *Node) openStorage() (err error) {
 	config, id := &n.config, n.Identity.NodeID
 	chunks := chunkstore.NewClient(config.Scheduler, config.Transport)
+	var openedChunks atomic.Pointer[chunkstore.Store]
 	n.Shards = shard.NewService(shard.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: config.Server,
-		Router:  router.New(config.Scheduler, config.Transport, n.Agent),
-		Stripes: stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
-		Chunks:  chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
+		Router:         router.New(config.Scheduler, config.Transport, n.Agent),
+		Stripes:        stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
+		GetDiskTraffic: func() compaction.DiskTraffic { return getDiskTraffic(openedChunks.Load()) },
+		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
 	})
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: config.CapacityDisks, MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
-		ScrubPeriod: config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+		IsPacingDisabled: config.IsPacingDisabled,
+		ScrubPeriod:      config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}
+	openedChunks.Store(n.Chunks)
 	n.application = &application{agent: n.Agent, shards: n.Shards, leaders: map[clustermap.ShardID]leadership{}}
 	if n.Host, err = replication.Open(replication.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Incarnation: n.Identity.Incarnation,

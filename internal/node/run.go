@@ -22,6 +22,7 @@ import (
 	"stripeseal/internal/operations"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/shard"
 	"stripeseal/internal/status"
 )
 
@@ -150,6 +151,7 @@ func (p *process) serve(stateDirectory string) error {
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
+		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), IsPacingDisabled: p.config.IsPacingDisabled,
 		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
 	}
 	if err := p.openDevices(stateDirectory, &config); err != nil {

@@ -12,8 +12,12 @@ const (
 	maxParityCount = 3
 	// spareNodeCount nodes hold no chunk of a stripe, so that a repair has a destination.
 	spareNodeCount = 2
-	// minChunkSize keeps the header and the rounding of a chunk small beside its data.
-	minChunkSize = 64 << 10
+	// The smallest chunk is the largest divided by minChunkDivisor, which limits the waste in its
+	// slot. It is at least minChunkFloor, which keeps its header and rounding small beside its data,
+	// and at most minChunkCeiling, so that small slides get their own segments.
+	minChunkDivisor = 8
+	minChunkFloor   = 16 << 10
+	minChunkCeiling = 64 << 10
 )
 
 func (g Geometry) isValid() bool {
@@ -41,6 +45,7 @@ func GetStripeCapacity(g Geometry, maxChunkSize int) int {
 
 // GetMinStripeBytes returns the bytes of tiles and directory in the smallest stripe worth sealing.
 func GetMinStripeBytes(g Geometry, maxChunkSize int) int {
+	minChunkSize := min(max(device.RoundUp(maxChunkSize/minChunkDivisor), minChunkFloor), minChunkCeiling)
 	return GetStripeCapacity(g, min(maxChunkSize, minChunkSize))
 }
 

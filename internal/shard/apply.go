@@ -139,6 +139,7 @@ func (c *change) account(entry *indexEntry, sign int) {
 			}
 		}
 		holder.liveBytes += size
+		c.hasDeadSegment = c.hasDeadSegment || holder.liveBytes == 0
 		c.markChanged(holder)
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
@@ -10,6 +11,7 @@ import (
 	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
 	"stripeseal/internal/stripe"
+	"stripeseal/internal/tile"
 )
 
 // maxCompactionJobs limits the compactions of one shard at a time.
@@ -34,9 +36,13 @@ func (l *leader) scheduleCompaction(clusterMap *clustermap.Map) {
 			cost += int64(victim.liveBytes) * int64(victim.layout.GetStoredBytes()) / int64(victim.layout.TileBytes)
 		}
 		l.compacting.reservedBytes += cost
+		l.service.budget.startJob(cost)
 		records := l.reserveSegments(victims)
-		l.startJob(&l.compacting.jobs, "compaction", func() error { return l.rewriteSegments(records, cause) }, func() {
+		l.startJob(&l.compacting.jobs, "compaction", func() error {
+			return l.runWithoutHandover(func() error { return l.rewriteSegments(records, cause) })
+		}, func() {
 			l.compacting.reservedBytes -= cost
+			l.service.budget.finishJob(cost)
 			l.releaseSegments(records)
 			latest := l.service.Maps.GetMap()
 			l.scheduleFree(latest)
@@ -57,23 +63,29 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 		return nil, 0
 	}
 	now := l.now()
+	lastDeleteAt := map[tile.RoutingKey]time.Duration{}
+	for _, candidate := range segments {
+		locality := candidate.firstKey.GetLocality()
+		lastDeleteAt[locality] = max(lastDeleteAt[locality], candidate.lastDeleteAt)
+	}
 	candidates := make([]compaction.Candidate, len(segments))
 	for index, candidate := range segments {
 		candidates[index] = compaction.Candidate{
 			TileBytes:       candidate.shareBytes,
 			LiveBytes:       candidate.liveBytes,
 			StoredBytes:     candidate.getShareOf(candidate.layout.GetStoredBytes()),
-			SinceLastDelete: now - candidate.lastDeleteAt,
+			SinceLastDelete: now - lastDeleteAt[candidate.firstKey.GetLocality()],
 			SinceDue:        now - candidate.dueAt,
 			Age:             now - candidate.addedAt,
 		}
 	}
 	indexes, cause := compaction.Choose(candidates, compaction.Conditions{
-		BudgetBytes:    l.totals.ledger.GetBudget(l.getSealedLiveBytes()) - l.compacting.reservedBytes,
-		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
-		MinStripeBytes: limits.getMinBytes(),
-		ReclaimTime:    clusterMap.Settings.ReclaimTime,
-		FillPercent:    getMeanFillPercent(clusterMap),
+		BudgetBytes:        l.totals.ledger.GetBudget(l.getSealedLiveBytes()) - l.compacting.reservedBytes,
+		ClusterBudgetBytes: l.service.budget.getAvailableBytes(),
+		StripeCapacity:     limits.getCapacity() * 97 / 100, // The rest is for the directory.
+		MinStripeBytes:     limits.getMinBytes(),
+		ReclaimTime:        clusterMap.Settings.ReclaimTime,
+		FillPercent:        getMeanFillPercent(clusterMap),
 	})
 	victims := make([]*sealedSegment, len(indexes))
 	for position, index := range indexes {

@@ -107,6 +107,10 @@ func (l *leader) finishApply(releasedPayloads []uint64, shrunkLocalities []tile.
 	if l.splitting.copy != nil {
 		l.splitting.copy.noteChanges(cells)
 	}
+	if clusterMap := l.service.Maps.GetMap(); l.hasDeadSegment && clusterMap != nil {
+		l.hasDeadSegment = false
+		l.scheduleFree(clusterMap)
+	}
 	l.scheduleSeal()
 }
 
@@ -157,11 +161,23 @@ func (l *leader) startJob(class *jobClass, name string, work func() error, finis
 				l.service.Logger.Warn("background job failed and will be retried", "job", name, "shard", l.id, "error", err)
 			}
 		}
-		class.lastError = err
+		if class.lastError = err; err == nil {
+			l.service.Logger.Debug("finished a job", "job", name, "shard", l.id)
+		}
 		if finish != nil {
 			finish()
 		}
 	})
+}
+
+// runWithoutHandover runs work that writes stripes. A change of leader would waste them.
+func (l *leader) runWithoutHandover(work func() error) error {
+	finish, err := l.replica.DeferHandover(l.term)
+	if err != nil {
+		return err
+	}
+	defer finish()
+	return work()
 }
 
 // openWrite returns a new WriteID, whose chunks are not orphans until closeWrite.

@@ -63,12 +63,17 @@ func (l *leader) chooseStripeLimits(cause device.Cause) (stripeLimits, error) {
 // packStripes divides tiles, which have distinct keys and are oldest first, into full stripes. It
 // stops when no stripe can be filled, or when isEnough accepts the size and count of the rest.
 func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes, restCount int) bool) (stripes [][]*liveTile, rest []*liveTile) {
-	unpacked := make(map[tile.RoutingKey]*liveTile, len(tiles))
+	// unpacked has the index in tiles of each tile that is in no stripe yet.
+	unpacked := make(map[tile.RoutingKey]int, len(tiles))
+	isPacked := func(key tile.RoutingKey) bool {
+		_, isUnpacked := unpacked[key]
+		return !isUnpacked
+	}
 	var groups [][]segment.Tile
 	groupIndexes := map[tile.RoutingKey]int{}
 	var locality tile.RoutingKey
 	groupIndex := 0
-	for _, added := range tiles {
+	for index, added := range tiles {
 		if locality == "" || !strings.HasPrefix(string(added.key), string(locality)) {
 			locality = added.key.GetLocality()
 			var isKnown bool
@@ -76,7 +81,7 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 				groupIndex, groupIndexes[locality], groups = len(groups), len(groups), append(groups, nil)
 			}
 		}
-		groups[groupIndex], unpacked[added.key] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size}), added
+		groups[groupIndex], unpacked[added.key] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size}), index
 	}
 	for restBytes := sumSizes(tiles); len(unpacked) > 0 && !isEnough(restBytes, len(unpacked)); {
 		chosen := segment.PackStripe(groups, limits.geometry, limits.maxChunkSize)
@@ -85,17 +90,18 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 		}
 		packed := make([]*liveTile, len(chosen))
 		for index, member := range chosen {
-			packed[index], restBytes = unpacked[member.Key], restBytes-member.Size
+			packed[index], restBytes = tiles[unpacked[member.Key]], restBytes-member.Size
 			delete(unpacked, member.Key)
 		}
 		stripes = append(stripes, packed)
 		for index, group := range groups {
-			groups[index] = slices.DeleteFunc(group, func(member segment.Tile) bool { return unpacked[member.Key] == nil })
+			groups[index] = slices.DeleteFunc(group, func(member segment.Tile) bool { return isPacked(member.Key) })
 		}
 		groups = slices.DeleteFunc(groups, func(group []segment.Tile) bool { return len(group) == 0 })
+		slices.SortFunc(groups, func(a, b []segment.Tile) int { return unpacked[a[0].Key] - unpacked[b[0].Key] })
 	}
 	for _, candidate := range tiles {
-		if unpacked[candidate.key] != nil {
+		if !isPacked(candidate.key) {
 			rest = append(rest, candidate)
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	maxSealJobs = 8
 	// sealTileCount is the number of staged tiles from which a shard seals, whatever their size.
 	sealTileCount = 1 << 14
-	// planWindowStripes bounds the staged data that one plan considers, in largest stripes.
+	// planWindowStripes bounds the staged data that one plan considers, in multiples of the threshold.
 	planWindowStripes = 4
 
 	// A shard with more live staged data than this delays puts, and then refuses them.
@@ -28,7 +28,7 @@ const (
 )
 
 // sealState is a leader's bookkeeping of seals. Nothing seals on a timer: a shard seals when it has
-// staged threshold bytes, which is one largest stripe unless a journal is running out of room.
+// staged threshold bytes, which is its sealWindow unless a journal is running out of room.
 type sealState struct {
 	planning  jobClass
 	jobs      jobClass
@@ -36,6 +36,8 @@ type sealState struct {
 
 	// threshold is 0 until the first map has arrived.
 	threshold       int
+	window          sealWindow
+	stripeCapacity  int
 	minStripeBytes  int
 	isUnderPressure bool
 	// retryBytes is the unclaimed size that must be exceeded after a plan has filled no stripe.
@@ -59,19 +61,24 @@ func (l *leader) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
 	}
 	limits := stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize}
-	s.minStripeBytes, s.isUnderPressure = limits.getMinBytes(), isUnderPressure
-	threshold := limits.getCapacity()
+	s.minStripeBytes, s.stripeCapacity, s.isUnderPressure = limits.getMinBytes(), limits.getCapacity(), isUnderPressure
+	s.window.recordActivity(l.totals.logicalWritten, isUnderPressure, l.now())
+	threshold := s.window.getSize(limits, l.now())
 	if isUnderPressure && s.threshold > 0 {
 		threshold = max(s.threshold/pressureDivisor, s.minStripeBytes)
 	}
 	if threshold != s.threshold || !s.isDue(l.stagedBytes, l.stagedCount) {
 		s.threshold, s.retryBytes, s.planning.lastError, s.jobs.lastError = threshold, 0, nil, nil
 	}
-	l.scheduleRestage(limits.getCapacity())
+	l.scheduleRestage(max(threshold, s.stripeCapacity))
 }
 
 func (s *sealState) isDue(unclaimedBytes, unclaimedCount int) bool {
-	return unclaimedBytes >= s.threshold || unclaimedCount >= sealTileCount
+	countLimit := sealTileCount
+	if s.threshold > s.stripeCapacity {
+		countLimit *= 2
+	}
+	return unclaimedBytes >= s.threshold || unclaimedCount >= countLimit
 }
 
 // scheduleSeal starts planning stripes if enough is staged. The caller holds the mutex.
@@ -106,7 +113,6 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 	// Claims are read before the index, so that a tile which is sealed meanwhile is left out by one of them.
 	l.mutex.RLock()
 	claimed := maps.Clone(s.claimed)
-	due := sealState{threshold: s.threshold}
 	l.mutex.RUnlock()
 	staged, err := l.listStagedTiles(payloadIndexes)
 	if err != nil {
@@ -118,7 +124,7 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 			unclaimed = append(unclaimed, candidate)
 		}
 	}
-	stripes, _ := packStripes(unclaimed, limits, func(restBytes, restCount int) bool { return !due.isDue(restBytes, restCount) })
+	stripes := l.packDueStripes(unclaimed, limits)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -128,7 +134,9 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 	}
 	for _, tiles := range stripes {
 		s.claimTiles(tiles, 1)
-		l.startJob(&s.jobs, "seal", func() error { return l.sealTiles(tiles, limits) }, func() {
+		l.startJob(&s.jobs, "seal", func() error {
+			return l.runWithoutHandover(func() error { return l.sealTiles(tiles, limits) })
+		}, func() {
 			s.claimTiles(tiles, -1)
 			s.progress.Set()
 			s.progress, s.retryBytes = &sched.Event{}, 0
@@ -136,6 +144,26 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 		})
 	}
 	return nil
+}
+
+// packDueStripes adapts the window to tiles, and packs them if they still exceed it. It seals a
+// quarter of a wide window, because the cost of a plan follows the window's size.
+func (l *leader) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liveTile {
+	s := &l.sealing
+	interleavedCount := countInterleavedSlides(tiles)
+	l.mutex.Lock()
+	s.window.interleavedCount = interleavedCount
+	if !s.isUnderPressure {
+		s.threshold = s.window.getSize(limits, l.now())
+	}
+	due := sealState{threshold: s.threshold, stripeCapacity: limits.getCapacity()}
+	l.mutex.Unlock()
+	if !due.isDue(sumSizes(tiles), len(tiles)) {
+		return nil
+	}
+	target := sealState{threshold: min(due.threshold, max(due.threshold*3/4, due.stripeCapacity))}
+	target.stripeCapacity = target.threshold
+	return packOlderSlides(tiles, limits, func(restBytes, restCount int) bool { return !target.isDue(restBytes, restCount) })
 }
 
 // claimTiles adds (sign 1) or removes (sign -1) the claims on tiles.
@@ -185,10 +213,10 @@ func (l *leader) rewriteIntoStripes(tiles []*liveTile, cause device.Cause) ([]*l
 
 // scheduleRestage rewrites mostly dead payloads, whose few live tiles would otherwise pin journal
 // space without ever filling a stripe. The caller holds the mutex.
-func (l *leader) scheduleRestage(stripeCapacity int) {
+func (l *leader) scheduleRestage(windowBytes int) {
 	s := &l.sealing
 	deadBytes := l.pinnedBytes - l.stagedBytes
-	isDue := deadBytes > 2*stripeCapacity || (s.isUnderPressure && deadBytes > l.stagedBytes)
+	isDue := deadBytes > 2*windowBytes || (s.isUnderPressure && deadBytes > l.stagedBytes)
 	if !isDue || s.jobs.runningCount > 0 || !l.canStart(&s.restaging, 1) {
 		return
 	}
@@ -210,7 +238,7 @@ func (l *leader) waitForStagingRoom(deadline time.Duration) error {
 		s := &l.sealing
 		hasRoom := l.stagedBytes < maxStagedBytes && l.stagedCount < maxStagedCount
 		// Staging bridges an outage, but must not accept what the capacity disks will never take.
-		isFull := l.stagedBytes >= s.threshold && errors.Is(s.getLastError(), chunkstore.ErrFull)
+		isFull := l.stagedBytes >= min(s.threshold, s.stripeCapacity) && errors.Is(s.getLastError(), chunkstore.ErrFull)
 		progress := s.progress
 		l.mutex.RUnlock()
 		if hasRoom && !isFull {

@@ -11,6 +11,7 @@ import (
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
@@ -20,7 +21,8 @@ import (
 )
 
 const (
-	defaultPayloadCacheSize = 256 << 20
+	// DefaultPayloadCacheSize is the default of Config.PayloadCacheSize.
+	DefaultPayloadCacheSize = 256 << 20
 	// scheduleInterval is how often leaders look for background work without being prompted.
 	scheduleInterval = 500 * time.Millisecond
 
@@ -41,6 +43,8 @@ type Config struct {
 	Router    *router.Router
 	Stripes   stripe.Store
 	Chunks    chunkstore.Client
+	// GetDiskTraffic describes this node's capacity disks.
+	GetDiskTraffic func() compaction.DiskTraffic
 	// PayloadCacheSize limits the staged payloads that leaders keep in memory, in bytes.
 	PayloadCacheSize int64
 
@@ -60,6 +64,7 @@ type Service struct {
 	sealMemory            *sched.Semaphore
 	backgroundMemory      *sched.Semaphore
 	mapChanged            sched.Signal
+	budget                nodeBudget
 
 	mutex    sync.RWMutex
 	machines map[clustermap.ShardID]*stateMachine
@@ -77,7 +82,7 @@ func NewService(config Config) *Service {
 		mapChanged:       config.Scheduler.NewSignal(),
 		machines:         map[clustermap.ShardID]*stateMachine{},
 	}
-	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, defaultPayloadCacheSize))
+	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
 	s.addHandlers()
 	config.Scheduler.Go(s.runScheduler)
 	return s
@@ -130,7 +135,11 @@ func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
 func (s *Service) runScheduler() {
 	for {
 		s.mapChanged.Wait(background, scheduleInterval)
-		for _, current := range s.listLeaders() {
+		leaders := s.listLeaders()
+		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
+			s.updateBudget(clusterMap, len(leaders))
+		}
+		for _, current := range leaders {
 			current.scheduleJobs()
 		}
 	}

@@ -113,6 +113,8 @@ type stateMachine struct {
 	stagedBytes int
 	stagedCount int
 	pinnedBytes int
+	// hasDeadSegment is set when a segment loses its last tile, and cleared by the leader.
+	hasDeadSegment bool
 
 	resultsMutex sync.Mutex
 	results      history[protocol.RequestID, writeResult]
