@@ -54,7 +54,7 @@ func loadOrCreate(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	if options.BasePort == 0 {
-		options.BasePort, err = findFreePorts(options.getPortCount())
+		options.BasePort, err = FindFreePorts(options.getPortCount())
 	} else {
 		err = checkPorts(options.BasePort, options.getPortCount())
 	}
@@ -97,9 +97,9 @@ func checkPorts(firstPort, count int) error {
 	return nil
 }
 
-// findFreePorts returns the first of count free ports. They are below the ephemeral range, so no
+// FindFreePorts returns the first of count free ports. They are below the ephemeral range, so no
 // outgoing connection takes the port of a stopped node.
-func findFreePorts(count int) (int, error) {
+func FindFreePorts(count int) (int, error) {
 	const firstPort, endPort, attemptCount = 10000, 20000, 100
 	for range attemptCount {
 		if port := firstPort + rand.IntN(endPort-firstPort-count); checkPorts(port, count) == nil {

@@ -65,6 +65,18 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 	}
 }
 
+func TestConfigFromWindowsHasTheSameValues(t *testing.T) {
+	content, _ := os.ReadFile(exampleConfigPath)
+	path := filepath.Join(t.TempDir(), "node.toml")
+	if err := os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(content), "\n", "\r\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expected, _ := LoadConfig(exampleConfigPath)
+	if loaded, err := LoadConfig(path); err != nil || !reflect.DeepEqual(loaded, expected) {
+		t.Errorf("a byte order mark and CRLF gave %+v with error %v", loaded, err)
+	}
+}
+
 func TestPlaintextOffLoopbackNeedsTheTestSetting(t *testing.T) {
 	local, err := LoadConfig(exampleConfigPath)
 	local.TLS, local.Address, local.S3Address, local.Seeds = TLSFiles{}, "127.0.0.2:7400", "[::1]:7401", []string{"localhost:7400"}

@@ -18,6 +18,8 @@ type chart struct {
 	// Total covers the cluster's lifetime.
 	Total     bar
 	Intervals []bar
+	// End is that of the last interval.
+	End time.Time
 }
 
 type bar struct {
@@ -58,7 +60,7 @@ func buildChart(title string, samples []sample, kind status.DeviceKind) chart {
 	for _, end := range samples {
 		if (end.Time.Sub(start.Time) >= minDuration || end.Time.Equal(last.Time)) && end.Traffic[kind].LogicalBytes > start.Traffic[kind].LogicalBytes {
 			interval := newBar(start, end, kind)
-			result.Intervals, start = append(result.Intervals, interval), end
+			result.Intervals, result.End, start = append(result.Intervals, interval), interval.End, end
 			result.Scale = max(result.Scale, math.Ceil(interval.Amplification))
 		}
 	}

@@ -241,6 +241,8 @@ func (s *Status) addReport(report leaderReport) {
 // checkNodes requires that the map describes every node as it is now, because the shards judge
 // their redundancy by the map.
 func (s *Status) checkNodes(v *view) {
+	// The shards still count the chunks of a node that has failed but is up in the map.
+	margin := clustermap.VoterCount - quorumSize
 	for index := range s.Nodes {
 		node, report := &s.Nodes[index], v.nodes[index]
 		problem := ""
@@ -255,6 +257,10 @@ func (s *Status) checkNodes(v *view) {
 		}
 		if problem != "" {
 			s.lowerHealth(HealthDegraded, "node %d (%s) %s", node.ID, node.Address, problem)
+			if node.State == clustermap.NodeUp {
+				margin = max(0, margin-1)
+				s.SurvivableFailures = min(s.SurvivableFailures, margin)
+			}
 		}
 	}
 	if s.RedundantShardCount == s.ShardCount && v.control != nil {

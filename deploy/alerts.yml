@@ -1,0 +1,102 @@
+# Prometheus alert rules for the jobs in prometheus.yml. docs/runbook.md has an entry for each.
+# A cluster alert needs all scraped nodes to agree, because one of them may be cut off.
+groups:
+  - name: stripeseal
+    rules:
+      - alert: StripesealUnavailable
+        expr: min by (job) (stripeseal_cluster_health{health="unavailable"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A shard has no quorum or has unreadable data."
+      - alert: StripesealNoFailureMargin
+        expr: max by (job) (stripeseal_cluster_survivable_failures) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failure makes data unavailable."
+      - alert: StripesealControlUnavailable
+        expr: max by (job) (stripeseal_cluster_control_available) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The control group has no leader."
+      - alert: StripesealClusterMetricsAbsent
+        expr: absent(stripeseal_cluster_health)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node reports the cluster's health."
+      - alert: StripesealDegraded
+        expr: max by (job) (stripeseal_cluster_health{health="ok"}) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Redundancy has been reduced for an hour."
+      - alert: StripesealNodeDown
+        expr: up{job="stripeseal"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: StripesealRepairStalled
+        expr: >-
+          min by (job) (min_over_time(stripeseal_cluster_degraded_segments[1h])) > 0
+          and max by (job) (increase(stripeseal_cluster_written_bytes_total{kind="capacity", cause="repair"}[1h])) == 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} segments are degraded, and repair writes nothing."
+      - alert: StripesealDiskFailed
+        expr: stripeseal_disk_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.device }} of {{ $labels.instance }} is out of service."
+      - alert: StripesealCorruptChunks
+        expr: increase(stripeseal_disk_corrupt_chunks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.device }} of {{ $labels.instance }} returned corrupt chunks."
+      - alert: StripesealCapacityLow
+        expr: max by (job) (stripeseal_cluster_capacity_used_bytes / stripeseal_cluster_capacity_bytes) > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The capacity disks are {{ $value | humanizePercentage }} full."
+      - alert: StripesealStagingFilling
+        expr: stripeseal_journal_used_bytes / stripeseal_journal_capacity_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The journal of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+      - alert: StripesealRequestsRefused
+        expr: >-
+          sum by (job, outcome) (rate(stripeseal_s3_requests_total{outcome=~"full|overloaded|unavailable|unknown_outcome"}[5m])) > 0
+          or sum by (job, outcome) (rate(stripeseal_shard_requests_total{outcome=~"full|overloaded|unavailable"}[5m])) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Requests end as {{ $labels.outcome }}."
+      - alert: StripesealAmplificationHigh
+        expr: max by (job) (stripeseal_cluster_capacity_amplification) > 2
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Capacity disks take {{ $value | humanize }} bytes per logical byte."
+      - alert: StripesealCompactionBehind
+        expr: min by (job) (stripeseal_cluster_reclaim_backlog_bytes / stripeseal_cluster_live_bytes) > 2
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The compaction backlog is {{ $value | humanize }} times the live bytes."
+      - alert: StripesealDriveWorn
+        expr: max by (job, kind) (stripeseal_cluster_max_wear_ratio) > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: "A drive ({{ $labels.kind }}) has used {{ $value | humanizePercentage }} of its write rating."
+      - alert: StripesealCertificateExpiring
+        expr: stripeseal_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
