@@ -71,7 +71,8 @@ func encodeLabel(label Label) []byte {
 func decodeLabel(block []byte) (Label, error) {
 	reader := wire.NewReader(block)
 	version := reader.Byte()
-	if len(block) != labelSize || string(reader.Raw(len(labelMagic))) != labelMagic {
+	// Every version has the magic and the checksum, so that bit rot is not taken for a newer version.
+	if len(block) != labelSize || string(reader.Raw(len(labelMagic))) != labelMagic || !hasValidChecksum(block) {
 		return Label{}, ErrNoLabel
 	}
 	if version > formatVersion {
@@ -81,7 +82,7 @@ func decodeLabel(block []byte) (Label, error) {
 		DiskID: reader.Uint64(), NodeID: clustermap.NodeID(reader.Uvarint()),
 		UnitSize: reader.Int(chunkSizeLimit), UnitCount: reader.Int(maxUnitCount), ClusterID: reader.Text(),
 	}
-	if reader.Err() != nil || !hasValidChecksum(block) || label.UnitSize == 0 || label.UnitSize%device.BlockSize != 0 {
+	if reader.Err() != nil || label.UnitSize == 0 || label.UnitSize%device.BlockSize != 0 {
 		return Label{}, ErrNoLabel
 	}
 	return label, nil

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"errors"
 	"testing"
 
 	"stripeseal/internal/device"
@@ -105,7 +106,16 @@ func TestForeignAndNewerDisksAreRefused(t *testing.T) {
 		n.config.NodeID++
 		n.requireError(n.open(true), ErrIncompatible)
 		n.config.NodeID--
-		n.hdds[0].CorruptBytes(testFileName, 0, 1)
+		file, err := n.hdds[0].Attach(n.world.NewProcess()).Open(testFileName)
+		n.requireError(err, nil)
+		block := device.AllocateBuffer(labelSize)
+		n.requireError(file.ReadAt(block, 0, device.CauseMetadata), nil)
+		block[0] = formatVersion + 1
+		if _, err := decodeLabel(block); !errors.Is(err, ErrNoLabel) {
+			t.Fatalf("a label with a corrupt version gave %v, expected ErrNoLabel", err)
+		}
+		appendChecksum(block)
+		n.requireError(file.WriteAt(block, 0, device.CauseMetadata), nil)
 		n.requireError(n.open(true), ErrIncompatible)
 	})
 }
