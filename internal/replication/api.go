@@ -119,8 +119,8 @@ type Replica interface {
 	// ReleasePayload declares that the applied state no longer refers to the payload of index.
 	ReleasePayload(index uint64)
 	// Erase has every voter apply the entries through index, erase released payloads and log
-	// records from its journal, and compact span in its store. It returns the nodes that have not
-	// confirmed this.
+	// records from its journal, and compact span in its store. Nodes that once had a replica do the
+	// same. It returns the nodes that have not confirmed this.
 	Erase(index uint64, span kv.Span) (pending []clustermap.NodeID)
 	GetStatus() Status
 }

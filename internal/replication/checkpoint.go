@@ -21,9 +21,13 @@ const (
 	laggingLogFactor    = 16
 	appliedPollInterval = 10 * time.Millisecond
 	eraseApplyTimeout   = 5 * time.Second
+	eraseConcurrency    = 32
 )
 
-var errNotApplied = errors.New("replica has not applied the index")
+var (
+	errNotApplied   = errors.New("replica has not applied the index")
+	errNotDestroyed = errors.New("node still has a replica that is not a member")
+)
 
 func (h *Host) runCheckpoints() {
 	for h.failure.Load() == nil {
@@ -110,7 +114,8 @@ func (r *replica) waitForApplied(index uint64, timeout time.Duration) bool {
 	}
 }
 
-// Erase includes the learners, which hold applied state too.
+// Erase includes the learners, which hold applied state too, and all nodes that may once have had a
+// replica, whose released records stay in their journals until they are overwritten.
 func (r *replica) Erase(index uint64, span kv.Span) (pending []clustermap.NodeID) {
 	table := r.table.Load()
 	body := wire.AppendBytes(wire.AppendBytes(wire.AppendUvarint(nil, index), span.Start), span.End)
@@ -126,8 +131,54 @@ func (r *replica) Erase(index uint64, span kv.Span) (pending []clustermap.NodeID
 			pending = append(pending, p.node)
 		}
 	}
+	pending = append(pending, r.eraseOnOtherNodes(table, body)...)
 	slices.Sort(pending)
 	return slices.Compact(pending)
+}
+
+// eraseOnOtherNodes addresses replica ID 0 on each node without a member, and returns those that
+// have not confirmed. It does not make them peers.
+func (r *replica) eraseOnOtherNodes(table *memberTable, body []byte) (pending []clustermap.NodeID) {
+	h := r.host
+	nodes := slices.DeleteFunc(slices.Clone(h.config.Maps.GetMap().Nodes), func(node clustermap.Node) bool {
+		return node.State == clustermap.NodeRemoved || slices.ContainsFunc(table.peers, func(p *peer) bool { return p.node == node.ID })
+	})
+	header, isErased := replicaKey{shard: r.key.shard}.appendTo([]byte{formatVersion}), make([]bool, len(nodes))
+	sched.RunLimited(h.scheduler, len(nodes), eraseConcurrency, func(index int) {
+		if nodes[index].State == clustermap.NodeUp {
+			_, err := h.config.Transport.Call(context.Background(), nodes[index].Address, methodErase, callTimeouts[methodErase], header, body)
+			isErased[index] = err == nil
+		}
+	})
+	for index, node := range nodes {
+		if !isErased[index] {
+			pending = append(pending, node.ID)
+		}
+	}
+	return pending
+}
+
+// eraseFormerReplica first waits for a removed replica of the shard to be destroyed.
+func (h *Host) eraseFormerReplica(shard clustermap.ShardID, span kv.Span) error {
+	for deadline := h.scheduler.Now() + eraseApplyTimeout; h.replicas.get(shard) != nil; sched.Sleep(h.scheduler, tickInterval) {
+		if h.scheduler.Now() >= deadline {
+			return errNotDestroyed
+		}
+	}
+	if tombstone, err := readDescriptor(h.config.Store, shard); err != nil || tombstone.id == 0 {
+		return h.checkStorage(err)
+	}
+	if err := h.Checkpoint(); err != nil {
+		return err
+	}
+	return h.eraseReleased(span)
+}
+
+func (h *Host) eraseReleased(span kv.Span) error {
+	if err := h.journal.Erase(); err != nil {
+		return err
+	}
+	return h.checkStorage(h.config.Store.Compact(span))
 }
 
 func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) {
@@ -135,6 +186,8 @@ func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) 
 	switch {
 	case reader.Err() != nil:
 		return nil, reader.Err()
+	case key.id == 0:
+		return nil, h.eraseFormerReplica(key.shard, span)
 	case r == nil:
 		return nil, errReplicaMissing
 	case !r.waitForApplied(index, eraseApplyTimeout):
@@ -152,8 +205,5 @@ func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) 
 		}
 		r.releaseRecoverable()
 	})
-	if err := h.journal.Erase(); err != nil {
-		return nil, err
-	}
-	return nil, h.checkStorage(h.config.Store.Compact(span))
+	return nil, h.eraseReleased(span)
 }
