@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -139,13 +140,9 @@ func (d *MemoryDisk) CorruptBytes(name string, offset, length int64) bool {
 func (d *MemoryDisk) CorruptRandomByte(random *rand.Rand) {
 	const headerLength = 64
 	var blocks []Location
-	d.mutex.Lock()
-	for _, name := range slices.Sorted(maps.Keys(d.files)) {
-		for _, index := range slices.Sorted(maps.Keys(d.files[name].blocks)) {
-			blocks = append(blocks, Location{Name: name, Offset: index * BlockSize})
-		}
+	for location := range d.IterateBlocks() {
+		blocks = append(blocks, location)
 	}
-	d.mutex.Unlock()
 	if len(blocks) > 0 {
 		chosen := blocks[random.IntN(len(blocks))]
 		d.CorruptBytes(chosen.Name, chosen.Offset+random.Int64N([...]int64{headerLength, BlockSize}[random.IntN(2)]), 1)
@@ -156,6 +153,21 @@ func (d *MemoryDisk) CorruptRandomByte(random *rand.Rand) {
 type Location struct {
 	Name   string
 	Offset int64
+}
+
+// IterateBlocks yields each allocated block, in order, with the disk's mutex held.
+func (d *MemoryDisk) IterateBlocks() iter.Seq2[Location, []byte] {
+	return func(yield func(Location, []byte) bool) {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		for _, name := range slices.Sorted(maps.Keys(d.files)) {
+			for _, index := range slices.Sorted(maps.Keys(d.files[name].blocks)) {
+				if !yield(Location{Name: name, Offset: index * BlockSize}, d.files[name].blocks[index][:]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // FindBytes returns every location of pattern, which is 1 to BlockSize bytes long, in order.

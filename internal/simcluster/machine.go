@@ -108,13 +108,17 @@ func (m *Machine) buildConfig() node.Config {
 	return config
 }
 
+// KillProcess ends the process. Its unsynced writes stay readable, until a power loss.
+func (m *Machine) KillProcess() {
+	m.Process.Kill()
+	m.Store.Crash(m.cluster.World.Rand)
+}
+
 // Kill cuts the machine's power.
 func (m *Machine) Kill() {
-	random := m.cluster.World.Rand
-	m.Process.Kill()
-	m.Store.Crash(random)
+	m.KillProcess()
 	for _, disk := range m.GetDisks() {
-		disk.Crash(random)
+		disk.Crash(m.cluster.World.Rand)
 	}
 }
 

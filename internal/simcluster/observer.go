@@ -37,8 +37,8 @@ type Step struct {
 type Observer interface {
 	// ObserveStep is called before each step, in the task that takes it. It may block.
 	ObserveStep(step Step)
-	// ObserveLog receives the message of each log record.
-	ObserveLog(message string)
+	// ObserveLog receives each log record, at every level.
+	ObserveLog(record slog.Record)
 	// ObserveFailure is called after err has stopped a node, and before its SSD is wiped.
 	ObserveFailure(machine *Machine, err error)
 }
@@ -46,7 +46,7 @@ type Observer interface {
 type discardObserver struct{}
 
 func (discardObserver) ObserveStep(Step)               {}
-func (discardObserver) ObserveLog(string)              {}
+func (discardObserver) ObserveLog(slog.Record)         {}
 func (discardObserver) ObserveFailure(*Machine, error) {}
 
 func (m *Machine) attachDisk(disk *device.MemoryDisk, writeKind, syncKind StepKind) device.Disk {
@@ -87,7 +87,7 @@ type observedHandler struct {
 func (observedHandler) Enabled(context.Context, slog.Level) bool { return true }
 
 func (h observedHandler) Handle(ctx context.Context, record slog.Record) error {
-	h.observer.ObserveLog(record.Message)
+	h.observer.ObserveLog(record)
 	return h.Handler.Handle(ctx, record)
 }
 

@@ -1,0 +1,449 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/node"
+	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+const scenarioSeedCount = 3
+
+// runScenario runs scenario for a few seeds, and then the checks of verifyCluster. The cluster has
+// 7 nodes and one shard, and its scrub and reclaim times are a few seconds.
+func runScenario(t *testing.T, options simcluster.Options, scenario func(r *trial)) {
+	t.Parallel()
+	options.ShardCount = max(options.ShardCount, 1)
+	options.Settings = clustermap.Settings{ChunkSize: 128 << 10, RepairDelay: 2 * time.Second, ReclaimTime: 2 * time.Second}
+	configure := options.Configure
+	options.Configure = func(config *node.Config) {
+		if config.ScrubPeriod, config.PayloadCacheSize, config.CacheSize = scrubPeriod, -1, 1; configure != nil {
+			configure(config)
+		}
+	}
+	for seed := range uint64(scenarioSeedCount) {
+		options.Seed = seed
+		runTrial(t, options, func(r *trial) {
+			scenario(r)
+			r.verifyCluster()
+		})
+	}
+}
+
+func (r *trial) putSlide(name string, count int) {
+	r.T.Helper()
+	for batch := range slices.Chunk(r.newSlide(name, count), 32) {
+		r.Require(r.observer.putTiles(background, batch...))
+	}
+}
+
+func (r *trial) waitForEvent(name string) {
+	r.T.Helper()
+	r.waitUntil(convergenceTimeout, func() error {
+		if r.coverage[name] == 0 {
+			return fmt.Errorf("the event %q has not occurred", name)
+		}
+		return nil
+	})
+}
+
+// startSeal stages more than a stripe, and returns while the leader writes its chunks.
+func (r *trial) startSeal(name string) {
+	r.T.Helper()
+	r.putSlide(name, 32)
+	r.Main.Go(func() { _ = r.observer.putTiles(background, r.newSlide(name+"-rest", 50)...) })
+	if _, isFound := r.waitForStep(time.Second, func(step simcluster.Step) bool { return step.Kind == simcluster.StepCapacityWrite }); !isFound {
+		r.Fatalf("no seal has started")
+	}
+}
+
+func TestReturningNodeResurrectsNoTile(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.prepareCompaction()
+		r.putSlide("staged", 10)
+		absent := r.findShard()[0]
+		absent.Kill()
+		r.startCompaction()
+		r.Require(r.observer.deletePrefix(background, "staged/"))
+		r.waitForEvent("finished a job: compaction")
+		r.WaitUntilHealthy()
+		absent.Start()
+		r.Sleep(2 * scrubPeriod)
+	})
+}
+
+func TestResumedSealerDoesNotMixAttempts(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		sealer := r.findShard()[0]
+		r.startSeal("first")
+		sealer.Process.Pause()
+		r.Sleep(failoverTime)
+		r.putSlide("first", 20)
+		r.putSlide("second", 100)
+		r.WaitForStatus("two segments of the successor", convergenceTimeout, func(current *status.Status) bool { return current.SegmentCount >= 2 })
+		sealer.Process.Resume()
+		r.readAll()
+	})
+}
+
+func TestWritesDuringAnInterruptedSealSurvive(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		voters := r.findShard()
+		r.startSeal("slide")
+		for _, voter := range voters {
+			voter.Kill()
+			voter.Start()
+		}
+		r.putSlide("slide", 100)
+	})
+}
+
+func (r *trial) countChunks() (count int) {
+	for _, machine := range r.Machines {
+		count += len(r.listChunks(machine))
+	}
+	return count
+}
+
+func TestStartWithoutAnyLeaderRemovesNoChunk(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.prepareCompaction()
+		r.Sleep(time.Second)
+		expected := r.countChunks()
+		r.killAll()
+		for _, machine := range r.Machines {
+			for _, disk := range machine.GetDisks() {
+				attached := disk.Attach(r.Main)
+				_, emptyErr := attached.Create("slots-0000000000000001.log", 0)
+				_, sparseErr := attached.Create("chunks.tmp", 1<<20)
+				r.Require(errors.Join(emptyErr, sparseErr, attached.WriteFile("identity.tmp", []byte("{"))))
+			}
+		}
+		// The shard and the control group are on the first five machines.
+		startIfStopped(r.Machines[3:]...)
+		r.Sleep(2 * time.Minute)
+		if count := r.countChunks(); count != expected || r.GetStatus().ControlLeader != 0 {
+			r.Fatalf("%d of %d chunks are left, and the control leader is %d", count, expected, r.GetStatus().ControlLeader)
+		}
+		startIfStopped(r.Machines...)
+	})
+}
+
+func TestCompactionOnFullDisksKeepsItsSource(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.prepareCompaction()
+		// Only four machines have room, so that every attempt leaves a partial stripe.
+		for _, machine := range r.chooseMachines(3) {
+			machine.CapacityDisks[0].InjectError(device.OperationWrite, device.ErrNoSpace)
+		}
+		r.startCompaction()
+		r.waitForEvent("background job failed and will be retried: compaction")
+		r.readAll()
+		for _, machine := range r.Machines {
+			machine.CapacityDisks[0].ClearFaults()
+		}
+		r.waitForEvent("finished a job: compaction")
+	})
+}
+
+func TestFailedFileCreationLeavesNoPhantomTile(t *testing.T) {
+	options := simcluster.Options{Configure: func(config *node.Config) { config.JournalExtentSize = 64 << 10 }}
+	runScenario(t, options, func(r *trial) {
+		load := r.startWorkload()
+		victims := r.findShard()[:4]
+		for _, victim := range victims {
+			victim.SSD.InjectError(device.OperationCreate, device.ErrNoSpace)
+		}
+		r.Sleep(8 * time.Second)
+		for _, victim := range victims {
+			victim.SSD.ClearFaults()
+		}
+		startIfStopped(victims...)
+		load.stop()
+		r.WaitUntilHealthy()
+		r.readAll()
+		for _, key := range r.keys {
+			r.Require(r.observer.putTiles(background, r.newTile(key, 20)))
+		}
+	})
+}
+
+// measureLatencies returns the worst virtual time of a put, a get of a sealed tile and a delete.
+func (r *trial) measureLatencies(duration time.Duration) (worst [3]time.Duration) {
+	keys := r.chooseKeys("kept/", 1)
+	for end := r.World.Now() + duration; r.World.Now() < end; r.Sleep(10 * time.Millisecond) {
+		for index, call := range []func() error{
+			func() error { return r.observer.putTiles(background, r.newTile("probe/0", 6000)) },
+			func() error { _, err := r.observer.getTiles(background, choose(r.random, keys...)); return err },
+			func() error { return r.observer.deleteTiles(background, "probe/0") },
+		} {
+			startedAt := r.World.Now()
+			r.Require(call())
+			worst[index] = max(worst[index], r.World.Now()-startedAt)
+		}
+	}
+	return worst
+}
+
+func TestCompactionDoesNotStallRequests(t *testing.T) {
+	runScenario(t, simcluster.Options{IsThrottled: true}, func(r *trial) {
+		r.Require(r.observer.uploadTiles(background, r.newSlide("old", 800)...))
+		r.Require(r.observer.uploadTiles(background, r.newSlide("kept", 800)...))
+		quiet := r.measureLatencies(3 * time.Second)
+		r.Require(r.observer.deleteTiles(background, r.chooseKeys("old/", 0.6)...))
+		busy := r.measureLatencies(3 * time.Second)
+		// A read may wait for two transfers of a chunk. A write waits for no capacity disk.
+		if allowances := [3]time.Duration{2 * time.Millisecond, 20 * time.Millisecond, 2 * time.Millisecond}; r.sumWrittenBytes(device.CauseCompaction) == 0 ||
+			busy[0] > quiet[0]+allowances[0] || busy[1] > quiet[1]+allowances[1] || busy[2] > quiet[2]+allowances[2] {
+			r.Fatalf("the worst put, get and delete take %v during the compaction of %d bytes, and %v before", busy, r.sumWrittenBytes(device.CauseCompaction), quiet)
+		}
+	})
+}
+
+// countingStore counts the index entries that a node visits.
+type countingStore struct {
+	kv.Store
+	visitCount *int
+}
+
+type countingIterator struct {
+	kv.Iterator
+	visitCount *int
+}
+
+func (s countingStore) NewIterator(span kv.Span) (kv.Iterator, error) {
+	iterator, err := s.Store.NewIterator(span)
+	return countingIterator{iterator, s.visitCount}, err
+}
+
+func (i countingIterator) Next() bool {
+	*i.visitCount++
+	return i.Iterator.Next()
+}
+
+func (i countingIterator) Find(key []byte) ([]byte, bool) {
+	*i.visitCount++
+	return i.Iterator.Find(key)
+}
+
+// putSmallTiles stores count tiles under name.
+func (r *trial) putSmallTiles(name string, count int) {
+	tiles := make([]client.Tile, count)
+	for index := range tiles {
+		tiles[index] = r.newTile(fmt.Sprintf("%s/%d", name, index), 400)
+	}
+	for batch := range slices.Chunk(tiles, 250) {
+		r.Require(r.observer.putTiles(background, batch...))
+	}
+}
+
+func newCountingOptions(visitCount *int) simcluster.Options {
+	return simcluster.Options{Configure: func(config *node.Config) {
+		config.Store, config.CheckpointLogSize = countingStore{config.Store, visitCount}, 16<<10
+	}}
+}
+
+func TestRestartDoesNotReadTheIndex(t *testing.T) {
+	const tileCount = 5000
+	visitCount := 0
+	runScenario(t, newCountingOptions(&visitCount), func(r *trial) {
+		r.putSmallTiles("slide", tileCount)
+		r.putSlide("larger", 130)
+		r.Sleep(time.Second)
+		for _, machine := range r.Machines {
+			r.Require(machine.Node.Host.Checkpoint())
+		}
+		r.startSeal("interrupted")
+		r.killAll()
+		startedAt := r.World.Now()
+		visitCount = 0
+		startIfStopped(r.Machines...)
+		_, err := r.observer.getTiles(background, "slide/0")
+		r.Require(errors.Join(err, r.observer.putTiles(background, r.newTile("slide/0", 100))))
+		if elapsed := r.World.Now() - startedAt; visitCount > tileCount/4 || elapsed > time.Second {
+			r.Fatalf("the restart of 5 replicas of %d tiles took %v and visited %d index entries", tileCount, elapsed, visitCount)
+		}
+	})
+}
+
+func TestStudyExpiresOnTimeAcrossRestarts(t *testing.T) {
+	const otherCount, studyCount, age = 5000, 50, 10 * time.Second
+	visitCount := 0
+	runScenario(t, newCountingOptions(&visitCount), func(r *trial) {
+		r.putSmallTiles("other", otherCount)
+		// The study is not in the record, which has no operation for an expiry.
+		for _, result := range r.observer.client.PutBatch(background, simcluster.Bucket, r.newSlide("study", studyCount)) {
+			r.Require(result.Err)
+		}
+		writtenAt := r.World.Now()
+		r.Require(r.observer.client.SetBucketLifecycle(background, simcluster.Bucket, []client.LifecycleRule{{IsEnabled: true, Prefix: "study/", Age: age}}))
+		for r.Sleep(time.Second); r.World.Now() < writtenAt+age-3*time.Second; r.Sleep(2 * time.Second) {
+			r.killAll()
+			startIfStopped(r.Machines...)
+		}
+		if count := r.GetStatus().TileCount; count != otherCount+studyCount {
+			r.Fatalf("%d tiles exist before the expiry, expected %d", count, otherCount+studyCount)
+		}
+		visitCount = 0
+		r.WaitForStatus("the expiry", writtenAt+age+2*time.Second-r.World.Now(), func(current *status.Status) bool { return current.TileCount == otherCount })
+		if visitCount > otherCount/2 {
+			r.Fatalf("the expiry of %d tiles visited %d index entries", studyCount, visitCount)
+		}
+	})
+}
+
+func TestLostIndexIsRebuiltFromAThinnedHistory(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		const key = "old/12/0_0.jpeg"
+		r.prepareCompaction()
+		r.Require(r.observer.deleteTiles(background, key))
+		r.Require(r.observer.uploadTiles(background, append(r.newSlide("newer", 60), r.newTile(key, 5000))...))
+		r.Require(r.observer.deleteTiles(background, key))
+		r.startCompaction()
+		r.waitForEvent("finished a job: compaction")
+		victim := r.findShard()[0]
+		victim.Kill()
+		victim.Store, r.getState(victim).mayWipeSSD = kv.NewMemory(), true
+		victim.Start()
+		r.waitForLeadership(victim)
+	})
+}
+
+func (r *trial) waitForLeadership(machine *simcluster.Machine) {
+	r.T.Helper()
+	r.waitUntil(convergenceTimeout, func() error {
+		if machine.Node == nil || len(machine.Node.Shards.GetReports()) == 0 {
+			return fmt.Errorf("%s leads no shard", machine.Address)
+		}
+		return nil
+	})
+}
+
+func TestReplacedReplicaServesNoStaleRead(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.putSlide("slide", 80)
+		// This client knows only the first leader and the first placement.
+		stale := r.newCaller("stale:1")
+		stale.process = r.Main
+		_, err := stale.getTiles(background, r.keys...)
+		r.Require(err)
+		absent := r.findShard()[0]
+		absent.Kill()
+		r.WaitUntilHealthy()
+		r.putSlide("slide", 100)
+		r.isolateMachines(absent)
+		absent.Start()
+		for range 20 {
+			_, _ = stale.getTiles(background, r.keys...)
+			r.Sleep(50 * time.Millisecond)
+		}
+		r.Network.Heal()
+	})
+}
+
+func TestWipedMemberDoesNotVoteAsItsFormerSelf(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		voters := r.findShard()
+		r.isolateMachines(voters[3:]...)
+		r.Sleep(time.Second)
+		r.putSlide("slide", 20)
+		voters[2].Destroy()
+		r.Network.Heal()
+		r.isolateMachines(voters[:2]...)
+		voters[2].Start()
+		r.Sleep(failoverTime)
+		if _, err := r.observer.getTiles(background, r.keys...); !errors.Is(err, client.ErrRefused) {
+			r.Fatalf("a read without the holders of the last writes returned %v, expected a refusal", err)
+		}
+		r.Network.Heal()
+	})
+}
+
+func TestBitRotNeverReachesAReader(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.Require(r.observer.uploadTiles(background, r.newSlide("sealed", 55)...))
+		for _, machine := range r.Machines {
+			for _, header := range r.listChunks(machine) {
+				switch header.ID.Position {
+				case 0:
+					machine.Kill()
+					machine.WipeCapacityDisks()
+					machine.Start()
+				case 3:
+					machine.CapacityDisks[0].CorruptBytes(simcluster.CapacityFileName, header.Offset+chunkstore.HeaderSize, int64(header.Length))
+				}
+			}
+		}
+		r.readAll()
+		r.waitForEvent("dropped a corrupt chunk")
+		r.WaitUntilHealthy()
+
+		staged := r.newTile("staged/0", 3000)
+		r.Require(r.observer.putTiles(background, staged))
+		leader := r.findShard()[0]
+		for _, found := range leader.SSD.FindBytes(staged.Data[:32]) {
+			leader.SSD.CorruptBytes(found.Name, found.Offset, 1)
+		}
+		r.putSlide("staged", 80)
+		r.waitForEvent("dropped a corrupt payload")
+	})
+}
+
+func TestNoMachineIsUsedTwiceAfterGrowthDrainAndRepair(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 6, ShardCount: 4, CapacityDiskCount: 3}, func(r *trial) {
+		load := r.startWorkload()
+		r.Sleep(2 * time.Second)
+		r.AddMachine().Start()
+		r.AddMachine().Start()
+		r.Sleep(2 * time.Second)
+		_, err := r.Administer(control.AdminRequest{Action: control.DrainNode, Node: 1})
+		r.Require(err)
+		r.Machines[1].Destroy()
+		r.WaitUntilHealthy()
+		load.stop()
+		for _, machine := range r.Machines[2:] {
+			for _, report := range machine.Node.Shards.GetReports() {
+				if len(slices.Compact(slices.Clone(report.Voters))) != clustermap.VoterCount {
+					r.Fatalf("shard %d has the voters %v", report.Shard, report.Voters)
+				}
+			}
+		}
+	})
+}
+
+func TestRetriedWritesKeepListingsAndReadsInAgreement(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.prepareCompaction()
+		load := r.startWorkload()
+		// Half of the delayed calls fail at once, so their retry overtakes the first attempt.
+		r.Network.SetFaults(simnet.Faults{DelayProbability: 0.1, MaxDelay: 500 * time.Millisecond})
+		r.startCompaction()
+		r.Sleep(10 * time.Second)
+		r.Network.SetFaults(simnet.Faults{})
+		load.stop()
+		r.waitForEvent("finished a job: compaction")
+	})
+}
+
+func TestPurgeReachesFormerReplicas(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.putSlide("slide", 20)
+		_, err := r.Administer(control.AdminRequest{Action: control.DrainNode, Node: 1})
+		r.Require(err)
+		r.waitForEvent("destroyed a removed replica")
+		r.Require(r.observer.deletePrefix(background, "slide/"))
+		r.verifyPurge()
+	})
+}
