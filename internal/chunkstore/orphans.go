@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 )
 
@@ -134,7 +135,8 @@ func (d *capacityDisk) listIDs(start, count int) (ids []ChunkID, hasMore bool) {
 func (o *orphanSweeper) sweep(ids []ChunkID) {
 	idsByShard := map[clustermap.ShardID][]ChunkID{}
 	for _, id := range ids {
-		if disk, _ := o.store.findChunk(id); disk != nil {
+		if disk, entry := o.store.findChunk(id); disk != nil {
+			o.freeDuplicates(disk, entry)
 			idsByShard[id.Segment.Shard] = append(idsByShard[id.Segment.Shard], id)
 		}
 	}
@@ -146,6 +148,19 @@ func (o *orphanSweeper) sweep(ids []ChunkID) {
 			}
 		}
 	})
+}
+
+// freeDuplicates frees the copies of a chunk on later disks, if that on disk is intact. A write
+// that has failed a disk is repeated on another, and its first copy can return with that disk.
+func (o *orphanSweeper) freeDuplicates(disk *capacityDisk, entry slot) {
+	for _, other := range o.store.disks[slices.Index(o.store.disks, disk)+1:] {
+		if _, isFound := other.findSlot(entry.getID()); !isFound {
+			continue
+		}
+		if _, _, err := disk.readVerified(entry, classBackground, device.CauseScrub); err == nil {
+			_ = other.freeChunks([]ChunkID{entry.getID()}, false) // the next full sweep tries again
+		}
+	}
 }
 
 // resolveBatch frees the orphans in ids and queues the undecided. It returns false after an error.
