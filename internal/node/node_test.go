@@ -1,4 +1,4 @@
-package node
+package node_test
 
 import (
 	"bytes"
@@ -16,9 +16,15 @@ import (
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
+
+// runSimulation runs a cluster with one shard for each node.
+func runSimulation(t *testing.T, seed uint64, nodeCount int, scenario func(c *simcluster.Cluster)) uint64 {
+	t.Helper()
+	return simcluster.Run(t, simcluster.Options{Seed: seed, NodeCount: nodeCount, ShardCount: nodeCount}, scenario)
+}
 
 func buildTiles(prefix string, count int) (tiles []client.Tile) {
 	for index := range count {
@@ -27,53 +33,53 @@ func buildTiles(prefix string, count int) (tiles []client.Tile) {
 	return tiles
 }
 
-func (c *simulatedCluster) putTiles(connected *client.Client, tiles []client.Tile) {
-	c.t.Helper()
-	for _, result := range connected.PutBatch(context.Background(), "slides", tiles) {
-		c.require(result.Err)
+func putTiles(c *simcluster.Cluster, connected *client.Client, tiles []client.Tile) {
+	c.T.Helper()
+	for _, result := range connected.PutBatch(context.Background(), simcluster.Bucket, tiles) {
+		c.Require(result.Err)
 	}
 }
 
-func (c *simulatedCluster) verifyTiles(connected *client.Client, tiles []client.Tile) {
-	c.t.Helper()
+func verifyTiles(c *simcluster.Cluster, connected *client.Client, tiles []client.Tile) {
+	c.T.Helper()
 	for _, expected := range tiles {
-		data, _, err := connected.Get(context.Background(), "slides", expected.Key)
-		if c.require(err); !bytes.Equal(data, expected.Data) {
-			c.t.Fatalf("tile %s has the wrong content", expected.Key)
+		data, _, err := connected.Get(context.Background(), simcluster.Bucket, expected.Key)
+		if c.Require(err); !bytes.Equal(data, expected.Data) {
+			c.T.Fatalf("tile %s has the wrong content", expected.Key)
 		}
 	}
 }
 
-func (c *simulatedCluster) requireCountersAtLeast(current, previous *status.Status) {
-	c.t.Helper()
+func requireCountersAtLeast(c *simcluster.Cluster, current, previous *status.Status) {
+	c.T.Helper()
 	for cause := range device.CauseCount {
 		name := cause.String()
 		if current.CapacityBytesWritten[name] < previous.CapacityBytesWritten[name] || current.SSDBytesWritten[name] < previous.SSDBytesWritten[name] {
-			c.t.Errorf("counters fell from %v and %v to %v and %v", previous.CapacityBytesWritten, previous.SSDBytesWritten, current.CapacityBytesWritten, current.SSDBytesWritten)
+			c.T.Errorf("counters fell from %v and %v to %v and %v", previous.CapacityBytesWritten, previous.SSDBytesWritten, current.CapacityBytesWritten, current.SSDBytesWritten)
 		}
 	}
 }
 
 func TestEmptyNodesWaitForAnIdempotentBootstrap(t *testing.T) {
 	for seed := range uint64(12) {
-		runSimulation(t, seed, 6, func(c *simulatedCluster) {
-			sched.Sleep(c.main, 10*time.Second)
-			if current := c.getStatus(); current.Health != status.HealthUnavailable || len(current.Nodes) != 0 {
+		runSimulation(t, seed, 6, func(c *simcluster.Cluster) {
+			c.Sleep(10 * time.Second)
+			if current := c.GetStatus(); current.Health != status.HealthUnavailable || len(current.Nodes) != 0 {
 				t.Fatalf("empty nodes have status %+v", current)
 			}
-			interrupted := c.world.NewProcess()
-			interrupted.Go(func() { _, _ = c.bootstrap(interrupted, "first") })
-			sched.Sleep(c.main, time.Duration(seed)*400*time.Microsecond)
+			interrupted := c.World.NewProcess()
+			interrupted.Go(func() { _, _ = c.Bootstrap(interrupted, "first") })
+			c.Sleep(time.Duration(seed) * 400 * time.Microsecond)
 			interrupted.Kill()
-			restarted := c.machines[seed%6]
-			c.kill(restarted)
-			c.start(restarted)
-			sched.Sleep(c.main, 10*time.Millisecond)
-			second, err := c.bootstrap(c.main, "second")
-			c.require(err)
-			third, err := c.bootstrap(c.main, "third")
-			c.require(err)
-			if current := c.waitUntilHealthy(); third.ClusterID != second.ClusterID || current.ClusterID != second.ClusterID {
+			restarted := c.Machines[seed%6]
+			restarted.Kill()
+			restarted.Start()
+			c.Sleep(10 * time.Millisecond)
+			second, err := c.Bootstrap(c.Main, "second")
+			c.Require(err)
+			third, err := c.Bootstrap(c.Main, "third")
+			c.Require(err)
+			if current := c.WaitUntilHealthy(); third.ClusterID != second.ClusterID || current.ClusterID != second.ClusterID {
 				t.Errorf("cluster IDs are %s, %s and %s", second.ClusterID, third.ClusterID, current.ClusterID)
 			}
 		})
@@ -81,32 +87,31 @@ func TestEmptyNodesWaitForAnIdempotentBootstrap(t *testing.T) {
 }
 
 func runControlLeaderLoss(t *testing.T, seed uint64) uint64 {
-	return runSimulation(t, seed, 8, func(c *simulatedCluster) {
-		connected, tiles := c.initialize(), buildTiles("slide", 600)
-		c.putTiles(connected, tiles)
-		before := c.waitForStatus("a sealed segment", func(current *status.Status) bool { return current.SegmentCount > 0 })
+	return runSimulation(t, seed, 8, func(c *simcluster.Cluster) {
+		connected, tiles := c.Initialize(), buildTiles("slide", 600)
+		putTiles(c, connected, tiles)
+		before := c.WaitForStatus("a sealed segment", time.Minute, func(current *status.Status) bool { return current.SegmentCount > 0 })
 		index := before.ControlLeader - 1
-		c.kill(c.machines[index])
-		killed := c.getStatus()
+		c.Machines[index].Kill()
+		killed := c.GetStatus()
 		if killed.Health != status.HealthDegraded || killed.LogicalBytesWritten != before.LogicalBytesWritten {
 			t.Errorf("after the kill, health is %s with %d logical bytes, expected degraded with %d", killed.Health, killed.LogicalBytesWritten, before.LogicalBytesWritten)
 		}
-		c.requireCountersAtLeast(killed, before)
-		repaired := c.waitUntilHealthy()
+		requireCountersAtLeast(c, killed, before)
+		repaired := c.WaitUntilHealthy()
 		if lost := repaired.Nodes[index]; lost.State != clustermap.NodeLost || lost.ReplicaCount != 0 {
 			t.Errorf("health is ok, but the killed node is %+v", lost)
 		}
-		c.machines[index].wipeSSD()
-		c.machines[index].capacityDisk = device.NewMemoryDisk()
-		c.start(c.machines[index])
-		returned := c.waitForStatus("the earlier placement", func(current *status.Status) bool {
+		c.Machines[index].Destroy()
+		c.Machines[index].Start()
+		returned := c.WaitForStatus("the earlier placement", time.Minute, func(current *status.Status) bool {
 			return current.Health == status.HealthOK && current.Nodes[index].ReplicaCount == before.Nodes[index].ReplicaCount && current.Nodes[index].LeaderCount == 1
 		})
-		c.requireCountersAtLeast(returned, repaired)
+		requireCountersAtLeast(c, returned, repaired)
 		if len(returned.Nodes) != 8 {
 			t.Errorf("the cluster has %d node IDs, expected 8", len(returned.Nodes))
 		}
-		c.verifyTiles(connected, tiles)
+		verifyTiles(c, connected, tiles)
 	})
 }
 
@@ -123,97 +128,97 @@ func TestSeedReplaysExactly(t *testing.T) {
 }
 
 func TestOldAndCorruptSSDsAreWiped(t *testing.T) {
-	runSimulation(t, 1, 6, func(c *simulatedCluster) {
-		connected, tiles := c.initialize(), buildTiles("slide", 100)
-		c.putTiles(connected, tiles)
-		victim := c.machines[1]
-		c.kill(victim)
-		oldSSD, oldStore := victim.ssd.Clone(), victim.store.Clone()
-		victim.ssd.CorruptBytes("identity", 10, 1)
-		c.start(victim)
-		if c.waitUntilHealthy(); !errors.Is(victim.failure, device.ErrChecksum) {
-			t.Errorf("the failure of a corrupt SSD is %v", victim.failure)
+	runSimulation(t, 1, 6, func(c *simcluster.Cluster) {
+		connected, tiles := c.Initialize(), buildTiles("slide", 100)
+		putTiles(c, connected, tiles)
+		victim := c.Machines[1]
+		victim.Kill()
+		oldSSD, oldStore := victim.SSD.Clone(), victim.Store.Clone()
+		victim.SSD.CorruptBytes("identity", 10, 1)
+		victim.Start()
+		if c.WaitUntilHealthy(); !errors.Is(victim.Failure, device.ErrChecksum) {
+			t.Errorf("the failure of a corrupt SSD is %v", victim.Failure)
 		}
-		c.kill(victim)
-		victim.ssd, victim.store = oldSSD, oldStore
-		c.start(victim)
-		if c.waitUntilHealthy(); !errors.Is(victim.failure, replication.ErrRolledBack) || victim.node.Identity.NodeID != 2 {
-			t.Errorf("the failure of an old SSD is %v, and its node has ID %d", victim.failure, victim.node.Identity.NodeID)
+		victim.Kill()
+		victim.SSD, victim.Store = oldSSD, oldStore
+		victim.Start()
+		if c.WaitUntilHealthy(); !errors.Is(victim.Failure, replication.ErrRolledBack) || victim.Node.Identity.NodeID != 2 {
+			t.Errorf("the failure of an old SSD is %v, and its node has ID %d", victim.Failure, victim.Node.Identity.NodeID)
 		}
-		c.verifyTiles(connected, tiles)
+		verifyTiles(c, connected, tiles)
 	})
 }
 
 func TestShardsServeAfterARestartWithoutTheControlGroup(t *testing.T) {
-	runSimulation(t, 2, 10, func(c *simulatedCluster) {
-		connected := c.initialize()
+	runSimulation(t, 2, 10, func(c *simcluster.Cluster) {
+		connected := c.Initialize()
 		// The control group is on nodes 1 to 5, and shard 6 on nodes 6 to 10.
-		c.putTiles(connected, buildTiles("slide", 40))
-		sched.Sleep(c.main, 2*time.Second)
-		before := c.getStatus()
-		for _, member := range c.machines {
-			c.kill(member)
+		putTiles(c, connected, buildTiles("slide", 40))
+		c.Sleep(2 * time.Second)
+		before := c.GetStatus()
+		for _, member := range c.Machines {
+			member.Kill()
 		}
-		for _, member := range c.machines[3:] {
-			c.start(member)
+		for _, member := range c.Machines[3:] {
+			member.Start()
 		}
-		current := c.waitForStatus("6 serving shards", func(current *status.Status) bool { return current.ServingShardCount >= 6 })
-		if _, exists := c.machines[9].node.Agent.GetMap().Buckets["slides"]; !exists || current.ControlLeader != 0 {
+		current := c.WaitForStatus("6 serving shards", time.Minute, func(current *status.Status) bool { return current.ServingShardCount >= 6 })
+		if _, exists := c.Machines[9].Node.Agent.GetMap().Buckets[simcluster.Bucket]; !exists || current.ControlLeader != 0 {
 			t.Errorf("bucket is cached: %v; control leader is %d", exists, current.ControlLeader)
 		}
 		if err := connected.CreateBucket(context.Background(), "other"); !errors.Is(err, client.ErrRefused) {
 			t.Errorf("CreateBucket without the control group gave %v", err)
 		}
-		c.start(c.machines[0])
-		current = c.waitForStatus("a control leader", func(current *status.Status) bool { return current.ControlLeader != 0 })
-		c.requireCountersAtLeast(current, before)
+		c.Machines[0].Start()
+		current = c.WaitForStatus("a control leader", time.Minute, func(current *status.Status) bool { return current.ControlLeader != 0 })
+		requireCountersAtLeast(c, current, before)
 	})
 }
 
 func TestNodeIsAddedDrainedAndRemoved(t *testing.T) {
-	runSimulation(t, 3, 5, func(c *simulatedCluster) {
-		connected, tiles := c.initialize(), buildTiles("slide", 400)
-		c.putTiles(connected, tiles)
-		c.start(c.addMachine())
-		c.waitForStatus("replicas on node 6", func(current *status.Status) bool { return len(current.Nodes) == 6 && current.Nodes[5].ReplicaCount > 0 })
-		_, err := c.administer(control.AdminRequest{Action: control.DrainNode, Node: 1})
-		c.require(err)
-		c.waitForStatus("node 1 drained", func(current *status.Status) bool { return current.Nodes[0].IsDrained })
-		_, err = c.administer(control.AdminRequest{Action: control.RemoveNode, Node: 1})
-		c.require(err)
-		sched.Sleep(c.main, 3*time.Second)
-		if c.waitUntilHealthy(); !errors.Is(c.machines[0].failure, control.ErrRemoved) {
-			t.Errorf("the failure of the removed node is %v", c.machines[0].failure)
+	runSimulation(t, 3, 5, func(c *simcluster.Cluster) {
+		connected, tiles := c.Initialize(), buildTiles("slide", 400)
+		putTiles(c, connected, tiles)
+		c.AddMachine().Start()
+		c.WaitForStatus("replicas on node 6", time.Minute, func(current *status.Status) bool { return len(current.Nodes) == 6 && current.Nodes[5].ReplicaCount > 0 })
+		_, err := c.Administer(control.AdminRequest{Action: control.DrainNode, Node: 1})
+		c.Require(err)
+		c.WaitForStatus("node 1 drained", time.Minute, func(current *status.Status) bool { return current.Nodes[0].IsDrained })
+		_, err = c.Administer(control.AdminRequest{Action: control.RemoveNode, Node: 1})
+		c.Require(err)
+		c.Sleep(3 * time.Second)
+		if c.WaitUntilHealthy(); !errors.Is(c.Machines[0].Failure, control.ErrRemoved) {
+			t.Errorf("the failure of the removed node is %v", c.Machines[0].Failure)
 		}
-		c.kill(c.machines[1])
-		c.kill(c.machines[2])
-		c.verifyTiles(connected, tiles)
+		c.Machines[1].Kill()
+		c.Machines[2].Kill()
+		verifyTiles(c, connected, tiles)
 	})
 }
 
 func TestChangesReachEveryNodeBeforeTheyReturn(t *testing.T) {
-	runSimulation(t, 4, 9, func(c *simulatedCluster) {
-		c.initialize()
-		ctx, reader := context.Background(), c.network.Attach(c.main, "reader:1", "READER")
-		credential := clustermap.Credential{SecretKey: testSecretKey, Verbs: []clustermap.Verb{clustermap.VerbRead}}
-		listed, err := c.administer(control.AdminRequest{Action: control.CreateCredential, AccessKey: "READER", Credential: credential})
-		if c.require(err); len(listed.Credentials) != 2 || listed.Credentials["READER"].SecretKey != "" {
+	runSimulation(t, 4, 9, func(c *simcluster.Cluster) {
+		c.Initialize()
+		ctx, reader := context.Background(), c.Network.Attach(c.Main, "reader:1", "READER")
+		credential := clustermap.Credential{SecretKey: simcluster.SecretKey, Verbs: []clustermap.Verb{clustermap.VerbRead}}
+		listed, err := c.Administer(control.AdminRequest{Action: control.CreateCredential, AccessKey: "READER", Credential: credential})
+		if c.Require(err); len(listed.Credentials) != 2 || listed.Credentials["READER"].SecretKey != "" {
 			t.Errorf("listed credentials are %+v", listed.Credentials)
 		}
 		getMap := func(address string) protocol.MapResponse {
 			response, err := rpc.CallJSON[protocol.MapResponse](ctx, reader, address, protocol.MethodGetMap, time.Second, protocol.GetMapRequest{})
-			c.require(err)
+			c.Require(err)
 			return response
 		}
-		for _, address := range c.getAddresses() {
+		for _, address := range c.GetAddresses() {
 			if response := getMap(address); response.Status != protocol.StatusOK || len(response.Map.Credentials) != 0 || len(response.Map.Buckets) != 1 {
 				t.Errorf("%s answered %+v", address, response)
 			}
 		}
-		if _, err := control.Administer(ctx, c.main, reader, c.getAddresses(), control.AdminRequest{Action: control.ListCredentials}); err == nil {
+		if _, err := control.Administer(ctx, c.Main, reader, c.GetAddresses(), control.AdminRequest{Action: control.ListCredentials}); err == nil {
 			t.Error("a read credential listed the credentials")
 		}
-		if !status.Collect(ctx, c.main, reader, c.getAddresses()).IsDenied {
+		if !status.Collect(ctx, c.Main, reader, c.GetAddresses()).IsDenied {
 			t.Error("a read credential got the status")
 		}
 		for _, test := range []struct {
@@ -222,18 +227,18 @@ func TestChangesReachEveryNodeBeforeTheyReturn(t *testing.T) {
 			status  protocol.Status
 			outcome protocol.Outcome
 		}{
-			{reader, 1, protocol.StatusDenied, protocol.OutcomeOK}, {c.admin, 1, protocol.StatusOK, protocol.OutcomeOK},
-			{c.admin, 1, protocol.StatusOK, protocol.OutcomeOK}, {c.admin, 2, protocol.StatusOK, protocol.OutcomeConditionFailed},
+			{reader, 1, protocol.StatusDenied, protocol.OutcomeOK}, {c.Admin, 1, protocol.StatusOK, protocol.OutcomeOK},
+			{c.Admin, 1, protocol.StatusOK, protocol.OutcomeOK}, {c.Admin, 2, protocol.StatusOK, protocol.OutcomeConditionFailed},
 		} {
 			request := protocol.BucketRequest{ID: protocol.RequestID{test.id}, Action: protocol.BucketCreate, Name: "other"}
-			response, err := rpc.CallJSON[protocol.MapResponse](ctx, test.caller, c.machines[8].address, protocol.MethodChangeBucket, time.Minute, request)
-			if c.require(err); response.Status != test.status || response.Outcome != test.outcome {
+			response, err := rpc.CallJSON[protocol.MapResponse](ctx, test.caller, c.Machines[8].Address, protocol.MethodChangeBucket, time.Minute, request)
+			if c.Require(err); response.Status != test.status || response.Outcome != test.outcome {
 				t.Errorf("request %d has status %d and outcome %d, expected %d and %d", test.id, response.Status, response.Outcome, test.status, test.outcome)
 			}
 		}
-		_, err = c.administer(control.AdminRequest{Action: control.RevokeCredential, AccessKey: "READER"})
-		c.require(err)
-		for _, address := range c.getAddresses() {
+		_, err = c.Administer(control.AdminRequest{Action: control.RevokeCredential, AccessKey: "READER"})
+		c.Require(err)
+		for _, address := range c.GetAddresses() {
 			if response := getMap(address); response.Status != protocol.StatusDenied {
 				t.Errorf("%s answered a revoked credential with status %d", address, response.Status)
 			}
@@ -242,38 +247,38 @@ func TestChangesReachEveryNodeBeforeTheyReturn(t *testing.T) {
 }
 
 func TestIsolatedControlLeaderNeverReturnsAnOldMap(t *testing.T) {
-	runSimulation(t, 5, 6, func(c *simulatedCluster) {
-		c.initialize()
-		deposed := c.machines[c.getStatus().ControlLeader-1]
-		deposed.process.Pause()
-		c.network.Isolate(deposed.address)
-		c.require(c.machines[5].node.Client.CreateBucket(context.Background(), "other"))
-		deposed.process.Resume()
-		if _, err := deposed.node.Agent.RefreshMap(context.Background()); err == nil {
+	runSimulation(t, 5, 6, func(c *simcluster.Cluster) {
+		c.Initialize()
+		deposed := c.Machines[c.GetStatus().ControlLeader-1]
+		deposed.Process.Pause()
+		c.Network.Isolate(deposed.Address)
+		c.Require(c.Machines[5].Node.Client.CreateBucket(context.Background(), "other"))
+		deposed.Process.Resume()
+		if _, err := deposed.Node.Agent.RefreshMap(context.Background()); err == nil {
 			t.Error("RefreshMap succeeded on an isolated node")
 		}
-		c.network.Heal()
-		current := c.waitUntilHealthy()
-		if slices.ContainsFunc(current.Nodes, func(member status.Node) bool { return member.State != clustermap.NodeUp }) || len(deposed.node.Agent.GetMap().Buckets) != 2 {
+		c.Network.Heal()
+		current := c.WaitUntilHealthy()
+		if slices.ContainsFunc(current.Nodes, func(member status.Node) bool { return member.State != clustermap.NodeUp }) || len(deposed.Node.Agent.GetMap().Buckets) != 2 {
 			t.Errorf("after healing, nodes are %+v", current.Nodes)
 		}
 	})
 }
 
 func TestIdleClusterWritesNothing(t *testing.T) {
-	runSimulation(t, 6, 6, func(c *simulatedCluster) {
-		c.putTiles(c.initialize(), buildTiles("slide", 10))
+	runSimulation(t, 6, 6, func(c *simcluster.Cluster) {
+		putTiles(c, c.Initialize(), buildTiles("slide", 10))
 		sumWritten := func() (total int64) {
-			for _, member := range c.machines {
-				for _, count := range member.ssd.GetCounters().Written {
+			for _, member := range c.Machines {
+				for _, count := range member.SSD.GetCounters().Written {
 					total += count
 				}
 			}
 			return total
 		}
-		sched.Sleep(c.main, 5*time.Minute)
+		c.Sleep(5 * time.Minute)
 		before := sumWritten()
-		sched.Sleep(c.main, 5*time.Minute)
+		c.Sleep(5 * time.Minute)
 		if written := sumWritten() - before; written != 0 {
 			t.Errorf("idle nodes wrote %d bytes in 5 minutes", written)
 		}
@@ -281,20 +286,20 @@ func TestIdleClusterWritesNothing(t *testing.T) {
 }
 
 func TestLifecycleRulesExpireOldTiles(t *testing.T) {
-	runSimulation(t, 7, 5, func(c *simulatedCluster) {
-		ctx, connected := context.Background(), c.initialize()
+	runSimulation(t, 7, 5, func(c *simcluster.Cluster) {
+		ctx, connected := context.Background(), c.Initialize()
 		kept, recent := buildTiles("kept", 8), buildTiles("expired-recent", 8)
-		c.putTiles(connected, slices.Concat(kept, buildTiles("expired", 8)))
-		c.require(connected.SetBucketLifecycle(ctx, "slides", []client.LifecycleRule{
+		putTiles(c, connected, slices.Concat(kept, buildTiles("expired", 8)))
+		c.Require(connected.SetBucketLifecycle(ctx, simcluster.Bucket, []client.LifecycleRule{
 			{IsEnabled: true, Prefix: "expired", Age: time.Minute},
 			{IsEnabled: false, Prefix: "kept", Age: time.Second},
-			{IsEnabled: true, Prefix: "kept", Date: c.main.WallTime().Add(time.Hour)},
+			{IsEnabled: true, Prefix: "kept", Date: c.Main.WallTime().Add(time.Hour)},
 		}))
-		sched.Sleep(c.main, 40*time.Second)
-		c.putTiles(connected, recent)
-		sched.Sleep(c.main, 30*time.Second)
-		c.verifyTiles(connected, slices.Concat(kept, recent))
-		if count := c.getStatus().TileCount; count != 16 {
+		c.Sleep(40 * time.Second)
+		putTiles(c, connected, recent)
+		c.Sleep(30 * time.Second)
+		verifyTiles(c, connected, slices.Concat(kept, recent))
+		if count := c.GetStatus().TileCount; count != 16 {
 			t.Errorf("%d tiles are left, expected 16", count)
 		}
 	})

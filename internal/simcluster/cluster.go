@@ -51,9 +51,10 @@ type Cluster struct {
 	// Main is the process that runs the scenario. It is never killed.
 	Main     *sim.Process
 	Machines []*Machine
+	// Admin is an endpoint of Main with the admin credential.
+	Admin *simnet.Endpoint
 
 	options Options
-	admin   *simnet.Endpoint
 }
 
 // Run calls scenario with running, empty nodes, and returns the hash of the simulation's trace.
@@ -71,7 +72,7 @@ func Run(t testing.TB, options Options, scenario func(c *Cluster)) uint64 {
 	world := sim.NewWorld(options.Seed)
 	c := &Cluster{T: t, World: world, Network: simnet.New(world), options: options}
 	if err := world.Run(time.Hour, func(process *sim.Process) {
-		c.Main, c.admin = process, c.Network.Attach(process, "admin:1", AccessKey)
+		c.Main, c.Admin = process, c.Network.Attach(process, "admin:1", AccessKey)
 		for range options.NodeCount {
 			c.AddMachine()
 		}
@@ -148,7 +149,7 @@ func (c *Cluster) Dial(process *sim.Process, address string) *client.Client {
 
 // GetStatus returns what `stripeseal status` would print.
 func (c *Cluster) GetStatus() *status.Status {
-	return status.Collect(context.Background(), c.Main, c.admin, c.GetAddresses())
+	return status.Collect(context.Background(), c.Main, c.Admin, c.GetAddresses())
 }
 
 // WaitForStatus returns the first status that meets condition, and fails the test after timeout.
@@ -175,5 +176,5 @@ func (c *Cluster) WaitUntilHealthy() *status.Status {
 
 // Administer sends an admin request.
 func (c *Cluster) Administer(request control.AdminRequest) (control.AdminResponse, error) {
-	return control.Administer(context.Background(), c.Main, c.admin, c.GetAddresses(), request)
+	return control.Administer(context.Background(), c.Main, c.Admin, c.GetAddresses(), request)
 }
