@@ -11,13 +11,12 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"stripeseal/internal/rawsocket"
 )
 
 const (
 	readBufferSize = 64 << 10
 	tlsRecordSize  = 16 << 10
-	maxIovecCount  = 1024
 	// stallTimeout closes a connection whose peer holds memory: it has stopped in the middle of a
 	// large frame, or does not read.
 	stallTimeout = 10 * time.Second
@@ -43,14 +42,14 @@ type socket struct {
 	writeFunction func(descriptor uintptr) bool
 	writeParts    [][]byte
 	writtenSize   int
-	writeError    error
+	writeError    syscall.Errno
 }
 
 func newSocket(tcp *net.TCPConn, session *tls.Conn) (*socket, error) {
 	raw, err := tcp.SyscallConn()
 	s := &socket{tcp: tcp, raw: raw, session: session}
 	s.writeFunction = func(descriptor uintptr) bool {
-		s.writtenSize, s.writeError = unix.Writev(int(descriptor), s.writeParts)
+		s.writtenSize, s.writeError = rawsocket.SendParts(descriptor, s.writeParts)
 		return true
 	}
 	return s, err
@@ -74,15 +73,13 @@ func (s *socket) writeWithoutBlocking(parts [][]byte) ([][]byte, error) {
 	if s.session != nil {
 		return parts, nil
 	}
-	s.writeParts = parts[:min(len(parts), maxIovecCount)]
+	s.writeParts = parts[:min(len(parts), rawsocket.MaxPartCount)]
 	err := s.raw.Write(s.writeFunction)
 	s.writeParts = nil
 	switch {
 	case err != nil:
 		return nil, err
-	case errors.Is(s.writeError, unix.EAGAIN), errors.Is(s.writeError, unix.EINTR):
-		return parts, nil
-	case s.writeError != nil:
+	case s.writeError != 0 && s.writeError != syscall.EAGAIN && s.writeError != syscall.EINTR:
 		return nil, s.writeError
 	}
 	size := s.writtenSize
@@ -136,12 +133,18 @@ func (s *socket) readFrames(parser *frameParser) error {
 	err := s.raw.Read(func(descriptor uintptr) bool {
 		buffer := readBuffers.Get().(*[readBufferSize]byte)
 		defer readBuffers.Put(buffer)
-		read := func(target []byte) (int, error) { return unix.Read(int(descriptor), target) }
+		read := func(target []byte) (int, error) {
+			size, errno := rawsocket.Receive(descriptor, target)
+			if errno != 0 {
+				return 0, errno
+			}
+			return size, nil
+		}
 		for !s.isClosing.Load() {
 			isFull, err := s.readOnce(parser, buffer[:], read)
 			switch {
-			case errors.Is(err, unix.EINTR):
-			case errors.Is(err, unix.EAGAIN), err == nil && !isFull:
+			case errors.Is(err, syscall.EINTR):
+			case errors.Is(err, syscall.EAGAIN), err == nil && !isFull:
 				return false
 			case err != nil:
 				readError = err

@@ -5,12 +5,12 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/client"
+	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/sigv4"
 )
 
@@ -31,13 +31,14 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	result := &connection{Conn: accepted}
-	if result.socket, err = accepted.(syscall.Conn).SyscallConn(); err != nil {
+	socket, err := rawsocket.NewConn(accepted.(*net.TCPConn))
+	if err != nil {
 		_ = accepted.Close()
 		return nil, err
 	}
+	result := &connection{Conn: socket, socket: socket}
 	if l.server.config.TLS != nil {
-		result.Conn = tls.Server(accepted, l.server.config.TLS)
+		result.Conn = tls.Server(socket, l.server.config.TLS)
 	}
 	result.ctx = client.WithCallerCheck(context.Background(), result.isCallerWaiting)
 	result.request = request{server: l.server, connection: result}
@@ -47,7 +48,7 @@ func (l *listener) Accept() (net.Conn, error) {
 // connection is the state that the sequential requests of one socket reuse.
 type connection struct {
 	net.Conn
-	socket syscall.RawConn
+	socket *rawsocket.Conn
 	// ctx is passed to every client call. It stops a write whose caller has closed the socket.
 	ctx           context.Context
 	verifier      sigv4.Verifier

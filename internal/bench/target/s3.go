@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/client"
+	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/sigv4"
 )
 
@@ -79,13 +81,21 @@ func NewS3(config S3Config) (*S3, error) {
 		}
 		isTLS := parsed.Scheme == "https"
 		s.endpoints = append(s.endpoints, &endpoint{scheme: parsed.Scheme, host: parsed.Host, client: &fasthttp.HostClient{
-			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: config.TLS, DialDualStack: true,
+			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: config.TLS, Dial: dialEndpoint,
 			MaxConns: maxConnections, MaxConnWaitTimeout: s3Timeout, ReadTimeout: s3Timeout, WriteTimeout: s3Timeout,
 			ReadBufferSize: 32 << 10, WriteBufferSize: 32 << 10, MaxIdemponentCallAttempts: 1,
 			NoDefaultUserAgentHeader: true, DisablePathNormalizing: true,
 		}})
 	}
 	return s, nil
+}
+
+func dialEndpoint(address string) (net.Conn, error) {
+	socket, err := fasthttp.DialDualStack(address)
+	if err != nil {
+		return nil, err
+	}
+	return rawsocket.NewConn(socket.(*net.TCPConn))
 }
 
 // send performs one request, and passes the body of a successful response to consume, if not nil.

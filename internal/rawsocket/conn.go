@@ -1,0 +1,100 @@
+// Package rawsocket reads and writes non-blocking sockets without notifying the Go scheduler.
+//
+// The net package treats every read and write as a call that may block. The runtime then wakes its
+// monitor thread, which polls every 20 us and hands the processor of a call in progress to another
+// thread. A non-blocking socket never sleeps in the kernel, so those context switches gain nothing.
+// See journal/read-path.md.
+package rawsocket
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+)
+
+// MaxPartCount is the limit of SendParts.
+const MaxPartCount = 1024
+
+// Conn is a TCP connection whose Read and Write use this package's system calls. Deadlines apply as
+// usual. It allows one Read and one Write at a time.
+type Conn struct {
+	net.Conn
+	raw         syscall.RawConn
+	read, write transfer
+}
+
+// transfer holds the arguments and results of a call, so that its closure is allocated only once.
+type transfer struct {
+	attempt func(descriptor uintptr) (isDone bool)
+	buffer  []byte
+	size    int
+	err     error
+}
+
+// NewConn wraps tcp.
+func NewConn(tcp *net.TCPConn) (*Conn, error) {
+	raw, err := tcp.SyscallConn()
+	c := &Conn{Conn: tcp, raw: raw}
+	c.read.attempt, c.write.attempt = c.attemptRead, c.attemptWrite
+	return c, err
+}
+
+// Control calls use with the socket's descriptor.
+func (c *Conn) Control(use func(descriptor uintptr)) error { return c.raw.Control(use) }
+
+// CloseWrite shuts down the sending direction.
+func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+
+// Read implements net.Conn.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if len(buffer) == 0 {
+		return 0, nil
+	}
+	c.read.buffer = buffer
+	size, err := c.finishTransfer("read", &c.read, c.raw.Read(c.read.attempt))
+	if size == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(buffer []byte) (int, error) {
+	c.write.buffer = buffer
+	return c.finishTransfer("write", &c.write, c.raw.Write(c.write.attempt))
+}
+
+func (c *Conn) attemptRead(descriptor uintptr) bool {
+	for {
+		if size, errno := Receive(descriptor, c.read.buffer); errno != syscall.EINTR {
+			return c.read.recordAttempt(size, errno)
+		}
+	}
+}
+
+func (c *Conn) attemptWrite(descriptor uintptr) bool {
+	for t := &c.write; t.size < len(t.buffer) && t.err == nil; {
+		if !t.recordAttempt(Send(descriptor, t.buffer[t.size:])) {
+			return false
+		}
+	}
+	return true
+}
+
+// recordAttempt returns false if the caller must wait until the socket is ready.
+func (t *transfer) recordAttempt(size int, errno syscall.Errno) bool {
+	if t.size += size; errno != 0 && errno != syscall.EAGAIN && errno != syscall.EINTR {
+		t.err = errno
+	}
+	return errno != syscall.EAGAIN
+}
+
+func (c *Conn) finishTransfer(operation string, t *transfer, waitError error) (int, error) {
+	size, err := t.size, t.err
+	t.buffer, t.size, t.err = nil, 0, nil
+	if err != nil {
+		return size, &net.OpError{Op: operation, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(operation, err)}
+	}
+	return size, waitError
+}
