@@ -2,6 +2,7 @@ package s3
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/xml"
 	"strconv"
 
@@ -15,17 +16,6 @@ const (
 	// A continuation token is the unpadded base64url encoding of this byte and the StartAfter key.
 	continuationVersion = 1
 )
-
-type listEntry struct {
-	Key          keyText
-	LastModified string
-	ETag         string
-	Size         int
-	StorageClass string
-	Owner        *owner
-}
-
-type prefixEntry struct{ Prefix keyText }
 
 // listResponse has the elements of both listing versions. A nil element is omitted.
 type listResponse struct {
@@ -42,16 +32,19 @@ type listResponse struct {
 	MaxKeys               int
 	EncodingType          string `xml:",omitempty"`
 	IsTruncated           bool
-	Contents              []listEntry
-	CommonPrefixes        []prefixEntry
+	// Entries is the Contents and CommonPrefixes elements. They are formatted by hand, because
+	// reflection would take most of a listing's CPU time.
+	Entries []byte `xml:",innerxml"`
 }
 
-func (l *listResponse) encodeKey(key string) keyText {
+func (l *listResponse) appendKey(buffer []byte, key string) []byte {
 	if l.EncodingType == "" {
-		return newKeyText(key)
+		return appendKeyText(buffer, key)
 	}
-	return keyText{string(sigv4.AppendEscapedPath(nil, key))}
+	return sigv4.AppendEscapedPath(buffer, key)
 }
+
+func (l *listResponse) encodeKey(key string) keyText { return keyText{string(l.appendKey(nil, key))} }
 
 func (l *listResponse) encodeOptionalKey(key string) *keyText {
 	if key == "" {
@@ -105,20 +98,24 @@ func (r *request) listTiles() error {
 
 func (l *listResponse) addPage(page client.ListPage, hasOwner bool) {
 	l.IsTruncated = page.NextStartAfter != ""
-	l.Contents = make([]listEntry, len(page.Tiles))
+	const typicalEntrySize = 256
+	buffer := make([]byte, 0, typicalEntrySize*(len(page.Tiles)+len(page.CommonPrefixes)))
 	for index := range page.Tiles {
 		info := &page.Tiles[index]
-		l.Contents[index] = listEntry{
-			Key: l.encodeKey(info.Key), LastModified: formatXMLTime(info.ModifiedAt), ETag: string(appendETag(nil, &info.MD5)),
-			Size: info.Size, StorageClass: "STANDARD",
-		}
+		buffer = l.appendKey(append(buffer, "<Contents><Key>"...), info.Key)
+		buffer = appendXMLTime(append(buffer, "</Key><LastModified>"...), info.ModifiedAt)
+		buffer = hex.AppendEncode(append(buffer, "</LastModified><ETag>&#34;"...), info.MD5[:])
+		buffer = strconv.AppendInt(append(buffer, "&#34;</ETag><Size>"...), int64(info.Size), 10)
+		buffer = append(buffer, "</Size><StorageClass>STANDARD</StorageClass>"...)
 		if hasOwner {
-			l.Contents[index].Owner = clusterOwner
+			buffer = append(buffer, "<Owner><ID>"+ownerName+"</ID><DisplayName>"+ownerName+"</DisplayName></Owner>"...)
 		}
+		buffer = append(buffer, "</Contents>"...)
 	}
 	for _, prefix := range page.CommonPrefixes {
-		l.CommonPrefixes = append(l.CommonPrefixes, prefixEntry{l.encodeKey(prefix)})
+		buffer = append(l.appendKey(append(buffer, "<CommonPrefixes><Prefix>"...), prefix), "</Prefix></CommonPrefixes>"...)
 	}
+	l.Entries = buffer
 }
 
 // parseListOptions returns a Limit of zero for max-keys=0.

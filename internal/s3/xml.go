@@ -1,21 +1,22 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/xml"
 	"fmt"
-	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 )
 
 func writeXML(exchange *fasthttp.RequestCtx, document any) error {
-	body, err := xml.Marshal(document)
-	if err != nil {
+	body := bytes.NewBufferString(xml.Header)
+	if err := xml.NewEncoder(body).Encode(document); err != nil {
 		return err
 	}
 	exchange.SetContentType("application/xml")
-	exchange.Response.SetBodyRaw(append([]byte(xml.Header), body...))
+	exchange.Response.SetBodyRaw(body.Bytes())
 	return nil
 }
 
@@ -56,29 +57,32 @@ type keyText struct {
 	Escaped string `xml:",innerxml"`
 }
 
-func newKeyText(key string) keyText {
-	var escaped strings.Builder
-	escaped.Grow(len(key))
+func newKeyText(key string) keyText { return keyText{string(appendKeyText(nil, key))} }
+
+func appendKeyText(buffer []byte, key string) []byte {
 	for _, character := range key {
 		switch {
 		case character == '&':
-			escaped.WriteString("&amp;")
+			buffer = append(buffer, "&amp;"...)
 		case character == '<':
-			escaped.WriteString("&lt;")
+			buffer = append(buffer, "&lt;"...)
 		case character == '>':
-			escaped.WriteString("&gt;")
+			buffer = append(buffer, "&gt;"...)
 		case character < ' ':
-			fmt.Fprintf(&escaped, "&#x%x;", character)
+			buffer = fmt.Appendf(buffer, "&#x%x;", character)
 		default:
-			escaped.WriteRune(character)
+			buffer = utf8.AppendRune(buffer, character)
 		}
 	}
-	return keyText{escaped.String()}
+	return buffer
 }
 
-// formatXMLTime truncates to seconds, so that listings agree with the Last-Modified header.
-func formatXMLTime(value time.Time) string {
-	return value.UTC().Truncate(time.Second).Format("2006-01-02T15:04:05.000Z")
+func formatXMLTime(value time.Time) string { return string(appendXMLTime(nil, value)) }
+
+// appendXMLTime truncates to seconds, so that listings agree with the Last-Modified header.
+func appendXMLTime(buffer []byte, value time.Time) []byte {
+	buffer = value.UTC().AppendFormat(buffer, time.RFC3339)
+	return append(buffer[:len(buffer)-len("Z")], ".000Z"...)
 }
 
 // owner is the owner of every bucket and tile; there are no accounts.
@@ -87,4 +91,6 @@ type owner struct {
 	DisplayName string
 }
 
-var clusterOwner = &owner{ID: "stripeseal", DisplayName: "stripeseal"}
+const ownerName = "stripeseal"
+
+var clusterOwner = &owner{ID: ownerName, DisplayName: ownerName}
