@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/sched"
@@ -32,7 +31,7 @@ type extent struct {
 	span
 	segmentID chunkstore.SegmentID
 	priority  chunkstore.Priority
-	createdAt time.Duration
+	createdAt missTime
 	// runStart is where the run of ascending reads that led to this extent began.
 	runStart int
 	// usage is nil if the extent has no read-ahead.

@@ -183,7 +183,7 @@ func (s *store) claimExtents(layout *segment.Layout, required span, pieces []pie
 			for offset := piece.start; offset < piece.end; {
 				e := extents.findExtent(offset)
 				if e == nil {
-					now := s.Scheduler.Now()
+					now := missTime{s.Scheduler.Now(), s.readAhead.missCount.Add(1)}
 					if created == nil {
 						plan = s.readAhead.planRead(extents, chunk, required, len(pieces) > 1, now)
 					}

@@ -14,10 +14,8 @@ import (
 const (
 	// A miss is nearby if an extent within nearbyDistance was requested within nearbyAge.
 	nearbyDistance = 384 << 10
-	nearbyAge      = 2 * time.Second
 	// A miss continues a run if it is at most runDistance after an extent younger than runAge.
 	runDistance = 128 << 10
-	runAge      = 10 * time.Second
 	// A run is sequential from sequentialRunLength, and is read at scan priority from scanRunLength.
 	sequentialRunLength = 1 << 20
 	scanRunLength       = 4 << 20
@@ -31,6 +29,23 @@ const (
 	growUsePercent   = 42
 	shrinkUsePercent = 32
 )
+
+var (
+	nearbyAge = missTime{2 * time.Second, 256}
+	runAge    = missTime{10 * time.Second, 1024}
+)
+
+// missTime is a time or an age, both on the clock and in misses of the cache. At thousands of
+// random misses a second, every miss has a neighbor that is recent by the clock alone.
+type missTime struct {
+	clock     time.Duration
+	missCount int64
+}
+
+// isWithin reports whether t is less than age before now, by both measures.
+func (t missTime) isWithin(age, now missTime) bool {
+	return now.clock-t.clock < age.clock && now.missCount-t.missCount < age.missCount
+}
 
 // patternPolicy has the limits of one accessPattern.
 type patternPolicy struct {
@@ -63,6 +78,7 @@ const (
 type readAhead struct {
 	single, batch [patternCount]windowController
 	totalBytes    atomic.Int64
+	missCount     atomic.Int64
 }
 
 func newReadAhead() *readAhead {
@@ -86,14 +102,14 @@ type readPlan struct {
 
 // planRead returns the plan for a miss on the required span of chunk. The caller holds the lock
 // of extents.
-func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch bool, now time.Duration) readPlan {
+func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch bool, now missTime) readPlan {
 	plan := readPlan{window: required, runStart: required.start, priority: chunkstore.PriorityInteractive}
 	pattern := patternIsolated
 	for _, e := range extents[extents.findIndex(required.start-nearbyDistance):] {
 		if e.start > required.end+nearbyDistance {
 			break
 		}
-		if now-e.createdAt < nearbyAge {
+		if e.createdAt.isWithin(nearbyAge, now) {
 			pattern = patternNearby
 			if e.awaitingFollower != nil && e.start >= chunk.start && e.end <= chunk.end &&
 				max(required.start-e.end, e.start-required.end) < minWindow {
@@ -101,7 +117,7 @@ func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch b
 				e.awaitingFollower = nil
 			}
 		}
-		if now-e.createdAt < runAge && e.start <= required.start && required.start-e.end <= runDistance {
+		if e.createdAt.isWithin(runAge, now) && e.start <= required.start && required.start-e.end <= runDistance {
 			plan.runStart = min(plan.runStart, e.runStart)
 		}
 	}
