@@ -1,13 +1,17 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 )
 
@@ -15,6 +19,8 @@ const (
 	// catalogLinger is how long a locality stays in the catalog after its last delete.
 	catalogLinger  = 5 * time.Second
 	catalogTimeout = 2 * time.Second
+	// leadershipPollInterval applies while a catalog request is outstanding.
+	leadershipPollInterval = 50 * time.Millisecond
 	// maxTrackedLocalities bounds each map of a catalogRegistry.
 	maxTrackedLocalities = 1 << 15
 	// catalogBatchCount bounds the records of one catalogOperation.
@@ -163,12 +169,33 @@ func (l *leader) sendCatalogChange(registrations []*registration, change catalog
 			count++
 		}
 		change.keys = keys[:count]
-		if _, err := l.service.Router.Call(background, holder.ID, methodChangeCatalog, catalogTimeout, change.append(nil)); err != nil {
+		err := l.callCatalog(holder.ID, change.append(nil))
+		if errors.Is(err, replication.ErrNotLeader) {
+			return err
+		}
+		if err != nil {
 			// The status of the catalog's shard must not be taken for the status of the caller's write.
 			return protocol.NewError(protocol.StatusUnavailable, "update the catalog in shard %d: %v", holder.ID, err)
 		}
 	}
 	return nil
+}
+
+// callCatalog sends a catalogOperation. It returns replication.ErrNotLeader as soon as leadership
+// ends, so that a leader that is cut off from its peers does not hold a put for catalogTimeout.
+func (l *leader) callCatalog(holder clustermap.ShardID, body []byte) error {
+	var done sched.Event
+	var err error
+	l.service.Scheduler.Go(func() {
+		_, err = l.service.Router.Call(background, holder, methodChangeCatalog, catalogTimeout, body)
+		done.Set()
+	})
+	for !done.Wait(background, l.service.Scheduler, leadershipPollInterval) {
+		if l.stopped.IsSet() {
+			return replication.ErrNotLeader
+		}
+	}
+	return err
 }
 
 // scheduleCatalogCleanup starts the check of shrunk localities. The caller holds stateMachine.mutex.

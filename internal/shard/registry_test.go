@@ -1,0 +1,29 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
+)
+
+func TestLeaderWithoutPeersReleasesPutToNewLocality(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 9, ShardCount: 18}, func(m *model) {
+		const directoryCount, maxStall = 60, 1500 * time.Millisecond
+		for index := range directoryCount {
+			m.put(m.newTile(fmt.Sprintf("old-%d/tile", index), 100))
+		}
+		// The client still reaches the first node.
+		addresses := m.GetAddresses()
+		m.Network.Partition(addresses[:1], addresses[1:])
+		start := m.Main.Now()
+		sched.RunParallel(m.Main, directoryCount, func(index int) {
+			m.put(m.newTile(fmt.Sprintf("new-%d/tile", index), 100))
+		})
+		if stall := m.Main.Now() - start; stall > maxStall {
+			m.Fatalf("the puts took %v, expected at most %v", stall, maxStall)
+		}
+	})
+}
