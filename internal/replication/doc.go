@@ -18,6 +18,9 @@
 // heartbeat and a claim for each group that it leads. Timeouts count ticks, so a process that is
 // paused or starved does not declare its peers dead. No answer depends on a clock.
 //
+// A node that has sent and received only claims for 2 s is idle, and skips 4 of 5 ticks. Each batch
+// says how many ticks its sender skips next, and the recipient adds them to the timeout.
+//
 // # Old disks
 //
 // A mark is a node's incarnation, its boot, and the last durable journal record with Raft state.

@@ -22,6 +22,8 @@ const (
 	maxBackoffShift = 4
 	// preVoteLeniencyTicks covers the skew between the timeouts of a leader's followers.
 	preVoteLeniencyTicks = 2
+	// suspicionTicks leaves an idle leader's next batch 200 ms to be late.
+	suspicionTicks = 3
 	// verificationGraceTicks is how long a restarted replica waits for the reports of all voters.
 	verificationGraceTicks = 4
 	// catchUpBacklogSize is the apply backlog above which a node declines leadership.
@@ -123,7 +125,7 @@ func (r *replica) mayVoteFor(term uint64, last entryID) bool {
 
 func (r *replica) noteLeaderContact(m *message) {
 	if m.term >= r.term {
-		r.election.contactTick = r.host.tick.Load()
+		r.election.contactTick = r.host.getPeer(m.from.getNode()).heardTick.Load()
 	}
 }
 
@@ -152,6 +154,15 @@ func (r *replica) pollFollower(tick int64) {
 	}
 	if r.getApplyBacklog() > catchUpBacklogSize {
 		raiseTo(&r.host.declineLeadershipTick, tick+2)
+	}
+}
+
+// suspectLeader takes back most of the time that an idle leader's skipped ticks have added to its
+// timeout. The leader's next claim undoes this.
+func (r *replica) suspectLeader() {
+	if r.leaderID != 0 {
+		e, p := &r.election, r.host.getPeer(r.leaderID.getNode())
+		e.contactTick = min(e.contactTick, max(p.heardTick.Load()-suspicionTicks, p.batchTick.Load()))
 	}
 }
 
@@ -213,6 +224,7 @@ func (r *replica) campaignIfDue() {
 
 func (r *replica) handleVoteRequest(m *message) {
 	if r.role == raft.StateFollower && r.leaderID != 0 {
+		r.suspectLeader()
 		isSuspect := r.getLeaderSilence(r.host.tick.Load()) >= r.host.timeoutTicks.Load()-preVoteLeniencyTicks
 		if isSuspect || m.from == r.leaderID && m.term > r.term || r.host.getPeer(r.leaderID.getNode()).isSendFailing.Load() {
 			r.forgetLeader()

@@ -66,6 +66,9 @@ func (h *Host) processBatch(reader *wire.Reader) error {
 		if messages.Err() != nil {
 			return messages.Err()
 		}
+		if m.kind != kindClaim {
+			h.noteActivity()
+		}
 		switch r := h.findReplica(replicaKey{m.shard, m.to}); {
 		case m.kind == kindConfirmResponse:
 			h.confirmer.handleResponse(&m)
@@ -106,7 +109,8 @@ func (h *Host) callPeer(p *peer, method rpc.Method, key replicaKey, body ...[]by
 func (h *Host) runTicker() {
 	var knownMap *clustermap.Map
 	var lateness time.Duration
-	for nextTick := h.scheduler.Now(); h.failure.Load() == nil; {
+	h.tick.period.Store(&tickPeriod{tickCount: 1, startTime: h.scheduler.Now() - tickInterval})
+	for h.failure.Load() == nil {
 		current := h.config.Maps.GetMap()
 		if current != knownMap {
 			knownMap = current
@@ -114,11 +118,11 @@ func (h *Host) runTicker() {
 				p.updateAddress(current)
 			}
 		}
-		if now := h.scheduler.Now(); now >= nextTick {
+		if now, period := h.scheduler.Now(), h.tick.period.Load(); now >= period.getEndTime() {
 			// Late ticks mean that the CPU is overloaded, probably on the peers too.
-			lateness = min(max(lateness-lateness/16, now-nextTick), maxExtraTimeout/2)
+			lateness = min(max(lateness-lateness/16, now-period.getEndTime()), maxExtraTimeout/2)
 			h.timeoutTicks.Store(baseTimeoutTicks + int64(2*lateness/tickInterval))
-			nextTick = now + tickInterval
+			h.tick.period.Store(h.planPeriod(period.firstTick+period.tickCount, now))
 			h.startTick()
 		}
 		for _, r := range h.replicas.list() {
@@ -127,17 +131,19 @@ func (h *Host) runTicker() {
 		for _, p := range h.peers.list() {
 			p.flush()
 		}
-		h.pollSignal.Wait(context.Background(), nextTick-h.scheduler.Now())
+		h.shortenIdlePeriod()
+		h.pollSignal.Wait(context.Background(), h.tick.period.Load().getEndTime()-h.scheduler.Now())
 	}
 }
 
 func (h *Host) startTick() {
-	tick := h.tick.Add(1)
+	tick := h.tick.Load()
 	h.refreshUsage()
 	for _, p := range h.peers.list() {
 		p.startTick(tick)
 	}
-	if tick%markSaveTicks == 0 && h.hasUnsavedMarks.Load() {
+	if tick-h.markSaveTick >= markSaveTicks && h.hasUnsavedMarks.Load() {
+		h.markSaveTick = tick
 		h.saveMarks(markSaveDelay)
 		h.logSizeSinceCheckpoint.Add(1)
 	}

@@ -73,7 +73,10 @@ type Host struct {
 
 	pollSignal, timerSignal, durableSignal, checkpointSignal sched.Signal
 
-	tick         atomic.Int64
+	tick       tickClock
+	activeTick atomic.Int64
+	// markSaveTick is when the ticker last saved the marks.
+	markSaveTick int64
 	timeoutTicks atomic.Int64
 	// declineLeadershipTick is the tick until which leaders do not hand over to this node.
 	declineLeadershipTick atomic.Int64
@@ -109,6 +112,8 @@ func Open(config Config) (*Host, error) {
 		pollSignal: scheduler.NewSignal(), timerSignal: scheduler.NewSignal(),
 		durableSignal: scheduler.NewSignal(), checkpointSignal: scheduler.NewSignal(),
 	}
+	h.tick.scheduler = scheduler
+	h.tick.period.Store(&tickPeriod{tickCount: 1})
 	h.timeoutTicks.Store(baseTimeoutTicks)
 	h.self = h.getPeer(config.NodeID)
 	h.confirmer = confirmer{host: h, nextID: scheduler.Random() >> 16, pending: map[uint64]*confirmation{}}

@@ -226,18 +226,20 @@ type heartbeat struct {
 // batch is what one node sends to another: the version, the fields below in order, and then the
 // payloads of all messages, concatenated.
 type batch struct {
-	sender       clustermap.NodeID
-	mark         mark
-	space        journalSpace
-	hasHeartbeat bool
-	heartbeat    heartbeat
-	messages     []byte
+	sender clustermap.NodeID
+	mark   mark
+	space  journalSpace
+	// skippedTickCount is the number of coming ticks at which the idle sender sends nothing.
+	skippedTickCount int64
+	hasHeartbeat     bool
+	heartbeat        heartbeat
+	messages         []byte
 }
 
 func (b *batch) encode() []byte {
 	buffer := append(make([]byte, 0, 48+len(b.messages)), formatVersion)
 	buffer = b.mark.appendTo(wire.AppendUvarint(buffer, b.sender))
-	buffer = wire.AppendBool(wire.AppendUvarint(buffer, b.space), b.hasHeartbeat)
+	buffer = wire.AppendBool(appendUvarints(buffer, uint64(b.space), uint64(b.skippedTickCount)), b.hasHeartbeat)
 	if h := &b.heartbeat; b.hasHeartbeat {
 		buffer = wire.AppendBool(wire.AppendBytes(buffer, h.address), h.isRequest)
 		buffer = wire.AppendBool(wire.AppendBool(buffer, h.hearsRecipient), h.declinesLeadership)
@@ -248,7 +250,10 @@ func (b *batch) encode() []byte {
 
 // readBatch leaves reader at the payloads.
 func readBatch(reader *wire.Reader) batch {
-	result := batch{sender: readNodeID(reader), mark: readMark(reader), space: journalSpace(reader.Uvarint()), hasHeartbeat: reader.Bool()}
+	result := batch{
+		sender: readNodeID(reader), mark: readMark(reader), space: journalSpace(reader.Uvarint()),
+		skippedTickCount: int64(reader.Int(idleTickCount)), hasHeartbeat: reader.Bool(),
+	}
 	if result.hasHeartbeat {
 		result.heartbeat = heartbeat{
 			address: reader.Text(), isRequest: reader.Bool(), hearsRecipient: reader.Bool(), declinesLeadership: reader.Bool(),

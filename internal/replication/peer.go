@@ -37,7 +37,8 @@ type peer struct {
 	space              atomic.Uint64
 	isSendFailing      atomic.Bool
 	declinesLeadership atomic.Bool
-	heardTick          atomic.Int64
+	// batchTick is when the last batch arrived. heardTick adds the ticks that the peer then skipped.
+	batchTick, heardTick atomic.Int64
 	// neededTick is when a replica of this node last depended on the peer.
 	neededTick atomic.Int64
 	// lateConfirmTick is when the peer last failed to answer a confirmation in time.
@@ -60,6 +61,7 @@ type peer struct {
 
 func newPeer(host *Host, node clustermap.NodeID) *peer {
 	p := &peer{host: host, node: node, requestedTick: neverTick, challengeTick: neverTick}
+	p.batchTick.Store(neverTick)
 	p.heardTick.Store(neverTick)
 	p.neededTick.Store(neverTick)
 	p.lateConfirmTick.Store(neverTick)
@@ -91,7 +93,7 @@ func (p *peer) getAddress() string {
 func (p *peer) getSpace() journalSpace { return journalSpace(p.space.Load()) }
 
 func (p *peer) isUnreachable() bool {
-	return p.isSendFailing.Load() && p.host.tick.Load()-p.heardTick.Load() >= unreachableTicks
+	return p.isSendFailing.Load() && p.host.tick.Load()-p.batchTick.Load() >= unreachableTicks
 }
 
 func (p *peer) isHeard() bool {
@@ -103,6 +105,7 @@ func (p *peer) updateLiveness() {
 	if isLive := p.hearsThisNode && p.isHeard(); isLive != p.isLive.Load() {
 		p.livenessTick.Store(p.host.tick.Load())
 		p.isLive.Store(isLive)
+		p.host.noteActivity()
 		p.host.pollSignal.Notify()
 	}
 }
@@ -153,7 +156,8 @@ func (p *peer) acceptBatch(received *batch) bool {
 		p.bootID.Store(received.mark.bootID)
 		p.scheduleHeartbeat()
 	}
-	p.heardTick.Store(tick)
+	p.batchTick.Store(tick)
+	p.heardTick.Store(tick + received.skippedTickCount)
 	p.space.Store(uint64(received.space))
 	if heard := &received.heartbeat; received.hasHeartbeat {
 		p.hearsThisNode = heard.hearsRecipient && heard.recipientMark.bootID == p.host.boots.getCurrent().bootID
@@ -218,6 +222,9 @@ func (p *peer) getMarks() []mark {
 
 // enqueue adds a message to the batch. The caller ends its event with Host.flushPeers.
 func (p *peer) enqueue(sent *message) {
+	if sent.kind != kindClaim {
+		p.host.noteActivity()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.messages = sent.appendTo(p.messages)
@@ -244,6 +251,7 @@ func (p *peer) flush() {
 func (p *peer) sendBatch() {
 	h := p.host
 	sent := batch{sender: h.config.NodeID, mark: h.getMark(), space: h.getSpace(), hasHeartbeat: p.isHeartbeatDue, messages: p.messages}
+	sent.skippedTickCount = h.tick.getSkippedCount()
 	if sent.hasHeartbeat {
 		tick := h.tick.Load()
 		sent.heartbeat = heartbeat{

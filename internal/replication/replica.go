@@ -278,6 +278,9 @@ func (r *replica) poll(current *clustermap.Map) {
 	}
 	if r.leader != nil {
 		r.pollLeader(current, tick)
+		if r.leader != nil && r.leader.transfer.target != nil {
+			r.host.noteActivity()
+		}
 		return
 	}
 	r.pollRemoval(current, tick)
@@ -312,6 +315,9 @@ func (r *replica) GetStatus() Status {
 	defer r.mutex.Unlock()
 	status := Status{Leader: r.leaderID.getNode()}
 	if r.leader == nil {
+		// A request has reached a follower, perhaps because the leader has failed.
+		r.suspectLeader()
+		r.host.noteActivity()
 		return status
 	}
 	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.audit.minCopies

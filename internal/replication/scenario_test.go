@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
 
@@ -418,5 +419,34 @@ func TestEraseRemovesReleasedBytes(t *testing.T) {
 		if pending := m.replica.Erase(index, span); len(pending) != 1 || pending[0] != 4 {
 			t.Errorf("nodes %v are pending; expected node 4", pending)
 		}
+	})
+}
+
+func TestIdleClusterFailsOver(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		runCluster(t, seed, fiveNodes, func(c *testCluster) {
+			terms := c.sumTerms()
+			c.sleepFor(10*time.Second + c.getRandomDuration(time.Second))
+			for _, n := range c.nodes {
+				if !n.host.tick.period.Load().isIdle || c.sumTerms() != terms {
+					t.Errorf("node %s is not idle, or an idle cluster has held an election", n.address)
+				}
+			}
+			for _, index := range c.world.Rand.Perm(5)[:2] {
+				c.network.Isolate(c.nodes[index].address)
+			}
+			if seed%2 == 0 {
+				c.waitForWrites(1200 * time.Millisecond)
+				return
+			}
+			// A client turns to the followers once its leader has been silent for rpc.SilenceTimeout.
+			c.sleepFor(rpc.SilenceTimeout)
+			for _, n := range c.nodes {
+				for _, r := range n.host.replicas.list() {
+					r.GetStatus()
+				}
+			}
+			c.waitForWrites(200 * time.Millisecond)
+		})
 	})
 }
