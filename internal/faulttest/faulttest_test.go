@@ -22,6 +22,7 @@ func checkReport(t *testing.T, report *Report, err error) {
 }
 
 func TestRunFaults(t *testing.T) {
+	t.Parallel()
 	cluster := clustertest.Start(t, GetClusterOptions(t.TempDir(), 8))
 	faultNames := []string{"kill_two", "pause_two", "kill_all", "destroy_both", "restore_both", "corrupt_chunks"}
 	report, err := RunFaults(t.Context(), cluster, faultNames, Options{RecordDirectory: t.TempDir(), Seed: 1, Progress: t.Output()})
@@ -43,6 +44,7 @@ type scenario struct {
 
 // runScenario runs steps on a new cluster. It then reads and lists everything, and checks the record.
 func runScenario(t *testing.T, adjustOptions func(*localcluster.Options), steps func(s *scenario)) {
+	t.Parallel()
 	options := GetClusterOptions(t.TempDir(), 5)
 	options.ShardCount, options.CapacitySize = 5, 256<<20
 	if adjustOptions != nil {
