@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/sim"
 	"stripeseal/internal/wire"
 )
@@ -168,6 +169,18 @@ func TestFenceIsChosenBeforeCallerCheck(t *testing.T) {
 		err := c.sendWrite(WithCallerCheck(t.Context(), func() bool { return c.sendWrite(t.Context(), 0) == nil }), 0)
 		if err != nil || c.writes[1].Fence != c.writes[0].Fence {
 			t.Errorf("writes are %v, with error %v; expected equal fences", c.writes, err)
+		}
+	})
+}
+
+func TestOldFenceIsReplacedBeforeFirstAttempt(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		firstErr := c.sendWrite(t.Context(), 0)
+		sched.Sleep(c.process, 5*time.Second)
+		c.fence.Index += 100
+		current := c.fence
+		if err := errors.Join(firstErr, c.sendWrite(t.Context(), 0)); err != nil || c.writes[1].Fence.IsBefore(current) {
+			t.Errorf("writes are %v, with error %v; expected a second fence after %v", c.writes, err, current)
 		}
 	})
 }

@@ -14,6 +14,9 @@ import (
 )
 
 const (
+	// A write starts with a fence of at most maxFenceAge. Replicas remember writes for 10 s, and a
+	// new leader cannot tell whether an interrupted attempt with an older fence was applied.
+	maxFenceAge = 4 * time.Second
 	// A write of largeWriteSize is sent only to a confirmed leader, and with a fence of at most
 	// maxLargeWriteFenceAge, because an empty write costs less than sending its body twice.
 	largeWriteSize        = 256 << 10
@@ -96,8 +99,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 		if err != nil {
 			return nil, err
 		}
-		fence, isFresh := w.getCachedFence(node.ID)
-		needsFence := !w.isAmbiguous && fence == (protocol.Fence{})
+		fence, age, isLeader := w.getCachedFence(node.ID)
+		needsFence := !w.isAmbiguous && (fence == (protocol.Fence{}) || (age > maxFenceAge && !hasJustFetched))
+		isFresh := isLeader && age < maxLargeWriteFenceAge
 		if needsFence || (w.write.Size >= largeWriteSize && !isFresh && !hasJustFetched) {
 			if hasJustFetched, err = w.fetchFence(node); err != nil {
 				return nil, err
@@ -138,13 +142,12 @@ func isFenceRejection(status protocol.Status) bool {
 	return status == protocol.StatusStaleFence || status == protocol.StatusFenceExpired
 }
 
-// getCachedFence also reports whether the fence is recent and node is the confirmed leader.
-func (w *writeState) getCachedFence(node clustermap.NodeID) (fence protocol.Fence, isFresh bool) {
+// getCachedFence also returns the fence's age, and whether node is the confirmed leader.
+func (w *writeState) getCachedFence(node clustermap.NodeID) (fence protocol.Fence, age time.Duration, isLeader bool) {
 	w.router.mutex.Lock()
 	defer w.router.mutex.Unlock()
 	shard := w.shard
-	isRecent := w.router.scheduler.Now()-shard.fenceReceivedAt < maxLargeWriteFenceAge
-	return shard.fence, isRecent && shard.leader == node && shard.isLeaderConfirmed
+	return shard.fence, w.router.scheduler.Now() - shard.fenceReceivedAt, shard.leader == node && shard.isLeaderConfirmed
 }
 
 // fetchFence sends an empty write, and reports whether node answered it as the leader.
