@@ -28,7 +28,7 @@ func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifi
 		template.ModifiedBefore = max(modifiedBefore.UnixMilli(), 1)
 	}
 	var total atomic.Int64
-	request := protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: deleteCatalogPageSize}
+	request := protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: deleteCatalogPageSize, IsForDelete: modifiedBefore.IsZero()}
 	for isFirstPage := true; ; isFirstPage = false {
 		page, err := c.readCatalog(ctx, request)
 		if err != nil {

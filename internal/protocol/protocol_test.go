@@ -32,7 +32,7 @@ func listExamples() []message {
 		&ReadResponse{IsInfoOnly: true, Results: []ReadResult{{Info: info}}},
 		&ScanRequest{Bucket: "bucket", Delimiter: "/", Limit: 10, Selections: []Selection{selection, {}}},
 		&ScanResponse{Pages: []Page{{Items: []Item{{Key: "a/b", Info: info}, {Key: "a/c/", IsCommonPrefix: true}}, Cursor: cursor}, {Items: []Item{}}}},
-		&CatalogRequest{Bucket: "bucket", Prefix: "a", From: "a/b", Limit: 10},
+		&CatalogRequest{Bucket: "bucket", Prefix: "a", From: "a/b", Limit: 10, IsForDelete: true},
 		&CatalogResponse{Ancestors: []string{"", "a/"}, Prefixes: []string{"a/b/"}, Cursor: cursor},
 		&DeletePrefixRequest{ID: id, Fence: fence, Bucket: "bucket", Selection: selection, ModifiedBefore: 8},
 		&DeletePrefixResponse{DeletedCount: 3, Cursor: cursor},

@@ -138,17 +138,20 @@ type CatalogRequest struct {
 	Prefix string
 	From   string
 	Limit  int
+	// IsForDelete fences the delayed puts to the localities that the response lacks.
+	IsForDelete bool
 }
 
 // Encode returns the request's slices.
 func (r *CatalogRequest) Encode() [][]byte {
 	buffer := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(nil, r.Bucket), r.Prefix), r.From)
-	return [][]byte{wire.AppendUvarint(buffer, r.Limit)}
+	return [][]byte{wire.AppendBool(wire.AppendUvarint(buffer, r.Limit), r.IsForDelete)}
 }
 
 // Decode reads what Encode wrote.
 func (r *CatalogRequest) Decode(reader *wire.Reader) {
-	r.Bucket, r.Prefix, r.From, r.Limit = reader.Text(), reader.Text(), reader.Text(), reader.Int(MaxScanCount)
+	r.Bucket, r.Prefix, r.From = reader.Text(), reader.Text(), reader.Text()
+	r.Limit, r.IsForDelete = reader.Int(MaxScanCount), reader.Bool()
 }
 
 // ListAncestors returns the proper prefixes of key that can be locality prefixes, shortest first.

@@ -9,18 +9,26 @@ import (
 
 // This file serves the catalog records in a shard's range. registry.go keeps them current.
 
-// Decode reads what Encode wrote.
-func (o *catalogOperation) Decode(reader *wire.Reader) {
+// catalogChange is the request of methodChangeCatalog.
+type catalogChange struct {
+	*catalogOperation
+	// since is the sender's position in the deletionLog.
+	since protocol.Fence
+}
+
+// Decode reads what commitCatalogChange wrote.
+func (c *catalogChange) Decode(reader *wire.Reader) {
 	if reader.Byte() != catalogKind {
 		reader.Fail()
 	}
-	*o = *readCatalogOperation(reader)
+	c.catalogOperation, c.since = readCatalogOperation(reader), protocol.ReadFence(reader)
 }
 
 // changeCatalog serves methodChangeCatalog.
-func (l *leader) changeCatalog(_ caller, request *catalogOperation) (encodable, error) {
-	_, _, err := l.proposer.submit(request, &submission{keys: request.keys})
-	return nil, err
+func (l *leader) changeCatalog(_ caller, request *catalogChange) (encodable, error) {
+	_, _, err := l.proposer.submit(request.catalogOperation, &submission{keys: request.keys})
+	// A delete logs its prefix before it reads, so it either reads these records or is found here.
+	return l.deletions.findOverlap(request.keys, request.since, l.term), err
 }
 
 // scanCatalog serves protocol.MethodScanCatalog.
@@ -35,6 +43,9 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (e
 		if err := sender.checkAccess(clustermap.VerbList, request.Bucket, request.Prefix, startKey); err != nil {
 			return nil, err
 		}
+	}
+	if request.IsForDelete {
+		l.deletions.add(tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxKeyLength)]))
 	}
 	response := &protocol.CatalogResponse{}
 	return response, l.readForCaller(sender, func() error {

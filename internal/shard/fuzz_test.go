@@ -71,7 +71,7 @@ func FuzzDecodeRequests(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, input []byte) {
 		for _, request := range []interface{ Decode(reader *wire.Reader) }{
-			&catalogOperation{}, &splitOperation{}, &importOperation{}, &orphanQuery{}, &layoutQuery{},
+			&catalogChange{}, &splitOperation{}, &importOperation{}, &orphanQuery{}, &layoutQuery{},
 		} {
 			request.Decode(wire.NewReader(input))
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
@@ -21,12 +22,13 @@ var background = context.Background()
 // leader is the state of one term of leadership. All of it can be rebuilt by a successor.
 type leader struct {
 	*stateMachine
-	term     uint64
-	stopped  sched.Event
-	proposer proposer
-	cache    payloadCache
-	catalog  catalogRegistry
-	load     loadTracker
+	term      uint64
+	stopped   sched.Event
+	proposer  proposer
+	cache     payloadCache
+	catalog   catalogRegistry
+	deletions deletionLog
+	load      loadTracker
 
 	// The fields below are guarded by stateMachine.mutex.
 
@@ -61,6 +63,7 @@ func newLeader(machine *stateMachine, term uint64) *leader {
 		runningJobs:  map[uint64]*jobClass{},
 	}
 	l.proposer = proposer{machine: machine, term: term, cache: &l.cache, pending: map[protocol.RequestID]*submission{}}
+	l.catalog.cursors = map[clustermap.ShardID]deletionCursor{}
 	l.load.windowStart = l.now()
 	machine.service.NotifyMapChanged()
 	return l

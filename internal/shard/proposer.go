@@ -49,6 +49,8 @@ type guard struct {
 	id    protocol.RequestID
 	fence protocol.Fence
 	keys  []tile.RoutingKey
+	// putLocalities is the localities of the write's puts.
+	putLocalities []*registration
 }
 
 // keyChange is the last accepted write to a key.
@@ -72,7 +74,7 @@ type proposer struct {
 	machine *stateMachine
 	term    uint64
 	cache   *payloadCache
-	// sequence counts the accepted writes. It is the index of the current fence.
+	// sequence rises with each accepted write. It is the index of the current fence.
 	sequence atomic.Uint64
 
 	mutex     sync.Mutex
@@ -83,6 +85,9 @@ type proposer struct {
 	pending     map[protocol.RequestID]*submission
 	queue       []*submission
 	inFlight    []proposedEntry
+	// floors is keyed by the hash of a locality, and maxFloor is its greatest value. See prefix_fence.go.
+	floors   history[uint64, uint64]
+	maxFloor uint64
 }
 
 func (p *proposer) getFence() protocol.Fence {
@@ -162,7 +167,7 @@ func (p *proposer) checkGuard(checked *guard) (*submission, error) {
 		return nil, replication.ErrNotLeader
 	case !isRemembered && fence != (protocol.Fence{}):
 		return nil, errFenceExpired
-	case fence.Term != p.term || !p.changes.covers(fence):
+	case fence.Term != p.term || !p.changes.covers(fence) || p.isBelowFloor(checked):
 		return nil, errStaleFence
 	}
 	requestHash := xxh3.Hash(checked.id[:])

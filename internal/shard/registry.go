@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
 )
 
 const (
@@ -38,6 +39,7 @@ type catalogRegistry struct {
 	localities     map[tile.RoutingKey]*registration
 	shrunkAt       map[tile.RoutingKey]time.Duration
 	lastGeneration uint64
+	cursors        map[clustermap.ShardID]deletionCursor
 
 	// cleanup is guarded by stateMachine.mutex.
 	cleanup jobClass
@@ -169,7 +171,7 @@ func (l *leader) sendCatalogChange(registrations []*registration, change catalog
 			count++
 		}
 		change.keys = keys[:count]
-		err := l.callCatalog(holder.ID, change.append(nil))
+		err := l.commitCatalogChange(holder.ID, &change)
 		if errors.Is(err, replication.ErrNotLeader) {
 			return err
 		}
@@ -183,19 +185,20 @@ func (l *leader) sendCatalogChange(registrations []*registration, change catalog
 
 // callCatalog sends a catalogOperation. It returns replication.ErrNotLeader as soon as leadership
 // ends, so that a leader that is cut off from its peers does not hold a put for catalogTimeout.
-func (l *leader) callCatalog(holder clustermap.ShardID, body []byte) error {
+func (l *leader) callCatalog(holder clustermap.ShardID, body []byte) (*wire.Reader, error) {
 	var done sched.Event
+	var reader *wire.Reader
 	var err error
 	l.service.Scheduler.Go(func() {
-		_, err = l.service.Router.Call(background, holder, methodChangeCatalog, catalogTimeout, body)
+		reader, err = l.service.Router.Call(background, holder, methodChangeCatalog, catalogTimeout, body)
 		done.Set()
 	})
 	for !done.Wait(background, l.service.Scheduler, leadershipPollInterval) {
 		if l.stopped.IsSet() {
-			return replication.ErrNotLeader
+			return nil, replication.ErrNotLeader
 		}
 	}
-	return err
+	return reader, err
 }
 
 // scheduleCatalogCleanup starts the check of shrunk localities. The caller holds stateMachine.mutex.

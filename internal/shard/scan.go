@@ -114,6 +114,10 @@ func (l *leader) deletePrefix(sender caller, request *protocol.DeletePrefixReque
 		return nil, err
 	}
 	scan := newTileScan(request.Bucket, request.Selection)
+	// A late put is newer than ModifiedBefore. Only this shard's first slice needs to fence it.
+	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
+		l.proposer.fenceLocality(scan.base + tile.RoutingKey(request.LocalityPrefix))
+	}
 	write := &writeOperation{id: request.ID, bucket: request.Bucket, modifiedBefore: request.ModifiedBefore}
 	checked := &guard{id: request.ID, fence: request.Fence}
 	response := &protocol.DeletePrefixResponse{}

@@ -29,7 +29,13 @@ func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable
 
 // writeDirect serves protocol.MethodWriteDirect.
 func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (encodable, error) {
-	return l.serveWrite(sender, request, protocol.MaxDirectWriteBytes, l.sealWrite)
+	return l.serveWrite(sender, request, protocol.MaxDirectWriteBytes, func(write *writeOperation, checked *guard) (result writeResult, err error) {
+		err = l.runWithoutHandover(func() (err error) {
+			result, err = l.sealWrite(write, checked)
+			return err
+		})
+		return result, err
+	})
 }
 
 func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit func(*writeOperation, *guard) (writeResult, error)) (encodable, error) {
@@ -54,7 +60,7 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 	}
 	result, err := commit(
 		&writeOperation{id: request.ID, bucket: request.Bucket, mutations: request.Mutations},
-		&guard{id: request.ID, fence: request.Fence, keys: keys})
+		&guard{id: request.ID, fence: request.Fence, keys: keys, putLocalities: registrations})
 	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
 }
 
