@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/rpc/simnet"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
 )
 
 const (
@@ -191,7 +192,7 @@ func (n *round) partitionNetwork(target *simcluster.Machine) {
 	left = append(left, listAddresses(n.chooseMachines(choose(n.random, 0, 0, 1, 2, len(n.Machines)/2)))...)
 	right := slices.DeleteFunc(n.GetAddresses(), func(address string) bool { return slices.Contains(left, address) })
 	if n.drawBool(0.3) {
-		right = append(right, "caller-1:1", "caller-3:1", "gateway:1")
+		right = append(right, "caller-1:1", "caller-3:1", gatewayAddress)
 	}
 	outboundShare, inboundShare := choose(n.random, 1, 1, 1, 0.5, 0), choose(n.random, 1, 1, 1, 0.5, 0)
 	n.logEvent("block %.0f%% of the links from and %.0f%% of those to %v", 100*outboundShare, 100*inboundShare, left)
@@ -400,7 +401,9 @@ func (n *round) healAll() {
 	// An operation that a fault has already failed may still stop its node.
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
-	n.WaitUntilHealthy()
+	n.WaitForStatus("health ok", 2*time.Minute, func(current *status.Status) bool {
+		return !n.restartFailedDisks() && current.Health == status.HealthOK
+	})
 	if slices.ContainsFunc(n.Machines, func(machine *simcluster.Machine) bool { return n.getState(machine).hasLatentDamage }) {
 		n.waitForScrub()
 		n.WaitUntilHealthy()
@@ -412,15 +415,27 @@ func (n *round) healAll() {
 	n.logEvent("health is ok")
 }
 
-func isDiskFailed(disk chunkstore.DiskStatus) bool { return disk.State == chunkstore.DiskFailed }
+// restartFailedDisks restarts each node with a capacity disk that is out of service, as an operator
+// does after repairing it. It reports whether there was one, or may be one on a node that is starting.
+func (n *round) restartFailedDisks() (isFound bool) {
+	isFailed := func(disk chunkstore.DiskStatus) bool { return disk.State == chunkstore.DiskFailed }
+	for _, machine := range n.Machines {
+		if machine.IsRunning() && machine.Node != nil && slices.ContainsFunc(machine.Node.Chunks.GetStatus().Disks, isFailed) {
+			n.logEvent("restart %s with its repaired disk", machine.Address)
+			machine.Kill()
+			machine.Start()
+		}
+		isFound = isFound || machine.IsRunning() && machine.Node == nil
+	}
+	return isFound
+}
 
-// restartMachines also restarts the running machines that must read their disks again.
+// restartMachines also restarts the running machines that must read their damaged disks again.
 func (n *round) restartMachines() {
 	downCount := 0
 	for _, machine := range n.chooseMachines(len(n.Machines)) {
 		state := n.getState(machine)
-		hasFailedDisk := machine.Node != nil && slices.ContainsFunc(machine.Node.Chunks.GetStatus().Disks, isDiskFailed)
-		if machine.IsRunning() && (state.hasLatentDamage || hasFailedDisk) {
+		if machine.IsRunning() && state.hasLatentDamage {
 			n.logEvent("restart %s", machine.Address)
 			machine.Kill()
 			machine.Start()

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -445,5 +446,28 @@ func TestPurgeReachesFormerReplicas(t *testing.T) {
 		r.waitForEvent("destroyed a removed replica")
 		r.Require(r.observer.deletePrefix(background, "slide/"))
 		r.verifyPurge()
+	})
+}
+
+func TestDelayedPutDoesNotSurviveAPrefixDelete(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		sender := r.newCaller("sender:1")
+		sender.process = r.Main
+		// The first key's locality is in the catalog, and that of the second is not.
+		for _, key := range []string{"study/known/1", "study/new/1"} {
+			r.Require(sender.putTiles(background, r.newTile("study/known/0", 100)))
+			r.Network.SetExtraLatency("sender:1", time.Second)
+			ctx, cancel := context.WithCancel(background)
+			r.World.After(100*time.Millisecond, cancel)
+			if err := sender.putTiles(ctx, r.newTile(key, 100)); !errors.Is(err, client.ErrUnknownOutcome) {
+				r.Fatalf("the delayed put returned %v, expected an unknown outcome", err)
+			}
+			r.Network.SetExtraLatency("sender:1", 0)
+			r.Require(r.observer.deletePrefix(background, "study/"))
+			r.Sleep(2 * time.Second)
+			if size := r.readAll(); size != 0 {
+				r.Fatalf("%q was stored after the prefix delete", key)
+			}
+		}
 	})
 }

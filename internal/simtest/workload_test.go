@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	gatewayAddress = "gateway:1"
 	hotPrefixCount = 4
 	slideNameCount = 6
 	// maxBulkBytes bounds the slides that one workload writes, and so the CPU time of a seed.
@@ -44,7 +45,7 @@ func (r *trial) startWorkload() *workload {
 	}
 	w.startLoop(w.callers[0], 2*time.Second, w.callSlide)
 	w.startLoop(w.callers[1], 2*time.Second, w.callSlide)
-	gateway := r.newCaller("gateway:1")
+	gateway := r.newCaller(gatewayAddress)
 	w.startLoop(r.observer, 4*time.Second, func(ctx context.Context, _ *caller) { w.writeThroughPausedGateway(ctx, gateway) })
 	return w
 }
@@ -175,14 +176,19 @@ func (w *workload) writeSlide(ctx context.Context, sender *caller, tiles []clien
 	}
 }
 
-// writeThroughPausedGateway pauses a process that holds a put. The put's caller gives up and
+// writeThroughPausedGateway pauses a process that holds a put, or delays its request. The put's caller gives up and
 // writes the key again through another client, before the process resumes.
 func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *caller) {
-	source := w.newHotTile(choose(w.random, w.hotKeys...))
+	key := choose(w.random, w.hotKeys...)
+	if w.drawBool(0.3) {
+		key = fmt.Sprintf("new/p%d/0", len(w.keys))
+	}
+	source := w.newHotTile(key)
 	w.notePuts(source)
 	isWaiting, err := true, client.ErrUnknownOutcome
 	var finished sched.Event
 	calledAt := w.observer.beginCall()
+	w.Network.SetExtraLatency(gatewayAddress, choose(w.random, 0, w.drawDuration(500*time.Millisecond)))
 	gateway.process.Go(func() {
 		_, err = gateway.client.Put(client.WithCallerCheck(background, func() bool { return isWaiting }), simcluster.Bucket, source)
 		finished.Set()
@@ -192,10 +198,13 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	w.Sleep(w.drawDuration(500 * time.Millisecond))
 	isWaiting = false
 	w.recordOperation(describeWrite(history.Put, "paused Put", source), calledAt, err)
-	if w.drawBool(0.5) {
-		_ = w.observer.putTiles(ctx, w.newHotTile(source.Key))
-	} else {
-		_ = w.observer.deleteTiles(ctx, source.Key)
+	switch w.random.IntN(3) {
+	case 0:
+		_ = w.observer.putTiles(ctx, w.newHotTile(key))
+	case 1:
+		_ = w.observer.deleteTiles(ctx, key)
+	default:
+		_ = w.observer.deletePrefix(ctx, key[:strings.LastIndex(key, "/")+1])
 	}
 	gateway.process.Resume()
 	finished.Wait(background, w.Main, sched.Forever)
