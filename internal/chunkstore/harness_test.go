@@ -35,6 +35,8 @@ type testNode struct {
 	diskSize int64
 	ssd      *device.MemoryDisk
 	hdds     []*device.MemoryDisk
+	// drainingDisk is one of hdds, or nil.
+	drainingDisk *device.MemoryDisk
 
 	process *sim.Process
 	store   *Store
@@ -68,7 +70,7 @@ func (n *testNode) open(mayFormat bool) (err error) {
 	config.Scheduler, config.MetadataDisk = n.process, n.ssd.Attach(n.process)
 	config.Server = n.network.Attach(n.process, testAddress, "")
 	for _, hdd := range n.hdds {
-		config.Disks = append(config.Disks, DiskConfig{Disk: hdd.Attach(n.process), FileName: testFileName, Size: n.diskSize, MayFormat: mayFormat})
+		config.Disks = append(config.Disks, DiskConfig{Disk: hdd.Attach(n.process), FileName: testFileName, Size: n.diskSize, MayFormat: mayFormat, IsDraining: hdd == n.drainingDisk})
 	}
 	n.store, err = Open(config)
 	return err

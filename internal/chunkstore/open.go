@@ -35,6 +35,8 @@ type DiskConfig struct {
 	// MayFormat allows formatting a file that is absent or has no valid label. Otherwise such a
 	// disk is out of service.
 	MayFormat bool
+	// IsDraining moves the disk's chunks to the other disks, and gives it no new ones.
+	IsDraining bool
 }
 
 // Config configures a Store.
@@ -77,7 +79,7 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("ClusterID has %d bytes, but the limit is %d", len(config.ClusterID), maxClusterIDSize)
 	}
 	scheduler := config.Scheduler
-	store := &Store{config: config, writes: map[ChunkID]*sched.Event{}}
+	store := &Store{config: config, writes: map[ChunkID]*sched.Event{}, moveLock: sched.NewSemaphore(scheduler, moveWeight)}
 	store.buffers.New = func() any { return new(device.AllocateBuffer(config.MaxChunkSize)) }
 	store.orphans = &orphanSweeper{store: store, signal: scheduler.NewSignal()}
 	store.changeEpoch()
@@ -86,6 +88,13 @@ func Open(config Config) (*Store, error) {
 			store: store, config: diskConfig, state: DiskRebuilding, discardSignal: scheduler.NewSignal(),
 			commitLock: sched.NewSemaphore(scheduler, 1), discardLock: sched.NewSemaphore(scheduler, 1),
 		})
+	}
+	for _, isDraining := range []bool{true, false} {
+		for _, disk := range store.disks {
+			if disk.config.IsDraining == isDraining {
+				store.lookupOrder = append(store.lookupOrder, disk)
+			}
+		}
 	}
 	if err := store.openDisks(); err != nil {
 		return nil, err

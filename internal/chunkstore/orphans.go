@@ -152,9 +152,10 @@ func (o *orphanSweeper) sweep(ids []ChunkID) {
 
 // freeDuplicates frees the copies of a chunk on later disks, if that on disk is intact. A write
 // that has failed a disk is repeated on another, and its first copy can return with that disk.
+// A drain frees its own duplicates.
 func (o *orphanSweeper) freeDuplicates(disk *capacityDisk, entry slot) {
 	for _, other := range o.store.disks[slices.Index(o.store.disks, disk)+1:] {
-		if _, isFound := other.findSlot(entry.getID()); !isFound {
+		if _, isFound := other.findSlot(entry.getID()); !isFound || disk.config.IsDraining || other.config.IsDraining {
 			continue
 		}
 		if _, _, err := disk.readVerified(entry, classBackground, device.CauseScrub); err == nil {

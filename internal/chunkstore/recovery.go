@@ -236,4 +236,7 @@ func (d *capacityDisk) startService(current *table, isNew bool) {
 	d.mutex.Unlock()
 	d.store.config.Scheduler.Go(d.runDiscards)
 	d.store.config.Scheduler.Go(d.runScrub)
+	if d.config.IsDraining {
+		d.store.config.Scheduler.Go(d.runDrain)
+	}
 }

@@ -18,6 +18,7 @@ type DiskStatus struct {
 	State    DiskState `json:"state"`
 	// Error is the reason for DiskFailed.
 	Error         string `json:"error,omitempty"`
+	IsDraining    bool   `json:"is_draining,omitempty"`
 	CapacityBytes int64  `json:"capacity_bytes"`
 	// AvailableBytes is the space for chunks of the largest size, the reserve included.
 	AvailableBytes    int64 `json:"available_bytes"`
@@ -30,7 +31,7 @@ type DiskStatus struct {
 // Status describes a node's chunk store.
 type Status struct {
 	StorageEpoch uint64 `json:"storage_epoch"`
-	// FillPercent is the unavailable share of the disks in service, or 100 if there is none.
+	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none.
 	// Seals are refused from 95.
 	FillPercent int `json:"fill_percent"`
 	// Disks is in the order of Config.Disks.
@@ -44,8 +45,10 @@ func (s *Store) GetStatus() Status {
 	for _, disk := range s.disks {
 		diskStatus := disk.getStatus()
 		status.Disks = append(status.Disks, diskStatus)
-		capacityBytes += diskStatus.CapacityBytes
-		availableBytes += diskStatus.AvailableBytes
+		if !disk.config.IsDraining {
+			capacityBytes += diskStatus.CapacityBytes
+			availableBytes += diskStatus.AvailableBytes
+		}
 	}
 	if capacityBytes > 0 {
 		status.FillPercent = int(100 * (capacityBytes - availableBytes) / capacityBytes)
@@ -56,7 +59,7 @@ func (s *Store) GetStatus() Status {
 func (d *capacityDisk) getStatus() DiskStatus {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	status := DiskStatus{FileName: d.config.FileName, State: d.state, CorruptChunkCount: d.corruptChunkCount, ScrubbedBytes: d.scrubbedBytes}
+	status := DiskStatus{FileName: d.config.FileName, State: d.state, IsDraining: d.config.IsDraining, CorruptChunkCount: d.corruptChunkCount, ScrubbedBytes: d.scrubbedBytes}
 	if d.failure != nil {
 		status.Error = d.failure.Error()
 	}

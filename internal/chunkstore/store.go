@@ -19,6 +19,9 @@ type Store struct {
 	config  Config
 	disks   []*capacityDisk
 	orphans *orphanSweeper
+	// lookupOrder has the draining disks first, so that a lookup finds a chunk that is being moved.
+	lookupOrder []*capacityDisk
+	moveLock    *sched.Semaphore
 	// buffers holds aligned *[]byte of MaxChunkSize.
 	buffers sync.Pool
 	// epoch changes after a chunk is lost, so a handler reads it before it looks for a chunk.
@@ -54,7 +57,7 @@ func (s *Store) checkMetadataError(err error) error {
 
 // findChunk returns the disk that holds a chunk, or nil.
 func (s *Store) findChunk(id ChunkID) (*capacityDisk, slot) {
-	for _, disk := range s.disks {
+	for _, disk := range s.lookupOrder {
 		if entry, isFound := disk.findSlot(id); isFound {
 			return disk, entry
 		}
@@ -119,14 +122,10 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause devic
 			return err
 		}
 	}
-	pooled := s.buffers.Get().(*[]byte)
-	buffer := (*pooled)[:getStoredSize(len(data))]
-	clear(buffer[HeaderSize+copy(buffer[HeaderSize:], data):])
-	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, buffer, class, cause)
-	s.buffers.Put(pooled)
+	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, class, cause)
 	if err == nil {
 		s.orphans.enqueue(id)
-		s.writtenBytes[cause].Add(int64(len(buffer)))
+		s.writtenBytes[cause].Add(getStoredSize(len(data)))
 	}
 	return err
 }
@@ -134,7 +133,11 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause devic
 // GetWrittenBytes returns the size of the chunks that this process has stored for cause.
 func (s *Store) GetWrittenBytes(cause device.Cause) int64 { return s.writtenBytes[cause].Load() }
 
-func (s *Store) writeToAnyDisk(header Header, buffer []byte, class ioClass, cause device.Cause) error {
+func (s *Store) writeToAnyDisk(header Header, data []byte, class ioClass, cause device.Cause) error {
+	pooled := s.buffers.Get().(*[]byte)
+	defer s.buffers.Put(pooled)
+	buffer := (*pooled)[:getStoredSize(len(data))]
+	clear(buffer[HeaderSize+copy(buffer[HeaderSize:], data):])
 	refusal := ErrFull
 	for _, disk := range s.rankDisks(header.Length) {
 		if err := disk.writeChunk(header, buffer, class, cause); errors.Is(err, ErrBusy) {
@@ -154,7 +157,7 @@ func (s *Store) rankDisks(length int) []*capacityDisk {
 	var disks []*capacityDisk
 	for _, disk := range s.disks {
 		disk.mutex.Lock()
-		if table := disk.table; disk.state == DiskOK {
+		if table := disk.table; disk.state == DiskOK && !disk.config.IsDraining {
 			current := rank{writeCount: len(disk.writes), usedPermille: 1000 - 1000*table.countAvailableSlots()/table.totalSlotCount}
 			if table.findReusable(length) < 0 {
 				current.newSlotCount = 1
@@ -199,6 +202,8 @@ func (s *Store) freeChunks(ids []ChunkID, isErased bool) error {
 	for _, id := range ids {
 		s.waitForWrite(id, false)
 	}
+	s.moveLock.Acquire(context.Background(), 1, sched.Forever)
+	defer s.moveLock.Release(1)
 	errs := make([]error, len(s.disks))
 	sched.RunParallel(s.config.Scheduler, len(s.disks), func(index int) {
 		errs[index] = s.disks[index].freeChunks(ids, isErased)

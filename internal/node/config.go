@@ -52,10 +52,11 @@ type FileConfig struct {
 
 // DiskFileConfig is one capacity disk: a file or a raw block device.
 type DiskFileConfig struct {
-	Path      string        `toml:"path"`
-	Size      bytesize.Size `toml:"size,omitzero"`
-	MayFormat bool          `toml:"may_format"`
-	Endurance bytesize.Size `toml:"endurance,omitzero"`
+	Path       string        `toml:"path"`
+	Size       bytesize.Size `toml:"size,omitzero"`
+	MayFormat  bool          `toml:"may_format"`
+	Endurance  bytesize.Size `toml:"endurance,omitzero"`
+	IsDraining bool          `toml:"drain,omitempty"`
 }
 
 // GetDefaultConfig returns the values of the keys that a file may omit.
@@ -136,6 +137,8 @@ func (c FileConfig) Validate() error {
 	require(filepath.IsAbs(c.Directory), "directory %q must be an absolute path", c.Directory)
 	require(c.CPUCount >= 0, "cpu_count %d must not be negative", c.CPUCount)
 	require(len(c.CapacityDisks) > 0, "at least one [[capacity_disk]] is required")
+	require(len(c.CapacityDisks) == 0 || slices.ContainsFunc(c.CapacityDisks, func(disk DiskFileConfig) bool { return !disk.IsDraining }),
+		"every [[capacity_disk]] has drain = true; to empty the node, use `stripeseal node drain`")
 	for index, disk := range c.CapacityDisks {
 		require(filepath.IsAbs(disk.Path), "capacity_disk.path %q must be an absolute path", disk.Path)
 		require(!slices.ContainsFunc(c.CapacityDisks[:index], func(other DiskFileConfig) bool { return filepath.Clean(other.Path) == filepath.Clean(disk.Path) }),

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/status"
@@ -45,6 +46,9 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	for index, disk := range storage.Disks {
 		info := &report.DeviceInfos[1+index]
 		info.SizeBytes, info.UsedBytes, info.Failure = disk.CapacityBytes, disk.CapacityBytes-disk.AvailableBytes, disk.Error
+		if disk.IsDraining && disk.State == chunkstore.DiskOK {
+			info.DrainingChunkCount = &disk.ChunkCount
+		}
 	}
 	if request.IncludesMap {
 		report.Map = publicMap

@@ -108,6 +108,8 @@ func (s *Status) FormatNotes(node *Node) string {
 	for _, drive := range node.Devices {
 		if drive.Failure != "" {
 			notes = append(notes, fmt.Sprintf("%s failed: %s", drive.Path, drive.Failure))
+		} else if count := drive.DrainingChunkCount; count != nil {
+			notes = append(notes, fmt.Sprintf("%s draining: %d chunks left", drive.Path, *count))
 		}
 	}
 	return strings.Join(notes, "; ")

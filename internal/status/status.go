@@ -120,6 +120,8 @@ type DeviceInfo struct {
 	EnduranceBytes int64 `json:"endurance_bytes,omitempty"`
 	// Failure is the reason why the device is out of service, or empty.
 	Failure string `json:"failure,omitempty"`
+	// DrainingChunkCount is the number of chunks that remain on a draining disk, and nil for others.
+	DrainingChunkCount *int `json:"draining_chunk_count,omitempty"`
 }
 
 // Device is the status of one drive.
