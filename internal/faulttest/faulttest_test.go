@@ -2,7 +2,9 @@ package faulttest
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/localcluster"
@@ -31,6 +33,29 @@ func TestRunFaults(t *testing.T) {
 		if report.finalStatus.CapacityBytesWritten[cause] == 0 {
 			t.Errorf("capacity_bytes_written has no bytes of cause %s", cause)
 		}
+	}
+}
+
+func TestCheckRecordFindsLostWrite(t *testing.T) {
+	t.Parallel()
+	target := getTarget(clustertest.Start(t, GetClusterOptions(t.TempDir(), 5)))
+	options := Options{RecordDirectory: t.TempDir(), Seed: 1, Duration: 2 * time.Second, Progress: t.Output()}
+	report, err := RunLoad(t.Context(), target, options)
+	checkReport(t, report, err)
+
+	path := filepath.Join(options.RecordDirectory, operationsFileName)
+	operations, err := readLines[history.Operation](path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The final listing lacks this tile.
+	operations = append(operations, history.Operation{Kind: history.Put, Key: "lost", Value: 1, Outcome: history.OK})
+	if err := writeLines(path, operations); err != nil {
+		t.Fatal(err)
+	}
+	report, err = CheckRecord(options.RecordDirectory)
+	if err != nil || len(report.Violations) == 0 || !strings.HasPrefix(report.Violations[0], string(history.FalseNotFound)) {
+		t.Errorf("got report %v and error %v, expected a violation %s", report, err, history.FalseNotFound)
 	}
 }
 

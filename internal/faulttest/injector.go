@@ -64,12 +64,16 @@ func RunFaults(ctx context.Context, cluster *localcluster.Cluster, faultNames []
 // ListFaultNames returns the names that RunFaults accepts.
 func ListFaultNames() []string { return slices.Sorted(maps.Keys(faultsByName)) }
 
-func newInjector(ctx context.Context, cluster *localcluster.Cluster, options Options) (*injector, error) {
+func getTarget(cluster *localcluster.Cluster) Target {
 	target := Target{Client: cluster.GetClientConfig()}
 	for _, node := range cluster.Nodes {
 		target.S3Addresses = append(target.S3Addresses, strings.TrimPrefix(node.S3Endpoint, "http://"))
 	}
-	s, err := openSession(ctx, target, options)
+	return target
+}
+
+func newInjector(ctx context.Context, cluster *localcluster.Cluster, options Options) (*injector, error) {
+	s, err := openSession(ctx, getTarget(cluster), options)
 	if err != nil {
 		return nil, err
 	}
