@@ -16,6 +16,7 @@ import (
 type clusterCommand struct {
 	Up        clusterUpCommand        `cmd:"" help:"Create a cluster, or start the stopped nodes of an existing one."`
 	StartNode clusterStartNodeCommand `cmd:"" help:"Start one stopped node, an empty one if its directory is gone."`
+	AddNode   clusterAddNodeCommand   `cmd:"" help:"Add empty nodes to a running cluster."`
 	Down      clusterDownCommand      `cmd:"" help:"Stop all nodes. Their data stays."`
 }
 
@@ -93,6 +94,29 @@ func (c *clusterStartNodeCommand) Run() error {
 		return err
 	}
 	fmt.Printf("Node %d is running with pid %d.\n", c.Index, cluster.Nodes[c.Index].PID)
+	return nil
+}
+
+type clusterAddNodeCommand struct {
+	directoryFlag
+	Count int `default:"1" help:"Number of nodes to add."`
+}
+
+func (c *clusterAddNodeCommand) Run(ctx context.Context) error {
+	if c.Count < 1 {
+		return fmt.Errorf("--count %d must be positive", c.Count)
+	}
+	cluster, err := localcluster.Load(c.Directory)
+	if err != nil {
+		return err
+	}
+	for range c.Count {
+		index, err := cluster.AddNode(ctx)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Node %d has joined with ID %d and serves S3 at %s.\n", index, index+1, cluster.Nodes[index].S3Endpoint)
+	}
 	return nil
 }
 

@@ -22,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 
 	"stripeseal/client"
@@ -39,7 +40,7 @@ const (
 )
 
 // Cluster is the content of cluster.json. Its methods may be called concurrently, also from
-// several processes, but StartNode and Up update Nodes[index].PID.
+// several processes, but StartNode and Up update Nodes[index].PID, and AddNode extends Nodes.
 type Cluster struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
@@ -90,13 +91,13 @@ func (c *Cluster) deriveNodes() {
 		name := fmt.Sprintf("node-%d", index)
 		derived := Node{
 			PID:        c.Nodes[index].PID,
-			Address:    formatAddress(options.BasePort + 2*index),
-			S3Endpoint: scheme + formatAddress(options.BasePort+2*index+1),
+			Address:    formatAddress(options.getPort(index)),
+			S3Endpoint: scheme + formatAddress(options.getPort(index)+1),
 			Directory:  filepath.Join(options.Directory, name),
 			LogFile:    filepath.Join(options.Directory, "logs", name+".log"),
 		}
 		if options.IsProfiled {
-			derived.PprofAddress = formatAddress(options.BasePort + 2*len(c.Nodes) + index)
+			derived.PprofAddress = formatAddress(options.getPprofPort(index))
 		}
 		capacityDirectory := filepath.Join(derived.Directory, "capacity")
 		if options.CapacityDirectory != "" {
@@ -142,7 +143,12 @@ func (c *Cluster) save() error {
 			c.Nodes[index].PID = pid
 		}
 	}
-	content, err := json.MarshalIndent(c, "", "  ")
+	saved := *c
+	// Another process may have added nodes.
+	if stored, err := Load(c.Options.Directory); err == nil && len(stored.Nodes) > len(c.Nodes) {
+		saved.Nodes = slices.Concat(c.Nodes, stored.Nodes[len(c.Nodes):])
+	}
+	content, err := json.MarshalIndent(saved, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -192,7 +198,7 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 		NodeSecret:       c.NodeSecret,
 		Seeds:            c.getAddresses()[:min(nodeCount, maxSeedCount)],
 		Address:          member.Address,
-		S3Address:        formatAddress(options.BasePort + 2*index + 1),
+		S3Address:        formatAddress(options.getPort(index) + 1),
 		PprofAddress:     member.PprofAddress,
 		Directory:        member.Directory,
 		JournalSize:      bytesize.Size(options.JournalSize),

@@ -78,6 +78,22 @@ func (o *Options) getPortCount() int {
 	return 2 * o.NodeCount
 }
 
+// getPort returns a node's rpc port; its S3 port is the next. An added node has its ports after
+// those of all earlier nodes.
+func (o *Options) getPort(index int) int {
+	if index < o.NodeCount {
+		return o.BasePort + 2*index
+	}
+	return o.BasePort + index*o.getPortCount()/o.NodeCount
+}
+
+func (o *Options) getPprofPort(index int) int {
+	if index < o.NodeCount {
+		return o.BasePort + 2*o.NodeCount + index
+	}
+	return o.getPort(index) + 2
+}
+
 func (o *Options) validate() error {
 	const maxPort, minChunksPerDisk = 65535, 8
 	if err := control.ValidateLayout(o.NodeCount, o.ShardCount, o.getSettings()); err != nil {

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"stripeseal/internal/control"
 	"stripeseal/internal/sched"
 )
 
@@ -102,7 +103,7 @@ func (c *Cluster) spawnNode(index int) error {
 	defer pidFile.Close()
 	// An exiting process can close its sockets just after it has released the lock.
 	if !waitUntil(context.Background(), time.Second, func() bool {
-		err = checkPorts(c.Options.BasePort+2*index, 2)
+		err = checkPorts(c.Options.getPort(index), 2)
 		return err == nil
 	}) {
 		return fmt.Errorf("start node %d: %w", index, err)
@@ -142,11 +143,17 @@ func (c *Cluster) describeExit(index int) error {
 	return fmt.Errorf("node %d exited; the last line of %s is: %s", index, c.Nodes[index].LogFile, text[strings.LastIndexByte(text, '\n')+1:])
 }
 
+// isRemoved reports whether a stopped node has exited because it was removed from the cluster.
+func (c *Cluster) isRemoved(index int) bool {
+	_, err := os.Stat(c.Nodes[index].Directory)
+	return err == nil && strings.Contains(c.describeExit(index).Error(), control.ErrRemoved.Error())
+}
+
 func (c *Cluster) waitUntilListening(ctx context.Context, index int) error {
 	isListening := false
 	waitUntil(ctx, listenTimeout, func() bool {
 		// A node binds its S3 port last.
-		if connection, err := net.Dial("tcp", formatAddress(c.Options.BasePort+2*index+1)); err == nil {
+		if connection, err := net.Dial("tcp", formatAddress(c.Options.getPort(index)+1)); err == nil {
 			connection.Close()
 			isListening = true
 		}

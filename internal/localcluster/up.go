@@ -137,7 +137,7 @@ func (s *startup) run(ctx context.Context) error {
 // startStoppedNodes starts each node at most once. It is called repeatedly, because a node that
 // was killed just before Up still counts as running at first.
 func (s *startup) startStoppedNodes(ctx context.Context) error {
-	stopped := s.cluster.listNodes(false)
+	stopped := slices.DeleteFunc(s.cluster.listNodes(false), s.cluster.isRemoved)
 	if len(stopped) == 0 {
 		return nil
 	}
