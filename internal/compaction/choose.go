@@ -12,7 +12,7 @@ const (
 	// PressureFillPercent is the fill level from which due segments are compacted over budget.
 	PressureFillPercent = 85
 	// CriticalFillPercent is the fill level from which that extends to segments that are at least
-	// one fifth dead.
+	// one fifth dead, and none is deferred.
 	CriticalFillPercent = 90
 	// MaxVictimCount is the largest number of segments in one job.
 	MaxVictimCount = 32
@@ -101,11 +101,10 @@ func Choose(candidates []Candidate, conditions Conditions) (indexes []int, cause
 		return indexes, device.CauseCompaction
 	}
 	indexes = packJob(candidates, &conditions, func(candidate *Candidate) bool {
-		if IsDue(candidate.TileBytes, candidate.LiveBytes) {
-			return !conditions.isBeingDeleted(candidate)
+		if conditions.FillPercent >= CriticalFillPercent {
+			return candidate.getDeadFraction() >= criticalDeadFraction
 		}
-		return conditions.FillPercent >= CriticalFillPercent && candidate.getDeadFraction() >= criticalDeadFraction &&
-			candidate.SinceLastDelete >= conditions.getQuietTime()
+		return IsDue(candidate.TileBytes, candidate.LiveBytes) && !conditions.isBeingDeleted(candidate)
 	}, func(*Candidate, int64) bool { return true })
 	if len(indexes) == 0 {
 		return nil, device.CauseCompaction

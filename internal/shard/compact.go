@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/device"
@@ -85,7 +86,7 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 		StripeCapacity:     limits.getCapacity() * 97 / 100, // The rest is for the directory.
 		MinStripeBytes:     limits.getMinBytes(),
 		ReclaimTime:        clusterMap.Settings.ReclaimTime,
-		FillPercent:        getMeanFillPercent(clusterMap),
+		FillPercent:        l.getFillPercent(clusterMap),
 	})
 	victims := make([]*sealedSegment, len(indexes))
 	for position, index := range indexes {
@@ -94,7 +95,12 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 	return victims, cause
 }
 
-func getMeanFillPercent(clusterMap *clustermap.Map) int {
+// getFillPercent returns the mean of the nodes. The map lags, so a refused seal counts as full. The
+// caller holds the mutex.
+func (l *leader) getFillPercent(clusterMap *clustermap.Map) int {
+	if errors.Is(l.sealing.getLastError(), chunkstore.ErrFull) {
+		return 100
+	}
 	total, count := 0, 0
 	for _, node := range clusterMap.Nodes {
 		if node.State == clustermap.NodeUp && !node.IsDraining {

@@ -28,6 +28,33 @@ func TestInterleavedSlidesExpireWithoutRewrite(t *testing.T) {
 	})
 }
 
+func TestManyInterleavedSlidesKeepTheirSegments(t *testing.T) {
+	const slideCount, tileCount, chunkSize = 16, 200, 128 << 10
+	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: chunkSize}}, func(m *model) {
+		var slides [][]client.Tile
+		for index := range slideCount {
+			slides = append(slides, m.newSlide(fmt.Sprint("slide-", index), tileCount))
+		}
+		for start := 0; start < tileCount; start += 2 {
+			for _, slide := range slides {
+				m.put(slide[start : start+2]...)
+			}
+			m.Sleep(100 * time.Millisecond)
+		}
+		m.Sleep(3 * time.Second)
+		if current := m.verify(); current.StagedBytes >= 8*chunkSize {
+			m.Fatalf("an idle shard has %d bytes staged, expected less than one stripe", current.StagedBytes)
+		}
+		for index := 0; index < slideCount; index += 2 {
+			m.deletePrefix(fmt.Sprint("slide-", index, "/"))
+		}
+		m.Sleep(time.Second)
+		if current := m.verify(); current.DeadBytes > current.LiveBytes/10 {
+			m.Fatalf("expiry left %d dead bytes beside %d live bytes", current.DeadBytes, current.LiveBytes)
+		}
+	})
+}
+
 func TestRandomDeletesAreReclaimedAcrossRestarts(t *testing.T) {
 	runModel(t, simcluster.Options{NodeCount: 12}, func(m *model) {
 		m.put(m.newSlide("a", 3000)...)
@@ -72,7 +99,7 @@ func (m *model) requireErased(contents [][]byte) {
 	m.T.Helper()
 	for _, machine := range m.Machines {
 		for _, content := range contents {
-			if found := slices.Concat(machine.SSD.FindBytes(content[:32]), machine.CapacityDisk.FindBytes(content[:32])); machine.IsRunning() && len(found) > 0 {
+			if found := slices.Concat(machine.SSD.FindBytes(content[:32]), machine.CapacityDisks[0].FindBytes(content[:32])); machine.IsRunning() && len(found) > 0 {
 				m.Fatalf("%s still has a purged tile at %v", machine.Address, found)
 			}
 		}
