@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -82,13 +83,6 @@ func (r *trial) newSlide(name string, count int) []client.Tile {
 	return tiles
 }
 
-func listKeys(tiles []client.Tile) (keys []string) {
-	for _, source := range tiles {
-		keys = append(keys, source.Key)
-	}
-	return keys
-}
-
 func describeWrite(kind history.Kind, api string, source client.Tile) history.Operation {
 	operation := history.Operation{Kind: kind, API: api, Key: source.Key, IfAbsent: source.Condition.IfAbsent}
 	if kind == history.Put {
@@ -116,16 +110,9 @@ func (c *caller) writeTiles(ctx context.Context, api string, write batchWriter, 
 	calledAt := c.beginCall()
 	for index, result := range write(ctx, simcluster.Bucket, tiles) {
 		c.recordOperation(describeWrite(history.Put, api, tiles[index]), calledAt, result.Err)
-		err = getFirstError(err, result.Err)
+		err = cmp.Or(err, result.Err)
 	}
 	return err
-}
-
-func getFirstError(first, second error) error {
-	if first != nil {
-		return first
-	}
-	return second
 }
 
 func (c *caller) putTiles(ctx context.Context, tiles ...client.Tile) error {
@@ -140,7 +127,7 @@ func (c *caller) deleteTiles(ctx context.Context, keys ...string) (err error) {
 	calledAt := c.beginCall()
 	for index, result := range c.client.DeleteBatch(ctx, simcluster.Bucket, keys) {
 		c.recordOperation(history.Operation{Kind: history.Delete, API: "DeleteBatch", Key: keys[index]}, calledAt, result.Err)
-		err = getFirstError(err, result.Err)
+		err = cmp.Or(err, result.Err)
 	}
 	return err
 }

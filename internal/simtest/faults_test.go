@@ -413,6 +413,22 @@ func (n *round) healAll() {
 		state.hasLostData, state.hasLatentDamage = false, false
 	}
 	n.logEvent("health is ok")
+	n.destroyDrainedMachines()
+	// A later overwrite would hide a loss.
+	if n.drawBool(0.5) {
+		n.readAll()
+	}
+}
+
+// destroyDrainedMachines does not count as a loss.
+func (n *round) destroyDrainedMachines() {
+	for _, member := range n.GetStatus().Nodes {
+		if machine := n.Machines[slices.Index(n.GetAddresses(), member.Address)]; member.IsDrained && machine.IsRunning() {
+			n.logEvent("destroy the drained %s", machine.Address)
+			machine.Destroy()
+			machine.Start()
+		}
+	}
 }
 
 // restartFailedDisks restarts each node with a capacity disk that is out of service, as an operator

@@ -52,7 +52,7 @@ func (r *trial) putSlide(name string, count int) {
 
 func (r *trial) waitForEvent(name string) {
 	r.T.Helper()
-	r.waitUntil(convergenceTimeout, func() error {
+	r.waitUntil(func() error {
 		if r.coverage[name] == 0 {
 			return fmt.Errorf("the event %q has not occurred", name)
 		}
@@ -324,7 +324,7 @@ func TestLostIndexIsRebuiltFromAThinnedHistory(t *testing.T) {
 
 func (r *trial) waitForLeadership(machine *simcluster.Machine) {
 	r.T.Helper()
-	r.waitUntil(convergenceTimeout, func() error {
+	r.waitUntil(func() error {
 		if machine.Node == nil || len(machine.Node.Shards.GetReports()) == 0 {
 			return fmt.Errorf("%s leads no shard", machine.Address)
 		}

@@ -56,13 +56,14 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		options.NodeCount = 10 + random.IntN(15)
 	}
 	limits := struct {
-		journalCapacity, extentSize, checkpointLogSize, payloadCacheSize, cacheSize, splitTileCount int64
-		snapshotChunkSize                                                                           int
-		scrubPeriod                                                                                 time.Duration
+		journalCapacity, extentSize, checkpointLogSize, payloadCacheSize, cacheSize, splitTileCount, splitLoad int64
+		snapshotChunkSize                                                                                      int
+		scrubPeriod                                                                                            time.Duration
 	}{
 		journalCapacity: choose[int64](random, 4<<20, 8<<20, 64<<20), extentSize: choose[int64](random, 32<<10, 256<<10),
 		checkpointLogSize: choose[int64](random, 2<<10, 32<<10, 0), payloadCacheSize: choose[int64](random, -1, -1, 0),
 		cacheSize: choose[int64](random, 1, 1<<20), splitTileCount: choose[int64](random, 60, 150, 0), snapshotChunkSize: choose(random, 512, 0),
+		splitLoad: choose[int64](random, 100, 0, 0),
 	}
 	if hasFault(faults, "bit rot") || hasRollback(faults) {
 		limits.scrubPeriod = scrubPeriod
@@ -72,7 +73,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 	options.Configure = func(config *node.Config) {
 		config.JournalCapacity, config.JournalExtentSize, config.CheckpointLogSize = limits.journalCapacity, limits.extentSize, limits.checkpointLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
-		config.SnapshotChunkSize, config.ScrubPeriod = limits.snapshotChunkSize, limits.scrubPeriod
+		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod
 	}
 	return options, description
 }

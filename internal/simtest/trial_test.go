@@ -143,16 +143,16 @@ func (r *trial) waitForStep(timeout time.Duration, matches func(step simcluster.
 	return found, isFound
 }
 
-// waitUntil polls findProblem until it returns nil, and fails the test after timeout.
-func (r *trial) waitUntil(timeout time.Duration, findProblem func() error) {
+// waitUntil polls findProblem until it returns nil, and fails the test after convergenceTimeout.
+func (r *trial) waitUntil(findProblem func() error) {
 	r.T.Helper()
-	for deadline := r.World.Now() + timeout; ; r.Sleep(time.Second) {
+	for deadline := r.World.Now() + convergenceTimeout; ; r.Sleep(time.Second) {
 		err := findProblem()
 		if err == nil {
 			return
 		}
 		if r.World.Now() > deadline {
-			r.Fatalf("after %v: %v", timeout, err)
+			r.Fatalf("after %v: %v", convergenceTimeout, err)
 		}
 	}
 }

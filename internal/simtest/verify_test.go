@@ -48,7 +48,7 @@ func (r *trial) verifyCluster() {
 	r.T.Helper()
 	r.WaitUntilHealthy()
 	liveBytes := r.readAll()
-	r.waitUntil(convergenceTimeout, func() error { return r.findStorageProblem(liveBytes) })
+	r.waitUntil(func() error { return r.findStorageProblem(liveBytes) })
 	for cause, size := range r.GetStatus().CapacityBytesWritten {
 		r.coverage["wrote chunks for "+cause] += int(min(size, 1))
 	}
@@ -65,7 +65,7 @@ func (r *trial) verifyCluster() {
 	startIfStopped(victims...)
 	r.readAll()
 	r.checkHistory()
-	r.waitUntil(convergenceTimeout, func() error { return r.findStorageProblem(0) })
+	r.waitUntil(func() error { return r.findStorageProblem(0) })
 }
 
 // verifyPurge searches the disks of the running machines for the start of each dead value.
