@@ -39,7 +39,7 @@ type clusterUpCommand struct {
 	VolatileWrites bool          `help:"Keep unsynced writes in memory, so that SIGKILL acts as a power failure."`
 	RepairDelay    time.Duration `placeholder:"20s" help:"Time for which a node is down before its data is rebuilt."`
 	ReclaimTime    time.Duration `placeholder:"10m" help:"Time within which compaction reclaims dead space."`
-	DisablePacing  bool          `help:"Give compaction and repair the priority of seals on capacity disks."`
+	DisablePacing  bool          `help:"Run compaction and repair at full speed, whatever the foreground load."`
 	Pprof          bool          `help:"Serve pprof on a third port of each node."`
 	TLS            bool          `name:"tls" help:"Use TLS, with the CA certificate DIR/tls/ca.crt."`
 }

@@ -54,7 +54,7 @@ type Config struct {
 	SnapshotChunkSize int
 	// ScrubPeriod is the time in which every chunk and every staged payload is verified once.
 	ScrubPeriod time.Duration
-	// IsPacingDisabled is described at chunkstore.Config.
+	// IsPacingDisabled is described at chunkstore.Config and shard.Config.
 	IsPacingDisabled bool
 
 	// OnJoined, if not nil, receives the node's map source before the node serves.
@@ -142,10 +142,11 @@ func (n *Node) openStorage() (err error) {
 	var openedChunks atomic.Pointer[chunkstore.Store]
 	n.Shards = shard.NewService(shard.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: config.Server,
-		Router:         router.New(config.Scheduler, config.Transport, n.Agent),
-		Stripes:        stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
-		GetDiskTraffic: func() compaction.DiskTraffic { return getDiskTraffic(openedChunks.Load()) },
-		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
+		Router:           router.New(config.Scheduler, config.Transport, n.Agent),
+		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
+		IsPacingDisabled: config.IsPacingDisabled,
+		GetDiskTraffic:   func() compaction.DiskTraffic { return getDiskTraffic(openedChunks.Load()) },
+		Chunks:           chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
 	})
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,

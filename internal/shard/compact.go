@@ -28,6 +28,9 @@ type compactionState struct {
 // scheduleCompaction starts the jobs that package compaction chooses. The caller holds the mutex.
 func (l *leader) scheduleCompaction(clusterMap *clustermap.Map) {
 	for l.canStart(&l.compacting.jobs, maxCompactionJobs) {
+		if !l.service.budget.canStartJob() && l.getFillPercent(clusterMap) < compaction.PressureFillPercent {
+			return
+		}
 		victims, cause := l.chooseVictims(clusterMap)
 		if len(victims) == 0 {
 			return

@@ -45,6 +45,9 @@ type Config struct {
 	Chunks    chunkstore.Client
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
+	// IsPacingDisabled turns compaction.Pacer off. Space then returns sooner after an expiry wave, and
+	// puts wait longer. It is for measuring that cost; see journal/compaction-policy.md.
+	IsPacingDisabled bool
 	// PayloadCacheSize limits the staged payloads that leaders keep in memory, in bytes.
 	PayloadCacheSize int64
 
@@ -137,7 +140,7 @@ func (s *Service) runScheduler() {
 		s.mapChanged.Wait(background, scheduleInterval)
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
-			s.updateBudget(clusterMap, len(leaders))
+			s.updateBudget(clusterMap, leaders)
 		}
 		for _, current := range leaders {
 			current.scheduleJobs()

@@ -10,7 +10,10 @@ cluster=$work_directory/cluster
 trap '"$stripeseal" cluster down --dir "$cluster" >/dev/null; rm -rf "$work_directory"' EXIT
 
 "$stripeseal" cluster up --dir "$cluster" --base-port "$2" --detach --throttle --cache-size 16MiB $3 >/dev/null || exit
-"$stripeseal" bench --dir "$cluster" --size 4GiB --duration 24s --json $4 >"$work_directory/report" 2>"$work_directory/progress" &
+data=(--dir "$cluster" --size 4GiB --seed "$RANDOM")
+"$stripeseal" bench get "${data[@]}" --cold --duration 10ms --verify none >/dev/null 2>&1 || exit
+sleep 2
+"$stripeseal" bench "${data[@]}" --preloaded --duration 24s --json $4 >"$work_directory/report" 2>"$work_directory/progress" &
 bench_pid=$!
 if [ $# -gt 4 ]; then
 	until grep -qs running "$work_directory/progress" || ! kill -0 $bench_pid; do sleep 0.2; done
