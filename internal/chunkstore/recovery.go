@@ -140,14 +140,19 @@ func (d *capacityDisk) checkStoredSlots(loaded *table) error {
 	return nil
 }
 
-// checkCleanUnits detects chunks that the table lacks, as an old copy of the table does.
+// checkCleanUnits detects chunks that the table lacks, as an old copy of the table or the disk does.
+// In a sparse file any data counts, such as the tail of a chunk. A block device may hold anything.
 func (d *capacityDisk) checkCleanUnits(loaded *table) error {
+	lastDataUnit, err := findDataUnit(d.file, &d.label, d.label.UnitCount-1)
+	if err != nil {
+		return err
+	}
+	isSparse, header := lastDataUnit == d.label.UnitCount, make([]byte, HeaderSize)
 	for unit, holeCount, readCount := 0, 0, 0; holeCount < maxHoleCheckCount && readCount < cleanCheckCount; {
 		cleanUnit, isFound := loaded.allocator.findClean(unit)
 		if !isFound {
 			return nil
 		}
-		var err error
 		if unit, err = findDataUnit(d.file, &d.label, cleanUnit); err != nil {
 			return err
 		}
@@ -155,7 +160,8 @@ func (d *capacityDisk) checkCleanUnits(loaded *table) error {
 			holeCount++
 			continue
 		}
-		if _, isValid, err := readHeader(d.file, &d.label, unit); isValid || err != nil {
+		err = d.file.ReadAt(header, d.label.getOffset(unit), device.CauseMetadata)
+		if _, isValid := d.label.decodeHeader(header, unit); isValid || err != nil || isSparse && !bytes.Equal(header, make([]byte, HeaderSize)) {
 			return errors.Join(errTableMismatch, err)
 		}
 		unit++

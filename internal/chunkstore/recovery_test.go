@@ -42,6 +42,10 @@ func TestUnusableTableIsRebuilt(t *testing.T) {
 		"log": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) {
 			n.ssd.CorruptBytes(name+".log", 3*device.BlockSize+10, 1)
 		}},
+		"stray data": {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) {
+			label := &n.store.disks[0].label
+			n.hdds[0].CorruptBytes(testFileName, label.getOffset(label.UnitCount-2), 1)
+		}},
 		"checkpoint": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) { n.ssd.CorruptBytes(name+".checkpoint", 8, 1) }},
 		"label":      {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) { n.hdds[0].CorruptBytes(testFileName, 0, 64) }, missingCount: 40},
 	} {
