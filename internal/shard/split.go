@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 )
 
@@ -61,11 +62,18 @@ type splitCopy struct {
 	child    clustermap.Shard
 	attempt  protocol.Fence
 	sequence uint64
+	// sending is the import in flight, or nil. The next one is read meanwhile.
+	sending *pendingImport
 
 	// These are guarded by stateMachine.mutex. A pinned segment is not freed.
 	changedKeys map[tile.RoutingKey]struct{}
 	isOverrun   bool
 	pinned      map[chunkstore.SegmentID]struct{}
+}
+
+type pendingImport struct {
+	done sched.Event
+	err  error
 }
 
 // noteChanges records the cells that applied entries have changed. The caller holds the mutex.
@@ -216,12 +224,18 @@ func (s *splitCopy) copyChanges(roundCount, limit int) error {
 			}
 		}
 	}
-	return nil
+	return s.waitForImport()
 }
 
 // copyKeys sends the current records of keys to the child. A tile that moves before its segment is
 // pinned or its content is read counts as changed.
 func (s *splitCopy) copyKeys(keys []tile.RoutingKey) error {
+	// The records that are read below include every change so far.
+	s.mutex.Lock()
+	for _, key := range keys {
+		delete(s.changedKeys, key)
+	}
+	s.mutex.Unlock()
 	for len(keys) > 0 {
 		records, err := s.readRecords(keys)
 		if err != nil {
@@ -233,9 +247,22 @@ func (s *splitCopy) copyKeys(keys []tile.RoutingKey) error {
 			return err
 		}
 		body := append([][]byte{imported.append(nil)}, imported.contents...)
-		if _, err := s.service.Router.Call(background, s.child.ID, methodImport, splitCallTimeout, body...); err != nil {
-			return fmt.Errorf("import into shard %d: %w", s.child.ID, err)
+		if err := s.waitForImport(); err != nil {
+			return err
 		}
+		sending := &pendingImport{}
+		s.sending = sending
+		s.service.Scheduler.Go(func() {
+			_, sending.err = s.service.Router.Call(background, s.child.ID, methodImport, splitCallTimeout, body...)
+			sending.done.Set()
+		})
+	}
+	return nil
+}
+
+func (s *splitCopy) waitForImport() error {
+	if s.sending != nil && s.sending.done.Wait(background, s.service.Scheduler, sched.Forever) && s.sending.err != nil {
+		return fmt.Errorf("import into shard %d: %w", s.child.ID, s.sending.err)
 	}
 	return nil
 }
