@@ -2,7 +2,7 @@
 # Runs many throttled node processes on one Linux machine. See docs/scale.md.
 #
 # Usage: many-nodes.sh BINARY NODE_COUNT PHASE...
-# Phases: idle, peak, faults, turnover, listing, growth.
+# Phases: idle, peak, faults, turnover, listing, outage, growth.
 # BASE_PORT, SHARD_COUNT and RATE override defaults.
 set -euo pipefail
 binary=$1 node_count=$2
@@ -80,8 +80,17 @@ run_growth() {
 }
 
 run_listing() {
-  run_bench list --seed 1 --bucket listing --size 512MiB --slide-tiles 2000 --concurrency 1 --duration 3s --verify none | grep -E '^ +(operation|list)'
-  run_bench prefix-delete --seed 1 --bucket listing --size 512MiB --slide-tiles 2000 --concurrency 1 --preloaded | grep -E '^ +prefix'
+  run_bench list --seed 1 --bucket listing --size 512MiB --slide-tiles 2000 --concurrency 1 --duration 3s --verify none "$@" | grep -E '^ +(operation|list)'
+  run_bench prefix-delete --seed 1 --bucket listing --size 512MiB --slide-tiles 2000 --concurrency 1 --preloaded --verify none | grep -E '^ +prefix'
+}
+
+# Kills three adjacent nodes, which leaves their common shards without a quorum.
+run_outage() {
+  run_bench verify --seed 1 --bucket listing --size 512MiB --slide-tiles 2000 >/dev/null
+  list_pids | sed -n 10,12p | xargs kill -KILL
+  sleep 2
+  get_status '{health}'
+  run_listing --preloaded
 }
 
 "$binary" cluster up --dir "$directory" --detach --throttle --nodes "$node_count" --base-port "${BASE_PORT:-20000}" \
