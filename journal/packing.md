@@ -9,7 +9,7 @@ when one expires, and a segment that holds one is freed without a write.
 
 ## Choice
 
-`segment.PackStripe` gives a slide its own stripe as soon as it fills chunks of 64 KiB. Smaller groups are
+`segment.PackStripe` gives a slide its own stripe as soon as it fills the smallest chunks (see the last section). Smaller groups are
 combined whole. A small group joins a large one only if the small ones are too few, and then in as large a
 stripe as possible, so that its expiry leaves too little dead space to need compaction.
 
@@ -41,3 +41,32 @@ Neither is worth its cost for an input that the default chunk size handles.
 
 Tiles of 200 B with 230-byte keys take 1.297x at 8+2, directory included. Packing a stripe of 65,535 of them
 from 200,000 takes 21 to 24 ms.
+
+## Many scanners on one shard
+
+The first real runs met W1 with 8 scanners, and missed it with 100. With a window of one stripe, 25 slides
+in a shard each had 80 KB staged, so every segment held them all.
+
+24 nodes, `--shards 4 --chunk-size 128KiB`, and `turnover --mode batch --batch-tiles 8 --size 400MiB
+--slide-tiles 300 --scanners 100 --rate 16000`. One run each, counted by the kernel:
+
+| Packing | Compaction | Amplification | Dead after turnovers 2 to 5 |
+|---|---|---|---|
+| By slide, one stripe staged, chunks from 64 KiB | First version | 1.254 | 17 to 22% |
+| Arrival order | Current | 1.191 | 19 to 23% |
+| By slide, one stripe staged, chunks from 16 KiB | Current | 1.198 | 14 to 18% |
+| By slide, a window that follows the slide count | Current | 1.198 | 0 to 1% |
+
+Arrival order writes no more than the others only because this workload expires slides in the order of
+their arrival, and compaction defers segments whose deletes continue. Expiry in another order was not run.
+
+The window is two thirds of a stripe of 512 KiB chunks for each slide that is still arriving, at most 128 MiB.
+Up to 6 slides in a shard with 2 MiB chunks, that changes nothing. It costs staging: 119 MiB against 4 MiB
+in the last two rows. It returns to one stripe when a journal is half full or the shard is idle.
+
+- Counting all slides in the window would widen it without limit for small slides that arrive one after
+  another. Only slides with tiles in both of its last two quarters count.
+- Sealing half of the window at once had so many stripes in flight that single turnovers read 1.10x to
+  1.35x. A quarter gives 1.12x to 1.27x. The cumulative figure is the same.
+- Flat keys have no slide to pack by. With 8 scanners and only 17 slides stored, they cost 1.197x with 11 to 17%
+  dead. Dead space there is the slides that were written together with the oldest one.
