@@ -23,6 +23,10 @@ const (
 	// maxDeadFractionSpread keeps a job from spending the budget on poor victims to fill a stripe.
 	maxDeadFractionSpread = 0.1
 
+	// A segment that is remnantDeadFraction dead is cheap to compact by mistake, so it waits less.
+	remnantDeadFraction = 0.9
+	remnantQuietDivisor = 5
+
 	minDeferral  = 2 * time.Second
 	maxQuietTime = time.Minute
 )
@@ -76,7 +80,11 @@ func (c *Conditions) getQuietTime() time.Duration { return min(c.ReclaimTime/120
 // relative to the age, so that it ends at any rate of turnover. It covers a study whose deletion
 // takes up to three times as long as the segment had existed before.
 func (c *Conditions) isBeingDeleted(candidate *Candidate) bool {
-	if candidate.SinceLastDelete >= c.getQuietTime() || candidate.SinceDue >= c.ReclaimTime/4 {
+	quietTime := c.getQuietTime()
+	if candidate.getDeadFraction() >= remnantDeadFraction {
+		quietTime /= remnantQuietDivisor
+	}
+	if candidate.SinceLastDelete >= quietTime || candidate.SinceDue >= c.ReclaimTime/4 {
 		return false
 	}
 	isAvoidable := !candidate.isSelfPaying() && c.FillPercent < PressureFillPercent

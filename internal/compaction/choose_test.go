@@ -36,6 +36,7 @@ func TestChoose(t *testing.T) {
 		"cluster funds the self-paying":    {candidates: makeQuiet(400, 350), clusterExcessBytes: 1e6, expected: []int{1}},
 		"deadline overrides the cluster":   {candidates: []Candidate{makeCandidate(450, minute, 5*minute)}, budgetBytes: 1e6, clusterExcessBytes: -1e6, expected: []int{0}},
 		"being deleted":                    {candidates: []Candidate{makeCandidate(400, time.Second, minute)}, budgetBytes: 1e6},
+		"remnant of an expired slide":      {candidates: []Candidate{makeCandidate(50, time.Second, time.Second)}, budgetBytes: 1e6, expected: []int{0}},
 		"continuous deletes":               {candidates: []Candidate{makeCandidate(400, 0, 3*minute)}, budgetBytes: 1e6, expected: []int{0}},
 		"deadline overrides debt":          {candidates: []Candidate{makeCandidate(400, 0, 5*minute), makeCandidate(360, 0, 5*minute)}, budgetBytes: -1e6, expected: []int{1}},
 		"pressure":                         {candidates: makeQuiet(600, 750), fillPercent: PressureFillPercent, expected: []int{0}, isPressure: true},
