@@ -61,7 +61,7 @@ type DiskFileConfig struct {
 
 // GetDefaultConfig returns the values of the keys that a file may omit.
 func GetDefaultConfig() FileConfig {
-	return FileConfig{JournalSize: 4 << 30, CacheSize: 4 << 30, MemTableSize: 64 << 20, HeapHeadroom: 256 << 20}
+	return FileConfig{JournalSize: 2 << 30, CacheSize: 4 << 30, MemTableSize: 64 << 20, HeapHeadroom: 256 << 20}
 }
 
 // LoadConfig reads and validates a configuration file.

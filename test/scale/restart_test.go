@@ -115,13 +115,13 @@ func retryUntil(deadline time.Time, call func() error) (err error) {
 	return err
 }
 
-// crashUnderLoad kills all nodes while they seal, once a journal has reached 90% of its capacity
-// or after two minutes. It returns the share that this journal had reached.
+// crashUnderLoad kills all nodes while they seal, once a journal has reached 75% of its capacity
+// (where it refuses client writes), or after two minutes. It returns the share that this journal had reached.
 func crashUnderLoad(b *testing.B, cluster *localcluster.Cluster) (journalShare float64) {
 	load := exec.Command(cluster.Options.Executable, "bench", "put", "--dir", cluster.Options.Directory,
 		"--mode", "batch", "--scanners", "200", "--duration", "1h")
 	requireNoError(b, load.Start())
-	for deadline := time.Now().Add(2 * time.Minute); journalShare < 0.9 && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(2 * time.Minute); journalShare < 0.75 && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		for _, member := range cluster.Nodes {
 			paths, err := filepath.Glob(filepath.Join(node.GetStateDirectory(member.Directory), "journal-*"))
 			requireNoError(b, err)
