@@ -54,3 +54,48 @@ operators plan capacity with the bound.
 
 Whole-study expiry costs 1.26x to 1.27x if the shard has only 10 segments, since the segments at
 study boundaries are then a large share.
+
+## On a real cluster
+
+24 nodes, `--shards 4 --chunk-size 128KiB`, and `turnover --mode batch --batch-tiles 256 --size 150MiB
+--slide-tiles 2000 --seed 5` at 6,000 puts a second, so a turnover takes 5 s. The other policies were a
+temporary patch of `Choose`, with one victim in each job and no deferral. One run each, counted by the kernel.
+Each cell is cumulative amplification with the fill, the worst turnover, and dead space after turnovers 2 to 5.
+
+| Policy | Whole studies | Waves of 40 to 70% | Uniform deletes |
+|---|---|---|---|
+| Threshold 30% | 1.23, 1.25, 0 to 1% | 1.92, 2.31, 0% | 2.41, 3.16, 20 to 52% |
+| Threshold 50% | 1.21, 1.25, 0 to 3% | 1.71, 2.04, 1 to 39% | 1.94, 2.24, 26 to 30% |
+| Budget, greedy | 1.22, 1.25, 0 to 2% | 1.62, 1.86, 26 to 56% | 1.62, 1.92, 35 to 45% |
+| Budget, cost-benefit | 1.22, 1.24, 0 to 1% | 1.63, 1.91, 25 to 48% | 1.64, 1.95, 44 to 51% |
+| `Choose` | 1.19, 1.20, 0 to 2% | 1.42, 1.55, 16 to 47% | 1.55, 1.78, 36 to 46% |
+
+With whole studies, all the others rewrite tiles of the slide that is being deleted, and `Choose` wrote nothing.
+
+## Shards with few slides
+
+The model has one shard. A small cluster has many, each with one or two slides, and that broke both halves of the
+promise. A shard's turnover is counted in its own seals, so one that gets no new slide keeps its old credit while
+others earn and spend new credit. After spending its credit on segments that were one third dead, it had nothing left.
+
+48 shards, 128 KiB chunks, slides of 4,000 tiles. Each cell is the worst turnover and the most dead space.
+
+| Change | Uniform deletes, 24 nodes | Waves of 45 to 60%, 12 nodes |
+|---|---|---|
+| First version | 1.92, 68% | |
+| While deletes continue, compact only self-paying segments | 1.87, 55% | 2.18, 76% |
+| And `ClusterBudget` | 1.85, 47% (12 nodes) | 1.91, 52% |
+| And `Pacer` | | 1.84, 41% |
+
+`ClusterBudget` holds back shards while the cluster has spent its last turnover's credit, and funds self-paying
+segments while it has not. A ledger in the control group would be exact, but would need grants to keep all shards from
+spending the same credit, and would stop compaction while that group is down. The cost of the estimate: after a 50% wave
+at 8+2, under a tenth of the space can wait until T/2.
+
+## Nearly full
+
+With 66% of the raw capacity live and uniform deletes, the first version refused writes without having compacted anything:
+segments under one third dead waited for a quiet time that never came. Nothing is deferred from 90% now. With 61% live,
+the cluster then ran more than one turnover under `pressure`, and still refused: 22% dead and gaps between chunks of
+different sizes took a stored share of 78% to a fill level of 93%. Disks of 12 MiB exaggerate the gaps. Whole-study expiry with
+60% live cost 1.19x.
