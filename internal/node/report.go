@@ -38,7 +38,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	report := &status.NodeReport{
 		NodeCounters: control.NodeCounters{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation, Devices: n.GetDeviceCounters()},
 		ClusterID:    n.Identity.ClusterID, StorageEpoch: storage.StorageEpoch, MapVersion: publicMap.Version, NodesVersion: nodesVersion,
-		Control: n.Agent.GetControlReport(), Shards: n.Shards.GetReports(),
+		Control: n.Agent.GetControlReport(), Shards: n.Shards.GetReports(), Groups: n.application.getGroupReports(),
 		DeviceInfos:      make([]status.DeviceInfo, 1+len(storage.Disks)),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}

@@ -471,3 +471,18 @@ func TestDelayedPutDoesNotSurviveAPrefixDelete(t *testing.T) {
 		}
 	})
 }
+
+func TestHealthIncludesTheChildOfASplit(t *testing.T) {
+	options := simcluster.Options{NodeCount: 15, Configure: func(config *node.Config) { config.SplitTileCount = 40 }}
+	runScenario(t, options, func(r *trial) {
+		// These machines have no replica yet. The child is placed on the last five, which have no quorum.
+		r.Network.Partition(listAddresses(r.Machines[5:13]), listAddresses(r.Machines[13:]))
+		r.Network.Partition(listAddresses(r.Machines[10:11]), listAddresses(r.Machines[11:13]))
+		r.putSlide("slide", 50)
+		r.Sleep(2 * time.Second)
+		if pending, current := r.Machines[0].Node.Agent.GetMap().PendingShards, r.GetStatus(); len(pending) != 1 || current.Health != status.HealthDegraded {
+			r.Fatalf("health is %s with the pending shards %v, expected degraded with one", current.Health, pending)
+		}
+		r.Network.Heal()
+	})
+}

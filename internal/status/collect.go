@@ -45,6 +45,8 @@ type NodeReport struct {
 	// Control and Shards are the groups that the node leads.
 	Control *control.GroupReport `json:"control,omitempty"`
 	Shards  []shard.Report       `json:"shards,omitempty"`
+	// Groups is the membership of every group that the node leads, the children of unfinished splits included.
+	Groups []control.GroupReport `json:"groups,omitempty"`
 	// DeviceInfos is indexed like NodeCounters.Devices.
 	DeviceInfos          []DeviceInfo `json:"device_infos"`
 	JournalUsedBytes     int64        `json:"journal_used_bytes"`
@@ -143,8 +145,11 @@ func (c *collector) describeOutage(addresses []string) *Status {
 		if errors.Is(err, rpc.ErrDenied) || remote == rpc.RemoteError(control.ErrNotAdmin.Error()) {
 			outage.IsDenied = true
 			outage.lowerHealth(HealthUnavailable, "%s: %v", address, err)
-			break
+			return outage
 		}
+	}
+	if index := slices.IndexFunc(addresses, func(address string) bool { return c.getFailure(address) != nil }); index >= 0 {
+		outage.lowerHealth(HealthUnavailable, "%v", c.getFailure(addresses[index]))
 	}
 	return outage
 }

@@ -85,7 +85,27 @@ func (v *view) isSettling() bool {
 			return true
 		}
 	}
+	for index := range v.clusterMap.PendingShards {
+		if group := &v.clusterMap.PendingShards[index]; v.findGroup(group.ID).Term == 0 && hasQuorum(group) {
+			return true
+		}
+	}
 	return v.control == nil && hasQuorum(&v.clusterMap.Control)
+}
+
+// findGroup returns the report with the highest term of a group, or the zero report.
+func (v *view) findGroup(id clustermap.ShardID) (found control.GroupReport) {
+	for _, node := range v.nodes {
+		if node == nil {
+			continue
+		}
+		for _, report := range node.Groups {
+			if report.Shard == id && report.Term > found.Term {
+				found = report
+			}
+		}
+	}
+	return found
 }
 
 func newStatus() *Status {
@@ -124,6 +144,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	case min(v.control.HealthyVoterCount, v.countReachable(v.control.Voters)) < clustermap.VoterCount:
 		summary.lowerHealth(HealthDegraded, "the control group has fewer than %d healthy voters", clustermap.VoterCount)
 	}
+	summary.checkPendingShards(v)
 	summary.checkNodes(v)
 	if sealed := summary.LogicalBytesSealed; sealed > 0 {
 		written := summary.CapacityBytesWritten
@@ -236,6 +257,19 @@ func (s *Status) addReport(report leaderReport) {
 	s.PaddingBytes += report.PaddingBytes
 	s.CompactionBudgetBytes += report.CompactionBudgetBytes
 	s.ReclaimBacklogBytes += report.ReclaimBacklogBytes
+}
+
+// checkPendingShards counts the children of unfinished splits, because each may take over tiles at
+// any time, with the voters that it has then.
+func (s *Status) checkPendingShards(v *view) {
+	for _, group := range v.clusterMap.PendingShards {
+		report := v.findGroup(group.ID)
+		s.countReplicas(group.Nodes, report.Voters)
+		if count := min(report.HealthyVoterCount, v.countReachable(report.Voters)); count < clustermap.VoterCount {
+			s.lowerHealth(HealthDegraded, "shard %d, which is being split from shard %d, has %d healthy voters", group.ID, group.Parent, count)
+			s.SurvivableFailures = min(s.SurvivableFailures, max(count-quorumSize, 0))
+		}
+	}
 }
 
 // checkNodes requires that the map describes every node as it is now, because the shards judge
