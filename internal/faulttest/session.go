@@ -20,6 +20,7 @@ import (
 const (
 	// recoveryTimeout is how long health may take to return to ok.
 	recoveryTimeout    = 2 * time.Minute
+	progressInterval   = 5 * time.Second
 	statusPollInterval = 200 * time.Millisecond
 )
 
@@ -91,10 +92,15 @@ func isHealthy(current *status.Status) bool { return current.Health == status.He
 
 // waitForStatus returns the first status that isExpected accepts, or the last one and an error.
 func (s *session) waitForStatus(ctx context.Context, description string, isExpected func(*status.Status) bool) (*status.Status, error) {
+	nextProgress := time.Now().Add(progressInterval)
 	for deadline := time.Now().Add(recoveryTimeout); ; {
 		current := s.getStatus(ctx)
 		if isExpected(current) {
 			return current, nil
+		}
+		if time.Now().After(nextProgress) {
+			nextProgress = time.Now().Add(progressInterval)
+			s.printProgress("waiting for %s: %s", description, strings.Join(current.Problems, "; "))
 		}
 		if time.Now().After(deadline) || !sleep(ctx, statusPollInterval) {
 			return current, errors.Join(ctx.Err(), fmt.Errorf("expected %s within %v, but health is %s: %s", description, recoveryTimeout, current.Health, strings.Join(current.Problems, "; ")))
