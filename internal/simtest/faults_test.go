@@ -222,6 +222,7 @@ func (n *round) changeQuorum(*simcluster.Machine) {
 	n.Network.Heal()
 	n.isolateMachines(voters[:2]...)
 	startIfStopped(voters[2])
+	n.Sleep(choose(n.random, 0, failoverTime))
 	n.scheduleUndo("heal the partitions", n.Network.Heal)
 }
 
