@@ -41,3 +41,14 @@ in the map but silent or unverified.
 Of 28 rewritten forms of the example file (byte order mark, CRLF and others), 20 gave the same values
 and 8 were refused with an error; none was misread. Reading the size parser found one misread: it
 dropped commas, so `1,5TB` was 15 TB. A comma is now refused.
+
+## Following the manual
+
+On six loopback addresses of one shared machine, `status` directly after `init` showed `unavailable`,
+because the nodes took 2 s to open their stores. `init` now waits until the cluster serves. A status
+without the CA file said only that no node answers; it now gives the handshake error.
+
+Rotating the node secret took 15 restarts of 5 nodes under 1,500 Go client operations a second, over
+TLS: no request failed, no answer was wrong, and the longest took 949 ms. Health returned to `ok` within
+4 s of each restart. In a first attempt, the script started a node before the old process had released
+its port, and the node exited; `check-stop` then refused every other node, as it should.

@@ -108,6 +108,9 @@ func TestInitAndJoinCreateAClusterWithMutualTLS(t *testing.T) {
 	requireSuccess(t, "node", "drain", "6")
 	waitForStatusCode(t, http.StatusServiceUnavailable, tlsConfig, addedURL+"ready")
 
+	if output := requireSuccess(t, "init", "--authority", directory); !strings.Contains(output, "already initialized") {
+		t.Errorf("a repeated init printed %q", output)
+	}
 	oldKeys := parseKeys(readText(t, filepath.Join(directory, "admin.env")))
 	newKeys := parseKeys(requireSuccess(t, "credential", "create", "--verbs", "admin"))
 	waitForStatusCode(t, http.StatusOK, tlsConfig, urls[0], newKeys...)

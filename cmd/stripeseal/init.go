@@ -20,11 +20,12 @@ import (
 	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
 )
 
 type initCommand struct {
-	Authority string   `required:"" xor:"source" type:"path" placeholder:"DIR" help:"Create a certificate authority and the founding nodes' join tokens in DIR, and wait for the nodes."`
-	Config    string   `required:"" xor:"source" type:"path" placeholder:"FILE" help:"Instead, use the configuration of one of the running nodes."`
+	Authority string   `xor:"source" type:"path" placeholder:"DIR" help:"Create a certificate authority and the founding nodes' join tokens in DIR, and wait for the nodes."`
+	Config    string   `xor:"source" type:"path" placeholder:"FILE" help:"Instead, use the configuration of one of the running nodes."`
 	Nodes     []string `placeholder:"HOST:PORT" help:"Addresses of all founding nodes, at least 5. The default is the seeds of the authority or the configuration."`
 	NoWait    bool     `help:"With --authority: exit after writing the tokens. Run init again once the nodes run."`
 	certificateFlags
@@ -42,6 +43,8 @@ func (c *initCommand) Help() string {
 func (c *initCommand) Run(ctx context.Context) error {
 	if c.Authority != "" {
 		return c.runWithAuthority(ctx)
+	} else if c.Config == "" {
+		return errors.New("either --authority or --config is required")
 	}
 	config, endpoint, err := openNodeEndpoint(c.Config)
 	if err != nil {
@@ -72,11 +75,26 @@ func (c *initCommand) bootstrapCluster(ctx context.Context, endpoint *rpc.Endpoi
 	if err != nil {
 		return "", "", err
 	}
+	waitUntilServing(ctx, endpoint, options.Addresses)
 	fmt.Fprintf(os.Stderr, "Cluster %s is initialized, with %d founding nodes and %d shards.\n", initial.ClusterID, len(initial.Nodes), len(initial.Shards))
 	for key, credential := range initial.Credentials {
 		accessKey, secretKey = key, credential.SecretKey
 	}
 	return accessKey, secretKey, nil
+}
+
+// waitUntilServing only warns at its timeout, because the caller must still save the credential.
+func waitUntilServing(ctx context.Context, endpoint *rpc.Endpoint, addresses []string) {
+	const timeout, pollInterval = time.Minute, 200 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ctx.Err() == nil; time.Sleep(pollInterval) {
+		current := status.Collect(ctx, sched.Real{}, endpoint, addresses)
+		if current.Health != status.HealthUnavailable && current.ControlLeader != 0 {
+			return
+		} else if time.Now().After(deadline) {
+			fmt.Fprintf(os.Stderr, "The cluster does not serve yet: %s\n", strings.Join(current.Problems, "; "))
+			return
+		}
+	}
 }
 
 func (c *initCommand) runWithAuthority(ctx context.Context) error {
@@ -88,6 +106,11 @@ func (c *initCommand) runWithAuthority(ctx context.Context) error {
 	}
 	if err != nil || c.NoWait {
 		return err
+	}
+	// The file may have a rotated credential, and founding nodes may have been removed.
+	if _, err := os.Stat(c.getEnvironmentPath()); err == nil {
+		fmt.Fprintf(os.Stderr, "Cluster %s is already initialized; see %s.\n", issuer.ClusterID, c.getEnvironmentPath())
+		return nil
 	}
 	tlsConfig, err := issuer.NewDialerConfig()
 	if err != nil {
@@ -144,12 +167,10 @@ func (c *initCommand) createAuthority() (*authority.Authority, error) {
 	return issuer, nil
 }
 
-// saveEnvironment keeps an existing file, which may have a rotated credential.
+func (c *initCommand) getEnvironmentPath() string { return filepath.Join(c.Authority, "admin.env") }
+
 func (c *initCommand) saveEnvironment(seeds []string, accessKey, secretKey string) error {
-	path := filepath.Join(c.Authority, "admin.env")
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
+	path := c.getEnvironmentPath()
 	caFile := strings.ReplaceAll(filepath.Join(c.Authority, authority.CertificateFileName), "'", `'\''`)
 	content := fmt.Sprintf("%s=%s\n%s='%s'\n%s", addressVariable, strings.Join(seeds[:clustermap.VoterCount], ","), caFileVariable, caFile, formatKeys(accessKey, secretKey))
 	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
