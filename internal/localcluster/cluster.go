@@ -190,6 +190,15 @@ func (c *Cluster) GetStatus(ctx context.Context) (*status.Status, error) {
 	return status.Collect(ctx, sched.Real{}, endpoint, c.getAddresses()), nil
 }
 
+// getCPUCount divides the machine among the nodes. With very many nodes, a second thread adds only
+// wakeups; see journal/idle-cost.md.
+func getCPUCount(nodeCount int) int {
+	if nodeCount >= max(4*runtime.NumCPU(), 100) {
+		return 1
+	}
+	return min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount))
+}
+
 func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 	options, member := &c.Options, &c.Nodes[index]
 	nodeCount := len(c.Nodes)
@@ -205,7 +214,7 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 		CacheSize:        bytesize.Size(options.CacheSize),
 		MemTableSize:     bytesize.Size(min(max(1<<30/nodeCount>>20, 4), 32) << 20),
 		HeapHeadroom:     bytesize.Size(min(max(3<<30/nodeCount>>20, 16), 256) << 20),
-		CPUCount:         min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount)),
+		CPUCount:         getCPUCount(nodeCount),
 		IsThrottled:      options.IsThrottled,
 		IsVolatile:       options.IsVolatile,
 		IsPacingDisabled: options.IsPacingDisabled,

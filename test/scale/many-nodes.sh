@@ -3,7 +3,7 @@
 #
 # Usage: many-nodes.sh BINARY NODE_COUNT PHASE...
 # Phases: idle, peak, faults, turnover, listing, outage, growth.
-# BASE_PORT, SHARD_COUNT and RATE override defaults.
+# BASE_PORT, SHARD_COUNT, MODE, RATE, DURATION and SIZE override defaults.
 set -euo pipefail
 binary=$1 node_count=$2
 shift 2
@@ -30,7 +30,7 @@ run_idle() {
 
 run_peak() {
   run_bench peak --rate "${RATE:-30000}" --duration 24s --size 768MiB --slide-tiles 2000 --scanners 64 --scans 64 --viewers 256 \
-    --wave random --wave-rate 10000 "$@"
+    --wave random --wave-rate 10000 --mode "${MODE:-single}"
 }
 
 # Kills three pairs of adjacent nodes, which share shards, and restarts each pair after 4 s.
