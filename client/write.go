@@ -2,11 +2,11 @@ package client
 
 import (
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"time"
 
+	"stripeseal/internal/md5batch"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
@@ -19,7 +19,7 @@ const (
 	// maxBytesInFlight limits the contents that one batch has sent and not had answered.
 	maxBytesInFlight = 4 * protocol.MaxDirectWriteBytes
 	// Checksums are computed by one task for each checksumTaskBytes of a request.
-	checksumTaskBytes    = 128 << 10
+	checksumTaskBytes    = 1 << 20
 	maxChecksumTaskCount = 8
 	// timeoutPerByte extends the timeout of a write, for capacity disks that give it 1 MB/s.
 	timeoutPerByte = time.Microsecond
@@ -187,19 +187,30 @@ func (c *Client) prepareMutations(batch *mutationBatch, entries []batchEntry) ([
 		mutations[index] = batch.mutations[entry.index]
 		size += len(mutations[index].Data)
 	}
-	sched.RunLimited(c.scheduler, len(entries), min(size/checksumTaskBytes, maxChecksumTaskCount), func(index int) {
-		mutation := &mutations[index]
-		if mutation.Kind != protocol.MutationPut {
-			return
-		}
-		mutation.Info.Checksum = wire.Checksum(mutation.Data)
-		if known := batch.tiles[entries[index].index].MD5; known != nil {
-			mutation.Info.MD5 = *known
-		} else {
-			mutation.Info.MD5 = md5.Sum(mutation.Data)
-		}
+	taskCount := min(size/checksumTaskBytes+1, maxChecksumTaskCount)
+	sched.RunParallel(c.scheduler, taskCount, func(task int) {
+		start, end := task*len(entries)/taskCount, (task+1)*len(entries)/taskCount
+		batch.setChecksums(mutations[start:end], entries[start:end])
 	})
 	return mutations, size
+}
+
+// setChecksums sets the checksum and the MD5 of each put. mutations and entries correspond.
+func (b *mutationBatch) setChecksums(mutations []protocol.Mutation, entries []batchEntry) {
+	var jobs []md5batch.Job
+	for index := range mutations {
+		mutation := &mutations[index]
+		if mutation.Kind != protocol.MutationPut {
+			continue
+		}
+		mutation.Info.Checksum = wire.Checksum(mutation.Data)
+		if known := b.tiles[entries[index].index].MD5; known != nil {
+			mutation.Info.MD5 = *known
+		} else {
+			jobs = append(jobs, md5batch.Job{Data: mutation.Data, Digest: &mutation.Info.MD5})
+		}
+	}
+	md5batch.ComputeDigests(jobs)
 }
 
 func convertWriteOutcome(outcome protocol.Outcome) error {
