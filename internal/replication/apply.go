@@ -3,12 +3,29 @@ package replication
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/sched"
 )
+
+// maxDeferredApplySize bounds the committed entries that a follower leaves for its next poll.
+const maxDeferredApplySize = 256 << 10
+
+// queueApply defers the proposals of a data shard's follower, for which no request waits. One large
+// batch costs the index far less than many small ones (journal/write-path.md). A journal that is over
+// half full cannot wait, because only applied entries release its space.
+func (r *replica) queueApply(m *raftpb.Message) {
+	r.applyQueue = append(r.applyQueue, m)
+	if r.leader != nil || r.key.shard == clustermap.ControlShard || r.getApplyBacklog() > maxDeferredApplySize ||
+		!r.host.getSpace().hasRoom(0, pressureLimit) ||
+		slices.ContainsFunc(m.GetEntries(), func(entry *raftpb.Entry) bool { return !isProposal(entry) }) {
+		r.applySignal.Notify()
+	}
+}
 
 func (r *replica) runApply() {
 	for isRemoved := false; !isRemoved && r.host.failure.Load() == nil; {

@@ -12,6 +12,9 @@ import (
 const (
 	// maxBatchSize is the size at which a batch is sent without waiting for the end of an event.
 	maxBatchSize = 4 << 20
+	// Larger payloads are sent by a task of their own, so that the copies into the followers' sockets
+	// overlap, and delay neither the next proposal nor the next apply.
+	maxInlinePayloadSize = 32 << 10
 	// maxMarkCount is the number of incarnations of a peer that are remembered.
 	maxMarkCount = 4
 	// heartbeatLingerTicks is how long heartbeats continue after the last need for them.
@@ -243,6 +246,18 @@ func (p *peer) flush() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.hasOutput.Store(false)
+	if p.payloadSize > maxInlinePayloadSize {
+		p.host.scheduler.Go(func() {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			p.sendPending()
+		})
+		return
+	}
+	p.sendPending()
+}
+
+func (p *peer) sendPending() {
 	if p.isHeartbeatDue || len(p.messages) > 0 {
 		p.sendBatch()
 	}

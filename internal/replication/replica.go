@@ -176,8 +176,7 @@ func (r *replica) processReady() {
 			case raftpb.MsgStorageAppend:
 				r.persistAppend(m)
 			case raftpb.MsgStorageApply:
-				r.applyQueue = append(r.applyQueue, m)
-				r.applySignal.Notify()
+				r.queueApply(m)
 			case raftpb.MsgApp:
 				r.holdAppend(m)
 			case raftpb.MsgHeartbeatResp:
@@ -268,6 +267,9 @@ func (r *replica) poll(current *clustermap.Map) {
 	defer r.mutex.Unlock()
 	if r.state == stateRemoved {
 		return
+	}
+	if len(r.applyQueue) > 0 {
+		r.applySignal.Notify()
 	}
 	tick := r.host.tick.Load()
 	for _, p := range r.table.Load().peers {
