@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 )
@@ -29,7 +30,7 @@ func runBenchmark(b *testing.B, payloadSize int, load func(b *testing.B, commit 
 			b.ResetTimer()
 			load(b, func(index int, start time.Time) {
 				payload := template.Payloads[0]
-				payload.ID = makeID(uint64(index))
+				payload.ID = PayloadID{Shard: clustermap.ShardID(1 + index%24), Term: 1, Index: uint64(index)}
 				sequence := commitRecord(sched.Real{}, journal, Record{Log: template.Log, Payloads: []Payload{payload}})
 				latencies[index] = time.Since(start)
 				journal.ReleasePayload(payload.ID)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/wire"
@@ -227,9 +228,9 @@ func TestCommitWindowAdaptsToWriters(t *testing.T) {
 	for _, writerCount := range []int{1, 4} {
 		runSimulation(t, 1, func(h *harness) {
 			start := h.main.Now()
-			sched.RunParallel(h.main, writerCount, func(int) {
-				for range 100 {
-					commitRecord(h.main, h.Journal, Record{})
+			sched.RunParallel(h.main, writerCount, func(writer int) {
+				for step := range 100 {
+					commitRecord(h.main, h.Journal, makeShardRecord(step*writerCount+writer, writerCount))
 				}
 			})
 			if mean := (h.main.Now() - start) / 100; mean > 600*time.Microsecond {
@@ -237,17 +238,26 @@ func TestCommitWindowAdaptsToWriters(t *testing.T) {
 			}
 		})
 	}
-	runSimulation(t, 1, func(h *harness) {
-		h.capacity = 1024 * testExtentSize
-		h.requireNoError(h.restartJournal())
-		for range 1000 {
-			h.Append(Record{})
-			h.sleep(time.Duration(h.world.Rand.ExpFloat64() * float64(time.Second) / 900))
-		}
-		if frameCount := h.disk.GetCounters().Written[device.CauseJournal] / device.BlockSize; frameCount > 450 {
-			t.Fatalf("1000 open-loop records took %d frames, expected at most 450", frameCount)
-		}
-	})
+	for _, test := range []struct{ shardCount, minFrameCount, maxFrameCount int }{{24, 0, 450}, {1, 700, 1000}} {
+		runSimulation(t, 1, func(h *harness) {
+			h.capacity = 1024 * testExtentSize
+			h.requireNoError(h.restartJournal())
+			for index := range 1000 {
+				h.Append(makeShardRecord(index, test.shardCount))
+				h.sleep(time.Duration(h.world.Rand.ExpFloat64() * float64(time.Second) / 900))
+			}
+			frameCount := int(h.disk.GetCounters().Written[device.CauseJournal] / device.BlockSize)
+			if frameCount < test.minFrameCount || frameCount > test.maxFrameCount {
+				t.Fatalf("1000 open-loop records took %d frames, expected %+v", frameCount, test)
+			}
+		})
+	}
+}
+
+func makeShardRecord(index, shardCount int) Record {
+	record := makeRecord(uint64(index), 1)
+	record.Payloads[0].ID.Shard = clustermap.ShardID(1 + index%shardCount)
+	return record
 }
 
 func TestConcurrentUseOnDirectory(t *testing.T) {

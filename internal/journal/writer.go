@@ -71,7 +71,7 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	frame.queuedSize += int64(size)
 	j.queuedSize += int64(size)
 	previousDeadline := frame.timing.deadline
-	j.window.addRecord(&frame.timing, now, record.MaxDelay, frame.getUnpaddedSize())
+	j.window.addRecord(&frame.timing, record, now, frame.getUnpaddedSize())
 	if frame.timing.deadline < previousDeadline {
 		j.writerSignal.Notify()
 	}
