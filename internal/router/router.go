@@ -37,8 +37,15 @@ type Router struct {
 	mutex           sync.Mutex
 	shards          map[clustermap.ShardID]*shardState
 	nodes           map[clustermap.NodeID]*nodeState
+	writeWindows    map[writeWindowKey]*sched.Semaphore
 	isRefreshingMap bool
 	nextMapRefresh  time.Duration
+}
+
+// writeWindowKey selects the window of one shard's staged or direct writes.
+type writeWindowKey struct {
+	shard    clustermap.ShardID
+	isDirect bool
 }
 
 type shardState struct {
@@ -60,11 +67,12 @@ type nodeState struct {
 // New returns a Router with empty caches.
 func New(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source) *Router {
 	return &Router{
-		scheduler: scheduler,
-		transport: transport,
-		maps:      maps,
-		shards:    map[clustermap.ShardID]*shardState{},
-		nodes:     map[clustermap.NodeID]*nodeState{},
+		scheduler:    scheduler,
+		transport:    transport,
+		maps:         maps,
+		shards:       map[clustermap.ShardID]*shardState{},
+		nodes:        map[clustermap.NodeID]*nodeState{},
+		writeWindows: map[writeWindowKey]*sched.Semaphore{},
 	}
 }
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,11 @@ const (
 	maxLargeWriteFenceAge = time.Second
 	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
 	resendTimePerByte = 10 * time.Nanosecond
+
+	// These bound the bytes in flight to one shard. Further writes wait in the sender, where they
+	// cost the leader no memory and the network no retransmission (journal/write-path.md).
+	stagedWindowSize = 3 * protocol.MaxWriteBytes
+	directWindowSize = 2 * protocol.MaxDirectWriteBytes
 )
 
 // ErrUnknownOutcome means that a write may have been applied, or may still be. Its fence keeps it
@@ -70,6 +76,13 @@ type Write struct {
 // after write.Timeout; the last one may take half as long again.
 func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
+	if size := int64(write.Size); size > 0 {
+		window := r.getWriteWindow(writeWindowKey{write.Shard, write.Method == protocol.MethodWriteDirect})
+		if !window.Acquire(ctx, size, write.Timeout/2) {
+			return nil, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier writes to shard %d did not complete within %v", write.Shard, write.Timeout/2))
+		}
+		defer window.Release(size)
+	}
 	reader, err := state.run()
 	switch {
 	case err == nil, !state.isAmbiguous:
@@ -80,6 +93,19 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 		// The cause is not wrapped, so that it cannot be mistaken for a refusal.
 		return nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	}
+}
+
+func (r *Router) getWriteWindow(key writeWindowKey) *sched.Semaphore {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.writeWindows[key] == nil {
+		capacity := int64(stagedWindowSize)
+		if key.isDirect {
+			capacity = directWindowSize
+		}
+		r.writeWindows[key] = sched.NewSemaphore(r.scheduler, capacity)
+	}
+	return r.writeWindows[key]
 }
 
 type writeState struct {
