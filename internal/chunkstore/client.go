@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -32,6 +33,10 @@ func newRequest() []byte { return append(make([]byte, 0, 64), protocolVersion) }
 
 func (c rpcClient) call(address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	response, err := c.transport.Call(context.Background(), address, method, timeout, body...)
+	if errors.Is(err, rpc.ErrOverloaded) {
+		// A node that refuses a request is not failing, so it must not narrow stripes.
+		return nil, fmt.Errorf("%w: %w", ErrBusy, err)
+	}
 	if err != nil {
 		return nil, err
 	}
