@@ -30,6 +30,8 @@ const (
 	readMemory       = 256 << 20
 	sealMemory       = 256 << 20
 	backgroundMemory = 128 << 20
+	// stagingWindow bounds the payloads of clients that a node has proposed and not applied.
+	stagingWindow = 8 << 20
 )
 
 // Config is the dependencies of a Service.
@@ -66,6 +68,7 @@ type Service struct {
 	readMemory            *sched.Semaphore
 	sealMemory            *sched.Semaphore
 	backgroundMemory      *sched.Semaphore
+	stagingWindow         *sched.Semaphore
 	mapChanged            sched.Signal
 	budget                nodeBudget
 
@@ -82,6 +85,7 @@ func NewService(config Config) *Service {
 		readMemory:       sched.NewSemaphore(config.Scheduler, readMemory),
 		sealMemory:       sched.NewSemaphore(config.Scheduler, sealMemory),
 		backgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
+		stagingWindow:    sched.NewSemaphore(config.Scheduler, stagingWindow),
 		mapChanged:       config.Scheduler.NewSignal(),
 		machines:         map[clustermap.ShardID]*stateMachine{},
 	}

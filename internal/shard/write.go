@@ -116,7 +116,7 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 	}
 	for {
 		write.modifiedAt = l.service.Scheduler.WallTime().UnixMilli()
-		result, isDuplicate, err = l.proposer.submit(write, &submission{payload: payload, guard: checked})
+		result, isDuplicate, err = l.submitInWindow(write, &submission{payload: payload, guard: checked}, deadline)
 		if !errors.Is(err, replication.ErrOverloaded) && !errors.Is(err, replication.ErrStagingFull) {
 			return result, isDuplicate, err
 		}
@@ -130,6 +130,19 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 			return writeResult{}, false, err
 		}
 	}
+}
+
+// submitInWindow is proposer.submit once the payload fits the node's staging window. Excess load
+// waits here in arrival order. In the journals' queues it would make healthy replicas look slow.
+func (l *leader) submitInWindow(write *writeOperation, submitted *submission, deadline time.Duration) (result writeResult, isDuplicate bool, err error) {
+	if size := int64(wire.SumLengths(submitted.payload)); size > 0 {
+		if l.service.stagingWindow.Acquire(background, size, deadline-l.now()) {
+			defer l.service.stagingWindow.Release(size)
+		} else if isKnown, _ := l.proposer.precheck(submitted.guard); !isKnown {
+			return writeResult{}, false, replication.ErrOverloaded
+		}
+	}
+	return l.proposer.submit(write, submitted)
 }
 
 // sealWrite commits a write whose puts go straight into stripes. What fills no stripe is staged.
