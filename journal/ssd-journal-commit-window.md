@@ -28,4 +28,5 @@ window stays open only while records arrive in its second half, and is probed at
 when records overlap. The probes are the cost in the p99 of 4 writers. A frame of 8 records or 64 KiB never waits.
 
 **Limit.** A few closed-loop clients that are spread over many nodes can look independent to each node,
-and then pay for the window. A negative `Config.CommitWindow` turns it off.
+and then pay for the window, unless they write to one shard ([write-path.md](write-path.md)).
+A negative `Config.CommitWindow` turns it off.
