@@ -1,0 +1,78 @@
+# The whole-cluster simulation
+
+## Problem
+
+Each package had a simulation of its own, but the promises depend on how seals, repairs, splits and
+membership changes interleave with faults. Real processes give one unrepeatable history a minute.
+
+## Choices
+
+- **Rounds, not continuous faults.** The limit of two lost machines needs a point at which a loss
+  stops counting. A round ends with health `ok`, and the next may destroy two more at once, so a
+  false `ok` shows up as lost data. Bug 5 was found that way.
+- **Faults aim at steps.** A seal takes milliseconds and faults are hundreds of milliseconds apart.
+  So 60% of the faults wait for a disk write, a sync, a flush or a bulk call, and hit that machine.
+- **Checks from outside.** Leaks are found by reading the chunk headers on the disks, and by deleting
+  everything at the end. The product has no inspection call for the tests.
+- **Crash steps by replay.** A first run counts the steps of an operation, and each later run stops
+  at one. Seal 68, direct seal 95, compaction 126, split 247, journal release 188: 1,448 crashes in
+  two variants, none of which failed.
+
+## What did not work
+
+- The first 48 seeds never wrote a chunk for compaction. With chunks of 64 KiB or less, a job's limit
+  (97% of a stripe) is below the smallest stripe, so survivors always go through staging. Slides now
+  grow with the chunk size. The coverage assertion found this.
+- Reading all tiles only at the end let overwrites hide losses: `skipped-chunk-sync` needed 155 seeds.
+  Half of the rounds now end with a read of everything.
+- Seed 2293 was the test's fault: a capacity disk failed while its node was starting, after the check
+  that restarts such nodes. The check now repeats until health is `ok`.
+- Waiting for an empty reclaim backlog fails in a small 3+2 cluster, whose write budget is used up.
+
+## Bugs found
+
+A seed reproduces only on the code that it was found on: any change shifts the random draws.
+
+| # | Seed | Bug | Fix |
+|---|---|---|---|
+| 1 | 11 | Bit rot in a capacity disk label's version byte read as a newer format, and the node refused to start. | The checksum is verified first. |
+| 2 | 5, 41, 93 | A purge left tiles in the journal of a node that had lost its replica, and did not report the node. | Every node that has had a replica erases. |
+| 3 | 777 | A chunk write that failed a disk was repeated on another. Both copies stayed once the disk returned. | The orphan sweep frees the second copy. |
+| 4 | 1501 | A put whose caller had given up was applied after a later prefix delete had returned. | Locality floors, below. |
+| 5 | 6210 | Health was `ok` while the child of a split had lost two voters. It took over its tiles, and two more failures destroyed its quorum. | Health counts pending shards. |
+| 6 | 4170 | An old copy of a capacity disk passed the spot check, and a chunk's tail in clean units survived a purge. | In a sparse file, any data in a clean unit causes a rebuild. A block device still has only the header check. |
+
+### Fencing a prefix delete
+
+A fence stops a write whose key has changed, but a prefix delete changes only the keys that exist.
+The late put can be accepted and unapplied, delayed on its way to a known locality, or delayed on its
+way to a locality that is not in the catalog, whose shard the delete never visits.
+
+| Option | Why not |
+|---|---|
+| Each slice of a delete invalidates all fences of the shard | An expiry wave would make large writes repeat without end. |
+| Send the delete to every shard | Its cost would follow the cluster's size. |
+| Reject the first put of every new locality once | Each uploaded slide would be sent twice. |
+| Document the exception | A cancelled import followed by a delete would leave tiles behind. |
+
+Chosen: a floor for each locality, and a log of deleted prefixes in the catalog's leader
+(`internal/shard/prefix_fence.go`). It needs no clock. It costs one repeated request for the first new
+locality of each shard after either leader changes, and for a locality under a recently deleted
+prefix. That cost was not measured.
+
+## Planted bugs
+
+The first seed that reported a failure, of seeds run four at a time from 1. All of them pass without the patch.
+
+| Patch | Seed | Symptom |
+|---|---|---|
+| `two-copies` | 35 | A tile is unreadable |
+| `skipped-journal-sync` | 3 | A node wipes an intact SSD |
+| `skipped-chunk-sync` | 10 | Health never returns |
+| `unconditional-relocation` | 2 | A tile is unreadable |
+| `unconfirmed-read` | 48 | Stale read |
+| `old-disk-vote` | 2 | Health never returns |
+| `no-fence` | 4 | A listing shows a deleted prefix |
+| `no-prefix-fence` | 10 | Stale read |
+| `no-deduplication` | 27 | A write whose condition failed is read |
+| `split-without-changes` | 66 | "Not found" for a tile that exists |
