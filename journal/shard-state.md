@@ -27,7 +27,7 @@ current leader has not applied can never commit, and the leader knows its own op
 about their chunks and free only on that answer. A repair uses a new ID, so a delayed free of the old
 copy cannot hit it.
 
-A seal's relocations are separate log entries of 1,024 tiles. If the leader fails between them, the
+A seal's relocations are separate log entries of 256 tiles. If the leader fails between them, the
 rest of the tiles stay staged and are sealed again; their first copies are dead space.
 
 ## Fences

@@ -149,7 +149,7 @@ func (m *model) waitUntilReclaimed(timeout time.Duration) *status.Status {
 		var allocated int64
 		for _, machine := range m.Machines {
 			if machine.IsRunning() {
-				allocated += max(machine.CapacityDisk.GetAllocatedSize()-labelBytes, 0)
+				allocated += max(machine.CapacityDisks[0].GetAllocatedSize()-labelBytes, 0)
 			}
 		}
 		return current.ServingShardCount == current.ShardCount && current.ReclaimBacklogBytes == 0 && allocated <= current.StoredBytes

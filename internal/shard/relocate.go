@@ -15,7 +15,7 @@ import (
 
 const (
 	// relocateSliceCount bounds the moves of one log entry, so that no apply delays writes for long.
-	relocateSliceCount = 1024
+	relocateSliceCount = 256
 	// restageSliceBytes is the payload size from which a restaging operation takes no more tiles.
 	restageSliceBytes = 512 << 10
 	// stripeWriteConcurrency limits the stripes that one request or job writes at a time.
@@ -115,7 +115,7 @@ type writtenStripe struct {
 	tiles  []*liveTile
 }
 
-func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause device.Cause) (*writtenStripe, error) {
+func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause device.Cause, urgency stripe.Urgency) (*writtenStripe, error) {
 	record := segmentRecord{firstKey: tiles[0].key, lastKey: tiles[0].key}
 	members := make([]segment.Tile, len(tiles))
 	for index, member := range tiles {
@@ -123,7 +123,7 @@ func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause
 		record.firstKey, record.lastKey = min(record.firstKey, member.key), max(record.lastKey, member.key)
 	}
 	id := chunkstore.SegmentID{Shard: l.id, WriteID: l.openWrite()}
-	written, err := l.service.Stripes.Write(id, geometry, members, cause)
+	written, err := l.service.Stripes.Write(id, geometry, members, cause, urgency)
 	if err != nil {
 		l.closeWrite(id.WriteID)
 		return nil, err
@@ -137,7 +137,7 @@ func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause
 
 // writeStripes stores as many of tiles as fill stripes. It returns the tiles that fill none. After
 // an error, the returned stripes are those that were written nevertheless.
-func (l *leader) writeStripes(tiles []*liveTile, cause device.Cause) (stripes []*writtenStripe, rest []*liveTile, err error) {
+func (l *leader) writeStripes(tiles []*liveTile, cause device.Cause, urgency stripe.Urgency) (stripes []*writtenStripe, rest []*liveTile, err error) {
 	limits, err := l.chooseStripeLimits(cause)
 	if err != nil {
 		return nil, tiles, err
@@ -146,7 +146,7 @@ func (l *leader) writeStripes(tiles []*liveTile, cause device.Cause) (stripes []
 	stripes = make([]*writtenStripe, len(packed))
 	failures := make([]error, len(packed))
 	sched.RunLimited(l.service.Scheduler, len(packed), stripeWriteConcurrency, func(index int) {
-		stripes[index], failures[index] = l.writeStripe(packed[index], limits.geometry, cause)
+		stripes[index], failures[index] = l.writeStripe(packed[index], limits.geometry, cause, urgency)
 	})
 	return slices.DeleteFunc(stripes, func(written *writtenStripe) bool { return written == nil }), rest, errors.Join(failures...)
 }

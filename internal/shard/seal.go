@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
+	"stripeseal/internal/stripe"
 )
 
 const (
@@ -195,7 +196,7 @@ func (l *leader) sealTiles(tiles []*liveTile, limits stripeLimits) error {
 		_, err := l.rewriteIntoStripes(readable, device.CauseSeal)
 		return errors.Join(readErr, err)
 	}
-	written, err := l.writeStripe(readable, limits.geometry, device.CauseSeal)
+	written, err := l.writeStripe(readable, limits.geometry, device.CauseSeal, stripe.Paced)
 	if err != nil {
 		return err
 	}
@@ -204,7 +205,7 @@ func (l *leader) sealTiles(tiles []*liveTile, limits stripeLimits) error {
 
 // rewriteIntoStripes relocates tiles into full stripes, and returns those that fill none.
 func (l *leader) rewriteIntoStripes(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
-	stripes, rest, err := l.writeStripes(tiles, cause)
+	stripes, rest, err := l.writeStripes(tiles, cause, stripe.Paced)
 	for _, written := range stripes {
 		err = errors.Join(err, l.commitStripe(written, cause))
 	}

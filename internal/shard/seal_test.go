@@ -121,3 +121,23 @@ func TestDrainedNodesCanBeDestroyed(t *testing.T) {
 		m.verify()
 	})
 }
+
+func TestHandoverWastesNoSeal(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 256 << 10}}, func(m *model) {
+		for _, machine := range m.Machines {
+			machine.CapacityDisks[0].InjectDelay(100 * time.Millisecond)
+		}
+		for round := range 12 {
+			action := [...]control.AdminAction{control.DrainNode, control.UndrainNode}[round%2]
+			_, err := m.Administer(control.AdminRequest{Action: action, Node: 1})
+			m.Require(err)
+			for index := range 4 {
+				tiles := m.newSlide(fmt.Sprintf("slide-%d-%d", round, index), 300)
+				m.recordPuts(tiles, m.client.Upload(background, simcluster.Bucket, tiles))
+			}
+		}
+		if current := m.verify(); current.CapacityBytesWritten["seal"] != current.StoredBytes {
+			m.Fatalf("seals wrote %d bytes, but segments take %d", current.CapacityBytesWritten["seal"], current.StoredBytes)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -177,7 +178,7 @@ func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKe
 			tiles = append(tiles, &liveTile{key: key, size: len(data), data: data})
 		}
 	}
-	stripes, _, err := l.writeStripes(tiles, device.CauseSeal)
+	stripes, _, err := l.writeStripes(tiles, device.CauseSeal, stripe.Immediate)
 	write.placements = make([]placement, len(keys))
 	for _, written := range stripes {
 		write.segments = append(write.segments, written.record)

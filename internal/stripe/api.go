@@ -59,7 +59,7 @@ type Store interface {
 	// Write packs tiles in the given order, sets their offsets, and durably stores all chunks on
 	// distinct nodes, under the WriteID of id. The chunks are the smallest that hold the tiles.
 	// A chunk whose write fails goes to another node. After an error, it frees what it can.
-	Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause) (Written, error)
+	Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error)
 	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
 	// decodes around chunks that are missing, corrupt or slow.
 	ReadTiles(reads []TileRead)

@@ -200,7 +200,7 @@ func (c *fakeCluster) writeSegment(t testing.TB, store Store, tiles []segment.Ti
 	}
 	c.sequence++
 	id := chunkstore.SegmentID{Shard: 1, WriteID: chunkstore.WriteID{Term: 1, Sequence: c.sequence}}
-	written, err := store.Write(id, geometry, tiles, device.CauseSeal)
+	written, err := store.Write(id, geometry, tiles, device.CauseSeal, Immediate)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -269,7 +269,7 @@ func BenchmarkWrite(b *testing.B) {
 	store := New(Config{Scheduler: sched.Real{}, Maps: newFakeCluster(sched.Real{}, 24, 0), Chunks: discardingClient{}})
 	tiles := newTiles(1, 5400, 12000)
 	for b.Loop() {
-		written, err := store.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 16, ParityCount: 3}, tiles, device.CauseSeal)
+		written, err := store.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 16, ParityCount: 3}, tiles, device.CauseSeal, Immediate)
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -38,6 +38,7 @@ type store struct {
 	readAhead *readAhead
 
 	writeMemory            *sched.Semaphore
+	pacer                  pacer
 	clientDecodeMemory     *sched.Semaphore
 	backgroundDecodeMemory *sched.Semaphore
 	// stripeBuffers holds *[]byte.

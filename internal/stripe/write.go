@@ -49,11 +49,13 @@ func (s *store) callNode(id clustermap.NodeID, send func() error) error {
 	}
 }
 
-func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause) (Written, error) {
+func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error) {
 	layout, err := segment.NewLayout(id, geometry, tiles)
 	if err != nil {
 		return Written{}, err
 	}
+	s.pacer.stripeCount.Add(1)
+	defer s.pacer.stripeCount.Add(-1)
 	bufferSize := geometry.GetWidth() * layout.ChunkDataSize
 	s.writeMemory.Acquire(context.Background(), int64(bufferSize), sched.Forever)
 	defer s.writeMemory.Release(int64(bufferSize))
@@ -76,7 +78,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 		return Written{}, err
 	}
 
-	written, err := s.writeChunks(layout, chunks, writes, placement, id.WriteID, cause)
+	written, err := s.writeChunks(layout, chunks, writes, placement, id.WriteID, cause, urgency)
 	if err != nil {
 		s.freeChunks(layout, writes)
 		return Written{}, err
@@ -100,9 +102,15 @@ func (s *store) shufflePositions(positions []int) []int {
 // writeChunks stores chunks in parallel. It returns a copy of layout with the chunks that were
 // stored, and an error if any was not.
 func (s *store) writeChunks(
-	layout *segment.Layout, chunks [][]byte, writes []chunkWrite, placement *placement, writeID chunkstore.WriteID, cause device.Cause,
+	layout *segment.Layout, chunks [][]byte, writes []chunkWrite, placement *placement, writeID chunkstore.WriteID, cause device.Cause, urgency Urgency,
 ) (Written, error) {
+	isStarted := make([]sched.Event, len(writes))
 	sched.RunParallel(s.Scheduler, len(writes), func(index int) {
+		if index > 0 && s.pacer.getChunkInterval(layout.ChunkDataSize, urgency) > 0 {
+			isStarted[index-1].Wait(context.Background(), s.Scheduler, sched.Forever)
+			sched.Sleep(s.Scheduler, s.pacer.getChunkInterval(layout.ChunkDataSize, urgency))
+		}
+		isStarted[index].Set()
 		write := &writes[index]
 		id := chunkstore.ChunkID{Segment: layout.ID, Position: uint8(write.position), Write: writeID}
 		for destinationCount := 1; ; destinationCount++ {
@@ -186,7 +194,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	if err != nil {
 		return Written{}, err
 	}
-	written, err := s.writeChunks(layout, chunks, writes, placement, write, cause)
+	written, err := s.writeChunks(layout, chunks, writes, placement, write, cause, Immediate)
 	if len(written.StorageEpochs) == 0 {
 		return Written{}, err
 	}

@@ -74,7 +74,7 @@ func TestFailedWriteFreesChunksAndNarrows(t *testing.T) {
 		for index := range 3 {
 			cluster.nodes[index].err = rpc.ErrNotSent
 		}
-		_, err := store.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 8, ParityCount: 2}, newTiles(1, 3, 100), device.CauseSeal)
+		_, err := store.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 8, ParityCount: 2}, newTiles(1, 3, 100), device.CauseSeal, Immediate)
 		if !errors.Is(err, ErrTooFewNodes) || slices.ContainsFunc(cluster.nodes, func(node fakeNode) bool { return len(node.chunks) > 0 }) {
 			t.Fatalf("error %v, or chunks remain", err)
 		}

@@ -1,0 +1,17 @@
+# Seals and write latency on separate machines
+
+24 throttled nodes on 2-core virtual machines, with a tunnelled network of about 3 ms round trip, took
+puts at the peak share from two clients with 8 scanners each. With 200 B tiles, which sealed nothing,
+put p50 was 10 ms and p99 22 ms: that is this network's floor. With 6 KB tiles p99 was 50 to 300 ms.
+TCP showed no drops. So seals caused the tail.
+
+Alternating runs, put p99 in ms as seen by each of the two clients:
+
+| Change | Before | After |
+|---|---|---|
+| Chunks of a stripe sent at 32 MB/s, not all at once | 123, 116, 53, 64, 135, 91 | 101, 108, 54, 60, 66, 44 |
+| That, and 192 relocations in a log entry instead of 1,024 | 325, 306, 252, 120, 109 | 97, 103, 156, 48, 68, 44 |
+
+Pacing alone is within the noise. Together, every pair improved. The first guess, that the 38 MB burst
+explained everything, was wrong: applying a slice also holds up the shard's puts. The slice is now 256.
+The worst 5 s window did not improve reliably (64 to 795 ms against 169 to 565 ms).
