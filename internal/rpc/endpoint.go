@@ -19,6 +19,11 @@ const (
 	keepAliveIdle        = 2 * time.Minute
 	maxPendingHandshakes = 1024
 	acceptRetryDelay     = 50 * time.Millisecond
+
+	// One core copies all bytes of a connection. A Public call therefore uses the first of up to
+	// maxParallelConnections that expects less than maxResponseBacklog bytes of responses.
+	maxParallelConnections = 8
+	maxResponseBacklog     = 512 << 10
 )
 
 var errEndpointClosed = errors.New("endpoint is closed")
@@ -65,6 +70,8 @@ type Endpoint struct {
 type connectionKey struct {
 	address string
 	isBulk  bool
+	// index is 0 except for the additional connections of calls with large responses.
+	index int
 }
 
 // NewEndpoint returns an Endpoint, which listens from now on if config has a ListenAddress.
@@ -131,7 +138,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method Method, time
 		return e.loopback.call(ctx, method, timeout, body)
 	}
 	for {
-		connection, err := e.getConnection(address, method)
+		connection, err := e.selectConnection(address, method)
 		if err != nil {
 			return nil, err
 		}
@@ -151,7 +158,7 @@ func (e *Endpoint) Send(address string, method Method, body ...[]byte) bool {
 	if e.isOwnAddress(address) {
 		return e.loopback.send(method, body)
 	}
-	connection, err := e.getConnection(address, method)
+	connection, err := e.getConnection(connectionKey{address, method&Bulk != 0, 0})
 	return err == nil && connection.send(frameHeader{size: size, kind: frameMessage, method: method}, body)
 }
 
@@ -159,9 +166,25 @@ func (e *Endpoint) isOwnAddress(address string) bool {
 	return e.listener != nil && address == e.config.AdvertisedAddress
 }
 
+// selectConnection returns the connection for a call. If all have a backlog, it has the least.
+func (e *Endpoint) selectConnection(address string, method Method) (*outgoingConnection, error) {
+	selected, err := e.getConnection(connectionKey{address, method&Bulk != 0, 0})
+	if err != nil || method&Public == 0 {
+		return selected, err
+	}
+	leastBacklog := selected.estimateResponseBacklog()
+	for index := 1; index < maxParallelConnections && leastBacklog >= maxResponseBacklog; index++ {
+		if further, err := e.getConnection(connectionKey{address, method&Bulk != 0, index}); err == nil {
+			if backlog := further.estimateResponseBacklog(); backlog < leastBacklog {
+				selected, leastBacklog = further, backlog
+			}
+		}
+	}
+	return selected, nil
+}
+
 // getConnection returns an open or opening connection, or the error of a recent attempt to open one.
-func (e *Endpoint) getConnection(address string, method Method) (*outgoingConnection, error) {
-	key := connectionKey{address, method&Bulk != 0}
+func (e *Endpoint) getConnection(key connectionKey) (*outgoingConnection, error) {
 	e.mutex.RLock()
 	known := e.outgoing[key]
 	e.mutex.RUnlock()
@@ -179,7 +202,7 @@ func (e *Endpoint) getConnection(address string, method Method) (*outgoingConnec
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, errEndpointClosed)
 	}
 	if e.outgoing[key] == known {
-		e.outgoing[key] = openConnection(e, address)
+		e.outgoing[key] = openConnection(e, key.address)
 	}
 	return e.outgoing[key], nil
 }

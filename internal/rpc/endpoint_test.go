@@ -402,3 +402,27 @@ func TestAcceptedNodeSecretAdmitsBothSecrets(t *testing.T) {
 		expectCallError(t, openEndpoint(t, Config{NodeSecret: secret}), address, methodEcho, expected)
 	}
 }
+
+func TestResponseBacklogOpensFurtherConnections(t *testing.T) {
+	node, caller := startNode(t, Config{}), startNode(t, Config{})
+	blockedCount := addBlockingHandler(t, node)
+	countConnections := func() int {
+		caller.mutex.RLock()
+		defer caller.mutex.RUnlock()
+		return len(caller.outgoing)
+	}
+	body := bytes.Repeat([]byte{7}, 2*maxResponseBacklog)
+	for round := range maxParallelConnections + 1 {
+		// Sequential calls leave no backlog, so they stay on the first connection without a blocked call.
+		for range responseSizeSmoothing {
+			if response, err := caller.Call(t.Context(), node.GetAddress(), methodEcho, testTimeout, body); err != nil || !bytes.Equal(response, body) {
+				t.Fatalf("echo returned %d bytes and error %v, expected the %d bytes sent", len(response), err, len(body))
+			}
+		}
+		if actual, expected := countConnections(), min(round+1, maxParallelConnections); actual != expected {
+			t.Fatalf("%d connections with %d blocked calls, expected %d", actual, round, expected)
+		}
+		go func() { _, _ = caller.Call(t.Context(), node.GetAddress(), methodBlock, testTimeout) }()
+		waitUntil(t, func() bool { return blockedCount.Load() == int64(round+1) })
+	}
+}

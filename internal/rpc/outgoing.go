@@ -25,6 +25,8 @@ const (
 
 	maxQueuedRequestBytes = 256 << 20
 	maxQueuedMessageBytes = 32 << 20
+	// responseSizeSmoothing is about the number of responses in meanResponseSize.
+	responseSizeSmoothing = 16
 )
 
 var (
@@ -57,6 +59,8 @@ type outgoingConnection struct {
 	isClosed   atomic.Bool
 	// heardAt is when bytes last arrived, or when dialing started.
 	heardAt atomic.Int64
+	// meanResponseSize is a moving average, which only the reader changes.
+	meanResponseSize atomic.Int64
 
 	mutex sync.Mutex
 	// socket is nil until the handshake is complete.
@@ -287,6 +291,13 @@ func (c *outgoingConnection) addCall(call *pendingCall, header *frameHeader) (in
 	return len(c.calls), nil
 }
 
+// estimateResponseBacklog returns the expected size of the responses to the waiting calls.
+func (c *outgoingConnection) estimateResponseBacklog() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return int64(len(c.calls)) * c.meanResponseSize.Load()
+}
+
 func (c *outgoingConnection) removeCall(callID uint32) *pendingCall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -330,6 +341,7 @@ func (c *outgoingConnection) admitFrame(header frameHeader) (bool, error) {
 }
 
 func (c *outgoingConnection) receiveFrame(header frameHeader, body []byte) {
+	c.meanResponseSize.Add((int64(len(body)) - c.meanResponseSize.Load()) / responseSizeSmoothing)
 	if call := c.removeCall(header.callID); call != nil {
 		call.finish(convertReply(header.kind, body))
 	}
