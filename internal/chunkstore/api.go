@@ -94,9 +94,9 @@ const (
 // A storage epoch is a value that a node changes at each start and whenever it may have lost a
 // chunk. A chunk that was present in one epoch is present until the epoch changes or it is freed.
 type Client interface {
-	// Write durably stores data, whose CRC32C is checksum. It is idempotent. device.CauseSeal
-	// cannot use the last free slots, which are reserved for compaction and repair.
-	Write(address string, id ChunkID, data []byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
+	// Write durably stores the concatenation of parts, whose CRC32C is checksum. It is idempotent.
+	// device.CauseSeal cannot use the last free slots, which are reserved for compaction and repair.
+	Write(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
 	// Read returns a range without verifying it.
 	Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error)
 	// ReadVerified returns a chunk's whole data. If its header or checksum does not match, the

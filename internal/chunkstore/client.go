@@ -50,9 +50,9 @@ func (c rpcClient) call(address string, method rpc.Method, timeout time.Duration
 	return response[:last], nil
 }
 
-func (c rpcClient) Write(address string, id ChunkID, data []byte, checksum uint32, cause device.Cause) (uint64, error) {
+func (c rpcClient) Write(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
 	header := wire.AppendUint32(append(id.Append(newRequest()), byte(cause)), checksum)
-	response, err := c.call(address, methodWrite, defaultTimeout, header, data)
+	response, err := c.call(address, methodWrite, defaultTimeout, append([][]byte{header}, parts...)...)
 	if err != nil {
 		return 0, err
 	}

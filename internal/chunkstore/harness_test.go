@@ -127,7 +127,7 @@ func makeData(number, length int) []byte {
 
 func (n *testNode) write(number, length int, cause device.Cause) error {
 	data := makeData(number, length)
-	_, err := n.client.Write(testAddress, makeID(number), data, wire.Checksum(data), cause)
+	_, err := n.client.Write(testAddress, makeID(number), [][]byte{data}, wire.Checksum(data), cause)
 	return err
 }
 

@@ -81,7 +81,7 @@ func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
 		for len(data) < fullLength {
 			data = append(data, header...)
 		}
-		_, err := n.client.Write(testAddress, makeID(1), data, wire.Checksum(data), device.CauseSeal)
+		_, err := n.client.Write(testAddress, makeID(1), [][]byte{data}, wire.Checksum(data), device.CauseSeal)
 		n.requireError(err, nil)
 		n.writeRange(2, 3)
 		n.hdds[0].CorruptBytes(testFileName, n.findOffset(1), 1)

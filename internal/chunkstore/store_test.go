@@ -25,7 +25,7 @@ func TestWriteIsCheckedAndIdempotent(t *testing.T) {
 		if err != nil || !bytes.Equal(data, makeData(0, fullLength)[5:6005]) {
 			t.Fatalf("Read returned wrong data or error %v", err)
 		}
-		_, checksumErr := n.client.Write(testAddress, makeID(1), data, wire.Checksum(data)+1, device.CauseSeal)
+		_, checksumErr := n.client.Write(testAddress, makeID(1), [][]byte{data}, wire.Checksum(data)+1, device.CauseSeal)
 		_, rangeErr := n.client.Read(testAddress, Extent{Chunk: makeID(0), Offset: fullLength, Length: 1}, PriorityScan, device.CauseRead)
 		for expected, err := range map[string]error{
 			"checksum": checksumErr, "outside": rangeErr,

@@ -11,7 +11,8 @@ import (
 	"stripeseal/internal/wire"
 )
 
-// encodeStride is the range of each chunk that is encoded at a time, so that it stays in the CPU cache.
+// encodeStride is the range of each chunk that is gathered, encoded and checksummed at a time, so
+// that it stays in the CPU cache.
 const encodeStride = 32 << 10
 
 // encoders maps a Geometry to its reedsolomon.Encoder.
@@ -57,36 +58,71 @@ func NewLayout(id chunkstore.SegmentID, g Geometry, tiles []Tile) (*Layout, erro
 	return layout, nil
 }
 
-// Encode builds the chunks of the tiles that NewLayout was given, and sets their checksums. The
-// chunks alias buffer, which has GetWidth()*ChunkDataSize bytes of any content.
-func (l *Layout) Encode(tiles []Tile, buffer []byte) ([][]byte, error) {
+// Encode returns the chunks of the tiles that NewLayout was given, each as consecutive parts, and
+// sets their checksums. Data chunks alias the tiles. Parity chunks alias parityBuffer, which has
+// ParityCount*ChunkDataSize bytes of any content.
+func (l *Layout) Encode(tiles []Tile, parityBuffer []byte) ([][][]byte, error) {
 	encoder, err := l.getEncoder()
 	if err != nil {
 		return nil, err
 	}
+	content := partReader{parts: make([][]byte, 0, len(tiles)+2)}
 	for index := range tiles {
-		copy(buffer[tiles[index].Offset:], tiles[index].Data)
+		content.parts = append(content.parts, tiles[index].Data)
 	}
-	contentSize := len(appendDirectory(buffer[:l.TileBytes], tiles))
-	clear(buffer[contentSize : l.DataCount*l.ChunkDataSize])
+	directoryAndPadding := make([]byte, l.DataCount*l.ChunkDataSize-l.TileBytes)
+	appendDirectory(directoryAndPadding[:0], tiles)
+	content.parts = append(content.parts, directoryAndPadding, parityBuffer)
 
-	chunks, ranges := make([][]byte, l.GetWidth()), make([][]byte, l.GetWidth())
+	chunks, readers := make([][][]byte, l.GetWidth()), make([]partReader, l.GetWidth())
 	for position := range chunks {
-		end := (position + 1) * l.ChunkDataSize
-		chunks[position] = buffer[end-l.ChunkDataSize : end : end]
+		for size := 0; size < l.ChunkDataSize; {
+			part := content.readPart(l.ChunkDataSize - size)
+			chunks[position], size = append(chunks[position], part), size+len(part)
+		}
+		readers[position].parts, l.Chunks[position].Checksum = chunks[position], 0
 	}
+	ranges, gathered := make([][]byte, l.GetWidth()), make([]byte, l.DataCount*min(encodeStride, l.ChunkDataSize))
 	for start := 0; start < l.ChunkDataSize; start += encodeStride {
-		for position, chunk := range chunks {
-			ranges[position] = chunk[start:min(start+encodeStride, len(chunk))]
+		size := min(encodeStride, l.ChunkDataSize-start)
+		for position := range ranges {
+			if position < l.DataCount {
+				ranges[position] = gathered[position*size:][:size]
+				readers[position].fillBuffer(ranges[position])
+			} else {
+				ranges[position] = readers[position].readPart(size)
+			}
 		}
 		if err := encoder.Encode(ranges); err != nil {
 			return nil, fmt.Errorf("encode parity: %w", err)
 		}
-	}
-	for position, chunk := range chunks {
-		l.Chunks[position].Checksum = wire.Checksum(chunk)
+		for position, encoded := range ranges {
+			l.Chunks[position].Checksum = wire.ExtendChecksum(l.Chunks[position].Checksum, encoded)
+		}
 	}
 	return chunks, nil
+}
+
+// partReader reads the concatenation of parts, which it does not modify.
+type partReader struct {
+	parts  [][]byte
+	unread []byte
+}
+
+// readPart returns the next 1 to maxSize bytes, which alias one part.
+func (r *partReader) readPart(maxSize int) []byte {
+	for len(r.unread) == 0 {
+		r.unread, r.parts = r.parts[0], r.parts[1:]
+	}
+	part := r.unread[:min(maxSize, len(r.unread))]
+	r.unread = r.unread[len(part):]
+	return part
+}
+
+func (r *partReader) fillBuffer(buffer []byte) {
+	for len(buffer) > 0 {
+		buffer = buffer[copy(buffer, r.readPart(len(buffer))):]
+	}
 }
 
 // Decode fills in the nil elements of ranges at positions. ranges is indexed by position, and

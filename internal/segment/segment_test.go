@@ -26,11 +26,13 @@ func buildSegment(t testing.TB, g Geometry) (*Layout, []Tile, [][]byte) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	chunks, err := layout.Encode(tiles, bytes.Repeat([]byte{0xff}, g.GetWidth()*layout.ChunkDataSize))
+	parts, err := layout.Encode(tiles, bytes.Repeat([]byte{0xff}, g.ParityCount*layout.ChunkDataSize))
 	if err != nil {
 		t.Fatal(err)
 	}
+	chunks := make([][]byte, len(parts))
 	for position := range layout.Chunks {
+		chunks[position] = slices.Concat(parts[position]...)
 		layout.Chunks[position].Node = clustermap.NodeID(30*position + 1)
 	}
 	return layout, tiles, chunks

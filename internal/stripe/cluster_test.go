@@ -79,13 +79,14 @@ func (c *fakeCluster) handleRequest(address string, handle func(*fakeNode) error
 	return handle(node)
 }
 
-func (c *fakeCluster) Write(address string, id chunkstore.ChunkID, data []byte, checksum uint32, _ device.Cause) (uint64, error) {
+func (c *fakeCluster) Write(address string, id chunkstore.ChunkID, parts [][]byte, checksum uint32, _ device.Cause) (uint64, error) {
+	data := bytes.Join(parts, nil)
 	return 7, c.handleRequest(address, func(node *fakeNode) error {
 		if wire.Checksum(data) != checksum || (len(data)+chunkstore.HeaderSize)%device.BlockSize != 0 {
 			return rpc.RemoteError("invalid chunk")
 		}
 		c.writeCount++
-		node.chunks[id] = fakeChunk{data: bytes.Clone(data), checksum: checksum}
+		node.chunks[id] = fakeChunk{data: data, checksum: checksum}
 		return nil
 	})
 }

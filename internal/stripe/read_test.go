@@ -261,7 +261,7 @@ func BenchmarkWarmRead(b *testing.B) {
 
 type discardingClient struct{ chunkstore.Client }
 
-func (discardingClient) Write(string, chunkstore.ChunkID, []byte, uint32, device.Cause) (uint64, error) {
+func (discardingClient) Write(string, chunkstore.ChunkID, [][]byte, uint32, device.Cause) (uint64, error) {
 	return 0, nil
 }
 

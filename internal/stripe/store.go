@@ -14,7 +14,7 @@ import (
 
 const (
 	defaultCacheSize = 256 << 20
-	// writeMemoryLimit bounds the stripe buffers of concurrent writes.
+	// writeMemoryLimit bounds the stripes of concurrent writes.
 	writeMemoryLimit = 256 << 20
 	// decodeMemoryLimit bounds the inputs of concurrent decodes, for clients and for background
 	// work separately.
@@ -41,8 +41,8 @@ type store struct {
 	pacer                  pacer
 	clientDecodeMemory     *sched.Semaphore
 	backgroundDecodeMemory *sched.Semaphore
-	// stripeBuffers holds *[]byte.
-	stripeBuffers sync.Pool
+	// parityBuffers holds *[]byte.
+	parityBuffers sync.Pool
 
 	recoveryMutex sync.Mutex
 	recoveries    map[recoveryKey]*recovery

@@ -56,9 +56,9 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	}
 	s.pacer.stripeCount.Add(1)
 	defer s.pacer.stripeCount.Add(-1)
-	bufferSize := geometry.GetWidth() * layout.ChunkDataSize
-	s.writeMemory.Acquire(context.Background(), int64(bufferSize), sched.Forever)
-	defer s.writeMemory.Release(int64(bufferSize))
+	stripeSize, bufferSize := int64(geometry.GetWidth()*layout.ChunkDataSize), geometry.ParityCount*layout.ChunkDataSize
+	s.writeMemory.Acquire(context.Background(), stripeSize, sched.Forever)
+	defer s.writeMemory.Release(stripeSize)
 
 	positions := make([]int, geometry.GetWidth())
 	for position := range positions {
@@ -69,7 +69,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	if len(writes) < len(positions) {
 		return Written{}, fmt.Errorf("%w: %d for %d chunks", ErrTooFewNodes, len(writes), len(positions))
 	}
-	buffer, _ := s.stripeBuffers.Get().(*[]byte)
+	buffer, _ := s.parityBuffers.Get().(*[]byte)
 	if buffer == nil || len(*buffer) < bufferSize {
 		buffer = new(make([]byte, bufferSize))
 	}
@@ -85,7 +85,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	}
 	// The transport may still hold the data of a request that failed.
 	if !slices.ContainsFunc(writes, func(write chunkWrite) bool { return write.attemptCount > 1 }) {
-		s.stripeBuffers.Put(buffer)
+		s.parityBuffers.Put(buffer)
 	}
 	return written, nil
 }
@@ -102,7 +102,7 @@ func (s *store) shufflePositions(positions []int) []int {
 // writeChunks stores chunks in parallel. It returns a copy of layout with the chunks that were
 // stored, and an error if any was not.
 func (s *store) writeChunks(
-	layout *segment.Layout, chunks [][]byte, writes []chunkWrite, placement *placement, writeID chunkstore.WriteID, cause device.Cause, urgency Urgency,
+	layout *segment.Layout, chunks [][][]byte, writes []chunkWrite, placement *placement, writeID chunkstore.WriteID, cause device.Cause, urgency Urgency,
 ) (Written, error) {
 	isStarted := make([]sched.Event, len(writes))
 	sched.RunParallel(s.Scheduler, len(writes), func(index int) {
@@ -150,11 +150,11 @@ func (s *store) writeChunks(
 	return written, err
 }
 
-func (s *store) writeChunk(write *chunkWrite, id chunkstore.ChunkID, data []byte, checksum uint32, cause device.Cause) {
+func (s *store) writeChunk(write *chunkWrite, id chunkstore.ChunkID, parts [][]byte, checksum uint32, cause device.Cause) {
 	startedAt := s.Scheduler.Now()
 	write.err = s.callNode(write.node.ID, func() (err error) {
 		write.attemptCount++
-		write.storageEpoch, err = s.Chunks.Write(write.node.Address, id, data, checksum, cause)
+		write.storageEpoch, err = s.Chunks.Write(write.node.Address, id, parts, checksum, cause)
 		return err
 	})
 	write.duration = s.Scheduler.Now() - startedAt
@@ -194,7 +194,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	if err != nil {
 		return Written{}, err
 	}
-	written, err := s.writeChunks(layout, chunks, writes, placement, write, cause, Immediate)
+	written, err := s.writeChunks(layout, slices.Collect(slices.Chunk(chunks, 1)), writes, placement, write, cause, Immediate)
 	if len(written.StorageEpochs) == 0 {
 		return Written{}, err
 	}

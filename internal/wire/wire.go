@@ -17,9 +17,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Checksum(parts ...[]byte) uint32 {
 	var checksum uint32
 	for _, part := range parts {
-		checksum = crc32.Update(checksum, castagnoli, part)
+		checksum = ExtendChecksum(checksum, part)
 	}
 	return checksum
+}
+
+// ExtendChecksum returns the Checksum of some bytes followed by data, given that of the former.
+func ExtendChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoli, data)
 }
 
 // SumLengths returns the total length of parts.
