@@ -48,7 +48,7 @@ type Config struct {
 	JournalExtentSize int64
 	CacheSize         int64
 	// These are described at shard.Config.
-	PayloadCacheSize, SplitTileCount, SplitLoad int64
+	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
 	// These are described at replication.Config.
 	CheckpointLogSize int64
 	SnapshotChunkSize int
@@ -146,7 +146,8 @@ func (n *Node) openStorage() (err error) {
 		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
 		IsPacingDisabled: config.IsPacingDisabled,
 		GetDiskTraffic:   func() compaction.DiskTraffic { return getDiskTraffic(openedChunks.Load()) },
-		Chunks:           chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
+		Chunks:           chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
+		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
 	})
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,

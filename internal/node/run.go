@@ -151,8 +151,9 @@ func (p *process) serve(stateDirectory string) error {
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
-		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), IsPacingDisabled: p.config.IsPacingDisabled,
-		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
+		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), EntryCacheSize: int64(p.config.CacheSize / 16),
+		IsPacingDisabled: p.config.IsPacingDisabled,
+		OnJoined:         func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
 	}
 	if err := p.openDevices(stateDirectory, &config); err != nil {
 		return err
@@ -190,7 +191,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		return err
 	}
 	store, err := kv.OpenPebble(ssd, indexDirectoryName, kv.PebbleOptions{
-		CacheSize: int64(p.config.CacheSize / 4), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
+		CacheSize: int64(p.config.CacheSize / 16 * 3), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
 	})
 	if err != nil {
 		return err

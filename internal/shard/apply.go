@@ -61,7 +61,7 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 	m.mutex.Unlock()
 
 	cells.store(m.id, batch)
-	if err := batch.Commit(); err != nil {
+	if err := m.commitCells(cells.cells, batch); err != nil {
 		return err
 	}
 	m.rememberResults(commands, results, applied.now)
@@ -73,6 +73,14 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 		}
 	}
 	return nil
+}
+
+// commitCells commits batch, whose changes of the index must all be in cells.
+func (m *stateMachine) commitCells(cells []cell, batch kv.Batch) error {
+	if current := m.leader.Load(); current != nil {
+		return current.entries.commitChange(cells, batch.Commit)
+	}
+	return batch.Commit()
 }
 
 func (m *stateMachine) rememberResults(commands []command, results [][]writeResult, now time.Duration) {

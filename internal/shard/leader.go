@@ -26,6 +26,7 @@ type leader struct {
 	stopped   sched.Event
 	proposer  proposer
 	cache     payloadCache
+	entries   *entryCache
 	catalog   catalogRegistry
 	deletions deletionLog
 	load      loadTracker
@@ -53,6 +54,7 @@ func newLeader(machine *stateMachine, term uint64) *leader {
 		stateMachine: machine,
 		term:         term,
 		cache:        payloadCache{freeBytes: &machine.service.payloadCacheFreeBytes, payloads: map[uint64]cachedPayload{}},
+		entries:      machine.service.entryTable.newCache(),
 		catalog:      catalogRegistry{localities: map[tile.RoutingKey]*registration{}, shrunkAt: map[tile.RoutingKey]time.Duration{}},
 		openWrites:   map[chunkstore.WriteID]struct{}{},
 		busySegments: map[chunkstore.SegmentID]struct{}{},

@@ -31,6 +31,8 @@ type tileRead struct {
 	result *protocol.ReadResult
 	// location is where the last lookup found the tile.
 	location location
+	// entry is the result of the current lookup, or nil if the tile does not exist.
+	entry *indexEntry
 }
 
 // read serves protocol.MethodRead.
@@ -61,27 +63,58 @@ func (l *leader) read(sender caller, request *protocol.ReadRequest) (encodable, 
 // lookUpTiles sets each result from the index, and returns the reads that need their content. It
 // leaves out a read that has already failed at the tile's current location.
 func (l *leader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead, error) {
+	if err := l.findEntries(reads); err != nil {
+		return nil, err
+	}
 	remaining, totalBytes := reads[:0], 0
-	err := l.readIndex(allKeys, func(index *indexReader) {
-		for _, read := range reads {
-			entry, isFound := index.findEntry(read.key)
-			totalBytes += len(entry.info.Attributes)
-			switch {
-			case !isFound:
-				*read.result = protocol.ReadResult{Outcome: protocol.OutcomeNotFound}
-			case isInfoOnly || entry.info.Size == 0:
-				*read.result = protocol.ReadResult{Info: entry.info}
-			case entry.location == read.location:
-			case len(remaining) > 0 && totalBytes+entry.info.Size > protocol.MaxReadBytes:
-				read.result.Outcome = protocol.OutcomeDeferred
-			default:
-				*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.info}
-				read.location = entry.location
-				remaining, totalBytes = append(remaining, read), totalBytes+entry.info.Size
+	for _, read := range reads {
+		entry := read.entry
+		if entry == nil {
+			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeNotFound}
+			continue
+		}
+		totalBytes += len(entry.info.Attributes)
+		switch {
+		case isInfoOnly || entry.info.Size == 0:
+			*read.result = protocol.ReadResult{Info: entry.info}
+		case entry.location == read.location:
+		case len(remaining) > 0 && totalBytes+entry.info.Size > protocol.MaxReadBytes:
+			read.result.Outcome = protocol.OutcomeDeferred
+		default:
+			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.info}
+			read.location = entry.location
+			remaining, totalBytes = append(remaining, read), totalBytes+entry.info.Size
+		}
+	}
+	return remaining, nil
+}
+
+// findEntries sets the entry of each read. It opens the index only if one is not cached.
+func (l *leader) findEntries(reads []tileRead) error {
+	hasMiss := false
+	for index := range reads {
+		reads[index].entry = l.entries.findEntry(reads[index].key)
+		hasMiss = hasMiss || reads[index].entry == nil
+	}
+	if !hasMiss {
+		return nil
+	}
+	version := l.entries.getVersion()
+	var loaded []*cachedEntry
+	err := l.readIndex(allKeys, func(reader *indexReader) {
+		for index := range reads {
+			if read := &reads[index]; read.entry == nil {
+				if entry, isFound := reader.findEntry(read.key); isFound {
+					added := &cachedEntry{key: read.key, entry: entry}
+					read.entry, loaded = &added.entry, append(loaded, added)
+				}
 			}
 		}
 	})
-	return remaining, err
+	if err == nil {
+		l.entries.addEntries(version, loaded)
+	}
+	return err
 }
 
 // readContents completes the reads that it can, and returns the others.

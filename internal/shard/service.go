@@ -52,6 +52,8 @@ type Config struct {
 	IsPacingDisabled bool
 	// PayloadCacheSize limits the staged payloads that leaders keep in memory, in bytes.
 	PayloadCacheSize int64
+	// EntryCacheSize is the memory for the index entries that leaders have recently read, in bytes.
+	EntryCacheSize int64
 
 	// Splits is nil if shards never split.
 	Splits SplitRegistry
@@ -65,6 +67,7 @@ type Config struct {
 type Service struct {
 	Config
 	payloadCacheFreeBytes atomic.Int64
+	entryTable            *entryTable
 	readMemory            *sched.Semaphore
 	sealMemory            *sched.Semaphore
 	backgroundMemory      *sched.Semaphore
@@ -82,6 +85,7 @@ func NewService(config Config) *Service {
 	config.SplitTileCount, config.SplitLoad = cmp.Or(config.SplitTileCount, defaultSplitTileCount), cmp.Or(config.SplitLoad, defaultSplitLoad)
 	s := &Service{
 		Config:           config,
+		entryTable:       newEntryTable(cmp.Or(config.EntryCacheSize, defaultEntryCacheSize)),
 		readMemory:       sched.NewSemaphore(config.Scheduler, readMemory),
 		sealMemory:       sched.NewSemaphore(config.Scheduler, sealMemory),
 		backgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
