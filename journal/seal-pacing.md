@@ -15,3 +15,6 @@ Alternating runs, put p99 in ms as seen by each of the two clients:
 Pacing alone is within the noise. Together, every pair improved. The first guess, that the 38 MB burst
 explained everything, was wrong: applying a slice also holds up the shard's puts. The slice is now 256.
 The worst 5 s window did not improve reliably (64 to 795 ms against 169 to 565 ms).
+
+One "before" run (2,082 ms) is left out, and the "after" run of 48 ms is incomplete: both overlapped the
+restart for the next run.
