@@ -99,3 +99,23 @@ segments under one third dead waited for a quiet time that never came. Nothing i
 the cluster then ran more than one turnover under `pressure`, and still refused: 22% dead and gaps between chunks of
 different sizes took a stored share of 78% to a fill level of 93%. Disks of 12 MiB exaggerate the gaps. Whole-study expiry with
 60% live cost 1.19x.
+
+## Pacing the start of jobs
+
+The disk scheduler protects reads, but a wave made 96 shards start two jobs each within a second. `Pacer` limits that.
+12 throttled nodes at twice the peak share with a random wave, write p99 in the worst 5 s, one run for each figure:
+
+| Devices | Disk pacing only | Both | `--disable-pacing` |
+|---|---|---|---|
+| One shared disk | 188 ms | 39 ms | 404 ms |
+| RAM-backed, on a machine with other work | | 27 and 57 ms | 54 and 50 ms |
+
+On RAM the gain is within the noise, so most of the delay is the one disk that holds all nodes' journals and chunks. Pacing also
+took bytes read for each byte served from between 3.6 and 4.8 to between 2.0 and 2.8, because the reads are spread over more time.
+
+The 20 ms target is still missed. Not yet explained:
+
+- The first seals after a preload took the put p99 of one second to between 16 and 183 ms. Later seals mostly take it to 15 to 35 ms.
+  A trace showed 45 to 80 ms of CPU time for each stripe of 16 MiB, in planning and encoding, on a loaded machine.
+- At four times the peak share, both runs had 100 to 190 ms from about the 21st second. That is about when the busiest
+  journals reach their first checkpoint, which is a guess. At twice the peak share it would fall after the end of these runs.
