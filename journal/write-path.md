@@ -68,10 +68,27 @@ while under half of it was live. A follower now defers only while its journal is
 | 1 ms | 3.53x | 1,270/s, p50 3.1 ms | 1,510/s, p50 2.5 ms |
 | 2 ms | 3.44x | 1,040/s, p50 3.7 ms | 1,470/s, p50 2.4 ms |
 
-Batches of 64 cost 3.08x. The shared disk syncs slowly, so records share frames even without a window, and a real SSD gains more from it.
+Batches of 64 cost 3.08x (busy machine). The shared disk syncs slowly, so records share frames even without a window, and a real SSD gains more from it.
 The window stays at 2 ms, because wear matters more than the rate of four clients. Their arrivals reach each journal out of
 step, so they passed for independent writers. Only payloads of different shards now open the window, which exempts a tool that copies
-one slide at a time. A few clients on different slides still pay.
+one slide at a time. On a busy machine, in alternating runs of 1 s, 4 clients on one slide went from 452, 485 and 528 PUT/s to
+658, 893 and 465. A few clients on different slides still pay. The SSD bytes in the table precede this rule, and may have risen towards the first row.
+
+## Other workloads
+
+After these changes, one run each of at most 6 s, on a machine with a load average of 40 to 100. They are lower bounds.
+
+| Workload | Tiles/s | Node CPU for each |
+|---|---|---|
+| `delete --mode batch` | 219,000 | 23 µs |
+| `prefix-delete` | 688,000 | 14 µs |
+| `stripeseal import`, 90,000 files from RAM | 80,700 | |
+| 200 B, staged batches; direct seal | 275,000; 674,000 | 43; 15 µs |
+| 256 KiB, S3, 64 in flight | 977 (256 MB/s) | 5.3 ms |
+| Flat layout, staged batches (no split within the run) | 33,600 | 147 µs |
+
+Before the overload windows, `peak --mode upload --rate 605000` reached 459,000 operations/s in 5 s on the idle machine's disk,
+137,000 of them puts, with 40% of the CPU idle and 2.2 GB in the largest node.
 
 ## What did not help
 
