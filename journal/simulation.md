@@ -41,6 +41,7 @@ A seed reproduces only on the code that it was found on: any change shifts the r
 | 4 | 1501 | A put whose caller had given up was applied after a later prefix delete had returned. | Locality floors, below. |
 | 5 | 6210 | Health was `ok` while the child of a split had lost two voters. It took over its tiles, and two more failures destroyed its quorum. | Health counts pending shards. |
 | 6 | 4170 | An old copy of a capacity disk passed the spot check, and a chunk's tail in clean units survived a purge. | In a sparse file, any data in a clean unit causes a rebuild. A block device still has only the header check. |
+| 7 | 7906 | A slow founder of a split's child got an empty replica from a snapshot whose sender was then lost. It counted as a voter but could not vote, so two losses left the group without a leader for good. | Founding replaces a replica that has no Raft state. Only the random seeds test this. |
 
 ### Fencing a prefix delete
 

@@ -189,10 +189,10 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 		if index < 0 {
 			continue
 		}
+		members := newInitialMembership(initial, &shard)
 		if existing, err := readDescriptor(h.config.Store, shard.ID); err != nil {
 			return err
-		} else if existing.id == 0 {
-			members := newInitialMembership(initial, &shard)
+		} else if existing.id == 0 || h.closeIfEmpty(replicaKey{shard.ID, members.members[index].id}) {
 			created = append(created, descriptor{
 				shard: clustermap.Shard{ID: shard.ID, Range: shard.Range}, id: members.members[index].id,
 				membership: members, applied: entryID{term: 1, index: 1},
@@ -202,12 +202,10 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 	if len(created) == 0 {
 		return nil
 	}
-	batch := h.config.Store.NewBatch()
 	for _, d := range created {
-		d.writeAll(batch)
-	}
-	if err := batch.Commit(); err != nil {
-		return err
+		if err := h.clearState(&d); err != nil {
+			return err
+		}
 	}
 	if err := h.config.Store.Flush(); err != nil {
 		return err
@@ -218,6 +216,26 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 		}
 	}
 	return h.writeCheckpoint()
+}
+
+// closeIfEmpty closes a replica that a snapshot has created and not completed. A founder must not
+// stay in that state: it counts as a voter, but cannot vote for the leader that would complete it.
+func (h *Host) closeIfEmpty(key replicaKey) (isEmpty bool) {
+	r := h.findReplica(key)
+	if r == nil {
+		return false
+	}
+	acquireLock(r.stateLock)
+	r.runLocked(func() {
+		if isEmpty = r.node == nil; isEmpty {
+			r.state, r.installing = stateRemoved, nil
+		}
+	})
+	r.stateLock.Release(1)
+	if isEmpty {
+		r.closeReplica()
+	}
+	return isEmpty
 }
 
 // NotifyMapChanged makes the leaders reconcile their groups with Config.Maps without delay.
