@@ -118,4 +118,5 @@ The 20 ms target is still missed. Not yet explained:
 - The first seals after a preload took the put p99 of one second to between 16 and 183 ms. Later seals mostly take it to 15 to 35 ms.
   A trace showed 45 to 80 ms of CPU time for each stripe of 16 MiB, in planning and encoding, on a loaded machine.
 - At four times the peak share, both runs had 100 to 190 ms from about the 21st second. That is about when the busiest
-  journals reach their first checkpoint, which is a guess. At twice the peak share it would fall after the end of these runs.
+  journals reach their first checkpoint, which is a guess. A run of 48 s at twice the peak share, on RAM,
+  had no such step.
