@@ -39,6 +39,9 @@ func (p *Pacer) Update(sample PacerSample, now time.Duration) {
 	p.sampledAt, p.isIdle = now, now >= p.idleAt
 }
 
+// IsIdle reports that clients have stopped writing, so that nothing is paced.
+func (p *Pacer) IsIdle() bool { return p.isIdle }
+
 // CanStart reports whether a job may start.
 func (p *Pacer) CanStart() bool { return p.isIdle || p.creditBytes > 0 }
 

@@ -25,6 +25,8 @@ type nodeBudget struct {
 
 	mutex sync.Mutex
 	pacer compaction.Pacer
+	// nextRepairAt is when the next paced rebuild may start.
+	nextRepairAt time.Duration
 	// shareBytes is the last estimate, less the jobs that were running then or have started since.
 	shareBytes int64
 	// availableBytes is shareBytes, or more for one job after rounding.

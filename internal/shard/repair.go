@@ -17,7 +17,7 @@ const (
 	// maxRepairJobs limits the repair jobs of one shard at a time.
 	maxRepairJobs = 2
 	// repairBatchCount bounds the segments of one repair job. Their order is reconsidered after it.
-	repairBatchCount = 16
+	repairBatchCount = 4
 	// surveyBatchCount bounds the chunks that one survey asks a node about.
 	surveyBatchCount = 8192
 )
@@ -190,6 +190,7 @@ func (l *leader) startRepair(damages []damage) {
 	l.startJob(&l.repairing.jobs, "repair", func() error {
 		failures := make([]error, len(damages))
 		for index, found := range damages {
+			l.service.waitForRepairTurn(records[index].layout.GetStoredBytes(), found.margin)
 			if l.stopped.IsSet() {
 				break
 			}
