@@ -8,7 +8,7 @@ The targets on one 32-core VM with 12 nodes and the generator are 150,000 S3 GET
 ## Method
 
 `stripeseal bench get --size 1GiB --seed 7 --preloaded` with `--s3 --concurrency 512`, or with `--mode batch` (64 calls of 64 tiles):
-closed loop, Zipf popularity, 6 KB mean, every answer verified, real disk, no throttle. Runs last 2 to 3 s, so no shard splits by load.
+closed loop, Zipf popularity, 6 KB mean, every answer verified, real disk, no throttle. Runs last 2 to 3 s, less than a split by load needs.
 Variants alternated on an otherwise idle VM, three times each unless stated. Its speed drifts by 15% between rounds, so ranges overlap
 and variants are compared within a round. CPU time is for all nodes, for each tile.
 
@@ -39,6 +39,22 @@ it places a woken thread.
 | CPU us | 51, 44, 41 | 25, 34, 24 |
 
 Both targets are missed in this configuration. At 7,200 puts a second, the write p99 is 7.4 to 8.5 ms before and 7.7 to 7.9 ms after.
+
+With `--cache-size 1GiB` the data fits. The rows ran in this order on one cluster, for at most 1.5 s each, and the second round of the new
+version had 38 s of CPU steal. The S3 rows were not warm: the new version read 0.3 to 0.6 disk bytes for each byte served in the first of
+them, probably because the preceding batches had split shards, and a new shard's leader starts with an empty cache.
+
+| Tiles a second, unless stated | `baseline` | After |
+|---|---|---|
+| Batches of 64 | 674,000, 646,000, 578,000 | 1,015,000, 690,000, 848,000 |
+| S3 GET, 512 connections | 92,500, 82,800, 75,400 | 91,200, 66,900, 85,700 |
+| S3 GET, 2,048 connections | 98,700, 91,600, 83,400 | 135,000, 94,400, 102,500 |
+| Batches of 256 | 356,000, 613,000, 507,000 | 1,016,000, 789,000, 759,000 |
+| One Go client, single gets, p50 in ms | 0.51, 0.50, 0.62 | 0.37, 0.58, 0.54 |
+| Batches, 200 B tiles | 1,094,000, 1,115,000, 1,055,000 | 1,706,000, 1,249,000, 1,439,000 |
+| Batches, 256 KiB tiles, GB/s | 1.3, 2.9, 2.4 | 2.3, 5.5, 3.6 |
+| S3 GET, 256 KiB tiles, GB/s | 5.8, 4.9, 5.0 | 6.3, 5.0, 5.7 |
+| `stripeseal export` to a RAM-backed directory | 143,000, 141,000, 136,000 | 157,000, 137,000, 138,000 |
 
 ## What each change gains
 
@@ -77,5 +93,6 @@ Both targets are missed in this configuration. At 7,200 puts a second, the write
 
 ## Not tried
 
+- Filling the cache from a seal or a split.
 - Serving a cached read on the connection's reader, with a callback from the confirmation. It would save two goroutine handoffs.
 - One request for the keys of all shards that a node leads. It would help batches that spread over many slides.
