@@ -113,6 +113,10 @@ The disk scheduler protects reads, but a wave made 96 shards start two jobs each
 On RAM the gain is within the noise, so most of the delay is the one disk that holds all nodes' journals and chunks. Pacing also
 took bytes read for each byte served from between 3.6 and 4.8 to between 2.0 and 2.8, because the reads are spread over more time.
 
+The pacer first counted 3 s without a write as idle. At the peak share, seals were 6 s apart, so nodes without a busy replica
+ran unpaced: 1,204 MiB of compaction and 89 ms. With 10 s that was 220 MiB and 22 ms (RAM-backed, one run each). A wave
+without traffic then returns its space after 21 s instead of 13 s.
+
 The 20 ms target is still missed. Not yet explained:
 
 - The first seals after a preload took the put p99 of one second to between 16 and 183 ms. Later seals mostly take it to 15 to 35 ms.

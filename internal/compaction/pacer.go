@@ -3,8 +3,9 @@ package compaction
 import "time"
 
 const (
-	// writeIdleTime is the time without a write after which compaction is not paced.
-	writeIdleTime = 3 * time.Second
+	// writeIdleTime is the time without a write after which compaction is not paced. It spans the
+	// gaps between seals, which are all that a node without a busy replica sees of the writes.
+	writeIdleTime = 10 * time.Second
 	// maxCostFactor bounds the capacity-disk bytes that rewriting one live byte takes.
 	maxCostFactor = 2
 )
