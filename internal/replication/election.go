@@ -232,7 +232,9 @@ func (r *replica) handleVoteRequest(m *message) {
 	}
 	candidateLast := entryID{m.logTerm, m.index}
 	isBehind := candidateLast.isBehind(r.log.getLastID())
-	if isBehind || m.term < r.term || r.mayVoteFor(m.term, candidateLast) {
+	// A candidate in an earlier term must get an answer, or it never learns this replica's term.
+	isStale := m.term < r.term || m.kind == kindPreVote && m.term == r.term
+	if isBehind || isStale || r.mayVoteFor(m.term, candidateLast) {
 		r.stepRaft(m.convertToRaft(raftpb.MessageType(m.kind)))
 	}
 	if r.leaderID != 0 || r.role != raft.StateFollower {
