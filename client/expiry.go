@@ -88,52 +88,46 @@ func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult,
 	}
 	request := protocol.PurgeRequest{ID: router.NewRequestID(c.scheduler), Bucket: bucket, Prefix: prefix}
 	var result PurgeResult
-	isPurged := map[clustermap.ShardID]bool{}
-	// The purge is complete once a current map has no other shard, because a shard may split.
-	for {
+	var running []clustermap.ShardID
+	isStarted := map[clustermap.ShardID]bool{}
+	// Each round adds the children of splits, since a parent waits for them to rewrite what it has lent.
+	for interval := retryInterval; ; interval = min(2*interval, maxPurgePollInterval) {
 		clusterMap, err := c.refreshMap(ctx)
 		if err != nil {
 			return PurgeResult{}, err
 		}
-		var shards []clustermap.ShardID
 		for _, shard := range clusterMap.Shards {
-			if !isPurged[shard.ID] {
-				shards, isPurged[shard.ID] = append(shards, shard.ID), true
+			if !isStarted[shard.ID] {
+				running, isStarted[shard.ID] = append(running, shard.ID), true
 			}
 		}
-		if len(shards) == 0 {
+		if len(running) == 0 {
 			slices.Sort(result.PendingNodes)
 			return PurgeResult{PendingNodes: slices.Compact(result.PendingNodes)}, nil
 		}
-		if err := c.purgeShards(ctx, shards, request.Encode(), &result); err != nil {
+		if running, err = c.pollPurge(ctx, running, request.Encode(), &result); err != nil {
 			return PurgeResult{}, err
+		}
+		if len(running) > 0 {
+			c.sleep(ctx, interval)
 		}
 	}
 }
 
-// purgeShards polls shards until none is running, and adds their pending nodes to result.
-func (c *Client) purgeShards(ctx context.Context, shards []clustermap.ShardID, body [][]byte, result *PurgeResult) error {
-	for interval := retryInterval; ; interval = min(2*interval, maxPurgePollInterval) {
-		responses := make([]protocol.PurgeResponse, len(shards))
-		err := c.runRequests(len(shards), func(index int) error {
-			return c.callShard(ctx, shards[index], protocol.MethodPurge, body, &responses[index])
-		})
-		if err != nil {
-			return err
+// pollPurge returns the shards that are still running, and adds the pending nodes of the others to result.
+func (c *Client) pollPurge(ctx context.Context, shards []clustermap.ShardID, body [][]byte, result *PurgeResult) (running []clustermap.ShardID, err error) {
+	responses := make([]protocol.PurgeResponse, len(shards))
+	err = c.runRequests(len(shards), func(index int) error {
+		return c.callShard(ctx, shards[index], protocol.MethodPurge, body, &responses[index])
+	})
+	for index, response := range responses {
+		if response.IsRunning {
+			running = append(running, shards[index])
+			continue
 		}
-		var running []clustermap.ShardID
-		for index, response := range responses {
-			if response.IsRunning {
-				running = append(running, shards[index])
-				continue
-			}
-			for _, node := range response.PendingNodes {
-				result.PendingNodes = append(result.PendingNodes, int(node))
-			}
+		for _, node := range response.PendingNodes {
+			result.PendingNodes = append(result.PendingNodes, int(node))
 		}
-		if shards = running; len(shards) == 0 {
-			return nil
-		}
-		c.sleep(ctx, interval)
 	}
+	return running, err
 }
