@@ -37,6 +37,7 @@ type Pebble struct {
 	fileSystem    *device.IndexFS
 	engineOptions *pebble.Options
 	database      *pebble.DB
+	compactions   compactionScheduler
 
 	// lifetime ends at the first failure, which is its cause, or at Close.
 	lifetime    context.Context
@@ -71,6 +72,7 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 		snapshots: map[*pebbleSnapshot]struct{}{},
 	}
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
+	p.compactions = newCompactionScheduler(&p.isOpen)
 	p.engineOptions = p.buildEngineOptions()
 	if err := p.runUntilFailure(p.openDatabase); err != nil {
 		return nil, fmt.Errorf("open index %s: %w", p.path, err)
@@ -177,6 +179,7 @@ func (p *Pebble) recordFailure(err error) {
 func (p *Pebble) runMonitor() {
 	defer close(p.monitorDone)
 	for p.lifetime.Err() == nil {
+		p.compactions.startWaiting()
 		metrics := p.database.Metrics()
 		p.isOverloaded.Store(metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
 			metrics.Levels[0].Sublevels >= overloadSublevelCount)

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Runs many throttled node processes on one Linux machine. See docs/scale.md.
 #
-# Usage: many-nodes.sh BINARY NODE_COUNT PHASE...
+# Usage: many-nodes.sh BINARY CLUSTER_SIZE PHASE...
 # Phases: idle, peak, faults, turnover, listing, outage, growth.
 # BASE_PORT, SHARD_COUNT, MODE, RATE, DURATION and SIZE override defaults.
 set -euo pipefail
-binary=$1 node_count=$2
+binary=$1 cluster_size=$2
 shift 2
 directory=$(mktemp -d)
 trap '"$binary" cluster down --dir "$directory" >/dev/null; rm -rf "$directory"' EXIT
@@ -36,7 +36,7 @@ run_peak() {
 # Kills three pairs of adjacent nodes, which share shards, and restarts each pair after 4 s.
 kill_pairs() {
   sleep 8
-  for first in 1 $((node_count / 3)) $((2 * node_count / 3)); do
+  for first in 1 $((cluster_size / 3)) $((2 * cluster_size / 3)); do
     list_pids | sed -n "$((first + 1)),$((first + 2))p" | xargs kill -KILL
     sleep 4
     for index in "$first" $((first + 1)); do "$binary" cluster start-node --dir "$directory" "$index" >/dev/null; done
@@ -66,7 +66,7 @@ run_growth() {
   run_bench peak --rate "${RATE:-5000}" --duration "${DURATION:-50s}" --size 512MiB --slide-tiles 2000 --verify all >"$directory/report" &
   sleep 5
   report_growth "before"
-  "$binary" cluster add-node --dir "$directory" --count $((9 * node_count)) >/dev/null
+  "$binary" cluster add-node --dir "$directory" --count $((9 * cluster_size)) >/dev/null
   report_growth "added"
   wait_until '.health == "ok" and ([.nodes[].leader_count] | max - min <= 1)'
   report_growth "balanced"
@@ -93,7 +93,7 @@ run_outage() {
   run_listing --preloaded
 }
 
-"$binary" cluster up --dir "$directory" --detach --throttle --nodes "$node_count" --base-port "${BASE_PORT:-20000}" \
-  --shards "${SHARD_COUNT:-$((8 * node_count))}" --chunk-size 128KiB --cache-size 16MiB --journal-size 128MiB >/dev/null
-echo "$node_count nodes serve after $SECONDS s"
+"$binary" cluster up --dir "$directory" --detach --throttle --nodes "$cluster_size" --base-port "${BASE_PORT:-20000}" \
+  --shards "${SHARD_COUNT:-$((8 * cluster_size))}" --chunk-size 128KiB --cache-size 16MiB --journal-size 128MiB >/dev/null
+echo "$cluster_size nodes serve after $SECONDS s"
 for phase; do "run_$phase"; done

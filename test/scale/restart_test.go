@@ -115,13 +115,13 @@ func retryUntil(deadline time.Time, call func() error) (err error) {
 	return err
 }
 
-// crashUnderLoad kills all nodes while they seal, once a journal has reached 75% of its capacity
-// (where it refuses client writes), or after two minutes. It returns the share that this journal had reached.
+// crashUnderLoad kills the first three nodes while they seal, once a journal has reached 75% of its capacity
+// (where it refuses client writes), or after a minute. It returns the share that this journal had reached.
 func crashUnderLoad(b *testing.B, cluster *localcluster.Cluster) (journalShare float64) {
 	load := exec.Command(cluster.Options.Executable, "bench", "put", "--dir", cluster.Options.Directory,
-		"--mode", "batch", "--scanners", "200", "--duration", "1h")
+		"--mode", "batch", "--scanners", "200", "--concurrency", "16", "--duration", "1h")
 	requireNoError(b, load.Start())
-	for deadline := time.Now().Add(2 * time.Minute); journalShare < 0.75 && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); journalShare < 0.75 && time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
 		for _, member := range cluster.Nodes {
 			paths, err := filepath.Glob(filepath.Join(node.GetStateDirectory(member.Directory), "journal-*"))
 			requireNoError(b, err)
@@ -134,7 +134,7 @@ func crashUnderLoad(b *testing.B, cluster *localcluster.Cluster) (journalShare f
 			journalShare = max(journalShare, float64(size)/float64(*journalSize))
 		}
 	}
-	requireNoError(b, runOnAll(len(cluster.Nodes), cluster.KillNode), load.Process.Kill())
+	requireNoError(b, runOnAll(3, cluster.KillNode), load.Process.Kill())
 	_ = load.Wait() // It reports the signal.
 	return journalShare
 }
@@ -147,8 +147,9 @@ func readMemory(b *testing.B, pid int, field string) float64 {
 	return kibibytes / 1024
 }
 
-// BenchmarkRestart kills all 5 nodes of a cluster, each with the filled index, and times their start
-// from a cold page cache until every shard has served a read and a write. Run it with -benchtime 1x.
+// BenchmarkRestart runs 5 nodes, each with the filled index. It times a start from a cold page cache
+// until every shard has served a read and a write: that of one node that every quorum needs, and
+// then that of all nodes. Run it with -benchtime 1x.
 func BenchmarkRestart(b *testing.B) {
 	if *fillDirectory == "" {
 		b.Skip("-fill.dir is not set")
@@ -156,7 +157,8 @@ func BenchmarkRestart(b *testing.B) {
 	ctx := context.Background()
 	// Large chunks make the shards stage more, and a small capacity disk soon refuses their seals.
 	cluster := clustertest.Start(b, localcluster.Options{
-		BasePort: *basePort, ShardCount: shardCount, ChunkSize: 4 << 20, CapacitySize: 512 << 20, JournalSize: *journalSize, IsThrottled: true,
+		BasePort: *basePort, ShardCount: shardCount, ChunkSize: 4 << 20, CapacitySize: 512 << 20, JournalSize: *journalSize, IsThrottled: true, IsProfiled: true,
+		CacheSize: int64(node.GetDefaultConfig().CacheSize),
 	})
 	store, err := client.Dial(ctx, cluster.GetClientConfig())
 	requireNoError(b, err)
@@ -165,8 +167,8 @@ func BenchmarkRestart(b *testing.B) {
 	for _, member := range cluster.Nodes {
 		installIndex(b, node.GetStateDirectory(member.Directory))
 	}
-	startNodes := func() error {
-		return runOnAll(len(cluster.Nodes), func(index int) error {
+	startNodes := func(count int) error {
+		return runOnAll(count, func(index int) error {
 			loaded, err := localcluster.Load(cluster.Options.Directory)
 			if err != nil {
 				return err
@@ -176,7 +178,7 @@ func BenchmarkRestart(b *testing.B) {
 		})
 	}
 	data, err := dataset.New(dataset.Options{Seed: 7, Layout: dataset.LayoutDeepZoom, SlideTileCount: 30_000})
-	requireNoError(b, err, startNodes())
+	requireNoError(b, err, startNodes(len(cluster.Nodes)))
 	getProbeKey := func(slide int) string { return fmt.Sprintf("probe-%d/tile", slide) }
 	requireNoError(b, runOnAll(probeCount, func(slide int) error {
 		return retryUntil(time.Now().Add(time.Minute), func() error {
@@ -185,23 +187,30 @@ func BenchmarkRestart(b *testing.B) {
 		})
 	}))
 	b.ReportMetric(100*crashUnderLoad(b, cluster), "journal-%")
-	requireNoError(b, filepath.WalkDir(cluster.Options.Directory, evictFile))
-
-	startedAt := time.Now()
-	requireNoError(b, startNodes(), runOnAll(probeCount, func(slide int) error {
-		return retryUntil(startedAt.Add(time.Minute), func() error {
-			content, _, err := store.Get(ctx, filledBucket, getProbeKey(slide))
-			if err == nil && !bytes.Equal(content, data.GetContent(slide, 0, 0)) {
-				b.Errorf("tile %s has wrong content", getProbeKey(slide))
-			}
-			if err == nil {
-				// Staging may be full, and an empty tile needs none.
-				_, err = store.Put(ctx, filledBucket, client.Tile{Key: getProbeKey(slide) + "-empty"})
-			}
-			return err
-		})
-	}))
-	b.ReportMetric(time.Since(startedAt).Seconds(), "restart-s")
+	measureRestart := func(nodeCount int) float64 {
+		for _, member := range cluster.Nodes[:nodeCount] {
+			requireNoError(b, filepath.WalkDir(member.Directory, evictFile))
+		}
+		b.Logf("starting %d nodes", nodeCount)
+		startedAt := time.Now()
+		requireNoError(b, startNodes(nodeCount), runOnAll(probeCount, func(slide int) error {
+			return retryUntil(startedAt.Add(time.Minute), func() error {
+				content, _, err := store.Get(ctx, filledBucket, getProbeKey(slide))
+				if err == nil && !bytes.Equal(content, data.GetContent(slide, 0, 0)) {
+					b.Errorf("tile %s has wrong content", getProbeKey(slide))
+				}
+				if err == nil {
+					// Staging may be full, and an empty tile needs none.
+					_, err = store.Put(ctx, filledBucket, client.Tile{Key: getProbeKey(slide) + "-empty"})
+				}
+				return err
+			})
+		}))
+		return time.Since(startedAt).Seconds()
+	}
+	b.ReportMetric(measureRestart(1), "one-node-s")
+	requireNoError(b, runOnAll(len(cluster.Nodes), cluster.KillNode))
+	b.ReportMetric(measureRestart(len(cluster.Nodes)), "all-nodes-s")
 
 	// The filled tiles have no chunks, so only their index entries can be read.
 	for range 1000 {
