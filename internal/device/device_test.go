@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -111,15 +110,6 @@ func TestVolatileWritesReachFileAtSync(t *testing.T) {
 	requireNoError(t, file.WriteAt(fillBlocks(2, 1), 0, CauseSeal), file.Sync(), file.WriteAt(fillBlocks(1, 2), 0, CauseSeal), file.Close())
 	if values := readFirstBytes(t, openTestDirectory(t, path, Options{})); !bytes.Equal(values, []byte{1, 1}) {
 		t.Fatalf("blocks are %v, expected only the synced write", values)
-	}
-}
-
-func TestRemoveAllExceptKeepsNamedFiles(t *testing.T) {
-	directory := openTestDirectory(t, t.TempDir(), Options{})
-	requireNoError(t, os.MkdirAll(filepath.Join(directory.GetPath(), "index", "nested"), 0o700),
-		directory.WriteFile("kept", nil), directory.WriteFile("other", nil), directory.RemoveAllExcept("kept"))
-	if entries, _ := os.ReadDir(directory.GetPath()); len(entries) != 1 || entries[0].Name() != "kept" {
-		t.Fatalf("entries are %v, expected only kept", entries)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 
@@ -63,23 +62,6 @@ func makeDirectory(path string) error {
 
 // GetPath returns the argument of OpenDirectory.
 func (d *Directory) GetPath() string { return d.files.path }
-
-// RemoveAllExcept durably removes every file and subdirectory that keptNames does not list.
-func (d *Directory) RemoveAllExcept(keptNames ...string) error {
-	entries, err := os.ReadDir(d.files.path)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		if !slices.Contains(keptNames, entry.Name()) {
-			d.files.dropWriteCache(entry.Name())
-			if err := os.RemoveAll(filepath.Join(d.files.path, entry.Name())); err != nil {
-				return err
-			}
-		}
-	}
-	return syncDirectory(d.files.path)
-}
 
 // markNoSpace makes the errors of a full file system match ErrNoSpace.
 func markNoSpace(err error) error {

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
 )
 
 // ErrChecksum reports that the content of a file from WriteFile is damaged.
@@ -21,8 +22,6 @@ const (
 	smallFileVersion    = 1
 	smallFileHeaderSize = 5
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // backend stores the files of a disk.
 type backend interface {
@@ -111,7 +110,7 @@ func decodeSmallFile(stored []byte) ([]byte, error) {
 		return nil, ErrChecksum
 	}
 	end := smallFileHeaderSize + int(binary.LittleEndian.Uint32(stored[1:]))
-	if end+crc32.Size > len(stored) || crc32.Checksum(stored[:end], castagnoli) != binary.LittleEndian.Uint32(stored[end:]) {
+	if end+crc32.Size > len(stored) || wire.Checksum(stored[:end]) != binary.LittleEndian.Uint32(stored[end:]) {
 		return nil, ErrChecksum
 	}
 	if stored[0] != smallFileVersion {
@@ -127,7 +126,7 @@ func (d *meteredDisk) WriteFile(name string, content []byte) error {
 	blocks[0] = smallFileVersion
 	binary.LittleEndian.PutUint32(blocks[1:], uint32(len(content)))
 	copy(blocks[smallFileHeaderSize:], content)
-	binary.LittleEndian.PutUint32(blocks[end:], crc32.Checksum(blocks[:end], castagnoli))
+	binary.LittleEndian.PutUint32(blocks[end:], wire.Checksum(blocks[:end]))
 	io := request{operation: OperationWrite, name: name, length: int64(len(blocks)), cause: CauseMetadata}
 	return d.admit(d.scheduler, io, func() error { return d.backend.replace(name, blocks) })
 }

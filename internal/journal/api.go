@@ -42,9 +42,6 @@ var (
 	ErrCorrupt = errors.New("journal is corrupt")
 )
 
-// MaxRecordSize is the limit of a record's log bytes and payloads together.
-const MaxRecordSize = 12 << 20
-
 // Sequence numbers the records from 1, without gaps, across restarts.
 type Sequence uint64
 
