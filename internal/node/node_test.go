@@ -131,19 +131,19 @@ func TestOldAndCorruptSSDsAreWiped(t *testing.T) {
 	runSimulation(t, 1, 6, func(c *simcluster.Cluster) {
 		connected, tiles := c.Initialize(), buildTiles("slide", 100)
 		putTiles(c, connected, tiles)
-		victim := c.Machines[1]
-		victim.Kill()
-		oldSSD, oldStore := victim.SSD.Clone(), victim.Store.Clone()
-		victim.SSD.CorruptBytes("identity", 10, 1)
-		victim.Start()
-		if c.WaitUntilHealthy(); !errors.Is(victim.Failure, device.ErrChecksum) {
-			t.Errorf("the failure of a corrupt SSD is %v", victim.Failure)
+		target := c.Machines[1]
+		target.Kill()
+		oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
+		target.SSD.CorruptBytes("identity", 10, 1)
+		target.Start()
+		if c.WaitUntilHealthy(); !errors.Is(target.Failure, device.ErrChecksum) {
+			t.Errorf("the failure of a corrupt SSD is %v", target.Failure)
 		}
-		victim.Kill()
-		victim.SSD, victim.Store = oldSSD, oldStore
-		victim.Start()
-		if c.WaitUntilHealthy(); !errors.Is(victim.Failure, replication.ErrRolledBack) || victim.Node.Identity.NodeID != 2 {
-			t.Errorf("the failure of an old SSD is %v, and its node has ID %d", victim.Failure, victim.Node.Identity.NodeID)
+		target.Kill()
+		target.SSD, target.Store = oldSSD, oldStore
+		target.Start()
+		if c.WaitUntilHealthy(); !errors.Is(target.Failure, replication.ErrRolledBack) || target.Node.Identity.NodeID != 2 {
+			t.Errorf("the failure of an old SSD is %v, and its node has ID %d", target.Failure, target.Node.Identity.NodeID)
 		}
 		verifyTiles(c, connected, tiles)
 	})

@@ -165,15 +165,15 @@ func (c *crashCase) crashAtStep(t *testing.T, number int, isPowerLost bool) {
 		if stepCount != number {
 			r.Fatalf("the replay has %d steps, expected at least %d", stepCount, number)
 		}
-		victims := r.chooseMachines(2)
+		targets := r.chooseMachines(2)
 		if isPowerLost {
 			r.killAll()
-		} else if victims[1] != step.Machine {
-			victims[0] = step.Machine
+		} else if targets[1] != step.Machine {
+			targets[0] = step.Machine
 		}
-		r.logEvent("destroy %v before a step of kind %d and method %d on %s", listAddresses(victims), step.Kind, step.Method, step.Machine.Address)
+		r.logEvent("destroy %v before a step of kind %d and method %d on %s", listAddresses(targets), step.Kind, step.Method, step.Machine.Address)
 		for _, machine := range r.Machines {
-			if machine.Process.Resume(); machine == victims[0] || machine == victims[1] {
+			if machine.Process.Resume(); machine == targets[0] || machine == targets[1] {
 				machine.Destroy()
 			} else {
 				startIfStopped(machine)

@@ -57,12 +57,12 @@ func (r *trial) verifyCluster() {
 		r.verifyPurge()
 	}
 
-	victims := r.destroyTwoMachines()
+	targets := r.destroyTwoMachines()
 	r.Sleep(failoverTime)
 	r.readAll()
 	r.Require(r.observer.putTiles(background, r.newTile("last", 100)))
 	r.Require(r.observer.deletePrefix(background, ""))
-	startIfStopped(victims...)
+	startIfStopped(targets...)
 	r.readAll()
 	r.checkHistory()
 	r.waitUntil(func() error { return r.findStorageProblem(0) })
@@ -109,12 +109,12 @@ func findPattern(block []byte, patterns map[contentStart]history.Value) (history
 }
 
 func (r *trial) destroyTwoMachines() []*simcluster.Machine {
-	victims := slices.DeleteFunc(r.chooseMachines(len(r.Machines)), func(machine *simcluster.Machine) bool { return !machine.IsRunning() })[:2]
-	r.logEvent("destroy %v", listAddresses(victims))
-	for _, victim := range victims {
-		victim.Destroy()
+	targets := slices.DeleteFunc(r.chooseMachines(len(r.Machines)), func(machine *simcluster.Machine) bool { return !machine.IsRunning() })[:2]
+	r.logEvent("destroy %v", listAddresses(targets))
+	for _, target := range targets {
+		target.Destroy()
 	}
-	return victims
+	return targets
 }
 
 // findStorageProblem compares the status with the clients' view and with the contents of the disks.

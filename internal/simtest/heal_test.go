@@ -1,0 +1,120 @@
+package simtest
+
+import (
+	"slices"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+// healAll ends all faults and waits for health ok. Some stopped machines stay down, so that their
+// data is rebuilt and they return with old state in a later round.
+func (n *round) healAll() {
+	n.isOver = true
+	n.logEvent("heal everything")
+	n.Network.Heal()
+	n.Network.SetFaults(simnet.Faults{})
+	for _, sender := range n.callers {
+		sender.process.Resume()
+	}
+	for _, machine := range n.Machines {
+		n.Network.SetExtraLatency(machine.Address, 0)
+		machine.Process.Resume()
+		for _, disk := range machine.GetDisks() {
+			disk.ClearFaults()
+			disk.SetCapacity(0)
+		}
+	}
+	// An operation that a fault has already failed may still stop its node.
+	n.Sleep(10 * time.Millisecond)
+	n.restartMachines()
+	n.WaitForStatus("health ok", 2*time.Minute, func(current *status.Status) bool {
+		return !n.restartFailedDisks() && current.Health == status.HealthOK
+	})
+	if slices.ContainsFunc(n.Machines, func(machine *simcluster.Machine) bool { return n.getState(machine).hasLatentDamage }) {
+		n.waitForScrub()
+		n.WaitUntilHealthy()
+	}
+	for _, machine := range n.Machines {
+		state := n.getState(machine)
+		state.hasLostData, state.hasLatentDamage = false, false
+	}
+	n.logEvent("health is ok")
+	n.destroyDrainedMachines()
+	// A later overwrite would hide a loss.
+	if n.drawBool(0.5) {
+		n.readAll()
+	}
+}
+
+// destroyDrainedMachines does not count as a loss.
+func (n *round) destroyDrainedMachines() {
+	for _, member := range n.GetStatus().Nodes {
+		if machine := n.Machines[slices.Index(n.GetAddresses(), member.Address)]; member.IsDrained && machine.IsRunning() {
+			n.logEvent("destroy the drained %s", machine.Address)
+			machine.Destroy()
+			machine.Start()
+		}
+	}
+}
+
+// restartFailedDisks restarts each node with a capacity disk that is out of service, as an operator
+// does after repairing it. It reports whether there was one, or may be one on a node that is starting.
+func (n *round) restartFailedDisks() (isFound bool) {
+	isFailed := func(disk chunkstore.DiskStatus) bool { return disk.State == chunkstore.DiskFailed }
+	for _, machine := range n.Machines {
+		if machine.IsRunning() && machine.Node != nil && slices.ContainsFunc(machine.Node.Chunks.GetStatus().Disks, isFailed) {
+			n.logEvent("restart %s with its repaired disk", machine.Address)
+			machine.Kill()
+			machine.Start()
+		}
+		isFound = isFound || machine.IsRunning() && machine.Node == nil
+	}
+	return isFound
+}
+
+// restartMachines also restarts the running machines that must read their damaged disks again.
+func (n *round) restartMachines() {
+	downCount := 0
+	for _, machine := range n.chooseMachines(len(n.Machines)) {
+		state := n.getState(machine)
+		if machine.IsRunning() && state.hasLatentDamage {
+			n.logEvent("restart %s", machine.Address)
+			machine.Kill()
+			machine.Start()
+		}
+		if machine.IsRunning() {
+			continue
+		}
+		// A machine that stays down counts as one of the tolerated losses.
+		lostCount := downCount
+		for _, other := range n.Machines {
+			if other != machine && n.getState(other).hasLostData {
+				lostCount++
+			}
+		}
+		if lostCount < maxLostMachineCount && !state.hasLatentDamage && n.drawBool(0.6) &&
+			n.countUndrained((*simcluster.Machine).IsRunning) >= clustermap.VoterCount {
+			n.logEvent("%s stays down", machine.Address)
+			downCount++
+		} else {
+			machine.Start()
+		}
+	}
+}
+
+// waitForScrub returns once every chunk that a damaged machine held has been verified.
+func (n *round) waitForScrub() {
+	const scrubBytesPerSecond = 1 << 20
+	var storedBytes int64
+	for _, machine := range n.Machines {
+		for _, disk := range machine.CapacityDisks {
+			storedBytes = max(storedBytes, disk.GetAllocatedSize())
+		}
+	}
+	n.Sleep(scrubPeriod + 2*time.Duration(storedBytes)*time.Second/scrubBytesPerSecond)
+}
