@@ -84,7 +84,7 @@ func TestPlaintextOffLoopbackNeedsTheTestSetting(t *testing.T) {
 		t.Fatalf("errors on loopback: %v, %v", err, local.Validate())
 	}
 	for key, expose := range map[string]func(*FileConfig){
-		"address":        func(config *FileConfig) { config.Address = "node1:7400" },
+		"address":        func(config *FileConfig) { config.Address = "store.example:7400" },
 		"listen_address": func(config *FileConfig) { config.ListenAddress = ":7400" },
 		"s3_address":     func(config *FileConfig) { config.S3Address = "0.0.0.0:7401" },
 		"pprof_address":  func(config *FileConfig) { config.PprofAddress = "10.0.0.1:7402" },
