@@ -1,6 +1,6 @@
 # The fault harness and its checker
 
-The list of promises and the checker were written from the requirements and the user documents,
+The list of promises and the checker were written from the product's goals and its manual,
 before reading the implementation. Results are in docs/guarantees.md.
 
 ## Modelling an unknown outcome
@@ -62,3 +62,6 @@ after the nodes have returned unaided and served from them.
   request delayed on the way. The harness keeps the plain `close` as its default.
 - **A wrong test.** The reclaim test first required half of the space back on 5 nodes. At 3+2 the budget
   does not cover a 70% wave, as the bound says, so it runs with the same limits on 12 nodes.
+  By calculation, 3+2 leaves 1.9 - 1.68 = 0.22 for each logical byte and the wave costs 0.3 x 1.68 = 0.50,
+  which frees about 30% of the space; segments are reclaimed on debt only from 89% dead. The move left
+  3+2 without this test, so a second one runs the same wave on 5 nodes and requires 20%.

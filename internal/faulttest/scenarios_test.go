@@ -50,19 +50,31 @@ func shortenReclaimTime(options *localcluster.Options) { options.ReclaimTime = 3
 
 // The reclaim bound covers a wave of 70% from 8+2 stripes up, which need 12 nodes.
 func TestDeletedTilesStayDeletedAfterCompactionAndRestart(t *testing.T) {
+	runReclaimScenario(t, 12, 50)
+}
+
+// At 3+2, sealing leaves a budget of 0.22 for each logical byte, and compacting a wave of 70% costs
+// 0.50. The budget therefore frees about 30% of the space.
+func TestNarrowStripesAreCompactedAsFarAsTheBudgetAllows(t *testing.T) {
+	runReclaimScenario(t, 5, 20)
+}
+
+// runReclaimScenario deletes 70% of the tiles at random, and waits until freedPercent of the used
+// capacity is free, both before and after a restart of all nodes.
+func runReclaimScenario(t *testing.T, nodeCount int, freedPercent int64) {
 	runScenario(t, func(options *localcluster.Options) {
 		shortenReclaimTime(options)
-		options.NodeCount = 12
+		options.NodeCount = nodeCount
 	}, func(s *scenario) {
 		keys := s.putSlides("slide", 20)
 		fullBytes := getUsedCapacityBytes(s.getStatus(t.Context()))
 		s.deleteKeys(s.caller.sampleKeys(keys, 0.7))
 		isReclaimed := func(current *status.Status) bool {
-			return isHealthy(current) && current.CapacityBytesWritten["compaction"] > 0 && getUsedCapacityBytes(current) < fullBytes/2
+			return isHealthy(current) && current.CapacityBytesWritten["compaction"] > 0 && getUsedCapacityBytes(current) < fullBytes*(100-freedPercent)/100
 		}
-		s.waitUntil("half of the space free", isReclaimed)
+		s.waitUntil("the space to be freed", isReclaimed)
 		s.restartNodes(s.chooseNodes(len(s.cluster.Nodes)), 0)
-		s.waitUntil("half of the space free after the restart", isReclaimed)
+		s.waitUntil("the space to be free after the restart", isReclaimed)
 	})
 }
 
