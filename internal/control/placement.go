@@ -210,7 +210,11 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 		record := current.shardRecords[id]
 		placement := record.Nodes
 		if report, isReported := reports[record.ID]; isReported {
-			placement = stepPlacement(&current.Map, placement, nodes.findTarget(ringIndexes[home], placement), report, incomingCounts)
+			target := spreadLeader(nodes.findTarget(ringIndexes[home], placement), home, record.ID)
+			placement = stepPlacement(&current.Map, placement, target, report, incomingCounts)
+			if len(target) > 0 && !slices.Contains(placement, target[0]) && countCommon(placement, record.Nodes) == len(placement) {
+				placement = record.Nodes // The leader stays until its successor has a replica.
+			}
 		}
 		if home != record.Home || !slices.Equal(placement, record.Nodes) {
 			record.Home, record.Nodes = home, placement
@@ -218,6 +222,16 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 		}
 	}
 	return changes
+}
+
+// spreadLeader rotates the target of a shard whose home is not usable. Otherwise the next node on
+// the ring would lead all the shards of its lost neighbors.
+func spreadLeader(target []clustermap.NodeID, home clustermap.NodeID, id clustermap.ShardID) []clustermap.NodeID {
+	if len(target) == 0 || target[0] == home {
+		return target
+	}
+	first := int(id) % len(target)
+	return slices.Concat(target[first:], target[:first])
 }
 
 // stepPlacement replaces failed nodes at once, and one other node only while the group is healthy

@@ -145,6 +145,9 @@ func TestLostNodeIsReplacedAndGetsItsReplicasBack(t *testing.T) {
 	if _, replicaCount := countReplicas(lost, 3); replicaCount != 0 || slices.Contains(lost.Control.Nodes, 3) || movedCount != 41 {
 		t.Errorf("the lost node has %d replicas after %d moves, expected 0 after 41; control is %v", replicaCount, movedCount, lost.Control.Nodes)
 	}
+	if leaderCount, _ := countReplicas(lost, 4); leaderCount > 10 {
+		t.Errorf("the lost node's successor leads %d shards, expected at most 10", leaderCount)
+	}
 	returned := setNodeState(t, lost, 3, clustermap.NodeUp)
 	if changes := planPlacement(returned, reportSettled(returned)); len(changes.Shards) != maxIncomingReplicas {
 		t.Errorf("the first step moves %d replicas, expected %d", len(changes.Shards), maxIncomingReplicas)
