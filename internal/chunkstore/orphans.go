@@ -176,6 +176,8 @@ func (o *orphanSweeper) resolveBatch(shard clustermap.ShardID, ids []ChunkID) bo
 		if o.store.freeChunks(selectIDs(ids, orphans), false) != nil {
 			return false
 		}
+		// A shard that has borrowed the segment may not know yet that a repair replaced the chunk.
+		o.store.changeEpoch()
 		config.Logger.Info("freed orphan chunks", "shard", shard, "count", len(orphans))
 	}
 	o.enqueue(selectIDs(ids, undecided)...)

@@ -78,17 +78,16 @@ func (l *leader) refreshFromOwner(owner clustermap.ShardID, records []segmentRec
 	if reader.Err() != nil || len(layouts) != len(records) {
 		return fmt.Errorf("layouts from shard %d: %w", owner, wire.ErrMalformed)
 	}
+	// Reads may depend on a later layout, so one failure does not end the loop.
+	failures := make([]error, len(layouts))
 	for index, layout := range layouts {
 		if !slices.Equal(layout.Chunks, records[index].layout.Chunks) {
-			err = l.commitWithRetry(&replaceChunksOperation{layout: layout}, nil)
+			failures[index] = l.commitWithRetry(&replaceChunksOperation{layout: layout}, nil)
 		} else if l.isWiderThanCluster(layout) {
-			err = l.narrowSegment(records[index], device.CauseRepair)
-		}
-		if err != nil {
-			return err
+			failures[index] = l.narrowSegment(records[index], device.CauseRepair)
 		}
 	}
-	return nil
+	return getFirstError(failures)
 }
 
 // layoutQuery is the request of methodGetLayouts.
