@@ -43,7 +43,7 @@ A seed reproduces only on the code that it was found on: any change shifts the r
 | 6 | 4170 | An old copy of a capacity disk passed the spot check, and a chunk's tail in clean units survived a purge. | In a sparse file, any data in a clean unit causes a rebuild. A block device still has only the header check. |
 | 7 | 7906 | A slow founder of a split's child got an empty replica from a snapshot whose sender was then lost. It counted as a voter but could not vote, so two losses left the group without a leader for good. | Founding replaces a replica that has no Raft state. Only the random seeds test this. |
 | 8 | 10560 | Two restarted voters dropped the pre-votes of the only voter with the longest log, which was one term behind them. The shard never elected a leader. | Such a pre-vote is answered. Only the random seeds test this. |
-| 9 | 10201 | A shard split during a purge. The parent waited for the child to rewrite a lent segment, and the client asked the child only after the parent had finished. | The client adds new shards at each poll. Only the random seeds test this. |
+| 9 | 10201, 11376, 11497, 12082, 15513, 16931 | A shard split during a purge. The parent waited for the child to rewrite a lent segment, and the client asked the child only after the parent had finished. | The client adds new shards at each poll. `TestPurgeIncludesTheChildOfAConcurrentSplit` hangs without that. |
 
 ### Fencing a prefix delete
 

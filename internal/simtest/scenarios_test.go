@@ -325,6 +325,19 @@ func TestPurgeReachesFormerReplicas(t *testing.T) {
 	})
 }
 
+func TestPurgeIncludesTheChildOfAConcurrentSplit(t *testing.T) {
+	runScenario(t, simcluster.Options{Configure: func(config *node.Config) { config.SplitTileCount = 100 }}, func(r *trial) {
+		r.putSlide("slide", 100)
+		r.waitForEvent("finished a job: seal")
+		r.putSlide("tail", 4)
+		// The first split job reserves the child, which is not yet in the client's map.
+		if _, isFound := r.waitForStep(convergenceTimeout, func(simcluster.Step) bool { return r.coverage["finished a job: split"] > 0 }); !isFound {
+			r.Fatalf("no split has started within %v", convergenceTimeout)
+		}
+		r.verifyPurge()
+	})
+}
+
 func TestDelayedPutDoesNotSurviveAPrefixDelete(t *testing.T) {
 	runScenario(t, simcluster.Options{}, func(r *trial) {
 		sender := r.newCaller("sender:1")
