@@ -12,7 +12,7 @@ goroutine, default options. One run each, on a shared machine. The times include
 | 5 million | 4.9 µs | 2.5 µs | 5.2 µs | 122 B | 41 B | 8 ms |
 
 A third of `Find` is the probe of the Bloom filters. The settings below are reasoned; they have not been
-compared one by one, nor run at 333 million entries.
+compared one by one. `restart.md` has the runs at 333 million entries.
 
 - The memtable grows from 256 KiB to 64 MiB only as it fills. A put and its seal usually meet in it, so one
   entry is flushed.

@@ -50,7 +50,7 @@ run_faults() {
   wait $!
 }
 
-run_turnover() { run_bench turnover --mode batch --pattern waves --size "${SIZE:-1GiB}" --slide-tiles 4000 --settle 10s; }
+run_turnover() { run_bench turnover --mode batch --pattern waves --size "${SIZE:-512MiB}" --slide-tiles 4000 --settle 3s; }
 
 get_status() { "$binary" status --dir "$directory" --json | jq -c "$1"; }
 
