@@ -1,0 +1,155 @@
+// Package compatibility checks that the data of each released format version still opens.
+package compatibility
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/localcluster"
+	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/status"
+)
+
+var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new .tar.gz file")
+
+const (
+	bucket    = "slides"
+	tileCount = 900
+	// basePort is part of the stored cluster map. It is below the ports that other tests choose.
+	basePort = 9100
+)
+
+// getTile returns version 0 or 1 of a tile. Archives depend on it, so it must not change.
+func getTile(index, version int) client.Tile {
+	key := fmt.Sprintf("slide-%d_files/12/%d_%d.jpeg", index/300, index%300/20, index%20)
+	return client.Tile{
+		Key:        key,
+		Data:       bytes.Repeat(fmt.Appendf(nil, "%s version %d;", key, version), index*7%250),
+		Attributes: client.Attributes{ContentType: "image/jpeg", Metadata: map[string]string{"index": fmt.Sprint(index)}},
+	}
+}
+
+func isDeleted(index int) bool { return index%11 == 0 }
+
+func getVersion(index int) int {
+	if index%13 == 0 {
+		return 1
+	}
+	return 0
+}
+
+func require(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func dial(t *testing.T, cluster *localcluster.Cluster) *client.Client {
+	t.Helper()
+	connected, err := client.Dial(t.Context(), cluster.GetClientConfig())
+	require(t, err)
+	t.Cleanup(func() { connected.Close() })
+	return connected
+}
+
+func runTar(t *testing.T, arguments ...string) {
+	t.Helper()
+	if output, err := exec.Command("tar", arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("tar %v: %v\n%s", arguments, err, output)
+	}
+}
+
+// TestWriteArchive stores sealed, staged, overwritten and deleted tiles. The purge flushes the
+// index, and the later changes are only in the journal.
+func TestWriteArchive(t *testing.T) {
+	if *newArchive == "" {
+		t.Skip("needs -write-archive")
+	}
+	cluster := clustertest.Start(t, localcluster.Options{BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 16 << 20})
+	connected, ctx := dial(t, cluster), t.Context()
+	require(t, connected.CreateBucket(ctx, bucket))
+	tiles := make([]client.Tile, tileCount)
+	for index := range tiles {
+		tiles[index] = getTile(index, 0)
+	}
+	for _, result := range append(connected.Upload(ctx, bucket, tiles[:300]), connected.PutBatch(ctx, bucket, tiles[300:])...) {
+		require(t, result.Err)
+	}
+	for index := range tiles {
+		if getVersion(index) == 1 {
+			_, err := connected.Put(ctx, bucket, getTile(index, 1))
+			require(t, err)
+		}
+		if isDeleted(index) {
+			require(t, connected.Delete(ctx, bucket, tiles[index].Key))
+		}
+		if index == tileCount/2 {
+			_, err := connected.Purge(ctx, bucket, "slide-0")
+			require(t, err)
+		}
+	}
+	verifyTiles(t, connected)
+	require(t, cluster.Down())
+	runTar(t, "-czf", *newArchive, "--sparse", "--exclude=logs/*", "--exclude=run/*", "-C", cluster.Options.Directory, ".")
+}
+
+func verifyTiles(t *testing.T, connected *client.Client) {
+	t.Helper()
+	liveCount := 0
+	for index := range tileCount {
+		expected := getTile(index, getVersion(index))
+		data, info, err := connected.Get(t.Context(), bucket, expected.Key)
+		if isDeleted(index) {
+			if !errors.Is(err, client.ErrNotFound) {
+				t.Fatalf("deleted tile %d: got error %v, expected ErrNotFound", index, err)
+			}
+			continue
+		}
+		liveCount++
+		if err != nil || !bytes.Equal(data, expected.Data) || info.Attributes.ContentType != "image/jpeg" || info.Attributes.Metadata["index"] != fmt.Sprint(index) {
+			t.Fatalf("tile %d: got %d bytes, attributes %+v and error %v", index, len(data), info.Attributes, err)
+		}
+	}
+	page, err := connected.List(t.Context(), bucket, client.ListOptions{})
+	if require(t, err); len(page.Tiles) != liveCount {
+		t.Fatalf("listing has %d tiles, expected %d", len(page.Tiles), liveCount)
+	}
+}
+
+func TestReleasedFormatsOpen(t *testing.T) {
+	archives, err := filepath.Glob("testdata/*.tar.gz")
+	if require(t, err); len(archives) == 0 {
+		t.Fatal("testdata has no archive")
+	}
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			directory := t.TempDir()
+			runTar(t, "-xzf", archive, "--no-same-owner", "-C", directory)
+			cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: directory, Executable: clustertest.GetExecutable(t)})
+			require(t, err)
+			defer func() { require(t, cluster.Down()) }()
+			if current := clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute); current.SegmentCount == 0 || current.StagedBytes == 0 || current.CapacityBytesWritten["repair"] > 0 {
+				t.Fatalf("cluster has %d segments, %d staged bytes and %d bytes of repair", current.SegmentCount, current.StagedBytes, current.CapacityBytesWritten["repair"])
+			}
+			for index, node := range cluster.Nodes {
+				log, err := os.ReadFile(node.LogFile)
+				if require(t, err); strings.Contains(string(log), "level=ERROR") {
+					t.Fatalf("node %d logged an error:\n%s", index, log)
+				}
+			}
+			verifyTiles(t, dial(t, cluster))
+			require(t, errors.Join(cluster.KillNode(0), cluster.KillNode(3)))
+			verifyTiles(t, dial(t, cluster))
+		})
+	}
+}
