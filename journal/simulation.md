@@ -44,6 +44,9 @@ A seed reproduces only on the code that it was found on: any change shifts the r
 | 7 | 7906 | A slow founder of a split's child got an empty replica from a snapshot whose sender was then lost. It counted as a voter but could not vote, so two losses left the group without a leader for good. | Founding replaces a replica that has no Raft state. Only the random seeds test this. |
 | 8 | 10560 | Two restarted voters dropped the pre-votes of the only voter with the longest log, which was one term behind them. The shard never elected a leader. | Such a pre-vote is answered. Only the random seeds test this. |
 | 9 | 10201, 11376, 11497, 12082, 15513, 16931 | A shard split during a purge. The parent waited for the child to rewrite a lent segment, and the client asked the child only after the parent had finished. | The client adds new shards at each poll. `TestPurgeIncludesTheChildOfAConcurrentSplit` hangs without that. |
+| 10 | 13788 | A borrower's layout still named a chunk that its owner had replaced and the node had then freed. After two more losses one failed rewrite also stopped the layout refresh, and a tile stayed unreadable. | Freeing an orphan changes the storage epoch, and the refresh continues after an error. Either change alone passes the seed. |
+
+Of 10,800 seeds at d216347, six failed: five with bug 9 and one with this. Then 20,736 passed at 9b98bfb.
 
 ### Fencing a prefix delete
 
