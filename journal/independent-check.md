@@ -66,3 +66,9 @@ sealed, and deviation 2 lowers it under faults. The full-disk run had 6 nodes, `
 6. **Out-of-range flags exit with 1, not the documented 80:** `--nodes 4`, `--chunk-size 1000`,
    `--capacity-size 1KiB` and `--base-port 65530`. Their messages are clear.
 7. **A full cluster refused writes with only 1.7 MB staged.** The runbook says that staging fills first.
+
+## Follow-up
+
+For deviation 1, a seal that has no spare node now probes a node that has just failed before it writes any
+chunk. In the simulation, with 1 of 5 nodes killed, that took the wasted writes from 1.57 MB to at most one stripe of
+0.33 MB. The runs above were not repeated. Deviations 2 and 5 to 7 are now in the docs; 3 and 4 remain.

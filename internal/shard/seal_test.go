@@ -141,3 +141,15 @@ func TestHandoverWastesNoSeal(t *testing.T) {
 		}
 	})
 }
+
+func TestSealsAreNotRepeatedOnADeadNode(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(m *model) {
+		const stripeBytes = 5 * 64 << 10
+		m.Machines[4].Kill()
+		m.put(m.newSlide("a", 40)...)
+		m.Sleep(5 * time.Second)
+		if written := m.verify().CapacityBytesWritten["seal"]; written > stripeBytes {
+			m.Fatalf("failed seals wrote %d bytes, expected at most one stripe of %d", written, stripeBytes)
+		}
+	})
+}

@@ -69,6 +69,9 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	if len(writes) < len(positions) {
 		return Written{}, fmt.Errorf("%w: %d for %d chunks", ErrTooFewNodes, len(writes), len(positions))
 	}
+	if err := s.probeFailingNodes(writes, cause); err != nil {
+		return Written{}, err
+	}
 	buffer, _ := s.parityBuffers.Get().(*[]byte)
 	if buffer == nil || len(*buffer) < bufferSize {
 		buffer = new(make([]byte, bufferSize))
@@ -88,6 +91,23 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 		s.parityBuffers.Put(buffer)
 	}
 	return written, nil
+}
+
+// probeFailingNodes checks the destinations that have just failed. They are chosen only if no spare
+// node is left, so another failure would waste the stripe's other chunks.
+func (s *store) probeFailingNodes(writes []chunkWrite, cause device.Cause) error {
+	for _, write := range writes {
+		if s.health.getWriteRank(write.node, cause) != rankFailing {
+			continue
+		}
+		if err := s.callNode(write.node.ID, func() error {
+			_, _, err := s.Chunks.FindMissing(write.node.Address, nil)
+			return err
+		}); err != nil {
+			return fmt.Errorf("%w: probe node %d: %w", ErrTooFewNodes, write.node.ID, err)
+		}
+	}
+	return nil
 }
 
 // shufflePositions keeps the data chunks, which take all reads, off any preferred set of nodes.
