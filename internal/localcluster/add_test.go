@@ -11,7 +11,7 @@ import (
 )
 
 func TestAddedNodeReplacesRemovedNode(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{IsProfiled: true})
+	cluster := clustertest.Start(t, localcluster.Options{IsProfiled: true, BasePort: 9200}) // No other test takes the ports after these.
 	index, err := cluster.AddNode(t.Context())
 	if err != nil || index != 5 {
 		t.Fatalf("AddNode returned index %d and error %v, expected index 5", index, err)
