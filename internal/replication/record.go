@@ -138,6 +138,16 @@ func (r *recovery) checkStore(descriptors []descriptor) error {
 				ErrRolledBack, flushed.key.shard, d.applied.index, flushed.appliedIndex)
 		}
 	}
+	// A descriptor is flushed before its replica's first log record, and outlives the replica.
+	missingCount := 0
+	for key := range r.states {
+		if stored[key.shard].id < key.id {
+			missingCount++
+		}
+	}
+	if missingCount > 0 {
+		return fmt.Errorf("%w: the store lacks %d replicas that have log records", ErrRolledBack, missingCount)
+	}
 	return nil
 }
 
