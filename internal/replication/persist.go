@@ -33,9 +33,15 @@ type pendingWrite struct {
 func (r *replica) handleAppend(m *message) {
 	r.noteLeaderContact(m)
 	usage := r.host.refreshUsage()
-	if usage.Queued > maxBacklogSize || r.getApplyBacklog() > maxBacklogSize ||
-		len(m.payloads) > 0 && !packSpace(usage).hasRoom(wire.SumLengths(m.payloads), hardLimit) {
+	if usage.Queued > maxBacklogSize || r.getApplyBacklog() > maxBacklogSize {
 		return
+	}
+	if len(m.payloads) > 0 && !packSpace(usage).hasRoom(wire.SumLengths(m.payloads), hardLimit) {
+		// The committed entries need no payload, and may be the seals that make room.
+		if m.commit <= m.index {
+			return
+		}
+		m.entries, m.payloads = m.entries[:min(uint64(len(m.entries)), m.commit-m.index)], nil
 	}
 	for _, entry := range m.entries {
 		if entry.GetIndex() > m.commit && parseEntry(entry).Payload.Size > 0 {
