@@ -65,3 +65,8 @@ after the nodes have returned unaided and served from them.
   By calculation, 3+2 leaves 1.9 - 1.68 = 0.22 for each logical byte and the wave costs 0.3 x 1.68 = 0.50,
   which frees about 30% of the space; segments are reclaimed on debt only from 89% dead. The move left
   3+2 without this test, so a second one runs the same wave on 5 nodes and requires 20%.
+
+## The 30-minute run
+
+It ran at 145ac54 and replaced a 16-minute run in the docs. That one, at a load average of 80 to 200, had no
+violation but 164 failed operations with at most two nodes down, and stalls of up to 5.7 s.

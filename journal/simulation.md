@@ -45,8 +45,12 @@ A seed reproduces only on the code that it was found on: any change shifts the r
 | 8 | 10560 | Two restarted voters dropped the pre-votes of the only voter with the longest log, which was one term behind them. The shard never elected a leader. | Such a pre-vote is answered. Only the random seeds test this. |
 | 9 | 10201, 11376, 11497, 12082, 15513, 16931 | A shard split during a purge. The parent waited for the child to rewrite a lent segment, and the client asked the child only after the parent had finished. | The client adds new shards at each poll. `TestPurgeIncludesTheChildOfAConcurrentSplit` hangs without that. |
 | 10 | 13788 | A borrower's layout still named a chunk that its owner had replaced and the node had then freed. After two more losses one failed rewrite also stopped the layout refresh, and a tile stayed unreadable. | Freeing an orphan changes the storage epoch, and the refresh continues after an error. Either change alone passes the seed. |
+| 11 | 1822, 3106 | A node lost an index that held only replicas newer than its last checkpoint. It noticed nothing, counted as a healthy voter, and two more losses ended a quorum. | A log record without its replica's descriptor means that the store has lost state. |
+| 12 | 18837 | A follower dropped a whole append because its last payload did not fit. The earlier entries were the seals that would have made room, and its vote was needed. | It accepts the committed entries. |
 
-Of 10,800 seeds at d216347, six failed: five with bug 9 and one with this. Then 20,736 passed at 9b98bfb.
+Of 10,800 seeds at d216347, six failed, with bugs 9 and 10. Then 20,736 passed at 9b98bfb. One unrelated change
+shifted the random draws, and three of 20,000 failed, with the last two bugs. So a clean 20,000 does not
+exclude bugs that take 10,000 seeds to find. At e20f7b0, 20,000 pass. The last three bugs have no directed test.
 
 ### Fencing a prefix delete
 
