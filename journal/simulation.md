@@ -50,7 +50,7 @@ A seed reproduces only on the code that it was found on: any change shifts the r
 
 Of 10,800 seeds at d216347, six failed, with bugs 9 and 10. Then 20,736 passed at 9b98bfb. One unrelated change
 shifted the random draws, and three of 20,000 failed, with the last two bugs. So a clean 20,000 does not
-exclude bugs that take 10,000 seeds to find. At e20f7b0, 20,000 pass. The last three bugs have no directed test.
+exclude bugs that take 10,000 seeds to find. At e20f7b0, 20,000 pass. Of the last three bugs, only the lost index has a directed test.
 
 ### Fencing a prefix delete
 
