@@ -111,6 +111,19 @@ func (l *Ledger) RecordCompaction(writtenBytes int64) {
 // like any other. It cancels the credit that they earn then.
 func (l *Ledger) RecordRestage(logicalBytes int64) { l.RecordCompaction(computeEarned(logicalBytes)) }
 
+// GetPart returns the ledger of partBytes out of totalBytes of the stored tiles, for a split.
+func (l *Ledger) GetPart(partBytes, totalBytes int64) Ledger {
+	if totalBytes <= 0 {
+		return Ledger{}
+	}
+	getPart := func(value int64) int64 { return scale(value, min(max(partBytes, 0), totalBytes), totalBytes) }
+	part := Ledger{balance: getPart(max(l.balance, 0)) - getPart(max(-l.balance, 0)), count: l.count}
+	for index, past := range l.intervals[:l.count] {
+		part.intervals[index] = interval{getPart(past.logicalBytes), getPart(past.sealBytes), getPart(past.compactionBytes), getPart(past.peakStoredBytes)}
+	}
+	return part
+}
+
 // GetBudget returns the bytes that compaction may write now. A negative value is debt.
 //
 // It is the least balance of the windows from one turnover up to the whole history, so that two

@@ -24,7 +24,8 @@ const (
 
 // freeState is a leader's bookkeeping of wholly dead segments.
 type freeState struct {
-	jobs jobClass
+	jobs        jobClass
+	loanGrowths jobClass
 	// freedAt has the segments that are kept only because a node has not confirmed their free.
 	freedAt map[chunkstore.SegmentID]time.Duration
 }

@@ -19,6 +19,7 @@ const (
 	methodImport                   = 131 | rpc.Bulk
 	methodGetLayouts    rpc.Method = 132
 	methodUnregister    rpc.Method = 133
+	methodShare         rpc.Method = 134
 )
 
 var (
@@ -66,6 +67,7 @@ func (s *Service) addHandlers() {
 	handle(s, methodImport, (*leader).serveImport)
 	handle(s, methodGetLayouts, (*leader).getLayouts)
 	handle(s, methodUnregister, (*leader).serveUnregister)
+	handle(s, methodShare, (*leader).serveShare)
 }
 
 // handle adds a method that the leader of the addressed shard serves.

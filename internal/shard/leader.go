@@ -131,6 +131,7 @@ func (l *leader) scheduleJobs() {
 	l.updateSealThreshold(clusterMap, isUnderPressure)
 	l.scheduleSeal()
 	l.scheduleFree(clusterMap)
+	l.scheduleLoanGrowth()
 	l.scheduleRepair(clusterMap)
 	l.scheduleCompaction(clusterMap)
 	l.scheduleCatalogCleanup()

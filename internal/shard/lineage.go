@@ -122,6 +122,7 @@ func (o *splitOperation) apply(c *change) writeResult {
 			c.setLineage(lineage{keys: current.keys, depth: current.depth})
 		}
 	case stepHandOff:
+		c.keepOwnBudget(o.loans)
 		for _, lent := range o.loans {
 			holder := c.segments[lent.segment]
 			holder.loans, holder.shareBytes = append(slices.Clone(holder.loans), lent), holder.shareBytes-lent.bytes

@@ -29,6 +29,8 @@ const (
 	catalogKind
 	splitKind
 	importKind
+	inheritBudgetKind
+	growLoansKind
 )
 
 // command is a decoded log entry.
@@ -70,6 +72,10 @@ func readOperation(reader *wire.Reader) operation {
 		return readSplitOperation(reader)
 	case importKind:
 		return readImportOperation(reader)
+	case inheritBudgetKind:
+		return readInheritBudgetOperation(reader)
+	case growLoansKind:
+		return &growLoansOperation{loans: readSlice(reader, readLoan)}
 	}
 	reader.Fail()
 	return nil

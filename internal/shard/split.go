@@ -157,6 +157,9 @@ func (s *splitCopy) run() error {
 	if err := s.copyChanges(maxCatchUpRounds, importSliceCount/4); err != nil {
 		return err
 	}
+	if err := s.sendBudget(s.child.ID); err != nil {
+		return err
+	}
 
 	parent.keys.End, parent.phase, parent.peer, parent.attempt = s.child.Range.Start, phaseHandingOff, s.child.ID, s.attempt
 	s.proposer.restrictRange(&parent.keys)

@@ -1,0 +1,62 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+// runAfterSplits seals flat keys in one shard, and then splits it until every segment has many holders.
+func runAfterSplits(t *testing.T, scenario func(m *model, before *status.Status)) {
+	const tileCount, minShardCount = 6000, 8
+	splitTileCount := int64(2 * tileCount)
+	configure := func(config *node.Config) { config.SplitTileCount = splitTileCount }
+	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1, Configure: configure}, func(m *model) {
+		m.put(m.newFlatTiles(tileCount)...)
+		m.Sleep(time.Second)
+		unsplit := m.verify()
+		splitTileCount = tileCount/minShardCount + 50
+		m.restartAll()
+		m.waitForShardCount(minShardCount)
+		m.Sleep(5 * time.Second)
+		split := m.verify()
+		if difference := split.CompactionBudgetBytes - unsplit.CompactionBudgetBytes; max(difference, -difference) > unsplit.CompactionBudgetBytes/100 {
+			m.Fatalf("splits changed the budget from %d to %d bytes", unsplit.CompactionBudgetBytes, split.CompactionBudgetBytes)
+		}
+		scenario(m, split)
+	})
+}
+
+func (m *model) waitForDeadBytes(maxDeadBytes int64) {
+	m.T.Helper()
+	m.WaitForStatus("the dead space to be reclaimed", m.GetStatus().Settings.ReclaimTime, func(current *status.Status) bool {
+		return current.DeadBytes <= maxDeadBytes
+	})
+	if current := m.verify(); current.CapacityAmplification > 2 {
+		m.Fatalf("amplification is %.2fx", current.CapacityAmplification)
+	}
+}
+
+func TestSharedSegmentsAreReclaimedIfOneHolderKeepsItsTiles(t *testing.T) {
+	for name, keptEighth := range map[string]int{"lender": 0, "middle borrower": 4, "last borrower": 7} {
+		t.Run(name, func(t *testing.T) {
+			runAfterSplits(t, func(m *model, _ *status.Status) {
+				keys := m.listKeys("")
+				m.deleteKeys(slices.Delete(keys, keptEighth*len(keys)/8, (keptEighth+1)*len(keys)/8))
+				m.restartAll()
+				m.waitForDeadBytes(0)
+			})
+		})
+	}
+}
+
+func TestChildrenOfASplitCanPayForAWave(t *testing.T) {
+	runAfterSplits(t, func(m *model, before *status.Status) {
+		m.deleteKeys(m.chooseKeys(0.55))
+		m.waitForDeadBytes(before.LiveBytes / 20)
+	})
+}
