@@ -95,15 +95,7 @@ func TestBatchesSurviveLossAndShardChanges(t *testing.T) {
 		tiles := slices.Concat(makeTiles("large/%d", 12, 1<<20), makeTiles("many/%d", 20000, 4), makeTiles("s%d/t", 500, 100), makeTiles(strings.Repeat("k", 1000)+"%d", 1500, 4))
 		network.SetFaults(simnet.Faults{LossProbability: 0.1})
 		cluster.setShardCount(11)
-		// The outcome is unknown if an attempt was lost and the next one finds that the shard has split.
-		var unknown []Tile
-		for index, result := range client.PutBatch(t.Context(), testBucket, tiles) {
-			if result.Err != nil {
-				expectError(t, result.Err, ErrUnknownOutcome)
-				unknown = append(unknown, tiles[index])
-			}
-		}
-		expectSuccess(t, client.PutBatch(t.Context(), testBucket, unknown))
+		expectSuccess(t, client.PutBatch(t.Context(), testBucket, tiles))
 		expectContents(t, client, tiles)
 		expectSuccess(t, client.PutBatch(t.Context(), testBucket, tiles))
 		cluster.setShardCount(17)

@@ -86,6 +86,13 @@ type Header struct {
 	Message string
 }
 
+// IsFinalRefusal reports whether the header of a failed write proves that no attempt with the
+// request's ID and fence has been applied or ever will be.
+func (h *Header) IsFinalRefusal(fence Fence) bool {
+	isUndecided := h.Status == StatusNotLeader || h.Status == StatusInterrupted || h.Status == StatusFenceExpired
+	return !isUndecided && h.Fence.Term >= fence.Term
+}
+
 // Append appends the encoding of the header.
 func (h *Header) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(append(buffer, byte(h.Status)), h.Leader)

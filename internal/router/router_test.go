@@ -125,6 +125,7 @@ func TestWriteFollowsScript(t *testing.T) {
 		ok, stale, expired      = protocol.StatusOK, protocol.StatusStaleFence, protocol.StatusFenceExpired
 		interrupted, full       = protocol.StatusInterrupted, protocol.StatusFull
 		overloaded, unavailable = protocol.StatusOverloaded, protocol.StatusUnavailable
+		notLeader               = protocol.StatusNotLeader
 	)
 	for _, test := range []struct {
 		script     []protocol.Status
@@ -133,13 +134,15 @@ func TestWriteFollowsScript(t *testing.T) {
 	}{
 		{[]protocol.Status{ok}, "", 1},
 		{[]protocol.Status{stale, expired, ok}, "", 3},
-		{[]protocol.Status{interrupted, overloaded, unavailable, interrupted, ok}, "", 1},
+		{[]protocol.Status{interrupted, notLeader, interrupted, ok}, "", 1},
+		{[]protocol.Status{interrupted, overloaded, unavailable, interrupted, ok}, "", 3},
 		{[]protocol.Status{interrupted, stale, ok}, "", 2},
 		{[]protocol.Status{interrupted, stale, full}, describeStatus(full), 2},
 		{[]protocol.Status{interrupted, expired}, "unknown", 1},
-		{[]protocol.Status{interrupted, full}, "unknown", 1},
-		{[]protocol.Status{interrupted, protocol.StatusWrongShard}, "unknown", 1},
-		{[]protocol.Status{interrupted, overloaded}, "unknown", 1},
+		{[]protocol.Status{interrupted, full}, describeStatus(full), 1},
+		{[]protocol.Status{interrupted, protocol.StatusWrongShard}, describeStatus(protocol.StatusWrongShard), 1},
+		{[]protocol.Status{interrupted, overloaded}, describeStatus(overloaded), 0},
+		{[]protocol.Status{interrupted, notLeader}, "unknown", 1},
 		{[]protocol.Status{full}, describeStatus(full), 1},
 		{[]protocol.Status{overloaded}, describeStatus(overloaded), 0},
 		{[]protocol.Status{unavailable}, describeStatus(unavailable), 0},
@@ -161,6 +164,16 @@ func TestWriteFollowsScript(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRefusalOfDeposedLeaderIsNotFinal(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.script = []protocol.Status{protocol.StatusInterrupted, protocol.StatusFull}
+		c.onWrite = func() { c.fence.Term = 1 }
+		if err := c.sendWrite(t.Context(), 0); describeOutcome(err) != "unknown" {
+			t.Errorf("error is %v, expected an unknown outcome", err)
+		}
+	})
 }
 
 func TestFenceIsChosenBeforeCallerCheck(t *testing.T) {

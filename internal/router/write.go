@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A write starts with a fence of at most maxFenceAge. Replicas remember writes for 10 s, and a
+	// A write starts with a fence of at most maxFenceAge. Replicas remember writes for 30 s, and a
 	// new leader cannot tell whether an interrupted attempt with an older fence was applied.
 	maxFenceAge = 4 * time.Second
 	// A write of largeWriteSize is sent only to a confirmed leader, and with a fence of at most
@@ -144,6 +144,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), w.timeout/2), body)
+		w.isAmbiguous = w.isAmbiguous && !result.IsFinalRefusal(w.fence)
 		switch {
 		case err != nil:
 			w.isAmbiguous = true

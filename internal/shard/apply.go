@@ -54,9 +54,11 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 	applied := change{stateMachine: m, batch: batch, now: m.service.Scheduler.Now()}
 	results := make([][]writeResult, len(entries))
 	m.mutex.Lock()
+	position := m.totals.position
 	for index, entry := range entries {
 		results[index] = applied.applyEntry(entry, commands[index])
 	}
+	applied.storeResults(commands, results, position)
 	applied.storeUsage()
 	m.mutex.Unlock()
 
@@ -64,12 +66,11 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 	if err := m.commitCells(cells.cells, batch); err != nil {
 		return err
 	}
-	m.rememberResults(commands, results, applied.now)
 	released := applied.releasePayloads()
 	if current := m.leader.Load(); current != nil {
 		current.finishApply(released, applied.shrunkLocalities, cells.cells)
 		for index, entry := range entries {
-			current.proposer.complete(entry.Index, commands[index].position.Term, results[index])
+			current.proposer.complete(entry.Index, commands[index].position, results[index])
 		}
 	}
 	return nil
@@ -81,18 +82,6 @@ func (m *stateMachine) commitCells(cells []cell, batch kv.Batch) error {
 		return current.entries.commitChange(cells, batch.Commit)
 	}
 	return batch.Commit()
-}
-
-func (m *stateMachine) rememberResults(commands []command, results [][]writeResult, now time.Duration) {
-	m.resultsMutex.Lock()
-	defer m.resultsMutex.Unlock()
-	for commandIndex, applied := range commands {
-		for index, decoded := range applied.operations {
-			if write, isWrite := decoded.(*writeOperation); isWrite {
-				m.results.add(write.id, results[commandIndex][index], applied.position, now)
-			}
-		}
-	}
 }
 
 func (c *change) applyEntry(entry replication.Entry, decoded command) []writeResult {

@@ -64,7 +64,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	})
 }
 
-// FuzzDecodeRequests requires that no request between nodes, and no index entry, causes a panic.
+// FuzzDecodeRequests requires that no request between nodes, and no stored record, causes a panic.
 func FuzzDecodeRequests(f *testing.F) {
 	for _, sample := range listSampleOperations() {
 		f.Add(sample.append(nil))
@@ -76,5 +76,7 @@ func FuzzDecodeRequests(f *testing.F) {
 			request.Decode(wire.NewReader(input))
 		}
 		_, _ = decodeIndexEntry(input)
+		new(totals).read(wire.NewReader(input))
+		(&storedResults{results: map[uint64]writeResult{}}).readRecord(wire.NewReader(input))
 	})
 }

@@ -7,13 +7,16 @@ import (
 )
 
 const (
-	// historyDuration is how long a history remembers, unless historyCapacity is reached first.
-	historyDuration = 10 * time.Second
+	// A history remembers for this long, unless it reaches historyCapacity first. A write whose key
+	// changes are forgotten is sent again; one whose result is forgotten may have an unknown outcome.
+	changeDuration  = 10 * time.Second
+	resultDuration  = 30 * time.Second
 	historyCapacity = 1 << 18
 )
 
 // history is a map that forgets its oldest entries, one generation at a time.
 type history[K comparable, V any] struct {
+	duration time.Duration
 	// floor is the position through which entries may have been forgotten.
 	floor protocol.Fence
 
@@ -26,7 +29,7 @@ type history[K comparable, V any] struct {
 
 // add records a value at position. Positions do not decrease.
 func (h *history[K, V]) add(key K, value V, position protocol.Fence, now time.Duration) {
-	if h.current == nil || len(h.current) >= historyCapacity || now-h.startedAt >= historyDuration {
+	if h.current == nil || len(h.current) >= historyCapacity || now-h.startedAt >= h.duration {
 		if h.previous != nil {
 			h.floor = h.previousEnd
 		}

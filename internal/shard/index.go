@@ -24,6 +24,7 @@ const (
 	totalsRecordKind       = 't'
 	segmentUsageRecordKind = 'u'
 	indexRecordKind        = 'x'
+	resultRecordKind       = 'y'
 
 	recordKeyPrefixLength = 6
 )
@@ -44,7 +45,7 @@ func getPayloadKey(id clustermap.ShardID, kind byte, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(getRecordKey(id, kind), index)
 }
 
-// getRecordSpan returns the span of all records of a shard but its index.
+// getRecordSpan returns the span of all records of a shard but its index and its result log.
 func getRecordSpan(id clustermap.ShardID) kv.Span {
 	return kv.Span{Start: getRecordKey(id, 0), End: getRecordKey(id, indexRecordKind)}
 }

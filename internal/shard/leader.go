@@ -64,7 +64,7 @@ func newLeader(machine *stateMachine, term uint64) *leader {
 		purging:      purgeState{requests: map[protocol.RequestID]*purgeProgress{}},
 		runningJobs:  map[uint64]*jobClass{},
 	}
-	l.proposer = proposer{machine: machine, term: term, cache: &l.cache, pending: map[protocol.RequestID]*submission{}}
+	l.proposer = newProposer(machine, term, &l.cache)
 	l.catalog.cursors = map[clustermap.ShardID]deletionCursor{}
 	l.load.windowStart = l.now()
 	machine.service.NotifyMapChanged()

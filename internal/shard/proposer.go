@@ -70,6 +70,7 @@ type proposedEntry struct {
 //
 // Only the leader of a fence's term accepts a write with that fence, and it proposes accepted
 // writes in order. So the history of keys is its own, and only results are kept by every replica.
+// attempts.go has the deduplication.
 type proposer struct {
 	machine *stateMachine
 	term    uint64
@@ -88,6 +89,21 @@ type proposer struct {
 	// floors is keyed by the hash of a locality, and maxFloor is its greatest value. See prefix_fence.go.
 	floors   history[uint64, uint64]
 	maxFloor uint64
+	// results has the applied writes of this term. earlierResults is nil unless a fence has needed it.
+	results        history[protocol.RequestID, writeResult]
+	earlierResults *storedResults
+	// refusals has the sequence from which the fence of a refused write is accepted again.
+	refusals history[protocol.RequestID, uint64]
+}
+
+func newProposer(machine *stateMachine, term uint64, cache *payloadCache) proposer {
+	return proposer{
+		machine: machine, term: term, cache: cache, pending: map[protocol.RequestID]*submission{},
+		changes:  history[uint64, keyChange]{duration: changeDuration},
+		floors:   history[uint64, uint64]{duration: changeDuration},
+		results:  history[protocol.RequestID, writeResult]{duration: resultDuration},
+		refusals: history[protocol.RequestID, uint64]{duration: changeDuration},
+	}
 }
 
 func (p *proposer) getFence() protocol.Fence {
@@ -126,7 +142,7 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 		if earlier, err := p.checkGuard(checked); earlier != nil || err != nil {
 			return earlier, err
 		}
-		accepted := keyChange{sequence: p.sequence.Add(1), requestHash: xxh3.Hash(checked.id[:])}
+		accepted := keyChange{sequence: p.sequence.Add(1), requestHash: hashRequestID(checked.id)}
 		position, now := p.getFence(), p.machine.service.Scheduler.Now()
 		for _, key := range checked.keys {
 			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
@@ -151,26 +167,13 @@ func (p *proposer) precheck(checked *guard) (isKnown bool, err error) {
 
 // checkGuard returns an earlier attempt of the write, or an error, or neither if it may proceed.
 func (p *proposer) checkGuard(checked *guard) (*submission, error) {
-	if earlier := p.pending[checked.id]; earlier != nil {
-		return earlier, nil
+	if earlier, err := p.findAttempt(checked); earlier != nil || err != nil {
+		return earlier, err
 	}
-	p.machine.resultsMutex.Lock()
-	result, isApplied := p.machine.results.find(checked.id)
-	isRemembered := p.machine.results.covers(checked.fence)
-	p.machine.resultsMutex.Unlock()
-	switch fence := checked.fence; {
-	case isApplied:
-		earlier := &submission{result: result}
-		earlier.done.Set()
-		return earlier, nil
-	case p.getFence().IsBefore(fence):
-		return nil, replication.ErrNotLeader
-	case !isRemembered && fence != (protocol.Fence{}):
-		return nil, errFenceExpired
-	case fence.Term != p.term || !p.changes.covers(fence) || p.isBelowFloor(checked):
+	if fence := checked.fence; fence.Term != p.term || !p.changes.covers(fence) || p.isRefused(checked) || p.isBelowFloor(checked) {
 		return nil, errStaleFence
 	}
-	requestHash := xxh3.Hash(checked.id[:])
+	requestHash := hashRequestID(checked.id)
 	for _, key := range checked.keys {
 		last, _ := p.changes.find(xxh3.HashString(string(key)))
 		if last.sequence > checked.fence.Index && last.requestHash != requestHash {
@@ -255,14 +258,18 @@ func (p *proposer) propose(submissions []*submission) error {
 }
 
 // complete reports the results of an applied entry, if this proposer made it.
-func (p *proposer) complete(index, term uint64, results []writeResult) {
+func (p *proposer) complete(index uint64, position protocol.Fence, results []writeResult) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if term != p.term || len(p.inFlight) == 0 || p.inFlight[0].index != index {
+	if position.Term != p.term || len(p.inFlight) == 0 || p.inFlight[0].index != index {
 		return
 	}
-	for position, applied := range p.inFlight[0].submissions {
-		p.finish(applied, results[position], nil)
+	now := p.machine.service.Scheduler.Now()
+	for number, applied := range p.inFlight[0].submissions {
+		if applied.guard != nil {
+			p.rememberResult(applied.guard.id, results[number], position, now)
+		}
+		p.finish(applied, results[number], nil)
 	}
 	p.inFlight = slices.Delete(p.inFlight, 0, 1)
 	p.proposeQueue()

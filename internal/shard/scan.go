@@ -110,6 +110,21 @@ func (l *leader) scanSelection(sender caller, request *protocol.ScanRequest, sel
 
 // deletePrefix serves protocol.MethodDeletePrefix.
 func (l *leader) deletePrefix(sender caller, request *protocol.DeletePrefixRequest) (encodable, error) {
+	checked := &guard{id: request.ID, fence: request.Fence}
+	response, err := l.deleteSlice(sender, request, checked)
+	if err == nil {
+		return response, nil
+	}
+	result, err := l.proposer.refuse(checked, err)
+	return describeEarlierDelete(request, result), err
+}
+
+// describeEarlierDelete repeats the cursor, because the slice of an earlier attempt is not known.
+func describeEarlierDelete(request *protocol.DeletePrefixRequest, result writeResult) *protocol.DeletePrefixResponse {
+	return &protocol.DeletePrefixResponse{DeletedCount: result.deletedCount, Cursor: protocol.Cursor{HasMore: true, From: request.From}}
+}
+
+func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixRequest, checked *guard) (*protocol.DeletePrefixResponse, error) {
 	if err := sender.checkAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
 		return nil, err
 	}
@@ -119,7 +134,6 @@ func (l *leader) deletePrefix(sender caller, request *protocol.DeletePrefixReque
 		l.proposer.fenceLocality(scan.base + tile.RoutingKey(request.LocalityPrefix))
 	}
 	write := &writeOperation{id: request.ID, bucket: request.Bucket, modifiedBefore: request.ModifiedBefore}
-	checked := &guard{id: request.ID, fence: request.Fence}
 	response := &protocol.DeletePrefixResponse{}
 	err := l.readForCaller(sender, func() (err error) {
 		visitCount := 0
@@ -142,10 +156,9 @@ func (l *leader) deletePrefix(sender caller, request *protocol.DeletePrefixReque
 		return response, nil
 	}
 	result, isDuplicate, err := l.submitWrite(write, checked)
-	response.DeletedCount = result.deletedCount
 	if isDuplicate {
-		// The earlier attempt may have deleted another slice than this one has found.
-		response.Cursor = protocol.Cursor{HasMore: true, From: request.From}
+		return describeEarlierDelete(request, result), err
 	}
+	response.DeletedCount = result.deletedCount
 	return response, err
 }

@@ -29,6 +29,7 @@ type totals struct {
 	tileCount      int64
 	liveBytes      int64
 	ledger         compaction.Ledger
+	results        resultLog
 }
 
 func (t *totals) append(buffer []byte) []byte {
@@ -36,7 +37,7 @@ func (t *totals) append(buffer []byte) []byte {
 	for _, counter := range [...]int64{t.logicalWritten, t.logicalSealed, t.tileCount, t.liveBytes} {
 		buffer = wire.AppendUvarint(buffer, counter)
 	}
-	return t.ledger.Append(buffer)
+	return t.results.append(t.ledger.Append(buffer))
 }
 
 func (t *totals) read(reader *wire.Reader) {
@@ -45,6 +46,10 @@ func (t *totals) read(reader *wire.Reader) {
 		*counter = int64(reader.Uvarint())
 	}
 	t.ledger = compaction.ReadLedger(reader)
+	// The record of an earlier release ends here.
+	if t.results = (resultLog{floor: t.position, previousEnd: t.position}); reader.Len() > 0 {
+		t.results = readResultLog(reader)
+	}
 }
 
 // stagedPayload is the payload of an applied entry that has live tiles.
@@ -115,9 +120,6 @@ type stateMachine struct {
 	pinnedBytes int
 	// hasDeadSegment is set when a segment loses its last tile, and cleared by the leader.
 	hasDeadSegment bool
-
-	resultsMutex sync.Mutex
-	results      history[protocol.RequestID, writeResult]
 }
 
 // Load implements replication.StateMachine.
@@ -144,9 +146,7 @@ func (m *stateMachine) Load(appliedIndex uint64) ([]replication.PayloadRef, erro
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 
-	m.resultsMutex.Lock()
-	m.results = history[protocol.RequestID, writeResult]{floor: m.totals.position}
-	m.resultsMutex.Unlock()
+	m.totals.results.startedAt = m.service.Scheduler.Now()
 	refs := make([]replication.PayloadRef, 0, len(m.payloads))
 	for _, payload := range m.listPayloads() {
 		refs = append(refs, payload.ref)

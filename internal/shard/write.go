@@ -39,30 +39,38 @@ func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (enc
 	})
 }
 
-func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit func(*writeOperation, *guard) (writeResult, error)) (encodable, error) {
+// committer commits a valid write, through staging or by direct seal.
+type committer func(*writeOperation, *guard) (writeResult, error)
+
+func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit committer) (encodable, error) {
 	if len(request.Mutations) == 0 {
 		return &protocol.WriteResponse{}, nil
 	}
-	keys, err := validateWrite(sender, request, maxBytes)
+	checked := &guard{id: request.ID, fence: request.Fence}
+	result, err := l.commitRequest(sender, request, maxBytes, checked, commit)
 	if err != nil {
-		return nil, err
+		result, err = l.proposer.refuse(checked, err)
+	}
+	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
+}
+
+func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, maxBytes int, checked *guard, commit committer) (_ writeResult, err error) {
+	if checked.keys, err = validateWrite(sender, request, maxBytes); err != nil {
+		return writeResult{}, err
 	}
 	var putKeys []tile.RoutingKey
-	for index, key := range keys {
+	for index, key := range checked.keys {
 		l.load.record(key, writeLoad, l.service.Scheduler.Random)
 		if request.Mutations[index].Kind == protocol.MutationPut {
 			putKeys = append(putKeys, key)
 		}
 	}
-	registrations, err := l.pinLocalities(putKeys)
-	defer l.catalog.unpin(registrations)
+	checked.putLocalities, err = l.pinLocalities(putKeys)
+	defer l.catalog.unpin(checked.putLocalities)
 	if err != nil {
-		return nil, err
+		return writeResult{}, err
 	}
-	result, err := commit(
-		&writeOperation{id: request.ID, bucket: request.Bucket, mutations: request.Mutations},
-		&guard{id: request.ID, fence: request.Fence, keys: keys, putLocalities: registrations})
-	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
+	return commit(&writeOperation{id: request.ID, bucket: request.Bucket, mutations: request.Mutations}, checked)
 }
 
 // validateWrite returns the routing key of each mutation.

@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/faulttest/history"
+	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/sim"
 	"stripeseal/internal/simcluster"
@@ -53,6 +54,10 @@ func (r *trial) recordOperation(operation history.Operation, calledAt time.Durat
 	operation.Call, operation.Return, operation.Outcome = calledAt, r.World.Now(), classifyError(err)
 	if err != nil {
 		operation.Error = err.Error()
+	}
+	// However many nodes have failed, a leader that answers knows the outcome.
+	if operation.Outcome == history.Unknown && !errors.Is(err, context.Canceled) && operation.Return-calledAt < router.DefaultTimeout {
+		r.Fatalf("the outcome is unknown before the timeout: %v", operation)
 	}
 	r.operations = append(r.operations, operation)
 	r.coverage["outcome "+string(operation.Outcome)]++

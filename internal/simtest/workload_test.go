@@ -185,7 +185,7 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	}
 	source := w.newHotTile(key)
 	w.notePuts(source)
-	isWaiting, err := true, client.ErrUnknownOutcome
+	isWaiting, err := true, fmt.Errorf("%w: %w", client.ErrUnknownOutcome, context.Canceled)
 	var finished sched.Event
 	calledAt := w.observer.beginCall()
 	w.Network.SetExtraLatency(gatewayAddress, choose(w.random, 0, w.drawDuration(500*time.Millisecond)))

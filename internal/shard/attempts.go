@@ -1,0 +1,95 @@
+package shard
+
+import (
+	"errors"
+	"time"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+)
+
+// A sender whose attempt was interrupted repeats it with the same ID and fence, at the same shard.
+// The leader answers with the result of the earlier attempt, or with a refusal that is final for
+// all attempts with that fence (protocol.Header.IsFinalRefusal). A shard that has split still
+// answers for the keys that it has handed off, so its child needs no history.
+
+// findAttempt returns the attempt of a write that is accepted or applied, if there is one. It
+// requires the mutex.
+func (p *proposer) findAttempt(checked *guard) (*submission, error) {
+	if earlier := p.pending[checked.id]; earlier != nil {
+		return earlier, nil
+	}
+	result, isApplied := p.results.find(checked.id)
+	isRemembered := p.results.covers(checked.fence)
+	if !isApplied && isRemembered && checked.fence.Term < p.term {
+		if p.earlierResults == nil {
+			loaded, err := p.machine.readResults()
+			if err != nil {
+				return nil, protocol.NewError(protocol.StatusInterrupted, "read the result log: %v", err)
+			}
+			p.earlierResults = loaded
+		}
+		result, isApplied = p.earlierResults.results[hashRequestID(checked.id)]
+		isRemembered = !checked.fence.IsBefore(p.earlierResults.floor)
+	}
+	switch {
+	case isApplied:
+		earlier := &submission{result: result}
+		earlier.done.Set()
+		return earlier, nil
+	case p.getFence().IsBefore(checked.fence):
+		return nil, replication.ErrNotLeader
+	case !isRemembered:
+		return nil, errFenceExpired
+	}
+	return nil, nil
+}
+
+// rememberResult requires the mutex.
+func (p *proposer) rememberResult(id protocol.RequestID, result writeResult, position protocol.Fence, now time.Duration) {
+	p.results.add(id, result, position, now)
+	if p.results.floor.Term == p.term {
+		p.earlierResults = nil
+	}
+}
+
+// isRefused reports whether the write may have had a final refusal with its fence. It requires the mutex.
+func (p *proposer) isRefused(checked *guard) bool {
+	sequence, _ := p.refusals.find(checked.id)
+	return checked.fence.Index < sequence || !p.refusals.covers(checked.fence)
+}
+
+// refuse ends an attempt that has failed with cause. It returns the result of another attempt, or
+// cause once no attempt with the fence can be accepted any more, or an error that decides nothing.
+func (p *proposer) refuse(checked *guard, cause error) (writeResult, error) {
+	for !errors.Is(cause, errInterrupted) && !errors.Is(cause, replication.ErrNotLeader) {
+		earlier, err := p.recordRefusal(checked)
+		if err != nil {
+			return writeResult{}, err
+		} else if earlier == nil {
+			break
+		}
+		if earlier.done.Wait(background, p.machine.service.Scheduler, sched.Forever); earlier.err == nil {
+			return earlier.result, nil
+		}
+		cause = earlier.err
+	}
+	return writeResult{}, cause
+}
+
+// recordRefusal has no effect if it returns another attempt or an error.
+func (p *proposer) recordRefusal(checked *guard) (*submission, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		return nil, replication.ErrNotLeader
+	}
+	earlier, err := p.findAttempt(checked)
+	if earlier == nil && err == nil && checked.fence.Term == p.term && !p.isRefused(checked) {
+		// The response then has a fence that the next attempt can use.
+		p.advanceFence()
+		p.refusals.add(checked.id, checked.fence.Index+1, p.getFence(), p.machine.service.Scheduler.Now())
+	}
+	return earlier, err
+}
