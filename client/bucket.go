@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,17 +68,44 @@ func (c *Client) CreateBucket(ctx context.Context, name string) error {
 	return c.changeBucket(ctx, protocol.BucketRequest{Action: protocol.BucketCreate, Name: name})
 }
 
-// DeleteBucket deletes an empty bucket. The check for tiles is not atomic with the deletion, so
-// the bucket's writers must have stopped.
+// DeleteBucket deletes an empty bucket. A concurrent put either fails with ErrNoSuchBucket, or makes
+// DeleteBucket fail with ErrBucketNotEmpty. It needs a leader in every shard.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
-	page, err := c.List(ctx, name, ListOptions{Limit: 1})
-	if err != nil {
+	// Puts wait while the bucket is closed, so a bucket in use is not closed at all.
+	if err := c.checkBucketEmpty(ctx, name); err != nil {
 		return err
 	}
-	if len(page.Tiles) > 0 {
+	closed, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketClose, Name: name})
+	if errors.Is(err, ErrUnknownOutcome) {
+		return cmp.Or(ctx.Err(), newRefusal(ErrUnavailable, "close the bucket: "+err.Error()))
+	} else if err != nil {
+		return err
+	}
+	request := protocol.BucketRequest{Action: protocol.BucketDelete, Name: name, ClosedVersion: closed.Buckets[name].ClosedVersion}
+	fence := protocol.FenceBucketRequest{Bucket: name, MapVersion: request.ClosedVersion}
+	err = c.runRequests(len(closed.Shards), func(index int) error {
+		_, err := c.router.Call(ctx, closed.Shards[index].ID, protocol.MethodFenceBucket, c.timeout, fence.Encode()...)
+		return convertError(err)
+	})
+	if err == nil {
+		err = c.checkBucketEmpty(ctx, name)
+	}
+	if err == nil {
+		err = c.changeBucket(ctx, request)
+	}
+	if err != nil {
+		request.Action = protocol.BucketReopen
+		_ = c.changeBucket(context.WithoutCancel(ctx), request) // The control group reopens it after a timeout.
+	}
+	return err
+}
+
+func (c *Client) checkBucketEmpty(ctx context.Context, name string) error {
+	page, err := c.List(ctx, name, ListOptions{Limit: 1})
+	if err == nil && len(page.Tiles) > 0 {
 		return fmt.Errorf("%w: %q", ErrBucketNotEmpty, name)
 	}
-	return c.changeBucket(ctx, protocol.BucketRequest{Action: protocol.BucketDelete, Name: name})
+	return err
 }
 
 // SetBucketLifecycle replaces the bucket's lifecycle rules.
@@ -91,23 +119,33 @@ func (c *Client) SetBucketCORS(ctx context.Context, name, document string) error
 }
 
 func (c *Client) changeBucket(ctx context.Context, request protocol.BucketRequest) error {
+	_, err := c.commitBucketChange(ctx, request)
+	if err == nil {
+		_, _ = c.refreshMap(ctx) // The change is committed even if the cache cannot follow it yet.
+	}
+	return err
+}
+
+// commitBucketChange returns a map that includes the change.
+func (c *Client) commitBucketChange(ctx context.Context, request protocol.BucketRequest) (*clustermap.Map, error) {
 	if err := validateBucketName(request.Name); err != nil {
-		return err
+		return nil, err
 	}
 	request.ID = router.NewRequestID(c.scheduler)
 	response, isAmbiguous, err := c.control.call(ctx, protocol.MethodChangeBucket, request)
 	switch {
 	case isAmbiguous && ctx.Err() != nil:
-		return fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())
+		return nil, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())
 	case isAmbiguous:
-		return fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+		return nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	case err != nil:
-		return convertError(err)
+		return nil, convertError(err)
+	case response.Outcome == protocol.OutcomeConditionFailed && request.Action == protocol.BucketCreate:
+		return nil, fmt.Errorf("%w: %q", ErrBucketExists, request.Name)
 	case response.Outcome == protocol.OutcomeConditionFailed:
-		return fmt.Errorf("%w: %q", ErrBucketExists, request.Name)
+		return nil, newRefusal(ErrUnavailable, fmt.Sprintf("bucket %q was reopened during its deletion", request.Name))
 	case response.Outcome == protocol.OutcomeNotFound:
-		return newNoSuchBucketError(request.Name)
+		return nil, newNoSuchBucketError(request.Name)
 	}
-	_, _ = c.refreshMap(ctx) // The change is committed even if the cache cannot follow it yet.
-	return nil
+	return response.Map, nil
 }

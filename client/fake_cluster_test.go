@@ -68,6 +68,7 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 		},
 		protocol.MethodRead: c.serveRead, protocol.MethodScan: c.serveScan, protocol.MethodScanCatalog: c.serveCatalog,
 		protocol.MethodDeletePrefix: c.serveDeletePrefix, protocol.MethodPurge: c.servePurge,
+		protocol.MethodFenceBucket: func(*wire.Reader, tile.Range) [][]byte { return [][]byte{} },
 	} {
 		server.Handle(method, func(request rpc.Request) ([][]byte, error) {
 			c.mutex.Lock()
@@ -151,7 +152,7 @@ func (c *fakeCluster) serveChangeBucket(_ string, request protocol.BucketRequest
 			delete(next.Buckets, request.Name)
 		}
 	})
-	return protocol.MapResponse{}, nil
+	return protocol.MapResponse{Map: c.clusterMap}, nil
 }
 
 // indexKey adds key to listings. Its locality prefix stays in the catalog after deleteKey.

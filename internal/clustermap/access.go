@@ -12,6 +12,8 @@ type Bucket struct {
 	Lifecycle []LifecycleRule `json:"lifecycle,omitempty"`
 	// CORS is the S3 CORSConfiguration document, or empty.
 	CORS string `json:"cors,omitempty"`
+	// ClosedVersion, unless 0, is the map version since which puts wait for the outcome of a deletion.
+	ClosedVersion uint64 `json:"closed_version,omitempty"`
 }
 
 // LifecycleRule expires the tiles under Prefix that are older than Age, or all of them from Date.

@@ -2,7 +2,6 @@ package control
 
 import (
 	"encoding/json"
-	"errors"
 	"maps"
 	"regexp"
 	"slices"
@@ -22,9 +21,6 @@ const (
 )
 
 var (
-	errBucketExists   = errors.New("bucket already exists")
-	errBucketNotFound = errors.New("bucket not found")
-
 	bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
 	accessKeyPattern  = regexp.MustCompile(`^[A-Za-z0-9_-]{3,128}$`)
 
@@ -118,36 +114,6 @@ func planAccess(current *state, access accessRecord) (*delta, error) {
 	changes := current.newDelta()
 	changes.setAccess(access)
 	return changes, nil
-}
-
-func planBucketChange(current *state, request *protocol.BucketRequest, now time.Time) (*delta, error) {
-	bucket, exists := current.Buckets[request.Name]
-	switch {
-	case request.Action != protocol.BucketCreate && !exists:
-		return nil, errBucketNotFound
-	case request.Action == protocol.BucketCreate && exists:
-		return nil, errBucketExists
-	case !bucketNamePattern.MatchString(request.Name):
-		return nil, newInvalidError("bucket name %q does not match %v", request.Name, bucketNamePattern)
-	}
-	switch request.Action {
-	case protocol.BucketCreate:
-		bucket.CreatedAt = now.UTC()
-	case protocol.BucketSetLifecycle:
-		bucket.Lifecycle = request.Lifecycle
-	case protocol.BucketSetCORS:
-		bucket.CORS = request.CORS
-	case protocol.BucketDelete:
-	default:
-		return nil, newInvalidError("bucket action %q is unknown", request.Action)
-	}
-	access := current.access
-	access.Buckets = cloneMap(access.Buckets)
-	access.Buckets[request.Name] = bucket
-	if request.Action == protocol.BucketDelete {
-		delete(access.Buckets, request.Name)
-	}
-	return planAccess(current, access)
 }
 
 func planAdminChange(current *state, request *AdminRequest) (*delta, error) {

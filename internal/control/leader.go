@@ -184,7 +184,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		err = l.group.replica.ConfirmLeadership(l.term).Wait()
 	}
 	switch failure, hasStatus := errors.AsType[*protocol.Error](err); {
-	case errors.Is(err, errBucketExists):
+	case errors.Is(err, errBucketExists), errors.Is(err, errBucketReopened):
 		response.Outcome = protocol.OutcomeConditionFailed
 	case errors.Is(err, errBucketNotFound):
 		response.Outcome = protocol.OutcomeNotFound

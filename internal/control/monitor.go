@@ -82,8 +82,16 @@ func (l *leader) runMonitor() {
 	planShards := func(current *state) (command, error) {
 		return command{Delta: planPlacement(current, l.getRecentReports())}, nil
 	}
+	var closed closedBuckets
+	planBuckets := func(current *state) (command, error) {
+		changes, err := closed.planReopening(current, scheduler.Now())
+		return command{Delta: changes}, err
+	}
 	for !l.isStopped.Load() {
 		err := l.commit(planNodes)
+		if err == nil {
+			err = l.commit(planBuckets)
+		}
 		if err == nil {
 			err = l.commit(planShards)
 		}

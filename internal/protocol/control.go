@@ -21,9 +21,12 @@ type GetMapRequest struct {
 // BucketAction selects what a BucketRequest does.
 type BucketAction string
 
-// The bucket actions. BucketDelete does not check that the bucket is empty; its sender does.
+// The bucket actions. The sender of BucketDelete has closed the bucket, fenced it in every shard and
+// found it empty. A bucket that stays closed for long is reopened.
 const (
 	BucketCreate       BucketAction = "create"
+	BucketClose        BucketAction = "close"
+	BucketReopen       BucketAction = "reopen"
 	BucketDelete       BucketAction = "delete"
 	BucketSetLifecycle BucketAction = "set_lifecycle"
 	BucketSetCORS      BucketAction = "set_cors"
@@ -36,6 +39,8 @@ type BucketRequest struct {
 	Name      string                     `json:"name"`
 	Lifecycle []clustermap.LifecycleRule `json:"lifecycle,omitempty"`
 	CORS      string                     `json:"cors,omitempty"`
+	// ClosedVersion is the clustermap.Bucket.ClosedVersion that BucketDelete and BucketReopen expect.
+	ClosedVersion uint64 `json:"closed_version,omitempty"`
 }
 
 // MapResponse is the result of a method of the cluster map.
@@ -43,8 +48,8 @@ type MapResponse struct {
 	// Status is StatusOK, StatusUnavailable, StatusInterrupted, StatusInvalid or StatusDenied.
 	Status  Status `json:"status"`
 	Message string `json:"message,omitempty"`
-	// Outcome is OutcomeConditionFailed if a created bucket exists, and OutcomeNotFound if a
-	// changed bucket does not.
+	// Outcome is OutcomeConditionFailed if a created bucket exists or ClosedVersion differs, and
+	// OutcomeNotFound if a changed bucket does not exist.
 	Outcome Outcome `json:"outcome,omitempty"`
 	// Map is nil if the caller's known version is current.
 	Map *clustermap.Map `json:"map,omitempty"`

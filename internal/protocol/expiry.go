@@ -89,3 +89,20 @@ func (r *PurgeResponse) Decode(reader *wire.Reader) {
 		r.PendingNodes[index] = clustermap.NodeID(reader.Uvarint())
 	}
 }
+
+// FenceBucketRequest returns once the shard has applied every put to Bucket that it will ever accept
+// with a cluster map before MapVersion.
+type FenceBucketRequest struct {
+	Bucket     string
+	MapVersion uint64
+}
+
+// Encode returns the request's slices.
+func (r *FenceBucketRequest) Encode() [][]byte {
+	return [][]byte{wire.AppendUvarint(wire.AppendBytes(nil, r.Bucket), r.MapVersion)}
+}
+
+// Decode reads what Encode wrote.
+func (r *FenceBucketRequest) Decode(reader *wire.Reader) {
+	r.Bucket, r.MapVersion = reader.Text(), reader.Uvarint()
+}

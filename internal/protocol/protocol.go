@@ -21,6 +21,7 @@ const (
 	MethodScanCatalog  = 5 | rpc.Public            // CatalogRequest, CatalogResponse
 	MethodDeletePrefix = 6 | rpc.Public            // DeletePrefixRequest, DeletePrefixResponse
 	MethodPurge        = 7 | rpc.Public            // PurgeRequest, PurgeResponse
+	MethodFenceBucket  = 8 | rpc.Public            // FenceBucketRequest, no response
 )
 
 // Status is the outcome of a request to a shard.
@@ -31,7 +32,8 @@ const (
 	StatusOK Status = iota
 	// StatusNotLeader asks for a retry at Header.Leader, or at another replica if that is 0.
 	StatusNotLeader
-	// StatusWrongShard means that a key is outside the shard's range: the caller's map is old.
+	// StatusWrongShard means that a key is outside the shard's range, or that the bucket of a put does
+	// not exist: the caller's map is old.
 	StatusWrongShard
 	// StatusStaleFence means that no attempt with the request's ID and fence has been applied or
 	// ever will be. The sender checks that its caller still waits, and resends with Header.Fence.

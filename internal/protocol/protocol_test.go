@@ -34,6 +34,7 @@ func listExamples() []message {
 		&ScanResponse{Pages: []Page{{Items: []Item{{Key: "a/b", Info: info}, {Key: "a/c/", IsCommonPrefix: true}}, Cursor: cursor}, {Items: []Item{}}}},
 		&CatalogRequest{Bucket: "bucket", Prefix: "a", From: "a/b", Limit: 10, IsForDelete: true},
 		&CatalogResponse{Ancestors: []string{"", "a/"}, Prefixes: []string{"a/b/"}, Cursor: cursor},
+		&FenceBucketRequest{Bucket: "bucket", MapVersion: 300},
 		&DeletePrefixRequest{ID: id, Fence: fence, Bucket: "bucket", Selection: selection, ModifiedBefore: 8},
 		&DeletePrefixResponse{DeletedCount: 3, Cursor: cursor},
 		&PurgeRequest{ID: id, Bucket: "bucket", Prefix: "a"},

@@ -24,7 +24,7 @@
 //	's' shard 'l'                 key range and state in a split
 //	's' shard 'p' log index       staged payload: term, size, checksum, routing keys
 //	's' shard 'q' log index       live bytes and tiles of a payload that is partly dead
-//	's' shard 't'                 totals, the write budget's ledger and the extent of the result log
+//	's' shard 't'                 totals, the write budget's ledger, the result log's extent, least map version
 //	's' shard 'u' segment ID      live bytes of a segment, this shard's share, lender and loans
 //	's' shard 'x' routing key     index: a tile's location and tile.Info, or a catalog generation
 //	's' shard 'y' generation, number   result log: hashed IDs and results of recent writes

@@ -24,6 +24,7 @@ func listSampleOperations() []operation {
 			mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: "slide/1/0_0", Info: tile.Info{Size: 9000}}},
 		},
 		&relocateOperation{target: id, added: []segmentRecord{record}, moves: []move{{key: key, source: location{payloadIndex: 4}}}},
+		&mapVersionOperation{version: 7},
 		&replaceChunksOperation{layout: record.layout},
 		&removeSegmentsOperation{ids: []chunkstore.SegmentID{id}},
 		&catalogOperation{generation: fence, keys: []tile.RoutingKey{tile.NewCatalogKey("bucket", "slide/")}},

@@ -60,6 +60,7 @@ func (s *Service) addHandlers() {
 	handle(s, protocol.MethodScan, (*leader).scan)
 	handle(s, protocol.MethodScanCatalog, (*leader).scanCatalog)
 	handle(s, protocol.MethodDeletePrefix, (*leader).deletePrefix)
+	handle(s, protocol.MethodFenceBucket, (*leader).fenceBucket)
 	handle(s, protocol.MethodPurge, (*leader).purge)
 	handle(s, methodChangeCatalog, (*leader).changeCatalog)
 	handle(s, methodFindOrphans, (*leader).findOrphans)

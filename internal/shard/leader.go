@@ -30,6 +30,8 @@ type leader struct {
 	catalog   catalogRegistry
 	deletions deletionLog
 	load      loadTracker
+	// minMapVersion is that of the earlier terms. See bucket_fence.go.
+	minMapVersion uint64
 
 	// The fields below are guarded by stateMachine.mutex.
 
@@ -66,6 +68,7 @@ func newLeader(machine *stateMachine, term uint64) *leader {
 	}
 	l.proposer = newProposer(machine, term, &l.cache)
 	l.catalog.cursors = map[clustermap.ShardID]deletionCursor{}
+	l.minMapVersion = machine.totals.minMapVersion
 	l.load.windowStart = l.now()
 	machine.service.NotifyMapChanged()
 	return l

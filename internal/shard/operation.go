@@ -31,6 +31,7 @@ const (
 	importKind
 	inheritBudgetKind
 	growLoansKind
+	mapVersionKind
 )
 
 // command is a decoded log entry.
@@ -72,6 +73,8 @@ func readOperation(reader *wire.Reader) operation {
 		return readSplitOperation(reader)
 	case importKind:
 		return readImportOperation(reader)
+	case mapVersionKind:
+		return &mapVersionOperation{version: reader.Uvarint()}
 	case inheritBudgetKind:
 		return readInheritBudgetOperation(reader)
 	case growLoansKind:

@@ -30,7 +30,7 @@ const maxLoggedPrefixCount = 4096
 // advanceFence returns a sequence that is above every fence given out so far.
 func (p *proposer) advanceFence() uint64 { return p.sequence.Add(1) }
 
-// raiseFloor rejects the puts to locality whose fence is before sequence.
+// raiseFloor rejects the puts to locality, or to the bucket of that name, whose fence is before sequence.
 func (p *proposer) raiseFloor(locality tile.RoutingKey, sequence uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -44,7 +44,8 @@ func (p *proposer) raiseFloor(locality tile.RoutingKey, sequence uint64) {
 func (p *proposer) isBelowFloor(checked *guard) bool {
 	return checked.fence.Index < p.maxFloor && slices.ContainsFunc(checked.putLocalities, func(pinned *registration) bool {
 		floor, _ := p.floors.find(xxh3.HashString(string(pinned.locality)))
-		return checked.fence.Index < floor || !p.floors.covers(checked.fence)
+		bucketFloor, _ := p.floors.find(xxh3.HashString(checked.bucket))
+		return checked.fence.Index < max(floor, bucketFloor) || !p.floors.covers(checked.fence)
 	})
 }
 

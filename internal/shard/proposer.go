@@ -46,9 +46,10 @@ type submission struct {
 
 // guard is what the leader checks before it accepts a client's write.
 type guard struct {
-	id    protocol.RequestID
-	fence protocol.Fence
-	keys  []tile.RoutingKey
+	id     protocol.RequestID
+	fence  protocol.Fence
+	bucket string
+	keys   []tile.RoutingKey
 	// putLocalities is the localities of the write's puts.
 	putLocalities []*registration
 }
@@ -86,7 +87,7 @@ type proposer struct {
 	pending     map[protocol.RequestID]*submission
 	queue       []*submission
 	inFlight    []proposedEntry
-	// floors is keyed by the hash of a locality, and maxFloor is its greatest value. See prefix_fence.go.
+	// floors is keyed by the hash of a locality or a bucket, and maxFloor is its greatest value. See prefix_fence.go.
 	floors   history[uint64, uint64]
 	maxFloor uint64
 	// results has the applied writes of this term. earlierResults is nil unless a fence has needed it.

@@ -30,6 +30,8 @@ type totals struct {
 	liveBytes      int64
 	ledger         compaction.Ledger
 	results        resultLog
+	// minMapVersion is the latest map version with which a bucket was fenced.
+	minMapVersion uint64
 }
 
 func (t *totals) append(buffer []byte) []byte {
@@ -37,7 +39,7 @@ func (t *totals) append(buffer []byte) []byte {
 	for _, counter := range [...]int64{t.logicalWritten, t.logicalSealed, t.tileCount, t.liveBytes} {
 		buffer = wire.AppendUvarint(buffer, counter)
 	}
-	return t.results.append(t.ledger.Append(buffer))
+	return wire.AppendUvarint(t.results.append(t.ledger.Append(buffer)), t.minMapVersion)
 }
 
 func (t *totals) read(reader *wire.Reader) {
@@ -49,6 +51,9 @@ func (t *totals) read(reader *wire.Reader) {
 	// The record of an earlier release ends here.
 	if t.results = (resultLog{floor: t.position, previousEnd: t.position}); reader.Len() > 0 {
 		t.results = readResultLog(reader)
+	}
+	if reader.Len() > 0 {
+		t.minMapVersion = reader.Uvarint()
 	}
 }
 

@@ -46,7 +46,7 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 	if len(request.Mutations) == 0 {
 		return &protocol.WriteResponse{}, nil
 	}
-	checked := &guard{id: request.ID, fence: request.Fence}
+	checked := &guard{id: request.ID, fence: request.Fence, bucket: request.Bucket}
 	result, err := l.commitRequest(sender, request, maxBytes, checked, commit)
 	if err != nil {
 		result, err = l.proposer.refuse(checked, err)
@@ -63,6 +63,11 @@ func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, ma
 		l.load.record(key, writeLoad, l.service.Scheduler.Random)
 		if request.Mutations[index].Kind == protocol.MutationPut {
 			putKeys = append(putKeys, key)
+		}
+	}
+	if len(putKeys) > 0 {
+		if err := l.checkBucket(sender.clusterMap, request.Bucket, putKeys[0]); err != nil {
+			return writeResult{}, err
 		}
 	}
 	checked.putLocalities, err = l.pinLocalities(putKeys)

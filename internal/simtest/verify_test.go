@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -60,12 +61,30 @@ func (r *trial) verifyCluster() {
 	targets := r.destroyTwoMachines()
 	r.Sleep(failoverTime)
 	r.readAll()
-	r.Require(r.observer.putTiles(background, r.newTile("last", 100)))
+	if err := r.observer.putTiles(background, r.newTile("last", 100)); !errors.Is(err, client.ErrRefused) || !r.isStagingBlocked() {
+		r.Require(err)
+	}
 	r.Require(r.observer.deletePrefix(background, ""))
 	startIfStopped(targets...)
 	r.readAll()
 	r.checkHistory()
 	r.waitUntil(func() error { return r.findStorageProblem(0) })
+}
+
+// isStagingBlocked reports that too few machines are left for a stripe, and that live payloads fill
+// over half of a journal. Only then may a cluster that has lost two machines refuse a put.
+func (r *trial) isStagingBlocked() bool {
+	const minStripeWidth = 5
+	usableCount, isFull := 0, false
+	for _, machine := range r.Machines {
+		if machine.IsRunning() {
+			usage := machine.Node.Host.GetJournalUsage()
+			if isFull = isFull || usage.LivePayloads > usage.Capacity/2; !r.getState(machine).mayBeDraining {
+				usableCount++
+			}
+		}
+	}
+	return usableCount < minStripeWidth && isFull
 }
 
 // verifyPurge searches the disks of the running machines for the start of each dead value.

@@ -1,0 +1,78 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"stripeseal/internal/protocol"
+)
+
+// maxClosedDuration is how long a bucket stays closed if the client that deletes it has failed.
+const maxClosedDuration = 15 * time.Second
+
+var (
+	errBucketExists   = errors.New("bucket already exists")
+	errBucketNotFound = errors.New("bucket not found")
+	errBucketReopened = errors.New("bucket has been reopened")
+)
+
+func planBucketChange(current *state, request *protocol.BucketRequest, now time.Time) (*delta, error) {
+	bucket, exists := current.Buckets[request.Name]
+	switch {
+	case request.Action != protocol.BucketCreate && !exists:
+		return nil, errBucketNotFound
+	case request.Action == protocol.BucketCreate && exists:
+		return nil, errBucketExists
+	case (request.Action == protocol.BucketDelete || request.Action == protocol.BucketReopen) &&
+		(bucket.ClosedVersion == 0 || bucket.ClosedVersion != request.ClosedVersion):
+		return nil, errBucketReopened
+	case !bucketNamePattern.MatchString(request.Name):
+		return nil, newInvalidError("bucket name %q does not match %v", request.Name, bucketNamePattern)
+	}
+	switch request.Action {
+	case protocol.BucketCreate:
+		bucket.CreatedAt = now.UTC()
+	case protocol.BucketSetLifecycle:
+		bucket.Lifecycle = request.Lifecycle
+	case protocol.BucketSetCORS:
+		bucket.CORS = request.CORS
+	case protocol.BucketClose:
+		bucket.ClosedVersion = cmp.Or(bucket.ClosedVersion, current.newDelta().Version)
+	case protocol.BucketDelete, protocol.BucketReopen:
+		bucket.ClosedVersion = 0
+	default:
+		return nil, newInvalidError("bucket action %q is unknown", request.Action)
+	}
+	access := current.access
+	access.Buckets = cloneMap(access.Buckets)
+	access.Buckets[request.Name] = bucket
+	if request.Action == protocol.BucketDelete {
+		delete(access.Buckets, request.Name)
+	}
+	return planAccess(current, access)
+}
+
+// closedBuckets has the time at which a leader first saw each clustermap.Bucket.ClosedVersion.
+type closedBuckets map[uint64]time.Duration
+
+// planReopening reopens the buckets whose deletion has been abandoned. It returns nil if there is none.
+func (c *closedBuckets) planReopening(current *state, now time.Duration) (*delta, error) {
+	previous := *c
+	*c = closedBuckets{}
+	access, isChanged := current.access, false
+	for name, bucket := range current.Buckets {
+		if bucket.ClosedVersion == 0 {
+			continue
+		}
+		seenAt := cmp.Or(previous[bucket.ClosedVersion], now)
+		if (*c)[bucket.ClosedVersion] = seenAt; now-seenAt >= maxClosedDuration {
+			access.Buckets, bucket.ClosedVersion, isChanged = cloneMap(access.Buckets), 0, true
+			access.Buckets[name] = bucket
+		}
+	}
+	if !isChanged {
+		return nil, nil
+	}
+	return planAccess(current, access)
+}
