@@ -104,6 +104,8 @@ type Client interface {
 	ReadVerified(address string, id ChunkID, priority Priority, cause device.Cause) ([]byte, error)
 	// Free durably removes the chunks that exist. Their slots are discarded within a few seconds.
 	Free(address string, ids []ChunkID) error
+	// Abandon is Free for the chunks of a stripe that was never committed. The node counts their size.
+	Abandon(address string, ids []ChunkID) error
 	// Erase frees the node's orphan chunks of a shard, and returns once all free slots are discarded.
 	Erase(address string, shard clustermap.ShardID) error
 	// FindMissing returns the indexes in ids of the chunks that the node does not hold.

@@ -85,8 +85,16 @@ func (c rpcClient) ReadVerified(address string, id ChunkID, priority Priority, c
 }
 
 func (c rpcClient) Free(address string, ids []ChunkID) error {
+	return c.sendIDs(address, methodFree, ids)
+}
+
+func (c rpcClient) Abandon(address string, ids []ChunkID) error {
+	return c.sendIDs(address, methodAbandon, ids)
+}
+
+func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) error {
 	for batch := range slices.Chunk(ids, maxBatchSize) {
-		if _, err := c.call(address, methodFree, defaultTimeout, appendIDs(newRequest(), batch)); err != nil {
+		if _, err := c.call(address, method, defaultTimeout, appendIDs(newRequest(), batch)); err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,7 @@ func Open(config Config) (*Store, error) {
 	scheduler := config.Scheduler
 	store := &Store{config: config, writes: map[ChunkID]*sched.Event{}, moveLock: sched.NewSemaphore(scheduler, moveWeight)}
 	store.buffers.New = func() any { return new(device.AllocateBuffer(config.MaxChunkSize)) }
-	store.orphans = &orphanSweeper{store: store, signal: scheduler.NewSignal()}
+	store.orphans = &orphanSweeper{store: store, signal: scheduler.NewSignal(), unconfirmed: map[ChunkID]struct{}{}}
 	store.changeEpoch()
 	for _, diskConfig := range config.Disks {
 		store.disks = append(store.disks, &capacityDisk{

@@ -37,7 +37,42 @@ type orphanSweeper struct {
 	// queue is ordered by dueAt. Each full sweep replaces it, which bounds it by the chunk count.
 	queue       []dueChunk
 	fullSweepAt time.Duration
+	// unconfirmed has the chunks that this process has written and no leader has decided on. Unlike
+	// other orphans, they were not replaced by a repair or missed by a free, but never committed.
+	unconfirmed map[ChunkID]struct{}
 }
+
+func (o *orphanSweeper) enqueueWritten(id ChunkID) {
+	o.mutex.Lock()
+	o.unconfirmed[id] = struct{}{}
+	o.mutex.Unlock()
+	o.enqueue(id)
+}
+
+// takeUnconfirmed removes ids from unconfirmed, and returns those that were in it.
+func (o *orphanSweeper) takeUnconfirmed(ids ...ChunkID) (taken []ChunkID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	for _, id := range ids {
+		if _, isUnconfirmed := o.unconfirmed[id]; isUnconfirmed {
+			taken = append(taken, id)
+			delete(o.unconfirmed, id)
+		}
+	}
+	return taken
+}
+
+// countAbandoned is called before ids are freed without having been referenced.
+func (s *Store) countAbandoned(ids []ChunkID) {
+	for _, id := range s.orphans.takeUnconfirmed(ids...) {
+		if disk, entry := s.findChunk(id); disk != nil {
+			s.abandonedBytes.Add(getStoredSize(int(entry.length)))
+		}
+	}
+}
+
+// GetAbandonedBytes returns the size of the chunks that this process has stored in vain.
+func (s *Store) GetAbandonedBytes() int64 { return s.abandonedBytes.Load() }
 
 func (o *orphanSweeper) enqueue(ids ...ChunkID) {
 	o.mutex.Lock()
@@ -171,6 +206,12 @@ func (o *orphanSweeper) resolveBatch(shard clustermap.ShardID, ids []ChunkID) bo
 	isOutOfRange := func(index int) bool { return index < 0 || index >= len(ids) }
 	if err != nil || slices.ContainsFunc(slices.Concat(orphans, undecided), isOutOfRange) {
 		return false
+	}
+	o.store.countAbandoned(selectIDs(ids, orphans))
+	for index, id := range ids {
+		if !slices.Contains(undecided, index) {
+			o.takeUnconfirmed(id)
+		}
 	}
 	if len(orphans) > 0 {
 		if o.store.freeChunks(selectIDs(ids, orphans), false) != nil {

@@ -20,6 +20,7 @@ const (
 	methodFree         = rpc.Method(68) // count, IDs -> nothing
 	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes
 	methodErase        = rpc.Method(70) // shard -> nothing
+	methodAbandon      = rpc.Method(71) // as methodFree
 
 	protocolVersion = 1
 )
@@ -36,6 +37,7 @@ func (s *Store) addHandlers() {
 	server.Handle(methodReadBulk, newHandler(s.handleRead))
 	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
 	server.Handle(methodFree, newHandler(s.handleFree))
+	server.Handle(methodAbandon, newHandler(s.handleAbandon))
 	server.Handle(methodErase, newHandler(s.handleErase))
 	server.Handle(methodFindMissing, newHandler(s.handleFindMissing))
 }
@@ -112,6 +114,15 @@ func (s *Store) handleFree(reader *wire.Reader) ([]byte, error) {
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
+	return nil, s.freeChunks(ids, false)
+}
+
+func (s *Store) handleAbandon(reader *wire.Reader) ([]byte, error) {
+	ids := readIDs(reader)
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	s.countAbandoned(ids)
 	return nil, s.freeChunks(ids, false)
 }
 

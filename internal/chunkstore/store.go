@@ -28,7 +28,8 @@ type Store struct {
 	epoch                    atomic.Uint64
 	isOpen, isMetadataFailed atomic.Bool
 	// writtenBytes is indexed by cause.
-	writtenBytes [device.CauseCount]atomic.Int64
+	writtenBytes   [device.CauseCount]atomic.Int64
+	abandonedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// writes has an event for each chunk that is being written.
@@ -124,7 +125,7 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause devic
 	}
 	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, class, cause)
 	if err == nil {
-		s.orphans.enqueue(id)
+		s.orphans.enqueueWritten(id)
 		s.writtenBytes[cause].Add(getStoredSize(len(data)))
 	}
 	return err
@@ -202,6 +203,7 @@ func (s *Store) freeChunks(ids []ChunkID, isErased bool) error {
 	for _, id := range ids {
 		s.waitForWrite(id, false)
 	}
+	s.orphans.takeUnconfirmed(ids...)
 	s.moveLock.Acquire(context.Background(), 1, sched.Forever)
 	defer s.moveLock.Release(1)
 	errs := make([]error, len(s.disks))

@@ -44,9 +44,9 @@ type Candidate struct {
 
 // Conditions is the state of the shard and the cluster.
 type Conditions struct {
-	// BudgetBytes is the result of Ledger.GetBudget, and ClusterBudgetBytes the shard's part of a
-	// ClusterBudget.
-	BudgetBytes, ClusterBudgetBytes int64
+	// BudgetBytes is the result of Ledger.GetBudget, and Cluster the node's part of a ClusterBudget.
+	BudgetBytes int64
+	Cluster     Allowance
 	// StripeCapacity is the tile bytes that fit one stripe beside their directory. Survivors under
 	// MinStripeBytes are restaged.
 	StripeCapacity, MinStripeBytes int
@@ -69,7 +69,11 @@ func (c *Candidate) estimateCost() int64 {
 // isSelfPaying reports whether the dead tiles have earned the cost of the whole segment, so that
 // compacting only such segments keeps to the budget in the long run.
 func (c *Candidate) isSelfPaying() bool {
-	return computeEarned(int64(c.TileBytes-c.LiveBytes)) >= int64(c.StoredBytes) || c.getDeadFraction() >= maxSelfPayingFraction
+	return c.isPaidBy(c.TileBytes-c.LiveBytes) || c.getDeadFraction() >= maxSelfPayingFraction
+}
+
+func (c *Candidate) isPaidBy(tileBytes int) bool {
+	return computeEarned(int64(tileBytes)) >= int64(c.StoredBytes)
 }
 
 // getQuietTime returns the time without a delete after which a study's deletion counts as over.
@@ -91,10 +95,19 @@ func (c *Conditions) isBeingDeleted(candidate *Candidate) bool {
 	return isAvoidable || candidate.SinceDue < max(candidate.Age/2, minDeferral)
 }
 
-// isFunded reports whether a job that includes candidate may write jobCost bytes. The cluster's
-// budget is an estimate, so it can delay a job but cannot break the reclaim bound.
+// isFunded reports whether a job that includes candidate may write jobCost bytes.
 func (c *Conditions) isFunded(candidate *Candidate, jobCost int64) bool {
-	return (jobCost <= c.BudgetBytes || candidate.isSelfPaying()) && (jobCost <= c.ClusterBudgetBytes || candidate.SinceDue >= c.ReclaimTime/2)
+	isOverdue, isSelfPaying := candidate.SinceDue >= c.ReclaimTime/2, candidate.isSelfPaying()
+	switch {
+	case jobCost > c.BudgetBytes && !isSelfPaying:
+		return false
+	case isOverdue && c.Cluster.IsLoadStopped:
+		return true
+	case isOverdue && isSelfPaying:
+		// A cluster that seals only segments which cost more than they earn never has a budget.
+		return jobCost <= c.Cluster.OverdueBytes || !candidate.isPaidBy(candidate.TileBytes)
+	}
+	return jobCost <= c.Cluster.Bytes
 }
 
 // Choose returns the victims of the next job, as indexes in candidates, or none. Their live bytes

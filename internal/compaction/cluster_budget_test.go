@@ -1,29 +1,79 @@
 package compaction
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"stripeseal/internal/wire"
+)
+
+const (
+	testTurnover  = 1_000_000
+	testStepCount = 100
+)
+
+// budgetFixture is a node that seals at a cost of 1.2, in steps of stepTime.
+type budgetFixture struct {
+	*testing.T
+	budget  ClusterBudget
+	traffic DiskTraffic
+	totals  SegmentTotals
+	now     time.Duration
+}
+
+func newBudgetFixture(t *testing.T, stepTime time.Duration) *budgetFixture {
+	f := &budgetFixture{T: t, totals: SegmentTotals{TileBytes: 1000, LiveBytes: 1000, StoredBytes: 1200}}
+	f.checkPercent("empty node", 0, 0)
+	for range 3 * testStepCount {
+		f.traffic.SealBytes += testTurnover * 12 / 10 / testStepCount
+		f.traffic.StoredBytes = min(f.traffic.SealBytes, testTurnover*12/10)
+		f.traffic.PutBytes++
+		f.now += stepTime
+		f.checkPercent("whole-study expiry", 0, 66)
+	}
+	f.checkPercent("three turnovers", 65, 66)
+	return f
+}
+
+func (f *budgetFixture) update() Allowance {
+	allowance, _ := f.budget.Update(f.traffic, func() SegmentTotals { return f.totals }, 24*time.Hour, f.now)
+	return allowance
+}
+
+func (f *budgetFixture) checkPercent(name string, minPercent, maxPercent int64) {
+	f.Helper()
+	if actual := f.update().Bytes; actual < minPercent*testTurnover/100 || actual > maxPercent*testTurnover/100 {
+		f.Fatalf("%s: budget is %d, expected %d to %d%% of %d", name, actual, minPercent, maxPercent, testTurnover)
+	}
+}
+
+func (f *budgetFixture) restart() {
+	f.budget, f.traffic = ReadClusterBudget(wire.NewReader(f.budget.Append(nil))), DiskTraffic{StoredBytes: f.traffic.StoredBytes}
+}
 
 func TestClusterBudgetCoversOneTurnover(t *testing.T) {
-	const turnover, stepCount = 1_000_000, 100
-	var budget ClusterBudget
-	var traffic DiskTraffic
-	totals := SegmentTotals{TileBytes: 1000, LiveBytes: 1000, StoredBytes: 1200}
-	checkBudget := func(name string, minBytes, maxBytes int64) {
-		t.Helper()
-		if actual := budget.Update(traffic, func() SegmentTotals { return totals }); actual < minBytes || actual > maxBytes {
-			t.Fatalf("%s: budget is %d, expected %d to %d", name, actual, minBytes, maxBytes)
-		}
-	}
-	checkBudget("empty node", 0, 0)
-	for range 3 * stepCount {
-		traffic.SealBytes += turnover * 12 / 10 / stepCount
-		traffic.StoredBytes = min(traffic.SealBytes, turnover*12/10)
-		checkBudget("whole-study expiry", 0, turnover*7/10)
-	}
-	checkBudget("three turnovers", turnover*69/100, turnover*7/10)
-	traffic.CompactionBytes += turnover / 2
-	checkBudget("after compaction", turnover*19/100, turnover/5)
+	f := newBudgetFixture(t, time.Second)
+	f.traffic.CompactionBytes += testTurnover / 2
+	f.checkPercent("after compaction", 15, 16)
+	f.restart()
+	f.checkPercent("after a restart", 15, 16)
+	f.traffic.SealBytes, f.traffic.AbandonedBytes = testTurnover/10, testTurnover/10
+	f.checkPercent("after abandoned seals", 5, 6)
 
-	budget, traffic = ClusterBudget{}, DiskTraffic{StoredBytes: traffic.StoredBytes}
-	totals.LiveBytes /= 2
-	checkBudget("restart with half dead", turnover*34/100, turnover*35/100)
+	f.budget, f.traffic = ClusterBudget{}, DiskTraffic{StoredBytes: f.traffic.StoredBytes}
+	f.totals.LiveBytes /= 2
+	f.checkPercent("restart without a record and with half dead", 32, 33)
+}
+
+func TestAWeekendDoesNotStopASlowLoad(t *testing.T) {
+	const day = 24 * time.Hour
+	f := newBudgetFixture(t, day)
+	f.restart()
+	f.update()
+	if f.now += 4 * day; f.update().IsLoadStopped {
+		t.Error("a pause of 4 days stopped a load with turnovers of 100 days")
+	}
+	if f.now += 14 * day; !f.update().IsLoadStopped {
+		t.Error("a pause of 18 days did not stop a load with turnovers of 100 days")
+	}
 }

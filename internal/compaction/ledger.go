@@ -176,15 +176,15 @@ func (l *Ledger) Append(buffer []byte) []byte {
 
 // ReadLedger reads what Ledger.Append wrote. Another version fails the reader.
 func ReadLedger(reader *wire.Reader) Ledger {
-	const maxBytes = 1 << 55
 	if reader.Byte() != ledgerVersion {
 		reader.Fail()
 	}
 	zigzag := reader.Uvarint()
 	ledger := Ledger{balance: int64(zigzag>>1) ^ -int64(zigzag&1), count: reader.Int(intervalCount)}
-	readBytes := func() int64 { return int64(reader.Int(maxBytes)) }
 	for index := range ledger.count {
-		ledger.intervals[index] = interval{logicalBytes: readBytes(), sealBytes: readBytes(), compactionBytes: readBytes(), peakStoredBytes: readBytes()}
+		ledger.intervals[index] = interval{logicalBytes: readBytes(reader), sealBytes: readBytes(reader), compactionBytes: readBytes(reader), peakStoredBytes: readBytes(reader)}
 	}
 	return ledger
 }
+
+func readBytes(reader *wire.Reader) int64 { return int64(reader.Int(1 << 55)) }

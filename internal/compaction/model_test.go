@@ -23,6 +23,10 @@ const (
 	uniform      workload = "uniform"
 	// overwrites replaces tiles with skew: 80% of the writes go to 20% of the keys.
 	overwrites workload = "overwrites"
+	// surges spends the budget on uniform deletes, and then deletes 65 to 95% at once.
+	surges workload = "surges"
+	// creep alternates waves that leave segments just under and just over the self-paying share.
+	creep workload = "creep"
 )
 
 type chooser func([]Candidate, Conditions) ([]int, device.Cause)
@@ -66,6 +70,10 @@ type model struct {
 	random *rand.Rand
 	now    time.Duration
 	ledger Ledger
+	// cluster sees all of traffic.
+	cluster   ClusterBudget
+	traffic   DiskTraffic
+	waveCount int
 
 	// keys has the live tile of each key, and free the keys without one.
 	keys     []*modelTile
@@ -110,12 +118,15 @@ func (m *model) stage(tile *modelTile) {
 		sealed.isCounted = true
 	}
 	m.liveBytes += tilesPerSegment * modelTileSize
-	m.ledger.RecordSeal(tilesPerSegment*modelTileSize, m.writeSegment(m.staged), m.liveBytes)
+	writtenBytes := m.writeSegment(m.staged)
+	m.ledger.RecordSeal(tilesPerSegment*modelTileSize, writtenBytes, m.liveBytes)
+	m.traffic.SealBytes += writtenBytes
 	m.staged = nil
 }
 
 func (m *model) put(key int) {
 	m.keys[key] = &modelTile{}
+	m.traffic.PutBytes += modelTileSize
 	m.stage(m.keys[key])
 }
 
@@ -152,6 +163,15 @@ func (m *model) writeTile() {
 		case waves:
 			m.deleteWave(0.4 + 0.3*m.random.Float64())
 			continue
+		case surges:
+			if m.waveCount++; m.waveCount%(2*len(m.keys)) == 0 {
+				m.deleteWave(0.65 + 0.3*m.random.Float64())
+				continue
+			}
+		case creep:
+			m.waveCount++
+			m.deleteWave([]float64{0.61, 0.1, 0.35}[m.waveCount%3])
+			continue
 		case wholeStudies:
 			// The study size is not a multiple of the segment size.
 			const studySize = segmentsInStudy*tilesPerSegment + 77
@@ -178,14 +198,18 @@ func (m *model) compact() {
 	for {
 		m.segments = slices.DeleteFunc(m.segments, func(segment *modelSegment) bool { return segment.liveCount == 0 })
 		candidates := make([]Candidate, len(m.segments))
+		var totals SegmentTotals
 		for index, segment := range m.segments {
 			candidates[index] = Candidate{
 				TileBytes: len(segment.tiles) * modelTileSize, LiveBytes: segment.liveCount * modelTileSize, StoredBytes: m.getStoredBytes(len(segment.tiles)),
 				SinceLastDelete: m.now - segment.lastDeleteAt, SinceDue: m.now - segment.dueAt, Age: m.now - segment.writtenAt,
 			}
+			totals.TileBytes += int64(candidates[index].TileBytes)
+			totals.StoredBytes += int64(candidates[index].StoredBytes)
 		}
+		totals.LiveBytes, m.traffic.StoredBytes = m.liveBytes, totals.StoredBytes
 		conditions.BudgetBytes = m.ledger.GetBudget(m.liveBytes)
-		conditions.ClusterBudgetBytes = conditions.BudgetBytes
+		conditions.Cluster, _ = m.cluster.Update(m.traffic, func() SegmentTotals { return totals }, m.reclaimTime, m.now)
 		victims, _ := m.choose(candidates, conditions)
 		if len(victims) == 0 {
 			return
@@ -196,9 +220,12 @@ func (m *model) compact() {
 			m.segments[index].liveCount = 0
 		}
 		if size := len(survivors) * modelTileSize; size >= conditions.MinStripeBytes {
-			m.ledger.RecordCompaction(m.writeSegment(survivors))
+			writtenBytes := m.writeSegment(survivors)
+			m.ledger.RecordCompaction(writtenBytes)
+			m.traffic.CompactionBytes += writtenBytes
 		} else {
 			m.ledger.RecordRestage(int64(size))
+			m.traffic.RestagedBytes += int64(size)
 			m.liveBytes -= int64(size)
 			for _, tile := range survivors {
 				m.stage(tile)
@@ -218,16 +245,21 @@ func (m *model) getDeadFraction() float64 {
 
 // outcome is the write amplification and the dead space of a run. The worst turnover and the dead
 // space leave out the first two turnovers.
-type outcome struct{ cumulative, worstTurnover, meanDead, peakDead float64 }
+type outcome struct {
+	cumulative, worstTurnover, meanDead, peakDead float64
+	// peakStored is the most capacity bytes for each byte of a turnover.
+	peakStored float64
+}
 
 func (o outcome) String() string {
-	return fmt.Sprintf("%.2fx, worst turnover %.2fx, dead %.0f%% mean, %.0f%% peak", o.cumulative, o.worstTurnover, 100*o.meanDead, 100*o.peakDead)
+	return fmt.Sprintf("%.2fx, worst turnover %.2fx, dead %.0f%% mean, %.0f%% peak, stored %.2f", o.cumulative, o.worstTurnover, 100*o.meanDead, 100*o.peakDead, o.peakStored)
 }
 
 func (m *model) run() outcome {
 	const warmUpSteps, stepCount = 2 * stepsPerTurnover, turnoverCount * stepsPerTurnover
 	var result outcome
 	var logical, written []int64
+	m.compact()
 	m.now += m.turnover
 	for step := range stepCount {
 		m.now += m.turnover / stepsPerTurnover
@@ -240,6 +272,7 @@ func (m *model) run() outcome {
 		if step < warmUpSteps {
 			continue
 		}
+		result.peakStored = max(result.peakStored, float64(m.traffic.StoredBytes)/float64(len(m.keys)*modelTileSize))
 		dead := m.getDeadFraction()
 		result.meanDead, result.peakDead = result.meanDead+dead/(stepCount-warmUpSteps), max(result.peakDead, dead)
 		if start, _ := slices.BinarySearch(logical, m.logicalBytes-int64(len(m.keys))*modelTileSize+1); start > warmUpSteps {

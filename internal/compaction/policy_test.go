@@ -9,7 +9,7 @@ import (
 
 const testReclaimTime = 10 * time.Minute
 
-var scatteredWorkloads = []workload{waves, uniform, overwrites}
+var scatteredWorkloads = []workload{waves, uniform, overwrites, surges, creep}
 
 func TestWholeStudyExpiryWritesLittle(t *testing.T) {
 	for _, turnover := range []time.Duration{20 * time.Second, 90 * 24 * time.Hour} {
@@ -21,26 +21,41 @@ func TestWholeStudyExpiryWritesLittle(t *testing.T) {
 }
 
 func TestScatteredDeletesKeepBudgetAndBound(t *testing.T) {
+	// maxStored is F in docs/compaction.md.
 	for _, code := range []struct {
 		dataCount, parityCount, framingPercent int
-		maxMeanDead                            float64
-	}{{16, 3, 1, 0.45}, {8, 2, 1, 0.5}, {8, 2, 12, 0.55}, {3, 2, 1, 0.72}} {
+		maxMeanDead, maxStored                 float64
+	}{{16, 3, 1, 0.52, 3.3}, {8, 2, 1, 0.55, 3.8}, {8, 2, 12, 0.62, 5.3}, {3, 2, 1, 0.75, 14.7}} {
 		for _, pattern := range scatteredWorkloads {
 			for _, segmentCount := range []int{10, 60} {
-				for _, scale := range []struct {
-					turnover, reclaimTime time.Duration
-					maxTurnover           float64
-				}{{20 * time.Second, testReclaimTime, 2}, {2 * time.Minute, testReclaimTime, 2}, {90 * 24 * time.Hour, 24 * time.Hour, 2.2}} {
-					s := scenario{pattern, code.dataCount, code.parityCount, code.framingPercent, segmentCount, scale.turnover, scale.reclaimTime}
+				for turnover, reclaimTime := range map[time.Duration]time.Duration{
+					20 * time.Second: testReclaimTime, 5 * time.Minute: testReclaimTime, 90 * 24 * time.Hour: 24 * time.Hour,
+				} {
+					s := scenario{pattern, code.dataCount, code.parityCount, code.framingPercent, segmentCount, turnover, reclaimTime}
 					t.Run(s.String(), func(t *testing.T) {
 						t.Parallel()
-						if result := newModel(s, Choose, 1).run(); result.cumulative > 2 || result.worstTurnover > scale.maxTurnover || result.meanDead > code.maxMeanDead {
-							t.Errorf("%v, expected at most 2x, %vx and %v dead", result, scale.maxTurnover, code.maxMeanDead)
+						result := newModel(s, Choose, 1).run()
+						if t.Log(s, result); max(result.cumulative, result.worstTurnover) > 2 || result.meanDead > code.maxMeanDead || result.peakStored > code.maxStored {
+							t.Errorf("expected at most 2x, %v dead and %v stored", code.maxMeanDead, code.maxStored)
 						}
 					})
 				}
 			}
 		}
+	}
+}
+
+func TestBoundHoldsOnceASpentLoadHasStopped(t *testing.T) {
+	s := scenario{uniform, 16, 3, 1, 60, 2 * time.Minute, testReclaimTime}
+	m := newModel(s, Choose, 1)
+	m.run()
+	m.deleteWave(0.7)
+	for range 2 {
+		m.compact()
+		m.now += testReclaimTime / 2
+	}
+	if m.getDeadFraction() > 0.63 || m.writtenBytes > 2*m.logicalBytes {
+		t.Errorf("%.3f is dead after %d of %d bytes", m.getDeadFraction(), m.writtenBytes, 2*m.logicalBytes)
 	}
 }
 
@@ -50,9 +65,10 @@ func TestOneWaveIsReclaimedWithoutTraffic(t *testing.T) {
 			for seed := range uint64(5) {
 				s := scenario{dataCount: code[0], parityCount: code[1], framingPercent: code[2], segmentCount: segmentCount, reclaimTime: testReclaimTime}
 				m := newModel(s, Choose, seed)
+				m.compact()
 				m.now = time.Hour
 				m.deleteWave(0.5)
-				m.now += 6 * time.Second
+				m.now += testReclaimTime / 2
 				if m.compact(); m.getDeadFraction() > 0 || m.writtenBytes > 2*m.logicalBytes {
 					t.Errorf("%v, seed %d: %.3f is dead after %d of %d bytes", s, seed, m.getDeadFraction(), m.writtenBytes, 2*m.logicalBytes)
 				}
@@ -97,7 +113,7 @@ func TestAlternativePolicies(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for _, pattern := range append([]workload{wholeStudies}, scatteredWorkloads...) {
+			for _, pattern := range []workload{wholeStudies, waves, uniform, overwrites} {
 				result := newModel(scenario{pattern, 16, 3, 1, 60, 2 * time.Minute, testReclaimTime}, choose, 1).run()
 				t.Logf("%s, %s: %v", name, pattern, result)
 				if name == "threshold 50%" && pattern == uniform && result.cumulative <= 2 {

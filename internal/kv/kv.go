@@ -2,7 +2,8 @@
 // node. It has no write-ahead log: a crash keeps a prefix of the committed batches, which includes
 // all batches committed before the last Flush.
 //
-// The first byte of a key selects its owner: 'r' replication, 'c' control, 's' a data shard. Byte 0 is reserved for this package.
+// The first byte of a key selects its owner: 'r' replication, 'c' control, 's' a data shard, 'b' the node's
+// write budget. Byte 0 is reserved for this package.
 //
 // Only Flush and Compact block in the sense of package sched; the other methods may be called
 // with a mutex held. Any error means that the store is corrupt or that its device has failed.

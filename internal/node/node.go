@@ -130,6 +130,7 @@ func getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskTraffic) {
 		return traffic
 	}
 	traffic.SealBytes, traffic.CompactionBytes = store.GetWrittenBytes(device.CauseSeal), store.GetWrittenBytes(device.CauseCompaction)
+	traffic.AbandonedBytes = store.GetAbandonedBytes()
 	for _, disk := range store.GetStatus().Disks {
 		traffic.StoredBytes += disk.StoredBytes
 	}

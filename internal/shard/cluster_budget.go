@@ -1,19 +1,25 @@
 package shard
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/wire"
 )
 
 const (
 	// roundingInterval is the pause between two attempts to round a node's budget up to one job.
 	roundingInterval = 2 * time.Second
 	roundingSteps    = 64
+	// clusterBudgetKey is the whole key of the node's compaction.ClusterBudget.
+	clusterBudgetKey = 'b'
 )
 
 // nodeBudget is the part of the cluster's write budget that the leaders of one node may spend,
@@ -22,23 +28,25 @@ type nodeBudget struct {
 	// These are used only by runScheduler. The totals are those of its previous round.
 	cluster                   compaction.ClusterBudget
 	sealBytes, logicalWritten int64
+	// restagedBytes is compaction.DiskTraffic.RestagedBytes.
+	restagedBytes atomic.Int64
 
 	mutex sync.Mutex
 	pacer compaction.Pacer
 	// nextRepairAt is when the next paced rebuild may start.
 	nextRepairAt time.Duration
-	// shareBytes is the last estimate, less the jobs that were running then or have started since.
-	shareBytes int64
-	// availableBytes is shareBytes, or more for one job after rounding.
-	availableBytes int64
-	runningBytes   int64
-	roundAt        time.Duration
+	// share is the last estimate, less the jobs that were running then or have started since.
+	share compaction.Allowance
+	// available is share, or more for one job after rounding.
+	available    compaction.Allowance
+	runningBytes int64
+	roundAt      time.Duration
 }
 
-func (b *nodeBudget) getAvailableBytes() int64 {
+func (b *nodeBudget) getAvailable() compaction.Allowance {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.availableBytes
+	return b.available
 }
 
 func (b *nodeBudget) canStartJob() bool {
@@ -52,7 +60,8 @@ func (b *nodeBudget) startJob(cost int64) {
 	defer b.mutex.Unlock()
 	b.pacer.RecordJob(cost)
 	b.runningBytes += cost
-	b.availableBytes, b.shareBytes = b.shareBytes-cost, b.shareBytes-cost
+	b.share = b.share.Adjust(func(size int64) int64 { return size - cost })
+	b.available = b.share
 }
 
 func (b *nodeBudget) finishJob(cost int64) {
@@ -68,7 +77,11 @@ func (s *Service) updateBudget(clusterMap *clustermap.Map, leaders []*leader) {
 		return localBytes * int64(len(clusterMap.Nodes)) / int64(max(len(clusterMap.Shards), 1)) * int64(len(leaders))
 	}
 	traffic, logicalWritten := s.GetDiskTraffic(), s.sumLogicalWritten()
-	shareBytes := computeShare(b.cluster.Update(traffic, s.measureSegments))
+	traffic.RestagedBytes, traffic.PutBytes = b.restagedBytes.Load(), logicalWritten
+	allowance, isChanged := b.cluster.Update(traffic, s.measureSegments, clusterMap.Settings.ReclaimTime, s.Scheduler.Now())
+	if isChanged {
+		s.storeClusterBudget()
+	}
 	sample := compaction.PacerSample{
 		HasWrites:   !s.IsPacingDisabled && (traffic.SealBytes != b.sealBytes || logicalWritten != b.logicalWritten),
 		SealBytes:   computeShare(traffic.SealBytes - b.sealBytes),
@@ -84,13 +97,38 @@ func (s *Service) updateBudget(clusterMap *clustermap.Map, leaders []*leader) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.pacer.Update(sample, s.Scheduler.Now())
-	b.shareBytes = shareBytes - b.runningBytes
-	b.availableBytes = b.shareBytes
+	b.share = allowance.Adjust(func(size int64) int64 { return computeShare(size) - b.runningBytes })
+	b.available = b.share
 	// A share that is smaller than a job funds it with a probability of their ratio.
-	if now := s.Scheduler.Now(); b.runningBytes == 0 && shareBytes > 0 && now >= b.roundAt {
-		b.roundAt = now + roundingInterval
-		b.availableBytes = shareBytes * roundingSteps / int64(s.Scheduler.Random()%roundingSteps+1)
+	if now := s.Scheduler.Now(); b.runningBytes == 0 && b.share.OverdueBytes > 0 && now >= b.roundAt {
+		step := int64(s.Scheduler.Random()%roundingSteps + 1)
+		b.available, b.roundAt = b.share.Adjust(func(size int64) int64 { return size * roundingSteps / step }), now+roundingInterval
 	}
+}
+
+// storeClusterBudget makes the estimate durable with the next flush of the index.
+func (s *Service) storeClusterBudget() {
+	batch := s.Store.NewBatch()
+	batch.Set([]byte{clusterBudgetKey}, s.budget.cluster.Append([]byte{formatVersion}))
+	if err := batch.Commit(); err != nil {
+		s.Logger.Warn("storing the cluster's write budget failed", "error", err)
+	}
+}
+
+func (s *Service) loadClusterBudget() error {
+	iterator, err := s.Store.NewIterator(kv.Span{Start: []byte{clusterBudgetKey}, End: []byte{clusterBudgetKey + 1}})
+	if err != nil {
+		return err
+	}
+	var loaded compaction.ClusterBudget
+	if value, isFound := iterator.Find([]byte{clusterBudgetKey}); isFound {
+		err = decodeVersioned("cluster budget", value, func(reader *wire.Reader) { loaded = compaction.ReadClusterBudget(reader) })
+	}
+	if err := errors.Join(err, iterator.Close()); err != nil {
+		return err
+	}
+	s.budget.cluster = loaded
+	return nil
 }
 
 // visitReplicas calls visit for each replica on this node, in any order and with its mutex held.

@@ -84,12 +84,12 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 		}
 	}
 	indexes, cause := compaction.Choose(candidates, compaction.Conditions{
-		BudgetBytes:        l.totals.ledger.GetBudget(l.getSealedLiveBytes()) - l.compacting.reservedBytes,
-		ClusterBudgetBytes: l.service.budget.getAvailableBytes(),
-		StripeCapacity:     limits.getCapacity() * 97 / 100, // The rest is for the directory.
-		MinStripeBytes:     limits.getMinBytes(),
-		ReclaimTime:        clusterMap.Settings.ReclaimTime,
-		FillPercent:        l.getFillPercent(clusterMap),
+		BudgetBytes:    l.totals.ledger.GetBudget(l.getSealedLiveBytes()) - l.compacting.reservedBytes,
+		Cluster:        l.service.budget.getAvailable(),
+		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
+		MinStripeBytes: limits.getMinBytes(),
+		ReclaimTime:    clusterMap.Settings.ReclaimTime,
+		FillPercent:    l.getFillPercent(clusterMap),
 	})
 	victims := make([]*sealedSegment, len(indexes))
 	for position, index := range indexes {
@@ -141,6 +141,7 @@ func (l *leader) rewriteSegments(records []segmentRecord, cause device.Cause) er
 	if err != nil {
 		return err
 	}
+	l.service.budget.restagedBytes.Add(int64(sumSizes(rest)))
 	return l.restageTiles(rest, cause)
 }
 

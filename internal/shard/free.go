@@ -67,6 +67,13 @@ func (l *leader) freeChunks(chunks chunksByNode) []clustermap.NodeID {
 	})
 }
 
+// abandonChunks frees a stripe that no log entry refers to.
+func (l *leader) abandonChunks(layout *segment.Layout) {
+	l.callNodes(listChunks(layout), func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
+		return l.service.Chunks.Abandon(node.Address, ids)
+	})
+}
+
 // scheduleFree frees the segments without live tiles. The caller holds the mutex.
 func (l *leader) scheduleFree(clusterMap *clustermap.Map) {
 	if !l.canStart(&l.freeing.jobs, 1) {

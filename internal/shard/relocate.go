@@ -156,7 +156,7 @@ func (l *leader) finishStripe(written *writtenStripe, mayBeReferenced bool) {
 	if mayBeReferenced {
 		l.recordPresence(written.Written, written.Layout.ID.WriteID)
 	} else {
-		l.freeChunks(listChunks(written.Layout))
+		l.abandonChunks(written.Layout)
 	}
 	l.closeWrite(written.Layout.ID.WriteID)
 }

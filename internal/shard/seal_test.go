@@ -3,12 +3,14 @@ package shard_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/device"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
@@ -140,6 +142,45 @@ func TestHandoverWastesNoSeal(t *testing.T) {
 			m.Fatalf("seals wrote %d bytes, but segments take %d", current.CapacityBytesWritten["seal"], current.StoredBytes)
 		}
 	})
+}
+
+func TestSealsResumeAfterShortOutages(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(m *model) {
+		for round := range 4 {
+			victim := m.Machines[slices.IndexFunc(m.Machines, func(machine *simcluster.Machine) bool { return len(machine.Node.Shards.GetReports()) == 0 })]
+			m.Sleep(15 * time.Second)
+			victim.Kill()
+			m.put(m.newSlide(fmt.Sprint("slide-", round), 40)...)
+			m.Sleep(2 * time.Second)
+			victim.Start()
+			m.WaitUntilHealthy()
+		}
+		m.Sleep(time.Second)
+		if current := m.verify(); current.StoredBytes == 0 || current.CapacityBytesWritten["seal"] != current.StoredBytes {
+			m.Fatalf("seals wrote %d bytes, but segments take %d", current.CapacityBytesWritten["seal"], current.StoredBytes)
+		}
+	})
+}
+
+func TestAbandonedSealsAreCounted(t *testing.T) {
+	for _, isLeaderKilled := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLeaderKilled=", isLeaderKilled), func(t *testing.T) {
+			runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(m *model) {
+				isLeader := func(machine *simcluster.Machine) bool { return len(machine.Node.Shards.GetReports()) > 0 }
+				leader := slices.IndexFunc(m.Machines, isLeader)
+				m.Machines[(leader+1)%5].Kill()
+				m.put(m.newSlide("a", 40)...)
+				if m.Sleep(time.Second); isLeaderKilled {
+					m.Machines[leader].Kill()
+				}
+				m.Sleep(time.Minute)
+				store := m.Machines[(leader+2)%5].Node.Chunks
+				if written := store.GetWrittenBytes(device.CauseSeal); written == 0 || store.GetAbandonedBytes() != written {
+					m.Fatalf("%d of %d bytes count as abandoned, expected all", store.GetAbandonedBytes(), written)
+				}
+			})
+		})
+	}
 }
 
 func TestSealsAreNotRepeatedOnADeadNode(t *testing.T) {

@@ -144,6 +144,9 @@ func (s *Service) listLeaders() []*leader {
 func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
 
 func (s *Service) runScheduler() {
+	if err := s.loadClusterBudget(); err != nil {
+		s.Logger.Warn("loading the cluster's write budget failed, so it starts anew", "error", err)
+	}
 	for {
 		s.mapChanged.Wait(background, scheduleInterval)
 		leaders := s.listLeaders()

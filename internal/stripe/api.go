@@ -58,7 +58,8 @@ type Store interface {
 	ChooseGeometry(cause device.Cause) (segment.Geometry, error)
 	// Write packs tiles in the given order, sets their offsets, and durably stores all chunks on
 	// distinct nodes, under the WriteID of id. The chunks are the smallest that hold the tiles.
-	// A chunk whose write fails goes to another node. After an error, it frees what it can.
+	// A chunk whose write fails goes to another node. Without one, a Paced write waits for the node
+	// unless a narrower stripe is possible. After an error, it frees what it can.
 	Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error)
 	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
 	// decodes around chunks that are missing, corrupt or slow.

@@ -119,9 +119,13 @@ func (c *fakeCluster) ReadVerified(address string, id chunkstore.ChunkID, _ chun
 	return data, err
 }
 
+func (c *fakeCluster) FindMissing(address string, _ []chunkstore.ChunkID) ([]int, uint64, error) {
+	return nil, 7, c.handleRequest(address, func(*fakeNode) error { return nil })
+}
+
 func (c *fakeCluster) Erase(string, clustermap.ShardID) error { return errors.ErrUnsupported }
 
-func (c *fakeCluster) Free(address string, ids []chunkstore.ChunkID) error {
+func (c *fakeCluster) Abandon(address string, ids []chunkstore.ChunkID) error {
 	return c.handleRequest(address, func(node *fakeNode) error {
 		for _, id := range ids {
 			delete(node.chunks, id)

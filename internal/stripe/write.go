@@ -147,6 +147,10 @@ func (s *store) writeChunks(
 		}
 	})
 
+	if urgency == Paced {
+		s.resumeWrites(layout, chunks, writes, cause)
+	}
+
 	durations := make([]time.Duration, len(writes))
 	for index := range writes {
 		durations[index] = writes[index].duration
@@ -188,7 +192,7 @@ func (s *store) writeChunk(write *chunkWrite, id chunkstore.ChunkID, parts [][]b
 func (s *store) freeChunks(layout *segment.Layout, writes []chunkWrite) {
 	sched.RunParallel(s.Scheduler, len(writes), func(index int) {
 		if write := writes[index]; write.err == nil {
-			err := s.Chunks.Free(write.node.Address, []chunkstore.ChunkID{layout.GetChunkID(write.position)})
+			err := s.Chunks.Abandon(write.node.Address, []chunkstore.ChunkID{layout.GetChunkID(write.position)})
 			s.health.recordResult(write.node.ID, err)
 		}
 	})

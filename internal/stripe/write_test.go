@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
 	"stripeseal/internal/wire"
 )
@@ -86,6 +87,21 @@ func TestFailedWriteFreesChunksAndNarrows(t *testing.T) {
 		}
 		if _, err := store.ChooseGeometry(device.CauseSeal); !errors.Is(err, ErrTooFewNodes) {
 			t.Fatalf("4 nodes gave error %v", err)
+		}
+	})
+}
+
+func TestResumedWriteReplacesChunksThatWereLostMeanwhile(t *testing.T) {
+	runSimulation(t, 1, 5, func(cluster *fakeCluster, store Store) {
+		cluster.nodes[0].err = rpc.ErrNotSent
+		cluster.scheduler.Go(func() {
+			sched.Sleep(cluster.scheduler, 3*time.Second)
+			clear(cluster.nodes[1].chunks)
+			cluster.nodes[0].err = nil
+		})
+		_, err := store.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 3, ParityCount: 2}, newTiles(1, 3, 100), device.CauseSeal, Paced)
+		if err != nil || slices.ContainsFunc(cluster.nodes, func(node fakeNode) bool { return len(node.chunks) != 1 }) {
+			t.Fatalf("error %v, or a node has no chunk", err)
 		}
 	})
 }

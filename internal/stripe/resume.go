@@ -1,0 +1,54 @@
+package stripe
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+)
+
+const (
+	// resumeTimeout is how long a background stripe waits for a destination that has failed.
+	resumeTimeout  = 20 * time.Second
+	resumeInterval = 250 * time.Millisecond
+)
+
+// resumeWrites completes a stripe that has lost a destination and has no spare node, if no other
+// stripe could be written instead. Abandoning it would waste the chunks that are stored.
+func (s *store) resumeWrites(layout *segment.Layout, chunks [][][]byte, writes []chunkWrite, cause device.Cause) {
+	hasFailed := func(write chunkWrite) bool { return write.err != nil }
+	isFull := func(write chunkWrite) bool { return errors.Is(write.err, chunkstore.ErrFull) }
+	for deadline := s.Scheduler.Now() + resumeTimeout; slices.ContainsFunc(writes, hasFailed); {
+		if slices.ContainsFunc(writes, isFull) || s.Scheduler.Now() >= deadline {
+			return
+		}
+		sched.Sleep(s.Scheduler, resumeInterval)
+		if s.probeFailingNodes(writes, cause) == nil {
+			// A node may have lost its chunk during the wait. One that still has it writes nothing.
+			sched.RunParallel(s.Scheduler, len(writes), func(index int) {
+				position := writes[index].position
+				id := chunkstore.ChunkID{Segment: layout.ID, Position: uint8(position), Write: layout.ID.WriteID}
+				s.writeChunk(&writes[index], id, chunks[position], layout.Chunks[position].Checksum, cause)
+				writes[index].duration = 0
+			})
+		} else if s.hasHealthyStripe(cause) {
+			return
+		}
+	}
+}
+
+// hasHealthyStripe reports whether the healthy nodes are enough for a stripe of any width.
+func (s *store) hasHealthyStripe(cause device.Cause) bool {
+	nodes, healthyCount := s.getMap().Nodes, 0
+	for index := range nodes {
+		if s.health.getWriteRank(&nodes[index], cause) < rankFailing {
+			healthyCount++
+		}
+	}
+	_, isPossible := segment.ChooseGeometry(len(nodes), healthyCount)
+	return isPossible
+}
