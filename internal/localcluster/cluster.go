@@ -209,6 +209,7 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 		Address:          member.Address,
 		S3Address:        formatAddress(options.getPort(index) + 1),
 		PprofAddress:     member.PprofAddress,
+		ShutdownDelay:    options.ShutdownDelay,
 		Directory:        member.Directory,
 		JournalSize:      bytesize.Size(options.JournalSize),
 		CacheSize:        bytesize.Size(options.CacheSize),

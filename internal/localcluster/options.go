@@ -38,6 +38,8 @@ type Options struct {
 	IsPacingDisabled  bool          `json:"is_pacing_disabled"`
 	RepairDelay       time.Duration `json:"repair_delay"`
 	ReclaimTime       time.Duration `json:"reclaim_time"`
+	// ShutdownDelay is the nodes' shutdown_delay. It is 0 by default, because there is no load balancer.
+	ShutdownDelay time.Duration `json:"shutdown_delay,omitempty"`
 	// IsProfiled serves pprof on a third port of each node.
 	IsProfiled bool `json:"is_profiled"`
 	// UsesTLS gives the nodes a certificate from an authority in the cluster's directory.

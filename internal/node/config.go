@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/BurntSushi/toml"
 
@@ -31,6 +32,8 @@ type FileConfig struct {
 	S3Address     string   `toml:"s3_address,omitempty"`
 	S3Domains     []string `toml:"s3_domains,omitempty"`
 	PprofAddress  string   `toml:"pprof_address,omitempty"`
+
+	ShutdownDelay time.Duration `toml:"shutdown_delay"`
 
 	Directory    string        `toml:"directory"`
 	SSDEndurance bytesize.Size `toml:"ssd_endurance,omitzero"`
@@ -61,7 +64,7 @@ type DiskFileConfig struct {
 
 // GetDefaultConfig returns the values of the keys that a file may omit.
 func GetDefaultConfig() FileConfig {
-	return FileConfig{JournalSize: 2 << 30, CacheSize: 4 << 30, MemTableSize: 64 << 20, HeapHeadroom: 256 << 20}
+	return FileConfig{ShutdownDelay: 5 * time.Second, JournalSize: 2 << 30, CacheSize: 4 << 30, MemTableSize: 64 << 20, HeapHeadroom: 256 << 20}
 }
 
 // LoadConfig reads and validates a configuration file.
@@ -135,6 +138,8 @@ func (c FileConfig) Validate() error {
 	require(host != "" && !net.ParseIP(host).IsUnspecified(), "address %q must have a host that other nodes can reach", c.Address)
 	failures = append(failures, c.checkExposure())
 	require(filepath.IsAbs(c.Directory), "directory %q must be an absolute path", c.Directory)
+	// The decoder reads a number without a unit as nanoseconds.
+	require(c.ShutdownDelay == 0 || c.ShutdownDelay >= time.Millisecond, `shutdown_delay of %v must be 0 or a duration with a unit, such as "5s"`, c.ShutdownDelay)
 	require(c.CPUCount >= 0, "cpu_count %d must not be negative", c.CPUCount)
 	require(len(c.CapacityDisks) > 0, "at least one [[capacity_disk]] is required")
 	require(len(c.CapacityDisks) == 0 || slices.ContainsFunc(c.CapacityDisks, func(disk DiskFileConfig) bool { return !disk.IsDraining }),

@@ -9,21 +9,25 @@ import (
 )
 
 // startGateway serves s3_address before the node has started, so that probes get an answer. The
-// returned function gives the started node to the gateway and to service.
-func (p *process) startGateway(service *operations.Service, tlsConfigs TLSConfigs) (attach func(*Node), err error) {
-	server := s3.NewServer(s3.Config{Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: service})
+// returned function gives the started node to the gateway and to p.service.
+func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err error) {
+	p.gateway = s3.NewServer(s3.Config{Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service})
 	if p.config.S3Address != "" {
 		listener, err := net.Listen("tcp", p.config.S3Address)
 		if err != nil {
 			return nil, fmt.Errorf("listen on s3_address: %w", err)
 		}
-		go func() { p.reportFailure(fmt.Errorf("serve s3_address: %w", server.Serve(listener))) }()
+		go func() {
+			if err := p.gateway.Serve(listener); err != nil {
+				p.reportFailure(fmt.Errorf("serve s3_address: %w", err))
+			}
+		}()
 	}
 	return func(running *Node) {
-		server.Attach(running.Client, running.Agent)
-		service.Attach(operations.Node{
+		p.gateway.Attach(running.Client, running.Agent)
+		p.service.Attach(operations.Node{
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,
-			GetStorageStatus: running.Chunks.GetStatus, GetJournalUsage: running.Host.GetJournalUsage, VisitS3RequestCounts: server.VisitRequestCounts,
+			GetStorageStatus: running.Chunks.GetStatus, GetJournalUsage: running.Host.GetJournalUsage, VisitS3RequestCounts: p.gateway.VisitRequestCounts,
 		})
 	}, nil
 }

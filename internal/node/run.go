@@ -21,16 +21,13 @@ import (
 	"stripeseal/internal/kv"
 	"stripeseal/internal/operations"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/s3"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/status"
 )
 
-const (
-	indexDirectoryName = "index"
-	// exitTimeout bounds the last save of the counters.
-	exitTimeout = 2 * time.Second
-)
+const indexDirectoryName = "index"
 
 // process is the part of a node that uses the operating system.
 type process struct {
@@ -38,12 +35,15 @@ type process struct {
 	logger   *slog.Logger
 	failures chan error
 	maps     atomic.Pointer[clustermap.Source]
-	node     atomic.Pointer[Node]
+	// service and gateway are set before node.
+	service *operations.Service
+	gateway *s3.Server
+	node    atomic.Pointer[Node]
 }
 
-// Run runs a node until ctx is done or the node fails, and the caller must then exit. If the SSD
-// is corrupt or an old copy, Run executes the program again under the same process ID, and that
-// start wipes the SSD.
+// Run runs a node until it fails, or until ctx is done and other nodes have taken over its work. The
+// caller must then exit. If the SSD is corrupt or an old copy, Run executes the program again under
+// the same process ID, and that start wipes the SSD.
 func Run(ctx context.Context, config FileConfig) error {
 	p := &process{
 		config:   config,
@@ -68,8 +68,11 @@ func Run(ctx context.Context, config FileConfig) error {
 	select {
 	case <-ctx.Done():
 		p.logger.Info("stopping on a signal")
-		p.saveCounters()
-		return nil
+		go func() {
+			p.stop()
+			p.reportFailure(nil)
+		}()
+		return <-p.failures
 	case err = <-p.failures:
 	}
 	if !RequiresWipe(err) {
@@ -106,22 +109,6 @@ func (p *process) reportFailure(err error) {
 	}
 }
 
-func (p *process) saveCounters() {
-	running := p.node.Load()
-	if running == nil {
-		return
-	}
-	saved := make(chan error, 1)
-	go func() { saved <- running.counters.save() }()
-	select {
-	case err := <-saved:
-		if err != nil {
-			p.logger.Warn("cannot save the device counters", "error", err)
-		}
-	case <-time.After(exitTimeout):
-	}
-}
-
 func (p *process) lookupSecret(accessKey string) (string, bool) {
 	maps := p.maps.Load()
 	if maps == nil {
@@ -147,10 +134,10 @@ func (p *process) serve(stateDirectory string) error {
 	if address := p.config.PprofAddress; address != "" {
 		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
 	}
-	service := operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, CertificateExpiries: tlsConfigs.expiries})
+	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, CertificateExpiries: tlsConfigs.expiries})
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
-		Server: service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
+		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
 		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), EntryCacheSize: int64(p.config.CacheSize / 16),
 		IsPacingDisabled: p.config.IsPacingDisabled,
 		OnJoined:         func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
@@ -158,7 +145,7 @@ func (p *process) serve(stateDirectory string) error {
 	if err := p.openDevices(stateDirectory, &config); err != nil {
 		return err
 	}
-	attachGateway, err := p.startGateway(service, tlsConfigs)
+	attachGateway, err := p.startGateway(tlsConfigs)
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,7 @@ type Service struct {
 	*http.ServeMux
 	config        Config
 	node          atomic.Pointer[Node]
+	isStopping    atomic.Bool
 	requestCounts requestCounts
 	history       history
 	getStatus     func() *status.Status
@@ -86,6 +87,9 @@ func (s *Service) Attach(node Node) {
 	s.node.Store(&node)
 	go s.recordHistory(&node)
 }
+
+// SetStopping makes the node report that it is not ready, until the process ends.
+func (s *Service) SetStopping() { s.isStopping.Store(true) }
 
 // cacheResult returns a function that shares each result of compute for cacheLifetime.
 func cacheResult[T any](compute func() T) func() T {
@@ -130,7 +134,7 @@ func writeProbeResult(writer http.ResponseWriter, isOK bool) {
 // every gateway when one shard is unavailable.
 func (s *Service) isReady() bool {
 	node := s.node.Load()
-	return node != nil && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
+	return node != nil && !s.isStopping.Load() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
 }
 
 // pingPeers reports whether any of a random sample of the other nodes answers.

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -96,8 +97,9 @@ type Server struct {
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
 	// attached is set once store and credentials may be used.
-	attached      sched.Event
-	requestCounts requestCounts
+	attached       sched.Event
+	requestCounts  requestCounts
+	isShuttingDown atomic.Bool
 }
 
 // NewServer returns a Server. It starts no background work.
@@ -179,6 +181,9 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 	}
 	current.recordOutcome(err)
 	current.isPrepared = false
+	if s.isShuttingDown.Load() {
+		exchange.SetConnectionClose()
+	}
 }
 
 // runStep runs step, and writes its error as the response. A panic fails only this request.

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"stripeseal/internal/localcluster"
+	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/sigv4"
+	"stripeseal/internal/status"
+)
+
+func waitUntil(t *testing.T, description string, isMet func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !isMet(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting until %s", description)
+		}
+	}
+}
+
+// newBalancedClient returns a client without retries. As behind a TCP load balancer, each new
+// connection goes to a node that is ready, and stays there.
+func newBalancedClient(cluster *localcluster.Cluster) *s3.Client {
+	tlsConfig := cluster.GetClientConfig().TLS
+	dialReadyNode := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		for ctx.Err() == nil {
+			endpoint := cluster.Nodes[rand.IntN(len(cluster.Nodes))].S3Endpoint
+			if code, _ := fetchPage(tlsConfig, endpoint+"/_stripeseal/ready"); code == http.StatusOK {
+				return new(net.Dialer).DialContext(ctx, network, strings.TrimPrefix(endpoint, "https://"))
+			}
+		}
+		return nil, ctx.Err()
+	}
+	return s3.New(s3.Options{
+		BaseEndpoint: new("https://127.0.0.1"), UsePathStyle: true, Region: "any", Retryer: aws.NopRetryer{},
+		Credentials: credentials.NewStaticCredentialsProvider(cluster.AccessKey, cluster.SecretKey, ""),
+		HTTPClient:  &http.Client{Transport: &http.Transport{DialContext: dialReadyNode, TLSClientConfig: tlsConfig}},
+	})
+}
+
+func putAndVerifyTile(ctx context.Context, gateway *s3.Client, key string) error {
+	bucket, expected := "slides", bytes.Repeat([]byte(key), 500)
+	if _, err := gateway.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: bytes.NewReader(expected)}); err != nil {
+		return err
+	}
+	response, err := gateway.GetObject(ctx, &s3.GetObjectInput{Bucket: &bucket, Key: &key})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	actual, err := io.ReadAll(response.Body)
+	if err == nil && !bytes.Equal(actual, expected) {
+		return fmt.Errorf("tile %s has the wrong content", key)
+	}
+	return err
+}
+
+// startStalledPut returns once the gateway waits for the body. finish sends it, and checks the response.
+func startStalledPut(t *testing.T, cluster *localcluster.Cluster, index int) (finish func()) {
+	body, sender := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, cluster.Nodes[index].S3Endpoint+"/slides/stalled", body)
+	requireNoError(t, err)
+	timestamp, authorization := sigv4.NewSigner(cluster.AccessKey, cluster.SecretKey, "any").Sign(
+		sigv4.Request{Method: request.Method, Path: request.URL.Path}, request.Host, sigv4.UnsignedPayload, time.Now())
+	request.ContentLength = 2
+	request.Header = http.Header{"X-Amz-Date": {timestamp}, "X-Amz-Content-Sha256": {sigv4.UnsignedPayload}, "Authorization": {string(authorization)}, "Expect": {"100-continue"}}
+	result := make(chan error, 1)
+	go func() {
+		response, err := (&http.Transport{TLSClientConfig: cluster.GetClientConfig().TLS, ExpectContinueTimeout: time.Minute}).RoundTrip(request)
+		if err == nil && (response.Body.Close() != nil || response.StatusCode != http.StatusOK || !response.Close) {
+			err = fmt.Errorf("the stalled put got %s with Close = %v, expected 200 and true", response.Status, response.Close)
+		}
+		result <- err
+	}()
+	_, err = sender.Write([]byte{1})
+	requireNoError(t, err)
+	return func() {
+		_, _ = sender.Write([]byte{2})
+		requireNoError(t, sender.Close())
+		requireNoError(t, <-result)
+	}
+}
+
+func TestRollingRestartFailsNoS3Request(t *testing.T) {
+	const workerCount = 8
+	cluster := clustertest.Start(t, localcluster.Options{UsesTLS: true, ShardCount: 10, ChunkSize: 128 << 10, ShutdownDelay: 2 * time.Second})
+	unchanged := loadCluster(t, cluster.Options.Directory)
+	_, err := newBalancedClient(unchanged).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("slides")})
+	requireNoError(t, err)
+	var workers sync.WaitGroup
+	var isFinished atomic.Bool
+	defer workers.Wait()
+	defer isFinished.Store(true)
+	for worker := range workerCount {
+		workers.Go(func() {
+			gateway := newBalancedClient(unchanged)
+			for index := 0; !isFinished.Load(); index++ {
+				if err := putAndVerifyTile(t.Context(), gateway, fmt.Sprintf("slide-%d-%d/%d", worker, index%10, index)); err != nil {
+					t.Error(err)
+					return
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	for index, member := range unchanged.Nodes {
+		clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute)
+		finishPut := startStalledPut(t, cluster, index)
+		requireNoError(t, cluster.SignalNode(index, syscall.SIGTERM))
+		waitForStatusCode(t, http.StatusServiceUnavailable, cluster.GetClientConfig().TLS, member.S3Endpoint+"/_stripeseal/ready")
+		waitUntil(t, "the running node leads no group", func() bool {
+			current := readStatus(t, cluster.Options.Directory)
+			stopping := current.Nodes[index]
+			return stopping.IsReachable && stopping.LeaderCount == 0 && current.ControlLeader != stopping.ID
+		})
+		waitForStatusCode(t, 0, cluster.GetClientConfig().TLS, member.S3Endpoint+"/_stripeseal/live")
+		finishPut()
+		waitUntil(t, "the node has exited", func() bool { return !cluster.IsRunning(index) })
+		requireNoError(t, cluster.StartNode(index))
+	}
+}

@@ -1,0 +1,40 @@
+package node
+
+import "time"
+
+const (
+	// handoverTimeout exceeds the time for which a seal can defer a handover.
+	handoverTimeout = 5 * time.Second
+	// saveTimeout bounds the last save of the counters.
+	saveTimeout = 2 * time.Second
+)
+
+// stop moves the node's work to other nodes, so that its exit delays and fails no request. Nothing
+// that is stored depends on it: the next start is the same as after a crash.
+func (p *process) stop() {
+	running := p.node.Load()
+	if running == nil {
+		return
+	}
+	p.service.SetStopping()
+	delay := time.After(p.config.ShutdownDelay)
+	if leaderCount := running.Host.HandOver(handoverTimeout); leaderCount > 0 {
+		p.logger.Info("some groups have no successor for this leader", "count", leaderCount)
+	}
+	if p.config.S3Address != "" {
+		<-delay
+	}
+	if err := p.gateway.Shutdown(); err != nil {
+		p.logger.Warn("S3 requests are still in flight", "error", err)
+	}
+	saved := make(chan error, 1)
+	go func() { saved <- running.counters.save() }()
+	select {
+	case err := <-saved:
+		if err != nil {
+			p.logger.Warn("cannot save the device counters", "error", err)
+		}
+	case <-time.After(saveTimeout):
+	}
+	p.logger.Info("stopped")
+}

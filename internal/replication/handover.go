@@ -1,0 +1,43 @@
+package replication
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+)
+
+// HandOver makes the node give up its leaderships and decline new ones, until the process ends. It
+// returns once no group that the node leads has a successor, or after timeout, with the number of
+// groups that the node still leads.
+func (h *Host) HandOver(timeout time.Duration) (leaderCount int) {
+	const pollInterval = tickInterval / 4
+	h.isStopping.Store(true)
+	raiseTo(&h.declineLeadershipTick, math.MaxInt64)
+	for deadline := h.scheduler.Now() + timeout; ; sched.Sleep(h.scheduler, pollInterval) {
+		h.noteActivity()
+		leaderCount = 0
+		isPending := false
+		for _, r := range h.replicas.list() {
+			r.runLocked(func() {
+				if r.leader != nil {
+					leaderCount++
+					isPending = isPending || r.hasSuccessor()
+				}
+			})
+		}
+		if !isPending || h.scheduler.Now() >= deadline {
+			return leaderCount
+		}
+	}
+}
+
+// hasSuccessor reports whether a live voter accepts leadership, and has a quorum without this node.
+func (r *replica) hasSuccessor() bool {
+	table := r.table.Load()
+	liveVoters := slices.DeleteFunc(slices.Clone(r.leader.followers), func(f *follower) bool { return !f.isVoter || !table.isLive(f.memberIndex) })
+	return len(liveVoters) > clustermap.VoterCount/2 &&
+		slices.ContainsFunc(liveVoters, func(f *follower) bool { return !f.peer.declinesLeadership.Load() })
+}
