@@ -77,6 +77,14 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	if cluster.WaitUntilDown(ctx); ctx.Err() == nil {
 		return nil
 	}
+	return stopCluster(context.WithoutCancel(ctx), cluster)
+}
+
+// stopCluster first records the counters that status shows while the cluster is down.
+func stopCluster(ctx context.Context, cluster *localcluster.Cluster) error {
+	if _, err := cluster.GetStatusWithLastCounters(ctx); err != nil {
+		return err
+	}
 	return cluster.Down()
 }
 
@@ -122,12 +130,12 @@ func (c *clusterAddNodeCommand) Run(ctx context.Context) error {
 
 type clusterDownCommand struct{ directoryFlag }
 
-func (c *clusterDownCommand) Run() error {
+func (c *clusterDownCommand) Run(ctx context.Context) error {
 	cluster, err := localcluster.Load(c.Directory)
 	if err != nil {
 		return err
 	}
-	if err := cluster.Down(); err != nil {
+	if err := stopCluster(ctx, cluster); err != nil {
 		return err
 	}
 	fmt.Println("All nodes are stopped.")

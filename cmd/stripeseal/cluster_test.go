@@ -100,8 +100,8 @@ func TestClusterCommandsFollowTheContract(t *testing.T) {
 	clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute)
 
 	requireSuccess(t, "cluster", "down", "--dir", directory)
-	if stopped := readStatus(t, directory); stopped.Health != status.HealthUnavailable {
-		t.Errorf("health of a stopped cluster is %s", stopped.Health)
+	if stopped := readStatus(t, directory); stopped.Health != status.HealthUnavailable || stopped.LogicalBytesWritten != before.LogicalBytesWritten {
+		t.Errorf("a stopped cluster has the health %s and %d logical bytes, expected %d", stopped.Health, stopped.LogicalBytesWritten, before.LogicalBytesWritten)
 	}
 	requireNoError(t, os.RemoveAll(cluster.Nodes[2].Directory))
 	requireNoError(t, os.RemoveAll(filepath.Join(capacityDirectory, "node-2")))

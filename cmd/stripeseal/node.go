@@ -32,19 +32,19 @@ type nodeRunCommand struct {
 }
 
 func (c *nodeRunCommand) Run(ctx context.Context) error {
+	if !c.Check {
+		return node.Run(ctx, c.Config)
+	}
 	config, err := node.LoadConfig(c.Config)
 	if err != nil {
 		return err
 	}
-	if c.Check {
-		if _, err := config.LoadTLS(); err != nil {
-			return err
-		}
-		config.NodeSecret, config.AcceptedNodeSecret = "(hidden)", ""
-		fmt.Println("# The configuration is valid.")
-		return toml.NewEncoder(os.Stdout).Encode(config)
+	if _, err := config.LoadTLS(); err != nil {
+		return err
 	}
-	return node.Run(ctx, config)
+	config.NodeSecret, config.AcceptedNodeSecret = "(hidden)", ""
+	fmt.Println("# The configuration is valid.")
+	return toml.NewEncoder(os.Stdout).Encode(config)
 }
 
 func (f *connectionFlags) administer(ctx context.Context, request control.AdminRequest) (control.AdminResponse, error) {
@@ -102,5 +102,5 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("cannot check node %d: %s", c.ID, current.Problems[0])
 		}
 	}
-	return c.changeNode(ctx, control.RemoveNode, "is removed")
+	return c.changeNode(ctx, control.RemoveNode, "is removed. Its SSD and its configuration still hold the cluster's secrets: erase them, or rotate the secrets")
 }

@@ -3,11 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,8 +21,11 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"stripeseal/internal/authority"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/node"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sigv4"
 	"stripeseal/internal/status"
 )
@@ -134,4 +139,45 @@ func TestRollingRestartFailsNoS3Request(t *testing.T) {
 		waitUntil(t, "the node has exited", func() bool { return !cluster.IsRunning(index) })
 		requireNoError(t, cluster.StartNode(index))
 	}
+}
+
+func TestReloadRenewsCertificatesAndRotatesTheNodeSecret(t *testing.T) {
+	t.Parallel()
+	const newSecret, newName = "the next node secret", "renewed.example.com"
+	cluster := clustertest.Start(t, localcluster.Options{UsesTLS: true})
+	getConfigPath := func(index int) string {
+		return filepath.Join(cluster.Options.Directory, "run", fmt.Sprintf("node-%d.toml", index))
+	}
+	reloadNodes := func(expectedLog string, change func(*node.FileConfig)) {
+		for index, member := range cluster.Nodes {
+			config, err := node.LoadConfig(getConfigPath(index))
+			requireNoError(t, err)
+			change(&config)
+			count := strings.Count(readText(t, member.LogFile), expectedLog)
+			requireNoError(t, errors.Join(config.Save(getConfigPath(index)), cluster.SignalNode(index, syscall.SIGHUP)))
+			waitUntil(t, "the log has "+expectedLog, func() bool { return strings.Count(readText(t, member.LogFile), expectedLog) > count })
+		}
+	}
+	oldConfig, err := node.LoadConfig(getConfigPath(0))
+	requireNoError(t, err)
+	oldConfigPath := filepath.Join(t.TempDir(), "old.toml")
+	requireNoError(t, oldConfig.Save(oldConfigPath))
+	reloadNodes("cannot reload", func(config *node.FileConfig) { config.TLS.KeyFile = oldConfigPath })
+	requireSuccess(t, "init", "--config", oldConfigPath)
+
+	issuer, err := authority.Load(filepath.Dir(oldConfig.TLS.CAFile))
+	requireNoError(t, err)
+	keyPair, err := issuer.IssueCertificate([]string{"127.0.0.1", newName}, time.Hour)
+	requireNoError(t, errors.Join(err, keyPair.Save(oldConfig.TLS.CertificateFile, oldConfig.TLS.KeyFile)))
+	reloadNodes("reloaded", func(config *node.FileConfig) { config.TLS, config.AcceptedNodeSecret = oldConfig.TLS, newSecret })
+	reloadNodes("reloaded", func(config *node.FileConfig) {
+		config.NodeSecret, config.AcceptedNodeSecret = newSecret, config.NodeSecret
+	})
+	reloadNodes("reloaded", func(config *node.FileConfig) { config.AcceptedNodeSecret = "" })
+
+	tlsConfig := cluster.GetClientConfig().TLS.Clone()
+	tlsConfig.ServerName = newName
+	waitForStatusCode(t, http.StatusOK, tlsConfig, cluster.Nodes[0].S3Endpoint+"/_stripeseal/ready")
+	requireFailure(t, rpc.ErrDenied.Error(), "init", "--config", oldConfigPath)
+	requireSuccess(t, "node", "check-stop", "--dir", cluster.Options.Directory, "--wait", "1m", "1")
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 
+	"stripeseal/internal/localcluster"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
 )
@@ -24,6 +25,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	case c.JSON:
 		encoder := json.NewEncoder(os.Stdout)
 		encoder.SetIndent("", "  ")
+		if current.CountersTime.IsZero() && c.Directory == "" {
+			return encoder.Encode(map[string]any{"health": current.Health, "problems": current.Problems})
+		}
 		return encoder.Encode(current)
 	}
 	return current.PrintSummary(os.Stdout)
@@ -40,14 +44,20 @@ func (c *wearCommand) Run(ctx context.Context) error {
 }
 
 func (f *connectionFlags) getStatus(ctx context.Context) (*status.Status, error) {
+	if f.Directory != "" {
+		cluster, err := localcluster.Load(f.Directory)
+		if err != nil {
+			return nil, err
+		}
+		return cluster.GetStatusWithLastCounters(ctx)
+	}
 	endpoint, addresses, err := f.openEndpoint()
 	if err != nil {
 		return nil, err
 	}
 	defer endpoint.Close()
 	current := status.Collect(ctx, sched.Real{}, endpoint, addresses)
-	// The credential in cluster.json is rejected only by nodes that have not joined yet.
-	if current.IsDenied && f.Directory == "" {
+	if current.IsDenied {
 		return nil, errors.New(strings.Join(current.Problems, "; "))
 	}
 	return current, ctx.Err()

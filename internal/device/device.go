@@ -23,13 +23,14 @@ const (
 	CauseRepair
 	CauseRebalance
 	CauseScrub
-	CauseRead // reads for clients
+	CauseRead    // reads for clients
+	CauseDiscard // zeroing of freed space on a raw block device
 	CauseCount
 )
 
 var causeNames = [CauseCount]string{
 	"journal", "journal_move", "index", "metadata", "seal", "compaction", "pressure", "purge",
-	"repair", "rebalance", "scrub", "read",
+	"repair", "rebalance", "scrub", "read", "discard",
 }
 
 func (c Cause) String() string { return causeNames[c] }
@@ -74,7 +75,8 @@ type File interface {
 	WriteAt(buffer []byte, offset int64, cause Cause) error
 	// Sync makes all completed writes and discards durable.
 	Sync() error
-	// Discard deallocates whole blocks, which then read as zeros.
+	// Discard deallocates whole blocks, which then read as zeros. On a raw block device, which may
+	// have to write them, they count as written.
 	Discard(offset, length int64) error
 	Size() int64
 	Close() error

@@ -23,7 +23,9 @@ type Options struct {
 	Throttle Throttle
 	// IsVolatile keeps writes in memory until they are synced, so that killing the process loses
 	// or tears them as a power failure would. It costs a copy of each write and is meant for fault tests.
-	IsVolatile      bool
+	IsVolatile bool
+	// IsExclusive refuses to open a block device that is mounted, or opened with this option elsewhere.
+	IsExclusive     bool
 	InitialCounters Counters
 }
 
@@ -39,7 +41,7 @@ func OpenDirectory(path string, options Options) (*Directory, error) {
 	if err := makeDirectory(path); err != nil {
 		return nil, err
 	}
-	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, writeCaches: map[string]*writeCache{}}
+	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, isExclusive: options.IsExclusive, writeCaches: map[string]*writeCache{}}
 	directory := &Directory{files: files, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle}, scheduler: sched.Real{}, backend: files}}
 	directory.setCounters(options.InitialCounters)
 	return directory, nil
@@ -80,8 +82,9 @@ func syncDirectory(path string) error {
 }
 
 type directoryBackend struct {
-	path       string
-	isVolatile bool
+	path        string
+	isVolatile  bool
+	isExclusive bool
 	// installMutex gives each temporary file one writer.
 	installMutex sync.Mutex
 	cacheMutex   sync.Mutex
@@ -95,10 +98,16 @@ func (b *directoryBackend) open(name string) (backendFile, error) {
 		return nil, err
 	}
 	file := &directFile{reader: reader}
+	info, statErr := reader.Stat()
+	file.isDevice = statErr == nil && info.Mode().Type() == fs.ModeDevice
+	flags := os.O_WRONLY | directFlag
+	if file.isDevice && b.isExclusive {
+		flags |= os.O_EXCL
+	}
 	var seekErr error
 	file.size, seekErr = reader.Seek(0, io.SeekEnd)
-	file.writer, err = os.OpenFile(path, os.O_WRONLY|directFlag, 0)
-	if err = errors.Join(err, seekErr, disableReadAhead(reader)); err != nil {
+	file.writer, err = os.OpenFile(path, flags, 0)
+	if err = errors.Join(err, statErr, seekErr, disableReadAhead(reader)); err != nil {
 		_ = file.close()
 		return nil, err
 	}
@@ -184,6 +193,7 @@ func (b *directoryBackend) getFreeSpace() (int64, error) {
 type directFile struct {
 	reader, writer *os.File
 	size           int64
+	isDevice       bool
 }
 
 func (f *directFile) readAt(buffer []byte, offset int64) error {
@@ -210,5 +220,7 @@ func (f *directFile) discard(offset, length int64) error {
 }
 
 func (f *directFile) getSize() int64 { return f.size }
+
+func (f *directFile) isBlockDevice() bool { return f.isDevice }
 
 func (f *directFile) close() error { return errors.Join(f.reader.Close(), f.writer.Close()) }

@@ -42,6 +42,7 @@ type backendFile interface {
 	discard(offset, length int64) error
 	findData(offset int64) (int64, error)
 	getSize() int64
+	isBlockDevice() bool
 	close() error
 }
 
@@ -119,14 +120,19 @@ func decodeSmallFile(stored []byte) ([]byte, error) {
 	return stored[smallFileHeaderSize:end], nil
 }
 
-// WriteFile implements Disk.
-func (d *meteredDisk) WriteFile(name string, content []byte) error {
+func encodeSmallFile(content []byte) []byte {
 	end := smallFileHeaderSize + len(content)
 	blocks := AllocateBuffer(RoundUp(end + crc32.Size))
 	blocks[0] = smallFileVersion
 	binary.LittleEndian.PutUint32(blocks[1:], uint32(len(content)))
 	copy(blocks[smallFileHeaderSize:], content)
 	binary.LittleEndian.PutUint32(blocks[end:], wire.Checksum(blocks[:end]))
+	return blocks
+}
+
+// WriteFile implements Disk.
+func (d *meteredDisk) WriteFile(name string, content []byte) error {
+	blocks := encodeSmallFile(content)
 	io := request{operation: OperationWrite, name: name, length: int64(len(blocks)), cause: CauseMetadata}
 	return d.admit(d.scheduler, io, func() error { return d.backend.replace(name, blocks) })
 }
@@ -174,9 +180,11 @@ func (f *meteredFile) Discard(offset, length int64) error {
 	if err := f.checkRange(offset, length, BlockSize); err != nil || length == 0 {
 		return err
 	}
-	return f.disk.admit(f.disk.scheduler, request{operation: OperationWrite}, func() error {
-		return f.backend.discard(offset, length)
-	})
+	io := request{operation: OperationWrite}
+	if f.backend.isBlockDevice() {
+		io.name, io.offset, io.length, io.cause = f.name, offset, length, CauseDiscard
+	}
+	return f.disk.admit(f.disk.scheduler, io, func() error { return f.backend.discard(offset, length) })
 }
 
 func (f *meteredFile) Size() int64 { return f.backend.getSize() }

@@ -1,11 +1,15 @@
 package device_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"stripeseal/internal/device"
@@ -94,4 +98,37 @@ func TestIndexWritesMatchKernelCount(t *testing.T) {
 		}
 		return errors.Join(err, store.Close())
 	})
+}
+
+func TestBlockDeviceIsExclusiveAndCountsDiscards(t *testing.T) {
+	const size, discardSize = 8 << 20, 1 << 20
+	image := filepath.Join(t.TempDir(), "image")
+	if err := os.WriteFile(image, bytes.Repeat([]byte{1}, size), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	output, err := exec.Command("losetup", "--find", "--show", image).Output()
+	if err != nil {
+		t.Skipf("cannot attach a loop device: %v", err)
+	}
+	path := strings.TrimSpace(string(output))
+	defer func() { _ = exec.Command("losetup", "--detach", path).Run() }()
+	directory, err := device.OpenDirectory(filepath.Dir(path), device.Options{IsExclusive: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, err := directory.Open(filepath.Base(path))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if _, err := directory.Open(filepath.Base(path)); !errors.Is(err, syscall.EBUSY) {
+		t.Errorf("a second Open returned %v, expected EBUSY", err)
+	}
+	content := make([]byte, 2)
+	if err := errors.Join(file.ReadAt(content, discardSize-1, device.CauseRead), file.Discard(0, discardSize), file.ReadAt(content, discardSize-1, device.CauseRead)); err != nil {
+		t.Fatal(err)
+	}
+	if counted := directory.GetCounters().Written[device.CauseDiscard]; file.Size() != size || counted != discardSize || !bytes.Equal(content, []byte{0, 1}) {
+		t.Errorf("size is %d, the discard counted %d bytes, and the bytes around its end are %v", file.Size(), counted, content)
+	}
 }

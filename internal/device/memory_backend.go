@@ -206,3 +206,5 @@ func (f *memoryFile) close() error {
 	f.isClosed = true
 	return nil
 }
+
+func (f *memoryFile) isBlockDevice() bool { return false }

@@ -11,7 +11,6 @@
 package localcluster
 
 import (
-	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
@@ -30,8 +29,6 @@ import (
 	"stripeseal/internal/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
 )
 
 const (
@@ -148,11 +145,16 @@ func (c *Cluster) save() error {
 	if stored, err := Load(c.Options.Directory); err == nil && len(stored.Nodes) > len(c.Nodes) {
 		saved.Nodes = slices.Concat(c.Nodes, stored.Nodes[len(c.Nodes):])
 	}
-	content, err := json.MarshalIndent(saved, "", "  ")
+	return c.saveJSON("cluster.json", saved)
+}
+
+// saveJSON atomically replaces the file at a path within the cluster's directory.
+func (c *Cluster) saveJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	temporary, err := os.CreateTemp(filepath.Join(c.Options.Directory, "run"), "cluster.json.")
+	temporary, err := os.CreateTemp(filepath.Join(c.Options.Directory, "run"), filepath.Base(path)+".")
 	if err != nil {
 		return err
 	}
@@ -160,7 +162,7 @@ func (c *Cluster) save() error {
 	if err := errors.Join(err, temporary.Sync(), temporary.Close()); err != nil {
 		return err
 	}
-	return os.Rename(temporary.Name(), filepath.Join(c.Options.Directory, "cluster.json"))
+	return os.Rename(temporary.Name(), filepath.Join(c.Options.Directory, path))
 }
 
 func (c *Cluster) getAddresses() []string {
@@ -178,16 +180,6 @@ func (c *Cluster) GetClientConfig() client.Config {
 
 func (c *Cluster) openEndpoint() (*rpc.Endpoint, error) {
 	return rpc.NewEndpoint(rpc.Config{AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: c.tlsConfig})
-}
-
-// GetStatus asks the nodes for their status. If none answers, the health is unavailable.
-func (c *Cluster) GetStatus(ctx context.Context) (*status.Status, error) {
-	endpoint, err := c.openEndpoint()
-	if err != nil {
-		return nil, err
-	}
-	defer endpoint.Close()
-	return status.Collect(ctx, sched.Real{}, endpoint, c.getAddresses()), nil
 }
 
 // getCPUCount divides the machine among the nodes. With very many nodes, a second thread adds only

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	_ "net/http/pprof" // registers its handlers on http.DefaultServeMux
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -31,10 +32,11 @@ const indexDirectoryName = "index"
 
 // process is the part of a node that uses the operating system.
 type process struct {
-	config   FileConfig
-	logger   *slog.Logger
-	failures chan error
-	maps     atomic.Pointer[clustermap.Source]
+	configPath string
+	config     FileConfig
+	logger     *slog.Logger
+	failures   chan error
+	maps       atomic.Pointer[clustermap.Source]
 	// service and gateway are set before node.
 	service *operations.Service
 	gateway *s3.Server
@@ -44,11 +46,19 @@ type process struct {
 // Run runs a node until it fails, or until ctx is done and other nodes have taken over its work. The
 // caller must then exit. If the SSD is corrupt or an old copy, Run executes the program again under
 // the same process ID, and that start wipes the SSD.
-func Run(ctx context.Context, config FileConfig) error {
+// SIGHUP reloads the certificates and the node secrets.
+func Run(ctx context.Context, configPath string) error {
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
+	config, err := LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
 	p := &process{
-		config:   config,
-		logger:   slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})),
-		failures: make(chan error, 1),
+		configPath: configPath,
+		config:     config,
+		logger:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})),
+		failures:   make(chan error, 1),
 	}
 	slog.SetDefault(p.logger)
 	executable, err := os.Executable()
@@ -64,7 +74,7 @@ func Run(ctx context.Context, config FileConfig) error {
 		return err
 	}
 	defer runtime.KeepAlive(tuneRuntime(config))
-	go func() { p.reportFailure(p.serve(GetStateDirectory(config.Directory))) }()
+	go func() { p.reportFailure(p.serve(reloadSignals)) }()
 	select {
 	case <-ctx.Done():
 		p.logger.Info("stopping on a signal")
@@ -119,7 +129,7 @@ func (p *process) lookupSecret(accessKey string) (string, bool) {
 }
 
 // serve starts the node and its gateway, and returns only after an error.
-func (p *process) serve(stateDirectory string) error {
+func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	tlsConfigs, err := p.config.LoadTLS()
 	if err != nil {
 		return err
@@ -131,10 +141,11 @@ func (p *process) serve(stateDirectory string) error {
 	if err != nil {
 		return fmt.Errorf("listen on address: %w", err)
 	}
+	go p.runReloads(reloadSignals, endpoint, tlsConfigs)
 	if address := p.config.PprofAddress; address != "" {
 		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
 	}
-	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, CertificateExpiries: tlsConfigs.expiries})
+	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, GetCertificateExpiries: tlsConfigs.getExpiries})
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
@@ -142,7 +153,7 @@ func (p *process) serve(stateDirectory string) error {
 		IsPacingDisabled: p.config.IsPacingDisabled,
 		OnJoined:         func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
 	}
-	if err := p.openDevices(stateDirectory, &config); err != nil {
+	if err := p.openDevices(GetStateDirectory(p.config.Directory), &config); err != nil {
 		return err
 	}
 	attachGateway, err := p.startGateway(tlsConfigs)
@@ -188,7 +199,9 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	config.DeviceInfos = []status.DeviceInfo{{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)}}
 	for index, disk := range p.config.CapacityDisks {
 		var opened device.Disk
-		opened, err = device.OpenDirectory(filepath.Dir(disk.Path), device.Options{Throttle: capacityThrottle, IsVolatile: p.config.IsVolatile, InitialCounters: counters[1+index]})
+		opened, err = device.OpenDirectory(filepath.Dir(disk.Path), device.Options{
+			Throttle: capacityThrottle, IsVolatile: p.config.IsVolatile, IsExclusive: true, InitialCounters: counters[1+index],
+		})
 		if err != nil {
 			opened = failedDisk{err: err, counters: counters[1+index]}
 		}

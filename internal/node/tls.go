@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/rpc"
@@ -26,8 +27,21 @@ type TLSConfigs struct {
 	// RPC makes a node present its certificate and verify its peer's. Clients need none.
 	RPC *tls.Config
 	// S3 does not ask for a certificate, because a browser would prompt for one.
-	S3       *tls.Config
+	S3 *tls.Config
+	// keyPairs is what RPC and S3 present in the next handshake.
+	keyPairs *atomic.Pointer[keyPairs]
+}
+
+type keyPairs struct {
+	node, s3 tls.Certificate
 	expiries map[string]time.Time
+}
+
+func (c TLSConfigs) getExpiries() map[string]time.Time {
+	if c.keyPairs == nil {
+		return nil
+	}
+	return c.keyPairs.Load().expiries
 }
 
 // LoadClientTLS returns a configuration that trusts the certificates in caFile, or nil without one.
@@ -52,23 +66,36 @@ func (c FileConfig) LoadTLS() (TLSConfigs, error) {
 	if config == nil {
 		return TLSConfigs{}, err
 	}
+	pairs, err := c.loadKeyPairs(config.RootCAs)
+	if err != nil {
+		return TLSConfigs{}, err
+	}
+	current := &atomic.Pointer[keyPairs]{}
+	current.Store(pairs)
+	config.ClientCAs, config.ClientAuth = config.RootCAs, tls.VerifyClientCertIfGiven
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &current.Load().node, nil }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &current.Load().node, nil }
+	s3Config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &current.Load().s3, nil }}
+	return TLSConfigs{RPC: config, S3: s3Config, keyPairs: current}, nil
+}
+
+func (c FileConfig) loadKeyPairs(roots *x509.CertPool) (*keyPairs, error) {
 	keyPair, err := tls.LoadX509KeyPair(c.TLS.CertificateFile, c.TLS.KeyFile)
 	if err != nil {
-		return TLSConfigs{}, fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
+		return nil, fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
 	}
-	chain, err := verifyNodeCertificate(keyPair, config.RootCAs, getHost(c.Address))
+	chain, err := verifyNodeCertificate(keyPair, roots, getHost(c.Address))
 	if err != nil {
-		return TLSConfigs{}, fmt.Errorf("tls.certificate_file must be valid under tls.ca_file as a client and as the server %s: %w", getHost(c.Address), err)
+		return nil, fmt.Errorf("tls.certificate_file must be valid under tls.ca_file as a client and as the server %s: %w", getHost(c.Address), err)
 	}
-	config.Certificates, config.ClientCAs, config.ClientAuth = []tls.Certificate{keyPair}, config.RootCAs, tls.VerifyClientCertIfGiven
-	expiries := map[string]time.Time{"node": keyPair.Leaf.NotAfter, "ca": chain[len(chain)-1].NotAfter}
+	pairs := &keyPairs{node: keyPair, s3: keyPair, expiries: map[string]time.Time{"node": keyPair.Leaf.NotAfter, "ca": chain[len(chain)-1].NotAfter}}
 	if c.TLS.S3CertificateFile != "" {
-		if keyPair, err = tls.LoadX509KeyPair(c.TLS.S3CertificateFile, c.TLS.S3KeyFile); err != nil {
-			return TLSConfigs{}, fmt.Errorf("load tls.s3_certificate_file and tls.s3_key_file: %w", err)
+		if pairs.s3, err = tls.LoadX509KeyPair(c.TLS.S3CertificateFile, c.TLS.S3KeyFile); err != nil {
+			return nil, fmt.Errorf("load tls.s3_certificate_file and tls.s3_key_file: %w", err)
 		}
-		expiries["s3"] = keyPair.Leaf.NotAfter
+		pairs.expiries["s3"] = pairs.s3.Leaf.NotAfter
 	}
-	return TLSConfigs{RPC: config, S3: &tls.Config{Certificates: []tls.Certificate{keyPair}}, expiries: expiries}, nil
+	return pairs, nil
 }
 
 // OpenEndpoint returns a transport that calls other nodes with this node's permissions.

@@ -81,7 +81,7 @@ func (s *Service) collectNodeMetrics(output metricWriter) {
 		output.writeGauge("disk_available_bytes", "Free space on a capacity disk.", float64(disk.AvailableBytes), labels...)
 		output.writeCounter("disk_corrupt_chunks_total", "Chunks that failed their checksum.", disk.CorruptChunkCount, labels...)
 	}
-	for name, expiresAt := range s.config.CertificateExpiries {
+	for name, expiresAt := range s.config.GetCertificateExpiries() {
 		output.writeGauge("certificate_expiry_timestamp_seconds", "End of a loaded certificate's validity.", float64(expiresAt.Unix()), "certificate", name)
 	}
 }
@@ -114,7 +114,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	output.writeGauge("cluster_capacity_bytes", "Usable size of the reachable capacity disks.", float64(capacity.SizeBytes))
 	output.writeGauge("cluster_capacity_used_bytes", "Space in use on the reachable capacity disks.", float64(capacity.UsedBytes))
 	// A partial sum would look like a counter reset.
-	if !hasAllShards(current) {
+	if !current.HasAllShards() {
 		return
 	}
 	output.writeCounter("cluster_logical_written_bytes_total", "Tile contents written.", current.LogicalBytesWritten)

@@ -36,14 +36,13 @@ var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 
 type pageData struct {
 	*status.Status
-	HasAllShards bool
-	Charts       []chart
-	Time         time.Time
+	Charts []chart
+	Time   time.Time
 }
 
 func renderPage(current *status.Status, samples []sample) ([]byte, error) {
 	var page bytes.Buffer
-	err := pageTemplate.Execute(&page, pageData{Status: current, HasAllShards: hasAllShards(current), Time: time.Now().UTC(), Charts: []chart{
+	err := pageTemplate.Execute(&page, pageData{Status: current, Time: time.Now().UTC(), Charts: []chart{
 		buildChart("Capacity bytes written per logical byte sealed", samples, status.DeviceCapacity),
 		buildChart("SSD bytes written per logical byte written", samples, status.DeviceSSD),
 	}})

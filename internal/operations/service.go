@@ -38,8 +38,8 @@ const (
 type Config struct {
 	Server    rpc.Server
 	Transport rpc.Transport
-	// CertificateExpiries maps the name of each loaded certificate to the end of its validity.
-	CertificateExpiries map[string]time.Time
+	// GetCertificateExpiries maps the name of each loaded certificate to the end of its validity.
+	GetCertificateExpiries func() map[string]time.Time
 }
 
 // Node is what a Service reads from a started node. No function may block.
@@ -110,15 +110,10 @@ func cacheResult[T any](compute func() T) func() T {
 func (s *Service) collectStatus() *status.Status {
 	node := s.node.Load()
 	current := status.Collect(context.Background(), sched.Real{}, s.config.Transport, []string{node.Maps.GetMap().GetNode(node.ID).Address})
-	if hasAllShards(current) {
+	if current.HasAllShards() {
 		s.history.addSample(newSample(current, time.Now()))
 	}
 	return current
-}
-
-// hasAllShards reports whether the sums of current cover the whole cluster.
-func hasAllShards(current *status.Status) bool {
-	return current.ShardCount > 0 && current.ServingShardCount == current.ShardCount
 }
 
 func writeProbeResult(writer http.ResponseWriter, isOK bool) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,8 +64,11 @@ type Endpoint struct {
 
 	mutex    sync.RWMutex
 	outgoing map[connectionKey]*outgoingConnection
-	incoming map[net.Conn]struct{}
-	isClosed bool
+	// incoming has the node secret that each dialer has proven, or "" for a client.
+	incoming map[net.Conn]string
+	// nodeSecrets is the secret for dialing, and the one that is also accepted.
+	nodeSecrets [2]string
+	isClosed    bool
 }
 
 type connectionKey struct {
@@ -85,7 +89,8 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 		return nil, fmt.Errorf("access key has %d bytes, expected at most %d", len(config.AccessKey), maxAccessKeyLength)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	endpoint := &Endpoint{config: config, outgoing: map[connectionKey]*outgoingConnection{}, incoming: map[net.Conn]struct{}{}}
+	endpoint := &Endpoint{config: config, outgoing: map[connectionKey]*outgoingConnection{}, incoming: map[net.Conn]string{}}
+	endpoint.SetNodeSecrets(config.NodeSecret, config.AcceptedNodeSecret)
 	endpoint.loopback.dispatcher = &endpoint.dispatcher
 	endpoint.Handle(MethodPing, func(Request) ([][]byte, error) { return nil, nil })
 	if config.ListenAddress == "" {
@@ -104,6 +109,29 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 
 // GetAddress returns the advertised address.
 func (e *Endpoint) GetAddress() string { return e.config.AdvertisedAddress }
+
+// SetNodeSecrets replaces Config.NodeSecret and Config.AcceptedNodeSecret, and disconnects the nodes
+// that have proven any other secret.
+func (e *Endpoint) SetNodeSecrets(secret, acceptedSecret string) {
+	e.mutex.Lock()
+	e.nodeSecrets = [2]string{secret, acceptedSecret}
+	var revoked []net.Conn
+	for socket, proven := range e.incoming {
+		if proven != "" && !slices.Contains(e.nodeSecrets[:], proven) {
+			revoked = append(revoked, socket)
+		}
+	}
+	e.mutex.Unlock()
+	for _, socket := range revoked {
+		socket.Close()
+	}
+}
+
+func (e *Endpoint) getNodeSecrets() []string {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return slices.Clone(e.nodeSecrets[:])
+}
 
 // Close closes the listener and all connections. It does not wait for running handlers.
 func (e *Endpoint) Close() error {
@@ -227,7 +255,7 @@ func (e *Endpoint) acceptConnections() {
 			<-handshakeSlots
 			if err != nil {
 				e.config.Logger.Debug("handshake failed", "peer", socket.RemoteAddr(), "error", err)
-			} else if e.addIncoming(socket) {
+			} else if e.addIncoming(socket, connection) {
 				connection.serve()
 				e.removeIncoming(socket)
 			}
@@ -235,13 +263,19 @@ func (e *Endpoint) acceptConnections() {
 	}
 }
 
-func (e *Endpoint) addIncoming(socket net.Conn) bool {
+// addIncoming returns false if the endpoint was closed, or the secret replaced, during the handshake.
+func (e *Endpoint) addIncoming(socket net.Conn, connection *incomingConnection) bool {
+	nodeSecret := ""
+	if connection.accessKey == "" {
+		nodeSecret = connection.secret
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.isClosed {
-		e.incoming[socket] = struct{}{}
+	if e.isClosed || nodeSecret != "" && !slices.Contains(e.nodeSecrets[:], nodeSecret) {
+		return false
 	}
-	return !e.isClosed
+	e.incoming[socket] = nodeSecret
+	return true
 }
 
 func (e *Endpoint) removeIncoming(socket net.Conn) {

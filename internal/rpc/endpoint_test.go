@@ -403,6 +403,20 @@ func TestAcceptedNodeSecretAdmitsBothSecrets(t *testing.T) {
 	}
 }
 
+func TestReplacedNodeSecretEndsOpenConnections(t *testing.T) {
+	node, caller := startNode(t, Config{}), openEndpoint(t, Config{NodeSecret: testNodeSecret})
+	callEcho := func() error {
+		_, err := caller.Call(t.Context(), node.GetAddress(), methodEcho, testTimeout)
+		return err
+	}
+	node.SetNodeSecrets("next secret", testNodeSecret)
+	expectCallError(t, caller, node.GetAddress(), methodEcho, nil)
+	node.SetNodeSecrets("next secret", "")
+	waitUntil(t, func() bool { return errors.Is(callEcho(), ErrDenied) })
+	caller.SetNodeSecrets("next secret", "")
+	waitUntil(t, func() bool { return callEcho() == nil })
+}
+
 func TestResponseBacklogOpensFurtherConnections(t *testing.T) {
 	node, caller := startNode(t, Config{}), startNode(t, Config{})
 	blockedCount := addBlockingHandler(t, node)

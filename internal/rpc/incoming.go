@@ -67,7 +67,7 @@ func (e *Endpoint) listNodeSecrets(session *tls.Conn) []string {
 	if session != nil && e.config.TLS.ClientCAs != nil && len(session.ConnectionState().VerifiedChains) == 0 {
 		return nil
 	}
-	return []string{e.config.NodeSecret, e.config.AcceptedNodeSecret}
+	return e.getNodeSecrets()
 }
 
 // lookupSecret returns an empty secret for an unknown accessKey.

@@ -130,7 +130,7 @@ func (c *outgoingConnection) authenticate(tcp *net.TCPConn, address string) (*so
 	if err != nil {
 		return nil, err
 	}
-	secret := cmp.Or(config.NodeSecret, config.SecretKey)
+	secret := cmp.Or(c.endpoint.getNodeSecrets()[0], config.SecretKey)
 	if err := authenticateAsDialer(socket.getStream(), config.AccessKey, secret, func() { c.recordRead(false) }); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ type Report struct {
 	// SurvivableFailures is how many more nodes the worst-placed data can lose. It is negative
 	// if some data is unreadable.
 	SurvivableFailures int `json:"survivable_failures"`
+	// IsFull reports that puts are refused, because the capacity disks take no further stripe.
+	IsFull bool `json:"is_full,omitempty"`
 
 	// LogicalBytesWritten is the total of all applied puts.
 	LogicalBytesWritten int64 `json:"logical_bytes_written"`
@@ -75,6 +77,7 @@ func (l *leader) buildReport(clusterMap *clustermap.Map) Report {
 		HealthyVoterCount:     status.HealthyVoterCount,
 		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
 		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - quorum,
+		IsFull:                l.isFull(),
 		LogicalBytesWritten:   l.totals.logicalWritten,
 		LogicalBytesSealed:    l.totals.logicalSealed,
 		TileCount:             l.totals.tileCount,

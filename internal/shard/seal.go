@@ -239,7 +239,7 @@ func (l *leader) waitForStagingRoom(deadline time.Duration) error {
 		s := &l.sealing
 		hasRoom := l.stagedBytes < maxStagedBytes && l.stagedCount < maxStagedCount
 		// Staging bridges an outage, but must not accept what the capacity disks will never take.
-		isFull := l.stagedBytes >= min(s.threshold, s.stripeCapacity) && errors.Is(s.getLastError(), chunkstore.ErrFull)
+		isFull := l.isFull()
 		progress := s.progress
 		l.mutex.RUnlock()
 		if hasRoom && !isFull {
@@ -249,6 +249,12 @@ func (l *leader) waitForStagingRoom(deadline time.Duration) error {
 			return l.explainFullStaging()
 		}
 	}
+}
+
+// isFull reports whether puts are refused for lack of capacity. The caller holds the mutex.
+func (l *leader) isFull() bool {
+	s := &l.sealing
+	return l.stagedBytes >= min(s.threshold, s.stripeCapacity) && errors.Is(s.getLastError(), chunkstore.ErrFull)
 }
 
 func (s *sealState) getLastError() error {

@@ -54,6 +54,9 @@ func (s *Status) printHealth(table io.Writer) bool {
 	for _, problem := range s.Problems {
 		fmt.Fprintf(table, "\t%s\n", problem)
 	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(table, "Warning:\t%s\n", warning)
+	}
 	return len(s.Nodes) > 0
 }
 

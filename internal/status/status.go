@@ -3,6 +3,8 @@
 package status
 
 import (
+	"time"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 )
@@ -45,6 +47,8 @@ type Status struct {
 	Health Health `json:"health"`
 	// Problems lists the first reasons why Health is not HealthOK.
 	Problems []string `json:"problems"`
+	// Warnings lists what needs an operator but does not affect Health, such as full disks.
+	Warnings []string `json:"warnings"`
 	// IsDenied reports that no node accepted the credential and at least one rejected it.
 	IsDenied bool `json:"-"`
 
@@ -56,21 +60,25 @@ type Status struct {
 	ShardCount          int               `json:"shard_count"`
 	ServingShardCount   int               `json:"serving_shard_count"`
 	RedundantShardCount int               `json:"redundant_shard_count"`
+	// FullShardCount counts the shards that refuse puts for lack of capacity.
+	FullShardCount int `json:"full_shard_count"`
 	// SurvivableFailures is how many more nodes the worst-placed data can lose, or -1.
 	SurvivableFailures int `json:"survivable_failures"`
 
-	LogicalBytesWritten   int64 `json:"logical_bytes_written"`
-	LogicalBytesSealed    int64 `json:"logical_bytes_sealed"`
-	TileCount             int64 `json:"tile_count"`
-	LiveBytes             int64 `json:"live_bytes"`
-	DeadBytes             int64 `json:"dead_bytes"`
-	StagedBytes           int64 `json:"staged_bytes"`
-	SegmentCount          int   `json:"segment_count"`
-	DegradedSegmentCount  int   `json:"degraded_segment_count"`
-	StoredBytes           int64 `json:"stored_bytes"`
-	PaddingBytes          int64 `json:"padding_bytes"`
-	CompactionBudgetBytes int64 `json:"compaction_budget_bytes"`
-	ReclaimBacklogBytes   int64 `json:"reclaim_backlog_bytes"`
+	// CountersTime is when the counters were collected. It is absent if they are unknown, and 0.
+	CountersTime          time.Time `json:"counters_time,omitzero"`
+	LogicalBytesWritten   int64     `json:"logical_bytes_written"`
+	LogicalBytesSealed    int64     `json:"logical_bytes_sealed"`
+	TileCount             int64     `json:"tile_count"`
+	LiveBytes             int64     `json:"live_bytes"`
+	DeadBytes             int64     `json:"dead_bytes"`
+	StagedBytes           int64     `json:"staged_bytes"`
+	SegmentCount          int       `json:"segment_count"`
+	DegradedSegmentCount  int       `json:"degraded_segment_count"`
+	StoredBytes           int64     `json:"stored_bytes"`
+	PaddingBytes          int64     `json:"padding_bytes"`
+	CompactionBudgetBytes int64     `json:"compaction_budget_bytes"`
+	ReclaimBacklogBytes   int64     `json:"reclaim_backlog_bytes"`
 
 	CapacityBytesWritten BytesByCause `json:"capacity_bytes_written"`
 	CapacityBytesRead    BytesByCause `json:"capacity_bytes_read"`
@@ -84,6 +92,9 @@ type Status struct {
 
 	Nodes []Node `json:"nodes"`
 }
+
+// HasAllShards reports whether the sums cover the whole cluster.
+func (s *Status) HasAllShards() bool { return s.ShardCount > 0 && s.ServingShardCount == s.ShardCount }
 
 // Node is the status of one node.
 type Node struct {

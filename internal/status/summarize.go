@@ -110,7 +110,7 @@ func (v *view) findGroup(id clustermap.ShardID) (found control.GroupReport) {
 
 func newStatus() *Status {
 	return &Status{
-		Health: HealthOK, Problems: []string{}, Nodes: []Node{}, SurvivableFailures: -1,
+		Health: HealthOK, Problems: []string{}, Warnings: []string{}, Nodes: []Node{}, SurvivableFailures: -1,
 		CapacityBytesWritten: BytesByCause{"seal": 0, "compaction": 0, "repair": 0}, CapacityBytesRead: BytesByCause{},
 		SSDBytesWritten: BytesByCause{"journal": 0, "index": 0}, SSDBytesRead: BytesByCause{},
 	}
@@ -128,6 +128,7 @@ func (s *Status) lowerHealth(health Health, format string, arguments ...any) {
 // summarize is a pure function of the view and the control group's counter records.
 func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status {
 	summary := newStatus()
+	summary.CountersTime = now.UTC()
 	summary.ClusterID, summary.MapVersion, summary.Settings = v.clusterMap.ClusterID, v.clusterMap.Version, v.clusterMap.Settings
 	summary.ControlLeader, summary.ShardCount = v.controlLeader, len(v.clusterMap.Shards)
 	for index, node := range v.clusterMap.Nodes {
@@ -146,6 +147,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	}
 	summary.checkPendingShards(v)
 	summary.checkNodes(v)
+	summary.addWarnings()
 	if sealed := summary.LogicalBytesSealed; sealed > 0 {
 		written := summary.CapacityBytesWritten
 		summary.CapacityAmplification = float64(written.GetTotal()-written[device.CauseRepair.String()]-written[device.CauseRebalance.String()]) / float64(sealed)
@@ -244,6 +246,9 @@ func (s *Status) addReport(report leaderReport) {
 	s.getNode(report.leader).LeaderCount++
 	for id, count := range report.DrainingChunkCount {
 		s.getNode(id).DrainingChunkCount += count
+	}
+	if report.IsFull {
+		s.FullShardCount++
 	}
 	s.LogicalBytesWritten += report.LogicalBytesWritten
 	s.LogicalBytesSealed += report.LogicalBytesSealed

@@ -1,0 +1,47 @@
+package status
+
+import (
+	"fmt"
+	"time"
+
+	"stripeseal/internal/bytesize"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/device"
+)
+
+func (s *Status) addWarning(format string, arguments ...any) {
+	s.Warnings = append(s.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+func (s *Status) addWarnings() {
+	var usedBytes, sizeBytes, failedCount int64
+	for _, node := range s.Nodes {
+		for _, drive := range node.Devices {
+			usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
+			if drive.Failure != "" {
+				failedCount++
+			}
+		}
+	}
+	if s.FullShardCount > 0 {
+		s.addWarning("%d of %d shards refuse writes, because the capacity disks or their file systems are full", s.FullShardCount, s.ShardCount)
+	}
+	if sizeBytes > 0 && 100*float64(usedBytes)/float64(sizeBytes) >= compaction.PressureFillPercent {
+		s.addWarning("the capacity disks are %s full; add capacity or delete tiles", FormatPercent(usedBytes, sizeBytes))
+	}
+	if failedCount > 0 {
+		s.addWarning("capacity disks out of service: %d", failedCount)
+	}
+	if zeroedBytes := s.CapacityBytesWritten[device.CauseDiscard.String()]; zeroedBytes > 0 {
+		s.addWarning("%v were written to zero freed space on raw block devices; a file on XFS or ext4 needs no such writes", bytesize.Size(zeroedBytes))
+	}
+}
+
+// RestoreCounters copies the counters of an earlier status into one that no node has answered.
+func (s *Status) RestoreCounters(earlier Status) {
+	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes
+	earlier.ControlLeader, earlier.SurvivableFailures = s.ControlLeader, s.SurvivableFailures
+	earlier.ServingShardCount, earlier.RedundantShardCount, earlier.FullShardCount = 0, 0, 0
+	*s = earlier
+	s.addWarning("the counters are those of %s", s.CountersTime.Format(time.RFC3339))
+}
