@@ -34,6 +34,8 @@ type Status struct {
 	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none.
 	// Seals are refused from 95.
 	FillPercent int `json:"fill_percent"`
+	// IsRebuilding means that a disk is in the state DiskRebuilding.
+	IsRebuilding bool `json:"is_rebuilding,omitempty"`
 	// Disks is in the order of Config.Disks.
 	Disks []DiskStatus `json:"disks"`
 }
@@ -45,6 +47,7 @@ func (s *Store) GetStatus() Status {
 	for _, disk := range s.disks {
 		diskStatus := disk.getStatus()
 		status.Disks = append(status.Disks, diskStatus)
+		status.IsRebuilding = status.IsRebuilding || diskStatus.State == DiskRebuilding
 		if !disk.config.IsDraining {
 			capacityBytes += diskStatus.CapacityBytes
 			availableBytes += diskStatus.AvailableBytes

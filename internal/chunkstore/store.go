@@ -140,6 +140,9 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, class ioClass, cause 
 	buffer := (*pooled)[:getStoredSize(len(data))]
 	clear(buffer[HeaderSize+copy(buffer[HeaderSize:], data):])
 	refusal := ErrFull
+	if slices.ContainsFunc(s.disks, func(disk *capacityDisk) bool { return disk.getState() == DiskRebuilding }) {
+		refusal = ErrBusy
+	}
 	for _, disk := range s.rankDisks(header.Length) {
 		if err := disk.writeChunk(header, buffer, class, cause); errors.Is(err, ErrBusy) {
 			refusal = ErrBusy

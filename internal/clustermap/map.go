@@ -56,6 +56,8 @@ type Node struct {
 	// FillPercent is the allocated share of the node's capacity disks, in coarse steps. It is 100
 	// if the node has no working capacity disk.
 	FillPercent int `json:"fill_percent,omitempty"`
+	// IsRebuilding marks a node that is rebuilding a slot table. It may have more space afterwards.
+	IsRebuilding bool `json:"is_rebuilding,omitempty"`
 }
 
 // Shard is one Raft group.

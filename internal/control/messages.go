@@ -38,6 +38,7 @@ const (
 type NodeReport struct {
 	StorageEpoch uint64        `json:"storage_epoch"`
 	FillPercent  int           `json:"fill_percent"`
+	IsRebuilding bool          `json:"is_rebuilding,omitempty"`
 	Groups       []GroupReport `json:"groups,omitempty"`
 }
 

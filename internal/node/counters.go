@@ -25,19 +25,32 @@ const (
 // counterFile is the JSON content of the SSD's counter file.
 type counterFile struct {
 	Format int `json:"format"`
-	// Devices has the SSD first, and then the capacity disks in the order of the configuration.
+	// Devices has the SSD first, and then every capacity disk that the node has had. A disk keeps its
+	// index, because the control group records the counters by index.
 	Devices []device.Counters `json:"devices"`
+	// Paths has the path of Devices[n+1] at index n. Without it, the order is the configuration's.
+	Paths []string `json:"paths,omitempty"`
 }
 
-// readCounters returns the saved counters of deviceCount devices, which are zero on an empty SSD.
-func readCounters(ssd device.Disk, deviceCount int) ([]device.Counters, error) {
-	counters := make([]device.Counters, deviceCount)
+// addDisks appends the disks that are not listed yet.
+func (f *counterFile) addDisks(disks []DiskFileConfig) {
+	for _, disk := range disks {
+		if !slices.Contains(f.Paths, disk.Path) {
+			f.Paths = append(f.Paths, disk.Path)
+		}
+	}
+	counters := make([]device.Counters, 1+len(f.Paths))
+	copy(counters, f.Devices)
+	f.Devices = counters
+}
+
+// readCounters returns the saved counters, of which an empty SSD has none.
+func readCounters(ssd device.Disk) (stored counterFile, err error) {
 	content, err := ssd.ReadFile(counterFileName)
 	// The control group also has the counters, so a damaged file does not justify a wipe.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, device.ErrChecksum) {
-		return counters, nil
+		return stored, nil
 	}
-	var stored counterFile
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
 	}
@@ -45,10 +58,9 @@ func readCounters(ssd device.Disk, deviceCount int) ([]device.Counters, error) {
 		err = fmt.Errorf("format version %d is not supported; this program supports version %d", stored.Format, counterFormat)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the SSD's %s: %w", counterFileName, err)
+		return stored, fmt.Errorf("read the SSD's %s: %w", counterFileName, err)
 	}
-	copy(counters, stored.Devices)
-	return counters, nil
+	return stored, nil
 }
 
 type counterWriter struct {
@@ -67,7 +79,11 @@ func startCounterWriter(config *Config, getCounters func() []device.Counters) *c
 func (w *counterWriter) save() error {
 	w.lock.Acquire(context.Background(), 1, sched.Forever)
 	defer w.lock.Release(1)
-	content, err := json.Marshal(counterFile{Format: counterFormat, Devices: w.getCounters()})
+	saved := counterFile{Format: counterFormat, Devices: w.getCounters()}
+	for index := 1; index < len(w.config.DeviceInfos); index++ {
+		saved.Paths = append(saved.Paths, w.config.DeviceInfos[index].Path)
+	}
+	content, err := json.Marshal(saved)
 	if err != nil {
 		return err
 	}

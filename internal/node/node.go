@@ -41,8 +41,10 @@ type Config struct {
 	CapacityDisks []chunkstore.DiskConfig
 	// DeviceInfos describes the SSD and then the capacity disks in status reports. It may be empty.
 	DeviceInfos []status.DeviceInfo
-	Server      rpc.Server
-	Transport   rpc.Transport
+	// RemovedCounters has the disks that are no longer in CapacityDisks, by their index in DeviceInfos.
+	RemovedCounters map[int]device.Counters
+	Server          rpc.Server
+	Transport       rpc.Transport
 
 	JournalCapacity   int64
 	JournalExtentSize int64

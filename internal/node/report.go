@@ -17,16 +17,30 @@ func (n *Node) NotifyMapChanged() {
 // GetNodeReport implements control.Source.
 func (n *Node) GetNodeReport() control.NodeReport {
 	storage := n.Chunks.GetStatus()
-	return control.NodeReport{StorageEpoch: storage.StorageEpoch, FillPercent: storage.FillPercent, Groups: n.application.getGroupReports()}
+	return control.NodeReport{StorageEpoch: storage.StorageEpoch, FillPercent: storage.FillPercent, IsRebuilding: storage.IsRebuilding, Groups: n.application.getGroupReports()}
 }
 
 // GetDeviceCounters implements control.Source.
 func (n *Node) GetDeviceCounters() []device.Counters {
-	counters := []device.Counters{n.config.SSD.GetCounters()}
-	for _, disk := range n.config.CapacityDisks {
-		counters = append(counters, disk.Disk.GetCounters())
+	counters := make([]device.Counters, 1+len(n.config.CapacityDisks)+len(n.config.RemovedCounters))
+	counters[0] = n.config.SSD.GetCounters()
+	for index, removed := range n.config.RemovedCounters {
+		counters[index] = removed
+	}
+	for position, index := range n.listDeviceIndexes() {
+		counters[index] = n.config.CapacityDisks[position].Disk.GetCounters()
 	}
 	return counters
+}
+
+// listDeviceIndexes returns the index in the counters and in DeviceInfos of each of Config.CapacityDisks.
+func (n *Node) listDeviceIndexes() (indexes []int) {
+	for index := 1; len(indexes) < len(n.config.CapacityDisks); index++ {
+		if _, isRemoved := n.config.RemovedCounters[index]; !isRemoved {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
 }
 
 func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (*status.NodeReport, error) {
@@ -39,12 +53,12 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		NodeCounters: control.NodeCounters{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation, Devices: n.GetDeviceCounters()},
 		ClusterID:    n.Identity.ClusterID, StorageEpoch: storage.StorageEpoch, MapVersion: publicMap.Version, NodesVersion: nodesVersion,
 		Control: n.Agent.GetControlReport(), Shards: n.Shards.GetReports(), Groups: n.application.getGroupReports(),
-		DeviceInfos:      make([]status.DeviceInfo, 1+len(storage.Disks)),
+		DeviceInfos:      make([]status.DeviceInfo, 1+len(storage.Disks)+len(n.config.RemovedCounters)),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}
 	copy(report.DeviceInfos, n.config.DeviceInfos)
-	for index, disk := range storage.Disks {
-		info := &report.DeviceInfos[1+index]
+	for position, index := range n.listDeviceIndexes() {
+		disk, info := storage.Disks[position], &report.DeviceInfos[index]
 		info.SizeBytes, info.UsedBytes, info.Failure = disk.CapacityBytes, disk.CapacityBytes-disk.AvailableBytes, disk.Error
 		if disk.IsDraining && disk.State == chunkstore.DiskOK {
 			info.DrainingChunkCount = &disk.ChunkCount

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -180,10 +181,12 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	if err != nil {
 		return err
 	}
-	counters, err := readCounters(uncounted, 1+len(p.config.CapacityDisks))
+	saved, err := readCounters(uncounted)
 	if err != nil {
 		return err
 	}
+	saved.addDisks(p.config.CapacityDisks)
+	counters := saved.Devices
 	ssd, err := device.OpenDirectory(stateDirectory, device.Options{Throttle: ssdThrottle, IsVolatile: p.config.IsVolatile, InitialCounters: counters[0]})
 	if err != nil {
 		return err
@@ -197,7 +200,15 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	go p.scrubIndex(store)
 	config.SSD, config.Store = ssd, store
 	config.DeviceInfos = []status.DeviceInfo{{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)}}
-	for index, disk := range p.config.CapacityDisks {
+	config.RemovedCounters = map[int]device.Counters{}
+	for index, path := range saved.Paths {
+		position := slices.IndexFunc(p.config.CapacityDisks, func(disk DiskFileConfig) bool { return disk.Path == path })
+		if position < 0 {
+			config.RemovedCounters[1+index] = counters[1+index]
+			config.DeviceInfos = append(config.DeviceInfos, status.DeviceInfo{Path: path})
+			continue
+		}
+		disk := p.config.CapacityDisks[position]
 		var opened device.Disk
 		opened, err = device.OpenDirectory(filepath.Dir(disk.Path), device.Options{
 			Throttle: capacityThrottle, IsVolatile: p.config.IsVolatile, IsExclusive: true, InitialCounters: counters[1+index],

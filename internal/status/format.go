@@ -103,6 +103,9 @@ func (s *Status) FormatNotes(node *Node) string {
 	if node.ID == s.ControlLeader {
 		notes = append(notes, "control leader")
 	}
+	if node.IsRebuilding {
+		notes = append(notes, "rebuilding slot tables")
+	}
 	if node.IsDrained {
 		notes = append(notes, "drained")
 	} else if node.IsDraining {

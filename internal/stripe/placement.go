@@ -21,7 +21,8 @@ func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 		if node.State != clustermap.NodeRemoved && !node.IsDraining {
 			nodeCount++
 		}
-		if node.State == clustermap.NodeUp && !node.IsDraining {
+		// A node without space counts as full, unless that ends with its rebuild.
+		if node.State == clustermap.NodeUp && !node.IsDraining && !node.IsRebuilding {
 			upCount++
 		}
 		rank := s.health.getWriteRank(node, cause)

@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package scale has the benchmarks of docs/scale.md that run node processes.
+// Package scale has the tests and benchmarks of docs/scale.md that run node processes.
 package scale
 
 import (
