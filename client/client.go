@@ -56,14 +56,6 @@ func (c *Client) Close() error {
 	return c.closeTransport()
 }
 
-// WithCallerCheck returns a context for writes on behalf of a remote caller. A write calls
-// isWaiting before each attempt that could replace a newer tile, and fails with context.Canceled
-// if it returns false. A gateway checks its caller's socket there, so that a write that was held
-// in a paused gateway cannot undo the caller's later writes. A batch calls it concurrently.
-func WithCallerCheck(ctx context.Context, isWaiting func() bool) context.Context {
-	return router.WithCallerCheck(ctx, isWaiting)
-}
-
 // GetMaxTileSize returns the cluster's limit of a tile's content, in bytes.
 func (c *Client) GetMaxTileSize() int {
 	if clusterMap := c.maps.GetMap(); clusterMap != nil {

@@ -69,11 +69,10 @@ type loadCommand struct {
 	S3Addresses []string `name:"s3-addresses" required:"" placeholder:"HOST:PORT" help:"Addresses of their gateways, in the order of the node IDs."`
 	AccessKey   string   `required:"" env:"STRIPESEAL_ACCESS_KEY" help:"Access key of an admin credential."`
 	SecretKey   string   `required:"" env:"STRIPESEAL_SECRET_KEY" help:"Its secret key."`
-	Linger      bool     `help:"After an S3 timeout, wait until the gateway's machine has acknowledged the close of the connection."`
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
-	target := faulttest.Target{Client: client.Config{Addresses: c.Addresses, AccessKey: c.AccessKey, SecretKey: c.SecretKey}, S3Addresses: c.S3Addresses, IsLingering: c.Linger}
+	target := faulttest.Target{Client: client.Config{Addresses: c.Addresses, AccessKey: c.AccessKey, SecretKey: c.SecretKey}, S3Addresses: c.S3Addresses}
 	return printReport(faulttest.RunLoad(ctx, target, c.getOptions()))
 }
 

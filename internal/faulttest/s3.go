@@ -30,23 +30,19 @@ type s3Connection struct {
 	address     string
 	credentials aws.Credentials
 	signer      *v4.Signer
-	isLingering bool
 	connection  net.Conn
 	reader      *bufio.Reader
 }
 
 func newS3Connection(target Target, nodeID int) *s3Connection {
 	return &s3Connection{
-		address: target.S3Addresses[nodeID-1], signer: v4.NewSigner(), isLingering: target.IsLingering,
+		address: target.S3Addresses[nodeID-1], signer: v4.NewSigner(),
 		credentials: aws.Credentials{AccessKeyID: target.Client.AccessKey, SecretAccessKey: target.Client.SecretKey},
 	}
 }
 
 func (c *s3Connection) Close() {
 	if c.connection != nil {
-		if c.isLingering {
-			_ = c.connection.(*net.TCPConn).SetLinger(int(requestTimeout.Seconds()))
-		}
 		c.connection.Close()
 		c.connection = nil
 	}
@@ -93,6 +89,10 @@ func (c *s3Connection) exchange(request *http.Request, deadline time.Time) (head
 		return nil, 0, nil, err
 	}
 	response, err := http.ReadResponse(c.reader, request)
+	for err == nil && response.StatusCode == http.StatusContinue {
+		response.Body.Close()
+		response, err = http.ReadResponse(c.reader, request)
+	}
 	if err != nil {
 		return nil, 0, nil, err
 	}

@@ -30,11 +30,6 @@ type Target struct {
 	Client client.Config
 	// S3Addresses has the host:port of the gateway of the node with ID n at index n-1.
 	S3Addresses []string
-	// IsLingering makes an S3 caller wait in close (SO_LINGER) until the gateway's machine has
-	// acknowledged its FIN, which the promise about delayed S3 writes assumes. It is off by default
-	// because common S3 clients do not wait. Turn it on to tell a delayed FIN from a defect on a real
-	// network. See journal/fault-harness.md.
-	IsLingering bool
 }
 
 // Options is common to RunLoad and RunFaults.

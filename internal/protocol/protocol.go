@@ -56,8 +56,8 @@ const (
 )
 
 // Fence is a position in a shard's log. A write is applied only in the fence's term, and only if
-// none of its keys has changed after the fence. The sender must have received the fence before
-// it last checked that its caller still waits. The zero Fence is always stale.
+// none of its keys has changed after the fence. The sender must have received the fence at a time
+// when its caller still waited. The zero Fence is always stale.
 type Fence struct {
 	Term  uint64
 	Index uint64

@@ -206,9 +206,7 @@ func (r *request) recordResponse(node clustermap.NodeID, header protocol.Header)
 	r.router.mutex.Lock()
 	defer r.router.mutex.Unlock()
 	shard := r.shard
-	if header.Fence != (protocol.Fence{}) && !header.Fence.IsBefore(shard.fence) {
-		shard.fence, shard.fenceReceivedAt = header.Fence, now
-	}
+	shard.fences.add(header.Fence, now)
 	switch {
 	case !isRetryable(header.Status), header.Status == protocol.StatusOverloaded:
 		shard.leader, shard.isLeaderConfirmed = node, true

@@ -52,8 +52,7 @@ type shardState struct {
 	leader clustermap.NodeID
 	// isLeaderConfirmed is false if leader is only another node's hint.
 	isLeaderConfirmed bool
-	fence             protocol.Fence
-	fenceReceivedAt   time.Duration
+	fences            fenceCache
 }
 
 type nodeState struct {

@@ -93,8 +93,8 @@ func runCluster(t *testing.T, seed uint64, test func(c *testCluster)) {
 	}
 }
 
-func encodeDelete(id protocol.RequestID, fence protocol.Fence) [][]byte {
-	request := protocol.WriteRequest{ID: id, Fence: fence, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "key"}}}
+func encodeDelete(attempt Attempt) [][]byte {
+	request := protocol.WriteRequest{ID: attempt.ID, Fence: attempt.Fence, IsFenceAfterCall: attempt.IsFenceAfterCall, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "key"}}}
 	return request.Encode()
 }
 
@@ -151,7 +151,7 @@ func TestWriteFollowsScript(t *testing.T) {
 		runCluster(t, 1, func(c *testCluster) {
 			c.script = test.script
 			checkCount := 0
-			err := c.sendWrite(WithCallerCheck(t.Context(), func() bool { checkCount++; return true }), 0)
+			err := c.sendWrite(withCallerCheck(t.Context(), func() bool { checkCount++; return true }), 0)
 			if actual := describeOutcome(err); actual != test.expected || (err == nil) != (test.expected == "") {
 				t.Errorf("script %v: outcome is %q (%v), expected %q", test.script, actual, err, test.expected)
 			}
@@ -179,7 +179,7 @@ func TestRefusalOfDeposedLeaderIsNotFinal(t *testing.T) {
 func TestFenceIsChosenBeforeCallerCheck(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		// The process is paused just after the check, and another write advances the cached fence.
-		err := c.sendWrite(WithCallerCheck(t.Context(), func() bool { return c.sendWrite(t.Context(), 0) == nil }), 0)
+		err := c.sendWrite(withCallerCheck(t.Context(), func() bool { return c.sendWrite(t.Context(), 0) == nil }), 0)
 		if err != nil || c.writes[1].Fence != c.writes[0].Fence {
 			t.Errorf("writes are %v, with error %v; expected equal fences", c.writes, err)
 		}
@@ -201,8 +201,8 @@ func TestOldFenceIsReplacedBeforeFirstAttempt(t *testing.T) {
 func TestDepartedCallerGetsNoNewFence(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.script = []protocol.Status{protocol.StatusStaleFence, protocol.StatusOK}
-		err := c.sendWrite(WithCallerCheck(t.Context(), func() bool { return len(c.writes) == 0 }), 0)
-		if describeOutcome(err) != "canceled" || len(c.writes) != 1 {
+		err := c.sendWrite(withCallerCheck(t.Context(), func() bool { return len(c.writes) == 0 }), 0)
+		if describeOutcome(err) != describeStatus(protocol.StatusUnavailable) || len(c.writes) != 1 {
 			t.Errorf("error is %v after %d attempts", err, len(c.writes))
 		}
 	})
@@ -255,7 +255,7 @@ func TestCallRefreshesMapWhenLeaderMoved(t *testing.T) {
 		moved := *c.currentMap
 		moved.Shards = []clustermap.Shard{{ID: 1, Nodes: []clustermap.NodeID{6, 2, 3, 4, 5}}}
 		c.currentMap, c.leader, c.hasHints = &moved, 6, false
-		if _, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, time.Second, encodeDelete(protocol.RequestID{}, c.fence)...); err != nil {
+		if _, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, time.Second, encodeDelete(Attempt{Fence: c.fence})...); err != nil {
 			t.Error(err)
 		}
 	})

@@ -35,21 +35,6 @@ const (
 // from replacing the effect of any write that starts later.
 var ErrUnknownOutcome = errors.New("outcome of the write is unknown")
 
-type callerCheckKey struct{}
-
-// WithCallerCheck returns a context whose writes call isWaiting after they choose a fence and
-// before they first send it. If it returns false, the write fails with context.Canceled.
-func WithCallerCheck(ctx context.Context, isWaiting func() bool) context.Context {
-	return context.WithValue(ctx, callerCheckKey{}, isWaiting)
-}
-
-func checkCaller(ctx context.Context) error {
-	if isWaiting, ok := ctx.Value(callerCheckKey{}).(func() bool); ok && !isWaiting() {
-		return context.Canceled
-	}
-	return ctx.Err()
-}
-
 // NewRequestID returns a random ID.
 func NewRequestID(scheduler sched.Scheduler) protocol.RequestID {
 	var id protocol.RequestID
@@ -65,8 +50,16 @@ type Write struct {
 	Timeout time.Duration
 	// Size is the approximate length of the body.
 	Size int
-	// Encode returns a new body with the given ID and fence.
-	Encode func(id protocol.RequestID, fence protocol.Fence) [][]byte
+	// Encode returns a new body.
+	Encode func(Attempt) [][]byte
+}
+
+// Attempt is the fields of a write's body that the Router chooses.
+type Attempt struct {
+	ID    protocol.RequestID
+	Fence protocol.Fence
+	// IsFenceAfterCall means that every write after Fence was accepted after Router.Write was called.
+	IsFenceAfterCall bool
 }
 
 // Write applies write at most once, and returns a reader that is positioned after the header.
@@ -76,6 +69,7 @@ type Write struct {
 // after write.Timeout; the last one may take half as long again.
 func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
+	state.caller, _ = ctx.Value(callerKey{}).(Caller)
 	if size := int64(write.Size); size > 0 {
 		window := r.getWriteWindow(writeWindowKey{write.Shard, write.Method == protocol.MethodWriteDirect})
 		if !window.Acquire(ctx, size, write.Timeout/2) {
@@ -113,6 +107,10 @@ type writeState struct {
 	write Write
 	id    protocol.RequestID
 	fence protocol.Fence
+	// caller is nil if the write's caller is in this process.
+	caller Caller
+	// minFence is the fence that the last refusal gave.
+	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
 	isAmbiguous bool
 }
@@ -125,8 +123,10 @@ func (w *writeState) run() (*wire.Reader, error) {
 		if err != nil {
 			return nil, err
 		}
-		fence, age, isLeader := w.getCachedFence(node.ID)
-		needsFence := !w.isAmbiguous && (fence == (protocol.Fence{}) || (age > maxFenceAge && !hasJustFetched))
+		fences, isLeader := w.getCachedFences(node.ID)
+		latest := fences.getLatest()
+		age := w.router.scheduler.Now() - latest.receivedAt
+		needsFence := !w.isAmbiguous && (latest.Fence == (protocol.Fence{}) || (age > maxFenceAge && !hasJustFetched))
 		isFresh := isLeader && age < maxLargeWriteFenceAge
 		if needsFence || (w.write.Size >= largeWriteSize && !isFresh && !hasJustFetched) {
 			if hasJustFetched, err = w.fetchFence(node); err != nil {
@@ -135,16 +135,20 @@ func (w *writeState) run() (*wire.Reader, error) {
 			continue
 		}
 		hasJustFetched = false
-		if !w.isAmbiguous && fence != w.fence {
-			// The order matters: any write that the caller starts after giving up is after fence.
-			if err := checkCaller(w.ctx); err != nil {
+		if chosen := w.chooseFence(&fences); !w.isAmbiguous && chosen.Fence != w.fence {
+			// The order matters: any write that the caller starts after giving up is after the fence.
+			if err := w.confirmCaller(chosen.receivedAt); err != nil {
 				return nil, err
 			}
-			w.fence, body = fence, prependShardID(w.shardID, w.write.Encode(w.id, fence))
+			w.fence = chosen.Fence
+			isFenceAfterCall := w.fence.Term == w.minFence.Term && !w.fence.IsBefore(w.minFence)
+			body = prependShardID(w.shardID, w.write.Encode(Attempt{w.id, w.fence, isFenceAfterCall}))
 		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), w.timeout/2), body)
-		w.isAmbiguous = w.isAmbiguous && !result.IsFinalRefusal(w.fence)
+		if result.IsFinalRefusal(w.fence) {
+			w.isAmbiguous, w.minFence = false, result.Fence
+		}
 		switch {
 		case err != nil:
 			w.isAmbiguous = true
@@ -169,12 +173,27 @@ func isFenceRejection(status protocol.Status) bool {
 	return status == protocol.StatusStaleFence || status == protocol.StatusFenceExpired
 }
 
-// getCachedFence also returns the fence's age, and whether node is the confirmed leader.
-func (w *writeState) getCachedFence(node clustermap.NodeID) (fence protocol.Fence, age time.Duration, isLeader bool) {
+// getCachedFences also reports whether node is the confirmed leader.
+func (w *writeState) getCachedFences(node clustermap.NodeID) (fences fenceCache, isLeader bool) {
 	w.router.mutex.Lock()
 	defer w.router.mutex.Unlock()
-	shard := w.shard
-	return shard.fence, w.router.scheduler.Now() - shard.fenceReceivedAt, shard.leader == node && shard.isLeaderConfirmed
+	return w.shard.fences, w.shard.leader == node && w.shard.isLeaderConfirmed
+}
+
+func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
+	if w.caller == nil {
+		return fences.getLatest()
+	}
+	return fences.choose(w.minFence, w.router.scheduler.Now()-maxFenceAge, w.caller.GetLastContact())
+}
+
+func (w *writeState) confirmCaller(since time.Duration) error {
+	if w.caller != nil {
+		if err := w.caller.Confirm(since, max(w.getRemainingTime(), w.timeout/2)); err != nil {
+			return protocol.NewError(protocol.StatusUnavailable, "the write is abandoned: %v", err)
+		}
+	}
+	return w.ctx.Err()
 }
 
 // fetchFence sends an empty write, and reports whether node answered it as the leader.
@@ -208,7 +227,7 @@ func (w *writeState) handleFenceRejection(header protocol.Header) error {
 	if w.isAmbiguous && header.Status == protocol.StatusFenceExpired {
 		return protocol.NewError(header.Status, "the leader of shard %d has no record of the interrupted attempt", w.shardID)
 	}
-	w.isAmbiguous = false
+	w.isAmbiguous, w.minFence = false, header.Fence
 	w.lastFailure = protocol.Header{Status: protocol.StatusOverloaded, Message: "concurrent writes kept changing the same keys"}
 	if !w.fence.IsBefore(header.Fence) {
 		w.increaseBackoff()

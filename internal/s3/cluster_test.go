@@ -73,7 +73,7 @@ func TestPausedGatewayDropsAbandonedPut(t *testing.T) {
 
 	resumeNode()
 	requireStatus(t, awaited, http.StatusOK)
-	requireStatus(t, abandoned, http.StatusInternalServerError)
+	requireStatus(t, abandoned, http.StatusServiceUnavailable)
 	requireStatus(t, sendRequest(t, cluster, otherIndex, "GET", "/tiles/abandoned", ""), http.StatusNotFound)
 	requireStatus(t, sendRequest(t, cluster, otherIndex, "GET", "/tiles/awaited", ""), http.StatusOK)
 }

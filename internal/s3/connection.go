@@ -9,8 +9,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"stripeseal/client"
 	"stripeseal/internal/rawsocket"
+	"stripeseal/internal/router"
 	"stripeseal/internal/sigv4"
 )
 
@@ -36,33 +36,25 @@ func (l *listener) Accept() (net.Conn, error) {
 		_ = accepted.Close()
 		return nil, err
 	}
-	result := &connection{Conn: socket, socket: socket}
+	result := &connection{}
+	result.Conn, result.socket.Conn = &result.socket, socket
 	if l.server.config.TLS != nil {
-		result.Conn = tls.Server(socket, l.server.config.TLS)
+		result.Conn = tls.Server(&result.socket, l.server.config.TLS)
 	}
-	result.ctx = client.WithCallerCheck(context.Background(), result.isCallerWaiting)
+	result.ctx = router.WithCaller(context.Background(), &result.callerStream)
 	result.request = request{server: l.server, connection: result}
 	return result, nil
 }
 
 // connection is the state that the sequential requests of one socket reuse.
 type connection struct {
-	net.Conn
-	socket *rawsocket.Conn
+	callerStream
 	// ctx is passed to every client call. It stops a write whose caller has closed the socket.
 	ctx           context.Context
 	verifier      sigv4.Verifier
 	request       request
 	reservedSize  int64
 	hasUnreadBody bool
-}
-
-// isCallerWaiting reports whether the kernel has received neither a FIN nor a reset. It does not
-// read from the socket, so unread request data and TLS alerts do not affect it.
-func (c *connection) isCallerWaiting() bool {
-	isOpen := false
-	err := c.socket.Control(func(descriptor uintptr) { isOpen = isPeerOpen(int(descriptor)) })
-	return err == nil && isOpen
 }
 
 // Close first discards the rest of a refused body. Closing with unread data sends a reset, and

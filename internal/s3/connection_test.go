@@ -1,10 +1,8 @@
 package s3
 
 import (
-	"crypto/tls"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -80,25 +78,6 @@ func TestConnectionLimit(t *testing.T) {
 	gateway := startGateway(t, Config{MaxConnections: 1})
 	gateway.dial()
 	checkEqual(t, "outcome of the second connection", gateway.readResponse(gateway.dial(), "GET").outcome, "503")
-}
-
-// A paused gateway finds the request and the FIN both queued when it resumes.
-func TestCallerCheckSeesFINBehindUnreadData(t *testing.T) {
-	tcpListener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	defer tcpListener.Close()
-	for _, config := range []Config{{}, {TLS: &tls.Config{}}} {
-		caller, err := net.Dial("tcp", tcpListener.Addr().String())
-		requireNoError(t, err)
-		_, err = io.WriteString(caller, "unread data")
-		requireNoError(t, err)
-		accepted, err := (&listener{Listener: tcpListener, server: NewServer(config)}).Accept()
-		requireNoError(t, err)
-		checkEqual(t, "isCallerWaiting while open", accepted.(*connection).isCallerWaiting(), true)
-		requireNoError(t, caller.Close())
-		waitUntil(t, "the check fails", func() bool { return !accepted.(*connection).isCallerWaiting() })
-		requireNoError(t, accepted.Close())
-	}
 }
 
 func TestExtraHandler(t *testing.T) {

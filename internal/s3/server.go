@@ -184,6 +184,8 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 	if s.isShuttingDown.Load() {
 		exchange.SetConnectionClose()
 	}
+	// This also makes the HTTP server flush the response, which a pipelined request's probe must follow.
+	_ = exchange.SetWriteDeadline(time.Now().Add(s.config.Timeout)) // The write reports a closed socket.
 }
 
 // runStep runs step, and writes its error as the response. A panic fails only this request.

@@ -5,8 +5,14 @@ import "golang.org/x/sys/unix"
 // tcpEstablished is TCPS_ESTABLISHED of netinet/tcp_fsm.h.
 const tcpEstablished = 4
 
-// isPeerOpen reports whether a TCP socket has received neither a FIN nor a reset.
-func isPeerOpen(descriptor int) bool {
+func getSocketState(descriptor int) socketState {
 	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
-	return err == nil && info.State == tcpEstablished
+	switch {
+	case err != nil || info.State != tcpEstablished:
+		return socketClosed
+	case info.Snd_sbbytes > 0:
+		return socketUnacknowledged
+	default:
+		return socketAcknowledged
+	}
 }

@@ -1,17 +1,15 @@
 package s3
 
-import (
-	"errors"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
-
-// isPeerOpen reports whether a TCP socket has received neither a FIN nor a reset.
-func isPeerOpen(descriptor int) bool {
-	events := [1]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
-	for {
-		if eventCount, err := unix.Poll(events[:], 0); !errors.Is(err, unix.EINTR) {
-			return err == nil && eventCount == 0
-		}
+func getSocketState(descriptor int) socketState {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	switch {
+	case err != nil || info.State != unix.BPF_TCP_ESTABLISHED:
+		return socketClosed
+	case info.Unacked > 0 || info.Notsent_bytes > 0:
+		return socketUnacknowledged
+	default:
+		return socketAcknowledged
 	}
 }

@@ -52,13 +52,7 @@ func (p *proposer) isBelowFloor(checked *guard) bool {
 // fenceLocality returns once each put to locality with an earlier fence is applied or never will be.
 func (p *proposer) fenceLocality(locality tile.RoutingKey) {
 	p.raiseFloor(locality, p.advanceFence())
-	p.mutex.Lock()
-	accepted := slices.Clone(p.queue)
-	for _, entry := range p.inFlight {
-		accepted = append(accepted, entry.submissions...)
-	}
-	p.mutex.Unlock()
-	for _, earlier := range accepted {
+	for _, earlier := range p.listUnfinished() {
 		earlier.done.Wait(background, p.machine.service.Scheduler, sched.Forever)
 	}
 }

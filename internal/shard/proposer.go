@@ -36,6 +36,8 @@ type submission struct {
 	usesReserve bool
 	// guard is nil for an operation of the leader itself.
 	guard *guard
+	// sequence is set when a submission with a guard is accepted.
+	sequence uint64
 	// keys is the records that an operation without a guard changes for another shard.
 	keys []tile.RoutingKey
 
@@ -52,6 +54,8 @@ type guard struct {
 	keys   []tile.RoutingKey
 	// putLocalities is the localities of the write's puts.
 	putLocalities []*registration
+	// isOverwrite means that the write's effect does not depend on the current tiles.
+	isOverwrite bool
 }
 
 // keyChange is the last accepted write to a key.
@@ -143,7 +147,8 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 		if earlier, err := p.checkGuard(checked); earlier != nil || err != nil {
 			return earlier, err
 		}
-		accepted := keyChange{sequence: p.sequence.Add(1), requestHash: hashRequestID(checked.id)}
+		submitted.sequence = p.sequence.Add(1)
+		accepted := keyChange{sequence: submitted.sequence, requestHash: hashRequestID(checked.id)}
 		position, now := p.getFence(), p.machine.service.Scheduler.Now()
 		for _, key := range checked.keys {
 			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
@@ -182,6 +187,17 @@ func (p *proposer) checkGuard(checked *guard) (*submission, error) {
 		}
 	}
 	return nil, p.checkRange(checked.keys)
+}
+
+// listUnfinished returns the accepted submissions that have no result yet.
+func (p *proposer) listUnfinished() []*submission {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	unfinished := slices.Clone(p.queue)
+	for _, entry := range p.inFlight {
+		unfinished = append(unfinished, entry.submissions...)
+	}
+	return unfinished
 }
 
 func (p *proposer) checkRange(keys []tile.RoutingKey) error {

@@ -24,6 +24,9 @@ const (
 func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable, error) {
 	return l.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
 		result, _, err := l.submitWrite(write, checked)
+		if errors.Is(err, errStaleFence) && request.IsFenceAfterCall && l.proposer.waitUntilSuperseded(checked) {
+			return writeResult{modifiedAt: write.modifiedAt}, nil
+		}
 		return result, err
 	})
 }
@@ -70,6 +73,7 @@ func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, ma
 			return writeResult{}, err
 		}
 	}
+	checked.isOverwrite = isOverwrite(request.Mutations)
 	checked.putLocalities, err = l.pinLocalities(putKeys)
 	defer l.catalog.unpin(checked.putLocalities)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/faulttest/history"
+	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
@@ -185,18 +186,18 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	}
 	source := w.newHotTile(key)
 	w.notePuts(source)
-	isWaiting, err := true, fmt.Errorf("%w: %w", client.ErrUnknownOutcome, context.Canceled)
+	remote, err := &remoteCaller{scheduler: gateway.process, lastContact: gateway.process.Now()}, fmt.Errorf("%w: %w", client.ErrUnknownOutcome, context.Canceled)
 	var finished sched.Event
 	calledAt := w.observer.beginCall()
 	w.Network.SetExtraLatency(gatewayAddress, choose(w.random, 0, w.drawDuration(500*time.Millisecond)))
 	gateway.process.Go(func() {
-		_, err = gateway.client.Put(client.WithCallerCheck(background, func() bool { return isWaiting }), simcluster.Bucket, source)
+		_, err = gateway.client.Put(router.WithCaller(background, remote), simcluster.Bucket, source)
 		finished.Set()
 	})
 	w.Sleep(time.Duration(w.random.Int64N(int64(time.Millisecond))) * time.Duration(w.random.IntN(3)))
 	gateway.process.Pause()
 	w.Sleep(w.drawDuration(500 * time.Millisecond))
-	isWaiting = false
+	remote.hasLeft = true
 	w.recordOperation(describeWrite(history.Put, "paused Put", source), calledAt, err)
 	switch w.random.IntN(3) {
 	case 0:

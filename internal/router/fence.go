@@ -1,0 +1,62 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"stripeseal/internal/protocol"
+)
+
+// fenceSampleInterval is the least time between two earlier fences that a shard's cache keeps.
+const fenceSampleInterval = 500 * time.Millisecond
+
+// Caller is the remote process on whose behalf a gateway writes. Its times are those of the
+// Router's scheduler. A batch calls its methods concurrently.
+//
+// A request can be delayed for any time before it reaches the Router. A fence stops it from
+// replacing the caller's later writes only if the caller was still waiting when the fence arrived.
+type Caller interface {
+	// GetLastContact returns the time before which Confirm needs no round trip.
+	GetLastContact() time.Duration
+	// Confirm returns nil only if the caller was waiting at some moment after since.
+	Confirm(since, timeout time.Duration) error
+}
+
+type callerKey struct{}
+
+// WithCaller returns a context whose writes send only fences that caller has confirmed.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// fenceSample is a fence with the time at which the Router received it.
+type fenceSample struct {
+	protocol.Fence
+	receivedAt time.Duration
+}
+
+// fenceCache holds a shard's latest fence, and two earlier ones. The newest is first.
+type fenceCache [3]fenceSample
+
+func (c *fenceCache) getLatest() fenceSample { return c[0] }
+
+func (c *fenceCache) add(fence protocol.Fence, now time.Duration) {
+	if fence == (protocol.Fence{}) || fence.IsBefore(c[0].Fence) {
+		return
+	}
+	if c[1].Term != c[0].Term || c[0].receivedAt-c[1].receivedAt >= fenceSampleInterval {
+		c[1], c[2] = c[0], c[1]
+	}
+	c[0] = fenceSample{fence, now}
+}
+
+// choose returns the newest fence of the latest term that is not before minFence and arrived between
+// earliest and lastContact, or else the latest fence.
+func (c *fenceCache) choose(minFence protocol.Fence, earliest, lastContact time.Duration) fenceSample {
+	for _, sample := range c {
+		if sample.Term == c[0].Term && !sample.IsBefore(minFence) && earliest <= sample.receivedAt && sample.receivedAt < lastContact {
+			return sample
+		}
+	}
+	return c[0]
+}

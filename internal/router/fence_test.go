@@ -1,0 +1,64 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+)
+
+// testCaller calls isWaiting for each round trip.
+type testCaller struct {
+	lastContact time.Duration
+	isWaiting   func() bool
+}
+
+func (c *testCaller) GetLastContact() time.Duration { return c.lastContact }
+
+func (c *testCaller) Confirm(since, _ time.Duration) error {
+	if since >= c.lastContact && !c.isWaiting() {
+		return errors.New("the caller has left")
+	}
+	return nil
+}
+
+func withCallerCheck(ctx context.Context, isWaiting func() bool) context.Context {
+	return WithCaller(ctx, &testCaller{isWaiting: isWaiting})
+}
+
+func TestDelayedRequestUsesFenceFromBeforeLastContact(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 400 * time.Millisecond} {
+		runCluster(t, 1, func(c *testCluster) {
+			writeFor := func(duration time.Duration) {
+				for end := c.process.Now() + duration; c.process.Now() < end; sched.Sleep(c.process, 5*time.Millisecond) {
+					if err := c.sendWrite(t.Context(), 0); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+			writeFor(2 * time.Second)
+			caller, fenceAtContact := &testCaller{c.process.Now(), func() bool { return false }}, c.fence
+			writeFor(delay)
+			err := c.sendWrite(WithCaller(t.Context(), caller), 0)
+			if sent := c.writes[len(c.writes)-1].Fence; err != nil || fenceAtContact.IsBefore(sent) {
+				t.Errorf("delay %v: sent fence %v with error %v, expected at most %v without a round trip", delay, sent, err, fenceAtContact)
+			}
+			writeFor(3 * fenceSampleInterval)
+			if err := c.sendWrite(WithCaller(t.Context(), caller), 0); describeOutcome(err) != describeStatus(protocol.StatusUnavailable) {
+				t.Errorf("delay %v: error is %v once all cached fences are after the last contact, expected a refusal", delay, err)
+			}
+		})
+	}
+}
+
+func TestOnlyFenceFromRejectionIsAfterCall(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.script = []protocol.Status{protocol.StatusNotLeader, protocol.StatusStaleFence, protocol.StatusOK}
+		if err := c.sendWrite(t.Context(), 0); err != nil || c.writes[0].IsFenceAfterCall || c.writes[1].IsFenceAfterCall || !c.writes[2].IsFenceAfterCall {
+			t.Errorf("writes are %v, with error %v; expected IsFenceAfterCall only in the third", c.writes, err)
+		}
+	})
+}

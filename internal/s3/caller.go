@@ -1,0 +1,125 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/rawsocket"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// Every response starts with statusLinePrefix, so a probe can send it before the status is known.
+	statusLinePrefix = "HTTP/1.1 "
+	// Further probes continue with interim responses.
+	interimResponse = statusLinePrefix + "100 Continue\r\n\r\n"
+	// Linux acknowledges two small segments as soon as they are read, but one only after 40 ms.
+	probeSegmentCount = 2
+
+	minAcknowledgementPollInterval = 100 * time.Microsecond
+	maxAcknowledgementPollInterval = 20 * time.Millisecond
+)
+
+// socketState is what a TCP socket knows about its peer.
+type socketState int
+
+const (
+	// socketClosed means that a FIN or a reset has arrived.
+	socketClosed socketState = iota
+	socketUnacknowledged
+	socketAcknowledged
+)
+
+// timedSocket records when it last sent data.
+type timedSocket struct {
+	*rawsocket.Conn
+	lastWriteStart atomic.Int64
+}
+
+func (s *timedSocket) Write(buffer []byte) (int, error) {
+	start := sched.Real{}.Now()
+	size, err := s.Conn.Write(buffer)
+	if size > 0 {
+		s.lastWriteStart.Store(int64(start))
+	}
+	return size, err
+}
+
+// callerStream is a connection that implements router.Caller.
+//
+// The absence of a FIN does not show that the caller waits, because the FIN may be lost. The
+// acknowledgement of data does, because a closed socket answers data with a reset. The previous
+// response usually serves; otherwise a probe sends the first bytes of the next response early.
+// See journal/abandoned-writes.md.
+type callerStream struct {
+	// Conn is socket, or TLS on top of it.
+	net.Conn
+	socket timedSocket
+
+	probeMutex sync.Mutex
+	// probeOffset is the length of the prefix of interimResponse that the stream ends with.
+	probeOffset int
+}
+
+// GetLastContact implements router.Caller.
+func (c *callerStream) GetLastContact() time.Duration {
+	return time.Duration(c.socket.lastWriteStart.Load())
+}
+
+// Confirm implements router.Caller. No part of a final response may have been written.
+func (c *callerStream) Confirm(since, timeout time.Duration) error {
+	start := time.Now()
+	if err := c.sendProbe(since, start.Add(timeout)); err != nil {
+		return fmt.Errorf("probe the caller: %w", err)
+	}
+	for {
+		state := socketClosed
+		_ = c.socket.Control(func(descriptor uintptr) { state = getSocketState(int(descriptor)) }) // Fails only after Close.
+		elapsed := time.Since(start)
+		switch {
+		case state == socketAcknowledged:
+			return nil
+		case state == socketClosed:
+			return errors.New("the caller has closed its connection")
+		case elapsed >= timeout:
+			return fmt.Errorf("the caller has not acknowledged data within %v", timeout)
+		}
+		time.Sleep(min(max(elapsed/4, minAcknowledgementPollInterval), maxAcknowledgementPollInterval))
+	}
+}
+
+// sendProbe returns once the socket has sent data after since.
+func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) error {
+	c.probeMutex.Lock()
+	defer c.probeMutex.Unlock()
+	for c.GetLastContact() <= since {
+		if err := c.SetWriteDeadline(deadline); err != nil {
+			return err
+		}
+		for range probeSegmentCount {
+			if _, err := c.Conn.Write([]byte{interimResponse[c.probeOffset]}); err != nil {
+				return err
+			}
+			c.probeOffset = (c.probeOffset + 1) % len(interimResponse)
+		}
+	}
+	return nil
+}
+
+// Write sends response bytes, and first completes or omits what probes have sent.
+func (c *callerStream) Write(buffer []byte) (int, error) {
+	offset := c.probeOffset
+	c.probeOffset = 0
+	if offset > len(statusLinePrefix) {
+		if _, err := c.Conn.Write([]byte(interimResponse[offset:])); err != nil {
+			return 0, err
+		}
+		offset = 0
+	}
+	size, err := c.Conn.Write(buffer[offset:])
+	return offset + size, err
+}
