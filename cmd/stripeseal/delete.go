@@ -5,36 +5,35 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"stripeseal/client"
 )
 
 // prefixFlags selects the tiles of a bucket by key prefix.
 type prefixFlags struct {
+	connectionFlags
 	Bucket string `required:"" help:"Name of the bucket."`
 	Prefix string `help:"Selects every key that starts with it. End it with a slash to select one directory."`
 	IsAll  bool   `name:"all" help:"Select the whole bucket."`
 }
 
-// checkPrefix keeps an empty shell variable from selecting the whole bucket.
-func (f *prefixFlags) checkPrefix() error {
+// dialForPrefix is dial, unless an empty shell variable would select the whole bucket.
+func (f *prefixFlags) dialForPrefix(ctx context.Context) (*client.Client, error) {
 	switch {
 	case f.Prefix == "" && !f.IsAll:
-		return errors.New("--prefix is empty; pass --all to select the whole bucket")
+		return nil, errors.New("--prefix is empty; pass --all to select the whole bucket")
 	case f.Prefix != "" && f.IsAll:
-		return errors.New("--prefix and --all cannot be used together")
+		return nil, errors.New("--prefix and --all cannot be used together")
 	}
-	return nil
+	return f.dial(ctx)
 }
 
 type deleteCommand struct {
-	connectionFlags
 	prefixFlags
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
-	if err := c.checkPrefix(); err != nil {
-		return err
-	}
-	connection, err := c.dial(ctx)
+	connection, err := c.dialForPrefix(ctx)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 const purgePendingExitCode = 3
 
 type purgeCommand struct {
-	connectionFlags
 	prefixFlags
 }
 
@@ -29,10 +28,7 @@ func (c *purgeCommand) Help() string {
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {
-	if err := c.checkPrefix(); err != nil {
-		return err
-	}
-	connection, err := c.dial(ctx)
+	connection, err := c.dialForPrefix(ctx)
 	if err != nil {
 		return err
 	}

@@ -92,6 +92,10 @@ func (c rpcClient) Abandon(address string, ids []ChunkID) error {
 	return c.sendIDs(address, methodAbandon, ids)
 }
 
+func (c rpcClient) Revoke(address string, ids []ChunkID) error {
+	return c.sendIDs(address, methodRevoke, ids)
+}
+
 func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) error {
 	for batch := range slices.Chunk(ids, maxBatchSize) {
 		if _, err := c.call(address, method, defaultTimeout, appendIDs(newRequest(), batch)); err != nil {

@@ -71,6 +71,22 @@ func (s *Store) countAbandoned(ids []ChunkID) {
 	}
 }
 
+func (s *Store) abandonChunks(ids []ChunkID) error {
+	s.countAbandoned(ids)
+	return s.freeChunks(ids, false)
+}
+
+// revokeChunks frees chunks that a shard may count as present, as a borrower does until it learns
+// that a repair has replaced them.
+func (s *Store) revokeChunks(ids []ChunkID) error {
+	isAnyHeld := len(s.findMissing(ids)) < len(ids)
+	err := s.freeChunks(ids, false)
+	if isAnyHeld {
+		s.changeEpoch()
+	}
+	return err
+}
+
 // GetAbandonedBytes returns the size of the chunks that this process has stored in vain.
 func (s *Store) GetAbandonedBytes() int64 { return s.abandonedBytes.Load() }
 
@@ -214,11 +230,9 @@ func (o *orphanSweeper) resolveBatch(shard clustermap.ShardID, ids []ChunkID) bo
 		}
 	}
 	if len(orphans) > 0 {
-		if o.store.freeChunks(selectIDs(ids, orphans), false) != nil {
+		if o.store.revokeChunks(selectIDs(ids, orphans)) != nil {
 			return false
 		}
-		// A shard that has borrowed the segment may not know yet that a repair replaced the chunk.
-		o.store.changeEpoch()
 		config.Logger.Info("freed orphan chunks", "shard", shard, "count", len(orphans))
 	}
 	o.enqueue(selectIDs(ids, undecided)...)

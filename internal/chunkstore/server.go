@@ -21,6 +21,7 @@ const (
 	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes
 	methodErase        = rpc.Method(70) // shard -> nothing
 	methodAbandon      = rpc.Method(71) // as methodFree
+	methodRevoke       = rpc.Method(72) // as methodFree
 
 	protocolVersion = 1
 )
@@ -36,8 +37,9 @@ func (s *Store) addHandlers() {
 	server.Handle(methodRead, newHandler(s.handleRead))
 	server.Handle(methodReadBulk, newHandler(s.handleRead))
 	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
-	server.Handle(methodFree, newHandler(s.handleFree))
-	server.Handle(methodAbandon, newHandler(s.handleAbandon))
+	server.Handle(methodFree, newFreeHandler(func(ids []ChunkID) error { return s.freeChunks(ids, false) }))
+	server.Handle(methodAbandon, newFreeHandler(s.abandonChunks))
+	server.Handle(methodRevoke, newFreeHandler(s.revokeChunks))
 	server.Handle(methodErase, newHandler(s.handleErase))
 	server.Handle(methodFindMissing, newHandler(s.handleFindMissing))
 }
@@ -109,21 +111,15 @@ func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
 	return s.readVerified(id, priority, cause)
 }
 
-func (s *Store) handleFree(reader *wire.Reader) ([]byte, error) {
-	ids := readIDs(reader)
-	if err := reader.Err(); err != nil {
-		return nil, err
-	}
-	return nil, s.freeChunks(ids, false)
-}
-
-func (s *Store) handleAbandon(reader *wire.Reader) ([]byte, error) {
-	ids := readIDs(reader)
-	if err := reader.Err(); err != nil {
-		return nil, err
-	}
-	s.countAbandoned(ids)
-	return nil, s.freeChunks(ids, false)
+// newFreeHandler returns the handler of a method whose request is chunk IDs.
+func newFreeHandler(free func(ids []ChunkID) error) rpc.Handler {
+	return newHandler(func(reader *wire.Reader) ([]byte, error) {
+		ids := readIDs(reader)
+		if err := reader.Err(); err != nil {
+			return nil, err
+		}
+		return nil, free(ids)
+	})
 }
 
 func (s *Store) handleErase(reader *wire.Reader) ([]byte, error) {

@@ -158,6 +158,20 @@ func TestScrubDropsCorruptChunkAndResumes(t *testing.T) {
 	})
 }
 
+func TestRevokeChangesTheEpochOnlyIfAChunkWasHeld(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.writeRange(0, 2)
+		for _, isHeld := range []bool{true, false} {
+			epoch := n.store.GetStatus().StorageEpoch
+			n.requireError(n.client.Revoke(testAddress, makeIDs(0, 1)), nil)
+			if isChanged := n.store.GetStatus().StorageEpoch != epoch; isChanged != isHeld {
+				t.Fatalf("epoch changed: %v, expected %v", isChanged, isHeld)
+			}
+			n.requireMissingCount(makeIDs(0, 2), 1)
+		}
+	})
+}
+
 func TestOrphansAreFreedOnlyOnAnAnswer(t *testing.T) {
 	runSimulation(t, 8, 2, func(n *testNode) {
 		var answer string

@@ -166,8 +166,8 @@ func (l *leader) startJob(class *jobClass, name string, work func() error, finis
 		delete(l.runningJobs, number)
 		if err != nil {
 			class.retryAt = l.now() + jobRetryDelay
-			if class.lastError == nil && !l.stopped.IsSet() && !errors.Is(err, replication.ErrNotLeader) {
-				l.service.Logger.Warn("background job failed and will be retried", "job", name, "shard", l.id, "error", err)
+			if !l.stopped.IsSet() && !errors.Is(err, replication.ErrNotLeader) {
+				l.service.logJobFailure(name, l.id, err)
 			}
 		}
 		if class.lastError = err; err == nil {

@@ -254,18 +254,12 @@ func (l *leader) rebuildChunks(layout *segment.Layout, positions []int, cause de
 			replaced[chunk.Node] = append(replaced[chunk.Node], layout.GetChunkID(position))
 		}
 	}
-	l.mutex.RLock()
-	holder := l.segments[layout.ID]
-	isLent := holder != nil && len(holder.loans) > 0
-	l.mutex.RUnlock()
-	if isLent && cause == device.CauseRepair {
-		// A chunk that has returned may be in a borrower's layout. Freeing it as an orphan changes
-		// the node's storage epoch, which makes the borrower ask again.
-		l.callNodes(replaced, func(node *clustermap.Node, _ []chunkstore.ChunkID) error {
-			return l.service.Chunks.Erase(node.Address, l.id)
-		})
-	} else {
-		l.freeChunks(replaced)
-	}
+	l.callNodes(replaced, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
+		// Borrowers follow the layouts of a draining node's chunks anyway.
+		if node.IsDraining {
+			return l.service.Chunks.Free(node.Address, ids)
+		}
+		return l.service.Chunks.Revoke(node.Address, ids)
+	})
 	return nil
 }

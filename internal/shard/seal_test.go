@@ -1,9 +1,12 @@
 package shard_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
+	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
@@ -80,7 +84,9 @@ func TestSparsePayloadsDoNotPinTheJournal(t *testing.T) {
 }
 
 func TestFullClusterRefusesWritesAndRecovers(t *testing.T) {
-	runModel(t, simcluster.Options{CapacitySize: 8 << 20}, func(m *model) {
+	var log bytes.Buffer
+	configure := func(config *node.Config) { config.Logger = slog.New(slog.NewTextHandler(&log, nil)) }
+	runModel(t, simcluster.Options{CapacitySize: 8 << 20, Configure: configure}, func(m *model) {
 		var refusal error
 		for index := 0; refusal == nil; index++ {
 			if index > 1000 {
@@ -96,6 +102,10 @@ func TestFullClusterRefusesWritesAndRecovers(t *testing.T) {
 		}
 		if !errors.Is(refusal, client.ErrFull) {
 			m.Fatalf("the refusal is %v, expected ErrFull", refusal)
+		}
+		m.Sleep(30 * time.Second)
+		if count := strings.Count(log.String(), `retried" job=seal`); count == 0 || count > len(m.Machines) {
+			m.Fatalf("%d warnings about seals, expected at most one for each node", count)
 		}
 		m.restartAll()
 		m.verify()

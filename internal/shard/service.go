@@ -74,6 +74,7 @@ type Service struct {
 	stagingWindow         *sched.Semaphore
 	mapChanged            sched.Signal
 	budget                nodeBudget
+	jobFailures           jobFailureLog
 
 	mutex    sync.RWMutex
 	machines map[clustermap.ShardID]*stateMachine
@@ -91,6 +92,7 @@ func NewService(config Config) *Service {
 		backgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
 		stagingWindow:    sched.NewSemaphore(config.Scheduler, stagingWindow),
 		mapChanged:       config.Scheduler.NewSignal(),
+		jobFailures:      jobFailureLog{jobs: map[string]jobFailures{}},
 		machines:         map[clustermap.ShardID]*stateMachine{},
 	}
 	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
