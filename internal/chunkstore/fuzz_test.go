@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"stripeseal/internal/device"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func FuzzRequests(f *testing.F) {
 				_, _ = handle(wire.NewReader(body))
 			}
 			n.requireChunk(0, fullLength)
-			_, _ = store.handleFree(wire.NewReader(body))
+			_, _ = newFreeHandler(store.revokeChunks)(rpc.Request{Body: append(newRequest(), body...)})
 		})
 	})
 }

@@ -27,9 +27,7 @@ type Store struct {
 	// epoch changes after a chunk is lost, so a handler reads it before it looks for a chunk.
 	epoch                    atomic.Uint64
 	isOpen, isMetadataFailed atomic.Bool
-	// writtenBytes is indexed by cause.
-	writtenBytes   [device.CauseCount]atomic.Int64
-	abandonedBytes atomic.Int64
+	abandonedBytes           atomic.Int64
 
 	mutex sync.Mutex
 	// writes has an event for each chunk that is being written.
@@ -126,13 +124,9 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause devic
 	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, class, cause)
 	if err == nil {
 		s.orphans.enqueueWritten(id)
-		s.writtenBytes[cause].Add(getStoredSize(len(data)))
 	}
 	return err
 }
-
-// GetWrittenBytes returns the size of the chunks that this process has stored for cause.
-func (s *Store) GetWrittenBytes(cause device.Cause) int64 { return s.writtenBytes[cause].Load() }
 
 func (s *Store) writeToAnyDisk(header Header, data []byte, class ioClass, cause device.Cause) error {
 	pooled := s.buffers.Get().(*[]byte)

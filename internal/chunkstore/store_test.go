@@ -160,6 +160,7 @@ func TestScrubDropsCorruptChunkAndResumes(t *testing.T) {
 
 func TestRevokeChangesTheEpochOnlyIfAChunkWasHeld(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
 		n.writeRange(0, 2)
 		for _, isHeld := range []bool{true, false} {
 			epoch := n.store.GetStatus().StorageEpoch

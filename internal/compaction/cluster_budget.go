@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,8 +22,9 @@ const (
 	meanSampleCount = 16
 )
 
-// DiskTraffic describes the capacity disks of one node. The first four fields count from its start.
+// DiskTraffic describes the capacity disks of one node.
 type DiskTraffic struct {
+	// SealBytes and CompactionBytes survive restarts. The other counters start with the process.
 	SealBytes, CompactionBytes int64
 	// AbandonedBytes is the chunks of stripes that were never committed.
 	AbandonedBytes int64
@@ -58,70 +60,96 @@ func (a Allowance) Adjust(adjust func(size int64) int64) Allowance {
 // A shard's Ledger alone is not enough if a shard holds few slides. Its last turnover can then be
 // long past, and all shards can spend old credit at once. See journal/compaction-policy.md.
 //
-// Its encoding is a Ledger and three varints: live bytes, stored bytes and the mean sample time.
+// Its encoding is a Ledger and four varints: live bytes, the mean sample time, and the seal and
+// compaction bytes that the ledger has seen.
 type ClusterBudget struct {
-	ledger Ledger
-	// liveBytes and storedBytes are from the last sample.
-	liveBytes, storedBytes int64
-	meanSampleTime         time.Duration
-
-	// sealedBytes and spentBytes are the traffic of this process that the ledger has seen.
-	sealedBytes, spentBytes int64
-	// loadSeenAt is the time of the last sample that was due to clients, and putBytes is
-	// DiskTraffic.PutBytes from before the load stopped.
+	ledger         Ledger
+	liveBytes      int64
+	meanSampleTime time.Duration
+	// recorded is the traffic that the ledger has seen. Its PutBytes is from before the load stopped.
+	recorded DiskTraffic
+	// loadSeenAt is the time of the last sample that was due to clients.
 	loadSeenAt time.Duration
-	putBytes   int64
 	isStarted  bool
 }
 
-// Update accounts for traffic. isChanged reports that the encoding should be stored again. After a
-// start, what is stored beyond the last sample counts as just sealed.
+// Update accounts for traffic. isChanged reports that the encoding should be stored again.
 func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() SegmentTotals, reclaimTime, now time.Duration) (allowance Allowance, isChanged bool) {
-	// An abandoned chunk earns nothing. Its cause is unknown, so that of a compaction is charged twice.
-	sealedBytes := traffic.SealBytes - traffic.AbandonedBytes
-	spentBytes := traffic.CompactionBytes + traffic.AbandonedBytes + computeEarned(traffic.RestagedBytes)
-	if !b.isStarted {
-		b.sealedBytes = min(0, sealedBytes+b.storedBytes-traffic.StoredBytes)
-		b.loadSeenAt, b.isStarted = now, traffic.StoredBytes > 0
-	}
+	b.loadSeenAt = cmp.Or(b.loadSeenAt, now)
 	stopTime := max(reclaimTime/4, stoppedFactor*b.meanSampleTime)
-	wasStopped := now-b.loadSeenAt >= stopTime
-	// Seals of restaged survivors do not restart a load.
-	hasLoad := !wasStopped || traffic.PutBytes != b.putBytes
-	if !wasStopped {
-		b.putBytes = traffic.PutBytes
+	if now-b.loadSeenAt < stopTime {
+		b.recorded.PutBytes = traffic.PutBytes
 	}
-	if sampleBytes := sealedBytes - b.sealedBytes; sampleBytes > traffic.StoredBytes/sampleDivisor {
+	if !b.isStarted {
+		b.start(traffic, measureSegments)
+	}
+	if !b.isStarted {
+		return Allowance{IsLoadStopped: now-b.loadSeenAt >= stopTime}, false
+	}
+	// An abandoned chunk earns nothing. Its cause is unknown, so that of a compaction is charged twice.
+	abandonedBytes := traffic.AbandonedBytes - b.recorded.AbandonedBytes
+	b.recorded.SealBytes += abandonedBytes
+	if sealBytes := traffic.SealBytes - b.recorded.SealBytes; sealBytes > traffic.StoredBytes/sampleDivisor {
 		if totals := measureSegments(); totals.StoredBytes > 0 {
-			b.liveBytes, b.storedBytes = scale(traffic.StoredBytes, min(totals.LiveBytes, totals.StoredBytes), totals.StoredBytes), traffic.StoredBytes
-			b.ledger.RecordSeal(scale(sampleBytes, min(totals.TileBytes, totals.StoredBytes), totals.StoredBytes), sampleBytes, b.liveBytes)
-			b.sealedBytes, isChanged = sealedBytes, true
+			b.recordSeal(sealBytes, traffic.StoredBytes, totals)
+			b.recorded.SealBytes, isChanged = traffic.SealBytes, true
 		}
 	}
-	if isChanged && hasLoad {
+	// Seals of restaged survivors do not restart a load that has stopped.
+	if isChanged && (now-b.loadSeenAt < stopTime || traffic.PutBytes != b.recorded.PutBytes) {
 		b.meanSampleTime += (min(now-b.loadSeenAt, stopTime) - b.meanSampleTime) / meanSampleCount
 		b.loadSeenAt = now
 	}
-	if spentBytes > b.spentBytes {
-		b.ledger.RecordCompaction(spentBytes - b.spentBytes)
-		b.spentBytes, isChanged = spentBytes, true
-	}
+	spentBytes := traffic.CompactionBytes - b.recorded.CompactionBytes + abandonedBytes + computeEarned(traffic.RestagedBytes-b.recorded.RestagedBytes)
+	b.ledger.RecordCompaction(max(spentBytes, 0))
+	b.recorded.CompactionBytes, b.recorded.AbandonedBytes, b.recorded.RestagedBytes = traffic.CompactionBytes, traffic.AbandonedBytes, traffic.RestagedBytes
+
 	getLimit := func(percent int64) int64 {
 		return b.ledger.getWindowBudget(b.liveBytes) + b.ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
 	}
-	return Allowance{Bytes: getLimit(clusterPercent), OverdueBytes: getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime}, isChanged
+	allowance = Allowance{Bytes: getLimit(clusterPercent), OverdueBytes: getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime}
+	return allowance, isChanged || spentBytes > 0
+}
+
+// start accounts for the traffic between the stored encoding and this process, as if it had been even.
+// Without an encoding, at least what is stored has been sealed.
+func (b *ClusterBudget) start(traffic DiskTraffic, measureSegments func() SegmentTotals) {
+	if traffic.StoredBytes == 0 {
+		return
+	}
+	totals := measureSegments()
+	if totals.StoredBytes == 0 {
+		return
+	}
+	sealBytes, compactionBytes := traffic.SealBytes-b.recorded.SealBytes, traffic.CompactionBytes-b.recorded.CompactionBytes
+	if b.ledger.count == 0 {
+		sealBytes = max(sealBytes, traffic.StoredBytes)
+	}
+	for range sampleDivisor {
+		b.recordSeal(max(sealBytes, 0)/sampleDivisor, traffic.StoredBytes, totals)
+		b.ledger.RecordCompaction(max(compactionBytes, 0) / sampleDivisor)
+	}
+	b.recorded.SealBytes, b.recorded.CompactionBytes, b.isStarted = traffic.SealBytes, traffic.CompactionBytes, true
+}
+
+func (b *ClusterBudget) recordSeal(sealBytes, storedBytes int64, totals SegmentTotals) {
+	b.liveBytes = scale(storedBytes, min(totals.LiveBytes, totals.StoredBytes), totals.StoredBytes)
+	b.ledger.RecordSeal(scale(sealBytes, min(totals.TileBytes, totals.StoredBytes), totals.StoredBytes), sealBytes, b.liveBytes)
 }
 
 // Append appends the encoding of the state that outlasts a process.
 func (b *ClusterBudget) Append(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(wire.AppendUvarint(b.ledger.Append(buffer), b.liveBytes), b.storedBytes)
-	return wire.AppendUvarint(buffer, int64(b.meanSampleTime))
+	buffer = b.ledger.Append(buffer)
+	for _, value := range [...]int64{b.liveBytes, int64(b.meanSampleTime), b.recorded.SealBytes, b.recorded.CompactionBytes} {
+		buffer = wire.AppendUvarint(buffer, value)
+	}
+	return buffer
 }
 
 // ReadClusterBudget reads what ClusterBudget.Append wrote.
 func ReadClusterBudget(reader *wire.Reader) ClusterBudget {
 	return ClusterBudget{
-		ledger: ReadLedger(reader), liveBytes: readBytes(reader), storedBytes: readBytes(reader),
-		meanSampleTime: time.Duration(reader.Int(math.MaxInt64 / stoppedFactor)),
+		ledger: ReadLedger(reader), liveBytes: readBytes(reader), meanSampleTime: time.Duration(reader.Int(math.MaxInt64 / stoppedFactor)),
+		recorded: DiskTraffic{SealBytes: readBytes(reader), CompactionBytes: readBytes(reader)},
 	}
 }

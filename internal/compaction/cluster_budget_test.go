@@ -48,21 +48,23 @@ func (f *budgetFixture) checkPercent(name string, minPercent, maxPercent int64) 
 }
 
 func (f *budgetFixture) restart() {
-	f.budget, f.traffic = ReadClusterBudget(wire.NewReader(f.budget.Append(nil))), DiskTraffic{StoredBytes: f.traffic.StoredBytes}
+	f.budget, f.traffic.PutBytes = ReadClusterBudget(wire.NewReader(f.budget.Append(nil))), 0
 }
 
 func TestClusterBudgetCoversOneTurnover(t *testing.T) {
 	f := newBudgetFixture(t, time.Second)
-	f.traffic.CompactionBytes += testTurnover / 2
-	f.checkPercent("after compaction", 15, 16)
+	f.traffic.CompactionBytes += testTurnover / 4
+	f.checkPercent("after compaction", 40, 41)
 	f.restart()
-	f.checkPercent("after a restart", 15, 16)
-	f.traffic.SealBytes, f.traffic.AbandonedBytes = testTurnover/10, testTurnover/10
-	f.checkPercent("after abandoned seals", 5, 6)
+	f.traffic.CompactionBytes += testTurnover / 4
+	f.checkPercent("after a restart that lost some compaction", 15, 17)
+	f.traffic.SealBytes += testTurnover / 10
+	f.traffic.AbandonedBytes = testTurnover / 10
+	f.checkPercent("after abandoned seals", 5, 7)
 
 	f.budget, f.traffic = ClusterBudget{}, DiskTraffic{StoredBytes: f.traffic.StoredBytes}
 	f.totals.LiveBytes /= 2
-	f.checkPercent("restart without a record and with half dead", 32, 33)
+	f.checkPercent("restart without a record and with half dead", 30, 33)
 }
 
 func TestAWeekendDoesNotStopASlowLoad(t *testing.T) {

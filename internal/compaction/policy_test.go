@@ -65,8 +65,8 @@ func TestOneWaveIsReclaimedWithoutTraffic(t *testing.T) {
 			for seed := range uint64(5) {
 				s := scenario{dataCount: code[0], parityCount: code[1], framingPercent: code[2], segmentCount: segmentCount, reclaimTime: testReclaimTime}
 				m := newModel(s, Choose, seed)
-				m.compact()
 				m.now = time.Hour
+				m.compact()
 				m.deleteWave(0.5)
 				m.now += testReclaimTime / 2
 				if m.compact(); m.getDeadFraction() > 0 || m.writtenBytes > 2*m.logicalBytes {

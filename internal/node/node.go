@@ -127,11 +127,14 @@ func Start(config Config) (*Node, error) {
 }
 
 // getDiskTraffic returns zeros while store is nil.
-func getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskTraffic) {
+func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskTraffic) {
 	if store == nil {
 		return traffic
 	}
-	traffic.SealBytes, traffic.CompactionBytes = store.GetWrittenBytes(device.CauseSeal), store.GetWrittenBytes(device.CauseCompaction)
+	for _, counters := range n.GetDeviceCounters()[1:] {
+		traffic.SealBytes += counters.Written[device.CauseSeal]
+		traffic.CompactionBytes += counters.Written[device.CauseCompaction]
+	}
 	traffic.AbandonedBytes = store.GetAbandonedBytes()
 	for _, disk := range store.GetStatus().Disks {
 		traffic.StoredBytes += disk.StoredBytes
@@ -148,7 +151,7 @@ func (n *Node) openStorage() (err error) {
 		Router:           router.New(config.Scheduler, config.Transport, n.Agent),
 		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
 		IsPacingDisabled: config.IsPacingDisabled,
-		GetDiskTraffic:   func() compaction.DiskTraffic { return getDiskTraffic(openedChunks.Load()) },
+		GetDiskTraffic:   func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },
 		Chunks:           chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
 		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
 	})

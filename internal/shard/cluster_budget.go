@@ -87,6 +87,9 @@ func (s *Service) updateBudget(clusterMap *clustermap.Map, leaders []*leader) {
 		SealBytes:   computeShare(traffic.SealBytes - b.sealBytes),
 		ReclaimTime: clusterMap.Settings.ReclaimTime,
 	}
+	if b.sealBytes == 0 {
+		sample.SealBytes = 0 // The counter includes earlier processes.
+	}
 	b.sealBytes, b.logicalWritten = traffic.SealBytes, logicalWritten
 	for _, current := range leaders {
 		current.mutex.RLock()

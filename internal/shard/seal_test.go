@@ -184,8 +184,9 @@ func TestAbandonedSealsAreCounted(t *testing.T) {
 					m.Machines[leader].Kill()
 				}
 				m.Sleep(time.Minute)
-				store := m.Machines[(leader+2)%5].Node.Chunks
-				if written := store.GetWrittenBytes(device.CauseSeal); written == 0 || store.GetAbandonedBytes() != written {
+				observed := m.Machines[(leader+2)%5]
+				store := observed.Node.Chunks
+				if written := observed.CapacityDisks[0].GetCounters().Written[device.CauseSeal]; written == 0 || store.GetAbandonedBytes() != written {
 					m.Fatalf("%d of %d bytes count as abandoned, expected all", store.GetAbandonedBytes(), written)
 				}
 			})
