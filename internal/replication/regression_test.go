@@ -1,0 +1,97 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+)
+
+// These tests reach directly the states that took the simulation thousands of seeds (journal/simulation.md).
+
+var oneGroup = clusterOptions{nodeCount: 5, groupCount: 1}
+
+func (n *testNode) getReplica(group int) *replica {
+	return n.host.replicas.get(clustermap.ShardID(group))
+}
+
+func TestFounderReplacesTheEmptyReplicaOfAnUnfinishedSnapshot(t *testing.T) {
+	runCluster(t, 1, oneGroup, func(c *testCluster) {
+		next, child := *c.currentMap, clustermap.Shard{ID: 1, Nodes: c.currentMap.Control.Nodes}
+		next.Version, next.Shards = next.Version+1, []clustermap.Shard{child}
+		c.currentMap, c.histories = &next, append(c.histories, &groupHistory{})
+		c.publishMap(c.nodes...)
+		c.crashNode(c.nodes[0])
+		c.crashNode(c.nodes[1])
+		slow, members := c.nodes[4], newInitialMembership(&next, &child)
+		for _, n := range c.nodes[2:] {
+			n.application.histories = c.histories
+			c.runOn(n, func(sched.Scheduler) {
+				if n == slow {
+					// This is all that the first chunk of a snapshot leaves.
+					if _, err := n.host.ensureReplica(descriptor{shard: child, id: members.members[4].id, membership: members}); err != nil {
+						t.Error(err)
+					}
+				}
+				if err := n.host.Bootstrap(&next); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		c.waitForWrites(5 * time.Second)
+	})
+}
+
+func TestLongestLogInAnEarlierTermIsElected(t *testing.T) {
+	runCluster(t, 1, oneGroup, func(c *testCluster) {
+		leader, longest, restarted := c.nodes[0], c.nodes[1], c.nodes[2:4]
+		c.crashNode(c.nodes[4])
+		for _, n := range restarted {
+			c.network.Isolate(n.address)
+		}
+		m := leader.getMachine(0)
+		term := m.term
+		if _, err := m.replica.Propose(term, newPut(1, 100)); err != nil {
+			t.Fatal(err)
+		}
+		c.sleepFor(50 * time.Millisecond)
+		c.crashNode(leader)
+		for _, n := range restarted {
+			r := n.getReplica(0)
+			r.runLocked(func() { r.stepLocal(raftpb.MsgAppResp, term+1) })
+		}
+		c.sleepFor(time.Second)
+		for _, n := range restarted {
+			if r := n.getReplica(0); r.term != longest.getReplica(0).term+1 || r.log.getLastIndex() >= longest.getReplica(0).log.getLastIndex() {
+				t.Fatalf("the replicas are not in the intended state:\n%s", c.describeReplicas())
+			}
+			c.crashNode(n)
+			c.startNode(n)
+		}
+		c.network.Heal()
+		c.waitForWrites(5 * time.Second)
+	})
+}
+
+func TestFullJournalAcceptsTheCommittedEntriesOfAnAppend(t *testing.T) {
+	const capacity = 2 << 20
+	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
+		leader, follower := c.nodes[0].getReplica(0), c.nodes[4].getReplica(0)
+		c.network.Isolate(c.nodes[4].address)
+		c.commitPuts(0, 2, 100)
+		last := follower.log.getLastID()
+		follower.runLocked(func() {
+			follower.handleAppend(&message{
+				kind: kindAppend, from: leader.key.id, to: follower.key.id, term: leader.term, logTerm: last.term, index: last.index, commit: last.index + 1,
+				entries: slices.Clone(leader.log.getEntriesAfter(last.index)), payloads: [][]byte{make([]byte, capacity)},
+			})
+		})
+		if index := follower.log.getLastIndex(); index != last.index+1 {
+			t.Errorf("the follower's log ends at index %d, expected the commit index %d", index, last.index+1)
+		}
+	})
+}
