@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
 
@@ -139,4 +140,33 @@ func TestAbandonedDeletionReopensTheBucket(t *testing.T) {
 		}
 		r.Require(writer.Delete(background, scratchBucket, "slide/1"))
 	})
+}
+
+// raceWithBucketDeletion requires that an acknowledged put stays readable. Its tiles are not in the record.
+func (w *workload) raceWithBucketDeletion(ctx context.Context, sender *caller) {
+	_ = sender.client.CreateBucket(ctx, scratchBucket)
+	source := client.Tile{Key: fmt.Sprintf("slide-%d/%d", w.random.IntN(3), w.World.Now()), Data: []byte("content")}
+	var putErr error
+	sched.RunParallel(sender.process, 2, func(index int) {
+		if index == 0 {
+			_ = sender.client.DeleteBucket(ctx, scratchBucket)
+		} else {
+			sched.Sleep(sender.process, w.drawDuration(20*time.Millisecond))
+			_, putErr = sender.client.Put(ctx, scratchBucket, source)
+		}
+	})
+	if putErr == nil {
+		_, bucketErr := sender.client.GetBucket(ctx, scratchBucket)
+		if _, err := sender.client.Head(ctx, scratchBucket, source.Key); errors.Is(err, client.ErrNotFound) || errors.Is(bucketErr, client.ErrNoSuchBucket) {
+			w.Fatalf("the acknowledged put of %q is lost: %v", source.Key, errors.Join(err, bucketErr))
+		}
+	}
+	_ = sender.client.Delete(ctx, scratchBucket, source.Key)
+}
+
+func (r *trial) emptyScratchBucket() error {
+	if _, err := r.observer.client.DeletePrefix(background, scratchBucket, "", time.Time{}); !errors.Is(err, client.ErrNoSuchBucket) {
+		return err
+	}
+	return nil
 }

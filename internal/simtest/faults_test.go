@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/rpc"
@@ -46,6 +44,12 @@ var allFaults = []fault{
 	{"rollback", 4, (*round).rollBackDisks},
 	{"bit rot", 3, (*round).corruptDisk},
 	{"drain", 1, (*round).drainNode},
+	{"crash loop", 2, (*round).crashRepeatedly},
+	{"starvation", 2, (*round).starveMachine},
+	{"long pause", 1, (*round).suspendForLong},
+	{"overloaded index", 1, (*round).overloadIndex},
+	{"failed index", 1, (*round).failIndex},
+	{"remove node", 1, (*round).removeNode},
 	{"add node", 1, (*round).addNode},
 }
 
@@ -350,31 +354,4 @@ func (n *round) corruptDisk(target *simcluster.Machine) {
 		disk.CorruptRandomByte(n.random)
 	}
 	state.hasLatentDamage, state.mayWipeSSD = true, state.mayWipeSSD || disk == target.SSD
-}
-
-func (n *round) countUndrained(isCounted func(machine *simcluster.Machine) bool) (count int) {
-	for _, machine := range n.Machines {
-		if !n.getState(machine).mayBeDraining && isCounted(machine) {
-			count++
-		}
-	}
-	return count
-}
-
-func (n *round) drainNode(target *simcluster.Machine) {
-	if target.Node == nil || n.countUndrained(func(*simcluster.Machine) bool { return true }) <= clustermap.VoterCount {
-		return
-	}
-	n.getState(target).mayBeDraining = true
-	request := control.AdminRequest{Action: control.DrainNode, Node: target.Node.Identity.NodeID}
-	n.Main.Go(func() {
-		if _, err := n.Administer(request); err == nil {
-			n.coverage["drained a node"]++
-		}
-	})
-}
-
-func (n *round) addNode(*simcluster.Machine) {
-	n.AddMachine().Start()
-	n.coverage["added a node"]++
 }

@@ -24,6 +24,8 @@ func (n *round) healAll() {
 	for _, machine := range n.Machines {
 		n.Network.SetExtraLatency(machine.Address, 0)
 		machine.Process.Resume()
+		machine.Store.SetOverloaded(false)
+		machine.Store.InjectError(nil)
 		for _, disk := range machine.GetDisks() {
 			disk.ClearFaults()
 			disk.SetCapacity(0)

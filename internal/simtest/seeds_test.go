@@ -32,7 +32,7 @@ var expectedEvents = []string{
 	"shard has split", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "dropped a corrupt chunk", "dropped a corrupt payload",
-	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "drained a node", "added a node", "verified a purge",
+	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "drained a node", "added a node", "removed a node", "verified a purge",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 
@@ -135,7 +135,7 @@ func TestRandomFaults(t *testing.T) {
 	first, last := getSeedRange(t)
 	var mutex sync.Mutex
 	var failedSeeds []uint64
-	total, operationCount, startedAt := coverage{}, 0, time.Now()
+	total, seedCounts, operationCount, startedAt := coverage{}, coverage{}, 0, time.Now()
 	seedCount := int(last - first + 1)
 	sched.RunLimited(sched.Real{}, seedCount, runtime.GOMAXPROCS(0), func(index int) {
 		seed, result := first+uint64(index), &trial{}
@@ -149,11 +149,12 @@ func TestRandomFaults(t *testing.T) {
 		operationCount += len(result.operations)
 		for name, count := range result.coverage {
 			total[name] += count
+			seedCounts[name] += min(count, 1)
 		}
 	})
 	slices.Sort(failedSeeds)
 	for _, name := range slices.Sorted(maps.Keys(total)) {
-		t.Logf("%9d %s", total[name], name)
+		t.Logf("%9d in %5d seeds: %s", total[name], seedCounts[name], name)
 	}
 	fmt.Printf("seeds %d-%d: %d failed %v; %d operations, %d faults, %d splits, %d snapshots, %d rollbacks detected; %v\n",
 		first, last, len(failedSeeds), failedSeeds, operationCount, total["injected a fault"], total["shard has split"],

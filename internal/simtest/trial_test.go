@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/node"
@@ -37,6 +39,7 @@ type machineState struct {
 	// mayWipeSSD is set while the SSD is corrupt or an old copy.
 	mayWipeSSD    bool
 	mayBeDraining bool
+	mayBeRemoved  bool
 }
 
 // trial is one simulated cluster and the record of its clients. It implements simcluster.Observer.
@@ -115,6 +118,9 @@ func (r *trial) ObserveFailure(machine *simcluster.Machine, err error) {
 	state := r.getState(machine)
 	switch {
 	case errors.Is(err, errInjected), errors.Is(err, device.ErrNoSpace):
+	case state.mayBeRemoved && (errors.Is(err, control.ErrRemoved) || errors.Is(err, chunkstore.ErrIncompatible)):
+		machine.Destroy()
+		machine.Start()
 	case !node.RequiresWipe(err):
 		r.Fatalf("%s has stopped without a device error: %v", machine.Address, err)
 	case !state.mayWipeSSD:

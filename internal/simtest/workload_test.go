@@ -46,6 +46,7 @@ func (r *trial) startWorkload() *workload {
 	}
 	w.startLoop(w.callers[0], 2*time.Second, w.callSlide)
 	w.startLoop(w.callers[1], 2*time.Second, w.callSlide)
+	w.startLoop(w.callers[2], 4*time.Second, w.raceWithBucketDeletion)
 	gateway := r.newCaller(gatewayAddress)
 	w.startLoop(r.observer, 4*time.Second, func(ctx context.Context, _ *caller) { w.writeThroughPausedGateway(ctx, gateway) })
 	return w
@@ -72,6 +73,7 @@ func (w *workload) stop() {
 	for w.isStopped = true; w.runningCount > 0; {
 		w.Sleep(100 * time.Millisecond)
 	}
+	w.waitUntil(w.emptyScratchBucket)
 }
 
 func (w *workload) drawCondition(key string) client.Condition {

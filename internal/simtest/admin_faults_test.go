@@ -1,0 +1,49 @@
+package simtest
+
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/simcluster"
+)
+
+func (n *round) countUndrained(isCounted func(machine *simcluster.Machine) bool) (count int) {
+	for _, machine := range n.Machines {
+		if !n.getState(machine).mayBeDraining && isCounted(machine) {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *round) drainNode(target *simcluster.Machine) {
+	if target.Node == nil || n.countUndrained(func(*simcluster.Machine) bool { return true }) <= clustermap.VoterCount {
+		return
+	}
+	n.getState(target).mayBeDraining = true
+	request := control.AdminRequest{Action: control.DrainNode, Node: target.Node.Identity.NodeID}
+	n.Main.Go(func() {
+		if _, err := n.Administer(request); err == nil {
+			n.coverage["drained a node"]++
+			if request.Action = control.UndrainNode; n.drawBool(0.3) {
+				n.scheduleUndo("undrain "+target.Address, func() { _, _ = n.Administer(request) })
+			}
+		}
+	})
+}
+
+func (n *round) addNode(*simcluster.Machine) {
+	n.AddMachine().Start()
+	n.coverage["added a node"]++
+}
+
+// removeNode removes a node that may be running. It then returns empty, as a new node.
+func (n *round) removeNode(target *simcluster.Machine) {
+	if target = n.claimLoss(target); target.Node == nil {
+		return
+	}
+	n.logEvent("remove %s", target.Address)
+	n.getState(target).mayBeRemoved = true
+	if _, err := n.Administer(control.AdminRequest{Action: control.RemoveNode, Node: target.Node.Identity.NodeID}); err == nil {
+		n.coverage["removed a node"]++
+	}
+}

@@ -1,0 +1,70 @@
+package simtest
+
+import (
+	"time"
+
+	"stripeseal/internal/simcluster"
+)
+
+// chooseLeader returns the leader of a random shard half of the time, and else target.
+func (n *round) chooseLeader(target *simcluster.Machine) *simcluster.Machine {
+	if voters := n.findShard(); voters != nil && n.drawBool(0.5) {
+		return voters[0]
+	}
+	return target
+}
+
+// crashRepeatedly interrupts the recovery from each crash with the next one.
+func (n *round) crashRepeatedly(target *simcluster.Machine) {
+	for range 2 + n.random.IntN(4) {
+		choose(n.random, target.Kill, target.KillProcess)()
+		target.Start()
+		skippedCount := n.random.IntN(choose(n.random, 10, 100))
+		n.waitForStep(time.Second, func(step simcluster.Step) bool {
+			if step.Machine == target {
+				skippedCount--
+			}
+			return skippedCount < 0
+		})
+	}
+}
+
+// starveMachine lets a process run only briefly, between pauses that are about as long as a timeout.
+func (n *round) starveMachine(target *simcluster.Machine) {
+	process, isStarved := n.chooseLeader(target).Process, true
+	n.scheduleUndo("end the starvation", func() { isStarved = false })
+	n.Main.Go(func() {
+		for isStarved && !n.isOver {
+			process.Pause()
+			n.Sleep(n.drawDuration(time.Second))
+			process.Resume()
+			n.Sleep(n.drawDuration(20 * time.Millisecond))
+		}
+	})
+}
+
+// suspendForLong keeps a node or a client away for longer than histories and orphan delays last.
+func (n *round) suspendForLong(target *simcluster.Machine) {
+	process := n.chooseLeader(target).Process
+	if n.drawBool(0.3) {
+		process = choose(n.random, n.callers...).process
+	}
+	process.Pause()
+	n.Sleep(choose(n.random, 13*time.Second, 13*time.Second, 25*time.Second, 65*time.Second))
+	process.Resume()
+}
+
+func (n *round) overloadIndex(target *simcluster.Machine) {
+	store := n.chooseLeader(target).Store
+	store.SetOverloaded(true)
+	n.scheduleUndo("end the overload of an index", func() { store.SetOverloaded(false) })
+}
+
+func (n *round) failIndex(target *simcluster.Machine) {
+	store := target.Store
+	store.InjectError(errInjected)
+	n.scheduleUndo("repair the index of "+target.Address, func() {
+		store.InjectError(nil)
+		startIfStopped(target)
+	})
+}
