@@ -157,7 +157,7 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 		Timeout: c.timeout + time.Duration(size)*timeoutPerByte,
 		Size:    size,
 		Encode: func(attempt router.Attempt) [][]byte {
-			request := protocol.WriteRequest{ID: attempt.ID, Fence: attempt.Fence, IsFenceAfterCall: attempt.IsFenceAfterCall, Bucket: batch.bucket, Mutations: mutations}
+			request := protocol.WriteRequest{ID: attempt.ID, Fence: attempt.Fence, Bucket: batch.bucket, Mutations: mutations}
 			return request.Encode()
 		},
 	}, &response)

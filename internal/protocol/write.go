@@ -83,20 +83,17 @@ func (m *Mutation) ReadHeader(reader *wire.Reader, previousKey string) {
 
 // WriteRequest is mutations of one shard. They are applied in order, in one log entry.
 type WriteRequest struct {
-	ID    RequestID
-	Fence Fence
-	// IsFenceAfterCall means that every write after Fence was accepted after this write's call began.
-	// The leader may then order this write before one of them, instead of rejecting the fence.
-	IsFenceAfterCall bool
-	Bucket           string
-	Mutations        []Mutation
+	ID        RequestID
+	Fence     Fence
+	Bucket    string
+	Mutations []Mutation
 }
 
 // Encode returns the request's slices, which alias the mutations' Data.
 func (r *WriteRequest) Encode() [][]byte {
 	parts := make([][]byte, 1, 1+len(r.Mutations))
 	buffer := append(make([]byte, 0, 128+64*len(r.Mutations)), r.ID[:]...)
-	buffer = wire.AppendUvarint(wire.AppendBytes(wire.AppendBool(r.Fence.Append(buffer), r.IsFenceAfterCall), r.Bucket), len(r.Mutations))
+	buffer = wire.AppendUvarint(wire.AppendBytes(r.Fence.Append(buffer), r.Bucket), len(r.Mutations))
 	previousKey := ""
 	for index := range r.Mutations {
 		mutation := &r.Mutations[index]
@@ -112,7 +109,7 @@ func (r *WriteRequest) Encode() [][]byte {
 // Decode reads what Encode wrote.
 func (r *WriteRequest) Decode(reader *wire.Reader) {
 	copy(r.ID[:], reader.Raw(len(r.ID)))
-	r.Fence, r.IsFenceAfterCall, r.Bucket = ReadFence(reader), reader.Bool(), reader.Text()
+	r.Fence, r.Bucket = ReadFence(reader), reader.Text()
 	r.Mutations = make([]Mutation, reader.Int(min(MaxMutationCount, reader.Len())))
 	previousKey := ""
 	for index := range r.Mutations {

@@ -15,8 +15,8 @@ import (
 
 var oneGroup = clusterOptions{nodeCount: 5, groupCount: 1}
 
-func (n *testNode) getReplica(group int) *replica {
-	return n.host.replicas.get(clustermap.ShardID(group))
+func (n *testNode) getControlReplica() *replica {
+	return n.host.replicas.get(clustermap.ControlShard)
 }
 
 func TestFounderReplacesTheEmptyReplicaOfAnUnfinishedSnapshot(t *testing.T) {
@@ -61,12 +61,12 @@ func TestLongestLogInAnEarlierTermIsElected(t *testing.T) {
 		c.sleepFor(50 * time.Millisecond)
 		c.crashNode(leader)
 		for _, n := range restarted {
-			r := n.getReplica(0)
+			r := n.getControlReplica()
 			r.runLocked(func() { r.stepLocal(raftpb.MsgAppResp, term+1) })
 		}
 		c.sleepFor(time.Second)
 		for _, n := range restarted {
-			if r := n.getReplica(0); r.term != longest.getReplica(0).term+1 || r.log.getLastIndex() >= longest.getReplica(0).log.getLastIndex() {
+			if r := n.getControlReplica(); r.term != longest.getControlReplica().term+1 || r.log.getLastIndex() >= longest.getControlReplica().log.getLastIndex() {
 				t.Fatalf("the replicas are not in the intended state:\n%s", c.describeReplicas())
 			}
 			c.crashNode(n)
@@ -80,7 +80,7 @@ func TestLongestLogInAnEarlierTermIsElected(t *testing.T) {
 func TestFullJournalAcceptsTheCommittedEntriesOfAnAppend(t *testing.T) {
 	const capacity = 2 << 20
 	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
-		leader, follower := c.nodes[0].getReplica(0), c.nodes[4].getReplica(0)
+		leader, follower := c.nodes[0].getControlReplica(), c.nodes[4].getControlReplica()
 		c.network.Isolate(c.nodes[4].address)
 		c.commitPuts(0, 2, 100)
 		last := follower.log.getLastID()

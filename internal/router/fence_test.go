@@ -53,12 +53,3 @@ func TestDelayedRequestUsesFenceFromBeforeLastContact(t *testing.T) {
 		})
 	}
 }
-
-func TestOnlyFenceFromRejectionIsAfterCall(t *testing.T) {
-	runCluster(t, 1, func(c *testCluster) {
-		c.script = []protocol.Status{protocol.StatusNotLeader, protocol.StatusStaleFence, protocol.StatusOK}
-		if err := c.sendWrite(t.Context(), 0); err != nil || c.writes[0].IsFenceAfterCall || c.writes[1].IsFenceAfterCall || !c.writes[2].IsFenceAfterCall {
-			t.Errorf("writes are %v, with error %v; expected IsFenceAfterCall only in the third", c.writes, err)
-		}
-	})
-}

@@ -94,7 +94,7 @@ func runCluster(t *testing.T, seed uint64, test func(c *testCluster)) {
 }
 
 func encodeDelete(attempt Attempt) [][]byte {
-	request := protocol.WriteRequest{ID: attempt.ID, Fence: attempt.Fence, IsFenceAfterCall: attempt.IsFenceAfterCall, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "key"}}}
+	request := protocol.WriteRequest{ID: attempt.ID, Fence: attempt.Fence, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "key"}}}
 	return request.Encode()
 }
 

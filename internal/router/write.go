@@ -58,8 +58,6 @@ type Write struct {
 type Attempt struct {
 	ID    protocol.RequestID
 	Fence protocol.Fence
-	// IsFenceAfterCall means that every write after Fence was accepted after Router.Write was called.
-	IsFenceAfterCall bool
 }
 
 // Write applies write at most once, and returns a reader that is positioned after the header.
@@ -141,8 +139,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 				return nil, err
 			}
 			w.fence = chosen.Fence
-			isFenceAfterCall := w.fence.Term == w.minFence.Term && !w.fence.IsBefore(w.minFence)
-			body = prependShardID(w.shardID, w.write.Encode(Attempt{w.id, w.fence, isFenceAfterCall}))
+			body = prependShardID(w.shardID, w.write.Encode(Attempt{w.id, w.fence}))
 		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), w.timeout/2), body)

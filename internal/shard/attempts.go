@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -13,6 +14,14 @@ import (
 // The leader answers with the result of the earlier attempt, or with a refusal that is final for
 // all attempts with that fence (protocol.Header.IsFinalRefusal). A shard that has split still
 // answers for the keys that it has handed off, so its child needs no history.
+
+// refusal is the refused attempts of one write in one term.
+type refusal struct {
+	// minSequence is the least fence index with which the write may still be accepted.
+	minSequence uint64
+	// firstSequence is the first fence index that was given out after an attempt had arrived.
+	firstSequence uint64
+}
 
 // findAttempt returns the attempt of a write that is accepted or applied, if there is one. It
 // requires the mutex.
@@ -56,8 +65,8 @@ func (p *proposer) rememberResult(id protocol.RequestID, result writeResult, pos
 
 // isRefused reports whether the write may have had a final refusal with its fence. It requires the mutex.
 func (p *proposer) isRefused(checked *guard) bool {
-	sequence, _ := p.refusals.find(checked.id)
-	return checked.fence.Index < sequence || !p.refusals.covers(checked.fence)
+	refused, _ := p.refusals.find(checked.id)
+	return checked.fence.Index < refused.minSequence || !p.refusals.covers(checked.fence)
 }
 
 // refuse ends an attempt that has failed with cause. It returns the result of another attempt, or
@@ -88,8 +97,10 @@ func (p *proposer) recordRefusal(checked *guard) (*submission, error) {
 	earlier, err := p.findAttempt(checked)
 	if earlier == nil && err == nil && checked.fence.Term == p.term && !p.isRefused(checked) {
 		// The response then has a fence that the next attempt can use.
-		p.advanceFence()
-		p.refusals.add(checked.id, checked.fence.Index+1, p.getFence(), p.machine.service.Scheduler.Now())
+		sequence := p.advanceFence()
+		previous, _ := p.refusals.find(checked.id)
+		refused := refusal{minSequence: checked.fence.Index + 1, firstSequence: cmp.Or(previous.firstSequence, sequence)}
+		p.refusals.add(checked.id, refused, p.getFence(), p.machine.service.Scheduler.Now())
 	}
 	return earlier, err
 }

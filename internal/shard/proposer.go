@@ -36,8 +36,6 @@ type submission struct {
 	usesReserve bool
 	// guard is nil for an operation of the leader itself.
 	guard *guard
-	// sequence is set when a submission with a guard is accepted.
-	sequence uint64
 	// keys is the records that an operation without a guard changes for another shard.
 	keys []tile.RoutingKey
 
@@ -97,8 +95,7 @@ type proposer struct {
 	// results has the applied writes of this term. earlierResults is nil unless a fence has needed it.
 	results        history[protocol.RequestID, writeResult]
 	earlierResults *storedResults
-	// refusals has the sequence from which the fence of a refused write is accepted again.
-	refusals history[protocol.RequestID, uint64]
+	refusals       history[protocol.RequestID, refusal]
 }
 
 func newProposer(machine *stateMachine, term uint64, cache *payloadCache) proposer {
@@ -107,7 +104,7 @@ func newProposer(machine *stateMachine, term uint64, cache *payloadCache) propos
 		changes:  history[uint64, keyChange]{duration: changeDuration},
 		floors:   history[uint64, uint64]{duration: changeDuration},
 		results:  history[protocol.RequestID, writeResult]{duration: resultDuration},
-		refusals: history[protocol.RequestID, uint64]{duration: changeDuration},
+		refusals: history[protocol.RequestID, refusal]{duration: changeDuration},
 	}
 }
 
@@ -147,8 +144,7 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 		if earlier, err := p.checkGuard(checked); earlier != nil || err != nil {
 			return earlier, err
 		}
-		submitted.sequence = p.sequence.Add(1)
-		accepted := keyChange{sequence: submitted.sequence, requestHash: hashRequestID(checked.id)}
+		accepted := keyChange{sequence: p.sequence.Add(1), requestHash: hashRequestID(checked.id)}
 		position, now := p.getFence(), p.machine.service.Scheduler.Now()
 		for _, key := range checked.keys {
 			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)

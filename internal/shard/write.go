@@ -24,7 +24,7 @@ const (
 func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable, error) {
 	return l.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
 		result, _, err := l.submitWrite(write, checked)
-		if errors.Is(err, errStaleFence) && request.IsFenceAfterCall && l.proposer.waitUntilSuperseded(checked) {
+		if errors.Is(err, errStaleFence) && l.proposer.waitUntilSuperseded(checked) {
 			return writeResult{modifiedAt: write.modifiedAt}, nil
 		}
 		return result, err

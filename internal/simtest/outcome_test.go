@@ -155,3 +155,30 @@ func TestTwoFailuresFailNoRequest(t *testing.T) {
 func hasFailed(operation history.Operation) bool {
 	return (operation.Outcome == history.Unknown || operation.Outcome == history.Refused) && !strings.Contains(operation.Error, context.Canceled.Error())
 }
+
+// The delete is rejected once. Its second attempt finds the put accepted and not yet applied.
+func TestAbandonedPutDoesNotSupersedeALaterDelete(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		const key = "slide/0"
+		deleter, writer := r.newCaller("deleter:1"), r.newCaller("writer:1")
+		for _, sender := range []*caller{deleter, writer} {
+			sender.process = r.Main
+			r.Require(sender.putTiles(background, r.newTile(key, 100)))
+		}
+		r.Network.SetExtraLatency("deleter:1", 10*time.Millisecond)
+		r.Network.SetExtraLatency("writer:1", 35*time.Millisecond)
+		for _, machine := range r.Machines {
+			machine.SSD.InjectDelay(30 * time.Millisecond)
+		}
+		ctx, cancel := context.WithCancel(background)
+		r.World.After(time.Millisecond, cancel)
+		_ = writer.putTiles(ctx, r.newTile(key, 100))
+		r.Require(deleter.deleteTiles(background, key))
+		for _, machine := range r.Machines {
+			machine.SSD.ClearFaults()
+		}
+		if size := r.readAll(); size != 0 {
+			r.Fatalf("the abandoned put has replaced the delete")
+		}
+	})
+}
