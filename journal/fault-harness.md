@@ -55,11 +55,7 @@ after the nodes have returned unaided and served from them.
   | `close` with `SO_LINGER` | The same loss | 5 min | 0 |
   | `close` with `SO_LINGER` | Fault plan | 9 min | 0 |
 
-  Until the FIN arrives, the gateway cannot tell the put from one whose caller still waits. Options,
-  none built: refusing a put after a stale fence turns contention into errors; probing the caller with
-  an interim response costs a round trip and confuses some clients; treating the put as superseded if the
-  conflicting write is younger than the request closes the case of a held request, but not that of a
-  request delayed on the way. The harness keeps the plain `close` as its default.
+  The fix is in abandoned-writes.md.
 - **A wrong test.** The reclaim test first required half of the space back on 5 nodes. At 3+2 the budget
   does not cover a 70% wave, as the bound says, so it runs with the same limits on 12 nodes.
   By calculation, 3+2 leaves 1.9 - 1.68 = 0.22 for each logical byte and the wave costs 0.3 x 1.68 = 0.50,
