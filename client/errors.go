@@ -15,7 +15,10 @@ import (
 	"stripeseal/internal/tile"
 )
 
-var errWrongShard = newRefusal(ErrUnavailable, "the cluster map is out of date")
+var (
+	errWrongShard = newRefusal(ErrUnavailable, "the cluster map is out of date")
+	errCannotSeal = newRefusal(ErrUnavailable, "no stripe can be written")
+)
 
 func newRefusal(cause error, message string) error {
 	return fmt.Errorf("%w: %w: %s", ErrRefused, cause, message)
@@ -39,6 +42,8 @@ func convertError(err error) error {
 	switch failure.Status {
 	case protocol.StatusWrongShard:
 		return errWrongShard
+	case protocol.StatusCannotSeal:
+		return errCannotSeal
 	case protocol.StatusInvalid:
 		return fmt.Errorf("%w: %s", ErrInvalid, failure.Message)
 	case protocol.StatusDenied:

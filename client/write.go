@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"stripeseal/internal/md5batch"
@@ -38,7 +39,8 @@ func (c *Client) PutBatch(ctx context.Context, bucket string, tiles []Tile) []Re
 }
 
 // Upload is PutBatch for bulk ingest: full stripes are sealed directly and skip staging. It is
-// most efficient with tens of megabytes of one slide in each call.
+// most efficient with tens of megabytes of one slide in each call. While too few nodes are up for a
+// stripe, the tiles are staged.
 func (c *Client) Upload(ctx context.Context, bucket string, tiles []Tile) []Result {
 	return c.writeBatch(ctx, bucket, protocol.MethodWriteDirect, protocol.MutationPut, tiles)
 }
@@ -112,19 +114,29 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 		sequences := batch.planRequests(shardBatches)
 		limit := min(max(maxBytesInFlight*len(sequences)/(totalSize+1), 1), maxParallelRequests)
 		sched.RunLimited(c.scheduler, len(sequences), limit, func(index int) {
-			var err error
-			for _, request := range sequences[index] {
-				// A request that will be repeated must not be overtaken by the rest of its sequence.
-				if !errors.Is(err, errWrongShard) {
-					err = c.sendMutations(ctx, batch, request)
-				}
-				if err != nil {
-					failEntries(request.entries, batch.results, err)
-				}
-			}
+			_ = c.sendSequence(ctx, batch, sequences[index]) // The results have the error.
 		})
 	})
 	return batch.results
+}
+
+// sendSequence sends requests in order and sets their results. It returns the last error. A direct
+// write that cannot be sealed is staged.
+func (c *Client) sendSequence(ctx context.Context, batch *mutationBatch, requests []shardBatch) (err error) {
+	for _, request := range requests {
+		// A request that will be repeated must not be overtaken by the rest of its sequence.
+		if !errors.Is(err, errWrongShard) {
+			err = c.sendMutations(ctx, batch, request)
+		}
+		if errors.Is(err, errCannotSeal) && batch.method == protocol.MethodWriteDirect {
+			staged := *batch
+			staged.method = protocol.MethodWrite
+			err = c.sendSequence(ctx, &staged, slices.Concat(staged.planRequests([]shardBatch{request})...))
+		} else if err != nil {
+			failEntries(request.entries, batch.results, err)
+		}
+	}
+	return err
 }
 
 // newMutation validates source. It leaves the checksums unset.

@@ -18,8 +18,33 @@ type leaderClient struct {
 	scheduler sched.Scheduler
 	transport rpc.Transport
 	seeds     []string
-	// leaderAddress is the address that last answered as the leader, or nil.
+	// leaderAddress is the address that last answered as the leader or for it, or nil.
 	leaderAddress atomic.Pointer[string]
+	// unreachable is the last leader that did not answer, or nil. Its followers relay requests.
+	unreachable atomic.Pointer[unreachableLeader]
+}
+
+// relayPeriod is the time after which an unreachable leader is called directly again.
+const relayPeriod = 10 * time.Second
+
+type unreachableLeader struct {
+	address string
+	until   time.Duration
+}
+
+func (c *leaderClient) getUnreachableAddress() string {
+	if leader := c.unreachable.Load(); leader != nil && c.scheduler.Now() < leader.until {
+		return leader.address
+	}
+	return ""
+}
+
+// classifyCallError returns StatusInterrupted if the handler may have run.
+func classifyCallError(err error) protocol.Status {
+	if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrDenied) {
+		return protocol.StatusUnavailable
+	}
+	return protocol.StatusInterrupted
 }
 
 func (c *leaderClient) getLeaderAddress() string {
@@ -52,17 +77,24 @@ func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request 
 	status, reason := protocol.StatusUnavailable, "no leader is elected"
 	address, attempt, backoff := c.getLeaderAddress(), c.scheduler.Random(), minBackoff
 	for c.scheduler.Now() < deadline && ctx.Err() == nil {
-		isHinted := address != ""
+		request.UnreachableAddress = c.getUnreachableAddress()
+		isHinted := address != "" && address != request.UnreachableAddress
 		if !isHinted {
 			attempt++
-			address = c.chooseAddress(known, attempt)
+			if address = c.chooseAddress(known, attempt); address == request.UnreachableAddress {
+				attempt++
+				address = c.chooseAddress(known, attempt)
+			}
 		}
 		response, err := rpc.CallJSON[leaderResponse](ctx, c.transport, address, methodCallLeader, deadline-c.scheduler.Now(), request)
 		switch {
 		case err != nil:
 			reason = address + ": " + err.Error()
-			if !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrOverloaded) && !errors.Is(err, rpc.ErrDenied) {
+			if classifyCallError(err) == protocol.StatusInterrupted {
 				status = protocol.StatusInterrupted
+			}
+			if isHinted && (errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost)) {
+				c.unreachable.Store(&unreachableLeader{address: address, until: c.scheduler.Now() + relayPeriod})
 			}
 		case response.Status == protocol.StatusOK:
 			c.leaderAddress.Store(&address)

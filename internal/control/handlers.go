@@ -46,9 +46,23 @@ func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResp
 	if member := a.group.Load(); member != nil {
 		if node := a.GetMap().GetNode(member.replica.GetStatus().Leader); node != nil {
 			response.LeaderAddress = node.Address
+			if node.Address == request.UnreachableAddress {
+				return a.relayRequest(request), nil
+			}
 		}
 	}
 	return response, nil
+}
+
+// relayRequest passes a request to the leader that its sender cannot reach.
+func (a *Agent) relayRequest(request leaderRequest) leaderResponse {
+	address := request.UnreachableAddress
+	request.UnreachableAddress = ""
+	response, err := rpc.CallJSON[leaderResponse](context.Background(), a.config.Transport, address, methodCallLeader, changeTimeout, request)
+	if err != nil {
+		return leaderResponse{Status: classifyCallError(err), Message: address + ": " + err.Error()}
+	}
+	return response
 }
 
 func (a *Agent) handlePush(_ string, changes *delta) (uint64, error) {

@@ -66,6 +66,8 @@ type leaderRequest struct {
 	Admin        *AdminRequest           `json:"admin,omitempty"`
 	Split        *splitRequest           `json:"split,omitempty"`
 	Counters     []NodeCounters          `json:"counters,omitempty"`
+	// UnreachableAddress asks a follower to relay the request if its leader has this address.
+	UnreachableAddress string `json:"unreachable_address,omitempty"`
 }
 
 type leaderResponse struct {

@@ -149,6 +149,7 @@ func (n *Node) openStorage() (err error) {
 	n.Shards = shard.NewService(shard.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: config.Server,
 		Router:           router.New(config.Scheduler, config.Transport, n.Agent),
+		Transport:        config.Transport,
 		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
 		IsPacingDisabled: config.IsPacingDisabled,
 		GetDiskTraffic:   func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },

@@ -22,6 +22,11 @@ const (
 	MethodDeletePrefix = 6 | rpc.Public            // DeletePrefixRequest, DeletePrefixResponse
 	MethodPurge        = 7 | rpc.Public            // PurgeRequest, PurgeResponse
 	MethodFenceBucket  = 8 | rpc.Public            // FenceBucketRequest, no response
+
+	// MethodRelay carries another method, as a varint after the shard's ID, and then its request. A
+	// follower passes it on to its leader, and names that leader in the response's Header.
+	MethodRelay     = 14 | rpc.Public
+	MethodRelayBulk = 15 | rpc.Public | rpc.Bulk
 )
 
 // Status is the outcome of a request to a shard.
@@ -53,6 +58,9 @@ const (
 	StatusInvalid
 	// StatusDenied means that the credential's scope excludes the request.
 	StatusDenied
+	// StatusCannotSeal means that too few nodes take the chunks of a MethodWriteDirect. The sender
+	// stages the tiles with MethodWrite.
+	StatusCannotSeal
 )
 
 // Fence is a position in a shard's log. A write is applied only in the fence's term, and only if

@@ -80,7 +80,7 @@ type StateMachine interface {
 // Confirmation is a pending quorum check of leadership.
 type Confirmation interface {
 	// Wait returns nil if no later term had a leader when the check was started. It returns
-	// ErrNotLeader or ErrNoQuorum within about a second otherwise.
+	// ErrNotLeader, ErrNoQuorum or ErrOverloaded within about a second otherwise.
 	Wait() error
 }
 
@@ -107,8 +107,9 @@ type Replica interface {
 	// entry of that term is applied at that index, it is this one. An error means no effect.
 	Propose(term uint64, proposal Proposal) (index uint64, err error)
 	// DeferHandover postpones a planned change of leader, by a few seconds at most, until the
-	// returned function is called. It returns ErrNotLeader once such a change has begun.
-	DeferHandover(term uint64) (finish func(), err error)
+	// returned function is called. It returns ErrNotLeader once such a change has begun. If
+	// isForClient, it succeeds for as long as the change waits for other work anyway.
+	DeferHandover(term uint64, isForClient bool) (finish func(), err error)
 	// ConfirmLeadership starts a check that the replica still leads in term. State that is read
 	// after this call is linearizable if the check succeeds. All groups of a node share rounds.
 	ConfirmLeadership(term uint64) Confirmation

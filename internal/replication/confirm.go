@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// lateConfirmTicks is how long a peer that answered late is asked last.
 	lateConfirmTicks = 10
 )
+
+var errConfirmationLate = fmt.Errorf("%w: live replicas did not confirm the leader within %v", ErrOverloaded, confirmTimeout)
 
 // failedConfirmation is a check that needs no round.
 type failedConfirmation struct{ err error }
@@ -210,7 +213,11 @@ func (c *confirmer) retryCheck(check *confirmation, now time.Duration) {
 		return
 	}
 	if now-check.round.startTime >= confirmTimeout {
-		c.finishCheck(check, ErrNoQuorum)
+		if check.table.hasLiveQuorum() {
+			c.finishCheck(check, errConfirmationLate)
+		} else {
+			c.finishCheck(check, ErrNoQuorum)
+		}
 		return
 	}
 	for _, index := range check.table.followerOrder {

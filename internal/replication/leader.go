@@ -44,9 +44,10 @@ type leaderState struct {
 	pendingConfigIndex uint64
 	isLoadingTail      bool
 	transfer           transferState
-	// deferralCount counts the unfinished calls of DeferHandover.
-	deferralCount int
-	audit         auditState
+	// deferralCount counts the unfinished calls of DeferHandover, and backgroundDeferralCount
+	// those of them for which no client waits.
+	deferralCount, backgroundDeferralCount int
+	audit                                  auditState
 }
 
 func (r *replica) beginLeadership() {

@@ -131,6 +131,9 @@ func (r *replica) ReadPayload(payload PayloadRef, offset, length int, checksum u
 	}
 	body := wire.AppendUint32(appendUvarints(nil, payload.Term, payload.Index, uint64(offset), uint64(length), uint64(cause)), checksum)
 	for _, source := range r.listPayloadSources() {
+		if !source.isLive.Load() { // It has timed out during an earlier call.
+			continue
+		}
 		content, err := r.host.callPeer(source, methodReadPayload, r.key, body)
 		if err == nil && len(content) == length && wire.Checksum(content) == checksum {
 			r.payloadSource.Store(source)

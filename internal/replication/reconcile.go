@@ -172,7 +172,7 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 		}
 	}
 	if l.transfer.slowSyncCount >= slowSyncTicks || r.host.isStopping.Load() {
-		r.startTransfer(plan.placement, tick)
+		r.startTransfer(rankLeaders(plan.placement, r.key.shard), tick)
 	}
 	if l.transfer.target != nil || r.applied.index < l.pendingConfigIndex {
 		return
@@ -183,8 +183,30 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 	case change != nil:
 		r.proposeChange(change)
 	case plan.placement[0] != r.host.config.NodeID:
-		r.startTransfer(plan.placement[:1], tick)
+		r.startTransfer(r.listBetterLeaders(plan.placement), tick)
 	}
+}
+
+// rankLeaders returns placement with all nodes but the first in an order that depends on shard. The
+// shards of a failed node have consecutive IDs, so they spread over its peers.
+func rankLeaders(placement []clustermap.NodeID, shard clustermap.ShardID) []clustermap.NodeID {
+	others := placement[1:]
+	first := int(shard) % len(others)
+	ranked := slices.Concat(placement[:1], others[first:], others[:first])
+	if int(shard)/len(others)%2 == 1 {
+		slices.Reverse(ranked[1:])
+	}
+	return ranked
+}
+
+// listBetterLeaders returns the preferred leader or, while it cannot lead, the nodes that rank before
+// this one. Elections favor its successor, which has the longest log but would lead all its shards.
+func (r *replica) listBetterLeaders(placement []clustermap.NodeID) []clustermap.NodeID {
+	if preferred := r.host.getPeer(placement[0]); preferred.isLive.Load() && !preferred.declinesLeadership.Load() {
+		return placement[:1]
+	}
+	ranked := rankLeaders(placement, r.key.shard)
+	return ranked[:max(slices.Index(ranked, r.host.config.NodeID), 0)]
 }
 
 func (r *replica) proposeChange(change *raftpb.ConfChangeV2) {
@@ -220,18 +242,24 @@ func (r *replica) startTransfer(nodes []clustermap.NodeID, tick int64) {
 	}
 }
 
-func (r *replica) DeferHandover(term uint64) (func(), error) {
+func (r *replica) DeferHandover(term uint64, isForClient bool) (func(), error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	l := r.leader
-	if l == nil || l.term != term || l.transfer.target != nil {
+	if l == nil || l.term != term || l.transfer.target != nil && (!isForClient || l.backgroundDeferralCount == 0 || l.transfer.isBlockingProposals) {
 		return nil, ErrNotLeader
 	}
+	backgroundCount := 1
+	if isForClient {
+		backgroundCount = 0
+	}
 	l.deferralCount++
+	l.backgroundDeferralCount += backgroundCount
 	return func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		l.deferralCount--
+		l.backgroundDeferralCount -= backgroundCount
 	}, nil
 }
 

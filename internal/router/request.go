@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,8 +40,12 @@ type request struct {
 	wasRedirected bool
 	nextNodeIndex int
 	denyingNodes  []clustermap.NodeID
+	// isRelayed sends the next attempt as a protocol.MethodRelay.
+	isRelayed bool
 	// lastFailure is the cause that a timeout reports.
 	lastFailure protocol.Header
+	// isLate means that the last attempt timed out on a node that answers pings.
+	isLate bool
 }
 
 // result is the outcome of one attempt. Transport errors are mapped to statuses.
@@ -77,8 +82,10 @@ func (r *request) waitForNode() (*clustermap.Node, error) {
 		if err := r.ctx.Err(); err != nil {
 			return nil, err
 		}
-		if r.hasStarted && r.getRemainingTime() <= 0 {
-			return nil, r.getTimeoutError()
+		if r.hasStarted {
+			if err := r.checkTimeout(); err != nil {
+				return nil, err
+			}
 		}
 		r.hasStarted = true
 		if node := r.chooseNode(r.router.maps.GetMap()); node != nil {
@@ -88,15 +95,42 @@ func (r *request) waitForNode() (*clustermap.Node, error) {
 	}
 }
 
-func (r *request) getTimeoutError() error {
-	status, cause := protocol.StatusUnavailable, r.lastFailure.Message
-	if r.lastFailure.Status == protocol.StatusOverloaded {
+// checkTimeout returns an error once the request's timeout has passed, or outageTimeout during an
+// outage of its shard.
+func (r *request) checkTimeout() error {
+	clusterMap, now := r.router.maps.GetMap(), r.router.scheduler.Now()
+	elapsed := now - r.startedAt
+	if elapsed < min(r.timeout, outageTimeout) {
+		return nil
+	}
+	r.router.mutex.Lock()
+	defer r.router.mutex.Unlock()
+	isOverloaded := r.lastFailure.Status == protocol.StatusOverloaded || r.isLate
+	isLeaderless := !isOverloaded && !r.shard.isLeaderConfirmed
+	if elapsed < r.timeout && (!isLeaderless || now >= r.shard.outageUntil) {
+		return nil
+	}
+	status, cause := protocol.StatusUnavailable, cmp.Or(r.lastFailure.Message, "no leader is reachable")
+	if isOverloaded {
 		status = protocol.StatusOverloaded
 	}
-	if cause == "" {
-		cause = "no leader is reachable"
+	if count := r.countUnreachable(clusterMap, now); isLeaderless && count > clustermap.VoterCount/2 {
+		r.shard.outageUntil, cause = now+outageLinger, fmt.Sprintf("%d of its %d nodes are unreachable", count, clustermap.VoterCount)
 	}
-	return protocol.NewError(status, "shard %d did not serve the request within %v: %s", r.shardID, r.timeout, cause)
+	return protocol.NewError(status, "shard %d did not serve the request within %v: %s", r.shardID, min(elapsed.Round(100*time.Millisecond), r.timeout), cause)
+}
+
+// countUnreachable counts the shard's nodes. It requires the router's mutex.
+func (r *request) countUnreachable(clusterMap *clustermap.Map, now time.Duration) (count int) {
+	if clusterMap == nil || clusterMap.GetShard(r.shardID) == nil {
+		return 0
+	}
+	for _, id := range clusterMap.GetShard(r.shardID).Nodes {
+		if node := clusterMap.GetNode(id); r.router.getNodeState(id).isUnreachable(now) || node != nil && node.State != clustermap.NodeUp {
+			count++
+		}
+	}
+	return count
 }
 
 // chooseNode returns the cached leader if it is eligible, else the next eligible replica, or nil.
@@ -104,10 +138,20 @@ func (r *request) chooseNode(clusterMap *clustermap.Map) *clustermap.Node {
 	if clusterMap == nil {
 		return nil
 	}
+	now := r.router.scheduler.Now()
 	r.router.mutex.Lock()
 	defer r.router.mutex.Unlock()
-	if leader := clusterMap.GetNode(r.shard.leader); leader != nil && r.checkEligibility(leader) {
-		return leader
+	r.requiresPing, r.isRelayed = r.requiresPing || now < r.router.requiresPingUntil, false
+	if leader := clusterMap.GetNode(r.shard.leader); leader != nil {
+		if r.checkEligibility(leader, now) {
+			return leader
+		}
+		if r.isRelayed = r.router.getNodeState(leader.ID).isUnreachable(now); !r.isRelayed {
+			return nil
+		}
+		if relay := clusterMap.GetNode(r.shard.relay); relay != nil && r.checkEligibility(relay, now) {
+			return relay
+		}
 	}
 	shard := clusterMap.GetShard(r.shardID)
 	if shard == nil {
@@ -121,7 +165,7 @@ func (r *request) chooseNode(clusterMap *clustermap.Map) *clustermap.Node {
 			continue
 		}
 		r.requiresPing = r.requiresPing || node.State != clustermap.NodeUp
-		if r.checkEligibility(node) && chosen == nil {
+		if r.checkEligibility(node, now) && chosen == nil {
 			chosen, r.nextNodeIndex = node, firstIndex+offset+1
 			if !r.requiresPing {
 				break
@@ -133,9 +177,9 @@ func (r *request) chooseNode(clusterMap *clustermap.Map) *clustermap.Node {
 
 // checkEligibility reports whether node may get the next attempt, and pings it if it may not.
 // It requires the router's mutex.
-func (r *request) checkEligibility(node *clustermap.Node) bool {
+func (r *request) checkEligibility(node *clustermap.Node, now time.Duration) bool {
 	state := r.router.getNodeState(node.ID)
-	if !state.isSuspect && (!r.requiresPing || r.router.scheduler.Now() < state.responsiveUntil) {
+	if !state.isSuspect && (!r.requiresPing || now < state.responsiveUntil) {
 		return true
 	}
 	r.requiresPing = true
@@ -146,7 +190,15 @@ func (r *request) checkEligibility(node *clustermap.Node) bool {
 // send makes one attempt, updates the caches and sets the delay before the next one. After an
 // error the request cannot be retried, and the handler may have run.
 func (r *request) send(node *clustermap.Node, method rpc.Method, timeout time.Duration, body [][]byte) (result, error) {
+	if r.isRelayed {
+		method, body = wrapInRelay(method, body)
+	}
 	response, err := r.router.transport.Call(r.ctx, node.Address, method, timeout, body...)
+	if errors.Is(err, rpc.ErrTimeout) && timeout <= rpc.SilenceTimeout && r.lastFailure.Status == protocol.StatusOverloaded {
+		r.isLate = true // The attempt was too short to say more than the one before.
+	} else {
+		r.isLate = errors.Is(err, rpc.ErrTimeout) && timeout > rpc.SilenceTimeout
+	}
 	if err != nil {
 		header, err := r.classifyError(node.ID, err)
 		r.lastFailure = header
@@ -168,6 +220,15 @@ func (r *request) send(node *clustermap.Node, method rpc.Method, timeout time.Du
 		}
 	}
 	return result{header, reader}, nil
+}
+
+// wrapInRelay requires that the first slice of body is the shard's ID.
+func wrapInRelay(method rpc.Method, body [][]byte) (rpc.Method, [][]byte) {
+	body = slices.Concat(body[:1], [][]byte{wire.AppendUvarint(nil, method)}, body[1:])
+	if method&rpc.Bulk != 0 {
+		return protocol.MethodRelayBulk, body
+	}
+	return protocol.MethodRelay, body
 }
 
 func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Header, error) {
@@ -194,8 +255,11 @@ func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Hea
 	r.requiresPing = true
 	r.router.mutex.Lock()
 	defer r.router.mutex.Unlock()
-	r.router.getNodeState(node).isSuspect = true
-	if r.shard.leader == node {
+	if state := r.router.getNodeState(node); !state.isSuspect && !r.isLate {
+		state.isSuspect, r.router.requiresPingUntil = true, r.router.scheduler.Now()+pingPeriod
+	}
+	// After a failed relay the next attempt is plain, because a node of an earlier version cannot relay.
+	if r.shard.leader == node || r.isRelayed {
 		r.shard.leader, r.shard.isLeaderConfirmed = 0, false
 	}
 	return header, nil
@@ -207,14 +271,25 @@ func (r *request) recordResponse(node clustermap.NodeID, header protocol.Header)
 	defer r.router.mutex.Unlock()
 	shard := r.shard
 	shard.fences.add(header.Fence, now)
+	if r.requiresPing {
+		r.router.getNodeState(node).responsiveUntil = now + pingValidity
+	}
+	if shard.relay == node {
+		shard.relay, shard.isLeaderConfirmed = 0, false
+	}
 	switch {
 	case !isRetryable(header.Status), header.Status == protocol.StatusOverloaded:
-		shard.leader, shard.isLeaderConfirmed = node, true
+		shard.leader, shard.isLeaderConfirmed, shard.outageUntil = node, true, 0
+		if r.isRelayed && header.Leader != 0 {
+			shard.leader, shard.relay = header.Leader, node
+		}
 	case header.Leader != 0 && header.Leader != node:
 		if header.Leader != shard.leader {
 			shard.leader, shard.isLeaderConfirmed = header.Leader, false
 		}
 	case shard.leader == node:
 		shard.leader, shard.isLeaderConfirmed = 0, false
+	default:
+		shard.isLeaderConfirmed = shard.isLeaderConfirmed && !r.isRelayed
 	}
 }

@@ -4,6 +4,9 @@
 // A node that fails a request is suspect, and gets no request until it answers a ping. A request
 // that meets a suspect node pings the shard's other nodes in parallel and continues only with
 // those that answer. Any number of silent nodes therefore costs it one rpc.SilenceTimeout.
+// Machines often fail together, so for a moment after a node falls silent, all requests do so.
+//
+// A request whose leader is unreachable goes to a follower, which relays it if it can.
 package router
 
 import (
@@ -26,6 +29,15 @@ const (
 	pingInterval       = 25 * time.Millisecond
 	pingValidity       = 250 * time.Millisecond
 	mapRefreshInterval = time.Second
+	// leaderPingTimeout is how long a request waits for its leader's ping before it asks the others.
+	leaderPingTimeout = 50 * time.Millisecond
+	// pingPeriod is how long all requests need a ping after a node has become suspect.
+	pingPeriod = 500 * time.Millisecond
+
+	// Once a shard has had no reachable leader for a whole timeout, requests are retried for only
+	// outageTimeout. That ends with an answer, or after outageLinger without a failure.
+	outageTimeout = 500 * time.Millisecond
+	outageLinger  = time.Second
 )
 
 // Router is safe for concurrent use.
@@ -34,12 +46,13 @@ type Router struct {
 	transport rpc.Transport
 	maps      clustermap.Source
 
-	mutex           sync.Mutex
-	shards          map[clustermap.ShardID]*shardState
-	nodes           map[clustermap.NodeID]*nodeState
-	writeWindows    map[writeWindowKey]*sched.Semaphore
-	isRefreshingMap bool
-	nextMapRefresh  time.Duration
+	mutex             sync.Mutex
+	shards            map[clustermap.ShardID]*shardState
+	nodes             map[clustermap.NodeID]*nodeState
+	writeWindows      map[writeWindowKey]*sched.Semaphore
+	isRefreshingMap   bool
+	nextMapRefresh    time.Duration
+	requiresPingUntil time.Duration
 }
 
 // writeWindowKey selects the window of one shard's staged or direct writes.
@@ -53,14 +66,22 @@ type shardState struct {
 	// isLeaderConfirmed is false if leader is only another node's hint.
 	isLeaderConfirmed bool
 	fences            fenceCache
+	// relay is the follower that has last reached leader for this router, or 0.
+	relay       clustermap.NodeID
+	outageUntil time.Duration
 }
 
 type nodeState struct {
-	isSuspect bool
-	isPinging bool
-	nextPing  time.Duration
-	// responsiveUntil is when the node's last answer to a ping expires.
+	isSuspect          bool
+	isPinging          bool
+	pingedAt, nextPing time.Duration
+	// responsiveUntil is when the node's last answer expires.
 	responsiveUntil time.Duration
+}
+
+// isUnreachable reports whether the node has failed a request, or is late with a ping.
+func (s *nodeState) isUnreachable(now time.Duration) bool {
+	return s.isSuspect || s.isPinging && now-s.pingedAt >= leaderPingTimeout && now >= s.responsiveUntil
 }
 
 // New returns a Router with empty caches.
@@ -82,10 +103,21 @@ func New(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Sou
 // is StatusInterrupted if an attempt may have run, and else StatusUnavailable or StatusOverloaded.
 func (r *Router) Call(ctx context.Context, shard clustermap.ShardID, method rpc.Method, timeout time.Duration, body ...[]byte) (*wire.Reader, error) {
 	request := r.newRequest(ctx, shard, timeout)
-	body = prependShardID(shard, body)
+	return request.call(method, prependShardID(shard, body))
+}
+
+// CallAfterPing is Call for a request that may already have waited for a failover. It sends only to
+// nodes that have just answered, so it spends a round trip to avoid a second rpc.SilenceTimeout.
+func (r *Router) CallAfterPing(ctx context.Context, shard clustermap.ShardID, method rpc.Method, timeout time.Duration, body ...[]byte) (*wire.Reader, error) {
+	request := r.newRequest(ctx, shard, timeout)
+	request.requiresPing = true
+	return request.call(method, prependShardID(shard, body))
+}
+
+func (r *request) call(method rpc.Method, body [][]byte) (*wire.Reader, error) {
 	isAmbiguous := false
 	for {
-		node, err := request.waitForNode()
+		node, err := r.waitForNode()
 		if err != nil {
 			var failure *protocol.Error
 			if isAmbiguous && errors.As(err, &failure) && failure.Status == protocol.StatusUnavailable {
@@ -93,7 +125,7 @@ func (r *Router) Call(ctx context.Context, shard clustermap.ShardID, method rpc.
 			}
 			return nil, err
 		}
-		result, err := request.send(node, method, max(request.getRemainingTime(), time.Millisecond), body)
+		result, err := r.send(node, method, max(r.getRemainingTime(), time.Millisecond), body)
 		switch {
 		case err != nil:
 			return nil, err
@@ -103,6 +135,22 @@ func (r *Router) Call(ctx context.Context, shard clustermap.ShardID, method rpc.
 			return nil, result.getError()
 		}
 		isAmbiguous = isAmbiguous || result.Status == protocol.StatusInterrupted
+	}
+}
+
+// WaitForPing reports whether node has just answered, or does within leaderPingTimeout.
+func (r *Router) WaitForPing(node *clustermap.Node) bool {
+	probe := request{router: r, requiresPing: true}
+	for {
+		r.mutex.Lock()
+		now := r.scheduler.Now()
+		isEligible, isUnreachable := probe.checkEligibility(node, now), r.getNodeState(node.ID).isUnreachable(now)
+		r.mutex.Unlock()
+		if isEligible || isUnreachable {
+			return isEligible
+		}
+		probe.increaseBackoff()
+		sched.Sleep(r.scheduler, probe.delay)
 	}
 }
 
@@ -146,7 +194,7 @@ func (r *Router) startPing(node *clustermap.Node) {
 	if state.isPinging || r.scheduler.Now() < state.nextPing {
 		return
 	}
-	state.isPinging = true
+	state.isPinging, state.pingedAt = true, r.scheduler.Now()
 	r.scheduler.Go(func() {
 		_, err := r.transport.Call(context.Background(), node.Address, rpc.MethodPing, 2*rpc.SilenceTimeout)
 		r.mutex.Lock()

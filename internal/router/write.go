@@ -174,7 +174,7 @@ func isFenceRejection(status protocol.Status) bool {
 func (w *writeState) getCachedFences(node clustermap.NodeID) (fences fenceCache, isLeader bool) {
 	w.router.mutex.Lock()
 	defer w.router.mutex.Unlock()
-	return w.shard.fences, w.shard.leader == node && w.shard.isLeaderConfirmed
+	return w.shard.fences, (w.shard.leader == node || w.shard.relay == node) && w.shard.isLeaderConfirmed
 }
 
 func (w *writeState) chooseFence(fences *fenceCache) fenceSample {

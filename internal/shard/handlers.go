@@ -20,6 +20,9 @@ const (
 	methodGetLayouts    rpc.Method = 132
 	methodUnregister    rpc.Method = 133
 	methodShare         rpc.Method = 134
+	// methodRelayed is what a follower makes of a protocol.MethodRelay.
+	methodRelayed     rpc.Method = 158
+	methodRelayedBulk            = 159 | rpc.Bulk
 )
 
 var (
@@ -53,7 +56,11 @@ type decodable[T any] interface {
 
 type encodable interface{ Encode() [][]byte }
 
+// shardHandler serves the request in reader, which is positioned after the shard's ID.
+type shardHandler func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte
+
 func (s *Service) addHandlers() {
+	s.handlers = map[rpc.Method]shardHandler{}
 	handle(s, protocol.MethodWrite, (*leader).write)
 	handle(s, protocol.MethodWriteDirect, (*leader).writeDirect)
 	handle(s, protocol.MethodRead, (*leader).read)
@@ -69,20 +76,20 @@ func (s *Service) addHandlers() {
 	handle(s, methodGetLayouts, (*leader).getLayouts)
 	handle(s, methodUnregister, (*leader).serveUnregister)
 	handle(s, methodShare, (*leader).serveShare)
+	s.addRelayHandlers()
 }
 
 // handle adds a method that the leader of the addressed shard serves.
 func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve func(*leader, caller, Request) (encodable, error)) {
-	s.Server.Handle(method, func(incoming rpc.Request) ([][]byte, error) {
-		reader := wire.NewReader(incoming.Body)
-		machine := s.getStateMachine(clustermap.ShardID(reader.Uvarint()))
-		sender := caller{clusterMap: s.Maps.GetMap(), accessKey: incoming.AccessKey}
+	handler := func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte {
+		machine := s.getStateMachine(shard)
+		sender := caller{clusterMap: s.Maps.GetMap(), accessKey: accessKey}
 		if machine == nil || sender.clusterMap == nil {
-			return encodeResponse(protocol.Header{Status: protocol.StatusNotLeader, Message: "node has no replica of the shard"}, nil), nil
+			return encodeResponse(protocol.Header{Status: protocol.StatusNotLeader, Message: "node has no replica of the shard"}, nil)
 		}
 		current := machine.leader.Load()
 		if current == nil {
-			return encodeResponse(machine.describeError(replication.ErrNotLeader), nil), nil
+			return encodeResponse(machine.describeError(replication.ErrNotLeader), nil)
 		}
 		sender.keys = machine.getRange()
 		request := Request(new(T))
@@ -96,7 +103,12 @@ func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve fu
 			header, response = machine.describeError(err), nil
 		}
 		header.Fence = current.proposer.getFence()
-		return encodeResponse(header, response), nil
+		return encodeResponse(header, response)
+	}
+	s.handlers[method] = handler
+	s.Server.Handle(method, func(incoming rpc.Request) ([][]byte, error) {
+		reader := wire.NewReader(incoming.Body)
+		return handler(clustermap.ShardID(reader.Uvarint()), incoming.AccessKey, reader), nil
 	})
 }
 

@@ -181,12 +181,32 @@ func (l *leader) startJob(class *jobClass, name string, work func() error, finis
 
 // runWithoutHandover runs work that writes stripes. A change of leader would waste them.
 func (l *leader) runWithoutHandover(work func() error) error {
-	finish, err := l.replica.DeferHandover(l.term)
+	finish, err := l.replica.DeferHandover(l.term, false)
 	if err != nil {
 		return err
 	}
 	defer finish()
 	return work()
+}
+
+// runWhileLeading returns the result of work, or replication.ErrNotLeader as soon as leadership
+// ends. A leader that is cut off from its peers then does not hold a request for their timeouts.
+// The work goes on, so it must change nothing that the caller still reads.
+func runWhileLeading[T any](l *leader, work func() (T, error)) (T, error) {
+	const pollInterval = 50 * time.Millisecond
+	var done sched.Event
+	var result T
+	var err error
+	l.service.Scheduler.Go(func() {
+		result, err = work()
+		done.Set()
+	})
+	for !done.Wait(background, l.service.Scheduler, pollInterval) {
+		if l.stopped.IsSet() {
+			return *new(T), replication.ErrNotLeader
+		}
+	}
+	return result, err
 }
 
 // openWrite returns a new WriteID, whose chunks are not orphans until closeWrite.

@@ -1,12 +1,15 @@
 package shard
 
 import (
+	"errors"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
@@ -165,10 +168,16 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 		})
 	}
 	if len(sealedReads) > 0 {
+		// A leader that is cut off has already waited for its peers once.
+		if l.stopped.IsSet() {
+			return nil, replication.ErrNotLeader
+		}
 		l.service.Stripes.ReadTiles(sealedReads)
 		for index, read := range sealedReads {
 			if read.Err == nil {
 				sealedResults[index].Data = read.Data
+			} else if errors.Is(read.Err, chunkstore.ErrBusy) || errors.Is(read.Err, rpc.ErrTimeout) {
+				return nil, protocol.NewError(protocol.StatusOverloaded, "capacity disks are saturated: %v", read.Err)
 			}
 		}
 	}

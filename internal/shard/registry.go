@@ -11,7 +11,6 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -20,8 +19,6 @@ const (
 	// catalogLinger is how long a locality stays in the catalog after its last delete.
 	catalogLinger  = 5 * time.Second
 	catalogTimeout = 2 * time.Second
-	// leadershipPollInterval applies while a catalog request is outstanding.
-	leadershipPollInterval = 50 * time.Millisecond
 	// maxTrackedLocalities bounds each map of a catalogRegistry.
 	maxTrackedLocalities = 1 << 15
 	// catalogBatchCount bounds the records of one catalogOperation.
@@ -183,22 +180,11 @@ func (l *leader) sendCatalogChange(registrations []*registration, change catalog
 	return nil
 }
 
-// callCatalog sends a catalogOperation. It returns replication.ErrNotLeader as soon as leadership
-// ends, so that a leader that is cut off from its peers does not hold a put for catalogTimeout.
+// callCatalog sends a catalogOperation.
 func (l *leader) callCatalog(holder clustermap.ShardID, body []byte) (*wire.Reader, error) {
-	var done sched.Event
-	var reader *wire.Reader
-	var err error
-	l.service.Scheduler.Go(func() {
-		reader, err = l.service.Router.Call(background, holder, methodChangeCatalog, catalogTimeout, body)
-		done.Set()
+	return runWhileLeading(l, func() (*wire.Reader, error) {
+		return l.service.Router.CallAfterPing(background, holder, methodChangeCatalog, catalogTimeout, body)
 	})
-	for !done.Wait(background, l.service.Scheduler, leadershipPollInterval) {
-		if l.stopped.IsSet() {
-			return nil, replication.ErrNotLeader
-		}
-	}
-	return reader, err
 }
 
 // scheduleCatalogCleanup starts the check of shrunk localities. The caller holds stateMachine.mutex.

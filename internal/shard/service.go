@@ -42,6 +42,7 @@ type Config struct {
 	Maps      clustermap.Source
 	Store     kv.Store
 	Server    rpc.Server
+	Transport rpc.Transport
 	Router    *router.Router
 	Stripes   stripe.Store
 	Chunks    chunkstore.Client
@@ -75,6 +76,7 @@ type Service struct {
 	mapChanged            sched.Signal
 	budget                nodeBudget
 	jobFailures           jobFailureLog
+	handlers              map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex
 	machines map[clustermap.ShardID]*stateMachine

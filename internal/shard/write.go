@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
@@ -33,12 +34,13 @@ func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable
 
 // writeDirect serves protocol.MethodWriteDirect.
 func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (encodable, error) {
-	return l.serveWrite(sender, request, protocol.MaxDirectWriteBytes, func(write *writeOperation, checked *guard) (result writeResult, err error) {
-		err = l.runWithoutHandover(func() (err error) {
-			result, err = l.sealWrite(write, checked)
-			return err
-		})
-		return result, err
+	return l.serveWrite(sender, request, protocol.MaxDirectWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
+		finish, err := l.replica.DeferHandover(l.term, true)
+		if err != nil {
+			return writeResult{}, err
+		}
+		defer finish()
+		return l.sealWrite(write, checked)
 	})
 }
 
@@ -171,7 +173,8 @@ func (l *leader) sealWrite(write *writeOperation, checked *guard) (writeResult, 
 	}
 	var stripes []*writtenStripe
 	if !isKnown {
-		if stripes, err = l.writeDirectStripes(write, checked.keys); err != nil {
+		stripes, err = runWhileLeading(l, func() ([]*writtenStripe, error) { return l.writeDirectStripes(write, checked.keys) })
+		if err != nil {
 			return writeResult{}, err
 		}
 	}
@@ -213,5 +216,8 @@ func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKe
 	if err == nil {
 		return nil, protocol.NewError(protocol.StatusInvalid, "direct write has %d bytes under repeated keys; the limit is %d", stagedBytes, protocol.MaxWriteBytes)
 	}
-	return nil, l.explainSealFailure(err)
+	if errors.Is(err, chunkstore.ErrFull) || errors.Is(err, chunkstore.ErrBusy) {
+		return nil, l.explainSealFailure(err)
+	}
+	return nil, protocol.NewError(protocol.StatusCannotSeal, "shard %d cannot seal: %v", l.id, err)
 }

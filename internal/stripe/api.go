@@ -45,6 +45,8 @@ type Stats struct {
 	ReadAheadBytes int64
 	// HedgeCount is the number of reads of a slow chunk that were also sent to other chunks.
 	HedgeCount int64
+	// WriteHedgeCount is the number of slow chunk writes that were also sent to a spare node.
+	WriteHedgeCount int64
 	// DecodeCount is the number of ranges that were decoded from other chunks.
 	DecodeCount int64
 	// MismatchCount is the number of tiles whose first read failed their checksum.
@@ -58,8 +60,9 @@ type Store interface {
 	ChooseGeometry(cause device.Cause) (segment.Geometry, error)
 	// Write packs tiles in the given order, sets their offsets, and durably stores all chunks on
 	// distinct nodes, under the WriteID of id. The chunks are the smallest that hold the tiles.
-	// A chunk whose write fails goes to another node. Without one, a Paced write waits for the node
-	// unless a narrower stripe is possible. After an error, it frees what it can.
+	// A chunk whose write fails goes to another node, and so does a slow one of an Immediate write.
+	// Without a spare node, a Paced write waits for the node unless a narrower stripe is possible.
+	// After an error, it frees what it can.
 	Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error)
 	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
 	// decodes around chunks that are missing, corrupt or slow.

@@ -82,7 +82,7 @@ func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bo
 			defer memory.Release(weight)
 			f.readSources()
 		} else if !f.isComplete(f.getProgress()) {
-			return nil, false, fmt.Errorf("%w: no memory for a degraded read within %v", ErrUnreadable, timeout)
+			return nil, false, fmt.Errorf("%w: %w: no memory for a degraded read within %v", ErrUnreadable, chunkstore.ErrBusy, timeout)
 		}
 	}
 	return f.decodeTargets()
@@ -144,24 +144,38 @@ func (f *fetch) readTargets() bool {
 		return false
 	}
 	delay := f.getHedgeDelay()
-	for round := 1; ; {
-		isNotified := f.signal.Wait(context.Background(), delay)
-		if progress := f.getProgress(); f.isComplete(progress) || progress.failedCount > 0 {
-			return f.isComplete(progress)
+	if f.priority == chunkstore.PriorityBackground {
+		return f.waitForTargets(delay)
+	}
+	for {
+		if isRead := f.waitForTargets(min(delay, probeHedgeDelay)); isRead || f.getProgress().failedCount > 0 {
+			return isRead
 		}
-		if isNotified {
-			continue
-		}
-		if f.priority == chunkstore.PriorityBackground {
-			return false
-		}
-		if round == forcedHedgeRound || f.store.health.takeHedgeCredit(f.layout.DataCount) {
+		elapsed := f.store.Scheduler.Now() - startedAt
+		if f.hasSilentTarget() || elapsed >= forcedHedgeRound*delay || elapsed >= delay && f.store.health.takeHedgeCredit(f.layout.DataCount) {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
 			return false
 		}
-		round++
 	}
+}
+
+// waitForTargets reports whether the targets are read. It returns early if a read fails.
+func (f *fetch) waitForTargets(timeout time.Duration) bool {
+	for {
+		isNotified := f.signal.Wait(context.Background(), timeout)
+		if progress := f.getProgress(); f.isComplete(progress) || progress.failedCount > 0 || !isNotified {
+			return f.isComplete(progress)
+		}
+	}
+}
+
+// hasSilentTarget reports whether a target's node ignores probes. A hedge then needs no credit,
+// because the read will fail anyway.
+func (f *fetch) hasSilentTarget() bool {
+	return slices.ContainsFunc(f.targets, func(position int) bool {
+		return f.store.measureSilence(f.clusterMap.GetNode(f.layout.Chunks[position].Node)) >= probeHedgeDelay
+	})
 }
 
 // recordOverdueReads marks the nodes of the started reads that have not responded since sentAt.

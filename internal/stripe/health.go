@@ -22,6 +22,12 @@ const (
 	// so that hedges add at most 10% to the load of busy disks, after a burst of maxHedgeDebt.
 	hedgeReadCost = 10
 	maxHedgeDebt  = 128 * hedgeReadCost
+	// Likewise, duplicates of slow chunks add at most 2% to the chunks written, after a burst.
+	hedgeWriteCost    = 50
+	maxWriteHedgeDebt = 32 * hedgeWriteCost
+
+	// probeHedgeDelay without an answer to a probe tells a silent node from one with busy disks.
+	probeHedgeDelay = 100 * time.Millisecond
 )
 
 // nodeHealth is what this node has observed of another. It is ahead of the cluster map.
@@ -29,6 +35,11 @@ type nodeHealth struct {
 	// isSilent is set by a failed or overdue request, and cleared by the next response.
 	isSilent    bool
 	respondedAt time.Duration
+	// probedAt is when the last probe was sent, and isProbing means that it is unanswered.
+	probedAt  time.Duration
+	isProbing bool
+	// reachedAt is when a probe was last answered.
+	reachedAt time.Duration
 
 	failingUntil, slowUntil time.Duration
 	// fullUntil applies to every cause, and reservedUntil to device.CauseSeal.
@@ -48,10 +59,11 @@ const (
 type health struct {
 	scheduler sched.Scheduler
 
-	mutex       sync.Mutex
-	nodes       map[clustermap.NodeID]nodeHealth
-	meanLatency time.Duration
-	hedgeDebt   int
+	mutex          sync.Mutex
+	nodes          map[clustermap.NodeID]nodeHealth
+	meanLatency    time.Duration
+	hedgeDebt      int
+	writeHedgeDebt int
 }
 
 func (h *health) updateNode(id clustermap.NodeID, update func(node *nodeHealth, now time.Duration)) {
@@ -141,4 +153,61 @@ func (h *health) takeHedgeCredit(readCount int) bool {
 	}
 	h.hedgeDebt += readCount * hedgeReadCost
 	return true
+}
+
+// earnWriteHedgeCredit is called for each stored chunk.
+func (h *health) earnWriteHedgeCredit() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.writeHedgeDebt = max(h.writeHedgeDebt-1, 0)
+}
+
+// takeWriteHedgeCredit reports whether the budget allows a duplicate chunk, and charges it if so.
+func (h *health) takeWriteHedgeCredit() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.writeHedgeDebt >= maxWriteHedgeDebt {
+		return false
+	}
+	h.writeHedgeDebt += hedgeWriteCost
+	return true
+}
+
+// measureSilence returns how long node has not answered a probe or any other request. It starts a
+// probe unless one is running or recent, and never blocks.
+func (s *store) measureSilence(node *clustermap.Node) (silence time.Duration) {
+	needsProbe := false
+	s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
+		if observed.isProbing {
+			silence = now - max(observed.probedAt, observed.respondedAt)
+		} else if needsProbe = now-observed.probedAt >= probeHedgeDelay; needsProbe {
+			observed.isProbing, observed.probedAt = true, now
+		}
+	})
+	if needsProbe {
+		s.Scheduler.Go(func() {
+			// An answer says nothing about the node's disks, so it does not clear isSilent.
+			err := s.probeNode(node)
+			if err != nil {
+				s.health.recordResult(node.ID, err)
+			}
+			s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
+				if observed.isProbing = false; err == nil {
+					observed.reachedAt = now
+				}
+			})
+		})
+	}
+	return silence
+}
+
+// probeNode sends a request that needs no disk.
+func (s *store) probeNode(node *clustermap.Node) error {
+	_, _, err := s.Chunks.FindMissing(node.Address, nil)
+	return err
+}
+
+// hasAnsweredSinceFailure reports whether the node has answered anything after its last failure.
+func (n nodeHealth) hasAnsweredSinceFailure() bool {
+	return max(n.respondedAt, n.reachedAt) > n.failingUntil-avoidanceTime
 }

@@ -88,18 +88,11 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 	return result
 }
 
-// takeNode removes and returns the best node for position, or nil: the healthiest, then the one
-// whose rack has the fewest chunks, then a weighted random one.
+// takeNode removes and returns the best node for position, or nil.
 func (p *placement) takeNode(position int) *clustermap.Node {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	bestIndex := -1
-	for index, entry := range p.destinations {
-		if (entry.position == anyPosition || entry.position == position) &&
-			(bestIndex < 0 || p.compareDestinations(entry, p.destinations[bestIndex]) < 0) {
-			bestIndex = index
-		}
-	}
+	bestIndex := p.findBest(position)
 	if bestIndex < 0 {
 		return nil
 	}
@@ -107,6 +100,27 @@ func (p *placement) takeNode(position int) *clustermap.Node {
 	p.destinations = slices.Delete(p.destinations, bestIndex, bestIndex+1)
 	p.rackCounts[node.Rack]++
 	return node
+}
+
+// hasHealthyNode reports whether takeNode would return a node that is neither slow nor failing.
+func (p *placement) hasHealthyNode(position int) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	bestIndex := p.findBest(position)
+	return bestIndex >= 0 && p.destinations[bestIndex].rank == rankHealthy
+}
+
+// findBest returns the index of the best destination for position, or -1: the healthiest, then the
+// one whose rack has the fewest chunks, then a weighted random one. It requires the mutex.
+func (p *placement) findBest(position int) int {
+	bestIndex := -1
+	for index, entry := range p.destinations {
+		if (entry.position == anyPosition || entry.position == position) &&
+			(bestIndex < 0 || p.compareDestinations(entry, p.destinations[bestIndex]) < 0) {
+			bestIndex = index
+		}
+	}
+	return bestIndex
 }
 
 func (p *placement) compareDestinations(a, b destination) int {

@@ -19,7 +19,8 @@ const (
 
 // resumeWrites completes a stripe that has lost a destination and has no spare node, if no other
 // stripe could be written instead. Abandoning it would waste the chunks that are stored.
-func (s *store) resumeWrites(layout *segment.Layout, chunks [][][]byte, writes []chunkWrite, cause device.Cause) {
+func (w *stripeWrite) resumeWrites(writes []chunkWrite) {
+	s := w.store
 	hasFailed := func(write chunkWrite) bool { return write.err != nil }
 	isFull := func(write chunkWrite) bool { return errors.Is(write.err, chunkstore.ErrFull) }
 	for deadline := s.Scheduler.Now() + resumeTimeout; slices.ContainsFunc(writes, hasFailed); {
@@ -27,15 +28,13 @@ func (s *store) resumeWrites(layout *segment.Layout, chunks [][][]byte, writes [
 			return
 		}
 		sched.Sleep(s.Scheduler, resumeInterval)
-		if s.probeFailingNodes(writes, cause) == nil {
+		if s.probeFailingNodes(writes, w.cause, Paced) == nil {
 			// A node may have lost its chunk during the wait. One that still has it writes nothing.
 			sched.RunParallel(s.Scheduler, len(writes), func(index int) {
-				position := writes[index].position
-				id := chunkstore.ChunkID{Segment: layout.ID, Position: uint8(position), Write: layout.ID.WriteID}
-				s.writeChunk(&writes[index], id, chunks[position], layout.Chunks[position].Checksum, cause)
+				w.sendChunk(&writes[index])
 				writes[index].duration = 0
 			})
-		} else if s.hasHealthyStripe(cause) {
+		} else if s.hasHealthyStripe(w.cause) {
 			return
 		}
 	}

@@ -47,7 +47,7 @@ type store struct {
 	recoveryMutex sync.Mutex
 	recoveries    map[recoveryKey]*recovery
 
-	hitCount, missCount, hedgeCount, decodeCount, mismatchCount atomic.Int64
+	hitCount, missCount, hedgeCount, writeHedgeCount, decodeCount, mismatchCount atomic.Int64
 }
 
 // New returns a Store. It starts no task and preallocates no memory.
@@ -77,12 +77,13 @@ func (s *store) Evict(layout *segment.Layout) { s.cache.removeSegment(layout.ID)
 
 func (s *store) GetStats() Stats {
 	return Stats{
-		HitCount:       s.hitCount.Load(),
-		MissCount:      s.missCount.Load(),
-		CacheBytes:     s.cache.getSize(),
-		ReadAheadBytes: s.readAhead.totalBytes.Load(),
-		HedgeCount:     s.hedgeCount.Load(),
-		DecodeCount:    s.decodeCount.Load(),
-		MismatchCount:  s.mismatchCount.Load(),
+		HitCount:        s.hitCount.Load(),
+		MissCount:       s.missCount.Load(),
+		CacheBytes:      s.cache.getSize(),
+		ReadAheadBytes:  s.readAhead.totalBytes.Load(),
+		HedgeCount:      s.hedgeCount.Load(),
+		WriteHedgeCount: s.writeHedgeCount.Load(),
+		DecodeCount:     s.decodeCount.Load(),
+		MismatchCount:   s.mismatchCount.Load(),
 	}
 }

@@ -41,6 +41,10 @@ type diskModel struct {
 	seekCount, readBytes int
 }
 
+func (d *diskModel) FindMissing(string, []chunkstore.ChunkID) ([]int, uint64, error) {
+	return nil, 0, nil
+}
+
 func (d *diskModel) Read(address string, extent chunkstore.Extent, _ chunkstore.Priority, _ device.Cause) ([]byte, error) {
 	node, _ := strconv.Atoi(address)
 	start := extent.Offset + chunkstore.HeaderSize

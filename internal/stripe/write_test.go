@@ -64,8 +64,10 @@ func TestWriteAvoidsSlowNode(t *testing.T) {
 		for range 30 {
 			cluster.writeSegment(t, store, newTiles(1, 3, 100))
 		}
-		if count := len(cluster.nodes[4].chunks); count != 1 {
-			t.Fatalf("the slow node has %d chunks", count)
+		elapsed := cluster.scheduler.Now()
+		sched.Sleep(cluster.scheduler, 5*time.Second)
+		if count, hedgeCount := len(cluster.nodes[4].chunks), store.GetStats().WriteHedgeCount; count != 0 || hedgeCount != 1 || cluster.writeCount != 301 || elapsed > time.Second {
+			t.Fatalf("the slow node has %d chunks after %d writes and %d hedges in %v, expected one freed duplicate", count, cluster.writeCount, hedgeCount, elapsed)
 		}
 	})
 }

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/wire"
+)
+
+// A sender that cannot reach a shard's leader asks a follower to relay its request. The follower
+// adds the sender's access key, and the leader serves the request as if it had come directly.
+
+// relayTimeout exceeds the timeout of any sender.
+const relayTimeout = time.Minute
+
+func (s *Service) addRelayHandlers() {
+	for public, relayed := range map[rpc.Method]rpc.Method{protocol.MethodRelay: methodRelayed, protocol.MethodRelayBulk: methodRelayedBulk} {
+		s.Server.Handle(public, func(incoming rpc.Request) ([][]byte, error) { return s.relayRequest(incoming, relayed) })
+		s.Server.Handle(relayed, func(incoming rpc.Request) ([][]byte, error) {
+			reader := wire.NewReader(incoming.Body)
+			return s.serveRelayed(reader.Text(), reader), nil
+		})
+	}
+}
+
+// serveRelayed serves the body of a protocol.MethodRelay on this node.
+func (s *Service) serveRelayed(accessKey string, reader *wire.Reader) [][]byte {
+	shard, method := clustermap.ShardID(reader.Uvarint()), rpc.Method(reader.Int(math.MaxUint16))
+	handler := s.handlers[method]
+	switch {
+	case reader.Err() != nil || handler == nil:
+		return encodeResponse(protocol.Header{Status: protocol.StatusInvalid, Message: "relayed method is unknown"}, nil)
+	case accessKey != "" && method&rpc.Public == 0:
+		return encodeResponse(protocol.Header{Status: protocol.StatusDenied, Message: "only nodes may use the relayed method"}, nil)
+	}
+	return handler(shard, accessKey, reader)
+}
+
+// findReachableLeader returns the leader of shard if it is another node and has just answered.
+func (s *Service) findReachableLeader(shard clustermap.ShardID) *clustermap.Node {
+	machine, clusterMap := s.getStateMachine(shard), s.Maps.GetMap()
+	if machine == nil || clusterMap == nil || machine.leader.Load() != nil {
+		return nil
+	}
+	node := clusterMap.GetNode(machine.replica.GetStatus().Leader)
+	if node == nil || node.ID == s.NodeID || !s.Router.WaitForPing(node) {
+		return nil
+	}
+	return node
+}
+
+// relayRequest serves protocol.MethodRelay.
+func (s *Service) relayRequest(incoming rpc.Request, method rpc.Method) ([][]byte, error) {
+	node := s.findReachableLeader(clustermap.ShardID(wire.NewReader(incoming.Body).Uvarint()))
+	if node == nil {
+		return s.serveRelayed(incoming.AccessKey, wire.NewReader(incoming.Body)), nil
+	}
+	response, err := s.Transport.Call(background, node.Address, method, relayTimeout, wire.AppendBytes(nil, incoming.AccessKey), incoming.Body)
+	if err != nil {
+		header := protocol.Header{Status: protocol.StatusInterrupted, Message: "relay to the leader: " + err.Error()}
+		if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrDenied) {
+			header.Status = protocol.StatusUnavailable
+		}
+		return encodeResponse(header, nil), nil
+	}
+	reader := wire.NewReader(response)
+	header := protocol.ReadHeader(reader)
+	if header.Status != protocol.StatusNotLeader {
+		header.Leader = node.ID
+	}
+	return [][]byte{header.Append(nil), reader.Raw(reader.Len())}, reader.Err()
+}

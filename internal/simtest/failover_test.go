@@ -1,0 +1,225 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/faulttest/history"
+	"stripeseal/internal/node"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+	"stripeseal/internal/tile"
+)
+
+const (
+	failoverSeedCount = 4
+	// maxFailoverStall is 200 ms below the target of 1.5 s, because the simulation has no queueing.
+	maxFailoverStall = 1300 * time.Millisecond
+	probeSlideCount  = 12
+)
+
+// runFailover runs scenario on clusters with two shards for each node, in which every read of a
+// sealed tile reaches a capacity disk.
+func runFailover(t *testing.T, nodeCount int, scenario func(r *trial)) {
+	t.Parallel()
+	for seed := range uint64(failoverSeedCount) {
+		options := simcluster.Options{Seed: seed, NodeCount: nodeCount, ShardCount: 2 * nodeCount}
+		options.Configure = func(config *node.Config) { config.PayloadCacheSize, config.CacheSize = -1, 1 }
+		runTrial(t, options, func(r *trial) {
+			scenario(r)
+			r.verifyCluster()
+		})
+	}
+}
+
+func (r *trial) findPlacement(key tile.RoutingKey) (machines []*simcluster.Machine) {
+	current := r.Machines[0].Node.Agent.GetMap()
+	for _, id := range current.FindShard(key).Nodes {
+		machines = append(machines, r.Machines[slices.Index(r.GetAddresses(), current.GetNode(id).Address)])
+	}
+	return machines
+}
+
+// chooseVictims returns the leader of the catalog and the leader of a slide, or else its follower.
+func (r *trial) chooseVictims() []*simcluster.Machine {
+	first := r.findPlacement(tile.NewCatalogKey(simcluster.Bucket, ""))[0]
+	others := slices.DeleteFunc(r.findPlacement(tile.NewRoutingKey(simcluster.Bucket, "probe/s0/0")), func(m *simcluster.Machine) bool { return m == first })
+	return []*simcluster.Machine{first, others[0]}
+}
+
+func (r *trial) listOthers(excluded ...*simcluster.Machine) []*simcluster.Machine {
+	return slices.DeleteFunc(slices.Clone(r.Machines), func(m *simcluster.Machine) bool { return slices.Contains(excluded, m) })
+}
+
+// requireInvisible sends every kind of request through Go clients and through the client of each
+// of gateways, and calls inject meanwhile. The load is light, so that most requests are the first
+// of their sender to meet a fault. None may fail or exceed maxFailoverStall.
+func (r *trial) requireInvisible(gateways []*simcluster.Machine, inject func()) {
+	r.T.Helper()
+	var slideKeys [probeSlideCount][]string
+	for index := range slideKeys {
+		name := fmt.Sprintf("probe/s%d", index)
+		r.Require(r.observer.uploadTiles(background, r.newSlide(name, 40)...))
+		slideKeys[index] = r.chooseKeys(name+"/", 1)
+	}
+	directoryCount := 0
+	newDirectory := func() string { directoryCount++; return fmt.Sprintf("new/d%d", directoryCount) }
+	requests := []func(sender *caller) error{
+		func(sender *caller) error { return sender.putTiles(background, r.newTile(newDirectory()+"/0", 100)) },
+		func(sender *caller) error { return sender.uploadTiles(background, r.newSlide(newDirectory(), 30)...) },
+		func(sender *caller) error {
+			return sender.uploadTiles(background, r.newSlide(fmt.Sprintf("probe/s%d", r.random.IntN(2)), 30)...)
+		},
+		func(sender *caller) error {
+			_, err := sender.getTiles(background, slideKeys[r.random.IntN(probeSlideCount)]...)
+			return err
+		},
+		func(sender *caller) error {
+			return sender.listTiles(background, client.ListOptions{Prefix: "probe/", Limit: 20})
+		},
+	}
+	var senders []*caller
+	for index, request := range requests {
+		senders = append(senders, r.newCaller(fmt.Sprintf("probe-%d:1", index)))
+		r.Require(request(senders[index]))
+	}
+	for _, gateway := range gateways {
+		senders = append(senders, slices.Repeat([]*caller{{trial: r, process: gateway.Process, client: gateway.Node.Client}}, len(requests))...)
+	}
+	firstIndex, endTime, runningCount := len(r.operations), r.World.Now()+7*time.Second, len(senders)
+	for index, sender := range senders {
+		sender.process.Go(func() {
+			for r.World.Now() < endTime {
+				sched.Sleep(sender.process, time.Duration(r.random.Int64N(int64(700*time.Millisecond))))
+				_ = requests[index%len(requests)](sender) // The record has the error.
+			}
+			runningCount--
+		})
+	}
+	r.Sleep(time.Second + r.drawDuration(time.Second))
+	inject()
+	for runningCount > 0 {
+		r.Sleep(100 * time.Millisecond)
+	}
+	observed := history.CheckAvailability(r.operations[firstIndex:], nil)[0]
+	r.T.Logf("longest stall %v: %s", observed.GetLongestStall().Round(time.Millisecond), observed.Slowest.API)
+	if len(observed.Errors) > 0 {
+		r.T.Errorf("%d operations have failed, first %v", len(observed.Errors), observed.Errors[0])
+	}
+	if observed.GetLongestStall() > maxFailoverStall {
+		r.T.Errorf("a stall exceeds %v: %v", maxFailoverStall, observed.Slowest)
+	}
+}
+
+func TestTwoUnreachableNodesAreInvisible(t *testing.T) {
+	for name, cut := range map[string]func(r *trial, victim *simcluster.Machine){
+		"silent":       func(r *trial, victim *simcluster.Machine) { r.Network.Isolate(victim.Address) },
+		"clients_only": func(r *trial, victim *simcluster.Machine) { r.isolateMachines(victim) },
+		"one_way": func(r *trial, victim *simcluster.Machine) {
+			for _, address := range r.GetAddresses() {
+				r.Network.BlockLink(victim.Address, address)
+			}
+		},
+	} {
+		for _, nodeCount := range []int{5, 12} {
+			t.Run(fmt.Sprintf("%s_%d", name, nodeCount), func(t *testing.T) {
+				runFailover(t, nodeCount, func(r *trial) {
+					victims := r.chooseVictims()
+					r.requireInvisible(r.listOthers(victims...)[:1], func() {
+						cut(r, victims[0])
+						cut(r, victims[1])
+					})
+					r.Network.Heal()
+				})
+			})
+		}
+	}
+}
+
+func TestPartialPartitionIsInvisible(t *testing.T) {
+	runFailover(t, 12, func(r *trial) {
+		// The leaders of a slide and of the control group cannot reach the leader of the catalog.
+		machines := r.chooseVictims()
+		if !slices.Contains(machines, r.Machines[0]) {
+			machines = append(machines, r.Machines[0])
+		}
+		r.requireInvisible(machines, func() { r.Network.Partition(listAddresses(machines[:1]), listAddresses(machines[1:])) })
+		for _, member := range r.GetStatus().Nodes {
+			if member.State != clustermap.NodeUp {
+				r.Fatalf("node %d is %s, expected up", member.ID, member.State)
+			}
+		}
+		r.Network.Heal()
+	})
+}
+
+func TestSlowDisksAreInvisible(t *testing.T) {
+	for name, delays := range map[string][2]time.Duration{"capacity": {0, 2 * time.Second}, "all": {200 * time.Millisecond, 200 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			runFailover(t, 12, func(r *trial) {
+				victim := choose(r.random, r.chooseVictims()...)
+				r.requireInvisible(nil, func() {
+					victim.SSD.InjectDelay(delays[0])
+					victim.CapacityDisks[0].InjectDelay(delays[1])
+				})
+				victim.SSD.InjectDelay(0)
+				victim.CapacityDisks[0].InjectDelay(0)
+			})
+		})
+	}
+}
+
+func TestUploadIsStagedWithoutFiveNodes(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		absent := r.findShard()[1]
+		absent.Kill()
+		// The slide exceeds the limit of one staged request.
+		r.Require(r.observer.uploadTiles(background, r.newSlide("slide", 800)...))
+		r.readAll()
+		absent.Start()
+	})
+}
+
+func TestLeadersSpreadAfterLosingAdjacentNodes(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 12, ShardCount: 96}, func(r *trial) {
+		for _, victim := range r.findPlacement("")[:2] {
+			victim.Kill()
+		}
+		r.Sleep(1500 * time.Millisecond)
+		current := r.GetStatus()
+		busiest := slices.MaxFunc(current.Nodes, func(a, b status.Node) int { return a.LeaderCount - b.LeaderCount })
+		if busiest.LeaderCount > 13 || current.ServingShardCount != 96 {
+			r.Fatalf("node %d leads %d of %d serving shards, expected at most 13 of 96", busiest.ID, busiest.LeaderCount, current.ServingShardCount)
+		}
+	})
+}
+
+func TestOutageGivesPromptErrors(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.putSlide("slide", 5)
+		victims := r.findShard()[:3]
+		for _, victim := range victims {
+			r.Network.Isolate(victim.Address)
+		}
+		// The first request waits for the nodes, in case they are restarting.
+		for _, limit := range []time.Duration{6 * time.Second, time.Second, time.Second} {
+			startTime := r.World.Now()
+			_, err := r.observer.getTiles(background, r.keys...)
+			if elapsed := r.World.Now() - startTime; !errors.Is(err, client.ErrUnavailable) || elapsed > limit ||
+				!strings.Contains(err.Error(), "3 of its 5 nodes are unreachable") {
+				r.Fatalf("a read returned %v after %v, expected a refusal within %v", err, elapsed, limit)
+			}
+		}
+		r.Network.Heal()
+		r.WaitUntilHealthy()
+		r.readAll()
+	})
+}
