@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"stripeseal/internal/chunkstore"
@@ -9,7 +10,6 @@ import (
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
-	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
@@ -176,9 +176,10 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 		for index, read := range sealedReads {
 			if read.Err == nil {
 				sealedResults[index].Data = read.Data
-			} else if errors.Is(read.Err, chunkstore.ErrBusy) || errors.Is(read.Err, rpc.ErrTimeout) {
-				return nil, protocol.NewError(protocol.StatusOverloaded, "capacity disks are saturated: %v", read.Err)
 			}
+		}
+		if len(sealedReads) == len(reads) && !slices.ContainsFunc(sealedReads, func(read stripe.TileRead) bool { return !errors.Is(read.Err, chunkstore.ErrBusy) }) {
+			return nil, protocol.NewError(protocol.StatusOverloaded, "%v", chunkstore.ErrBusy)
 		}
 	}
 

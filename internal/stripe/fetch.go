@@ -151,7 +151,9 @@ func (f *fetch) readTargets() bool {
 		if isRead := f.waitForTargets(min(delay, probeHedgeDelay)); isRead || f.getProgress().failedCount > 0 {
 			return isRead
 		}
+		// If all disks are saturated, the delay grows meanwhile, so that no hedge adds to their queues.
 		elapsed := f.store.Scheduler.Now() - startedAt
+		delay = f.getHedgeDelay()
 		if f.hasSilentTarget() || elapsed >= forcedHedgeRound*delay || elapsed >= delay && f.store.health.takeHedgeCredit(f.layout.DataCount) {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
@@ -174,7 +176,8 @@ func (f *fetch) waitForTargets(timeout time.Duration) bool {
 // because the read will fail anyway.
 func (f *fetch) hasSilentTarget() bool {
 	return slices.ContainsFunc(f.targets, func(position int) bool {
-		return f.store.measureSilence(f.clusterMap.GetNode(f.layout.Chunks[position].Node)) >= probeHedgeDelay
+		node := f.clusterMap.GetNode(f.layout.Chunks[position].Node)
+		return node == nil || f.store.measureSilence(node) >= probeHedgeDelay
 	})
 }
 
@@ -208,7 +211,9 @@ func (f *fetch) readSources() {
 	hedgeAt := startedAt + f.getHedgeDelay()
 	for isHedged := f.isExhaustive; ; {
 		progress := f.getProgress()
-		isImpossible := progress.failedCount > f.layout.ParityCount && progress.failedTargetCount > 0
+		// The chunks of a segment that has just been freed are missing, except on silent nodes.
+		isUndecodable := progress.failedCount > f.layout.ParityCount
+		isImpossible := isUndecodable && (progress.failedTargetCount > 0 || f.priority != chunkstore.PriorityBackground && f.hasSilentTarget())
 		if (f.isComplete(progress) || isImpossible) && (!f.isExhaustive || len(sources) == 0) {
 			return
 		}
@@ -222,7 +227,7 @@ func (f *fetch) readSources() {
 			sources = sources[1:]
 		}
 		if isHedged {
-			f.signal.Wait(context.Background(), sched.Forever)
+			f.signal.Wait(context.Background(), probeHedgeDelay)
 		} else if isHedged = !f.signal.Wait(context.Background(), max(hedgeAt-f.store.Scheduler.Now(), 1)); isHedged {
 			f.recordOverdueReads(startedAt)
 		}
