@@ -53,9 +53,10 @@ type fetch struct {
 	signal     sched.Signal
 	isStarted  []bool
 
-	mutex    sync.Mutex
-	progress fetchProgress
-	ranges   [][]byte
+	mutex      sync.Mutex
+	progress   fetchProgress
+	ranges     [][]byte
+	isFinished []bool
 }
 
 type fetchProgress struct {
@@ -70,14 +71,14 @@ func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bo
 	width := request.layout.GetWidth()
 	f := &fetch{
 		fetchRequest: request, store: s, clusterMap: s.getMap(), signal: s.Scheduler.NewSignal(),
-		isStarted: make([]bool, width), ranges: make([][]byte, width),
+		isStarted: make([]bool, width), ranges: make([][]byte, width), isFinished: make([]bool, width),
 	}
 	memory, timeout := s.clientDecodeMemory, clientDecodeTimeout
 	if request.priority == chunkstore.PriorityBackground {
 		memory, timeout = s.backgroundDecodeMemory, backgroundDecodeTimeout
 	}
 	weight := int64(request.layout.DataCount * max(request.length, minDecodeWeight))
-	if !f.readTargets() {
+	if f.readTargets() {
 		if memory.Acquire(context.Background(), weight, timeout) {
 			defer memory.Release(weight)
 			f.readSources()
@@ -129,8 +130,9 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 	return sourceUp
 }
 
-// readTargets returns true once the targets are read, or false once other chunks should be read.
-func (f *fetch) readTargets() bool {
+// readTargets returns true once other chunks should be read, or false once the targets are read or
+// have been refused.
+func (f *fetch) readTargets() (needsSources bool) {
 	startedAt, worstRank := f.store.Scheduler.Now(), sourceUp
 	for _, position := range f.targets {
 		rank := f.getSourceRank(position)
@@ -141,25 +143,32 @@ func (f *fetch) readTargets() bool {
 		}
 	}
 	if worstRank != sourceUp || f.isExhaustive {
-		return false
+		return true
 	}
 	delay := f.getHedgeDelay()
 	if f.priority == chunkstore.PriorityBackground {
-		return f.waitForTargets(delay)
+		return !f.waitForTargets(delay)
 	}
-	for {
-		if isRead := f.waitForTargets(min(delay, probeHedgeDelay)); isRead || f.getProgress().failedCount > 0 {
-			return isRead
+	for !f.waitForTargets(min(delay, probeHedgeDelay)) {
+		progress := f.getProgress()
+		isBusy := errors.Is(progress.lastErr, chunkstore.ErrBusy)
+		if progress.failedCount > 0 && !isBusy {
+			return true
 		}
-		// If all disks are saturated, the delay grows meanwhile, so that no hedge adds to their queues.
+		// If all disks are saturated, the delay grows meanwhile, so that no decode adds to their queues.
 		elapsed := f.store.Scheduler.Now() - startedAt
 		delay = f.getHedgeDelay()
-		if f.hasSilentTarget() || elapsed >= forcedHedgeRound*delay || elapsed >= delay && f.store.health.takeHedgeCredit(f.layout.DataCount) {
+		if !isBusy && f.countSilent(f.targets) > 0 || elapsed >= forcedHedgeRound*delay ||
+			(isBusy || elapsed >= delay) && f.store.health.takeHedgeCredit(f.layout.DataCount) {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
-			return false
+			return true
+		}
+		if isBusy {
+			break
 		}
 	}
+	return false
 }
 
 // waitForTargets reports whether the targets are read. It returns early if a read fails.
@@ -172,13 +181,36 @@ func (f *fetch) waitForTargets(timeout time.Duration) bool {
 	}
 }
 
-// hasSilentTarget reports whether a target's node ignores probes. A hedge then needs no credit,
-// because the read will fail anyway.
-func (f *fetch) hasSilentTarget() bool {
-	return slices.ContainsFunc(f.targets, func(position int) bool {
-		node := f.clusterMap.GetNode(f.layout.Chunks[position].Node)
-		return node == nil || f.store.measureSilence(node) >= probeHedgeDelay
-	})
+// countSilent counts the positions whose read is pending on a node that ignores probes. Such a
+// read will fail, so its hedge needs no credit.
+func (f *fetch) countSilent(positions []int) (count int) {
+	for _, position := range positions {
+		f.mutex.Lock()
+		isPending := f.isStarted[position] && !f.isFinished[position]
+		f.mutex.Unlock()
+		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.measureSilence(node) >= probeHedgeDelay {
+			count++
+		}
+	}
+	return count
+}
+
+// isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its
+// segment has probably just been freed, so a client does not wait for the chunks of silent nodes.
+func (f *fetch) isImpossible(progress fetchProgress, isHedged bool) bool {
+	failedCount, failedTargetCount := progress.failedCount, progress.failedTargetCount
+	if isHedged && f.priority != chunkstore.PriorityBackground && errors.Is(progress.lastErr, chunkstore.ErrMissing) {
+		failedCount, failedTargetCount = failedCount+f.countSilent(listPositions(f.layout)), failedTargetCount+f.countSilent(f.targets)
+	}
+	return failedCount > f.layout.ParityCount && failedTargetCount > 0
+}
+
+func listPositions(layout *segment.Layout) []int {
+	positions := make([]int, layout.GetWidth())
+	for position := range positions {
+		positions[position] = position
+	}
+	return positions
 }
 
 // recordOverdueReads marks the nodes of the started reads that have not responded since sentAt.
@@ -211,10 +243,7 @@ func (f *fetch) readSources() {
 	hedgeAt := startedAt + f.getHedgeDelay()
 	for isHedged := f.isExhaustive; ; {
 		progress := f.getProgress()
-		// The chunks of a segment that has just been freed are missing, except on silent nodes.
-		isUndecodable := progress.failedCount > f.layout.ParityCount
-		isImpossible := isUndecodable && (progress.failedTargetCount > 0 || f.priority != chunkstore.PriorityBackground && f.hasSilentTarget())
-		if (f.isComplete(progress) || isImpossible) && (!f.isExhaustive || len(sources) == 0) {
+		if (f.isComplete(progress) || f.isImpossible(progress, isHedged)) && (!f.isExhaustive || len(sources) == 0) {
 			return
 		}
 		pendingTargetCount := max(0, startedTargetCount-progress.readTargetCount-progress.failedTargetCount)
@@ -247,6 +276,7 @@ func (f *fetch) startRead(position int) {
 		}
 		f.mutex.Lock()
 		f.progress.pendingCount--
+		f.isFinished[position] = true
 		if err == nil {
 			f.ranges[position] = data
 			f.progress.readCount++

@@ -43,10 +43,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	s.writeMemory.Acquire(context.Background(), stripeSize, sched.Forever)
 	defer s.writeMemory.Release(stripeSize)
 
-	positions := make([]int, geometry.GetWidth())
-	for position := range positions {
-		positions[position] = position
-	}
+	positions := listPositions(layout)
 	placement := s.newPlacement(layout, positions, cause)
 	writes := placement.assignNodes(s.shufflePositions(positions))
 	if len(writes) < len(positions) {
