@@ -42,7 +42,7 @@ var allFaults = []fault{
 	{"wipe", 4, (*round).wipeDisks},
 	{"double loss", 2, (*round).destroyVoters},
 	{"rollback", 4, (*round).rollBackDisks},
-	{"bit rot", 3, (*round).corruptDisk},
+	{"bit rot", 5, (*round).corruptDisk},
 	{"drain", 1, (*round).drainNode},
 	{"crash loop", 2, (*round).crashRepeatedly},
 	{"starvation", 2, (*round).starveMachine},
@@ -348,10 +348,18 @@ func (n *round) rollBackDisks(target *simcluster.Machine) {
 
 func (n *round) corruptDisk(target *simcluster.Machine) {
 	target = n.claimLoss(target)
-	disk, state := choose(n.random, target.GetDisks()...), n.getState(target)
+	disk, state := choose(n.random, target.SSD, choose(n.random, target.CapacityDisks...)), n.getState(target)
 	n.logEvent("corrupt disk %d of %s", slices.Index(target.GetDisks(), disk), target.Address)
+	// Most bytes of a disk are unused, so most faults hit the start of a tile, or a key.
+	used := disk.FindBytes(choose(n.random, contentMarker, []byte(simcluster.Bucket)))
+	isAimed := len(used) > 0 && n.drawBool(0.7)
 	for range choose(n.random, 1, 3, 20) {
-		disk.CorruptRandomByte(n.random)
+		if isAimed {
+			found := choose(n.random, used...)
+			disk.CorruptBytes(found.Name, found.Offset, 1)
+		} else {
+			disk.CorruptRandomByte(n.random)
+		}
 	}
 	state.hasLatentDamage, state.mayWipeSSD = true, state.mayWipeSSD || disk == target.SSD
 }

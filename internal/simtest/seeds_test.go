@@ -22,11 +22,13 @@ import (
 
 const (
 	defaultSeedCount = 48
+	// Any range of completeSeedCount seeds reaches every expected event: the rarest occurs in about one seed of 16.
+	completeSeedCount = 300
 	// hangTimeout is the wall time after which a seed counts as deadlocked.
 	hangTimeout = 10 * time.Minute
 )
 
-// expectedEvents must each occur in any range of at least defaultSeedCount seeds.
+// expectedEvents must each occur in seeds 1 to defaultSeedCount, and in any range of completeSeedCount.
 var expectedEvents = []string{
 	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge",
 	"shard has split", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
@@ -159,8 +161,9 @@ func TestRandomFaults(t *testing.T) {
 	fmt.Printf("seeds %d-%d: %d failed %v; %d operations, %d faults, %d splits, %d snapshots, %d rollbacks detected; %v\n",
 		first, last, len(failedSeeds), failedSeeds, operationCount, total["injected a fault"], total["shard has split"],
 		total["installed a snapshot"], total["detected a rollback"], time.Since(startedAt).Round(time.Second))
+	isComplete := seedCount >= completeSeedCount || first == 1 && seedCount >= defaultSeedCount
 	for _, name := range expectedEvents {
-		if total[name] == 0 && seedCount >= defaultSeedCount && !t.Failed() {
+		if total[name] == 0 && isComplete && !t.Failed() {
 			t.Errorf("no seed has reached the event %q", name)
 		}
 	}
