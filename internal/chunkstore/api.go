@@ -97,6 +97,8 @@ type Client interface {
 	// Write durably stores the concatenation of parts, whose CRC32C is checksum. It is idempotent.
 	// device.CauseSeal cannot use the last free slots, which are reserved for compaction and repair.
 	Write(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
+	// WriteThrough is Write for a chunk that will soon be read. It stays in the node's page cache.
+	WriteThrough(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
 	// Read returns a range without verifying it.
 	Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error)
 	// ReadVerified returns a chunk's whole data. If its header or checksum does not match, the

@@ -51,8 +51,16 @@ func (c rpcClient) call(address string, method rpc.Method, timeout time.Duration
 }
 
 func (c rpcClient) Write(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
+	return c.sendChunk(address, methodWrite, id, parts, checksum, cause)
+}
+
+func (c rpcClient) WriteThrough(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
+	return c.sendChunk(address, methodWriteThrough, id, parts, checksum, cause)
+}
+
+func (c rpcClient) sendChunk(address string, method rpc.Method, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
 	header := wire.AppendUint32(append(id.Append(newRequest()), byte(cause)), checksum)
-	response, err := c.call(address, methodWrite, defaultTimeout, append([][]byte{header}, parts...)...)
+	response, err := c.call(address, method, defaultTimeout, append([][]byte{header}, parts...)...)
 	if err != nil {
 		return 0, err
 	}

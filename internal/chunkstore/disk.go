@@ -151,7 +151,7 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *dis
 }
 
 // writeChunk stores buffer, which has room for the header before the data.
-func (d *capacityDisk) writeChunk(header Header, buffer []byte, class ioClass, cause device.Cause) error {
+func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
 	write, canRetry := d.beginWrite(header, cause)
 	if canRetry && d.erase() == nil {
 		write, _ = d.beginWrite(header, cause)
@@ -162,7 +162,7 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, class ioClass, c
 	err := d.commit()
 	if err == nil {
 		d.label.encodeHeader(buffer, write.allocated.unit, header)
-		err = d.checkWriteError(d.writeSlot(write.allocated, buffer, class, cause))
+		err = d.checkWriteError(d.writeSlot(write.allocated, buffer, method, class, cause))
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -182,7 +182,7 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, class ioClass, c
 	return err
 }
 
-func (d *capacityDisk) writeSlot(allocated freedExtent, buffer []byte, class ioClass, cause device.Cause) error {
+func (d *capacityDisk) writeSlot(allocated freedExtent, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
 	offset, size := d.label.getOffset(allocated.unit), int64(len(buffer))
 	if allocated.size > size {
 		// The tail is durably discarded first, so that an intact chunk implies a clean tail.
@@ -190,7 +190,7 @@ func (d *capacityDisk) writeSlot(allocated freedExtent, buffer []byte, class ioC
 			return err
 		}
 	}
-	if err := d.io.write(buffer, offset, class, cause); err != nil {
+	if err := d.io.write(method, buffer, offset, class, cause); err != nil {
 		return err
 	}
 	return d.file.Sync()

@@ -71,7 +71,7 @@ func (d *capacityDisk) moveChunk(id ChunkID) error {
 			}
 		}
 	}
-	if err := s.writeToAnyDisk(header, data, classSeal, device.CauseRebalance); err != nil {
+	if err := s.writeToAnyDisk(header, data, device.File.WriteAt, classSeal, device.CauseRebalance); err != nil {
 		return err
 	}
 	return d.freeChunks([]ChunkID{id}, false)

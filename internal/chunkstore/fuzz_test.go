@@ -40,9 +40,10 @@ func FuzzRequests(f *testing.F) {
 			n.start()
 			n.writeRange(0, 1)
 			store := n.store
-			for _, handle := range []func(*wire.Reader) ([]byte, error){store.handleRead, store.handleReadVerified, store.handleWrite, store.handleFindMissing} {
+			for _, handle := range []func(*wire.Reader) ([]byte, error){store.handleRead, store.handleReadVerified, store.handleFindMissing} {
 				_, _ = handle(wire.NewReader(body))
 			}
+			_, _ = store.handleWrite(wire.NewReader(body), device.File.WriteAt)
 			n.requireChunk(0, fullLength)
 			_, _ = newFreeHandler(store.revokeChunks)(rpc.Request{Body: append(newRequest(), body...)})
 		})

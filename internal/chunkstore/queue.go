@@ -56,6 +56,7 @@ type transfer struct {
 	class   ioClass
 	cause   device.Cause
 	isWrite bool
+	write   writeMethod
 	offset  int64
 	length  int
 	// isStarted marks a transfer that has completed a slice.

@@ -30,9 +30,12 @@ func (s *diskScheduler) read(offset int64, length int, class ioClass, cause devi
 	return s.run(&transfer{class: class, cause: cause, offset: offset, length: length}, nil)
 }
 
+// writeMethod is device.File.WriteAt or device.File.WriteThrough.
+type writeMethod func(file device.File, buffer []byte, offset int64, cause device.Cause) error
+
 // write writes buffer without a sync, or returns ErrBusy if the queue of class is full.
-func (s *diskScheduler) write(buffer []byte, offset int64, class ioClass, cause device.Cause) error {
-	_, err := s.run(&transfer{class: class, cause: cause, isWrite: true, offset: offset, length: len(buffer)}, buffer)
+func (s *diskScheduler) write(method writeMethod, buffer []byte, offset int64, class ioClass, cause device.Cause) error {
+	_, err := s.run(&transfer{class: class, cause: cause, isWrite: true, write: method, offset: offset, length: len(buffer)}, buffer)
 	return err
 }
 
@@ -73,7 +76,7 @@ func (s *diskScheduler) run(current *transfer, buffer []byte) ([]byte, error) {
 
 func (s *diskScheduler) perform(current *transfer, buffer []byte) error {
 	if current.isWrite {
-		return s.file.WriteAt(buffer, current.offset, current.cause)
+		return current.write(s.file, buffer, current.offset, current.cause)
 	}
 	err := s.file.ReadAt(buffer, current.offset, current.cause)
 	for _, follower := range current.followers {

@@ -22,6 +22,7 @@ const (
 	methodErase        = rpc.Method(70) // shard -> nothing
 	methodAbandon      = rpc.Method(71) // as methodFree
 	methodRevoke       = rpc.Method(72) // as methodFree
+	methodWriteThrough = 73 | rpc.Bulk  // as methodWrite
 
 	protocolVersion = 1
 )
@@ -33,7 +34,8 @@ var (
 
 func (s *Store) addHandlers() {
 	server := s.config.Server
-	server.Handle(methodWrite, newHandler(s.handleWrite))
+	server.Handle(methodWrite, s.newWriteHandler(device.File.WriteAt))
+	server.Handle(methodWriteThrough, s.newWriteHandler(device.File.WriteThrough))
 	server.Handle(methodRead, newHandler(s.handleRead))
 	server.Handle(methodReadBulk, newHandler(s.handleRead))
 	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
@@ -85,13 +87,17 @@ func readIDs(reader *wire.Reader) []ChunkID {
 	return ids
 }
 
-func (s *Store) handleWrite(reader *wire.Reader) ([]byte, error) {
+func (s *Store) newWriteHandler(write writeMethod) rpc.Handler {
+	return newHandler(func(reader *wire.Reader) ([]byte, error) { return s.handleWrite(reader, write) })
+}
+
+func (s *Store) handleWrite(reader *wire.Reader, write writeMethod) ([]byte, error) {
 	id, cause, checksum, data := ReadChunkID(reader), readCause(reader), reader.Uint32(), reader.Rest()
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
 	response := wire.AppendUint64(nil, s.epoch.Load())
-	return response, s.writeChunk(id, data, checksum, cause)
+	return response, s.writeChunk(id, data, checksum, write, cause)
 }
 
 func (s *Store) handleRead(reader *wire.Reader) ([]byte, error) {

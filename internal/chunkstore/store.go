@@ -98,7 +98,7 @@ func (s *Store) endWrite(id ChunkID) {
 	delete(s.writes, id)
 }
 
-func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause device.Cause) error {
+func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, write writeMethod, cause device.Cause) error {
 	if limit := s.config.MaxChunkSize - HeaderSize; len(data) > limit {
 		return fmt.Errorf("chunk has %d bytes of data, but the limit is %d", len(data), limit)
 	}
@@ -121,14 +121,14 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, cause devic
 			return err
 		}
 	}
-	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, class, cause)
+	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, write, class, cause)
 	if err == nil {
 		s.orphans.enqueueWritten(id)
 	}
 	return err
 }
 
-func (s *Store) writeToAnyDisk(header Header, data []byte, class ioClass, cause device.Cause) error {
+func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, class ioClass, cause device.Cause) error {
 	pooled := s.buffers.Get().(*[]byte)
 	defer s.buffers.Put(pooled)
 	buffer := (*pooled)[:getStoredSize(len(data))]
@@ -138,7 +138,7 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, class ioClass, cause 
 		refusal = ErrBusy
 	}
 	for _, disk := range s.rankDisks(header.Length) {
-		if err := disk.writeChunk(header, buffer, class, cause); errors.Is(err, ErrBusy) {
+		if err := disk.writeChunk(header, buffer, write, class, cause); errors.Is(err, ErrBusy) {
 			refusal = ErrBusy
 		} else if !errors.Is(err, ErrFull) {
 			return err

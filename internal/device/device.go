@@ -68,11 +68,13 @@ type Disk interface {
 
 // File is a file of fixed size.
 type File interface {
-	// ReadAt fills buffer. It needs no alignment.
+	// ReadAt fills buffer. It needs no alignment. With CauseScrub it bypasses the page cache.
 	ReadAt(buffer []byte, offset int64, cause Cause) error
 	// WriteAt writes whole blocks from a buffer that AllocateBuffer returned, or from a
 	// block-aligned part of one. Until Sync returns, a crash may keep any subset of the blocks.
 	WriteAt(buffer []byte, offset int64, cause Cause) error
+	// WriteThrough is WriteAt for data that will soon be read. It leaves a copy in the page cache.
+	WriteThrough(buffer []byte, offset int64, cause Cause) error
 	// Sync makes all completed writes and discards durable.
 	Sync() error
 	// Discard deallocates whole blocks, which then read as zeros. On a raw block device, which may

@@ -29,8 +29,8 @@ type Options struct {
 	InitialCounters Counters
 }
 
-// Directory is a Disk on the local file system. Writes are direct, so that the kernel counts the
-// same bytes as GetCounters. Reads use the page cache, without read-ahead.
+// Directory is a Disk on the local file system. A write has reached the device when it returns, so
+// the kernel counts the same bytes as GetCounters. Reads use the page cache, without read-ahead.
 type Directory struct {
 	meteredDisk
 	files *directoryBackend
@@ -93,21 +93,21 @@ type directoryBackend struct {
 
 func (b *directoryBackend) open(name string) (backendFile, error) {
 	path := filepath.Join(b.path, name)
-	reader, err := os.Open(path)
+	cached, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
-	file := &directFile{reader: reader}
-	info, statErr := reader.Stat()
+	file := &directFile{cached: cached}
+	info, statErr := cached.Stat()
 	file.isDevice = statErr == nil && info.Mode().Type() == fs.ModeDevice
-	flags := os.O_WRONLY | directFlag
+	flags := os.O_RDWR | directFlag
 	if file.isDevice && b.isExclusive {
 		flags |= os.O_EXCL
 	}
 	var seekErr error
-	file.size, seekErr = reader.Seek(0, io.SeekEnd)
-	file.writer, err = os.OpenFile(path, flags, 0)
-	if err = errors.Join(err, statErr, seekErr, disableReadAhead(reader)); err != nil {
+	file.size, seekErr = cached.Seek(0, io.SeekEnd)
+	file.direct, err = os.OpenFile(path, flags, 0)
+	if err = errors.Join(err, statErr, seekErr, disableReadAhead(cached)); err != nil {
 		_ = file.close()
 		return nil, err
 	}
@@ -189,38 +189,3 @@ func (b *directoryBackend) getFreeSpace() (int64, error) {
 	err := unix.Statfs(b.path, &stats)
 	return int64(stats.Bavail * uint64(stats.Bsize)), err
 }
-
-type directFile struct {
-	reader, writer *os.File
-	size           int64
-	isDevice       bool
-}
-
-func (f *directFile) readAt(buffer []byte, offset int64) error {
-	_, err := f.reader.ReadAt(buffer, offset)
-	return err
-}
-
-func (f *directFile) writeAt(buffer []byte, offset int64) error {
-	_, err := f.writer.WriteAt(buffer, offset)
-	return markNoSpace(err)
-}
-
-func (f *directFile) describeError(operation string, err error) error {
-	if err == nil {
-		return nil
-	}
-	return markNoSpace(&fs.PathError{Op: operation, Path: f.writer.Name(), Err: err})
-}
-
-func (f *directFile) sync() error { return f.describeError("sync", syncData(f.writer)) }
-
-func (f *directFile) discard(offset, length int64) error {
-	return f.describeError("discard", punchHole(f.writer, offset, length))
-}
-
-func (f *directFile) getSize() int64 { return f.size }
-
-func (f *directFile) isBlockDevice() bool { return f.isDevice }
-
-func (f *directFile) close() error { return errors.Join(f.reader.Close(), f.writer.Close()) }

@@ -36,8 +36,8 @@ type backend interface {
 
 // backendFile receives only ranges that are within the file and, except for reads, aligned.
 type backendFile interface {
-	readAt(buffer []byte, offset int64) error
-	writeAt(buffer []byte, offset int64) error
+	readAt(buffer []byte, offset int64, isCached bool) error
+	writeAt(buffer []byte, offset int64, isCached bool) error
 	sync() error
 	discard(offset, length int64) error
 	findData(offset int64) (int64, error)
@@ -158,10 +158,18 @@ func (f *meteredFile) ReadAt(buffer []byte, offset int64, cause Cause) error {
 		return err
 	}
 	io := request{operation: OperationRead, name: f.name, offset: offset, length: int64(len(buffer)), cause: cause}
-	return f.disk.admit(f.disk.scheduler, io, func() error { return f.backend.readAt(buffer, offset) })
+	return f.disk.admit(f.disk.scheduler, io, func() error { return f.backend.readAt(buffer, offset, cause != CauseScrub) })
 }
 
 func (f *meteredFile) WriteAt(buffer []byte, offset int64, cause Cause) error {
+	return f.write(buffer, offset, cause, false)
+}
+
+func (f *meteredFile) WriteThrough(buffer []byte, offset int64, cause Cause) error {
+	return f.write(buffer, offset, cause, true)
+}
+
+func (f *meteredFile) write(buffer []byte, offset int64, cause Cause, isCached bool) error {
 	if err := f.checkRange(offset, int64(len(buffer)), BlockSize); err != nil {
 		return err
 	}
@@ -169,7 +177,7 @@ func (f *meteredFile) WriteAt(buffer []byte, offset int64, cause Cause) error {
 		return fmt.Errorf("file %s: buffer address must be a multiple of %d", f.name, BlockSize)
 	}
 	io := request{operation: OperationWrite, name: f.name, offset: offset, length: int64(len(buffer)), cause: cause}
-	return f.disk.admit(f.disk.scheduler, io, func() error { return f.backend.writeAt(buffer, offset) })
+	return f.disk.admit(f.disk.scheduler, io, func() error { return f.backend.writeAt(buffer, offset, isCached) })
 }
 
 func (f *meteredFile) Sync() error {

@@ -33,7 +33,7 @@ func (f *memoryFile) findData(offset int64) (int64, error) {
 }
 
 func (f *directFile) findData(offset int64) (int64, error) {
-	found, err := f.reader.Seek(offset, unix.SEEK_DATA)
+	found, err := f.cached.Seek(offset, unix.SEEK_DATA)
 	switch {
 	case errors.Is(err, unix.ENXIO):
 		return f.size, nil

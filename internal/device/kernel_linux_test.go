@@ -16,12 +16,12 @@ import (
 	"stripeseal/internal/kv"
 )
 
-func getKernelWriteSize(t *testing.T) (size int64) {
+func getKernelCounter(t *testing.T, name string) (size int64) {
 	content, err := os.ReadFile("/proc/self/io")
 	if err != nil {
 		t.Skipf("the kernel has no I/O accounting: %v", err)
 	}
-	_, rest, _ := strings.Cut(string(content), "\nwrite_bytes:")
+	_, rest, _ := strings.Cut(string(content), "\n"+name+":")
 	if _, err := fmt.Sscan(rest, &size); err != nil {
 		t.Fatal(err)
 	}
@@ -36,11 +36,11 @@ func compareWithKernel(t *testing.T, directory *device.Directory, maxRatio float
 		}
 		return size
 	}
-	kernelSize, countedSize := -getKernelWriteSize(t), -sumWritten()
+	kernelSize, countedSize := -getKernelCounter(t, "write_bytes"), -sumWritten()
 	if err := write(); err != nil {
 		t.Fatal(err)
 	}
-	kernelSize, countedSize = kernelSize+getKernelWriteSize(t), countedSize+sumWritten()
+	kernelSize, countedSize = kernelSize+getKernelCounter(t, "write_bytes"), countedSize+sumWritten()
 	if kernelSize == 0 {
 		t.Skip("the temporary directory is not on a block device")
 	}
@@ -56,7 +56,11 @@ func TestDirectWritesMatchKernelCount(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, writeSize := range []int64{16 << 10, 1 << 20} {
+	for _, test := range []struct {
+		writeSize int64
+		write     func(device.File, []byte, int64, device.Cause) error
+	}{{16 << 10, device.File.WriteAt}, {1 << 20, device.File.WriteAt}, {16 << 10, device.File.WriteThrough}, {1 << 20, device.File.WriteThrough}} {
+		writeSize := test.writeSize
 		file, err := directory.Create("data", 8<<20)
 		if err != nil {
 			t.Fatal(err)
@@ -64,7 +68,7 @@ func TestDirectWritesMatchKernelCount(t *testing.T) {
 		buffer := device.AllocateBuffer(int(writeSize))
 		writeFile := func() (err error) {
 			for offset := int64(0); offset < file.Size(); offset += writeSize {
-				err = errors.Join(err, file.WriteAt(buffer, offset, device.CauseSeal), file.Sync())
+				err = errors.Join(err, test.write(file, buffer, offset, device.CauseSeal), file.Sync())
 			}
 			return err
 		}
@@ -73,6 +77,31 @@ func TestDirectWritesMatchKernelCount(t *testing.T) {
 		compareWithKernel(t, directory, 1.05, writeFile)
 		if err := file.Close(); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestOnlyScrubReadsTheDeviceAfterWriteThrough(t *testing.T) {
+	const size = 1 << 20
+	directory, err := device.OpenDirectory(t.TempDir(), device.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, err := directory.Create("data", size)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	content := device.AllocateBuffer(size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	compareWithKernel(t, directory, 1.1, func() error { return file.WriteThrough(content, 0, device.CauseSeal) })
+	for cause, expected := range map[device.Cause]bool{device.CauseRead: false, device.CauseScrub: true} {
+		before, actual := getKernelCounter(t, "read_bytes"), make([]byte, size-3)
+		if err := file.ReadAt(actual, 1, cause); err != nil || !bytes.Equal(actual, content[1:size-2]) {
+			t.Fatalf("the read for %v returned other bytes, or error %v", cause, err)
+		}
+		if readSize := getKernelCounter(t, "read_bytes") - before; (readSize >= size) != expected {
+			t.Errorf("the read for %v took %d of %d bytes from the device", cause, readSize, size)
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (f *memoryFile) runLocked(operation func() error) error {
 	})
 }
 
-func (f *memoryFile) readAt(buffer []byte, offset int64) error {
+func (f *memoryFile) readAt(buffer []byte, offset int64, _ bool) error {
 	f.backend.simulateLatency(memoryTransferTime)
 	return f.runLocked(func() error {
 		for len(buffer) > 0 {
@@ -142,7 +142,7 @@ func (f *memoryFile) readAt(buffer []byte, offset int64) error {
 	})
 }
 
-func (f *memoryFile) writeAt(buffer []byte, offset int64) error {
+func (f *memoryFile) writeAt(buffer []byte, offset int64, _ bool) error {
 	f.backend.observe(OperationWrite)
 	err := f.runLocked(func() error {
 		first, count := offset/BlockSize, int64(len(buffer)/BlockSize)

@@ -16,6 +16,11 @@ func disableReadAhead(file *os.File) error {
 
 func syncData(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }
 
+// writeBack sends the dirty pages of a range to the device, and waits. It does not flush the device's cache.
+func writeBack(file *os.File, offset, length int64) error {
+	return unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
 // punchHole zeroes the range if the file is a block device that cannot unmap it.
 func punchHole(file *os.File, offset, length int64) error {
 	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)

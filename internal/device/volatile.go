@@ -20,6 +20,7 @@ type writeCache struct {
 type cachedChange struct {
 	offset, length int64
 	content        []byte
+	isCached       bool
 }
 
 // volatileFile passes changes to its file only in sync.
@@ -35,10 +36,10 @@ func (f *volatileFile) addChange(change cachedChange) error {
 	return nil
 }
 
-func (f *volatileFile) writeAt(buffer []byte, offset int64) error {
+func (f *volatileFile) writeAt(buffer []byte, offset int64, isCached bool) error {
 	content := AllocateBuffer(len(buffer))
 	copy(content, buffer)
-	return f.addChange(cachedChange{offset: offset, length: int64(len(buffer)), content: content})
+	return f.addChange(cachedChange{offset: offset, length: int64(len(buffer)), content: content, isCached: isCached})
 }
 
 func (f *volatileFile) discard(offset, length int64) error {
@@ -51,9 +52,9 @@ func (f *volatileFile) getChanges() []cachedChange {
 	return slices.Clone(f.cache.changes)
 }
 
-func (f *volatileFile) readAt(buffer []byte, offset int64) error {
+func (f *volatileFile) readAt(buffer []byte, offset int64, isCached bool) error {
 	changes := f.getChanges()
-	if err := f.backendFile.readAt(buffer, offset); err != nil {
+	if err := f.backendFile.readAt(buffer, offset, isCached); err != nil {
 		return err
 	}
 	for _, change := range changes {
@@ -96,7 +97,7 @@ func (f *volatileFile) applyChange(change cachedChange) error {
 	pieceSize := RoundUp(change.length/tornPieceCount + 1)
 	for _, index := range rand.Perm(tornPieceCount) {
 		if start := int64(index) * pieceSize; start < change.length {
-			if err := f.backendFile.writeAt(change.content[start:min(change.length, start+pieceSize)], change.offset+start); err != nil {
+			if err := f.backendFile.writeAt(change.content[start:min(change.length, start+pieceSize)], change.offset+start, change.isCached); err != nil {
 				return err
 			}
 		}

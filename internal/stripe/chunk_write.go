@@ -196,9 +196,14 @@ func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite) {
 // sendChunk sets the result of write.
 func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	s, position := w.store, write.position
+	send := s.Chunks.Write
+	if w.cause == device.CauseSeal && position < w.layout.DataCount {
+		// New slides are the most viewed. See journal/devices.md.
+		send = s.Chunks.WriteThrough
+	}
 	startedAt := s.Scheduler.Now()
 	write.err = s.callNode(write.node.ID, func() (err error) {
-		write.storageEpoch, err = s.Chunks.Write(write.node.Address, w.getChunkID(position), w.chunks[position], w.layout.Chunks[position].Checksum, w.cause)
+		write.storageEpoch, err = send(write.node.Address, w.getChunkID(position), w.chunks[position], w.layout.Chunks[position].Checksum, w.cause)
 		if err != nil {
 			w.mayHoldChunks.Store(true)
 		}

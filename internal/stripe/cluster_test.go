@@ -79,6 +79,10 @@ func (c *fakeCluster) handleRequest(address string, handle func(*fakeNode) error
 	return handle(node)
 }
 
+func (c *fakeCluster) WriteThrough(address string, id chunkstore.ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
+	return c.Write(address, id, parts, checksum, cause)
+}
+
 func (c *fakeCluster) Write(address string, id chunkstore.ChunkID, parts [][]byte, checksum uint32, _ device.Cause) (uint64, error) {
 	data := bytes.Join(parts, nil)
 	return 7, c.handleRequest(address, func(node *fakeNode) error {

@@ -261,6 +261,10 @@ func BenchmarkWarmRead(b *testing.B) {
 
 type discardingClient struct{ chunkstore.Client }
 
+func (discardingClient) WriteThrough(string, chunkstore.ChunkID, [][]byte, uint32, device.Cause) (uint64, error) {
+	return 1, nil
+}
+
 func (discardingClient) Write(string, chunkstore.ChunkID, [][]byte, uint32, device.Cause) (uint64, error) {
 	return 0, nil
 }
