@@ -122,7 +122,7 @@ func (c *initCommand) runWithAuthority(ctx context.Context) error {
 	}
 	defer endpoint.Close()
 	fmt.Fprintf(os.Stderr, "Waiting for %d founding nodes.\n", len(issuer.Seeds))
-	for {
+	for lastFailure := ""; ; {
 		accessKey, secretKey, err := c.bootstrapCluster(ctx, endpoint, issuer.ClusterID, issuer.Seeds)
 		switch {
 		case err == nil:
@@ -131,8 +131,10 @@ func (c *initCommand) runWithAuthority(ctx context.Context) error {
 			return errors.New("interrupted; run the same command to continue")
 		case !errors.Is(err, rpc.ErrNotSent):
 			return err
+		case err.Error() != lastFailure:
+			lastFailure = err.Error()
+			fmt.Fprintf(os.Stderr, "Still waiting for:\n%v\n", err)
 		}
-		fmt.Fprintf(os.Stderr, "Still waiting for:\n%v\n", err)
 	}
 }
 

@@ -26,11 +26,18 @@ func (s *Size) UnmarshalText(text []byte) error {
 
 // MarshalText implements encoding.TextMarshaler. Unlike String, it is exact.
 func (s Size) MarshalText() ([]byte, error) {
-	units := []string{"B", "KiB", "MiB", "GiB", "TiB"}
-	for s != 0 && s%1024 == 0 && len(units) > 1 {
-		s, units = s/1024, units[1:]
+	binary, decimal := s.formatExactly(1024, "B", "KiB", "MiB", "GiB", "TiB"), s.formatExactly(1000, "B", "kB", "MB", "GB", "TB")
+	if len(decimal) < len(binary) {
+		return []byte(decimal), nil
 	}
-	return []byte(strconv.FormatInt(int64(s), 10) + units[0]), nil
+	return []byte(binary), nil
+}
+
+func (s Size) formatExactly(base Size, units ...string) string {
+	for s != 0 && s%base == 0 && len(units) > 1 {
+		s, units = s/base, units[1:]
+	}
+	return strconv.FormatInt(int64(s), 10) + units[0]
 }
 
 // String returns the size rounded to a binary unit.

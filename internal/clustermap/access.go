@@ -23,6 +23,8 @@ type LifecycleRule struct {
 	Prefix    string        `json:"prefix,omitempty"`
 	Age       time.Duration `json:"age,omitempty"`
 	Date      time.Time     `json:"date,omitzero"`
+	// HasTopLevelPrefix only makes S3 return the rule as it was set: with a Prefix, and no Filter.
+	HasTopLevelPrefix bool `json:"has_top_level_prefix,omitempty"`
 }
 
 // Verb is a class of operations that a credential can be limited to.

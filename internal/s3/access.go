@@ -75,7 +75,7 @@ func (r *request) authenticate() (err error) {
 		return r.authenticateToken(text)
 	}
 	if r.authorization, err = sigv4.ParseAuthorization(&r.Request, time.Now()); err != nil {
-		return err
+		return r.explainMissingSignature(err)
 	}
 	if r.scope, err = r.server.credentials.findCredential(r.authorization.AccessKey); err != nil {
 		return err
@@ -93,6 +93,17 @@ func (r *request) authenticate() (err error) {
 		}
 	}
 	return nil
+}
+
+// explainMissingSignature returns err, unless the request is signed in a way that is not supported.
+func (r *request) explainMissingSignature(err error) error {
+	switch {
+	case strings.HasPrefix(r.Headers.Get("authorization"), "AWS "):
+		return newNotImplemented("Signature Version 2 in the Authorization header")
+	case r.Method == http.MethodPost && strings.HasPrefix(r.Headers.Get("content-type"), "multipart/form-data"):
+		return newNotImplemented("an upload by a browser form")
+	}
+	return err
 }
 
 func isHeaderParameter(name string) bool {

@@ -96,6 +96,11 @@ func (r *request) parseDigests() (err error) {
 	return nil
 }
 
+// hasContentLength reads the headers as they were sent, because fasthttp adds a length of 0.
+func (r *request) hasContentLength() bool {
+	return r.authorization.IsChunked() || bytes.Contains(bytes.ToLower(append([]byte{'\n'}, r.exchange.Request.Header.RawHeaders()...)), []byte("\ncontent-length:"))
+}
+
 // hasDigest reports whether the body can be verified only at its end.
 func (r *request) hasDigest() bool {
 	return r.authorization.PayloadHash != sigv4.UnsignedPayload || r.body.contentMD5 != "" || r.body.algorithm != nil

@@ -55,6 +55,8 @@ func (r *request) parseWriteCondition() (client.Condition, error) {
 	switch ifNoneMatch := r.Headers.Get("if-none-match"); {
 	case r.Headers.Has("if-unmodified-since"):
 		return condition, newNotImplemented("If-Unmodified-Since on a write")
+	case r.Headers.Has("content-range"):
+		return condition, newNotImplemented("writing a range")
 	case ifNoneMatch == "*" && r.Method == http.MethodPut:
 		condition.IfAbsent = true
 	case ifNoneMatch != "":

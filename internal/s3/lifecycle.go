@@ -27,18 +27,20 @@ type lifecycleConfiguration struct {
 // lifecycleRule collects unknown elements at every level, because an ignored filter would expire
 // tiles that the rule excludes.
 type lifecycleRule struct {
-	ID     string
-	Prefix string `xml:",omitempty"`
-	Filter struct {
-		Prefix  string
-		Unknown unknownElements `xml:",any"`
-	}
+	ID         string
+	Prefix     *string
+	Filter     *lifecycleFilter
 	Status     string
 	Expiration struct {
 		Days    int             `xml:",omitempty"`
 		Date    string          `xml:",omitempty"`
 		Unknown unknownElements `xml:",any"`
 	}
+	Unknown unknownElements `xml:",any"`
+}
+
+type lifecycleFilter struct {
+	Prefix  string
 	Unknown unknownElements `xml:",any"`
 }
 
@@ -67,13 +69,14 @@ func parseLifecycle(body []byte) ([]client.LifecycleRule, error) {
 }
 
 func (l *lifecycleRule) convertRule() (rule client.LifecycleRule, err error) {
-	rule = client.LifecycleRule{ID: l.ID, IsEnabled: l.Status == "Enabled", Prefix: cmp.Or(l.Filter.Prefix, l.Prefix)}
-	switch err := cmp.Or(l.Unknown.check(), l.Filter.Unknown.check(), l.Expiration.Unknown.check()); {
+	filter, prefix := cmp.Or(l.Filter, &lifecycleFilter{}), *cmp.Or(l.Prefix, new(""))
+	rule = client.LifecycleRule{ID: l.ID, IsEnabled: l.Status == "Enabled", Prefix: cmp.Or(filter.Prefix, prefix), HasTopLevelPrefix: l.Prefix != nil && l.Filter == nil}
+	switch err := cmp.Or(l.Unknown.check(), filter.Unknown.check(), l.Expiration.Unknown.check()); {
 	case err != nil:
 		return rule, err
 	case !rule.IsEnabled && l.Status != "Disabled":
 		return rule, newMalformedXML("Status must be Enabled or Disabled")
-	case l.Prefix != "" && l.Filter.Prefix != "":
+	case prefix != "" && filter.Prefix != "":
 		return rule, newMalformedXML("a rule has both Prefix and Filter")
 	case l.Expiration.Date == "" && l.Expiration.Days >= 1 && l.Expiration.Days <= maxExpirationDays:
 		rule.Age = time.Duration(l.Expiration.Days) * day
@@ -112,7 +115,11 @@ func (r *request) getLifecycle() error {
 		if rule.IsEnabled {
 			element.Status = "Enabled"
 		}
-		element.Filter.Prefix = rule.Prefix
+		if rule.HasTopLevelPrefix {
+			element.Prefix = &rule.Prefix
+		} else {
+			element.Filter = &lifecycleFilter{Prefix: rule.Prefix}
+		}
 		// The Go client can set an age that is not a whole number of days.
 		element.Expiration.Days = int((rule.Age + day - 1) / day)
 		if !rule.Date.IsZero() {

@@ -97,10 +97,13 @@ func TestUnsupportedFeatures(t *testing.T) {
 	}
 	for _, header := range []string{
 		"x-amz-acl: public-read", "x-amz-tagging: a=b", "x-amz-server-side-encryption: AES256", "x-amz-object-lock-mode: COMPLIANCE",
-		"x-amz-storage-class: GLACIER", "x-amz-write-offset-bytes: 1", "if-none-match: " + digitsETag,
+		"x-amz-storage-class: GLACIER", "x-amz-write-offset-bytes: 1", "if-none-match: " + digitsETag, "content-range: bytes 0-0/2",
 	} {
 		gateway.checkRequest("501 NotImplemented", adminKey, "PUT", "/tiles/k", "", header)
 	}
+	gateway.checkRequest("501 NotImplemented", "", "POST", "/tiles", "", "content-type: multipart/form-data; boundary=a")
+	gateway.checkRequest("501 NotImplemented", "", "PUT", "/tiles/k", "", "authorization: AWS admin:signature")
+	checkEqual(t, "outcome without a length", gateway.sendText(gateway.formatHead(adminKey, "PUT", "/tiles/k")).outcome, "411 MissingContentLength")
 	gateway.checkRequest("404 NoSuchKey", adminKey, "GET", "/tiles/k", "")
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k?x-id=PutObject", "", "x-amz-acl: private", "x-amz-object-annotation-directive: COPY")
 }
@@ -154,6 +157,17 @@ func TestLifecycleDate(t *testing.T) {
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles?lifecycle", fmt.Sprintf(document, "2030-01-01T00:00:00.000Z"))
 	// boto3 sends this for the date "20200101", which it reads as a Unix time.
 	gateway.checkRequest("400 InvalidArgument", adminKey, "PUT", "/tiles?lifecycle", fmt.Sprintf(document, "1970-08-22T19:08:21Z"))
+}
+
+func TestLifecycleKeepsTheFormOfItsPrefix(t *testing.T) {
+	gateway := startGateway(t, Config{})
+	for _, prefix := range []string{"<Prefix>a/</Prefix>", "<Filter><Prefix>a/</Prefix></Filter>"} {
+		rule := "<Rule><ID>a</ID>" + prefix + "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration></Rule>"
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles?lifecycle", "<LifecycleConfiguration>"+rule+"</LifecycleConfiguration>")
+		if body := gateway.checkRequest("200", adminKey, "GET", "/tiles?lifecycle", "").body; !strings.Contains(body, rule) {
+			t.Errorf("the configuration is %s, expected the rule %s", body, rule)
+		}
+	}
 }
 
 func TestCORS(t *testing.T) {

@@ -82,6 +82,9 @@ func (r *request) putTile() (err error) {
 	if source, isCopy := r.Headers.Lookup("x-amz-copy-source"); isCopy {
 		return r.copyTile(source, tile)
 	}
+	if r.body.size == 0 && !r.hasContentLength() {
+		return newError(http.StatusLengthRequired, "MissingContentLength", "a PUT needs Content-Length or Transfer-Encoding: chunked")
+	}
 	if tile.Data, err = r.readBody(); err != nil {
 		return err
 	}
