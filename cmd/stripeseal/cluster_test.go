@@ -164,14 +164,15 @@ func TestClusterUpRefusesInvalidFlags(t *testing.T) {
 	defer listener.Close()
 	directory := t.TempDir()
 	for flag, expected := range map[string]string{
-		"--nodes=4":            "needs 5 to",
-		"--nodes=0":            "must be positive",
-		"--shards=100000":      "--shards",
-		"--chunk-size=100000":  "multiple of 4.0 KiB",
-		"--capacity-size=1MiB": "below the minimum",
-		"--cache-size=plenty":  "is not a size",
-		"--journal-size=1MiB":  "below the minimum",
-		"--base-port=65530":    "within 1 to 65535",
+		"--nodes=4":                "needs 5 to",
+		"--nodes=0":                "must be positive",
+		"--shards=100000":          "--shards",
+		"--chunk-size=100000":      "multiple of 4.0 KiB",
+		"--capacity-size=1MiB":     "below the minimum",
+		"--cache-size=plenty":      "is not a size",
+		"--journal-size=1MiB":      "below the minimum",
+		"--capacity-dir=/dev/null": "not a directory",
+		"--base-port=65530":        "within 1 to 65535",
 		fmt.Sprint("--base-port=", listener.Addr().(*net.TCPAddr).Port): "address already in use",
 	} {
 		requireFailure(t, expected, "cluster", "up", "--dir", directory, "--detach", flag)

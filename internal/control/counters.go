@@ -57,9 +57,7 @@ func (r CounterRecord) Merge(report NodeCounters, now time.Time) CounterRecord {
 
 func (r CounterRecord) sumBytes() (total int64) {
 	for _, counters := range slices.Concat(r.Retired, r.Devices) {
-		for cause := range device.CauseCount {
-			total += counters.Written[cause] + counters.Read[cause]
-		}
+		total += counters.SumBytes()
 	}
 	return total
 }

@@ -45,6 +45,14 @@ type Counters struct {
 	Read    [CauseCount]int64
 }
 
+// SumBytes returns the total of reads and writes.
+func (c *Counters) SumBytes() (total int64) {
+	for cause := range CauseCount {
+		total += c.Written[cause] + c.Read[cause]
+	}
+	return total
+}
+
 // Disk is one device: a flat directory of files. All methods may block and may be called
 // concurrently. A missing file gives an error that matches fs.ErrNotExist.
 type Disk interface {

@@ -27,6 +27,8 @@ type Options struct {
 	// IsExclusive refuses to open a block device that is mounted, or opened with this option elsewhere.
 	IsExclusive     bool
 	InitialCounters Counters
+	// OnWrite, if not nil, is called after each increase of Counters.Written. It must not block.
+	OnWrite func()
 }
 
 // Directory is a Disk on the local file system. A write has reached the device when it returns, so
@@ -42,7 +44,7 @@ func OpenDirectory(path string, options Options) (*Directory, error) {
 		return nil, err
 	}
 	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, isExclusive: options.IsExclusive, writeCaches: map[string]*writeCache{}}
-	directory := &Directory{files: files, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle}, scheduler: sched.Real{}, backend: files}}
+	directory := &Directory{files: files, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle, onWrite: options.OnWrite}, scheduler: sched.Real{}, backend: files}}
 	directory.setCounters(options.InitialCounters)
 	return directory, nil
 }
@@ -64,6 +66,17 @@ func makeDirectory(path string) error {
 
 // GetPath returns the argument of OpenDirectory.
 func (d *Directory) GetPath() string { return d.files.path }
+
+// OverwriteFile is WriteFile into the page cache: neither atomic nor durable, and not counted. The
+// kernel writes the file about twice a minute, however often it changes.
+func (d *Directory) OverwriteFile(name string, content []byte) error {
+	file, err := os.OpenFile(filepath.Join(d.files.path, name), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(encodeSmallFile(content))
+	return errors.Join(err, file.Close())
+}
 
 // markNoSpace makes the errors of a full file system match ErrNoSpace.
 func markNoSpace(err error) error {

@@ -27,6 +27,8 @@ type meter struct {
 	read    [CauseCount]atomic.Int64
 	errors  [operationCount]atomic.Pointer[error]
 	delay   atomic.Int64
+	// onWrite may be nil.
+	onWrite func()
 
 	throttle   Throttle
 	mutex      sync.Mutex
@@ -100,6 +102,9 @@ func (m *meter) admit(scheduler sched.Scheduler, io request, perform func() erro
 		m.read[io.cause].Add(io.length)
 	} else {
 		m.written[io.cause].Add(io.length)
+		if m.onWrite != nil && io.length > 0 {
+			m.onWrite()
+		}
 	}
 	if completion > 0 {
 		sleepUntil(scheduler, completion)

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,8 +70,13 @@ func loadOrCreate(options Options) (*Cluster, error) {
 		for _, path := range append([]string{member.Directory}, member.CapacityDevices...) {
 			if _, err := os.Lstat(path); err == nil {
 				return nil, fmt.Errorf("%s exists, but %s has no cluster.json; remove it or use another directory", path, options.Directory)
+			} else if !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
 			}
 		}
+	}
+	if err := os.MkdirAll(cmp.Or(options.CapacityDirectory, options.Directory), 0o700); err != nil {
+		return nil, err
 	}
 	lock, err := lockCluster(options.Directory)
 	if err != nil {

@@ -106,11 +106,18 @@ func getHost(address string) string {
 	return host
 }
 
+func isWildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
 func checkSize(key string, size, minSize bytesize.Size) error {
 	if size < minSize {
 		return fmt.Errorf("%s of %v is below the minimum of %v", key, size, minSize)
 	}
 	return nil
+}
+
+// checkOptionalSize catches a size whose unit was left out.
+func checkOptionalSize(key string, size, minSize bytesize.Size) error {
+	return checkSize(key, cmp.Or(size, minSize), minSize)
 }
 
 // Validate returns an error that names every invalid key. It reads no file.
@@ -134,8 +141,10 @@ func (c FileConfig) Validate() error {
 			failures = append(failures, CheckAddress(optional[0], optional[1]))
 		}
 	}
-	host := getHost(c.Address)
-	require(host != "" && !net.ParseIP(host).IsUnspecified(), "address %q must have a host that other nodes can reach", c.Address)
+	require(!isWildcard(getHost(c.Address)), "address %q must have a host that other nodes can reach", c.Address)
+	s3Host, s3Port, _ := net.SplitHostPort(c.S3Address)
+	listenHost, listenPort, _ := net.SplitHostPort(cmp.Or(c.ListenAddress, c.Address))
+	require(s3Port == "" || s3Port != listenPort || s3Host != listenHost && !isWildcard(s3Host) && !isWildcard(listenHost), "s3_address %q must have a port of its own", c.S3Address)
 	failures = append(failures, c.checkExposure())
 	require(filepath.IsAbs(c.Directory), "directory %q must be an absolute path", c.Directory)
 	// The decoder reads a number without a unit as nanoseconds.
@@ -148,12 +157,13 @@ func (c FileConfig) Validate() error {
 		require(filepath.IsAbs(disk.Path), "capacity_disk.path %q must be an absolute path", disk.Path)
 		require(!slices.ContainsFunc(c.CapacityDisks[:index], func(other DiskFileConfig) bool { return filepath.Clean(other.Path) == filepath.Clean(disk.Path) }),
 			"capacity_disk.path %q is listed twice", disk.Path)
+		failures = append(failures, checkOptionalSize("capacity_disk.size", disk.Size, 1<<20), checkOptionalSize("capacity_disk.endurance", disk.Endurance, 1<<20))
 		relative, err := filepath.Rel(filepath.Join(c.Directory, stateDirectoryName), disk.Path)
 		require(err != nil || !filepath.IsLocal(relative), "capacity_disk.path %q must be outside the %s subdirectory of directory", disk.Path, stateDirectoryName)
 	}
 	require(c.TLS == TLSFiles{} || c.TLS.CertificateFile != "" && c.TLS.KeyFile != "" && c.TLS.CAFile != "", "[tls] requires certificate_file, key_file and ca_file")
 	require((c.TLS.S3CertificateFile == "") == (c.TLS.S3KeyFile == ""), "tls.s3_certificate_file and tls.s3_key_file require each other")
-	return errors.Join(append(failures,
+	return errors.Join(append(failures, checkOptionalSize("ssd_endurance", c.SSDEndurance, 1<<20),
 		checkSize("journal_size", c.JournalSize, 64<<20), checkSize("cache_size", c.CacheSize, 1<<20), checkSize("memtable_size", c.MemTableSize, 1<<20))...)
 }
 

@@ -53,6 +53,10 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 		{"ca_file =", "# ca_file =", "[tls] requires"},
 		{`"16TB"`, `"1,5TB"`, "is not a size"},
 		{`"16TB"`, `"large"`, "is not a size"},
+		{`"16TB"`, "16", "capacity_disk.size of 16 B"},
+		{`# ssd_endurance = "876TB"`, "ssd_endurance = 876", "ssd_endurance of 876 B"},
+		{`# shutdown_delay = "5s"`, "shutdown_delay = 5", "with a unit"},
+		{"0.0.0.0:7401", "0.0.0.0:7400", "a port of its own"},
 		{"/mnt/disk-0", "/var/lib/stripeseal/state", "must be outside"},
 	} {
 		path := filepath.Join(t.TempDir(), "node.toml")

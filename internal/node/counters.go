@@ -20,6 +20,9 @@ const (
 	// so reads alone are saved only every readSaveInterval.
 	writeSaveInterval = time.Second
 	readSaveInterval  = time.Minute
+	// The file of recent counters is not synced. It outlasts the process, but not a power failure.
+	recentCounterFileName = "recent-counters"
+	recentSaveInterval    = 20 * time.Millisecond
 )
 
 // counterFile is the JSON content of the SSD's counter file.
@@ -44,9 +47,26 @@ func (f *counterFile) addDisks(disks []DiskFileConfig) {
 	f.Devices = counters
 }
 
-// readCounters returns the saved counters, of which an empty SSD has none.
-func readCounters(ssd device.Disk) (stored counterFile, err error) {
-	content, err := ssd.ReadFile(counterFileName)
+func (f *counterFile) sumBytes() int64 {
+	var total int64
+	for _, counters := range f.Devices {
+		total += counters.SumBytes()
+	}
+	return total
+}
+
+// readCounters returns the latest saved counters, of which an empty SSD has none.
+func readCounters(ssd device.Disk) (counterFile, error) {
+	durable, durableErr := readCounterFile(ssd, counterFileName)
+	recent, recentErr := readCounterFile(ssd, recentCounterFileName)
+	if recent.sumBytes() < durable.sumBytes() {
+		recent = durable
+	}
+	return recent, errors.Join(durableErr, recentErr)
+}
+
+func readCounterFile(ssd device.Disk, name string) (stored counterFile, err error) {
+	content, err := ssd.ReadFile(name)
 	// The control group also has the counters, so a damaged file does not justify a wipe.
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, device.ErrChecksum) {
 		return stored, nil
@@ -58,20 +78,39 @@ func readCounters(ssd device.Disk) (stored counterFile, err error) {
 		err = fmt.Errorf("format version %d is not supported; this program supports version %d", stored.Format, counterFormat)
 	}
 	if err != nil {
-		return stored, fmt.Errorf("read the SSD's %s: %w", counterFileName, err)
+		return stored, fmt.Errorf("read the SSD's %s: %w", name, err)
 	}
 	return stored, nil
 }
 
+func (c *Config) encodeCounters() []byte {
+	saved := counterFile{Format: counterFormat, Devices: c.getDeviceCounters()}
+	for index := 1; index < len(c.DeviceInfos); index++ {
+		saved.Paths = append(saved.Paths, c.DeviceInfos[index].Path)
+	}
+	// Encoding integers and strings cannot fail.
+	content, _ := json.Marshal(saved)
+	return content
+}
+
+// runRecentCounterWriter puts the counters in the page cache whenever written is notified, so that
+// SIGKILL loses the counts of at most recentSaveInterval. See journal/devices.md.
+func runRecentCounterWriter(ssd *device.Directory, written sched.Signal, config *Config) {
+	for written.Wait(context.Background(), sched.Forever) {
+		// The counterWriter reports an SSD that cannot be written.
+		_ = ssd.OverwriteFile(recentCounterFileName, config.encodeCounters())
+		sched.Sleep(sched.Real{}, recentSaveInterval)
+	}
+}
+
 type counterWriter struct {
-	config      *Config
-	getCounters func() []device.Counters
+	config *Config
 	// lock serializes the writes of the file.
 	lock *sched.Semaphore
 }
 
-func startCounterWriter(config *Config, getCounters func() []device.Counters) *counterWriter {
-	writer := &counterWriter{config: config, getCounters: getCounters, lock: sched.NewSemaphore(config.Scheduler, 1)}
+func startCounterWriter(config *Config) *counterWriter {
+	writer := &counterWriter{config: config, lock: sched.NewSemaphore(config.Scheduler, 1)}
 	config.Scheduler.Go(writer.run)
 	return writer
 }
@@ -79,15 +118,7 @@ func startCounterWriter(config *Config, getCounters func() []device.Counters) *c
 func (w *counterWriter) save() error {
 	w.lock.Acquire(context.Background(), 1, sched.Forever)
 	defer w.lock.Release(1)
-	saved := counterFile{Format: counterFormat, Devices: w.getCounters()}
-	for index := 1; index < len(w.config.DeviceInfos); index++ {
-		saved.Paths = append(saved.Paths, w.config.DeviceInfos[index].Path)
-	}
-	content, err := json.Marshal(saved)
-	if err != nil {
-		return err
-	}
-	return w.config.SSD.WriteFile(counterFileName, content)
+	return w.config.SSD.WriteFile(counterFileName, w.config.encodeCounters())
 }
 
 func (w *counterWriter) run() {
@@ -96,7 +127,7 @@ func (w *counterWriter) run() {
 	savedAt := scheduler.Now()
 	for {
 		sched.Sleep(scheduler, writeSaveInterval)
-		current := w.getCounters()
+		current := w.config.getDeviceCounters()
 		// The write of the counter file must not cause the next one.
 		current[0].Written[device.CauseMetadata] = 0
 		hasWritten := !slices.EqualFunc(current, saved, func(a, b device.Counters) bool { return a.Written == b.Written })

@@ -117,7 +117,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent)
-	node.counters = startCounterWriter(&node.config, node.GetDeviceCounters)
+	node.counters = startCounterWriter(&node.config)
 	rpc.HandleJSON(config.Server, status.MethodGetReport, node.handleGetReport)
 	node.Agent.Start(node)
 	config.Scheduler.Go(node.runLifecycle)

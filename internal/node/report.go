@@ -21,22 +21,24 @@ func (n *Node) GetNodeReport() control.NodeReport {
 }
 
 // GetDeviceCounters implements control.Source.
-func (n *Node) GetDeviceCounters() []device.Counters {
-	counters := make([]device.Counters, 1+len(n.config.CapacityDisks)+len(n.config.RemovedCounters))
-	counters[0] = n.config.SSD.GetCounters()
-	for index, removed := range n.config.RemovedCounters {
+func (n *Node) GetDeviceCounters() []device.Counters { return n.config.getDeviceCounters() }
+
+func (c *Config) getDeviceCounters() []device.Counters {
+	counters := make([]device.Counters, 1+len(c.CapacityDisks)+len(c.RemovedCounters))
+	counters[0] = c.SSD.GetCounters()
+	for index, removed := range c.RemovedCounters {
 		counters[index] = removed
 	}
-	for position, index := range n.listDeviceIndexes() {
-		counters[index] = n.config.CapacityDisks[position].Disk.GetCounters()
+	for position, index := range c.listDeviceIndexes() {
+		counters[index] = c.CapacityDisks[position].Disk.GetCounters()
 	}
 	return counters
 }
 
 // listDeviceIndexes returns the index in the counters and in DeviceInfos of each of Config.CapacityDisks.
-func (n *Node) listDeviceIndexes() (indexes []int) {
-	for index := 1; len(indexes) < len(n.config.CapacityDisks); index++ {
-		if _, isRemoved := n.config.RemovedCounters[index]; !isRemoved {
+func (c *Config) listDeviceIndexes() (indexes []int) {
+	for index := 1; len(indexes) < len(c.CapacityDisks); index++ {
+		if _, isRemoved := c.RemovedCounters[index]; !isRemoved {
 			indexes = append(indexes, index)
 		}
 	}
@@ -57,7 +59,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}
 	copy(report.DeviceInfos, n.config.DeviceInfos)
-	for position, index := range n.listDeviceIndexes() {
+	for position, index := range n.config.listDeviceIndexes() {
 		disk, info := storage.Disks[position], &report.DeviceInfos[index]
 		info.SizeBytes, info.UsedBytes, info.Failure = disk.CapacityBytes, disk.CapacityBytes-disk.AvailableBytes, disk.Error
 		if disk.IsDraining && disk.State == chunkstore.DiskOK {

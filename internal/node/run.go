@@ -187,7 +187,8 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	}
 	saved.addDisks(p.config.CapacityDisks)
 	counters := saved.Devices
-	ssd, err := device.OpenDirectory(stateDirectory, device.Options{Throttle: ssdThrottle, IsVolatile: p.config.IsVolatile, InitialCounters: counters[0]})
+	written := sched.Real{}.NewSignal()
+	ssd, err := device.OpenDirectory(stateDirectory, device.Options{Throttle: ssdThrottle, IsVolatile: p.config.IsVolatile, InitialCounters: counters[0], OnWrite: written.Notify})
 	if err != nil {
 		return err
 	}
@@ -211,7 +212,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		disk := p.config.CapacityDisks[position]
 		var opened device.Disk
 		opened, err = device.OpenDirectory(filepath.Dir(disk.Path), device.Options{
-			Throttle: capacityThrottle, IsVolatile: p.config.IsVolatile, IsExclusive: true, InitialCounters: counters[1+index],
+			Throttle: capacityThrottle, IsVolatile: p.config.IsVolatile, IsExclusive: true, InitialCounters: counters[1+index], OnWrite: written.Notify,
 		})
 		if err != nil {
 			opened = failedDisk{err: err, counters: counters[1+index]}
@@ -219,6 +220,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{Disk: opened, FileName: filepath.Base(disk.Path), Size: int64(disk.Size), MayFormat: disk.MayFormat, IsDraining: disk.IsDraining})
 		config.DeviceInfos = append(config.DeviceInfos, status.DeviceInfo{Path: disk.Path, EnduranceBytes: int64(disk.Endurance)})
 	}
+	go runRecentCounterWriter(ssd, written, config)
 	return nil
 }
 
