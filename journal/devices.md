@@ -23,5 +23,28 @@ adds writes of its own for each first write of a block, which neither count incl
 - Read counters count the blocks that were requested, including those that the page cache served.
 - The throttle sleeps with `nanosleep`. An idle Go process rounds timers up to 1 ms, five times the
   reference SSD's sync.
-- A raw device that cannot unmap blocks is zeroed by `Discard`. Those writes are not counted. Raw
-  devices have not been tested.
+
+## Raw block devices
+
+`Discard` on a raw device must leave zeros, because purge and the rebuild of the slot table rely on
+that. A hard disk cannot unmap, so it writes them. Whether a drive did is not visible, so every discard
+on a block device counts as written, with the cause `discard`. That is up to one more write of every
+chunk, so the manual recommends files. Refusing raw devices was the alternative; it would also have
+excluded those that do unmap.
+
+The node opens a block device with `O_EXCL`, so that `may_format` with a mistyped path cannot erase a
+mounted file system.
+
+## Counters after SIGKILL
+
+The durable counter file is written once a second. Saving it more often costs two syncs each time.
+
+| Option | Why not, or why |
+|---|---|
+| The counters in a shared mapping | Exact, but an atomic add could then block in a page fault, which stalls Go's collector, and the page has no checksum. Not built. |
+| A timer that writes to the page cache | Idle nodes would wake for it. Not built. |
+| Each device write wakes a task that writes to the page cache, at most every 20 ms | Chosen. An idle node does nothing. |
+
+Five nodes were stopped and then killed once an `import` had written 500 MB, about a second after it
+began. After a restart, our count was this share of the kernel's `write_bytes`, in alternating runs:
+0.35, 0.45 and 0.55 with the durable file alone, and 0.98, 0.97 and 0.99 with both.

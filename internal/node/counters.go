@@ -59,7 +59,7 @@ func (f *counterFile) sumBytes() int64 {
 func readCounters(ssd device.Disk) (counterFile, error) {
 	durable, durableErr := readCounterFile(ssd, counterFileName)
 	recent, recentErr := readCounterFile(ssd, recentCounterFileName)
-	if recent.sumBytes() < durable.sumBytes() {
+	if recent.sumBytes() <= durable.sumBytes() {
 		recent = durable
 	}
 	return recent, errors.Join(durableErr, recentErr)
