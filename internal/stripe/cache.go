@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"bytes"
 	"container/list"
 	"slices"
 	"sync"
@@ -17,6 +18,8 @@ const (
 	extentOverhead = 384
 	// probationShare of the cache's capacity, as a divisor, is kept for new extents.
 	probationShare = 2
+	// sealedShare, likewise, is kept for extents that come from a seal. They may also use free room.
+	sealedShare = 8
 	// maxReplacedSize is the largest cached extent that is read again to save a seek.
 	maxReplacedSize = 48 << 10
 )
@@ -124,15 +127,15 @@ type cachePartition struct {
 	_        [32]byte // Each partition has its own cache line.
 }
 
-// cache holds extents. A new extent passes through a FIFO probation queue, and moves to the
-// protected queue only if it is reused there. A hit takes only a partition's read lock. The lock
-// order is a partition's mutex, then queueMutex.
+// cache holds extents. A new extent passes through a FIFO queue, probation or sealed, and moves to
+// the protected queue only if it is reused there. A hit takes only a partition's read lock. The
+// lock order is a partition's mutex, then queueMutex.
 type cache struct {
 	partitions [1 << partitionBits]cachePartition
 	capacity   int64
 
-	queueMutex           sync.Mutex
-	probation, protected extentQueue
+	queueMutex                   sync.Mutex
+	probation, sealed, protected extentQueue
 }
 
 func (c *cache) getPartition(id chunkstore.SegmentID) *cachePartition {
@@ -208,21 +211,36 @@ func (e *extent) moveToQueue(queue *extentQueue) {
 	}
 }
 
+// addSealed caches the data chunks of a new segment. It skips a segment that would leave no room
+// for the next one.
+func (c *cache) addSealed(layout *segment.Layout, chunks [][][]byte) {
+	if int64(2*layout.TileBytes) > c.capacity {
+		return
+	}
+	var added extentList
+	splitByChunk(layout, span{0, layout.TileBytes}, func(part span) {
+		e := &extent{span: part, segmentID: layout.ID, createdAt: missTime{clock: -runAge.clock}, runStart: part.start}
+		e.data = bytes.Join(chunks[len(added)], nil)[:part.getLength()]
+		e.done.Set()
+		added = append(added, e)
+	})
+	c.updateSegment(layout.ID, func(extentList) extentList { return slices.Clone(added) })
+	for _, e := range added {
+		c.admitExtent(e, &c.sealed)
+	}
+}
+
 // admitExtent starts charging for an extent that has been read, and evicts others to make room.
-func (c *cache) admitExtent(e *extent) {
+func (c *cache) admitExtent(e *extent, queue *extentQueue) {
 	var victims []*extent
 	c.queueMutex.Lock()
 	if !e.isRemoved {
-		e.moveToQueue(&c.probation)
+		e.moveToQueue(queue)
 	}
 	// The limit ends the loop even if concurrent hits keep every extent reused.
-	moveLimit := c.probation.extents.Len() + c.protected.extents.Len()
-	for c.probation.size+c.protected.size > c.capacity {
-		queue := &c.protected
-		if c.probation.size > c.capacity/probationShare {
-			queue = &c.probation
-		}
-		oldest := queue.extents.Front().Value.(*extent)
+	moveLimit := c.probation.extents.Len() + c.sealed.extents.Len() + c.protected.extents.Len()
+	for c.probation.size+c.sealed.size+c.protected.size > c.capacity {
+		oldest := c.chooseEvictedQueue().extents.Front().Value.(*extent)
 		if moveLimit--; moveLimit >= 0 && oldest.isReused() {
 			oldest.servedBytes.Store(0)
 			oldest.moveToQueue(&c.protected)
@@ -237,8 +255,20 @@ func (c *cache) admitExtent(e *extent) {
 	}
 }
 
+// chooseEvictedQueue requires queueMutex and a cache above its capacity.
+func (c *cache) chooseEvictedQueue() *extentQueue {
+	switch {
+	case c.sealed.size > c.capacity/sealedShare:
+		return &c.sealed
+	case c.probation.size > c.capacity/probationShare:
+		return &c.probation
+	default:
+		return &c.protected
+	}
+}
+
 func (c *cache) getSize() int64 {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	return c.probation.size + c.protected.size
+	return c.probation.size + c.sealed.size + c.protected.size
 }

@@ -227,7 +227,7 @@ func (s *store) readExtent(e *extent, layout *segment.Layout, cause device.Cause
 		s.cache.removeExtent(e)
 	} else {
 		e.data, e.isDecoded = ranges[position], isDecoded
-		s.cache.admitExtent(e)
+		s.cache.admitExtent(e, &s.cache.probation)
 		if e.usage != nil {
 			e.usage.controller.recordReadAhead(e.usage.aheadBytes)
 		}

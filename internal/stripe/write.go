@@ -70,6 +70,10 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	if !stripe.mayHoldChunks.Load() {
 		s.parityBuffers.Put(buffer)
 	}
+	// Staged tiles were served from memory until now, and the newest tiles are the likeliest to be read.
+	if cause == device.CauseSeal && urgency == Paced {
+		s.cache.addSealed(layout, chunks)
+	}
 	return written, nil
 }
 
