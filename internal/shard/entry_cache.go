@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 
@@ -15,12 +16,25 @@ const (
 	typicalEntrySize = 256
 	// maxEntryVariableSize limits the key and the attributes of a cached entry together.
 	maxEntryVariableSize = 512
+	// entryWayCount makes an entrySet fill one cache line.
+	entryWayCount = 4
+	// referencedBit is set in the tag of an entry that was found since the set's hand passed it.
+	referencedBit = 1
 )
 
-// entryTable is a node's direct-mapped table of index entries that were recently read.
+// entryTable is a node's set-associative table of index entries that were recently read or staged.
 type entryTable struct {
-	pointers    []atomic.Pointer[cachedEntry]
+	sets        []entrySet
 	lastOwnerID atomic.Uint64
+}
+
+// entrySet replaces its entries by the CLOCK algorithm. A lookup takes no lock.
+type entrySet struct {
+	mutex sync.Mutex
+	hand  int
+	// tags has bits of each key's hash, so that a lookup loads only the entry that matches.
+	tags    [entryWayCount]atomic.Uint32
+	entries [entryWayCount]atomic.Pointer[cachedEntry]
 }
 
 // cachedEntry is immutable.
@@ -31,11 +45,39 @@ type cachedEntry struct {
 }
 
 func newEntryTable(size int64) *entryTable {
-	return &entryTable{pointers: make([]atomic.Pointer[cachedEntry], max(size/typicalEntrySize, 1))}
+	return &entryTable{sets: make([]entrySet, max(size/typicalEntrySize/entryWayCount, 1))}
 }
 
-func (t *entryTable) getPointer(key tile.RoutingKey) *atomic.Pointer[cachedEntry] {
-	return &t.pointers[xxh3.HashString(string(key))%uint64(len(t.pointers))]
+func (t *entryTable) getSet(key tile.RoutingKey) (set *entrySet, tag uint32) {
+	hash := xxh3.HashString(string(key))
+	return &t.sets[hash%uint64(len(t.sets))], uint32(hash>>32) &^ referencedBit
+}
+
+// findWay returns the entry of key, or nil. A set has at most one for each owner.
+func (s *entrySet) findWay(tag uint32, ownerID uint64, key tile.RoutingKey) (int, *cachedEntry) {
+	for way := range s.tags {
+		if s.tags[way].Load()&^referencedBit == tag {
+			if cached := s.entries[way].Load(); cached != nil && cached.ownerID == ownerID && cached.key == key {
+				return way, cached
+			}
+		}
+	}
+	return 0, nil
+}
+
+// chooseVictim returns an empty way, or else the next one that is not referenced. It requires the mutex.
+func (s *entrySet) chooseVictim() int {
+	for way := range s.entries {
+		if s.entries[way].Load() == nil {
+			return way
+		}
+	}
+	for range entryWayCount {
+		if s.hand = (s.hand + 1) % entryWayCount; s.tags[s.hand].And(^uint32(referencedBit))&referencedBit == 0 {
+			break
+		}
+	}
+	return s.hand
 }
 
 // entryCache is one leader's view of the entryTable. It holds an entry only while the index has the
@@ -44,7 +86,6 @@ func (t *entryTable) getPointer(key tile.RoutingKey) *atomic.Pointer[cachedEntry
 type entryCache struct {
 	table   *entryTable
 	ownerID uint64
-	isUsed  atomic.Bool
 
 	// mutex is held for reading while entries are added, and for writing while a change begins.
 	mutex sync.RWMutex
@@ -58,10 +99,15 @@ func (t *entryTable) newCache() *entryCache {
 
 // findEntry returns nil if key is not cached. The result must not be modified.
 func (c *entryCache) findEntry(key tile.RoutingKey) *indexEntry {
-	if cached := c.table.getPointer(key).Load(); cached != nil && cached.ownerID == c.ownerID && cached.key == key {
-		return &cached.entry
+	set, tag := c.table.getSet(key)
+	way, cached := set.findWay(tag, c.ownerID, key)
+	if cached == nil {
+		return nil
 	}
-	return nil
+	if set.tags[way].Load()&referencedBit == 0 {
+		set.tags[way].Or(referencedBit)
+	}
+	return &cached.entry
 }
 
 // getVersion returns the argument of addEntries. It must be called before the index is opened.
@@ -74,28 +120,58 @@ func (c *entryCache) addEntries(version uint64, entries []*cachedEntry) {
 	if version%2 == 1 || version != c.version.Load() {
 		return
 	}
-	c.isUsed.Store(true)
 	for _, added := range entries {
-		if len(added.key)+len(added.entry.info.Attributes) <= maxEntryVariableSize {
-			added.ownerID = c.ownerID
-			c.table.getPointer(added.key).Store(added)
-		}
+		c.storeEntry(added)
 	}
 }
 
-// commitChange calls commit, which writes cells to the index. Calls must not overlap.
+func (c *entryCache) storeEntry(added *cachedEntry) {
+	if len(added.key)+len(added.entry.info.Attributes) > maxEntryVariableSize {
+		return
+	}
+	added.ownerID = c.ownerID
+	set, tag := c.table.getSet(added.key)
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if _, cached := set.findWay(tag, c.ownerID, added.key); cached == nil {
+		way := set.chooseVictim()
+		set.entries[way].Store(added)
+		set.tags[way].Store(tag)
+	}
+}
+
+// removeEntry reports whether key was cached. Only storeEntry could add it concurrently.
+func (c *entryCache) removeEntry(key tile.RoutingKey) bool {
+	set, tag := c.table.getSet(key)
+	way, cached := set.findWay(tag, c.ownerID, key)
+	return cached != nil && set.entries[way].CompareAndSwap(cached, nil)
+}
+
+// commitChange calls commit, which writes cells to the index. It then caches the tiles that were
+// staged or had been cached. Calls must not overlap.
 func (c *entryCache) commitChange(cells []cell, commit func() error) error {
 	c.mutex.Lock()
 	c.version.Add(1)
 	c.mutex.Unlock()
 	defer c.version.Add(1)
-	if c.isUsed.Load() {
-		for index := range cells {
-			pointer := c.table.getPointer(cells[index].key)
-			if cached := pointer.Load(); cached != nil && cached.key == cells[index].key {
-				pointer.CompareAndSwap(cached, nil)
-			}
+	var kept []*cachedEntry
+	for index := range cells {
+		changed := &cells[index]
+		if !changed.isChanged && !changed.isRelocated {
+			continue
+		}
+		if wasCached := c.removeEntry(changed.key); changed.exists && (wasCached || changed.isChanged && changed.entry.location.isStaged()) {
+			added := &cachedEntry{key: changed.key, entry: changed.entry}
+			// The attributes may alias a whole log entry.
+			added.entry.info.Attributes = bytes.Clone(added.entry.info.Attributes)
+			kept = append(kept, added)
 		}
 	}
-	return commit()
+	if err := commit(); err != nil {
+		return err
+	}
+	for _, added := range kept {
+		c.storeEntry(added)
+	}
+	return nil
 }

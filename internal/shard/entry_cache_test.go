@@ -2,8 +2,11 @@ package shard
 
 import (
 	"errors"
+	"reflect"
+	"strconv"
 	"testing"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/tile"
 )
 
@@ -24,7 +27,7 @@ func TestEntryCacheHoldsOnlyCurrentEntries(t *testing.T) {
 	}
 	var versionDuring uint64
 	errCommit := errors.New("result of the commit")
-	err := cache.commitChange([]cell{{key: "changed"}}, func() error {
+	err := cache.commitChange([]cell{{key: "changed", isChanged: true}}, func() error {
 		requireAbsent("when the commit starts")
 		versionDuring = cache.getVersion()
 		addTestEntry(cache, versionBefore, "changed")
@@ -53,5 +56,41 @@ func TestEntryCacheMatchesKeyAndOwner(t *testing.T) {
 	addTestEntry(former, former.getVersion(), "key")
 	if former.findEntry("colliding key") != nil || current.findEntry("key") != nil {
 		t.Fatal("an entry matched another key or another leader")
+	}
+}
+
+func TestEntryCacheFollowsCommittedChanges(t *testing.T) {
+	cache := newEntryTable(defaultEntryCacheSize).newCache()
+	staged := indexEntry{location: location{payloadIndex: 7}}
+	sealed := indexEntry{location: location{segment: chunkstore.SegmentID{WriteID: chunkstore.WriteID{Term: 1}}}}
+	steps := []struct {
+		name     string
+		change   cell
+		expected *indexEntry
+	}{
+		{"a direct seal", cell{exists: true, isChanged: true, entry: sealed}, nil},
+		{"a staged put", cell{exists: true, isChanged: true, entry: staged}, &staged},
+		{"a seal", cell{exists: true, isRelocated: true, entry: sealed}, &sealed},
+		{"a delete", cell{isChanged: true, entry: sealed}, nil},
+	}
+	for _, step := range steps {
+		step.change.key = "key"
+		if err := cache.commitChange([]cell{step.change}, func() error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+		if entry := cache.findEntry("key"); !reflect.DeepEqual(entry, step.expected) {
+			t.Fatalf("after %s the entry is %v, expected %v", step.name, entry, step.expected)
+		}
+	}
+}
+
+func TestEntryCacheKeepsReferencedEntry(t *testing.T) {
+	cache := newEntryTable(1).newCache()
+	addTestEntry(cache, 0, "hot")
+	for index := range 10 * entryWayCount {
+		if cache.findEntry("hot") == nil {
+			t.Fatalf("the entry was replaced by new entry %d", index)
+		}
+		addTestEntry(cache, 0, tile.RoutingKey(strconv.Itoa(index)))
 	}
 }
