@@ -24,7 +24,10 @@ var (
 	}
 )
 
-type requestCounts [len(shardMethods)][len(outcomeNames)]atomic.Int64
+type (
+	outcomeCounts [len(outcomeNames)]atomic.Int64
+	requestCounts [len(shardMethods)]outcomeCounts
+)
 
 // countingServer counts the responses of the shard methods by their first byte, the status.
 type countingServer struct {
@@ -37,21 +40,48 @@ func (s *Service) GetCountingServer() rpc.Server {
 	return countingServer{s.config.Server, &s.requestCounts}
 }
 
+// findCounts returns nil for a method that is not counted.
+func (s countingServer) findCounts(method rpc.Method) *outcomeCounts {
+	for index := range shardMethods {
+		if shardMethods[index].method == method {
+			return &s.counts[index]
+		}
+	}
+	return nil
+}
+
+func (c *outcomeCounts) countResponse(response [][]byte) {
+	if c != nil && int(response[0][0]) < len(c) {
+		c[response[0][0]].Add(1)
+	}
+}
+
 // Handle implements rpc.Server.
 func (s countingServer) Handle(method rpc.Method, handler rpc.Handler) {
-	for index := range shardMethods {
-		if shardMethods[index].method != method {
-			continue
+	counts := s.findCounts(method)
+	s.Server.Handle(method, func(request rpc.Request) ([][]byte, error) {
+		response, err := handler(request)
+		if err == nil {
+			counts.countResponse(response)
 		}
-		counts := &s.counts[index]
-		s.Server.Handle(method, func(request rpc.Request) ([][]byte, error) {
-			response, err := handler(request)
-			if err == nil && int(response[0][0]) < len(counts) {
-				counts[response[0][0]].Add(1)
-			}
-			return response, err
-		})
-		return
-	}
-	s.Server.Handle(method, handler)
+		return response, err
+	})
+}
+
+// HandleInline implements rpc.Server.
+func (s countingServer) HandleInline(method rpc.Method, handler rpc.InlineHandler) {
+	counts := s.findCounts(method)
+	s.Server.HandleInline(method, func(request rpc.Request, responder rpc.Responder) bool {
+		return handler(request, &countingResponder{responder, counts})
+	})
+}
+
+type countingResponder struct {
+	rpc.Responder
+	counts *outcomeCounts
+}
+
+func (r *countingResponder) QueueResponse(body [][]byte) {
+	r.counts.countResponse(body)
+	r.Responder.QueueResponse(body)
 }

@@ -31,6 +31,16 @@ func (r *ReadRequest) Decode(reader *wire.Reader) {
 	r.Bucket, r.IsInfoOnly, r.Keys = reader.Text(), reader.Bool(), readKeys(reader, MaxReadCount)
 }
 
+// DecodeSingleRead reads an encoded ReadRequest, and reports whether it is valid and has one key.
+func DecodeSingleRead(reader *wire.Reader) (bucket, key string, isInfoOnly, isSingle bool) {
+	bucketBytes, isInfoOnly := reader.Bytes(), reader.Bool()
+	if reader.Uvarint() != 1 {
+		return "", "", false, false
+	}
+	key = reader.Key("")
+	return string(bucketBytes), key, isInfoOnly, reader.Err() == nil && len(key) <= tile.MaxKeyLength
+}
+
 func appendKeys(buffer []byte, keys []string) []byte {
 	buffer = wire.AppendUvarint(buffer, len(keys))
 	previous := ""
@@ -68,8 +78,13 @@ type ReadResponse struct {
 
 // Encode returns the response's slices, which alias the results' Data.
 func (r *ReadResponse) Encode() [][]byte {
-	parts := make([][]byte, 1, 1+len(r.Results))
-	buffer := wire.AppendUvarint(wire.AppendBool(make([]byte, 0, 16+48*len(r.Results)), r.IsInfoOnly), len(r.Results))
+	return r.AppendParts(make([][]byte, 0, 1+len(r.Results)), make([]byte, 0, 16+48*len(r.Results)))
+}
+
+// AppendParts appends the response's slices to parts. The first of them extends buffer.
+func (r *ReadResponse) AppendParts(parts [][]byte, buffer []byte) [][]byte {
+	first := len(parts)
+	parts, buffer = append(parts, nil), wire.AppendUvarint(wire.AppendBool(buffer, r.IsInfoOnly), len(r.Results))
 	for index := range r.Results {
 		result := &r.Results[index]
 		if buffer = append(buffer, byte(result.Outcome)); result.Outcome == OutcomeOK {
@@ -77,7 +92,7 @@ func (r *ReadResponse) Encode() [][]byte {
 			parts = append(parts, result.Data)
 		}
 	}
-	parts[0] = buffer
+	parts[first] = buffer
 	return parts
 }
 

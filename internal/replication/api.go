@@ -77,6 +77,14 @@ type StateMachine interface {
 	Close()
 }
 
+// ConfirmationListener receives the result of a check. Its methods must not block.
+type ConfirmationListener interface {
+	// SetResult takes what Confirmation.Wait would return.
+	SetResult(err error)
+	// Flush follows once all listeners that are notified together have their results.
+	Flush()
+}
+
 // Confirmation is a pending quorum check of leadership.
 type Confirmation interface {
 	// Wait returns nil if no later term had a leader when the check was started. It returns
@@ -113,6 +121,9 @@ type Replica interface {
 	// ConfirmLeadership starts a check that the replica still leads in term. State that is read
 	// after this call is linearizable if the check succeeds. All groups of a node share rounds.
 	ConfirmLeadership(term uint64) Confirmation
+	// NotifyConfirmation is ConfirmLeadership without a waiting task. It notifies listener from
+	// another task, which holds no mutex.
+	NotifyConfirmation(term uint64, listener ConfirmationListener)
 	// ReadPayload returns length bytes at offset of a retained payload, whose CRC32C must be
 	// checksum. It tries the local journal and then the other replicas, and has a corrupt copy
 	// replaced. The result must not be modified.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/sched"
@@ -17,6 +18,8 @@ const (
 	confirmTimeout       = time.Second
 	// lateConfirmTicks is how long a peer that answered late is asked last.
 	lateConfirmTicks = 10
+	// maxInlineListenerCount is the number of listeners that one task notifies.
+	maxInlineListenerCount = 32
 )
 
 var errConfirmationLate = fmt.Errorf("%w: live replicas did not confirm the leader within %v", ErrOverloaded, confirmTimeout)
@@ -37,6 +40,7 @@ type confirmation struct {
 	asked, confirmed memberSet
 	err              error
 	done             sched.Event
+	listeners        []ConfirmationListener
 }
 
 func (c *confirmation) Wait() error {
@@ -60,6 +64,9 @@ type confirmer struct {
 	current *round
 	hedged  []*round
 	pending map[uint64]*confirmation
+	// confirmed has the listeners whose checks the batches that are being handled have completed.
+	confirmed    []ConfirmationListener
+	hasConfirmed atomic.Bool
 	// nextID starts at random, so that a response to an earlier boot matches no check.
 	nextID  uint64
 	latency latencyEstimate
@@ -69,12 +76,24 @@ func (r *replica) ConfirmLeadership(term uint64) Confirmation {
 	if term == 0 || r.leadingTerm.Load() != term {
 		return failedConfirmation{ErrNotLeader}
 	}
+	return r.queueCheck(term, nil)
+}
+
+func (r *replica) NotifyConfirmation(term uint64, listener ConfirmationListener) {
+	r.queueCheck(term, listener)
+}
+
+// queueCheck joins the check of the next round. listener may be nil.
+func (r *replica) queueCheck(term uint64, listener ConfirmationListener) *confirmation {
 	c := &r.host.confirmer
 	c.mutex.Lock()
 	check := r.queuedConfirmation
 	if check == nil || check.term != term {
 		check = &confirmation{replica: r, term: term}
 		r.queuedConfirmation, c.queued = check, append(c.queued, check)
+	}
+	if listener != nil {
+		check.listeners = append(check.listeners, listener)
 	}
 	isIdle := c.current == nil
 	c.startRoundIfIdle()
@@ -99,7 +118,7 @@ func (c *confirmer) startRoundIfIdle() {
 		r.queuedConfirmation, check.id, check.round, check.table = nil, c.nextID, started, r.table.Load()
 		c.pending[check.id] = check
 		check.confirmed = check.table.self
-		if r.leadingTerm.Load() != check.term {
+		if check.term == 0 || r.leadingTerm.Load() != check.term {
 			c.finishCheck(check, ErrNotLeader)
 		} else if !c.askBestFollowers(check) {
 			c.finishCheck(check, ErrNoQuorum)
@@ -162,6 +181,14 @@ func (c *confirmer) finishCheck(check *confirmation, err error) {
 	delete(c.pending, check.id)
 	check.err = err
 	check.done.Set()
+	switch {
+	case len(check.listeners) == 0:
+	case err == nil:
+		c.confirmed = append(c.confirmed, check.listeners...)
+		c.hasConfirmed.Store(true)
+	default:
+		c.host.scheduler.Go(func() { notifyListeners(check.listeners, err) })
+	}
 	if check.round.pendingCount--; check.round.pendingCount > 0 {
 		return
 	}
@@ -170,6 +197,33 @@ func (c *confirmer) finishCheck(check *confirmation, err error) {
 	}
 	if check.round == c.current {
 		c.current = nil
+	}
+}
+
+// notifyConfirmed ends the handling of a batch, since only a response can complete a check. A long
+// list goes to tasks, so that it does not delay the sender's next batch.
+func (c *confirmer) notifyConfirmed() {
+	if !c.hasConfirmed.Load() {
+		return
+	}
+	c.mutex.Lock()
+	listeners := c.confirmed
+	c.confirmed = nil
+	c.hasConfirmed.Store(false)
+	c.mutex.Unlock()
+	for ; len(listeners) > maxInlineListenerCount; listeners = listeners[maxInlineListenerCount:] {
+		group := listeners[:maxInlineListenerCount]
+		c.host.scheduler.Go(func() { notifyListeners(group, nil) })
+	}
+	notifyListeners(listeners, nil)
+}
+
+func notifyListeners(listeners []ConfirmationListener, err error) {
+	for _, listener := range listeners {
+		listener.SetResult(err)
+	}
+	for _, listener := range listeners {
+		listener.Flush()
 	}
 }
 

@@ -46,6 +46,7 @@ func (h *Host) handleBatch(request rpc.Request) {
 	if err == nil && h.failure.Load() == nil {
 		err = h.processBatch(reader)
 		h.flushPeers()
+		h.confirmer.notifyConfirmed()
 	}
 	if err != nil {
 		h.config.Logger.Warn("dropped a replication batch", "error", err)

@@ -22,8 +22,14 @@ const (
 	maxIdleWorkers  = 1024
 )
 
+// callHandlers is the handlers of one method. inline may be nil.
+type callHandlers struct {
+	handler Handler
+	inline  InlineHandler
+}
+
 type handlerTable struct {
-	calls    map[Method]Handler
+	calls    map[Method]callHandlers
 	messages map[Method]MessageHandler
 }
 
@@ -41,9 +47,9 @@ type trafficClass struct {
 
 // admission is one request's share of its trafficClass.
 type admission struct {
-	handler Handler
-	class   *trafficClass
-	size    int64
+	callHandlers
+	class *trafficClass
+	size  int64
 }
 
 func (a admission) release() {
@@ -53,7 +59,12 @@ func (a admission) release() {
 
 // Handle implements Server.
 func (d *dispatcher) Handle(method Method, handler Handler) {
-	d.updateTable(func(table *handlerTable) { table.calls[method] = handler })
+	d.updateTable(func(table *handlerTable) { table.calls[method] = callHandlers{handler, table.calls[method].inline} })
+}
+
+// HandleInline implements Server.
+func (d *dispatcher) HandleInline(method Method, handler InlineHandler) {
+	d.updateTable(func(table *handlerTable) { table.calls[method] = callHandlers{table.calls[method].handler, handler} })
 }
 
 // HandleMessage implements Server.
@@ -64,7 +75,7 @@ func (d *dispatcher) HandleMessage(method Method, handler MessageHandler) {
 func (d *dispatcher) updateTable(update func(table *handlerTable)) {
 	d.tableMutex.Lock()
 	defer d.tableMutex.Unlock()
-	table := &handlerTable{map[Method]Handler{}, map[Method]MessageHandler{}}
+	table := &handlerTable{map[Method]callHandlers{}, map[Method]MessageHandler{}}
 	if previous := d.table.Load(); previous != nil {
 		maps.Copy(table.calls, previous.calls)
 		maps.Copy(table.messages, previous.messages)
@@ -101,7 +112,9 @@ func (d *dispatcher) admitRequest(method Method, size int) (admission, frameKind
 }
 
 type replier interface {
-	sendReply(header frameHeader, body [][]byte)
+	// queueReply must be followed by flushReplies.
+	queueReply(header frameHeader, body [][]byte)
+	flushReplies()
 }
 
 // job is an admitted request.
@@ -112,8 +125,25 @@ type job struct {
 	caller  replier
 }
 
+// startJob offers next to its InlineHandler, and otherwise runs it in a worker.
+func (d *dispatcher) startJob(next job) {
+	if next.inline == nil || !next.inline(next.request, new(next)) {
+		d.workers.startJob(next)
+	}
+}
+
 func (j *job) run() {
-	body, err := j.handler(j.request)
+	j.queueResult(j.handler(j.request))
+	j.Flush()
+}
+
+// QueueResponse implements Responder.
+func (j *job) QueueResponse(body [][]byte) { j.queueResult(body, nil) }
+
+// Flush implements Responder.
+func (j *job) Flush() { j.caller.flushReplies() }
+
+func (j *job) queueResult(body [][]byte, err error) {
 	j.release()
 	header := frameHeader{size: wire.SumLengths(body), kind: frameResponse, callID: j.callID}
 	if err == nil && header.size > MaxBodySize {
@@ -123,7 +153,7 @@ func (j *job) run() {
 		body = [][]byte{[]byte(err.Error())}
 		header.kind, header.size = frameError, len(body[0])
 	}
-	j.caller.sendReply(header, body)
+	j.caller.queueReply(header, body)
 }
 
 // workerPool reuses goroutines, most recent first, so that their stacks stay grown and in cache.

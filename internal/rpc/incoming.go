@@ -118,7 +118,8 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 			c.admitted, refusal = c.endpoint.admitRequest(header.method, header.size)
 		}
 		if refusal != 0 {
-			c.sendReply(frameHeader{kind: refusal, callID: header.callID}, nil)
+			c.queueReply(frameHeader{kind: refusal, callID: header.callID}, nil)
+			c.flushReplies()
 		}
 		return refusal == 0, nil
 	default:
@@ -132,7 +133,7 @@ func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
 		c.endpoint.getMessageHandler(header.method)(request)
 		return
 	}
-	c.endpoint.workers.startJob(job{c.admitted, request, header.callID, c})
+	c.endpoint.startJob(job{c.admitted, request, header.callID, c})
 	c.admitted = admission{}
 }
 
@@ -145,16 +146,20 @@ func (c *incomingConnection) recordRead(isPartial bool) {
 
 func (c *incomingConnection) sendPong() {
 	c.pongedAt = getMonotonicTime()
-	c.writeFrame(frameHeader{kind: framePong}, nil, 0)
+	c.queueFrame(frameHeader{kind: framePong}, nil)
+	c.writer.flush(0)
 }
 
-func (c *incomingConnection) sendReply(header frameHeader, body [][]byte) {
-	c.writeFrame(header, body, int(c.callCount.Add(-1))+1)
+func (c *incomingConnection) queueReply(header frameHeader, body [][]byte) {
+	c.callCount.Add(-1)
+	c.queueFrame(header, body)
 }
 
-func (c *incomingConnection) writeFrame(header frameHeader, body [][]byte, callCount int) {
+func (c *incomingConnection) flushReplies() { c.writer.flush(int(c.callCount.Load()) + 1) }
+
+func (c *incomingConnection) queueFrame(header frameHeader, body [][]byte) {
 	if !c.writer.hasRoom(header.size, responseBytesHardLimit) {
 		c.close(ErrOverloaded)
 	}
-	c.writer.writeFrame(header, body, callCount)
+	c.writer.queueFrame(header, body)
 }

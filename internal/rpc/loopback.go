@@ -26,9 +26,11 @@ type loopbackCall struct {
 	pendingCall
 }
 
-func (c *loopbackCall) sendReply(header frameHeader, body [][]byte) {
+func (c *loopbackCall) queueReply(header frameHeader, body [][]byte) {
 	c.finish(convertReply(header.kind, bytes.Join(body, nil)))
 }
+
+func (c *loopbackCall) flushReplies() {}
 
 func (l *loopback) call(ctx context.Context, method Method, timeout time.Duration, body [][]byte) ([]byte, error) {
 	request := Request{Body: bytes.Join(body, nil)}
@@ -39,7 +41,7 @@ func (l *loopback) call(ctx context.Context, method Method, timeout time.Duratio
 	call := &loopbackCall{pendingCall{done: make(chan struct{}, 1)}}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	l.dispatcher.workers.startJob(job{admission: admitted, request: request, caller: call})
+	l.dispatcher.startJob(job{admission: admitted, request: request, caller: call})
 	select {
 	case <-call.done:
 		return call.response, call.err

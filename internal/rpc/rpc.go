@@ -65,6 +65,18 @@ type Request struct {
 // returned slices, which must stay unmodified afterwards.
 type Handler func(request Request) ([][]byte, error)
 
+// InlineHandler is offered each call before the method's Handler, in the task that reads the
+// connection, and must not block. It returns true if it will answer through responder, now or later.
+type InlineHandler func(request Request, responder Responder) bool
+
+// Responder answers one call. Its methods are called once each, in order, and never block.
+type Responder interface {
+	// QueueResponse takes what a Handler would return.
+	QueueResponse(body [][]byte)
+	// Flush sends the response, together with all others that are queued for the same caller.
+	Flush()
+}
+
 // MessageHandler receives one-way messages, in order for each connection. It must not block.
 type MessageHandler func(request Request)
 
@@ -72,6 +84,7 @@ type MessageHandler func(request Request)
 // without a handler fails with ErrNotSent.
 type Server interface {
 	Handle(method Method, handler Handler)
+	HandleInline(method Method, handler InlineHandler)
 	HandleMessage(method Method, handler MessageHandler)
 }
 

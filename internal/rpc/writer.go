@@ -94,20 +94,30 @@ func (w *frameWriter) hasRoom(size, limit int) bool {
 	return queuedSize == 0 || queuedSize+size <= limit
 }
 
-// writeFrame takes the number of calls in progress, which predicts whether more frames follow.
 func (w *frameWriter) writeFrame(header frameHeader, body [][]byte, callCount int) {
+	w.queueFrame(header, body)
+	w.flush(callCount)
+}
+
+// queueFrame must be followed by flush.
+func (w *frameWriter) queueFrame(header frameHeader, body [][]byte) {
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.isClosed {
-		w.mutex.Unlock()
 		return
 	}
 	if w.queued == nil {
 		w.queued = frameBatches.Get().(*frameBatch)
 	}
-	batch := w.queued
-	batch.addFrame(header, body)
+	w.queued.addFrame(header, body)
 	w.queuedSize.Add(int64(frameHeaderSize + header.size))
-	if w.isWriting || w.socket == nil {
+}
+
+// flush takes the number of calls in progress, which predicts whether more frames follow.
+func (w *frameWriter) flush(callCount int) {
+	w.mutex.Lock()
+	batch := w.queued
+	if batch == nil || w.isWriting || w.socket == nil {
 		w.mutex.Unlock()
 		return
 	}

@@ -64,6 +64,7 @@ func (s *Service) addHandlers() {
 	handle(s, protocol.MethodWrite, (*leader).write)
 	handle(s, protocol.MethodWriteDirect, (*leader).writeDirect)
 	handle(s, protocol.MethodRead, (*leader).read)
+	s.Server.HandleInline(protocol.MethodRead, s.readInline)
 	handle(s, protocol.MethodScan, (*leader).scan)
 	handle(s, protocol.MethodScanCatalog, (*leader).scanCatalog)
 	handle(s, protocol.MethodDeletePrefix, (*leader).deletePrefix)

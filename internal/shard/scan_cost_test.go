@@ -22,10 +22,11 @@ type planningEnvironment struct {
 	clusterMap clustermap.Map
 }
 
-func (*planningEnvironment) Go(func())                      {}
-func (*planningEnvironment) Handle(rpc.Method, rpc.Handler) {}
-func (*planningEnvironment) GetStatus() replication.Status  { return replication.Status{} }
-func (e *planningEnvironment) GetMap() *clustermap.Map      { return &e.clusterMap }
+func (*planningEnvironment) Go(func())                                  {}
+func (*planningEnvironment) Handle(rpc.Method, rpc.Handler)             {}
+func (*planningEnvironment) HandleInline(rpc.Method, rpc.InlineHandler) {}
+func (*planningEnvironment) GetStatus() replication.Status              { return replication.Status{} }
+func (e *planningEnvironment) GetMap() *clustermap.Map                  { return &e.clusterMap }
 
 func (e *planningEnvironment) RefreshMap(context.Context) (*clustermap.Map, error) {
 	return &e.clusterMap, nil

@@ -54,7 +54,7 @@ type Stats struct {
 }
 
 // Store is shared by all shards of a node and is safe for concurrent use. All methods but
-// ChooseGeometry, Evict and GetStats block.
+// ChooseGeometry, ReadCached, Evict and GetStats block.
 type Store interface {
 	// ChooseGeometry returns the geometry for a stripe written now, or ErrTooFewNodes.
 	ChooseGeometry(cause device.Cause) (segment.Geometry, error)
@@ -67,6 +67,8 @@ type Store interface {
 	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
 	// decodes around chunks that are missing, corrupt or slow.
 	ReadTiles(reads []TileRead)
+	// ReadCached is ReadTiles for one tile, if the cache holds it, and reports whether it does.
+	ReadCached(read TileRead) (data []byte, isCached bool)
 	// ReadDirectory returns a segment's tiles in offset order, without Data.
 	ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error)
 	// ReadBackground is ReadTiles at background priority, without the cache.

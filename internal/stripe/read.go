@@ -67,6 +67,21 @@ func (r *TileRead) acceptData(data []byte) bool {
 	return true
 }
 
+// serveCached sets Data if one extent has the tile. A cached tile that fails its checksum fails
+// again in readPending, which recovers it.
+func (s *store) serveCached(read *TileRead) bool {
+	e := s.cache.findReady(read.Layout.ID, read.getSpan())
+	return e != nil && read.acceptData(e.serveSpan(read.getSpan()))
+}
+
+func (s *store) ReadCached(read TileRead) ([]byte, bool) {
+	if !s.serveCached(&read) {
+		return nil, false
+	}
+	s.hitCount.Add(1)
+	return read.Data, true
+}
+
 func (s *store) ReadTiles(reads []TileRead) {
 	var pending []pendingTile
 	for index := range reads {
@@ -74,8 +89,7 @@ func (s *store) ReadTiles(reads []TileRead) {
 		if !read.resetResult() {
 			continue
 		}
-		// A cached tile that fails its checksum fails again in readPending, which recovers it.
-		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e == nil || !read.acceptData(e.serveSpan(read.getSpan())) {
+		if !s.serveCached(read) {
 			pending = append(pending, pendingTile{TileRead: read})
 		}
 	}

@@ -21,6 +21,7 @@ type Endpoint struct {
 	address         string
 	accessKey       string
 	handlers        map[rpc.Method]rpc.Handler
+	inlineHandlers  map[rpc.Method]rpc.InlineHandler
 	messageHandlers map[rpc.Method]rpc.MessageHandler
 	// lastArrival keeps the messages of each outgoing connection in order.
 	lastArrival map[connectionKey]time.Duration
@@ -54,6 +55,21 @@ func (c *call) finish(response []byte, err error) {
 
 // Handle implements rpc.Server.
 func (e *Endpoint) Handle(method rpc.Method, handler rpc.Handler) { e.handlers[method] = handler }
+
+// HandleInline implements rpc.Server.
+func (e *Endpoint) HandleInline(method rpc.Method, handler rpc.InlineHandler) {
+	e.inlineHandlers[method] = handler
+}
+
+// inlineResponder sends a response only once it is flushed.
+type inlineResponder struct {
+	respond  func(response []byte, err error)
+	response []byte
+}
+
+func (r *inlineResponder) QueueResponse(body [][]byte) { r.response = bytes.Join(body, nil) }
+
+func (r *inlineResponder) Flush() { r.respond(r.response, nil) }
 
 // HandleMessage implements rpc.Server.
 func (e *Endpoint) HandleMessage(method rpc.Method, handler rpc.MessageHandler) {
@@ -118,7 +134,11 @@ func (e *Endpoint) deliverRequest(peer *Endpoint, address string, method rpc.Met
 	case !e.mayUse(method):
 		respond(nil, rpc.ErrDenied)
 	default:
-		peer.process.Go(func() { respond(peer.runHandler(method, request)) })
+		peer.process.Go(func() {
+			if inline := peer.inlineHandlers[method]; inline == nil || !inline(request, &inlineResponder{respond: respond}) {
+				respond(peer.runHandler(method, request))
+			}
+		})
 	}
 }
 

@@ -63,6 +63,7 @@ func (n *Network) Attach(process *sim.Process, address, accessKey string) *Endpo
 		address:         address,
 		accessKey:       accessKey,
 		handlers:        map[rpc.Method]rpc.Handler{},
+		inlineHandlers:  map[rpc.Method]rpc.InlineHandler{},
 		messageHandlers: map[rpc.Method]rpc.MessageHandler{},
 		lastArrival:     map[connectionKey]time.Duration{},
 	}
