@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -19,6 +20,19 @@ var (
 	errTileUnavailable  = newRefusal(ErrUnavailable, "too few chunks or replicas of the tile are readable")
 	errChecksumMismatch = newRefusal(ErrUnavailable, "the content that was received does not match its checksum")
 )
+
+// Buffer owns the results of reads, so that later reads can reuse their memory. The zero value is
+// ready for use.
+type Buffer struct{ responses rpc.ResponseBuffers }
+
+// WithBuffer returns a context in which the Data and the Attributes.Checksum that Get, GetBatch and
+// Head return are valid only until buffer.Release.
+func WithBuffer(ctx context.Context, buffer *Buffer) context.Context {
+	return rpc.WithResponseBuffers(ctx, protocol.MethodRead, &buffer.responses)
+}
+
+// Release invalidates the results so far. No read that uses b may be running.
+func (b *Buffer) Release() { b.responses.Release() }
 
 // Get returns the content of a tile, verified against the checksum that its writer computed.
 func (c *Client) Get(ctx context.Context, bucket, key string) ([]byte, Info, error) {

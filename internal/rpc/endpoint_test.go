@@ -362,6 +362,13 @@ func (r *frameRecorder) receiveFrame(header frameHeader, body []byte) {
 	r.frames = append(header.append(r.frames), body...)
 }
 
+func (r *frameRecorder) getBodyBuffer(header frameHeader) []byte {
+	if header.callID%4 == 0 {
+		return nil
+	}
+	return getPooledBuffer(header.size)
+}
+
 func (r *frameRecorder) recordRead(bool) {}
 
 func FuzzFrameParserIgnoresReadBoundaries(f *testing.F) {

@@ -70,6 +70,8 @@ func convertReply(kind frameKind, body []byte) ([]byte, error) {
 type frameReceiver interface {
 	// admitFrame returns false to have the body discarded without an allocation.
 	admitFrame(header frameHeader) (bool, error)
+	// getBodyBuffer returns header.size bytes for the body of an admitted frame, or nil for new memory.
+	getBodyBuffer(header frameHeader) []byte
 	// receiveFrame takes ownership of the body of an admitted frame.
 	receiveFrame(header frameHeader, body []byte)
 	// recordRead follows each read. isPartial means that it ended inside a frame.
@@ -123,13 +125,17 @@ func (p *frameParser) parseBytes(input []byte) (err error) {
 				return err
 			}
 			p.missingSize = p.header.size
-			if p.isAdmitted && p.header.size <= len(input) {
+			if p.isAdmitted {
+				p.body = p.receiver.getBodyBuffer(p.header)
+			}
+			needsBody := p.isAdmitted && p.body == nil
+			if needsBody && p.header.size <= len(input) {
 				// Unlike make, Clone does not zero the memory first.
 				p.body, input = bytes.Clone(input[:p.header.size]), input[p.header.size:]
 				p.advanceBody(p.header.size)
 				continue
 			}
-			if p.isAdmitted {
+			if needsBody {
 				p.body = make([]byte, p.header.size)
 			}
 		}

@@ -127,6 +127,8 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 	}
 }
 
+func (*incomingConnection) getBodyBuffer(frameHeader) []byte { return nil }
+
 func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
 	request := Request{AccessKey: c.accessKey, Body: body}
 	if header.kind == frameMessage {

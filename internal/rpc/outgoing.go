@@ -41,9 +41,11 @@ var pendingCalls = sync.Pool{New: func() any { return &pendingCall{done: make(ch
 // pendingCall is finished by whoever removes it from its connection.
 type pendingCall struct {
 	startedAt, timeout time.Duration
-	done               chan struct{}
-	response           []byte
-	err                error
+	// buffers is nil unless the response's memory will be reused.
+	buffers  *ResponseBuffers
+	done     chan struct{}
+	response []byte
+	err      error
 }
 
 func (c *pendingCall) finish(response []byte, err error) {
@@ -244,10 +246,10 @@ func (c *outgoingConnection) send(header frameHeader, body [][]byte) bool {
 func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeout time.Duration, body [][]byte) ([]byte, error) {
 	call := pendingCalls.Get().(*pendingCall)
 	defer func() {
-		call.response, call.err = nil, nil
+		call.buffers, call.response, call.err = nil, nil, nil
 		pendingCalls.Put(call)
 	}()
-	call.startedAt, call.timeout = getMonotonicTime(), timeout
+	call.startedAt, call.timeout, call.buffers = getMonotonicTime(), timeout, findResponseBuffers(ctx, header.method)
 	callCount, err := c.addCall(call, &header)
 	if err != nil {
 		return nil, err
@@ -265,6 +267,7 @@ func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeo
 			<-call.done
 		}
 	}
+	call.buffers.add(call.response)
 	return call.response, call.err
 }
 
@@ -338,6 +341,17 @@ func (c *outgoingConnection) admitFrame(header frameHeader) (bool, error) {
 		return false, fmt.Errorf("unexpected frame of kind %d from an acceptor", header.kind)
 	}
 	return header.kind != framePong, nil
+}
+
+func (c *outgoingConnection) getBodyBuffer(header frameHeader) []byte {
+	c.mutex.Lock()
+	call := c.calls[header.callID]
+	isPooled := call != nil && call.buffers != nil
+	c.mutex.Unlock()
+	if !isPooled {
+		return nil
+	}
+	return getPooledBuffer(header.size)
 }
 
 func (c *outgoingConnection) receiveFrame(header frameHeader, body []byte) {

@@ -92,7 +92,7 @@ type Server interface {
 // opened on first use. A body is the concatenation of its slices, which must stay unmodified
 // afterwards.
 type Transport interface {
-	// Call returns the response, which belongs to the caller.
+	// Call returns the response, which belongs to the caller, or to the ResponseBuffers of ctx.
 	Call(ctx context.Context, address string, method Method, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// Send queues a one-way message and never blocks. It returns false if the message was dropped
 	// at once because the queue is full or the peer is known to be unreachable. Messages may also

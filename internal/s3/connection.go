@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"stripeseal/client"
 	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sigv4"
@@ -42,6 +43,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		result.Conn = tls.Server(&result.socket, l.server.config.TLS)
 	}
 	result.ctx = router.WithCaller(context.Background(), &result.callerStream)
+	result.readContext = client.WithBuffer(context.Background(), &result.readBuffer)
 	result.request = request{server: l.server, connection: result}
 	return result, nil
 }
@@ -49,7 +51,10 @@ func (l *listener) Accept() (net.Conn, error) {
 // connection is the state that the sequential requests of one socket reuse.
 type connection struct {
 	callerStream
-	// ctx is passed to every client call. It stops a write whose caller has closed the socket.
+	// readContext is for a tile that is needed only until the response has been sent.
+	readContext context.Context
+	readBuffer  client.Buffer
+	// ctx is passed to the other client calls. It stops a write whose caller has closed the socket.
 	ctx           context.Context
 	verifier      sigv4.Verifier
 	request       request
@@ -89,6 +94,7 @@ func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	if state == fasthttp.StateIdle {
 		current.hasUnreadBody = false
 	}
+	current.readBuffer.Release()
 	if current.reservedSize > 0 {
 		current.request.server.memory.Release(current.reservedSize)
 		current.reservedSize = 0

@@ -65,7 +65,7 @@ func (r *request) loadTile(conditions readConditions) ([]byte, client.Info, erro
 			return nil, info, err
 		}
 	}
-	return r.server.store.Get(r.connection.ctx, r.bucket, r.key)
+	return r.server.store.Get(r.connection.readContext, r.bucket, r.key)
 }
 
 func (r *request) getTileLimit() int64 { return int64(r.server.store.GetMaxTileSize()) }

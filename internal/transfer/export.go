@@ -124,7 +124,9 @@ func (s *keyStack) pushName(name string) error {
 }
 
 func (e *exporter) downloadBatch(ctx context.Context, keys []string) error {
-	results := e.store.GetBatch(ctx, e.source.Bucket, keys)
+	var buffer client.Buffer
+	defer buffer.Release()
+	results := e.store.GetBatch(client.WithBuffer(ctx, &buffer), e.source.Bucket, keys)
 	var storeError error
 	// Consecutive keys share a directory, which is resolved once.
 	for start, end := 0, 1; end <= len(keys); end++ {

@@ -58,7 +58,9 @@ func (n Native) PutTiles(ctx context.Context, tiles []client.Tile, isDirect bool
 
 // GetTiles implements Target.
 func (n Native) GetTiles(ctx context.Context, keys []string, visit func(int, []byte, error)) {
-	if len(keys) == 1 {
+	var buffer client.Buffer
+	defer buffer.Release()
+	if ctx = client.WithBuffer(ctx, &buffer); len(keys) == 1 {
 		data, _, err := n.Client.Get(ctx, n.Bucket, keys[0])
 		visit(0, data, err)
 		return

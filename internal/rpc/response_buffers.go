@@ -1,0 +1,77 @@
+package rpc
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"unsafe"
+)
+
+// Pooled buffers have the sizes 1<<minBufferShift to 1<<maxBufferShift.
+const (
+	minBufferShift = 10
+	maxBufferShift = 24
+)
+
+// bufferPools[i] holds pointers to the first byte of buffers of size 1<<i.
+var bufferPools [maxBufferShift + 1]sync.Pool
+
+func getBufferShift(size int) int { return max(bits.Len(uint(max(size, 1)-1)), minBufferShift) }
+
+// getPooledBuffer returns size bytes of any content, or nil if size is too large.
+func getPooledBuffer(size int) []byte {
+	shift := getBufferShift(size)
+	if shift > maxBufferShift {
+		return nil
+	}
+	if first, isPooled := bufferPools[shift].Get().(*byte); isPooled {
+		return unsafe.Slice(first, 1<<shift)[:size]
+	}
+	return make([]byte, size, 1<<shift)
+}
+
+// ResponseBuffers collects the responses of calls, so that their memory can be reused. A reused
+// buffer needs no zeroing, and is probably in the processor's cache. The zero value is empty.
+type ResponseBuffers struct {
+	mutex   sync.Mutex
+	buffers [][]byte
+}
+
+type responseBuffersKey struct{}
+
+// WithResponseBuffers returns a context in which the responses of method belong to buffers.
+func WithResponseBuffers(ctx context.Context, method Method, buffers *ResponseBuffers) context.Context {
+	return context.WithValue(ctx, responseBuffersKey{}, methodBuffers{method, buffers})
+}
+
+type methodBuffers struct {
+	method  Method
+	buffers *ResponseBuffers
+}
+
+// findResponseBuffers returns nil if the response of method belongs to the caller.
+func findResponseBuffers(ctx context.Context, method Method) *ResponseBuffers {
+	if found, isFound := ctx.Value(responseBuffersKey{}).(methodBuffers); isFound && found.method == method {
+		return found.buffers
+	}
+	return nil
+}
+
+// add takes a response that getPooledBuffer has returned, unless it was too large. b may be nil.
+func (b *ResponseBuffers) add(response []byte) {
+	if b == nil || response == nil || len(response) > 1<<maxBufferShift {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.buffers = append(b.buffers, response)
+}
+
+// Release invalidates all responses so far. No call that uses b may be running.
+func (b *ResponseBuffers) Release() {
+	for _, buffer := range b.buffers {
+		bufferPools[getBufferShift(cap(buffer))].Put(unsafe.SliceData(buffer))
+	}
+	clear(b.buffers)
+	b.buffers = b.buffers[:0]
+}
