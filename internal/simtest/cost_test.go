@@ -118,23 +118,27 @@ func TestStudyExpiresOnTimeAcrossRestarts(t *testing.T) {
 	visitCount := 0
 	runScenario(t, newCountingOptions(&visitCount), func(r *trial) {
 		r.putSmallTiles("other", otherCount)
+		r.prepareCompaction()
 		// The study is not in the record, which has no operation for an expiry.
 		for _, result := range r.observer.client.PutBatch(background, simcluster.Bucket, r.newSlide("study", studyCount)) {
 			r.Require(result.Err)
 		}
 		writtenAt := r.World.Now()
 		r.Require(r.observer.client.SetBucketLifecycle(background, simcluster.Bucket, []client.LifecycleRule{{IsEnabled: true, Prefix: "study/", Age: age}}))
+		r.startCompaction()
+		tileCount := r.GetStatus().TileCount
 		for r.Sleep(time.Second); r.World.Now() < writtenAt+age-3*time.Second; r.Sleep(2 * time.Second) {
 			r.killAll()
 			startIfStopped(r.Machines...)
 		}
-		if count := r.GetStatus().TileCount; count != otherCount+studyCount {
-			r.Fatalf("%d tiles exist before the expiry, expected %d", count, otherCount+studyCount)
+		if count := r.GetStatus().TileCount; count != tileCount {
+			r.Fatalf("%d tiles exist before the expiry, expected %d", count, tileCount)
 		}
 		visitCount = 0
-		r.WaitForStatus("the expiry", writtenAt+age+2*time.Second-r.World.Now(), func(current *status.Status) bool { return current.TileCount == otherCount })
+		r.WaitForStatus("the expiry", writtenAt+age+2*time.Second-r.World.Now(), func(current *status.Status) bool { return current.TileCount == tileCount-studyCount })
 		if visitCount > otherCount/2 {
 			r.Fatalf("the expiry of %d tiles visited %d index entries", studyCount, visitCount)
 		}
+		r.waitForEvent("finished a job: compaction")
 	})
 }

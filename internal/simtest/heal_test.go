@@ -99,7 +99,7 @@ func (n *round) restartMachines() {
 				lostCount++
 			}
 		}
-		if lostCount < maxLostMachineCount && !state.hasLatentDamage && n.drawBool(0.6) &&
+		if lostCount < maxLostMachineCount && !state.hasLatentDamage && !n.isFull && n.drawBool(0.6) &&
 			n.countUndrained((*simcluster.Machine).IsRunning) >= clustermap.VoterCount {
 			n.logEvent("%s stays down", machine.Address)
 			downCount++

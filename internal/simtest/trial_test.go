@@ -59,6 +59,8 @@ type trial struct {
 	events        []string
 	onStep        func(step simcluster.Step)
 	traceHash     uint64
+	// isFull means that the cluster has no room to replace a machine.
+	isFull bool
 }
 
 // runTrial calls scenario with a healthy cluster. After a failure it prints the injected faults.
