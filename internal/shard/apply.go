@@ -102,6 +102,9 @@ func (c *change) applyEntry(entry replication.Entry, decoded command) []writeRes
 		c.batch.Set(getPayloadKey(c.id, payloadRecordKind, entry.Index), c.buffer)
 		c.payload.isStored = true
 	}
+	if decoded.position.Term != c.totals.position.Term {
+		c.storeTermEnd(decoded.position.Term)
+	}
 	c.appliedIndex, c.totals.position = entry.Index, decoded.position
 	return results
 }

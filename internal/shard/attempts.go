@@ -31,16 +31,11 @@ func (p *proposer) findAttempt(checked *guard) (*submission, error) {
 	}
 	result, isApplied := p.results.find(checked.id)
 	isRemembered := p.results.covers(checked.fence)
-	if !isApplied && isRemembered && checked.fence.Term < p.term {
-		if p.earlierResults == nil {
-			loaded, err := p.machine.readResults()
-			if err != nil {
-				return nil, protocol.NewError(protocol.StatusInterrupted, "read the result log: %v", err)
-			}
-			p.earlierResults = loaded
+	if !isApplied && checked.fence.Term < p.term {
+		var err error
+		if result, isApplied, isRemembered, err = p.findEarlierResult(checked); err != nil {
+			return nil, protocol.NewError(protocol.StatusInterrupted, "read the result log: %v", err)
 		}
-		result, isApplied = p.earlierResults.results[hashRequestID(checked.id)]
-		isRemembered = !checked.fence.IsBefore(p.earlierResults.floor)
 	}
 	switch {
 	case isApplied:
@@ -53,6 +48,23 @@ func (p *proposer) findAttempt(checked *guard) (*submission, error) {
 		return nil, errFenceExpired
 	}
 	return nil, nil
+}
+
+// findEarlierResult looks for a write of an earlier term in the result log. It requires the mutex.
+func (p *proposer) findEarlierResult(checked *guard) (result writeResult, isApplied, isRemembered bool, err error) {
+	if p.results.covers(checked.fence) {
+		if p.earlierResults == nil {
+			if p.earlierResults, err = p.machine.readResults(); err != nil {
+				return writeResult{}, false, false, err
+			}
+		}
+		result, isApplied = p.earlierResults.results[hashRequestID(checked.id)]
+		isRemembered = isApplied || !checked.fence.IsBefore(p.earlierResults.floor)
+	}
+	if !isRemembered {
+		isRemembered, err = p.machine.isAfterTermEnd(checked.fence)
+	}
+	return result, isApplied, isRemembered, err
 }
 
 // rememberResult requires the mutex.

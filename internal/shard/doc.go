@@ -28,5 +28,5 @@
 //	's' shard 't'                 totals, the write budget's ledger, the result log's extent, least map version
 //	's' shard 'u' segment ID      live bytes of a segment, this shard's share, lender and loans
 //	's' shard 'x' routing key     index: a tile's location and tile.Info, or a catalog generation
-//	's' shard 'y' generation, number   result log: hashed IDs and results of recent writes
+//	's' shard 'y' generation, number   result log: hashed IDs and results of recent writes, ends of recent terms
 package shard

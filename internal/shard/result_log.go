@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"stripeseal/internal/kv"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/wire"
 )
@@ -18,6 +19,15 @@ import (
 // Each call to Apply adds one record. Like a history, the log has two generations. A new generation
 // reuses the keys of the oldest, so most records are overwritten before the store flushes them.
 // Replicas group and drop their records independently.
+//
+// A leader that resumes after a long pause gives out fences that are older than both generations.
+// The log therefore also has the position at which each recent term ended: no write follows it.
+
+const (
+	// termEndGeneration takes the place of a generation in the keys of the termEndCount term ends.
+	termEndGeneration = 2
+	termEndCount      = 64
+)
 
 // resultLog is the extent of the result log. It is stored with the totals.
 type resultLog struct {
@@ -128,5 +138,30 @@ func (m *stateMachine) readResults() (*storedResults, error) {
 			err, count = decodeVersioned("result record", iterator.Value(), loaded.readRecord), count-1
 		}
 	}
-	return loaded, errors.Join(err, iterator.Close())
+	if err := errors.Join(err, iterator.Close()); err != nil {
+		return nil, err
+	}
+	return loaded, nil
+}
+
+// storeTermEnd records that the next command after the last applied one is from nextTerm.
+func (c *change) storeTermEnd(nextTerm uint64) {
+	c.buffer = wire.AppendUvarint(c.totals.position.Append(append(c.buffer[:0], formatVersion)), nextTerm)
+	c.batch.Set(c.getResultKey(termEndGeneration, int(nextTerm%termEndCount)), c.buffer)
+}
+
+// isAfterTermEnd reports whether the term of fence is known to have no command after fence.
+func (m *stateMachine) isAfterTermEnd(fence protocol.Fence) (isAfter bool, err error) {
+	span := kv.Span{Start: m.getResultKey(termEndGeneration, 0), End: m.getResultKey(termEndGeneration, termEndCount)}
+	iterator, err := m.service.Store.NewIterator(span)
+	if err != nil {
+		return false, err
+	}
+	for isValid := iterator.SeekGE(span.Start); isValid && !isAfter && err == nil; isValid = iterator.Next() {
+		err = decodeVersioned("term end record", iterator.Value(), func(reader *wire.Reader) {
+			end, nextTerm := protocol.ReadFence(reader), reader.Uvarint()
+			isAfter = !fence.IsBefore(end) && fence.Term < nextTerm
+		})
+	}
+	return isAfter, errors.Join(err, iterator.Close())
 }

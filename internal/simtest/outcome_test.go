@@ -182,3 +182,21 @@ func TestAbandonedPutDoesNotSupersedeALaterDelete(t *testing.T) {
 		}
 	})
 }
+
+// The resumed leader gives out a fence that is older than all remembered results.
+func TestOutcomeIsKnownAtALeaderThatWasPausedForLong(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		sender, paused := r.newCaller("sender:1"), r.findShard()[0]
+		sender.process = r.Main
+		r.Require(sender.putTiles(background, r.newTile("slide/0", 100)))
+		r.isolateMachines(paused)
+		paused.Process.Pause()
+		for range 100 {
+			r.Require(r.observer.putTiles(background, r.newTile("slide/1", 100)))
+			r.Sleep(time.Second)
+		}
+		paused.Process.Resume()
+		r.Require(sender.putTiles(background, r.newTile("slide/0", 100)))
+		r.Network.Heal()
+	})
+}
