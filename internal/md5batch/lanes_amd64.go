@@ -20,11 +20,16 @@ var stepConstants = func() (constants [64]uint32) {
 	return constants
 }()
 
-// hashBlocks advances the state of each lane by size bytes of its input. size is a positive
+var usesAVX512 = cpu.X86.HasAVX512F
+
+// hashBlocksAVX512 advances the state of each lane by size bytes of its input. size is a positive
 // multiple of md5.BlockSize.
 //
 //go:noescape
-func hashBlocks(states *[4][laneCount]uint32, inputs *[laneCount]*byte, size int, constants *[64]uint32)
+func hashBlocksAVX512(states *[4][laneCount]uint32, inputs *[laneCount]*byte, size int, constants *[64]uint32)
+
+//go:noescape
+func hashBlocksAVX2(states *[4][laneCount]uint32, inputs *[laneCount]*byte, size int, constants *[64]uint32)
 
 // lane is one message in progress. It is idle while blocks is empty.
 type lane struct {
@@ -53,14 +58,14 @@ func (l *lane) consumeInput(size int) {
 	}
 }
 
-// computeInLanes returns false, without effect, if the CPU lacks AVX-512 or if one message dominates:
+// computeInLanes returns false, without effect, if the CPU lacks AVX2 or if one message dominates:
 // a single lane is slower than crypto/md5.
 func computeInLanes(jobs []Job) bool {
 	totalSize, maxSize := 0, 0
 	for _, job := range jobs {
 		totalSize, maxSize = totalSize+len(job.Data), max(maxSize, len(job.Data))
 	}
-	if !cpu.X86.HasAVX512F || totalSize <= 2*maxSize {
+	if !cpu.X86.HasAVX2 || totalSize <= 2*maxSize {
 		return false
 	}
 	lanes := new([laneCount]lane)
@@ -90,7 +95,11 @@ func computeInLanes(jobs []Job) bool {
 				inputs[index] = &lanes[index].blocks[0]
 			}
 		}
-		hashBlocks(&states, &inputs, len(shortest), &stepConstants)
+		if usesAVX512 {
+			hashBlocksAVX512(&states, &inputs, len(shortest), &stepConstants)
+		} else {
+			hashBlocksAVX2(&states, &inputs, len(shortest), &stepConstants)
+		}
 		for index := range lanes {
 			if current := &lanes[index]; len(current.blocks) > 0 {
 				if current.consumeInput(len(shortest)); len(current.blocks) == 0 {

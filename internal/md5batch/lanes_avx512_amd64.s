@@ -53,8 +53,8 @@
 #define ROUND_H(step, w0, w1, w2, w3) STEP4(0x96, step, w0, w1, w2, w3, 4, 11, 16, 23)
 #define ROUND_I(step, w0, w1, w2, w3) STEP4(0x65, step, w0, w1, w2, w3, 6, 10, 15, 21)
 
-// func hashBlocks(states *[4][16]uint32, inputs *[16]*byte, size int, constants *[64]uint32)
-TEXT ·hashBlocks(SB), NOSPLIT, $0-32
+// func hashBlocksAVX512(states *[4][16]uint32, inputs *[16]*byte, size int, constants *[64]uint32)
+TEXT ·hashBlocksAVX512(SB), NOSPLIT, $0-32
 	MOVQ states+0(FP), DI
 	MOVQ inputs+8(FP), SI
 	MOVQ size+16(FP), CX
