@@ -92,6 +92,7 @@ func (s *Store) newWriteHandler(write writeMethod) rpc.Handler {
 }
 
 func (s *Store) handleWrite(reader *wire.Reader, write writeMethod) ([]byte, error) {
+	defer rpc.RecycleBody(reader.GetSource())
 	id, cause, checksum, data := ReadChunkID(reader), readCause(reader), reader.Uint32(), reader.Rest()
 	if err := reader.Err(); err != nil {
 		return nil, err

@@ -136,7 +136,7 @@ func (p *frameParser) parseBytes(input []byte) (err error) {
 				continue
 			}
 			if needsBody {
-				p.body = make([]byte, p.header.size)
+				p.body = allocateBody(p.header)
 			}
 		}
 		count := min(p.missingSize, len(input))

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"stripeseal/internal/wire"
 )
 
 // loopback carries an endpoint's traffic to itself. It copies bodies, as a socket does.
@@ -33,7 +35,10 @@ func (c *loopbackCall) queueReply(header frameHeader, body [][]byte) {
 func (c *loopbackCall) flushReplies() {}
 
 func (l *loopback) call(ctx context.Context, method Method, timeout time.Duration, body [][]byte) ([]byte, error) {
-	request := Request{Body: bytes.Join(body, nil)}
+	request := Request{Body: allocateBody(frameHeader{kind: frameRequest, method: method, size: wire.SumLengths(body)})[:0]}
+	for _, part := range body {
+		request.Body = append(request.Body, part...)
+	}
 	admitted, refusal := l.dispatcher.admitRequest(method, len(request.Body))
 	if refusal != 0 {
 		return convertReply(refusal, nil)

@@ -37,6 +37,8 @@ type caller struct {
 	accessKey string
 	// keys is the shard's range when the request arrived.
 	keys tile.Range
+	// body is the buffer that the decoded request aliases.
+	body []byte
 }
 
 func (c caller) authorize(verb clustermap.Verb, bucket, key string) error {
@@ -93,6 +95,7 @@ func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve fu
 			return encodeResponse(machine.describeError(replication.ErrNotLeader), nil)
 		}
 		sender.keys = machine.getRange()
+		sender.body = reader.GetSource()
 		request := Request(new(T))
 		var response encodable
 		var err error = errMalformedRequest

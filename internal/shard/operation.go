@@ -153,6 +153,8 @@ type writeOperation struct {
 	segments       []segmentRecord
 	// placements has one element for each mutation if there are segments.
 	placements []placement
+	// isDetached means that nothing refers to the request's body once the write is submitted.
+	isDetached bool
 
 	cells []*cell
 }

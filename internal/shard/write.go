@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"stripeseal/internal/chunkstore"
@@ -9,6 +10,7 @@ import (
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -40,7 +42,11 @@ func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (enc
 			return writeResult{}, err
 		}
 		defer finish()
-		return l.sealWrite(write, checked)
+		result, err := l.sealWrite(write, checked)
+		if err == nil && write.isDetached {
+			rpc.RecycleBody(sender.body)
+		}
+		return result, err
 	})
 }
 
@@ -208,6 +214,8 @@ func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKe
 		}
 	}
 	if stagedBytes <= protocol.MaxWriteBytes {
+		write.detachStagedData()
+		write.isDetached = err == nil && !slices.ContainsFunc(stripes, func(written *writtenStripe) bool { return written.MayHoldTiles })
 		return stripes, nil
 	}
 	for _, written := range stripes {
@@ -220,4 +228,13 @@ func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKe
 		return nil, l.explainSealFailure(err)
 	}
 	return nil, protocol.NewError(protocol.StatusCannotSeal, "shard %d cannot seal: %v", l.id, err)
+}
+
+// detachStagedData copies the puts that have no placement, which the payload cache will retain.
+func (o *writeOperation) detachStagedData() {
+	for index := range o.mutations {
+		if o.getPlacement(index).segmentNumber == 0 {
+			o.mutations[index].Data = slices.Clone(o.mutations[index].Data)
+		}
+	}
 }

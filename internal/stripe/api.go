@@ -22,6 +22,8 @@ type Written struct {
 	Layout *segment.Layout
 	// StorageEpochs has the epoch that each written node reported.
 	StorageEpochs map[clustermap.NodeID]uint64
+	// MayHoldTiles means that the transport may still read the tiles' data, for a failed or overtaken request.
+	MayHoldTiles bool
 }
 
 // TileRead is one tile for Store.ReadTiles, which sets Data or Err.

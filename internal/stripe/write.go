@@ -67,7 +67,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 		s.freeChunks(layout, writes)
 		return Written{}, err
 	}
-	if !stripe.mayHoldChunks.Load() {
+	if written.MayHoldTiles = stripe.mayHoldChunks.Load(); !written.MayHoldTiles {
 		s.parityBuffers.Put(buffer)
 	}
 	// Staged tiles were served from memory until now, and the newest tiles are the likeliest to be read.

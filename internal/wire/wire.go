@@ -87,12 +87,15 @@ func AppendKey[T ~string | ~[]byte](buffer []byte, previous, key T) []byte {
 // Reader decodes a buffer. After the first failure every method returns a zero value, so callers
 // check Err once at the end. Returned slices alias the buffer.
 type Reader struct {
-	buffer      []byte
-	isMalformed bool
+	source, buffer []byte
+	isMalformed    bool
 }
 
 // NewReader returns a Reader at the start of buffer.
-func NewReader(buffer []byte) *Reader { return &Reader{buffer: buffer} }
+func NewReader(buffer []byte) *Reader { return &Reader{source: buffer, buffer: buffer} }
+
+// GetSource returns the buffer that NewReader was given.
+func (r *Reader) GetSource() []byte { return r.source }
 
 // Fail marks the input as malformed.
 func (r *Reader) Fail() { r.buffer, r.isMalformed = nil, true }
