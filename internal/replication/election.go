@@ -19,7 +19,11 @@ const (
 	firstCampaignStagger = 500 * time.Millisecond
 	campaignRetry        = 60 * time.Millisecond
 	// maxBackoffShift limits the doubling of campaignRetry after elections that failed.
-	maxBackoffShift = 4
+	maxBackoffShift = 5
+	// voteSyncFactor times the sync of this replica's vote allows for that of the other voters.
+	voteSyncFactor = 2
+	// maxVoteWait limits that time, because the sync may have spanned a pause of the process.
+	maxVoteWait = 2 * time.Second
 	// preVoteLeniencyTicks covers the skew between the timeouts of a leader's followers.
 	preVoteLeniencyTicks = 2
 	// suspicionTicks leaves an idle leader's next batch 200 ms to be late.
@@ -50,6 +54,8 @@ type electionState struct {
 	failedCount  int
 	// abstainTick is the tick until which the replica does not campaign.
 	abstainTick int64
+	// voteExpiry is when the election of the replica's last vote has had time to finish.
+	voteExpiry time.Duration
 }
 
 func (e *electionState) hasReport(id replicaID) bool {
@@ -212,6 +218,9 @@ func (r *replica) campaignIfDue() {
 		r.setDeadline(e.campaignTime)
 	case r.leaderID != 0 || !r.canCampaign():
 		e.campaignTime, e.failedCount = sched.Forever, 0
+	case e.voteExpiry > r.host.scheduler.Now() || slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.hasVote }):
+		// A new term would void the votes that slow SSDs are still syncing.
+		r.scheduleCampaign(r.getRetryDelay())
 	default:
 		if r.role == raft.StateCandidate {
 			e.failedCount++

@@ -24,6 +24,7 @@ type pendingWrite struct {
 	commit     uint64
 	generation int
 	isLazy     bool
+	hasVote    bool
 	startTime  time.Duration
 	responses  []*raftpb.Message
 }
@@ -77,6 +78,9 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 		r.writeRecord(entries[0].GetIndex()-1, entries, r.takeOfferedPayloads(entries), isLazy)
 	} else if hasVoteChanged {
 		r.writeHardState(false)
+	}
+	if hasVoteChanged && r.vote != 0 {
+		r.writes[len(r.writes)-1].hasVote = true
 	}
 	if len(r.writes) == 0 {
 		r.deliverResponses(m.GetResponses())
@@ -143,6 +147,10 @@ func (r *replica) completeWrites(count int) {
 	for _, write := range r.writes[:count] {
 		raiseTo(&r.host.markSequence, uint64(write.sequence))
 		r.durableCommit = max(r.durableCommit, write.commit)
+		if write.hasVote {
+			now := r.host.scheduler.Now()
+			r.election.voteExpiry = now + min(voteSyncFactor*(now-write.startTime), maxVoteWait)
+		}
 		if write.generation == r.generation && r.state != stateRemoved {
 			r.deliverResponses(write.responses)
 		}
