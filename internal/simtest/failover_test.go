@@ -223,3 +223,48 @@ func TestOutageGivesPromptErrors(t *testing.T) {
 		r.readAll()
 	})
 }
+
+func TestElectionFinishesOnSlowSSDs(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		voters := r.findShard()
+		for _, voter := range voters {
+			voter.SSD.InjectDelay(400 * time.Millisecond)
+		}
+		voters[0].Kill()
+		voters[1].Kill()
+		// An election takes three syncs in a row, each of two operations.
+		for deadline := r.World.Now() + 5*time.Second; r.findShard() == nil; r.Sleep(50 * time.Millisecond) {
+			if r.World.Now() > deadline {
+				r.Fatalf("the shard has no leader after 5 s")
+			}
+		}
+		for _, voter := range voters {
+			voter.SSD.InjectDelay(0)
+		}
+		startIfStopped(voters...)
+	})
+}
+
+func TestStatusFindsALeaderThatHasJustReturned(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		leader := r.findShard()[0]
+		leader.Kill()
+		r.World.After(20*time.Millisecond, leader.Start)
+		if current := r.GetStatus(); current.Health == status.HealthUnavailable {
+			r.Fatalf("health is unavailable: %v", current.Problems)
+		}
+	})
+}
+
+func TestBriefLagOfAStandbyLeavesHealthOK(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		standby := r.findPlacement("")[clustermap.VoterCount-1]
+		standby.SSD.InjectDelay(500 * time.Millisecond)
+		r.putSlide("slide", 1)
+		r.Sleep(700 * time.Millisecond)
+		standby.SSD.InjectDelay(0)
+		if current := r.GetStatus(); current.Health != status.HealthOK {
+			r.Fatalf("health is %s: %v", current.Health, current.Problems)
+		}
+	})
+}

@@ -24,6 +24,9 @@ const (
 	// shard without a leader is missing from the sums, so it is worth the wait.
 	settleTimeout  = 3 * time.Second
 	settleInterval = 100 * time.Millisecond
+	// lagTimeout bounds the repeats while all nodes are well but a shard is behind. Among thousands of
+	// busy shards, one standby is often late for a moment.
+	lagTimeout = time.Second
 	// hedgeDelay is how long a node may stay silent before the next one is asked for the map.
 	hedgeDelay = 50 * time.Millisecond
 )
@@ -58,23 +61,31 @@ type collector struct {
 	transport rpc.Transport
 
 	mutex sync.Mutex
-	// failures has the error of each address that has not answered. It is not asked again.
-	failures map[string]error
+	// failures has the error of each address that has not answered. It is asked again only if
+	// it failed at once, as a node that is starting does, which may be the next leader.
+	failures map[string]failure
+}
+
+type failure struct {
+	err      error
+	isPrompt bool
 }
 
 // Collect asks every node of the cluster at addresses for its report. It returns a Status with
 // HealthUnavailable if none answers.
 func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string) *Status {
-	c := &collector{scheduler: scheduler, transport: transport, failures: map[string]error{}}
+	c := &collector{scheduler: scheduler, transport: transport, failures: map[string]failure{}}
 	deadline := scheduler.Now() + settleTimeout
 	source := c.findMap(ctx, addresses)
 	if source == nil {
 		return c.describeOutage(addresses)
 	}
-	for {
+	for lagDeadline := sched.Forever; ; {
 		view := newView(source.Map, source.NodesVersion, c.getReports(ctx, source.Map))
 		newest := view.findNewerMap()
-		if (newest == nil && !view.isSettling()) || scheduler.Now() >= deadline || ctx.Err() != nil {
+		lagDeadline = min(lagDeadline, scheduler.Now()+lagTimeout)
+		isSettling := view.isSettling() || scheduler.Now() < lagDeadline && view.isOnlyLagging()
+		if (newest == nil && !isSettling) || scheduler.Now() >= deadline || ctx.Err() != nil {
 			return view.summarize(c.recordCounters(ctx, view), scheduler.WallTime())
 		}
 		if newest == nil {
@@ -85,7 +96,7 @@ func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Trans
 	}
 }
 
-func (c *collector) getFailure(address string) error {
+func (c *collector) getFailure(address string) failure {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.failures[address]
@@ -93,14 +104,15 @@ func (c *collector) getFailure(address string) error {
 
 // getReport returns nil if the node does not answer.
 func (c *collector) getReport(ctx context.Context, address string, includesMap bool) *NodeReport {
-	if c.getFailure(address) != nil {
+	if last := c.getFailure(address); last.err != nil && !last.isPrompt {
 		return nil
 	}
+	startedAt := c.scheduler.Now()
 	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, MethodGetReport, reportTimeout, ReportRequest{IncludesMap: includesMap})
 	if err != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.failures[address] = err
+		c.failures[address] = failure{err: err, isPrompt: c.scheduler.Now()-startedAt < settleInterval}
 		return nil
 	}
 	return report
@@ -140,7 +152,7 @@ func (c *collector) describeOutage(addresses []string) *Status {
 	outage := newStatus()
 	outage.lowerHealth(HealthUnavailable, "none of %d nodes answers", len(addresses))
 	for _, address := range addresses {
-		err := c.getFailure(address)
+		err := c.getFailure(address).err
 		remote, _ := errors.AsType[rpc.RemoteError](err)
 		if errors.Is(err, rpc.ErrDenied) || remote == rpc.RemoteError(control.ErrNotAdmin.Error()) {
 			outage.IsDenied = true
@@ -148,8 +160,8 @@ func (c *collector) describeOutage(addresses []string) *Status {
 			return outage
 		}
 	}
-	if index := slices.IndexFunc(addresses, func(address string) bool { return c.getFailure(address) != nil }); index >= 0 {
-		outage.lowerHealth(HealthUnavailable, "%v", c.getFailure(addresses[index]))
+	if index := slices.IndexFunc(addresses, func(address string) bool { return c.getFailure(address).err != nil }); index >= 0 {
+		outage.lowerHealth(HealthUnavailable, "%v", c.getFailure(addresses[index]).err)
 	}
 	return outage
 }

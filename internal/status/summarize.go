@@ -93,6 +93,23 @@ func (v *view) isSettling() bool {
 	return v.control == nil && hasQuorum(&v.clusterMap.Control)
 }
 
+// isOnlyLagging reports whether a shard lacks full redundancy, although every node that is up
+// answers, none is down, and no chunk is known to be missing.
+func (v *view) isOnlyLagging() (isLagging bool) {
+	for index, node := range v.clusterMap.Nodes {
+		if node.State == clustermap.NodeDown || node.State == clustermap.NodeUp && v.nodes[index] == nil {
+			return false
+		}
+	}
+	for _, report := range v.shards {
+		if report.DegradedSegmentCount > 0 {
+			return false
+		}
+		isLagging = isLagging || !report.IsFullyRedundant
+	}
+	return isLagging || v.control != nil && v.control.HealthyVoterCount < clustermap.VoterCount
+}
+
 // findGroup returns the report with the highest term of a group, or the zero report.
 func (v *view) findGroup(id clustermap.ShardID) (found control.GroupReport) {
 	for _, node := range v.nodes {
