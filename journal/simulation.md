@@ -27,6 +27,12 @@ membership changes interleave with faults. Real processes give one unrepeatable 
   Half of the rounds now end with a read of everything.
 - Seed 2293 was the test's fault: a capacity disk failed while its node was starting, after the check
   that restarts such nodes. The check now repeats until health is `ok`.
+- Seed 30474 was the test's fault too. It required a put after two of six machines were destroyed, with
+  28 shards on 4 MiB journals. Staging was full and four machines cannot seal, so the refusal was right.
+  The check now admits a refusal, but only with fewer than five usable machines and a journal over half full.
+- The coverage assertion failed on ranges that missed a rare event: a corrupt payload was in 7 of 195
+  seeds, because random bytes of a disk are mostly unused. Aiming bit rot at tiles and keys gives 19 of 300.
+  Ranges from seed 1 are checked as before, and others from 300 seeds, where a miss has a chance of 3e-9.
 - Waiting for an empty reclaim backlog fails in a small 3+2 cluster, whose write budget is used up.
 
 ## Bugs found
@@ -41,16 +47,22 @@ A seed reproduces only on the code that it was found on: any change shifts the r
 | 4 | 1501 | A put whose caller had given up was applied after a later prefix delete had returned. | Locality floors, below. |
 | 5 | 6210 | Health was `ok` while the child of a split had lost two voters. It took over its tiles, and two more failures destroyed its quorum. | Health counts pending shards. |
 | 6 | 4170 | An old copy of a capacity disk passed the spot check, and a chunk's tail in clean units survived a purge. | In a sparse file, any data in a clean unit causes a rebuild. A block device still has only the header check. |
-| 7 | 7906 | A slow founder of a split's child got an empty replica from a snapshot whose sender was then lost. It counted as a voter but could not vote, so two losses left the group without a leader for good. | Founding replaces a replica that has no Raft state. Only the random seeds test this. |
-| 8 | 10560 | Two restarted voters dropped the pre-votes of the only voter with the longest log, which was one term behind them. The shard never elected a leader. | Such a pre-vote is answered. Only the random seeds test this. |
+| 7 | 7906 | A slow founder of a split's child got an empty replica from a snapshot whose sender was then lost. It counted as a voter but could not vote, so two losses left the group without a leader for good. | Founding replaces a replica that has no Raft state. |
+| 8 | 10560 | Two restarted voters dropped the pre-votes of the only voter with the longest log, which was one term behind them. The shard never elected a leader. | Such a pre-vote is answered. |
 | 9 | 10201, 11376, 11497, 12082, 15513, 16931 | A shard split during a purge. The parent waited for the child to rewrite a lent segment, and the client asked the child only after the parent had finished. | The client adds new shards at each poll. `TestPurgeIncludesTheChildOfAConcurrentSplit` hangs without that. |
 | 10 | 13788 | A borrower's layout still named a chunk that its owner had replaced and the node had then freed. After two more losses one failed rewrite also stopped the layout refresh, and a tile stayed unreadable. | Freeing an orphan changes the storage epoch, and the refresh continues after an error. Either change alone passes the seed. |
 | 11 | 1822, 3106 | A node lost an index that held only replicas newer than its last checkpoint. It noticed nothing, counted as a healthy voter, and two more losses ended a quorum. | A log record without its replica's descriptor means that the store has lost state. |
 | 12 | 18837 | A follower dropped a whole append because its last payload did not fit. The earlier entries were the seals that would have made room, and its vote was needed. | It accepts the committed entries. |
+| 13 | 52 | A put whose caller had given up replaced a later delete, which counted as superseded by it. | See [write-outcomes.md](write-outcomes.md#a-superseded-write). |
 
 Of 10,800 seeds at d216347, six failed, with bugs 9 and 10. Then 20,736 passed at 9b98bfb. One unrelated change
 shifted the random draws, and three of 20,000 failed, with the last two bugs. So a clean 20,000 does not
-exclude bugs that take 10,000 seeds to find. At e20f7b0, 20,000 pass. Of the last three bugs, only the lost index has a directed test.
+exclude bugs that take 10,000 seeds to find. At e20f7b0, 20,000 pass.
+
+Bugs 3, 7, 8, 10 and 12 later got directed tests, each of which fails with its fix reverted:
+`TestSecondCopyFromAFailedDiskIsFreed`, `replication/regression_test.go`, and
+`TestBorrowerLearnsOfAReplacedChunkThatReturns`. That of bug 10 covers the storage epoch; no test covers
+the refresh that continues after an error.
 
 ### Fencing a prefix delete
 
