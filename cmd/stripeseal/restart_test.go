@@ -141,6 +141,21 @@ func TestRollingRestartFailsNoS3Request(t *testing.T) {
 	}
 }
 
+func TestRemovedNodeFinishesItsS3Requests(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{UsesTLS: true, NodeCount: 6})
+	directory := cluster.Options.Directory
+	_, err := newBalancedClient(cluster).CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new("slides")})
+	requireNoError(t, err)
+	requireSuccess(t, "node", "drain", "--dir", directory, "6")
+	waitUntil(t, "the node is drained", func() bool { return readStatus(t, directory).Nodes[5].IsDrained })
+	finishPut := startStalledPut(t, cluster, 5)
+	requireSuccess(t, "node", "remove", "--dir", directory, "6")
+	waitForStatusCode(t, 0, cluster.GetClientConfig().TLS, cluster.Nodes[5].S3Endpoint+"/_stripeseal/live")
+	finishPut()
+	waitUntil(t, "the node has exited", func() bool { return !cluster.IsRunning(5) })
+}
+
 func TestReloadRenewsCertificatesAndRotatesTheNodeSecret(t *testing.T) {
 	t.Parallel()
 	const newSecret, newName = "the next node secret", "renewed.example.com"

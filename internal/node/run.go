@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/operations"
@@ -85,6 +87,9 @@ func Run(ctx context.Context, configPath string) error {
 		}()
 		return <-p.failures
 	case err = <-p.failures:
+	}
+	if errors.Is(err, control.ErrRemoved) && p.node.Load() != nil {
+		p.stopGateway()
 	}
 	if !RequiresWipe(err) {
 		return err

@@ -24,9 +24,7 @@ func (p *process) stop() {
 	if p.config.S3Address != "" {
 		<-delay
 	}
-	if err := p.gateway.Shutdown(); err != nil {
-		p.logger.Warn("S3 requests are still in flight", "error", err)
-	}
+	p.stopGateway()
 	saved := make(chan error, 1)
 	go func() { saved <- running.counters.save() }()
 	select {
@@ -37,4 +35,10 @@ func (p *process) stop() {
 	case <-time.After(saveTimeout):
 	}
 	p.logger.Info("stopped")
+}
+
+func (p *process) stopGateway() {
+	if err := p.gateway.Shutdown(); err != nil {
+		p.logger.Warn("S3 requests are still in flight", "error", err)
+	}
 }

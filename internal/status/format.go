@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"stripeseal/internal/bytesize"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 )
 
@@ -97,7 +98,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 // FormatNotes returns what is notable about node, such as a failed disk or a drain's progress.
 func (s *Status) FormatNotes(node *Node) string {
 	var notes []string
-	if !node.IsReachable {
+	if !node.IsReachable && node.State != clustermap.NodeRemoved {
 		notes = append(notes, "no answer")
 	}
 	if node.ID == s.ControlLeader {
