@@ -119,14 +119,22 @@ func (l *leader) commitCatalogChange(holder clustermap.ShardID, change *catalogO
 		return reader.Err()
 	}
 	if receipt.mayBeDeleted {
-		cursor = deletionCursor{position: receipt.position, sequence: l.proposer.advanceFence()}
-		l.catalog.mutex.Lock()
-		l.catalog.cursors[holder] = cursor
-		l.catalog.mutex.Unlock()
+		cursor = l.advanceCursor(holder, receipt.position)
 	}
 	for _, key := range change.keys {
 		bucket, prefix := key.Split()
 		l.proposer.raiseFloor(tile.NewPositionKey(bucket, prefix, prefix), cursor.sequence)
 	}
 	return nil
+}
+
+// advanceCursor returns a cursor at position. Concurrent registrations share the first one, because
+// each new sequence would raise the floor again, and so reject the retries of the earlier puts.
+func (l *leader) advanceCursor(holder clustermap.ShardID, position protocol.Fence) deletionCursor {
+	l.catalog.mutex.Lock()
+	defer l.catalog.mutex.Unlock()
+	if l.catalog.cursors[holder].position != position {
+		l.catalog.cursors[holder] = deletionCursor{position: position, sequence: l.proposer.advanceFence()}
+	}
+	return l.catalog.cursors[holder]
 }
