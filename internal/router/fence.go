@@ -50,6 +50,16 @@ func (c *fenceCache) add(fence protocol.Fence, now time.Duration) {
 	c[0] = fenceSample{fence, now}
 }
 
+// discard replaces a fence that was rejected, and all earlier ones, with the latest. If the cause was
+// a new slide's floor, every other put of that slide would be rejected too.
+func (c *fenceCache) discard(rejected protocol.Fence) {
+	for index := range c {
+		if !rejected.IsBefore(c[index].Fence) {
+			c[index] = c[max(index-1, 0)]
+		}
+	}
+}
+
 // choose returns the newest fence of the latest term that is not before minFence and arrived between
 // earliest and lastContact, or else the latest fence.
 func (c *fenceCache) choose(minFence protocol.Fence, earliest, lastContact time.Duration) fenceSample {

@@ -224,6 +224,9 @@ func (w *writeState) handleFenceRejection(header protocol.Header) error {
 	if w.isAmbiguous && header.Status == protocol.StatusFenceExpired {
 		return protocol.NewError(header.Status, "the leader of shard %d has no record of the interrupted attempt", w.shardID)
 	}
+	w.router.mutex.Lock()
+	w.shard.fences.discard(w.fence)
+	w.router.mutex.Unlock()
 	w.isAmbiguous, w.minFence = false, header.Fence
 	w.lastFailure = protocol.Header{Status: protocol.StatusOverloaded, Message: "concurrent writes kept changing the same keys"}
 	if !w.fence.IsBefore(header.Fence) {
