@@ -26,10 +26,11 @@ type Conn struct {
 
 // transfer holds the arguments and results of a call, so that its closure is allocated only once.
 type transfer struct {
-	attempt func(descriptor uintptr) (isDone bool)
-	buffer  []byte
-	size    int
-	err     error
+	attempt  func(descriptor uintptr) (isDone bool)
+	buffer   []byte
+	size     int
+	err      error
+	deadline lazyDeadline
 }
 
 // NewConn wraps tcp.
@@ -37,6 +38,7 @@ func NewConn(tcp *net.TCPConn) (*Conn, error) {
 	raw, err := tcp.SyscallConn()
 	c := &Conn{Conn: tcp, raw: raw}
 	c.read.attempt, c.write.attempt = c.attemptRead, c.attemptWrite
+	c.read.deadline.setTimer, c.write.deadline.setTimer = tcp.SetReadDeadline, tcp.SetWriteDeadline
 	return c, err
 }
 
@@ -52,7 +54,11 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	c.read.buffer = buffer
-	size, err := c.finishTransfer("read", &c.read, c.raw.Read(c.read.attempt))
+	err := c.raw.Read(c.read.attempt)
+	for err != nil && c.read.deadline.extendAfter(err) {
+		err = c.raw.Read(c.read.attempt)
+	}
+	size, err := c.finishTransfer("read", &c.read, err)
 	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -62,7 +68,11 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 // Write implements net.Conn.
 func (c *Conn) Write(buffer []byte) (int, error) {
 	c.write.buffer = buffer
-	return c.finishTransfer("write", &c.write, c.raw.Write(c.write.attempt))
+	err := c.raw.Write(c.write.attempt)
+	for err != nil && c.write.deadline.extendAfter(err) {
+		err = c.raw.Write(c.write.attempt)
+	}
+	return c.finishTransfer("write", &c.write, err)
 }
 
 func (c *Conn) attemptRead(descriptor uintptr) bool {

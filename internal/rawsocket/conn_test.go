@@ -89,3 +89,20 @@ func TestSendPartsConcatenates(t *testing.T) {
 		}
 	}
 }
+
+func TestLatestDeadlineApplies(t *testing.T) {
+	const shortTimeout, longTimeout = 10 * time.Millisecond, 100 * time.Millisecond
+	for _, firstTimeout := range []time.Duration{shortTimeout, time.Hour} {
+		socket, peer := openPair(t)
+		start := time.Now()
+		requireNoError(t, errors.Join(socket.SetDeadline(start.Add(firstTimeout)), socket.SetDeadline(start.Add(longTimeout))))
+		if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(start) < longTimeout {
+			t.Fatalf("Read returned %v after %v, expected a timeout after %v", err, time.Since(start), longTimeout)
+		}
+		requireNoError(t, socket.SetDeadline(time.Time{}))
+		_, peerError := peer.Write([]byte{1})
+		_, readError := socket.Read(make([]byte, 1))
+		_, writeError := socket.Write([]byte{1})
+		requireNoError(t, errors.Join(peerError, readError, writeError))
+	}
+}
