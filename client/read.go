@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -36,7 +38,7 @@ func (b *Buffer) Release() { b.responses.Release() }
 
 // Get returns the content of a tile, verified against the checksum that its writer computed.
 func (c *Client) Get(ctx context.Context, bucket, key string) ([]byte, Info, error) {
-	result := &c.GetBatch(ctx, bucket, []string{key})[0]
+	result := c.readSingle(ctx, bucket, key, false)
 	return result.Data, result.Info, result.Err
 }
 
@@ -47,8 +49,31 @@ func (c *Client) GetBatch(ctx context.Context, bucket string, keys []string) []R
 
 // Head returns the Info of a tile, without reading a capacity disk.
 func (c *Client) Head(ctx context.Context, bucket, key string) (Info, error) {
-	result := &c.readBatch(ctx, protocol.ReadRequest{Bucket: bucket, IsInfoOnly: true, Keys: []string{key}})[0]
+	result := c.readSingle(ctx, bucket, key, true)
 	return result.Info, result.Err
+}
+
+// readSingle makes the first attempt without the bookkeeping of a batch, and leaves the rest to readBatch.
+func (c *Client) readSingle(ctx context.Context, bucket, key string, isInfoOnly bool) (result Result) {
+	if clusterMap := c.maps.GetMap(); hasBucket(clusterMap, bucket) && validateKey(key) == nil {
+		result.Info.Key = key
+		request := protocol.ReadRequest{Bucket: bucket, IsInfoOnly: isInfoOnly, Keys: []string{key}}
+		reads, err := c.sendRead(ctx, clusterMap.FindShard(tile.NewRoutingKey(bucket, key)).ID, &request)
+		if result.Err = err; err == nil && convertReadResult(&reads[0], isInfoOnly, &result) || err != nil && !errors.Is(err, errWrongShard) {
+			return result
+		}
+	}
+	return c.readBatch(ctx, protocol.ReadRequest{Bucket: bucket, IsInfoOnly: isInfoOnly, Keys: []string{key}})[0]
+}
+
+// sendRead returns one result for each key of request.
+func (c *Client) sendRead(ctx context.Context, shard clustermap.ShardID, request *protocol.ReadRequest) ([]protocol.ReadResult, error) {
+	var response protocol.ReadResponse
+	err := c.callShard(ctx, shard, protocol.MethodRead, request.Encode(), &response)
+	if err == nil && (len(response.Results) != len(request.Keys) || response.IsInfoOnly != request.IsInfoOnly) {
+		err = newMalformedResponseError(shard)
+	}
+	return response.Results, err
 }
 
 func (c *Client) readBatch(ctx context.Context, batch protocol.ReadRequest) []Result {
@@ -83,11 +108,7 @@ func (c *Client) readShard(ctx context.Context, batch protocol.ReadRequest, pend
 		for index, entry := range pending.entries {
 			request.Keys[index] = batch.Keys[entry.index]
 		}
-		var response protocol.ReadResponse
-		err := c.callShard(ctx, pending.shard, protocol.MethodRead, request.Encode(), &response)
-		if err == nil && (len(response.Results) != len(request.Keys) || response.IsInfoOnly != request.IsInfoOnly) {
-			err = newMalformedResponseError(pending.shard)
-		}
+		reads, err := c.sendRead(ctx, pending.shard, &request)
 		if err != nil {
 			failEntries(pending.entries, results, err)
 			return
@@ -95,7 +116,7 @@ func (c *Client) readShard(ctx context.Context, batch protocol.ReadRequest, pend
 		// Deferred keys go first, so that unreadable tiles cannot fill every response.
 		var deferred, failed []batchEntry
 		for index, entry := range pending.entries {
-			read := &response.Results[index]
+			read := &reads[index]
 			switch isFinal := convertReadResult(read, batch.IsInfoOnly, &results[entry.index]); {
 			case read.Outcome == protocol.OutcomeDeferred:
 				deferred = append(deferred, entry)
