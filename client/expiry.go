@@ -14,6 +14,8 @@ import (
 const (
 	deleteCatalogPageSize = 1024
 	maxPurgePollInterval  = 500 * time.Millisecond
+	purgeAttemptCount     = 5
+	purgeRetryDelay       = 2 * time.Second
 )
 
 // DeletePrefix deletes the tiles whose keys start with prefix and that were modified before
@@ -80,6 +82,27 @@ type PurgeResult struct {
 // Purge physically erases the deleted and overwritten tiles under prefix, and returns once every
 // reachable node has done so. It deletes no live tile. Only ctx limits how long it takes.
 func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := c.purgeOnce(ctx, bucket, prefix)
+		if err != nil || len(result.PendingNodes) == 0 || attempt == purgeAttemptCount {
+			return result, err
+		}
+		// A node that is up is pending while its replicas are being added or replaced.
+		clusterMap, err := c.refreshMap(ctx)
+		if err != nil {
+			return PurgeResult{}, err
+		}
+		if !slices.ContainsFunc(result.PendingNodes, func(id int) bool {
+			node := clusterMap.GetNode(clustermap.NodeID(id))
+			return node != nil && node.State == clustermap.NodeUp
+		}) {
+			return result, nil
+		}
+		c.sleep(ctx, purgeRetryDelay)
+	}
+}
+
+func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
 	if err := validatePrefix(prefix); err != nil {
 		return PurgeResult{}, err
 	}

@@ -9,6 +9,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
 )
 
 func TestInterleavedSlidesExpireWithoutRewrite(t *testing.T) {
@@ -137,5 +138,24 @@ func TestPurgeErasesDeletedTiles(t *testing.T) {
 		}
 		m.requireErased(contents)
 		m.verify()
+	})
+}
+
+func TestPurgeWaitsForANodeThatIsTakingItsReplicasBack(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 9, ShardCount: 18}, func(m *model) {
+		m.put(m.newSlide("study", 400)...)
+		m.Sleep(time.Second)
+		m.Machines[3].Kill()
+		contents := m.deleteSample("study/", 20)
+		m.Sleep(m.GetStatus().Settings.RepairDelay + 10*time.Second)
+		m.Machines[3].Start()
+		m.WaitForStatus("node 4 to be up", time.Minute, func(current *status.Status) bool { return current.Nodes[3].State == clustermap.NodeUp })
+		for range 5 {
+			result, err := m.client.Purge(background, simcluster.Bucket, "study/")
+			if m.Require(err); len(result.PendingNodes) > 0 {
+				m.Fatalf("pending nodes are %v, expected none", result.PendingNodes)
+			}
+			m.requireErased(contents)
+		}
 	})
 }
