@@ -30,11 +30,16 @@ func TestInterleavedSlidesExpireWithoutRewrite(t *testing.T) {
 }
 
 func TestManyInterleavedSlidesKeepTheirSegments(t *testing.T) {
+	t.Run("named", func(t *testing.T) { checkInterleavedSlides(t, "slide-") })
+	t.Run("numbered", func(t *testing.T) { checkInterleavedSlides(t, "slides/") })
+}
+
+func checkInterleavedSlides(t *testing.T, prefix string) {
 	const slideCount, tileCount, chunkSize = 16, 200, 128 << 10
 	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: chunkSize}}, func(m *model) {
 		var slides [][]client.Tile
 		for index := range slideCount {
-			slides = append(slides, m.newSlide(fmt.Sprint("slide-", index), tileCount))
+			slides = append(slides, m.newSlide(fmt.Sprint(prefix, index), tileCount))
 		}
 		for start := 0; start < tileCount; start += 2 {
 			for _, slide := range slides {
@@ -47,7 +52,7 @@ func TestManyInterleavedSlidesKeepTheirSegments(t *testing.T) {
 			m.Fatalf("an idle shard has %d bytes staged, expected less than one stripe", current.StagedBytes)
 		}
 		for index := 0; index < slideCount; index += 2 {
-			m.deletePrefix(fmt.Sprint("slide-", index, "/"))
+			m.deletePrefix(fmt.Sprint(prefix, index, "/"))
 		}
 		m.Sleep(time.Second)
 		if current := m.verify(); current.DeadBytes > current.LiveBytes/10 {

@@ -29,6 +29,8 @@ type liveTile struct {
 	size     int
 	checksum uint32
 	data     []byte
+	// slide is empty until identifySlides.
+	slide tile.RoutingKey
 	// targetOffset is the tile's offset in its new segment.
 	targetOffset int
 }
@@ -71,14 +73,14 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 	}
 	var groups [][]segment.Tile
 	groupIndexes := map[tile.RoutingKey]int{}
-	var locality tile.RoutingKey
+	var slide tile.RoutingKey
 	groupIndex := 0
 	for index, added := range tiles {
-		if locality == "" || !strings.HasPrefix(string(added.key), string(locality)) {
-			locality = added.key.GetLocality()
+		if slide == "" || !strings.HasPrefix(string(added.key), string(slide)) || len(added.slide) > len(slide) {
+			slide = added.getSlide()
 			var isKnown bool
-			if groupIndex, isKnown = groupIndexes[locality]; !isKnown {
-				groupIndex, groupIndexes[locality], groups = len(groups), len(groups), append(groups, nil)
+			if groupIndex, isKnown = groupIndexes[slide]; !isKnown {
+				groupIndex, groupIndexes[slide], groups = len(groups), len(groups), append(groups, nil)
 			}
 		}
 		groups[groupIndex], unpacked[added.key] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size}), index

@@ -151,6 +151,7 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 // quarter of a wide window, because the cost of a plan follows the window's size.
 func (l *leader) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liveTile {
 	s := &l.sealing
+	identifySlides(tiles)
 	interleavedCount := countInterleavedSlides(tiles)
 	l.mutex.Lock()
 	s.window.interleavedCount = interleavedCount

@@ -49,27 +49,27 @@ func (w *sealWindow) getSize(limits stripeLimits, now time.Duration) int {
 	return max(limits.getCapacity(), min(w.interleavedCount*slideBytes*2/3, maxWindowBytes))
 }
 
-// findOlderSlides returns the localities that have a tile in the older half of tiles, which is in
+// findOlderSlides returns the slides that have a tile in the older half of tiles, which is in
 // arrival order.
 func findOlderSlides(tiles []*liveTile) map[tile.RoutingKey]bool {
-	return collectLocalities(tiles[:(len(tiles)+1)/2])
+	return collectSlides(tiles[:(len(tiles)+1)/2])
 }
 
-func collectLocalities(tiles []*liveTile) map[tile.RoutingKey]bool {
-	localities := map[tile.RoutingKey]bool{}
+func collectSlides(tiles []*liveTile) map[tile.RoutingKey]bool {
+	slides := map[tile.RoutingKey]bool{}
 	for _, member := range tiles {
-		localities[member.key.GetLocality()] = true
+		slides[member.getSlide()] = true
 	}
-	return localities
+	return slides
 }
 
 // countInterleavedSlides returns the number of slides that have tiles in both the third and the
 // last quarter of tiles. That leaves out the slides that are complete.
 func countInterleavedSlides(tiles []*liveTile) int {
 	count := 0
-	newest := collectLocalities(tiles[len(tiles)*3/4:])
-	for locality := range collectLocalities(tiles[len(tiles)/2 : len(tiles)*3/4]) {
-		if newest[locality] {
+	newest := collectSlides(tiles[len(tiles)*3/4:])
+	for slide := range collectSlides(tiles[len(tiles)/2 : len(tiles)*3/4]) {
+		if newest[slide] {
 			count++
 		}
 	}
@@ -81,7 +81,7 @@ func countInterleavedSlides(tiles []*liveTile) int {
 // older slides fill no stripe.
 func packOlderSlides(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes, restCount int) bool) [][]*liveTile {
 	isOlder := findOlderSlides(tiles)
-	older := slices.DeleteFunc(slices.Clone(tiles), func(member *liveTile) bool { return !isOlder[member.key.GetLocality()] })
+	older := slices.DeleteFunc(slices.Clone(tiles), func(member *liveTile) bool { return !isOlder[member.getSlide()] })
 	newerBytes, newerCount := sumSizes(tiles)-sumSizes(older), len(tiles)-len(older)
 	stripes, _ := packStripes(older, limits, func(restBytes, restCount int) bool { return isEnough(restBytes+newerBytes, restCount+newerCount) })
 	if len(stripes) == 0 && newerCount > 0 {
