@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/tile"
 )
@@ -8,19 +10,20 @@ import (
 // maxShardsPerNode bounds the splits of a cluster.
 const maxShardsPerNode = 64
 
-// splitRequest reserves a child of Shard for Keys, or, without Keys, publishes the child Shard.
+// splitRequest reserves a child of Shard for each of Ranges, or, without Ranges, publishes the child
+// Shard and its siblings.
 type splitRequest struct {
-	Shard clustermap.ShardID `json:"shard"`
-	Keys  *tile.Range        `json:"keys,omitempty"`
+	Shard  clustermap.ShardID `json:"shard"`
+	Ranges []tile.Range       `json:"ranges,omitempty"`
 }
 
-// ReserveShard implements shard.SplitRegistry.
-func (a *Agent) ReserveShard(parent clustermap.ShardID, keys tile.Range) error {
-	return a.requestSplit(splitRequest{Shard: parent, Keys: &keys})
+// ReserveShards implements shard.SplitRegistry.
+func (a *Agent) ReserveShards(parent clustermap.ShardID, ranges []tile.Range) error {
+	return a.requestSplit(splitRequest{Shard: parent, Ranges: ranges})
 }
 
-// PublishShard implements shard.SplitRegistry.
-func (a *Agent) PublishShard(child clustermap.ShardID) error {
+// PublishShards implements shard.SplitRegistry.
+func (a *Agent) PublishShards(child clustermap.ShardID) error {
 	return a.requestSplit(splitRequest{Shard: child})
 }
 
@@ -36,22 +39,28 @@ func planSplit(current *state, request *splitRequest) (*delta, error) {
 		return nil, newInvalidError("the cluster has no data shard with ID %d", request.Shard)
 	}
 	record := current.shardRecords[request.Shard]
-	if request.Keys != nil {
-		return planReservation(current, record, *request.Keys)
+	if len(request.Ranges) > 0 {
+		return planReservation(current, record, request.Ranges)
 	}
 	changes := current.newDelta()
-	if record.Parent != 0 {
-		parent := current.shardRecords[record.Parent]
-		parent.Range.End, record.Parent = record.Range.Start, 0
-		changes.setShard(parent)
-		changes.setShard(record)
+	if record.Parent == 0 {
+		return changes, nil
+	}
+	parent := current.shardRecords[record.Parent]
+	children := slices.DeleteFunc(slices.Clone(current.shardRecords), func(other shardRecord) bool { return other.Parent != parent.ID })
+	parent.Range.End = children[0].Range.Start
+	changes.setShard(parent)
+	for _, child := range children {
+		child.Parent = 0
+		changes.setShard(child)
 	}
 	return changes, nil
 }
 
-// planReservation places the child at the node that is the home of the fewest shards. The change is
-// empty if the parent has a pending child, or has split since its leader chose keys.
-func planReservation(current *state, parent shardRecord, keys tile.Range) (*delta, error) {
+// planReservation gives the children ascending IDs, and each the node that is the home of the fewest
+// shards. The change is empty if the parent has pending children, or has split since its leader
+// chose ranges.
+func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*delta, error) {
 	changes := current.newDelta()
 	homeCounts := make([]int, len(current.Nodes)+1)
 	for _, record := range current.shardRecords[1:] {
@@ -59,30 +68,44 @@ func planReservation(current *state, parent shardRecord, keys tile.Range) (*delt
 			return changes, nil
 		}
 	}
-	if parent.Parent != 0 || keys.End != parent.Range.End || keys.Start <= parent.Range.Start || !parent.Range.Contains(keys.Start) {
-		return changes, nil
+	rest := parent.Range
+	for _, keys := range slices.Backward(ranges) {
+		if parent.Parent != 0 || keys.End != rest.End || keys.Start <= rest.Start || !rest.Contains(keys.Start) {
+			return changes, nil
+		}
+		rest.End = keys.Start
 	}
-	if len(current.shardRecords) > maxShardsPerNode*len(current.Nodes) {
+	if len(current.shardRecords)+len(ranges) > 1+maxShardsPerNode*len(current.Nodes) {
 		return nil, newInvalidError("the cluster has reached the limit of %d shards for each node", maxShardsPerNode)
 	}
+	// The parent keeps a part of the load, so its node is the last choice among equals.
+	homeCounts[parent.Home]++
 	nodes := buildRing(current.nodeRecords)
-	start := -1
-	for offset := range nodes {
+	for _, keys := range ranges {
+		id := clustermap.ShardID(len(current.shardRecords) + len(changes.Shards))
+		child := shardRecord{Shard: clustermap.Shard{ID: id, Range: keys, Parent: parent.ID}}
+		if child.Nodes = nodes.findTarget(nodes.chooseHome(id, homeCounts), nil); len(child.Nodes) < clustermap.VoterCount {
+			return nil, newInvalidError("a split needs %d nodes that are up, but there are %d", clustermap.VoterCount, len(child.Nodes))
+		}
+		child.Home = child.Nodes[0]
+		homeCounts[child.Home]++
+		for _, id := range child.Nodes {
+			child.Founders = append(child.Founders, clustermap.Founder{Node: id, Incarnation: current.GetNode(id).Incarnation})
+		}
+		changes.setShard(child)
+	}
+	return changes, nil
+}
+
+// chooseHome returns the ring index of a usable node with the lowest of homeCounts.
+func (r ring) chooseHome(child clustermap.ShardID, homeCounts []int) int {
+	best := -1
+	for offset := range r {
 		// The stride, a prime above maxNodeCount, spreads the children of equally loaded nodes.
-		index := (offset*2053 + len(current.shardRecords)*clustermap.VoterCount) % len(nodes)
-		node := &nodes[index]
-		if node.State == clustermap.NodeUp && !node.IsDraining && (start < 0 || homeCounts[node.ID] < homeCounts[nodes[start].ID]) {
-			start = index
+		index := (offset*2053 + int(child)*clustermap.VoterCount) % len(r)
+		if node := &r[index]; node.State == clustermap.NodeUp && !node.IsDraining && (best < 0 || homeCounts[node.ID] < homeCounts[r[best].ID]) {
+			best = index
 		}
 	}
-	child := shardRecord{Shard: clustermap.Shard{ID: clustermap.ShardID(len(current.shardRecords)), Range: keys, Parent: parent.ID}}
-	if child.Nodes = nodes.findTarget(max(start, 0), nil); len(child.Nodes) < clustermap.VoterCount {
-		return nil, newInvalidError("a split needs %d nodes that are up, but there are %d", clustermap.VoterCount, len(child.Nodes))
-	}
-	child.Home = child.Nodes[0]
-	for _, id := range child.Nodes {
-		child.Founders = append(child.Founders, clustermap.Founder{Node: id, Incarnation: current.GetNode(id).Incarnation})
-	}
-	changes.setShard(child)
-	return changes, nil
+	return max(best, 0)
 }

@@ -102,6 +102,9 @@ func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve fu
 		if request.Decode(reader); reader.Err() == nil {
 			response, err = serve(current, sender, request)
 		}
+		if errors.Is(err, errWrongShard) {
+			current.waitForHandoff()
+		}
 		var header protocol.Header
 		if err != nil {
 			header, response = machine.describeError(err), nil

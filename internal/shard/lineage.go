@@ -18,7 +18,7 @@ const (
 	phaseActive splitPhase = iota
 	// phaseImporting is a child that is being filled. It serves no client and runs no job.
 	phaseImporting
-	// phaseHandingOff is a parent that has given up the child's range and still has its entries.
+	// phaseHandingOff is a parent that has given up its children's ranges and still has its entries.
 	phaseHandingOff
 )
 
@@ -28,7 +28,7 @@ type lineage struct {
 	// depth counts the shard's ancestors. It keeps catalog generations rising across splits.
 	depth uint64
 	phase splitPhase
-	// peer is the parent while importing, and the child while handing off.
+	// peer is the parent while importing, and one of the children while handing off.
 	peer clustermap.ShardID
 	// attempt identifies one copy by one leader of the parent, and sequence counts its imports.
 	attempt  protocol.Fence

@@ -1,51 +1,52 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 )
 
-// A split copies the upper part of a shard's index into a new Raft group, the child, on any nodes.
+// A split copies the upper parts of a shard's index into new Raft groups, the children, on any nodes.
 // Staged tiles are copied, and segments are lent, so no segment is rewritten.
 //
-//  1. The control group reserves the child. Clients do not see it.
-//  2. The parent's leader copies the range, and then the keys that clients have changed meanwhile.
-//  3. It refuses writes to the range, and copies the last changes.
-//  4. It commits the handoff, with a loan for each segment that the child refers to.
-//  5. It activates the child, has the control group publish it, and drops its own entries.
+//  1. The control group reserves all children in one map version. Clients do not see them.
+//  2. The parent's leader copies their ranges, and then the keys that clients have changed meanwhile.
+//  3. It refuses writes to the ranges, and copies the last changes.
+//  4. It commits the handoff, with a loan for each segment that a child refers to.
+//  5. It activates the children, has the control group publish them in one map version, and drops
+//     its own entries.
 //
 // A new leader starts step 2 again under a later attempt, or continues at step 5.
 
 const (
-	// importSliceCount and importSliceBytes bound one importOperation.
-	importSliceCount = 1024
-	importSliceBytes = 1 << 20
-	// importSliceSegmentCount bounds its segment records.
-	importSliceSegmentCount = 256
 	// maxCatchUpRounds bounds the rounds of step 2 after the first, and maxChangedKeys their backlog.
-	maxCatchUpRounds = 8
+	maxCatchUpRounds = 16
 	maxChangedKeys   = 1 << 20
+	// finalChangeCount is the backlog for each child from which step 3 starts.
+	finalChangeCount = importSliceCount / 4
 	splitCallTimeout = 5 * time.Second
+	// maxHandoffWait bounds the time for which a refusal is held back during steps 3 to 5.
+	maxHandoffWait = 500 * time.Millisecond
 )
 
 var errAttemptReplaced = errors.New("child has begun another import")
 
 // SplitRegistry is the control group's part of a split. Both methods block and are idempotent.
 type SplitRegistry interface {
-	// ReserveShard adds a pending child for keys, unless parent has one.
-	ReserveShard(parent clustermap.ShardID, keys tile.Range) error
-	// PublishShard moves the range of a pending child from its parent to it.
-	PublishShard(child clustermap.ShardID) error
+	// ReserveShards adds a pending child for each of the ascending ranges, unless parent has children.
+	ReserveShards(parent clustermap.ShardID, ranges []tile.Range) error
+	// PublishShards moves the ranges of a pending child and its siblings from their parent to them.
+	PublishShards(child clustermap.ShardID) error
 }
 
 // splitState is a leader's bookkeeping of a split.
@@ -54,16 +55,18 @@ type splitState struct {
 	attemptCount uint64
 	// copy is the running attempt, or nil.
 	copy *splitCopy
+	// handoff is the event that ends the latest step 3, once the children are published or it has failed.
+	handoff atomic.Pointer[sched.Event]
+	pacer   splitPacer
 }
 
-// splitCopy is one attempt to fill a child.
+// splitCopy is one attempt to fill the children.
 type splitCopy struct {
 	*leader
-	child    clustermap.Shard
-	attempt  protocol.Fence
-	sequence uint64
-	// sending is the import in flight, or nil. The next one is read meanwhile.
-	sending *pendingImport
+	attempt protocol.Fence
+	// children is in key order, and keys is the union of their ranges.
+	children []*childCopy
+	keys     tile.Range
 
 	// These are guarded by stateMachine.mutex. A pinned segment is not freed.
 	changedKeys map[tile.RoutingKey]struct{}
@@ -71,15 +74,10 @@ type splitCopy struct {
 	pinned      map[chunkstore.SegmentID]struct{}
 }
 
-type pendingImport struct {
-	done sched.Event
-	err  error
-}
-
 // noteChanges records the cells that applied entries have changed. The caller holds the mutex.
 func (s *splitCopy) noteChanges(cells []cell) {
 	for index := range cells {
-		if changed := &cells[index]; changed.isChanged && s.child.Range.Contains(changed.key) {
+		if changed := &cells[index]; changed.isChanged && s.keys.Contains(changed.key) {
 			if s.isOverrun = s.isOverrun || len(s.changedKeys) >= maxChangedKeys; !s.isOverrun {
 				s.changedKeys[changed.key] = struct{}{}
 			}
@@ -89,30 +87,24 @@ func (s *splitCopy) noteChanges(cells []cell) {
 
 // scheduleSplit continues a split, or starts one that is due. The caller holds the mutex.
 func (l *leader) scheduleSplit(clusterMap *clustermap.Map) {
-	hotKey := l.load.findSplitKey(l.now(), l.service.SplitLoad)
+	hotKeys := l.load.findSplitKeys(l.now(), l.service.SplitLoad, len(clusterMap.Nodes))
 	if l.service.Splits == nil || l.purging.jobs.runningCount > 0 || !l.canStart(&l.splitting.jobs, 1) {
 		return
 	}
-	current := l.lineage.Load()
-	pendingIndex := slices.IndexFunc(clusterMap.PendingShards, l.isOwnChild)
 	var work func() error
 	switch {
-	case current.phase == phaseHandingOff:
-		work = l.finishSplit
-	case pendingIndex >= 0:
-		l.splitting.attemptCount++
-		attempt := &splitCopy{
-			leader: l, child: clusterMap.PendingShards[pendingIndex], attempt: protocol.Fence{Term: l.getLineageTerm(), Index: l.splitting.attemptCount},
-			changedKeys: map[tile.RoutingKey]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{},
-		}
-		l.splitting.copy, work = attempt, attempt.run
-	case hotKey != "":
-		work = func() error { return l.reserveChild(hotKey) }
+	case l.lineage.Load().phase == phaseHandingOff:
+		work = l.resumeSplit
+	case slices.ContainsFunc(clusterMap.PendingShards, l.isOwnChild):
+		l.splitting.copy = l.newSplitCopy(l.listChildren(clusterMap))
+		work = l.splitting.copy.run
+	case len(hotKeys) > 0:
+		work = func() error { return l.reserveChildren(hotKeys...) }
 	case l.totals.tileCount > l.service.SplitTileCount:
 		tileCount := l.totals.tileCount
 		work = func() error {
 			middleKey, err := l.findMiddleKey(tileCount)
-			return errors.Join(err, l.reserveChild(middleKey))
+			return errors.Join(err, l.reserveChildren(middleKey))
 		}
 	default:
 		return
@@ -128,12 +120,24 @@ func (l *leader) isOwnChild(pending clustermap.Shard) bool {
 	return pending.Parent == l.id && l.getRange().Contains(pending.Range.Start)
 }
 
-func (l *leader) reserveChild(start tile.RoutingKey) error {
+// listChildren returns the shard's pending children in key order.
+func (l *leader) listChildren(clusterMap *clustermap.Map) []clustermap.Shard {
+	children := slices.DeleteFunc(slices.Clone(clusterMap.PendingShards), func(pending clustermap.Shard) bool { return pending.Parent != l.id })
+	slices.SortFunc(children, func(a, b clustermap.Shard) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+	return children
+}
+
+// reserveChildren is step 1. starts is ascending.
+func (l *leader) reserveChildren(starts ...tile.RoutingKey) error {
 	keys := l.getRange()
-	if start <= keys.Start || !keys.Contains(start) {
+	if starts[0] <= keys.Start || !keys.Contains(starts[len(starts)-1]) {
 		return nil
 	}
-	return l.service.Splits.ReserveShard(l.id, tile.Range{Start: start, End: keys.End})
+	ranges := make([]tile.Range, len(starts))
+	for index, start := range slices.Backward(starts) {
+		ranges[index], keys.End = tile.Range{Start: start, End: keys.End}, start
+	}
+	return l.service.Splits.ReserveShards(l.id, ranges)
 }
 
 // callSplitStep commits a step in another shard, and returns the loans of the response.
@@ -145,32 +149,70 @@ func (l *leader) callSplitStep(shard clustermap.ShardID, step *splitOperation) (
 	return readSlice(reader, readLoan), reader.Err()
 }
 
-func (s *splitCopy) run() error {
-	parent := *s.lineage.Load()
-	target := lineage{keys: s.child.Range, depth: parent.depth + 1, phase: phaseImporting, peer: s.id, attempt: s.attempt}
-	if _, err := s.callSplitStep(s.child.ID, &splitOperation{step: stepBeginImport, target: target}); err != nil {
-		return err
+// newSplitCopy begins the next attempt. The caller holds the mutex.
+func (l *leader) newSplitCopy(children []clustermap.Shard) *splitCopy {
+	l.splitting.attemptCount++
+	s := &splitCopy{
+		leader: l, attempt: protocol.Fence{Term: l.getLineageTerm(), Index: l.splitting.attemptCount},
+		keys:        tile.Range{Start: children[0].Range.Start, End: children[len(children)-1].Range.End},
+		changedKeys: map[tile.RoutingKey]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{},
 	}
-	if err := s.visitKeySlices(s.child.Range, s.copyKeys); err != nil {
-		return err
+	for _, child := range children {
+		target := lineage{keys: child.Range, depth: l.lineage.Load().depth + 1, phase: phaseImporting, peer: l.id, attempt: s.attempt}
+		s.children = append(s.children, &childCopy{splitCopy: s, childID: child.ID, target: target, sentSegments: map[chunkstore.SegmentID]struct{}{}})
 	}
-	if err := s.copyChanges(maxCatchUpRounds, importSliceCount/4); err != nil {
-		return err
-	}
-	if err := s.sendBudget(s.child.ID); err != nil {
-		return err
-	}
+	return s
+}
 
-	parent.keys.End, parent.phase, parent.peer, parent.attempt = s.child.Range.Start, phaseHandingOff, s.child.ID, s.attempt
+// visitChildren calls visit for all children in parallel.
+func (s *splitCopy) visitChildren(visit func(child *childCopy) error) error {
+	failures := make([]error, len(s.children))
+	sched.RunParallel(s.service.Scheduler, len(s.children), func(index int) { failures[index] = visit(s.children[index]) })
+	return getFirstError(failures)
+}
+
+// run is steps 2 to 5.
+func (s *splitCopy) run() error {
+	defer s.splitting.pacer.release()
+	startedAt := s.now()
+	if err := s.visitChildren((*childCopy).copyRange); err != nil {
+		return err
+	}
+	if err := s.copyChanges(finalChangeCount * len(s.children)); err != nil {
+		return err
+	}
+	handoff := &sched.Event{}
+	s.splitting.handoff.Store(handoff)
+	defer handoff.Set()
+	copiedAt := s.now()
+	if err := s.handOff(); err != nil {
+		return err
+	}
+	s.splitting.pacer.release()
+	if err := s.publishChildren(); err != nil {
+		return err
+	}
+	handoff.Set()
+	s.service.Logger.Info("shard has split", "shard", s.id, "child_count", len(s.children), "copy_time", copiedAt-startedAt, "handoff_time", s.now()-copiedAt)
+	return s.finishSplit()
+}
+
+// handOff is steps 3 and 4.
+func (s *splitCopy) handOff() error {
+	parent := *s.lineage.Load()
+	parent.keys.End, parent.phase, parent.peer, parent.attempt = s.keys.Start, phaseHandingOff, s.children[0].childID, s.attempt
 	s.proposer.restrictRange(&parent.keys)
 	defer s.proposer.restrictRange(nil)
 	if err := s.commitWithRetry(&splitOperation{step: stepBarrier}, nil); err != nil {
 		return err
 	}
-	if err := s.copyChanges(maxCatchUpRounds, 0); err != nil {
+	if err := s.copyChanges(0); err != nil {
 		return err
 	}
-	loans, err := s.callSplitStep(s.child.ID, &splitOperation{step: stepBarrier, target: target})
+	err := s.visitChildren(func(child *childCopy) (err error) {
+		child.loans, err = s.callSplitStep(child.childID, &splitOperation{step: stepBarrier, target: child.target})
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -180,10 +222,19 @@ func (s *splitCopy) run() error {
 	if !isComplete {
 		return errors.New("tiles kept moving during the final copy")
 	}
-	if err := s.commitWithRetry(&splitOperation{step: stepHandOff, target: parent, loans: loans}, nil); err != nil {
-		return err
+	step := &splitOperation{step: stepHandOff, target: parent}
+	for _, child := range s.children {
+		step.loans = append(step.loans, child.loans...)
 	}
-	return s.finishSplit()
+	return s.commitWithRetry(step, nil)
+}
+
+// waitForHandoff delays a refusal of a key until the map has the key's new shard. The sender then
+// needs one refresh and no backoff.
+func (l *leader) waitForHandoff() {
+	if handoff := l.splitting.handoff.Load(); handoff != nil {
+		handoff.Wait(background, l.service.Scheduler, maxHandoffWait)
+	}
 }
 
 // visitKeySlices calls visit with the index's keys in a range, one bounded slice at a time.
@@ -205,9 +256,9 @@ func (l *leader) visitKeySlices(keys tile.Range, visit func(keys []tile.RoutingK
 	}
 }
 
-// copyChanges copies changed keys until at most limit are left, in at most roundCount rounds.
-func (s *splitCopy) copyChanges(roundCount, limit int) error {
-	for range roundCount {
+// copyChanges copies changed keys until at most limit are left, in at most maxCatchUpRounds rounds.
+func (s *splitCopy) copyChanges(limit int) error {
+	for range maxCatchUpRounds {
 		s.mutex.Lock()
 		changed, isOverrun := s.changedKeys, s.isOverrun
 		isDone := len(changed) <= limit
@@ -221,114 +272,44 @@ func (s *splitCopy) copyChanges(roundCount, limit int) error {
 		if isDone {
 			break
 		}
-		for keys := range slices.Chunk(slices.Sorted(maps.Keys(changed)), importSliceCount) {
-			if err := s.copyKeys(keys); err != nil {
-				return err
-			}
-		}
-	}
-	return s.waitForImport()
-}
-
-// copyKeys sends the current records of keys to the child. A tile that moves before its segment is
-// pinned or its content is read counts as changed.
-func (s *splitCopy) copyKeys(keys []tile.RoutingKey) error {
-	// The records that are read below include every change so far.
-	s.mutex.Lock()
-	for _, key := range keys {
-		delete(s.changedKeys, key)
-	}
-	s.mutex.Unlock()
-	for len(keys) > 0 {
-		records, err := s.readRecords(keys)
-		if err != nil {
+		keys := slices.Sorted(maps.Keys(changed))
+		if err := s.visitChildren(func(child *childCopy) error { return child.copyOwnKeys(keys) }); err != nil {
 			return err
 		}
-		keys = keys[len(records):]
-		imported, err := s.buildImport(records)
-		if err != nil {
-			return err
-		}
-		body := append([][]byte{imported.append(nil)}, imported.contents...)
-		if err := s.waitForImport(); err != nil {
-			return err
-		}
-		sending := &pendingImport{}
-		s.sending = sending
-		s.service.Scheduler.Go(func() {
-			_, sending.err = s.service.Router.Call(background, s.child.ID, methodImport, splitCallTimeout, body...)
-			sending.done.Set()
-		})
 	}
 	return nil
 }
 
-func (s *splitCopy) waitForImport() error {
-	if s.sending != nil && s.sending.done.Wait(background, s.service.Scheduler, sched.Forever) && s.sending.err != nil {
-		return fmt.Errorf("import into shard %d: %w", s.child.ID, s.sending.err)
+// resumeSplit is step 5 after a failure.
+func (l *leader) resumeSplit() error {
+	if err := l.publishChildren(); err != nil {
+		return err
 	}
-	return nil
+	l.service.Logger.Info("shard has split", "shard", l.id)
+	return l.finishSplit()
 }
 
-// readRecords returns the records of as many of keys as fit one importOperation.
-func (s *splitCopy) readRecords(keys []tile.RoutingKey) (records []importedRecord, err error) {
-	size, segments := 0, map[chunkstore.SegmentID]struct{}{}
-	err = s.readIndex(allKeys, func(index *indexReader) {
-		for _, key := range keys {
-			read := readCell(index, key)
-			if size += len(key) + len(read.entry.info.Attributes); read.entry.location.isStaged() {
-				size += read.entry.info.Size
-			}
-			if segments[read.entry.location.segment] = struct{}{}; len(records) > 0 && (size > importSliceBytes || len(segments) > importSliceSegmentCount) {
-				return
-			}
-			records = append(records, importedRecord{key: key, exists: read.exists, entry: read.entry, catalogAt: read.generation})
-		}
+func (l *leader) publishChildren() error {
+	current, clusterMap := *l.lineage.Load(), l.service.Maps.GetMap()
+	if peer := clusterMap.GetShard(current.peer); peer == nil {
+		return fmt.Errorf("map version %d does not have the child %d yet", clusterMap.Version, current.peer)
+	} else if peer.Parent != l.id {
+		return nil
+	}
+	children := l.listChildren(clusterMap)
+	failures := make([]error, len(children))
+	sched.RunParallel(l.service.Scheduler, len(children), func(index int) {
+		_, failures[index] = l.callSplitStep(children[index].ID, &splitOperation{step: stepActivate, target: current})
 	})
-	return records, err
+	if err := getFirstError(failures); err != nil {
+		return err
+	}
+	return l.service.Splits.PublishShards(current.peer)
 }
 
-func (s *splitCopy) buildImport(records []importedRecord) (*importOperation, error) {
-	staged := make([]*liveTile, len(records))
-	for index, record := range records {
-		if record.entry.location.isStaged() {
-			staged[index] = newLiveTile(record.key, record.entry)
-		}
-	}
-	if _, err := s.readStagedTiles(slices.DeleteFunc(slices.Clone(staged), func(read *liveTile) bool { return read == nil }), device.CauseRebalance); err != nil {
-		return nil, err
-	}
-	s.sequence++
-	imported := &importOperation{attempt: s.attempt, sequence: s.sequence}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for index, record := range records {
-		id := record.entry.location.segment
-		holder := s.segments[id]
-		switch _, isPinned := s.pinned[id]; {
-		case staged[index] != nil && staged[index].data != nil:
-			imported.contents = append(imported.contents, staged[index].data)
-		case staged[index] != nil, record.entry.location.isSealed() && !isPinned && (holder == nil || holder.liveBytes == 0):
-			s.changedKeys[record.key] = struct{}{}
-			continue
-		case record.entry.location.isSealed() && !isPinned:
-			s.pinned[id], imported.segments = struct{}{}, append(imported.segments, holder.segmentRecord)
-		}
-		imported.records = append(imported.records, record)
-	}
-	return imported, nil
-}
-
-// finishSplit is step 5.
+// finishSplit drops the entries of the published children.
 func (l *leader) finishSplit() error {
 	current := *l.lineage.Load()
-	if _, err := l.callSplitStep(current.peer, &splitOperation{step: stepActivate, target: current}); err != nil {
-		return err
-	}
-	if err := l.service.Splits.PublishShard(current.peer); err != nil {
-		return err
-	}
-	l.service.Logger.Info("shard has split", "shard", l.id, "child", current.peer)
 	if err := l.dropRecords(tile.Range{Start: current.keys.End}, current.attempt); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,22 +16,28 @@ const (
 	// writeLoad is the load of writing a tile, where reading one has load 1.
 	writeLoad = 5
 
-	loadWindow      = 2 * time.Second
-	loadSampleCount = 256
+	loadWindow = 2 * time.Second
+	// A window ends early once its writes to flat directories equal flatWindowLoad at the limit. Two such
+	// windows are more than the tiles of an ordinary slide.
+	flatWindowLoad  = 1250 * time.Millisecond
+	maxPartCount    = 8
+	loadSampleCount = 512
 	// loadPerSample is the load between two sampled keys.
 	loadPerSample = 251
 )
 
-// loadTracker finds a key that would divide a shard's sustained load.
+// loadTracker finds keys that would divide a shard's sustained load.
 type loadTracker struct {
 	load atomic.Int64
 
 	mutex       sync.Mutex
 	samples     []tile.RoutingKey
 	sampleCount uint64
-	windowStart time.Duration
-	// candidate divided the load of the previous window, which was above the limit.
-	candidate tile.RoutingKey
+	// flatWriteCount is the sampled writes to keys without coordinate directories, such as tiles/HASH.
+	flatWriteCount uint64
+	windowStart    time.Duration
+	// candidates divided the load of the previous window, which was above the limit.
+	candidates []tile.RoutingKey
 }
 
 func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint64) {
@@ -39,6 +46,9 @@ func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if load == writeLoad && !strings.Contains(string(key[len(key.GetLocality()):]), "/") {
+		t.flatWriteCount++
+	}
 	if t.sampleCount++; len(t.samples) < loadSampleCount {
 		t.samples = append(t.samples, key)
 	} else if index := random() % t.sampleCount; index < loadSampleCount {
@@ -46,33 +56,55 @@ func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint
 	}
 }
 
-// findSplitKey returns a key that has divided a load above limit (per second) in two consecutive
-// windows, or "". Load on one key, or on keys that keep moving, causes no split.
-func (t *loadTracker) findSplitKey(now time.Duration, limit int64) tile.RoutingKey {
+// findSplitKeys returns ascending keys that have divided a load above limit (per second) in two
+// consecutive windows, or nil. Load on one key, or on keys that keep moving, causes no split.
+//
+// Writes to one flat directory are divided into up to nodeCount parts at once, because every split
+// copies them while they arrive. See journal/growth.md.
+func (t *loadTracker) findSplitKeys(now time.Duration, limit int64, nodeCount int) []tile.RoutingKey {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	elapsed := now - t.windowStart
-	if elapsed < loadWindow {
-		return ""
+	elapsed, flatLoad := now-t.windowStart, float64(t.flatWriteCount*loadPerSample)
+	if elapsed <= 0 || elapsed < loadWindow && flatLoad < float64(limit)*flatWindowLoad.Seconds() {
+		return nil
 	}
-	samples, previous := t.samples, t.candidate
-	t.samples, t.sampleCount, t.windowStart, t.candidate = nil, 0, now, ""
-	if float64(t.load.Swap(0)) < float64(limit)*elapsed.Seconds() || len(samples) == 0 {
-		return ""
+	samples, previous, windowLimit := t.samples, t.candidates, float64(limit)*elapsed.Seconds()
+	t.samples, t.sampleCount, t.flatWriteCount, t.windowStart, t.candidates = nil, 0, 0, now, nil
+	if float64(t.load.Swap(0)) < windowLimit || len(samples) == 0 {
+		return nil
 	}
 	slices.Sort(samples)
-	isBalanced := func(key tile.RoutingKey) bool {
-		below, _ := slices.BinarySearch(samples, key)
-		return 4*below >= len(samples) && 4*below <= 3*len(samples)
-	}
-	if previous != "" && isBalanced(previous) {
+	if len(previous) > 0 && isBalanced(samples, previous...) {
 		return previous
 	}
-	// A split between localities keeps each slide in one shard.
-	if t.candidate = samples[len(samples)/2]; isBalanced(t.candidate.GetLocality()) {
-		t.candidate = t.candidate.GetLocality()
+	partCount := 2
+	if samples[len(samples)/8].GetLocality() == samples[len(samples)*7/8].GetLocality() {
+		// The shard may be saturated, so each part gets a quarter of the limit.
+		partCount = max(partCount, min(int(4*flatLoad/windowLimit), maxPartCount, nodeCount))
 	}
-	return ""
+	for part := 1; part < partCount; part++ {
+		t.candidates = append(t.candidates, samples[part*len(samples)/partCount])
+	}
+	// A split between localities keeps each slide in one shard.
+	if locality := t.candidates[0].GetLocality(); partCount == 2 && isBalanced(samples, locality) {
+		t.candidates[0] = locality
+	}
+	return nil
+}
+
+// isBalanced reports whether the ascending keys leave each part half its share of the sorted samples.
+func isBalanced(samples []tile.RoutingKey, keys ...tile.RoutingKey) bool {
+	for index, start := 0, 0; index <= len(keys); index++ {
+		end := len(samples)
+		if index < len(keys) {
+			end, _ = slices.BinarySearch(samples, keys[index])
+		}
+		if 2*(len(keys)+1)*(end-start) < len(samples) {
+			return false
+		}
+		start = end
+	}
+	return true
 }
 
 // findMiddleKey returns a key near the middle of the index: the start of a locality if one is near.

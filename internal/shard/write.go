@@ -69,6 +69,7 @@ func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, ma
 	if checked.keys, err = validateWrite(sender, request, maxBytes); err != nil {
 		return writeResult{}, err
 	}
+	l.splitting.pacer.waitForTurn(l.service.Scheduler, checked.keys)
 	var putKeys []tile.RoutingKey
 	for index, key := range checked.keys {
 		l.load.record(key, writeLoad, l.service.Scheduler.Random)
