@@ -69,7 +69,7 @@ func newLeader(machine *stateMachine, term uint64) *leader {
 	l.proposer = newProposer(machine, term, &l.cache)
 	l.catalog.cursors = map[clustermap.ShardID]deletionCursor{}
 	l.minMapVersion = machine.totals.minMapVersion
-	l.load.windowStart = l.now()
+	l.load.limit, l.load.windowStart = machine.service.SplitLoad, l.now()
 	machine.service.NotifyMapChanged()
 	return l
 }

@@ -87,7 +87,7 @@ func (s *splitCopy) noteChanges(cells []cell) {
 
 // scheduleSplit continues a split, or starts one that is due. The caller holds the mutex.
 func (l *leader) scheduleSplit(clusterMap *clustermap.Map) {
-	hotKeys := l.load.findSplitKeys(l.now(), l.service.SplitLoad, len(clusterMap.Nodes))
+	hotKeys := l.load.findSplitKeys(l.now(), l.getRange(), len(clusterMap.Nodes))
 	if l.service.Splits == nil || l.purging.jobs.runningCount > 0 || !l.canStart(&l.splitting.jobs, 1) {
 		return
 	}

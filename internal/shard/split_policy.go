@@ -19,34 +19,52 @@ const (
 	loadWindow = 2 * time.Second
 	// A window ends early once its writes to flat directories equal flatWindowLoad at the limit. Two such
 	// windows are more than the tiles of an ordinary slide.
-	flatWindowLoad  = 1250 * time.Millisecond
-	maxPartCount    = 8
+	flatWindowLoad = 1250 * time.Millisecond
+	maxPartCount   = 8
+	// resplitFactor raises the limit of a shard that has only a part of its busiest locality. More parts
+	// divide each batch further, and gain nothing unless the shard itself is the bottleneck.
+	resplitFactor   = 3
 	loadSampleCount = 512
-	// loadPerSample is the load between two sampled keys.
-	loadPerSample = 251
+	// samplesPerSecond is the rate at which keys are sampled at the limit.
+	samplesPerSecond = 320
+	// slideWindowCount is the number of windows after the first that must agree on a split inside a
+	// slide. The upload of a large slide ends sooner.
+	slideWindowCount = 3
 )
 
 // loadTracker finds keys that would divide a shard's sustained load.
 type loadTracker struct {
-	load atomic.Int64
+	// limit is the load per second above which the shard splits.
+	limit int64
+	load  atomic.Int64
 
 	mutex       sync.Mutex
 	samples     []tile.RoutingKey
 	sampleCount uint64
-	// flatWriteCount is the sampled writes to keys without coordinate directories, such as tiles/HASH.
+	// flatWriteCount is the sampled writes to keys that are not in a slide.
 	flatWriteCount uint64
 	windowStart    time.Duration
 	// candidates divided the load of the previous window, which was above the limit.
 	candidates []tile.RoutingKey
+	// agreedCount is the number of later windows that candidates have divided too.
+	agreedCount int
+}
+
+// getLoadPerSample returns the load between two sampled keys. It is odd, so that it does not follow batches.
+func (t *loadTracker) getLoadPerSample() int64 { return max(t.limit/samplesPerSecond|1, writeLoad) }
+
+// isInSlide reports whether key has coordinate directories, unlike tiles/HASH.
+func isInSlide(key tile.RoutingKey) bool {
+	return strings.Contains(string(key[len(key.GetLocality()):]), "/")
 }
 
 func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint64) {
-	if t.load.Add(load)%loadPerSample >= load {
+	if t.load.Add(load)%t.getLoadPerSample() >= load {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if load == writeLoad && !strings.Contains(string(key[len(key.GetLocality()):]), "/") {
+	if load == writeLoad && !isInSlide(key) {
 		t.flatWriteCount++
 	}
 	if t.sampleCount++; len(t.samples) < loadSampleCount {
@@ -56,27 +74,38 @@ func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint
 	}
 }
 
-// findSplitKeys returns ascending keys that have divided a load above limit (per second) in two
+// findSplitKeys returns ascending keys that have divided a load above the limit in
 // consecutive windows, or nil. Load on one key, or on keys that keep moving, causes no split.
 //
 // Writes to one flat directory are divided into up to nodeCount parts at once, because every split
 // copies them while they arrive. See journal/growth.md.
-func (t *loadTracker) findSplitKeys(now time.Duration, limit int64, nodeCount int) []tile.RoutingKey {
+func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCount int) []tile.RoutingKey {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	elapsed, flatLoad := now-t.windowStart, float64(t.flatWriteCount*loadPerSample)
-	if elapsed <= 0 || elapsed < loadWindow && flatLoad < float64(limit)*flatWindowLoad.Seconds() {
+	elapsed, flatLoad := now-t.windowStart, float64(t.flatWriteCount)*float64(t.getLoadPerSample())
+	if elapsed <= 0 || elapsed < loadWindow && flatLoad < float64(t.limit)*flatWindowLoad.Seconds() {
 		return nil
 	}
-	samples, previous, windowLimit := t.samples, t.candidates, float64(limit)*elapsed.Seconds()
+	samples, previous, load := t.samples, t.candidates, float64(t.load.Swap(0))
 	t.samples, t.sampleCount, t.flatWriteCount, t.windowStart, t.candidates = nil, 0, 0, now, nil
-	if float64(t.load.Swap(0)) < windowLimit || len(samples) == 0 {
+	windowLimit := float64(t.limit) * elapsed.Seconds()
+	if load < windowLimit || len(samples) == 0 {
 		return nil
 	}
 	slices.Sort(samples)
-	if len(previous) > 0 && isBalanced(samples, previous...) {
-		return previous
+	if busiest := samples[len(samples)/2].GetLocality(); keys.Start > busiest || strings.HasPrefix(string(keys.End), string(busiest)) {
+		if windowLimit *= resplitFactor; load < windowLimit {
+			return nil
+		}
 	}
+	if len(previous) > 0 && isBalanced(samples, previous...) {
+		if t.agreedCount++; t.agreedCount >= slideWindowCount || !isInSlide(previous[0]) {
+			return previous
+		}
+		t.candidates = previous
+		return nil
+	}
+	t.agreedCount = 0
 	partCount := 2
 	if samples[len(samples)/8].GetLocality() == samples[len(samples)*7/8].GetLocality() {
 		// The shard may be saturated, so each part gets a quarter of the limit.

@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/node"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
@@ -74,4 +75,39 @@ func TestSplitByLoadNeedsASteadyKeyRange(t *testing.T) {
 		m.waitForShardCount(2)
 		m.verify()
 	})
+}
+
+// Each seed kills the parent's first leader and another machine at another time of the split.
+func TestFlatWritesSplitIntoManyParts(t *testing.T) {
+	configure := func(config *node.Config) { config.SplitLoad = 4000 }
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			runModel(t, simcluster.Options{Seed: seed, NodeCount: 9, ShardCount: 1, Configure: configure}, func(m *model) {
+				var restarted sched.Event
+				m.Main.Go(func() {
+					for len(m.Machines[8].Node.Agent.GetMap().PendingShards) == 0 {
+						m.Sleep(time.Millisecond)
+					}
+					if count := len(m.Machines[8].Node.Agent.GetMap().PendingShards); count < 3 {
+						t.Errorf("the split has %d children, expected at least 3", count)
+					}
+					m.Sleep(time.Duration(seed) * 12 * time.Millisecond)
+					victims := []*simcluster.Machine{m.Machines[0], m.Machines[1+seed%7]}
+					for _, victim := range victims {
+						victim.Kill()
+					}
+					m.Sleep(time.Second)
+					for _, victim := range victims {
+						victim.Start()
+					}
+					restarted.Set()
+				})
+				for deadline := m.World.Now() + 10*time.Second; !restarted.IsSet() && m.World.Now() < deadline; m.Sleep(20 * time.Millisecond) {
+					m.put(m.newFlatTiles(50)...)
+				}
+				m.waitForShardCount(4)
+				m.verify()
+			})
+		})
+	}
 }

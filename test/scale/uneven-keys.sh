@@ -11,8 +11,8 @@ trap '"$binary" cluster down --dir "$directory" >/dev/null 2>&1 || true; rm -rf 
 
 put="put --tile-size 1KiB" get="get --distribution uniform --duration 8s"
 declare -A flags=(
-  [put-even]="$put --duration 8s --scanners 96"
-  [put-sequential]="$put --duration 8s"
+  [put-even]="$put --duration 15s --scanners 96"
+  [put-sequential]="$put --duration 15s"
   [put-flat]="$put --duration 15s --layout flat"
   [put-flat-paced]="$put --duration 8s --layout flat --rate 25000"
   [put-slide]="$put --duration 15s --scanners 1 --slide-tiles 4000000"

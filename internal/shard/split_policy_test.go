@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"stripeseal/internal/sched"
+	"stripeseal/internal/sim"
+	"stripeseal/internal/tile"
+)
+
+func TestSplitKeysFollowTheWrites(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	getFlatKey := func(int) string { return fmt.Sprintf("tiles/%016x", random.Uint64()) }
+	getSlideKey := func(number int) string { return fmt.Sprintf("S_files/17/%d_%d.jpeg", number%400, number/400) }
+	upperHalf := tile.Range{Start: tile.NewRoutingKey("slides", "tiles/0")}
+	for _, test := range []struct {
+		name              string
+		getKey            func(number int) string
+		keys              tile.Range
+		rate, tileCount   int
+		expectedPartCount int
+	}{
+		{"flat", getFlatKey, allKeys, 60_000, 70_000, maxPartCount},
+		{"flat and light", getFlatKey, allKeys, 10_000, 200_000, 1},
+		{"a part of flat", getFlatKey, upperHalf, 30_000, 300_000, 1},
+		{"a saturated part of flat", getFlatKey, upperHalf, 100_000, 110_000, maxPartCount},
+		{"ascending", func(number int) string { return fmt.Sprintf("tiles/%09d", number) }, allKeys, 60_000, 600_000, 1},
+		{"a large slide", getSlideKey, allKeys, 60_000, 200_000, 1},
+		{"a slide that stays hot", getSlideKey, allKeys, 60_000, 500_000, 2},
+		{"an ordinary slide in one directory", getFlatKey, allKeys, 60_000, 30_000, 1},
+	} {
+		tracker := loadTracker{limit: defaultSplitLoad}
+		var splitKeys []tile.RoutingKey
+		for now, number := scheduleInterval, 0; now < 30*time.Second && splitKeys == nil; now += scheduleInterval {
+			for ; number < min(int(now.Seconds()*float64(test.rate)), test.tileCount); number++ {
+				tracker.record(tile.NewRoutingKey("slides", test.getKey(number)), writeLoad, random.Uint64)
+			}
+			splitKeys = tracker.findSplitKeys(now, test.keys, 12)
+		}
+		if partCount := 1 + len(splitKeys); partCount != test.expectedPartCount {
+			t.Errorf("%s: %d parts, expected %d", test.name, partCount, test.expectedPartCount)
+		}
+	}
+}
+
+func TestSplitPacerAdmitsHalfOfWhatIsCopied(t *testing.T) {
+	const sliceCount, batchSize = 20, 64
+	var pacer splitPacer
+	pacer.recordCopy(allKeys, 0)
+	admittedCount := 0
+	err := sim.NewWorld(1).Run(time.Minute, func(process *sim.Process) {
+		process.Go(func() {
+			for keys := make([]tile.RoutingKey, batchSize); admittedCount < 100_000; admittedCount += batchSize {
+				pacer.waitForTurn(process, keys)
+			}
+		})
+		for range sliceCount {
+			sched.Sleep(process, 10*time.Millisecond)
+			pacer.recordCopy(allKeys, importSliceCount)
+		}
+		sched.Sleep(process, pacingTimeout/2)
+		if expected := pacingBurst + sliceCount*importSliceCount/2; admittedCount != expected {
+			t.Errorf("%d writes were admitted during the copy, expected %d", admittedCount, expected)
+		}
+		if sched.Sleep(process, pacingTimeout); admittedCount < 100_000 {
+			t.Errorf("a stalled copy holds back writes after %d", admittedCount)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
