@@ -182,10 +182,13 @@ func (c *Cluster) openEndpoint() (*rpc.Endpoint, error) {
 	return rpc.NewEndpoint(rpc.Config{AccessKey: c.AccessKey, SecretKey: c.SecretKey, TLS: c.tlsConfig})
 }
 
+// isCrowded reports whether wakeups cost the nodes more than their work.
+func isCrowded(nodeCount int) bool { return nodeCount >= max(4*runtime.NumCPU(), 100) }
+
 // getCPUCount divides the machine among the nodes. With very many nodes, a second thread adds only
 // wakeups; see journal/idle-cost.md.
 func getCPUCount(nodeCount int) int {
-	if nodeCount >= max(4*runtime.NumCPU(), 100) {
+	if isCrowded(nodeCount) {
 		return 1
 	}
 	return min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount))

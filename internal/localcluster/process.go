@@ -127,13 +127,23 @@ func (c *Cluster) spawnNode(index int) error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.ExtraFiles = []*os.File{pidFile}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := command.Start(); err != nil {
+	if err := c.startProcess(command); err != nil {
 		return fmt.Errorf("start node %d: %w", index, err)
 	}
 	// Wait only reaps the process. The reason for an exit is in the log file.
 	go func() { _ = command.Wait() }()
 	_, err = pidFile.WriteString(strconv.Itoa(command.Process.Pid))
 	return err
+}
+
+// startProcess gives the nodes of a crowded machine a timer slack. After each disk call, the Go
+// runtime's monitor thread otherwise polls every 20 µs; see journal/idle-cost.md.
+func (c *Cluster) startProcess(command *exec.Cmd) error {
+	const timerSlack = 2 * time.Millisecond
+	if isCrowded(len(c.Nodes)) {
+		return runWithTimerSlack(timerSlack, command.Start)
+	}
+	return command.Start()
 }
 
 // describeExit returns an error with the last line of the log of a node that has exited.
