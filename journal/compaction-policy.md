@@ -48,9 +48,39 @@ within one window. The worst of three scattered workloads, 10 and 100 segments a
 | 90 days, 24 h | 1.84, 2.19 | 1.85, 2.18 | 1.97, 2.11 | 1.97, 1.98 |
 | The same, with rule 2 at C/1.5 dead | 1.79, 1.93 | 1.85, 1.92 | 1.97, 1.90 | 1.97, 1.97 |
 
-The last row keeps every turnover under 2.0x, but weakens the bound at 16+3 from 63% dead (2.7
-times the live bytes) to 80% (5 times). Rule 2 stays at C/1.9, because wear is cumulative and
-operators plan capacity with the bound.
+The last row keeps these turnovers under 2.0x, but weakens the bound at 16+3 from 63% dead (2.7
+times the live bytes) to 80% (5 times). So rule 2 first stayed as it was. That was the wrong choice: 2.0x is the
+promise, and the bound is ours to state. Real processes confirmed the model: with `--reclaim-time 10s`, turnovers of 25 s
+and waves of 40% and 66% in turn, one turnover took 2.25x on 12 nodes.
+
+No threshold fixes this. A wave just past any threshold can follow a spent budget, so a limit for each turnover and a
+deadline for each segment cannot both be unconditional. One has to give way:
+
+| Option | Why not |
+|---|---|
+| Reserve the worst wave's cost | It is up to 0.44x at 16+3, so a first 50% wave could not be reclaimed |
+| Never exceed the limit | After churn, a large delete and no more writes, the space would never return |
+| Exceed it after T/2 without a seal | An idle night or weekend would do that |
+| **Exceed it once seals are 8 times slower than usual, and for at least T/4** | Chosen |
+
+The space bound survives if it is stated for the last turnover's peak of live bytes, which is what capacity is planned for:
+a budget that is spent has also freed space. The model now checks that, with two workloads written to break the limit
+(`surges`, `creep`). The worst of five workloads at 10 and 60 segments (cumulative, worst turnover, stored for each peak live byte):
+
+| Turnover and T | 16+3 | 8+2 | 8+2, 12% framing | 3+2 |
+|---|---|---|---|---|
+| 20 s, 10 min | 1.74, 1.86, 2.3 | 1.75, 1.86, 2.6 | 1.78, 1.86, 3.4 | 1.83, 1.86, 8.1 |
+| 5 min, 10 min | 1.84, 1.86, 2.4 | 1.86, 1.87, 2.5 | 1.84, 1.91, 3.2 | 1.86, 1.95, 7.1 |
+| 90 days, 24 h | 1.92, 1.95, 2.3 | 1.94, 1.95, 2.6 | 1.98, 1.95, 3.2 | 1.98, 1.95, 7.1 |
+
+The real run above then gave 1.90x for its worst turnover, and 1.75x instead of 1.88x in all, with a mean of 33% dead instead of 30%.
+Making `ClusterBudget` a hard limit exposed four gaps in it:
+
+- Survivors that return to staging were counted as new seals, and earned credit. At 3+2 that gave 2.03x in the model.
+- Their seals also made a stopped load look steady, which broke the deadline. Only a put restarts it now.
+- A restart gave a node a fresh budget. It is stored in the index now. The index has no log, so what it has lost
+  comes from the device counters.
+- The estimate errs by a few percent if few stripes are stored, and the most optimistic node decides. Its rate is 1.86, not 1.9.
 
 Whole-study expiry costs 1.26x to 1.27x if the shard has only 10 segments, since the segments at
 study boundaries are then a large share.
@@ -124,3 +154,30 @@ The 20 ms target is still missed. Not yet explained:
 - At four times the peak share, both runs had 100 to 190 ms from about the 21st second. That is about when the busiest
   journals reach their first checkpoint, which is a guess. A run of 48 s at twice the peak share, on RAM,
   had no such step.
+
+## Wasted stripes
+
+Five nodes have no spare, so a failed node failed every stripe in flight, and the first one on each other node. With a SIGKILL
+every 4 s under uniform deletes, seals cost 1.85x instead of 1.68x (kernel's count), and compaction spent its budget on top: 1.98x for
+each sealed byte. Nodes counted the wasted chunks as seals, so waste even earned credit.
+
+A background stripe now waits up to 20 s for its node if no narrower stripe is possible, and then sends all its chunks again,
+since a node may have been wiped meanwhile. Nodes charge the chunks that are abandoned, or found to be orphans before
+any leader confirmed them, to `ClusterBudget`. Two such runs gave 1.80x and 1.84x. The two changes were not measured apart. What is left
+is the stripes of the killed leader, and direct seals, whose clients must not wait.
+
+Charging the shard's ledger before each write would be exact, but costs a commit for each stripe. Counting all orphans would
+charge a returning node for every chunk that was repaired in its absence.
+
+## Splits
+
+Two defects showed once a test split a shard eightfold and then deleted. A child started with an empty ledger, so it could not pay for
+a 50% wave; the ledger is now divided by sealed live bytes. And each holder of a shared segment judged only its own share: with seven
+eighths of the keys deleted, a borrower with live tiles saw no dead space and kept the segment. A lender without live tiles now passes
+its share to a borrower. Rewriting shared segments after each split would have cost 1.2x of the shard.
+
+## Lifecycle rules by age
+
+A rule needs at least one day. A build with `go build -overlay`, whose `sched.Real.WallTime` adds an offset from the environment, ran a
+default cluster with `Days: 30` set through boto3, restarted with growing offsets. Nothing expired at 29 days and 23 hours. At 30 days and
+one hour the 15,999 old tiles were gone within 20 s, with no capacity write; one overwritten tile, 3,000 newer ones and other prefixes stayed.

@@ -70,3 +70,20 @@ in the last two rows. It returns to one stripe when a journal is half full or th
   1.35x. A quarter gives 1.12x to 1.27x. The cumulative figure is the same.
 - Flat keys have no slide to pack by. With 8 scanners and only 17 slides stored, they cost 1.197x with 11 to 17%
   dead. Dead space there is the slides that were written together with the oldest one.
+
+With about 165 slides stored, the same flat keys cost 1.22x with 3% dead on average and 6% at most (24 nodes, default chunks). So
+the dead share is about half of the slides that arrive together divided by the slides stored, and falls as the store grows.
+
+## Numbered slides
+
+Routing takes `0017` in `slides/0017/16/3_4.jpeg` for a coordinate, so all such slides are one locality and were packed in arrival
+order. The routing function is a stored format, but packing is not. `identifySlides` treats a locality's directories as slides if 2 to
+64 of them arrive at once at similar rates. Levels of one slide differ by a factor of four, and columns are more or arrive in turn.
+Splitting by directory always would have given the small levels of different slides one stripe, and each column its own.
+
+24 nodes, default chunks, 2 GB stored in slides of about 10,000 tiles, 8 scanners, slides expired in random order, 3 turnovers:
+
+| Packing | Amplification (kernel) | Mean dead |
+|---|---|---|
+| By locality | 1.364 | 48% |
+| By numbered directory | 1.194 | 1% |

@@ -52,5 +52,5 @@ as it goes, carries staged tiles by value, needs nothing from the replication la
 child on other nodes at once, which an in-place split would do afterwards by snapshot at the same cost.
 Index keys therefore start with the shard ID; prefix compression makes that free.
 
-Known weakness: a shared segment is freed only when every holder has returned it, and each holder
-judges only its own share. If deletes hit one holder's keys and not the other's, that dead space stays.
+A shared segment is freed only when every holder has returned it, and each holder judges only its own
+share. See [Splits](compaction-policy.md#splits) for how that keeps the reclaim bound.
