@@ -34,6 +34,7 @@ var allFaults = []fault{
 	{"partition", 6, (*round).partitionNetwork},
 	{"quorum change", 3, (*round).changeQuorum},
 	{"lossy network", 3, (*round).degradeNetwork},
+	{"long delays", 1, (*round).delayMessagesForLong},
 	{"slow disk", 3, (*round).slowDisk},
 	{"clock jump", 1, (*round).jumpClock},
 	{"failed sync", 2, (*round).failSyncs},
@@ -241,6 +242,15 @@ func (n *round) degradeNetwork(target *simcluster.Machine) {
 	n.logEvent("%+v", faults)
 	n.Network.SetFaults(faults)
 	n.scheduleUndo("end the message faults", func() { n.Network.SetFaults(simnet.Faults{}) })
+}
+
+// delayMessagesForLong delivers some messages after the histories and timers that concern them have expired.
+func (n *round) delayMessagesForLong(*simcluster.Machine) {
+	maxDelay := choose(n.random, 15*time.Second, 40*time.Second, 70*time.Second)
+	n.Network.SetFaults(simnet.Faults{DelayProbability: choose(n.random, 0.01, 0.1), DuplicateProbability: 0.05, MaxDelay: maxDelay})
+	n.Sleep(n.drawDuration(2 * time.Second))
+	n.Network.SetFaults(simnet.Faults{})
+	n.lastDeliveryAt = max(n.lastDeliveryAt, n.World.Now()+maxDelay)
 }
 
 func (n *round) slowDisk(target *simcluster.Machine) {

@@ -96,7 +96,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 			r.runRound(faults, load.callers)
 		}
 		load.stop()
-		r.Sleep(maxMessageDelay)
+		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
 		r.verifyCluster()
 	})
 }

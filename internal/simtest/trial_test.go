@@ -59,6 +59,8 @@ type trial struct {
 	events        []string
 	onStep        func(step simcluster.Step)
 	traceHash     uint64
+	// lastDeliveryAt is when the messages with a long delay have arrived.
+	lastDeliveryAt time.Duration
 	// isFull means that the cluster has no room to replace a machine.
 	isFull bool
 }
