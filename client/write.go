@@ -111,6 +111,11 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 		}
 	}
 	c.runBatch(ctx, bucket, entries, batch.results, func(shardBatches []shardBatch) {
+		if len(shardBatches) > 1 && router.HasCaller(ctx) {
+			sched.RunLimited(c.scheduler, len(shardBatches), maxParallelRequests, func(index int) {
+				c.router.PrefetchFence(ctx, shardBatches[index].shard, bucket)
+			})
+		}
 		sequences := batch.planRequests(shardBatches)
 		limit := min(max(maxBytesInFlight*len(sequences)/(totalSize+1), 1), maxParallelRequests)
 		sched.RunLimited(c.scheduler, len(sequences), limit, func(index int) {

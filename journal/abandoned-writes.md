@@ -26,15 +26,32 @@ always newer than the previous response. A key that changed in the last second t
 and one probe.
 
 `HTTP/1.1 ` has nine bytes. A probe takes two, in separate segments: Linux delays the acknowledgement of one
-small segment by 40 ms, but acknowledges two when the application reads them. After four probes the stream
-continues as `100 Continue`, which only long tar uploads, large `DeleteObjects` and contended conditional writes reach.
+small segment by 40 ms, but acknowledges two when the application reads them. After four probes a request
+for one tile is refused. A tar upload or a `DeleteObjects` continues the stream as `100 Continue`; a batch first fetches
+the fences of all its shards, so that one probe covers them.
+
+At first every request could continue that way. A benchmark driver that reads exactly one response for each request
+then fell one response behind, on 0.1% of puts to new slides (read-path.md) and on 0.1 to 0.4% of puts to one hot key.
 
 ## Contention
 
-Many writers of one key used to retry until each had won a round, which would now exhaust the free probes.
-A rejected put whose fence is from after its call began, and whose key a pending unconditional write is about to
-overwrite, is now acknowledged as ordered just before that write. The condition on the fence matters: a pending
-write may already have been served by a newer leader before the put was called.
+Many writers of one key used to retry until each had won a round, which would now exhaust the probes. A refused write
+is now answered where it has no effect: a put or delete as just before a concurrent overwrite, and a conditional write
+as a read that finds its condition false.
+
+The first version was wrong. It required only that the overwrite was accepted after the refused call began, so an
+*abandoned* put could count as later than its own retry. The simulation and the harness both found it within minutes.
+The overwrite's fence must be from after the other write's first refusal.
+
+## Result
+
+The fault harness on five nodes, from another machine with 3% packet loss and 20% reordering:
+
+| Version | Duration | Operations | Unknown outcomes | Violations |
+|---|---|---|---|---|
+| FIN check (c7c69b9) | 5 min | 783,000 | 2,831 | 9 |
+| Acknowledgements, first conflict rule (b261479) | 5 min | 783,000 | 2,560 | 3, on contended keys |
+| Acknowledgements, corrected rule (93aca3f) | 8 min | 1,632,000 | 5,374 | 0 |
 
 ## What the HTTP server had to change
 

@@ -4,11 +4,16 @@ import (
 	"context"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 )
 
-// fenceSampleInterval is the least time between two earlier fences that a shard's cache keeps.
-const fenceSampleInterval = 500 * time.Millisecond
+const (
+	// fenceSampleInterval is the least time between two earlier fences that a shard's cache keeps.
+	fenceSampleInterval = 500 * time.Millisecond
+	// A shard that does not answer PrefetchFence within prefetchTimeout is left to its write.
+	prefetchTimeout = 250 * time.Millisecond
+)
 
 // Caller is the remote process on whose behalf a gateway writes. Its times are those of the
 // Router's scheduler. A batch calls its methods concurrently.
@@ -28,6 +33,22 @@ type callerKey struct{}
 func WithCaller(ctx context.Context, caller Caller) context.Context {
 	return context.WithValue(ctx, callerKey{}, caller)
 }
+
+// PrefetchFence caches a recent fence of shard. A batch with a Caller calls it for all its
+// shards before it writes, so that one round trip to the caller confirms all their fences.
+func (r *Router) PrefetchFence(ctx context.Context, shard clustermap.ShardID, bucket string) {
+	state := r.getShardState(shard)
+	r.mutex.Lock()
+	latest := state.fences.getLatest()
+	r.mutex.Unlock()
+	if latest.Fence == (protocol.Fence{}) || r.scheduler.Now()-latest.receivedAt > maxFenceAge/2 {
+		empty := protocol.WriteRequest{Bucket: bucket}
+		_, _ = r.Call(ctx, shard, protocol.MethodWrite, prefetchTimeout, empty.Encode()...) // The write reports any error.
+	}
+}
+
+// HasCaller reports whether ctx is from WithCaller.
+func HasCaller(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
 
 // fenceSample is a fence with the time at which the Router received it.
 type fenceSample struct {

@@ -15,7 +15,7 @@ import (
 const (
 	// Every response starts with statusLinePrefix, so a probe can send it before the status is known.
 	statusLinePrefix = "HTTP/1.1 "
-	// Further probes continue with interim responses.
+	// Further probes, where they are allowed, continue with interim responses.
 	interimResponse = statusLinePrefix + "100 Continue\r\n\r\n"
 	// Linux acknowledges two small segments as soon as they are read, but one only after 40 ms.
 	probeSegmentCount = 2
@@ -63,6 +63,9 @@ type callerStream struct {
 	probeMutex sync.Mutex
 	// probeOffset is the length of the prefix of interimResponse that the stream ends with.
 	probeOffset int
+	// allowsInterimResponses lasts until the next response. It is for requests of many tiles, because
+	// minimal HTTP clients take an interim response for the final one.
+	allowsInterimResponses bool
 }
 
 // GetLastContact implements router.Caller.
@@ -97,6 +100,9 @@ func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) error 
 	c.probeMutex.Lock()
 	defer c.probeMutex.Unlock()
 	for c.GetLastContact() <= since {
+		if !c.allowsInterimResponses && c.probeOffset+probeSegmentCount > len(statusLinePrefix) {
+			return errors.New("too many attempts were refused")
+		}
 		if err := c.SetWriteDeadline(deadline); err != nil {
 			return err
 		}
@@ -113,7 +119,7 @@ func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) error 
 // Write sends response bytes, and first completes or omits what probes have sent.
 func (c *callerStream) Write(buffer []byte) (int, error) {
 	offset := c.probeOffset
-	c.probeOffset = 0
+	c.probeOffset, c.allowsInterimResponses = 0, false
 	if offset > len(statusLinePrefix) {
 		if _, err := c.Conn.Write([]byte(interimResponse[offset:])); err != nil {
 			return 0, err

@@ -54,6 +54,7 @@ func TestProbesLeaveValidResponses(t *testing.T) {
 		}
 	}()
 	for probeCount := range 30 {
+		accepted.allowsInterimResponses = true
 		for range probeCount {
 			requireNoError(t, accepted.Confirm(sched.Real{}.Now(), time.Minute))
 		}
@@ -67,6 +68,15 @@ func TestProbesLeaveValidResponses(t *testing.T) {
 		checkEqual(t, "status code", statusCode, http.StatusNoContent)
 		checkEqual(t, "has an interim response", interimCount > 0, probeCount*probeSegmentCount > len(statusLinePrefix))
 	}
+}
+
+func TestProbesStopBeforeAnInterimResponse(t *testing.T) {
+	_, accepted := connectCaller(t, Config{})
+	probeCount := 0
+	for probeCount < 100 && accepted.Confirm(sched.Real{}.Now(), time.Minute) == nil {
+		probeCount++
+	}
+	checkEqual(t, "probe count", probeCount, len(statusLinePrefix)/probeSegmentCount)
 }
 
 // A probe for the second request would otherwise follow a part of the first response.

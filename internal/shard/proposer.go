@@ -96,6 +96,7 @@ type proposer struct {
 	results        history[protocol.RequestID, writeResult]
 	earlierResults *storedResults
 	refusals       history[protocol.RequestID, refusal]
+	recentWrites   recentWrites
 }
 
 func newProposer(machine *stateMachine, term uint64, cache *payloadCache) proposer {
@@ -291,6 +292,9 @@ func (p *proposer) complete(index uint64, position protocol.Fence, results []wri
 func (p *proposer) finish(finished *submission, result writeResult, err error) {
 	if finished.guard != nil {
 		delete(p.pending, finished.guard.id)
+		if err == nil {
+			p.recentWrites.add(finished.guard)
+		}
 	}
 	finished.result, finished.err = result, err
 	finished.done.Set()

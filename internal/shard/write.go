@@ -27,9 +27,6 @@ const (
 func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable, error) {
 	return l.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
 		result, _, err := l.submitWrite(write, checked)
-		if errors.Is(err, errStaleFence) && l.proposer.waitUntilSuperseded(checked) {
-			return writeResult{modifiedAt: write.modifiedAt}, nil
-		}
 		return result, err
 	})
 }
@@ -61,6 +58,11 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 	result, err := l.commitRequest(sender, request, maxBytes, checked, commit)
 	if err != nil {
 		result, err = l.proposer.refuse(checked, err)
+	}
+	if errors.Is(err, errStaleFence) && len(checked.keys) == 1 {
+		if outcome, isResolved := l.resolveConflict(sender, &request.Mutations[0], checked); isResolved {
+			return &protocol.WriteResponse{ModifiedAt: l.service.Scheduler.WallTime().UnixMilli(), Outcomes: []protocol.Outcome{outcome}}, nil
+		}
 	}
 	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
 }

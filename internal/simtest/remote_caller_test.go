@@ -1,10 +1,13 @@
 package simtest
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
@@ -26,22 +29,54 @@ func (c *remoteCaller) Confirm(since, _ time.Duration) error {
 	case c.hasLeft:
 		return errors.New("the caller has reset the connection")
 	default:
-		c.lastContact = c.scheduler.Now()
+		c.lastContact = c.scheduler.Now() + 1
 		c.roundTripCount++
 	}
 	return nil
 }
 
-func TestConcurrentWritersOfOneKeyNeedFewRoundTrips(t *testing.T) {
-	const writerCount, maxRoundTripCount = 50, 4
-	runScenario(t, simcluster.Options{}, func(r *trial) {
+// A gateway has four round trips for a request before it needs an interim response.
+func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
+	const writerCount, maxRoundTripCount = 50, 3
+	runScenario(t, simcluster.Options{ShardCount: 20}, func(r *trial) {
 		// The calls are not recorded: the checker cannot search so many concurrent puts.
 		writer := r.observer.client
-		sched.RunParallel(r.Main, writerCount, func(int) {
+		call := func(name string, write func(ctx context.Context) error) {
 			remote := &remoteCaller{scheduler: r.Main}
-			_, err := writer.Put(router.WithCaller(background, remote), simcluster.Bucket, r.newTile("hot/key", 100))
-			if err != nil || remote.roundTripCount > maxRoundTripCount {
-				r.T.Errorf("put has error %v after %d round trips, expected success after at most %d", err, remote.roundTripCount, maxRoundTripCount)
+			if err := write(router.WithCaller(background, remote)); err != nil || remote.roundTripCount > maxRoundTripCount {
+				r.T.Errorf("%s has error %v after %d round trips, expected success after at most %d", name, err, remote.roundTripCount, maxRoundTripCount)
+			}
+		}
+		var keys []string
+		for index := range 200 {
+			keys = append(keys, fmt.Sprintf("slide-%d/key", index))
+		}
+		call("DeleteBatch", func(ctx context.Context) error { return writer.DeleteBatch(ctx, simcluster.Bucket, keys)[0].Err })
+
+		createdCount := 0
+		sched.RunParallel(r.Main, writerCount, func(int) {
+			call("conditional Put", func(ctx context.Context) error {
+				source := r.newTile("hot/key", 100)
+				source.Condition.IfAbsent = true
+				_, err := writer.Put(ctx, simcluster.Bucket, source)
+				if err == nil {
+					createdCount++
+				} else if errors.Is(err, client.ErrConditionFailed) {
+					return nil
+				}
+				return err
+			})
+		})
+		if createdCount != 1 {
+			r.T.Errorf("%d conditional puts succeeded, expected 1", createdCount)
+		}
+
+		sched.RunParallel(r.Main, writerCount, func(int) {
+			for range 10 {
+				call("Put", func(ctx context.Context) error {
+					_, err := writer.Put(ctx, simcluster.Bucket, r.newTile("hot/key", 100))
+					return err
+				})
 			}
 		})
 		r.Require(writer.Delete(background, simcluster.Bucket, "hot/key"))
