@@ -80,6 +80,8 @@ type Host struct {
 	timeoutTicks atomic.Int64
 	// declineLeadershipTick is the tick until which leaders do not hand over to this node.
 	declineLeadershipTick atomic.Int64
+	// slowSSDTick is the tick until which all leaders on this node count the SSD as slow.
+	slowSSDTick atomic.Int64
 	// isStopping is set by HandOver.
 	isStopping atomic.Bool
 	// timerDeadline is when the timer task wakes next.

@@ -224,6 +224,11 @@ func (r *replica) measureSyncLag(tick int64) {
 		t.slowSyncCount = max(0, t.slowSyncCount-1)
 	} else if t.slowSyncCount = min(t.slowSyncCount+1, 2*slowSyncTicks); t.slowSyncCount >= slowSyncTicks {
 		raiseTo(&r.host.declineLeadershipTick, tick+slowDiskTicks)
+		raiseTo(&r.host.slowSSDTick, tick+slowSyncTicks)
+	}
+	// The node's other groups share the SSD, and need not each stall a request to find that out.
+	if tick < r.host.slowSSDTick.Load() {
+		t.slowSyncCount = max(t.slowSyncCount, slowSyncTicks)
 	}
 }
 

@@ -176,6 +176,31 @@ func TestSlowDisksAreInvisible(t *testing.T) {
 	}
 }
 
+func TestSlowSSDHandsOverAllShardsAtOnce(t *testing.T) {
+	runFailover(t, 5, func(r *trial) {
+		// A put to a new directory needs the catalog's shard, and then another one on the same node.
+		placement := r.findPlacement(tile.NewCatalogKey(simcluster.Bucket, ""))
+		current := placement[0].Node.Agent.GetMap()
+		var key string
+		for index := 0; key == ""; index++ {
+			candidate := fmt.Sprintf("d%d/0", index)
+			if routingKey := tile.NewRoutingKey(simcluster.Bucket, candidate); r.findPlacement(routingKey)[0] == placement[0] &&
+				current.FindShard(routingKey).ID != current.FindShard(tile.NewCatalogKey(simcluster.Bucket, "")).ID {
+				key = candidate
+			}
+		}
+		r.Sleep(2 * time.Second)
+		placement[0].SSD.InjectDelay(time.Second)
+		startTime := r.World.Now()
+		r.Require(r.observer.putTiles(background, r.newTile(key, 100)))
+		r.T.Log(r.World.Now() - startTime)
+		if elapsed := r.World.Now() - startTime; elapsed > maxFailoverStall {
+			r.Fatalf("the put took %v, expected at most %v", elapsed, maxFailoverStall)
+		}
+		placement[0].SSD.InjectDelay(0)
+	})
+}
+
 func TestUploadIsStagedWithoutFiveNodes(t *testing.T) {
 	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
 		absent := r.findShard()[1]
