@@ -273,3 +273,13 @@ func TestUnreachableShardIsRefusalAndRecovers(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowLeaderIsReportedAsOverloaded(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.onWrite = func() { sched.Sleep(c.processes[c.leader], 2*DefaultTimeout) }
+		_, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, DefaultTimeout, encodeDelete(Attempt{Fence: c.fence})...)
+		if describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
+			t.Errorf("outcome is %q (%v), expected overload", describeOutcome(err), err)
+		}
+	})
+}

@@ -12,10 +12,13 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/node"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
 )
 
 const (
@@ -193,11 +196,58 @@ func TestSlowSSDHandsOverAllShardsAtOnce(t *testing.T) {
 		placement[0].SSD.InjectDelay(time.Second)
 		startTime := r.World.Now()
 		r.Require(r.observer.putTiles(background, r.newTile(key, 100)))
-		r.T.Log(r.World.Now() - startTime)
-		if elapsed := r.World.Now() - startTime; elapsed > maxFailoverStall {
-			r.Fatalf("the put took %v, expected at most %v", elapsed, maxFailoverStall)
+		if elapsed := r.World.Now() - startTime; elapsed > time.Second {
+			r.Fatalf("the put took %v, expected one handover of under a second", elapsed)
 		}
 		placement[0].SSD.InjectDelay(0)
+	})
+}
+
+func TestUploadDoesNotWaitForAPendingHandover(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		voters := r.findShard()
+		r.Sleep(2 * time.Second)
+		r.startSeal("slide")
+		for _, machine := range r.Machines {
+			machine.CapacityDisks[0].InjectDelay(2 * time.Second)
+		}
+		voters[0].Process.Go(func() { voters[0].Node.Host.HandOver(time.Second) })
+		r.Sleep(300 * time.Millisecond)
+		startTime := r.World.Now()
+		r.Require(r.observer.uploadTiles(background, r.newTile("small/0", 100)))
+		if elapsed := r.World.Now() - startTime; elapsed > 100*time.Millisecond {
+			r.Fatalf("the upload took %v, while the handover waited for a seal", elapsed)
+		}
+		for _, machine := range r.Machines {
+			machine.CapacityDisks[0].InjectDelay(0)
+		}
+	})
+}
+
+func TestRelayKeepsTheSendersPermissions(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		const nodeOnlyMethod, unknownMethod = 128, 13 | rpc.Public
+		read := protocol.ReadRequest{Bucket: simcluster.Bucket, Keys: []string{"key"}}
+		stranger := r.Network.Attach(r.Main, "stranger:1", "UNKNOWNKEY")
+		for _, test := range []struct {
+			sender   rpc.Transport
+			method   rpc.Method
+			expected protocol.Status
+		}{
+			{r.Admin, protocol.MethodRead, protocol.StatusOK},
+			{stranger, protocol.MethodRead, protocol.StatusDenied},
+			{r.Admin, nodeOnlyMethod, protocol.StatusDenied},
+			{r.Admin, unknownMethod, protocol.StatusInvalid},
+		} {
+			for _, voter := range r.findShard()[:2] {
+				body := append([][]byte{wire.AppendUvarint([]byte{1}, test.method)}, read.Encode()...)
+				response, err := test.sender.Call(background, voter.Address, protocol.MethodRelay, time.Second, body...)
+				r.Require(err)
+				if header := protocol.ReadHeader(wire.NewReader(response)); header.Status != test.expected {
+					r.Fatalf("%s answered method %d with %+v, expected status %d", voter.Address, test.method, header, test.expected)
+				}
+			}
+		}
 	})
 }
 

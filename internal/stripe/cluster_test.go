@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,9 +39,10 @@ type fakeNode struct {
 // fakeCluster is an in-memory chunkstore.Client and clustermap.Source.
 type fakeCluster struct {
 	chunkstore.Client
-	scheduler  sched.Scheduler
-	clusterMap clustermap.Map
-	nodes      []fakeNode
+	scheduler    sched.Scheduler
+	clusterMap   clustermap.Map
+	nodes        []fakeNode
+	requestCount atomic.Int64
 
 	mutex                            sync.Mutex
 	readCount, readBytes, writeCount int
@@ -68,6 +70,7 @@ func (c *fakeCluster) newStore(cacheSize int64) Store {
 func (c *fakeCluster) handleRequest(address string, handle func(*fakeNode) error) error {
 	index, _ := strconv.Atoi(address)
 	node := &c.nodes[index]
+	c.requestCount.Add(1)
 	if node.delay > 0 {
 		sched.Sleep(c.scheduler, node.delay)
 	}
@@ -123,8 +126,13 @@ func (c *fakeCluster) ReadVerified(address string, id chunkstore.ChunkID, _ chun
 	return data, err
 }
 
+// FindMissing serves probes, which wait for no disk.
 func (c *fakeCluster) FindMissing(address string, _ []chunkstore.ChunkID) ([]int, uint64, error) {
-	return nil, 7, c.handleRequest(address, func(*fakeNode) error { return nil })
+	index, _ := strconv.Atoi(address)
+	if err := c.nodes[index].err; !errors.Is(err, chunkstore.ErrBusy) {
+		return nil, 7, err
+	}
+	return nil, 7, nil
 }
 
 func (c *fakeCluster) Erase(string, clustermap.ShardID) error { return errors.ErrUnsupported }

@@ -303,3 +303,28 @@ func TestSealedTilesAreCachedWithoutDisplacingReadOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestSaturatedDisksGetFewExtraReads(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+		const readCount = 200
+		var segments []testSegment
+		for seed := range uint64(2 * readCount) {
+			segments = append(segments, cluster.writeSegment(t, store, newTiles(seed, 1, 100)))
+		}
+		for index := range cluster.nodes {
+			cluster.nodes[index].delay = 300 * time.Millisecond
+		}
+		store = cluster.newStore(1)
+		for _, written := range segments[:readCount] {
+			written.checkTiles(t, store.ReadTiles, 0, 1)
+		}
+		for index := range cluster.nodes {
+			cluster.nodes[index].delay, cluster.nodes[index].err = 0, chunkstore.ErrBusy
+		}
+		cluster.requestCount.Store(0)
+		sched.RunParallel(cluster.scheduler, readCount, func(index int) { store.ReadTiles(segments[readCount+index].newReads(0, 1)) })
+		if count := cluster.requestCount.Load(); count > 2*readCount*busyAttemptCount {
+			t.Fatalf("%d reads caused %d requests, expected at most twice their %d attempts each", readCount, count, busyAttemptCount)
+		}
+	})
+}
