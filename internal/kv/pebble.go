@@ -36,6 +36,7 @@ type Pebble struct {
 	name, path    string
 	fileSystem    *device.IndexFS
 	engineOptions *pebble.Options
+	cache         *pebble.Cache
 	database      *pebble.DB
 	compactions   compactionScheduler
 
@@ -73,6 +74,8 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 	}
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
 	p.compactions = newCompactionScheduler(&p.isOpen)
+	p.cache = pebble.NewCache(options.CacheSize + chargedMemTableCount*options.MemTableSize)
+	defer p.cache.Unref() // An open database has its own reference.
 	p.engineOptions = p.buildEngineOptions()
 	if err := p.runUntilFailure(p.openDatabase); err != nil {
 		return nil, fmt.Errorf("open index %s: %w", p.path, err)
@@ -178,6 +181,7 @@ func (p *Pebble) recordFailure(err error) {
 // runMonitor keeps Pebble's metrics off the write path. It polls only during a flush.
 func (p *Pebble) runMonitor() {
 	defer close(p.monitorDone)
+	releaseCredit := func() {}
 	for p.lifetime.Err() == nil {
 		p.compactions.startWaiting()
 		metrics := p.database.Metrics()
@@ -186,8 +190,14 @@ func (p *Pebble) runMonitor() {
 		// A filter that misses the cache costs far more than the block that it would save.
 		filterSize := metrics.Total().TablesSize / tableBytesPerFilterByte
 		p.useLastLevelFilters.Store(filterSize < p.options.CacheSize/2)
+		// A further memtable, such as one that an iterator retains, would displace a small cache wholly.
+		// Each lookup would then read a filter, and the slow iterator would retain yet more memtables.
+		excessSize := max(int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize)-chargedMemTableCount*p.options.MemTableSize, 0)
+		releasePrevious := releaseCredit
+		releaseCredit = p.cache.Reserve(-int(excessSize))
+		releasePrevious()
 		timeout := sched.Forever
-		if metrics.Flush.NumInProgress > 0 || metrics.MemTable.Count > 1 {
+		if metrics.Flush.NumInProgress > 0 || metrics.MemTable.Count > 1 || excessSize > 0 {
 			timeout = monitorInterval
 		}
 		p.monitorSignal.Wait(p.lifetime, timeout)

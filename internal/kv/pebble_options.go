@@ -18,6 +18,8 @@ const (
 const (
 	minMemTableSize = 256 << 10
 	maxMemTableSize = 1 << 30
+	// chargedMemTableCount is the mutable memtable and the one that Pebble keeps for reuse.
+	chargedMemTableCount = 2
 	// Pebble stalls at the first value of each pair; IsOverloaded is true from the second.
 	stallMemTableCount, overloadMemTableCount = 5, 3
 	stallSublevelCount, overloadSublevelCount = 40, 20
@@ -62,13 +64,13 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		Logger:                      engineLogger{store: p},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatNewest,
-		CacheSize:                   p.options.CacheSize + 2*p.options.MemTableSize,
+		Cache:                       p.cache,
 		MemTableSize:                uint64(p.options.MemTableSize),
 		MemTableStopWritesThreshold: stallMemTableCount,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               256 << 20,
-		TargetFileSizes:             [...]int64{16 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
+		TargetFileSizes:             [...]int64{2 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		MaxManifestFileSize:         1, // replaceManifests needs a rotation at any size
 		MaxOpenFiles:                4096,
