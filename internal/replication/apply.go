@@ -12,14 +12,19 @@ import (
 	"stripeseal/internal/sched"
 )
 
-// maxDeferredApplySize bounds the committed entries that a follower leaves for its next poll.
-const maxDeferredApplySize = 256 << 10
+// These bound the committed entries that a follower leaves to runDeferredApplies.
+const (
+	maxDeferredApplySize  = 256 << 10
+	maxDeferredApplyTicks = 1
+)
 
 // queueApply defers the proposals of a data shard's follower, for which no request waits. One large
 // batch costs the index far less than many small ones (journal/write-path.md). A journal that is over
 // half full cannot wait, because only applied entries release its space.
 func (r *replica) queueApply(m *raftpb.Message) {
-	r.applyQueue = append(r.applyQueue, m)
+	if r.applyQueue = append(r.applyQueue, m); len(r.applyQueue) == 1 {
+		r.applyQueueTick = r.host.tick.Load()
+	}
 	if r.leader != nil || r.key.shard == clustermap.ControlShard || r.getApplyBacklog() > maxDeferredApplySize ||
 		!r.host.getSpace().hasRoom(0, pressureLimit) ||
 		slices.ContainsFunc(m.GetEntries(), func(entry *raftpb.Entry) bool { return !isProposal(entry) }) {
@@ -27,17 +32,46 @@ func (r *replica) queueApply(m *raftpb.Message) {
 	}
 }
 
-func (r *replica) runApply() {
-	for isRemoved := false; !isRemoved && r.host.failure.Load() == nil; {
-		r.applySignal.Wait(context.Background(), sched.Forever)
-		isRemoved = r.applyQueued()
+// scheduleDeferredApply leaves the queue to runDeferredApplies, unless that has fallen behind.
+func (r *replica) scheduleDeferredApply(tick int64) {
+	switch {
+	case len(r.applyQueue) == 0:
+	case tick-r.applyQueueTick > maxDeferredApplyTicks:
+		r.applySignal.Notify()
+	default:
+		r.host.deferredApplySignal.Notify()
 	}
 }
 
-// applyQueued applies the entries that Raft has handed out, and announces leadership changes.
+// runDeferredApplies serves one replica at a time. At once, the node's followers would occupy all
+// processors at each tick, and delay the writes that it leads (journal/write-latency.md).
+func (h *Host) runDeferredApplies() {
+	for h.failure.Load() == nil {
+		h.deferredApplySignal.Wait(context.Background(), sched.Forever)
+		for _, r := range h.replicas.list() {
+			r.mutex.Lock()
+			isDeferred := len(r.applyQueue) > 0 && r.leader == nil
+			r.mutex.Unlock()
+			if isDeferred && h.failure.Load() == nil && r.stateLock.Acquire(context.Background(), 1, 0) {
+				r.applyQueued()
+				r.stateLock.Release(1)
+			}
+		}
+	}
+}
+
+func (r *replica) runApply() {
+	for isRemoved := false; !isRemoved && r.host.failure.Load() == nil; {
+		r.applySignal.Wait(context.Background(), sched.Forever)
+		acquireLock(r.stateLock)
+		isRemoved = r.applyQueued()
+		r.stateLock.Release(1)
+	}
+}
+
+// applyQueued applies the entries that Raft has handed out, and announces leadership changes. The
+// caller holds stateLock.
 func (r *replica) applyQueued() (isRemoved bool) {
-	acquireLock(r.stateLock)
-	defer r.stateLock.Release(1)
 	r.mutex.Lock()
 	queue, stored, leadingTerm := r.applyQueue, r.getDescriptor(), r.leadingTerm.Load()
 	r.applyQueue = nil

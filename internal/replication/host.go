@@ -71,7 +71,7 @@ type Host struct {
 	snapshotSlots *sched.Semaphore
 	repairBytes   *sched.Semaphore
 
-	pollSignal, timerSignal, durableSignal, checkpointSignal sched.Signal
+	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal sched.Signal
 
 	tick       tickClock
 	activeTick atomic.Int64
@@ -115,6 +115,7 @@ func Open(config Config) (*Host, error) {
 		snapshotSlots: sched.NewSemaphore(scheduler, maxConcurrentSnapshots), repairBytes: sched.NewSemaphore(scheduler, maxRepairBytes),
 		pollSignal: scheduler.NewSignal(), timerSignal: scheduler.NewSignal(),
 		durableSignal: scheduler.NewSignal(), checkpointSignal: scheduler.NewSignal(),
+		deferredApplySignal: scheduler.NewSignal(),
 	}
 	h.tick.scheduler = scheduler
 	h.tick.period.Store(&tickPeriod{tickCount: 1})
@@ -131,7 +132,7 @@ func Open(config Config) (*Host, error) {
 	h.registerHandler(methodQueryHolder, h.handleQueryHolder)
 	h.registerHandler(methodCheckRemoval, h.handleCheckRemoval)
 	h.registerHandler(methodErase, h.handleErase)
-	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runCheckpoints, h.runScrub} {
+	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runDeferredApplies, h.runCheckpoints, h.runScrub} {
 		scheduler.Go(task)
 	}
 	return h, nil

@@ -60,6 +60,8 @@ type replica struct {
 	// applyingIndex is the last entry that was given to the state machine.
 	applyingIndex uint64
 	applyQueue    []*raftpb.Message
+	// applyQueueTick is when the first message of applyQueue was added.
+	applyQueueTick int64
 	// configIndex is at least the index of the applied membership.
 	configIndex uint64
 
@@ -268,10 +270,8 @@ func (r *replica) poll(current *clustermap.Map) {
 	if r.state == stateRemoved {
 		return
 	}
-	if len(r.applyQueue) > 0 {
-		r.applySignal.Notify()
-	}
 	tick := r.host.tick.Load()
+	r.scheduleDeferredApply(tick)
 	for _, p := range r.table.Load().peers {
 		p.markNeeded(tick)
 	}
