@@ -128,6 +128,8 @@ type Replica interface {
 	// checksum. It tries the local journal and then the other replicas, and has a corrupt copy
 	// replaced. The result must not be modified.
 	ReadPayload(payload PayloadRef, offset, length int, checksum uint32, cause device.Cause) ([]byte, error)
+	// HasLocalPayload reports whether this node's journal holds the payload.
+	HasLocalPayload(payload PayloadRef) bool
 	// ReleasePayload declares that the applied state no longer refers to the payload of index.
 	ReleasePayload(index uint64)
 	// Erase has every voter apply the entries through index, erase released payloads and log

@@ -76,6 +76,10 @@ func (h *Host) listPayloads(shard clustermap.ShardID) []journal.PayloadID {
 	return slices.DeleteFunc(h.journal.ListPayloads(), func(id journal.PayloadID) bool { return id.Shard != shard })
 }
 
+func (r *replica) HasLocalPayload(payload PayloadRef) bool {
+	return r.host.journal.HasPayload(r.getPayloadID(payload))
+}
+
 func (r *replica) ReleasePayload(index uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,10 @@ import (
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
+
+// localReadConcurrency limits the journal reads of one job. A thread in a short read keeps its Go
+// processor, so more of them keep the node from polling its sockets (journal/write-latency.md).
+const localReadConcurrency = 1
 
 // readPayloadKeys returns the keys of all tiles, live or not, of each payload that is still staged.
 func (l *leader) readPayloadKeys(payloadIndexes []uint64) ([][]tile.RoutingKey, error) {
@@ -55,29 +60,41 @@ func (l *leader) listStagedTiles(payloadIndexes []uint64) ([]*liveTile, error) {
 // readStagedTiles sets the data of tiles, and returns those that it has read. It leaves out the
 // tiles that have died, and with an error those that are unreadable.
 func (l *leader) readStagedTiles(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
-	var refs []replication.PayloadRef
+	var localRefs, remoteRefs []replication.PayloadRef
 	uncached := map[uint64][]*liveTile{}
-	l.mutex.RLock()
 	for _, staged := range tiles {
 		// A payload in memory may have been damaged since it was verified.
 		if data := l.cache.find(staged.source); data != nil && wire.Checksum(data) == staged.checksum {
 			staged.data = data
-		} else if payload := l.payloads[staged.source.payloadIndex]; payload != nil {
-			if uncached[payload.ref.Index] == nil {
-				refs = append(refs, payload.ref)
-			}
-			uncached[payload.ref.Index] = append(uncached[payload.ref.Index], staged)
+			continue
+		}
+		index := staged.source.payloadIndex
+		if uncached[index] = append(uncached[index], staged); len(uncached[index]) > 1 {
+			continue
+		}
+		if ref, isStaged := l.findPayload(index); isStaged && l.replica.HasLocalPayload(ref) {
+			localRefs = append(localRefs, ref)
+		} else if isStaged {
+			remoteRefs = append(remoteRefs, ref)
 		}
 	}
-	l.mutex.RUnlock()
+	err := cmp.Or(l.readPayloads(localRefs, uncached, localReadConcurrency, cause), l.readPayloads(remoteRefs, uncached, stagedReadConcurrency, cause))
+	return slices.DeleteFunc(slices.Clone(tiles), func(staged *liveTile) bool { return staged.data == nil }), err
+}
 
+// readPayloads sets the data of tiles, which is keyed by payload index. It returns the first error
+// of a payload that is still staged.
+func (l *leader) readPayloads(refs []replication.PayloadRef, tiles map[uint64][]*liveTile, concurrency int, cause device.Cause) error {
 	failures := make([]error, len(refs))
-	sched.RunLimited(l.service.Scheduler, len(refs), stagedReadConcurrency, func(index int) {
-		if err := l.readFromPayload(refs[index], uncached[refs[index].Index], cause); err != nil && l.isPayloadStaged(refs[index].Index) {
-			failures[index] = fmt.Errorf("read payload %d: %w", refs[index].Index, err)
+	sched.RunLimited(l.service.Scheduler, len(refs), concurrency, func(index int) {
+		ref := refs[index]
+		if err := l.readFromPayload(ref, tiles[ref.Index], cause); err != nil {
+			if _, isStaged := l.findPayload(ref.Index); isStaged {
+				failures[index] = fmt.Errorf("read payload %d: %w", ref.Index, err)
+			}
 		}
 	})
-	return slices.DeleteFunc(slices.Clone(tiles), func(staged *liveTile) bool { return staged.data == nil }), getFirstError(failures)
+	return getFirstError(failures)
 }
 
 func (l *leader) readFromPayload(ref replication.PayloadRef, tiles []*liveTile, cause device.Cause) error {
@@ -100,10 +117,13 @@ func (l *leader) readFromPayload(ref replication.PayloadRef, tiles []*liveTile, 
 	return nil
 }
 
-func (l *leader) isPayloadStaged(index uint64) bool {
+func (l *leader) findPayload(index uint64) (ref replication.PayloadRef, isStaged bool) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.payloads[index] != nil
+	if payload := l.payloads[index]; payload != nil {
+		return payload.ref, true
+	}
+	return ref, false
 }
 
 // restagePayloads moves the live tiles of payloads into new ones, which releases their dead bytes.
