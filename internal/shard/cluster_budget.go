@@ -31,10 +31,9 @@ type nodeBudget struct {
 	// restagedBytes is compaction.DiskTraffic.RestagedBytes.
 	restagedBytes atomic.Int64
 
-	mutex sync.Mutex
-	pacer compaction.Pacer
-	// nextRepairAt is when the next paced rebuild may start.
-	nextRepairAt time.Duration
+	mutex       sync.Mutex
+	pacer       compaction.Pacer
+	repairPacer repairPacer
 	// share is the last estimate, less the jobs that were running then or have started since.
 	share compaction.Allowance
 	// available is share, or more for one job after rounding.

@@ -194,7 +194,7 @@ func (l *leader) startRepair(damages []damage) {
 			if l.stopped.IsSet() {
 				break
 			}
-			failures[index] = l.repairSegment(records[index], found)
+			l.measureRepairDelay(func() { failures[index] = l.repairSegment(records[index], found) })
 		}
 		return getFirstError(failures)
 	}, func() {
