@@ -2,7 +2,10 @@
 # Runs one workload on a new throttled cluster whose caches hold under a tenth of the data, and
 # prints latency in ms and capacity-disk traffic in MiB.
 #
-# Usage: latency.sh DIRECTORY BASE_PORT "CLUSTER_FLAGS" "BENCH_ARGUMENTS" [INDEX_OF_NODE_TO_KILL]
+# Usage: latency.sh DIRECTORY BASE_PORT "CLUSTER_FLAGS" "BENCH_ARGUMENTS" [kill-follower]
+#
+# kill-follower kills, after 4 s, the node that has written the most to its journal among those that
+# lead no shard. It requires fewer shards than nodes.
 set -u
 stripeseal=${STRIPESEAL:-stripeseal}
 work_directory=$(mktemp -d "$1/latency-XXXXXX")
@@ -18,7 +21,14 @@ bench_pid=$!
 if [ $# -gt 4 ]; then
 	until grep -qs running "$work_directory/progress" || ! kill -0 $bench_pid; do sleep 0.2; done
 	sleep 4
-	kill -9 "$(python3 -c "import json; print(json.load(open('$cluster/cluster.json'))['nodes'][$5]['pid'])")"
+	"$stripeseal" status --dir "$cluster" --json >"$work_directory/status"
+	python3 - "$work_directory/status" "$cluster/cluster.json" <<'PYTHON' || exit
+import json, os, signal, sys
+status, cluster = (json.load(open(path)) for path in sys.argv[1:])
+get_journal_bytes = lambda node: sum(device["bytes_written"].get("journal", 0) for device in node["devices"])
+follower = max((node for node in status["nodes"] if node["leader_count"] == 0), key=get_journal_bytes)
+os.kill(next(node["pid"] for node in cluster["nodes"] if node["address"] == follower["address"]), signal.SIGKILL)
+PYTHON
 fi
 wait $bench_pid || tail -3 "$work_directory/progress"
 
