@@ -167,6 +167,31 @@ func TestOverloadPrecedesStall(t *testing.T) {
 	requireNoError(t, store.Close())
 }
 
+func TestRetainedMemTablesDoNotDisplaceTheCache(t *testing.T) {
+	const tileCount = 1000
+	directory := openTestDirectory(t, device.Options{})
+	store := openTestPebble(t, directory, PebbleOptions{CacheSize: 512 << 10, MemTableSize: 1 << 20})
+	var iterators []Iterator
+	for round := range 6 {
+		requireNoError(t, setTiles(store, round*tileCount, tileCount))
+		iterator, err := store.NewIterator(Span{})
+		requireNoError(t, err, store.Flush())
+		iterators = append(iterators, iterator)
+	}
+	waitUntil(t, func() bool {
+		before := directory.GetCounters().Read[device.CauseIndex]
+		if _, isFound := iterators[1].Find(appendTileKey(nil, 0)); !isFound {
+			t.Fatal("tile 0 is missing")
+		}
+		iterators[1].Find(appendTileKey(nil, tileCount-1))
+		return directory.GetCounters().Read[device.CauseIndex] == before
+	})
+	for _, iterator := range iterators {
+		requireNoError(t, iterator.Close())
+	}
+	requireNoError(t, store.Close())
+}
+
 func TestCompactRemovesDeletedBytes(t *testing.T) {
 	for _, isFlushed := range []bool{false, true} {
 		directory := openTestDirectory(t, device.Options{})
