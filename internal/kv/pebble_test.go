@@ -15,10 +15,10 @@ import (
 	"stripeseal/internal/device"
 )
 
-// appendTileKey imitates DeepZoom keys, with 20,000 tiles for each slide.
-func appendTileKey(key []byte, index int) []byte {
+// makeTileKey imitates DeepZoom keys, with 20,000 tiles for each slide.
+func makeTileKey(index int) []byte {
 	slide := binary.BigEndian.AppendUint64(nil, uint64(index/20000))
-	key = binary.BigEndian.AppendUint64(append(key, 't'), xxh3.Hash(slide))
+	key := binary.BigEndian.AppendUint64([]byte{'t'}, xxh3.Hash(slide))
 	return fmt.Appendf(key, "\x01slide-%06d_files/17/%d_%d.jpeg", index/20000, index%20000/140, index%20000%140)
 }
 
@@ -34,7 +34,7 @@ func makeValue(index int) []byte {
 func setTiles(store Store, first, count int) error {
 	batch := store.NewBatch()
 	for index := first; index < first+count; index++ {
-		batch.Set(appendTileKey(nil, index), makeValue(index))
+		batch.Set(makeTileKey(index), makeValue(index))
 	}
 	return batch.Commit()
 }
@@ -96,7 +96,7 @@ func TestIteratorKeepsFirstError(t *testing.T) {
 	iterator, err := store.NewIterator(testSpan)
 	requireNoError(t, err)
 	for index := range 1000 {
-		iterator.Find(appendTileKey(nil, index))
+		iterator.Find(makeTileKey(index))
 	}
 	if err := iterator.Close(); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("Close returned %v, expected ErrCorrupt", err)
@@ -180,10 +180,10 @@ func TestRetainedMemTablesDoNotDisplaceTheCache(t *testing.T) {
 	}
 	waitUntil(t, func() bool {
 		before := directory.GetCounters().Read[device.CauseIndex]
-		if _, isFound := iterators[1].Find(appendTileKey(nil, 0)); !isFound {
+		if _, isFound := iterators[1].Find(makeTileKey(0)); !isFound {
 			t.Fatal("tile 0 is missing")
 		}
-		iterators[1].Find(appendTileKey(nil, tileCount-1))
+		iterators[1].Find(makeTileKey(tileCount-1))
 		return directory.GetCounters().Read[device.CauseIndex] == before
 	})
 	for _, iterator := range iterators {
@@ -236,7 +236,7 @@ func BenchmarkPut(b *testing.B) {
 		iterator, err := store.NewIterator(testSpan)
 		requireNoError(b, err)
 		for index := first; index < first+batchSize; index++ {
-			if _, isFound := iterator.Find(appendTileKey(nil, index)); isFound {
+			if _, isFound := iterator.Find(makeTileKey(index)); isFound {
 				foundCount++
 			}
 		}
