@@ -67,6 +67,10 @@ func (j *extentJournal) planCleanerStep(now time.Duration) (step func() error, t
 	if isManifestDue {
 		return j.saveManifest, 0
 	}
+	if j.needsSpareExtent() {
+		name := j.takeExtentName()
+		return func() error { return j.createSpareExtent(name) }, 0
+	}
 	if source := j.selectMoveSource(); source != nil && !j.isCleanerOutOfSpace {
 		source.readerCount++
 		return func() error {

@@ -42,6 +42,8 @@ type extent struct {
 	isWriting   bool
 	isFree      bool
 	freeTime    time.Duration
+	// isSpare marks a free extent whose file has never been written, and takes no space.
+	isSpare bool
 	// hasGarbage reports stale frames or released payloads.
 	hasGarbage bool
 	mustErase  bool
@@ -165,15 +167,35 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 		}
 	}
 	if recycledIndex < 0 {
-		selected.name = fmt.Sprintf("%s%08d", extentPrefix, j.nextNumber)
-		j.nextNumber++
+		selected.name = j.takeExtentName()
 		return selected
 	}
 	recycled := j.extents[recycledIndex]
-	selected.name, selected.file, selected.hasGarbage = recycled.name, recycled.file, true
+	selected.name, selected.file, selected.hasGarbage = recycled.name, recycled.file, !recycled.isSpare
 	j.extents[recycledIndex], *open = selected, selected
 	j.updateExtents()
 	return selected
+}
+
+func (j *extentJournal) takeExtentName() string {
+	j.nextNumber++
+	return fmt.Sprintf("%s%08d", extentPrefix, j.nextNumber-1)
+}
+
+// needsSpareExtent reports whether the writer would have to create its next extent.
+func (j *extentJournal) needsSpareExtent() bool {
+	return j.logExtent != nil && j.usedSize < j.config.Capacity && !j.isShortOfSpace() && !j.hasExtent(func(e *extent) bool { return e.isFree })
+}
+
+// createSpareExtent takes the two syncs of a file's creation off the path of a commit.
+func (j *extentJournal) createSpareExtent(name string) error {
+	file, err := j.config.Disk.Create(name, j.config.ExtentSize)
+	if err == nil {
+		j.runLocked(func() {
+			j.extents = append(j.extents, &extent{name: name, file: file, size: j.config.ExtentSize, isFree: true, isSpare: true})
+		})
+	}
+	return err
 }
 
 // writeFrame writes and syncs frame at the end of e. Its last repairSize bytes count as repair.
@@ -231,7 +253,7 @@ func (j *extentJournal) updateCapacity() error {
 	j.runLocked(func() {
 		available := freeSpace - j.config.Capacity/indexSpaceDivisor
 		for _, e := range j.extents {
-			if j.isOpen(e) {
+			if j.isOpen(e) || e.isSpare {
 				available += e.writeOffset
 			} else {
 				available += e.size

@@ -180,6 +180,20 @@ func TestAppendWaitsForExtent(t *testing.T) {
 	})
 }
 
+func TestCommitCreatesNoExtent(t *testing.T) {
+	runSimulation(t, 1, func(h *harness) {
+		h.commitRecords(1, 1, 100)
+		h.sleep(time.Second)
+		// The record does not fit the open extent, and the cleaner's next creation waits for space.
+		h.disk.InjectError(device.OperationCreate, device.ErrNoSpace)
+		size := testExtentSize - device.BlockSize
+		h.commitRecords(2, 2, size)
+		h.disk.ClearFaults()
+		h.requireNoError(h.restartJournal())
+		h.requirePayload(2, size)
+	})
+}
+
 func TestFullFileSystemLowersCapacity(t *testing.T) {
 	runSimulation(t, 1, func(h *harness) {
 		h.disk.SetCapacity(8 * testExtentSize)
