@@ -183,7 +183,7 @@ func TestRetainedMemTablesDoNotDisplaceTheCache(t *testing.T) {
 		if _, isFound := iterators[1].Find(makeTileKey(0)); !isFound {
 			t.Fatal("tile 0 is missing")
 		}
-		iterators[1].Find(makeTileKey(tileCount-1))
+		iterators[1].Find(makeTileKey(tileCount - 1))
 		return directory.GetCounters().Read[device.CauseIndex] == before
 	})
 	for _, iterator := range iterators {

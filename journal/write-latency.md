@@ -1,0 +1,56 @@
+# The tail of write latency
+
+**Problem.** On 12 throttled nodes at twice the peak share, the write p99 of the worst 5 s was 13 to 34 ms, 39 ms with an
+expiry wave and 58 ms with a repair. It rose while stripes were sealed, and pacing the chunks had not explained it.
+
+## Method
+
+A temporary patch stamped each put at nine points (intended start, send, leader's queue, proposal, commit, start and end of
+the apply, wakeup, response), and logged every span above 2.5 ms on every node: journal writes, device calls, the phases of an
+apply, plans, payload reads, collections. A script joined them by key, took the slowest 1%, and listed the spans on the leader that overlapped each
+burst. All runs were on an otherwise idle 32-core virtual machine, for 16 to 18 s. On a busy machine the trace showed only CPU contention.
+
+A median put of 4.1 ms spends 3.0 ms between proposal and commit. About 2 ms of that is the
+[commit window](ssd-journal-commit-window.md), which the SSD's wear needs. It has no part in the tail.
+
+## Causes
+
+The changes were made together, and their end-to-end gains were not measured one by one. Each row has its own span, from three traced runs before and five after.
+
+| What a slow put waited for | Before | Change | After |
+|---|---|---|---|
+| The shard's mutex, which a seal held for reading while it checksummed 16 MB. The apply queued for it, and every request behind the apply. | 22 to 37 waits a run, up to 22 ms | The seal locks for each payload lookup | At most 1, of 4 ms |
+| A processor. A seal read uncached payloads with 8 tasks. A thread in a short system call keeps its Go processor, and with all 5 taken nobody polled the sockets. | In about half of the worst bursts; up to 21 ms before the leader's queue | One local read at a time for each job | In 2 of 35 bursts; the reads of a stripe take 210 ms instead of 40 |
+| A processor again: at each tick, all followers of a node applied their deferred entries at once | 3 to 5 at once in bursts during a wave | One task serves them in turn | 1 or 2 |
+| Index reads inside the ordered apply. Pebble charges memtables to the block cache, so a third one, which an iterator retains, left a small cache no room. Each lookup then read a filter of about 300 KB, and the slow iterator retained more memtables. | One load of 758 ms on a leader, and one of 15 s on a follower | The cache is credited with memtables beyond two, and level 0 tables have 2 MiB instead of 16 | At most 37 ms on a leader |
+| The same for the 256 old keys of a wave's delete | Mean 8 to 9 ms, up to 76 ms | That, and the leader reads them before it proposes | Mean 4 to 5 ms, up to 32 ms |
+| The journal's writer, which created the next extent. Hedging does not help, because a leader applies only what it has synced itself. | 3 to 40 ms for each extent | The cleaner keeps a spare one | Not traced |
+
+The first and second rows are why the tail followed the seals. The second and fourth need caches that are small beside the data. The trace located the fourth in the
+index reads; its mechanism comes from Pebble's source, and `TestRetainedMemTablesDoNotDisplaceTheCache` reproduces it.
+
+What remains in the trace: syncs of the one real disk that 12 nodes share (up to 13 ms), the apply of a relocation
+(4 to 12 ms when it meets a page fault or a new memtable), and the load generator's own collections.
+
+## Wrong guesses
+
+- **Too few processors.** `GOMAXPROCS=10` instead of 5 gave 9.6 and 16.3 ms against 11.5 and 12.2 ms, for 7% more CPU. Not adopted.
+- **Chunks ahead of replication messages.** They have a connection of their own.
+- **The planner and the erasure code.** A plan takes 20 ms, but on one processor and outside the mutex.
+- **The catalog.** The first puts of 8 new slides wait up to 8 ms, once.
+- **The throttle.** Its sleeps overshoot, which makes the SSD slower than the reference: a lone commit takes 0.35 ms more with it, for a
+  modelled 0.22 ms. It was left so.
+
+## One put at a time
+
+A busy machine, 12 nodes, p50 in ms, one run of 4 s each:
+
+| Devices | Go client | S3 | Of that, proposal to commit |
+|---|---|---|---|
+| RAM | 1.05 | 1.62 | 0.5 to 0.6 |
+| RAM, throttled | 1.42 | 1.88 | 0.9 |
+| Disk | 1.42 | 1.79 | 1.0 |
+
+No timer is on the path. The time is one sync and the hops, four with the Go client and six through S3, each of which wakes an idle core
+in 0.1 to 0.2 ms. Nothing was changed. Four S3 clients that write one slide get 1,600 puts a second. On four slides they get 940,
+because the commit window takes them for independent writers.
