@@ -221,4 +221,7 @@ func TestInspectFollowsAChunkToItsTilesAndFindsCorruption(t *testing.T) {
 	_, err = file.WriteAt([]byte("corruption"), offset+1000)
 	requireNoError(t, err)
 	requireFailure(t, "1 of ", "inspect", "disk", "--verify", diskPath)
+
+	requireNoError(t, os.Rename(cluster.Nodes[1].CapacityDevices[0], diskPath))
+	requireFailure(t, diskPath+": capacity disk is refused: it belongs to node 2", "node", "--config", configPath)
 }

@@ -70,7 +70,7 @@ func (d *capacityDisk) fail(err error) {
 	}
 	d.mutex.Unlock()
 	if !wasFailed {
-		d.store.config.Logger.Error("capacity disk is out of service", "file", d.config.FileName, "error", err)
+		d.store.config.Logger.Error("capacity disk is out of service", "file", d.config.getName(), "error", err)
 		d.store.changeEpoch()
 	}
 }
@@ -206,7 +206,7 @@ func (d *capacityDisk) readAt(offset int64, length int, class ioClass, cause dev
 	case errors.Is(err, ErrBusy):
 		return nil, err
 	}
-	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.FileName, "offset", offset, "error", err)
+	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.getName(), "offset", offset, "error", err)
 	if d.readErrorCount.Add(1) >= maxReadErrorCount {
 		d.fail(fmt.Errorf("%d consecutive reads failed: %w", maxReadErrorCount, err))
 	}
@@ -255,7 +255,7 @@ func (d *capacityDisk) dropChunk(damaged slot) {
 	}
 	d.mutex.Unlock()
 	if isDropped {
-		d.store.config.Logger.Error("dropped a corrupt chunk", "file", d.config.FileName,
+		d.store.config.Logger.Error("dropped a corrupt chunk", "file", d.config.getName(),
 			"offset", d.label.getOffset(int(damaged.unit)), "chunk", damaged.getID())
 		d.store.changeEpoch()
 		_ = d.commit() // after an error the record stays pending

@@ -25,11 +25,11 @@ func (d *capacityDisk) runDrain() {
 	for lastError := error(nil); d.getState() == DiskOK; sched.Sleep(config.Scheduler, drainRetryDelay) {
 		err := d.moveChunks()
 		if status := d.getStatus(); status.State == DiskOK && status.ChunkCount == 0 {
-			config.Logger.Info("capacity disk is drained", "file", d.config.FileName)
+			config.Logger.Info("capacity disk is drained", "file", d.config.getName())
 			return
 		}
 		if err != nil && !errors.Is(err, lastError) {
-			config.Logger.Warn("the drain of a capacity disk is paused", "file", d.config.FileName, "error", err)
+			config.Logger.Warn("the drain of a capacity disk is paused", "file", d.config.getName(), "error", err)
 		}
 		lastError = err
 	}

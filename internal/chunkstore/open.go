@@ -30,6 +30,8 @@ const (
 type DiskConfig struct {
 	Disk     device.Disk
 	FileName string
+	// Path, if not empty, names the disk in messages. Several disks can have the same FileName.
+	Path string
 	// Size is the size of the file if it is created. An existing file keeps its size.
 	Size int64
 	// MayFormat allows formatting a file that is absent or has no valid label. Otherwise such a
@@ -38,6 +40,8 @@ type DiskConfig struct {
 	// IsDraining moves the disk's chunks to the other disks, and gives it no new ones.
 	IsDraining bool
 }
+
+func (c *DiskConfig) getName() string { return cmp.Or(c.Path, c.FileName) }
 
 // Config configures a Store.
 type Config struct {
@@ -113,7 +117,7 @@ func (s *Store) openDisks() error {
 		disk := s.disks[index]
 		start, err := disk.prepare()
 		if errors.Is(err, ErrIncompatible) {
-			errs[index] = fmt.Errorf("%s: %w", disk.config.FileName, err)
+			errs[index] = fmt.Errorf("%s: %w", disk.config.getName(), err)
 		} else if err != nil {
 			start = func() { disk.fail(err) }
 		}
@@ -125,7 +129,7 @@ func (s *Store) openDisks() error {
 			continue
 		}
 		if slices.Contains(tableNames, disk.log.name) {
-			errs = append(errs, fmt.Errorf("%s: %w: another disk has the same ID %016x", disk.config.FileName, ErrIncompatible, disk.label.DiskID))
+			errs = append(errs, fmt.Errorf("%s: %w: another disk has the same ID %016x", disk.config.getName(), ErrIncompatible, disk.label.DiskID))
 		}
 		tableNames = append(tableNames, disk.log.name)
 	}
@@ -163,7 +167,7 @@ func (d *capacityDisk) prepare() (start func(), err error) {
 	if err == nil || errors.Is(err, ErrIncompatible) {
 		return func() { d.startService(loaded, false) }, err
 	}
-	config.Logger.Warn("rebuilding the slot table from chunk headers", "file", d.config.FileName, "reason", err)
+	config.Logger.Warn("rebuilding the slot table from chunk headers", "file", d.config.getName(), "reason", err)
 	return d.rebuild, nil
 }
 

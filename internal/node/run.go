@@ -228,7 +228,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		if err != nil {
 			opened = failedDisk{err: err, counters: counters[1+index]}
 		}
-		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{Disk: opened, FileName: filepath.Base(disk.Path), Size: int64(disk.Size), MayFormat: disk.MayFormat, IsDraining: disk.IsDraining})
+		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{Disk: opened, FileName: filepath.Base(disk.Path), Path: disk.Path, Size: int64(disk.Size), MayFormat: disk.MayFormat, IsDraining: disk.IsDraining})
 		config.DeviceInfos = append(config.DeviceInfos, status.DeviceInfo{Path: disk.Path, EnduranceBytes: int64(disk.Endurance)})
 	}
 	go runRecentCounterWriter(ssd, written, config)
