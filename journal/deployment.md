@@ -52,3 +52,59 @@ Rotating the node secret took 15 restarts of 5 nodes under 1,500 Go client opera
 TLS: no request failed, no answer was wrong, and the longest took 949 ms. Health returned to `ok` within
 4 s of each restart. In a first attempt, the script started a node before the old process had released
 its port, and the node exited; `check-stop` then refused every other node, as it should.
+
+## Stopping a node
+
+A node used to exit at SIGTERM, which failed the S3 requests in flight and cost an election for each
+shard that it led. It is still crash-only: nothing stored depends on these steps.
+
+| Step | Why |
+|---|---|
+| Report not ready, and serve for `shutdown_delay` | A load balancer needs a few probes to notice |
+| Meanwhile hand over every leadership, and decline new ones | It reuses the handover of a leader with a slow SSD. It ends early if no peer accepts, as in `cluster down`. |
+| Send `Connection: close` for up to a second | fasthttp's `Shutdown` alone closes every connection that is between two requests, and a busy client's next request may be on its way |
+| Close the listener last, and wait for requests in flight | A client with one endpoint is refused for as short a time as possible |
+
+The handover's own gain: 5 nodes were restarted in turn under `bench peak --rate 1500`, RAM-backed, on
+8 cores of a machine with a load average near 100, alternately without and with it. The longest stall
+was 364, 411 and 601 ms without, and 107, 465 and 115 ms with it. No put failed either way.
+
+## Reloading
+
+Rotating the node secret took three rolling restarts, which is 75 hours at 600 nodes, so nobody would
+have locked out a removed machine. SIGHUP now applies the secrets and the key pairs. A revocation list
+in the cluster map was the alternative, but S3 clients would not consult it, and between nodes the
+secret already decides.
+
+## The manual on separate machines
+
+Six one-core virtual machines ran nodes from the release archive, with mutual TLS; one had a loop device
+as a raw disk. A seventh ran HAProxy, Prometheus, and boto3, s5cmd and the AWS CLI with retries off,
+which compared every byte. It was the bottleneck, so latencies say little. The machines had no running
+systemd, so a script started and signaled the nodes as the unit does.
+
+| Run | boto3 requests | Uploads and downloads of 300 files: s5cmd, AWS CLI | Failed requests |
+|---|---|---|---|
+| Rolling restart of 5 nodes | 3,624 | 31, 4 | 0 |
+| Add a node, replace an SSD, renew a certificate, rotate the secret, drain and remove a node | 3,987 | 32, 4 | 2 |
+| After the fix below: add a node, rolling upgrade, drain and remove a node | 4,977 | 41, 5 | 0 |
+
+- The two failures were at the removal. A TCP load balancer keeps open connections on a draining node,
+  and a removed node exited at once. It now shuts its gateway down first.
+- A first rolling restart stopped the cluster: the script again started each node before the old
+  process had released its port, and ignored `check-stop`, which had refused the second node.
+- The log said `file=chunks` for both disks of the manual's layout. It now has the path.
+- `join` wrote `2GB` as `1953125KiB`, and `init` repeated the list of missing nodes every few seconds.
+- The kernel counted 108.8 MiB written to the loop device, and the node 109 MiB, of which 53 MiB were
+  `discard`. A restart zeroed that space again, because the record of a discard waits for the slot
+  table's next frame. That is not fixed; on a file it costs nothing.
+
+A rolling upgrade from commit `c7c69b9` passed under plain load, but then a DeleteBucket through a new
+node made the three old ones exit on an unknown log entry. Upgrading them restored the cluster. Nothing
+holds back a new kind of entry until all nodes can apply it, so the changelog asks for a full stop.
+
+## ceph/s3-tests
+
+Selecting tests by name had hidden that browser form uploads got 403 and not 501, since their signature
+is in the body. Running all of them, and recording each test's first 501, leaves only 15 failures to
+read by hand. One listed difference was a hazard: a PUT without a length replaced a tile with an empty one.
