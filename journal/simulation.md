@@ -54,6 +54,8 @@ A seed reproduces only on the code that it was found on: any change shifts the r
 | 11 | 1822, 3106 | A node lost an index that held only replicas newer than its last checkpoint. It noticed nothing, counted as a healthy voter, and two more losses ended a quorum. | A log record without its replica's descriptor means that the store has lost state. |
 | 12 | 18837 | A follower dropped a whole append because its last payload did not fit. The earlier entries were the seals that would have made room, and its vote was needed. | It accepts the committed entries. |
 | 13 | 52 | A put whose caller had given up replaced a later delete, which counted as superseded by it. | See [write-outcomes.md](write-outcomes.md#a-superseded-write). |
+| 14 | 44422 | After a power loss, the only copy of an uncommitted payload was corrupt. Its holder had the longest log, won every election and stepped down. The restarted voters had its report, so none ever campaigned. | It withdraws the entry from its reports. `TestCorruptUncommittedEntryDoesNotBlockElections` |
+| 15 | 42 | A removed node's machine rejoined under a new ID at the same address. It took the batches for the old ID as its own, its peers flapped between live and dead, and no leader lasted. | A batch names its recipient. `TestBatchForAnotherNodeIsDropped` |
 
 Of 10,800 seeds at d216347, six failed, with bugs 9 and 10. Then 20,736 passed at 9b98bfb. One unrelated change
 shifted the random draws, and three of 20,000 failed, with the last two bugs. So a clean 20,000 does not

@@ -262,6 +262,7 @@ func (r *replica) startTailLoad(reference PayloadRef) {
 			}
 			if err != nil && reference.Index > r.commit {
 				r.abstainFromLeading("the payload of an uncommitted entry is unavailable")
+				r.withdrawReports(reference.Index - 1)
 				return
 			}
 			if reference.Index > r.commit {

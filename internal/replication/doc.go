@@ -28,7 +28,8 @@
 // messages of a new boot until that boot has found the peer's mark in its own history; a node that
 // does not find it fails with ErrRolledBack. A restarted replica takes part only after all other
 // voters have reported their state, or, after 300 ms, its leader or two voters. It then never votes
-// for a log that is behind a live voter's report, nor in a term that the report had reached.
+// for a log that is behind a live voter's report, nor in a term that the report had reached. A voter
+// that cannot read the payload of an uncommitted entry withdraws that part of its reports.
 //
 // Assumed: a node on an old disk reaches, within those 300 ms, one peer that heard from it after
 // the copy was taken, and that peer has not lost the mark (marks are durable within 2 s). If not,

@@ -89,6 +89,25 @@ func (r *replica) recordReport(m *message) {
 	r.checkVerification(r.host.tick.Load())
 }
 
+// withdrawReports releases the voters from waiting for this replica's entries after index, which it
+// cannot send. They would otherwise never campaign, and this replica can never commit.
+func (r *replica) withdrawReports(index uint64) {
+	table := r.table.Load()
+	for _, memberIndex := range table.followerOrder {
+		r.sendMessage(message{kind: kindReportWithdrawal, to: table.members[memberIndex].id, term: r.term, logTerm: r.log.getTerm(index), index: index})
+	}
+}
+
+// shortenReport treats the lost entries like those of a dead voter.
+func (r *replica) shortenReport(m *message) {
+	for index := range r.election.reports {
+		report, last := &r.election.reports[index], entryID{m.logTerm, m.index}
+		if report.from == m.from && report.term <= m.term && last.isBehind(report.last) {
+			report.last = last
+		}
+	}
+}
+
 func (r *replica) pollVerification(tick int64) {
 	table := r.table.Load()
 	for _, index := range table.followerOrder {

@@ -58,6 +58,9 @@ func (h *Host) processBatch(reader *wire.Reader) error {
 	if reader.Err() != nil || received.sender == h.config.NodeID {
 		return wire.ErrMalformed
 	}
+	if received.recipient != h.config.NodeID {
+		return nil
+	}
 	sender := h.getPeer(received.sender)
 	if !sender.acceptBatch(&received) {
 		return nil

@@ -79,6 +79,8 @@ const (
 	kindSnapshotRequest
 	// kindAuditRequest reports that the sender has lost a payload.
 	kindAuditRequest
+	// kindReportWithdrawal shortens the log of the sender's kindStateReport to logTerm and index.
+	kindReportWithdrawal
 )
 
 // message has the fields of raftpb.Message that are sent; flag is Reject and hint is RejectHint.
@@ -226,9 +228,10 @@ type heartbeat struct {
 // batch is what one node sends to another: the version, the fields below in order, and then the
 // payloads of all messages, concatenated.
 type batch struct {
-	sender clustermap.NodeID
-	mark   mark
-	space  journalSpace
+	// recipient differs from the receiving node if that has the address of a removed one.
+	sender, recipient clustermap.NodeID
+	mark              mark
+	space             journalSpace
 	// skippedTickCount is the number of coming ticks at which the idle sender sends nothing.
 	skippedTickCount int64
 	hasHeartbeat     bool
@@ -238,7 +241,7 @@ type batch struct {
 
 func (b *batch) encode() []byte {
 	buffer := append(make([]byte, 0, 48+len(b.messages)), formatVersion)
-	buffer = b.mark.appendTo(wire.AppendUvarint(buffer, b.sender))
+	buffer = b.mark.appendTo(appendUvarints(buffer, uint64(b.sender), uint64(b.recipient)))
 	buffer = wire.AppendBool(appendUvarints(buffer, uint64(b.space), uint64(b.skippedTickCount)), b.hasHeartbeat)
 	if h := &b.heartbeat; b.hasHeartbeat {
 		buffer = wire.AppendBool(wire.AppendBytes(buffer, h.address), h.isRequest)
@@ -251,7 +254,7 @@ func (b *batch) encode() []byte {
 // readBatch leaves reader at the payloads.
 func readBatch(reader *wire.Reader) batch {
 	result := batch{
-		sender: readNodeID(reader), mark: readMark(reader), space: journalSpace(reader.Uvarint()),
+		sender: readNodeID(reader), recipient: readNodeID(reader), mark: readMark(reader), space: journalSpace(reader.Uvarint()),
 		skippedTickCount: int64(reader.Int(idleTickCount)), hasHeartbeat: reader.Bool(),
 	}
 	if result.hasHeartbeat {

@@ -95,3 +95,40 @@ func TestFullJournalAcceptsTheCommittedEntriesOfAnAppend(t *testing.T) {
 		}
 	})
 }
+
+// The restarted voters know that the first has the longest log, but it cannot send its last entry.
+func TestCorruptUncommittedEntryDoesNotBlockElections(t *testing.T) {
+	runCluster(t, 1, oneGroup, func(c *testCluster) {
+		leader := c.nodes[0]
+		c.network.Isolate(leader.address)
+		m := leader.getMachine(0)
+		if _, err := m.replica.Propose(m.term, newPut(77, 1000)); err != nil {
+			t.Fatal(err)
+		}
+		c.sleepFor(50 * time.Millisecond)
+		for _, n := range c.nodes {
+			c.crashNode(n)
+		}
+		c.network.Heal()
+		location := leader.disk.FindBytes(generatePayload(77, 1000)[:32])[0]
+		c.startStoppedNodes()
+		c.sleepFor(time.Millisecond)
+		leader.disk.CorruptBytes(location.Name, location.Offset, 1)
+		c.waitForWrites(5 * time.Second)
+	})
+}
+
+// A removed node's address may be given to a new node while groups still have the removed one.
+func TestBatchForAnotherNodeIsDropped(t *testing.T) {
+	runCluster(t, 1, clusterOptions{nodeCount: 6, groupCount: 1}, func(c *testCluster) {
+		removed, successor := c.nodes[4], c.nodes[5]
+		c.crashNode(removed)
+		c.crashNode(successor)
+		successor.address = removed.address
+		c.startNode(successor)
+		c.sleepFor(time.Second)
+		if p := successor.host.getPeer(1); p.isHeard() {
+			t.Error("node 6 has taken the batches for node 5 as its own")
+		}
+	})
+}

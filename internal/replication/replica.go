@@ -219,6 +219,8 @@ func (r *replica) receiveMessage(m *message) {
 		r.reportState(m)
 	case m.kind == kindStateReport:
 		r.recordReport(m)
+	case m.kind == kindReportWithdrawal:
+		r.shortenReport(m)
 	case m.kind == kindAppend && r.state == stateInstalling:
 		r.sendMessage(message{kind: kindSnapshotRequest, to: m.from, term: m.term})
 	case !r.election.isVerified:
