@@ -196,10 +196,13 @@ func (f *fetch) countSilent(positions []int) (count int) {
 }
 
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its
-// segment has probably just been freed, so a client does not wait for the chunks of silent nodes.
+// segment has probably just been freed, so a client does not wait for a slow disk or a silent node.
 func (f *fetch) isImpossible(progress fetchProgress, isHedged bool) bool {
 	failedCount, failedTargetCount := progress.failedCount, progress.failedTargetCount
 	if isHedged && f.priority != chunkstore.PriorityBackground && errors.Is(progress.lastErr, chunkstore.ErrMissing) {
+		if failedCount > f.layout.ParityCount {
+			return true
+		}
 		failedCount, failedTargetCount = failedCount+f.countSilent(listPositions(f.layout)), failedTargetCount+f.countSilent(f.targets)
 	}
 	return failedCount > f.layout.ParityCount && failedTargetCount > 0

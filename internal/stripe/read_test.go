@@ -328,3 +328,18 @@ func TestSaturatedDisksGetFewExtraReads(t *testing.T) {
 		}
 	})
 }
+
+func TestReadOfFreedSegmentDoesNotWaitForASlowDisk(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+		written := cluster.writeSegment(t, store, newTiles(1, 1, 100))
+		for index := range cluster.nodes {
+			clear(cluster.nodes[index].chunks)
+		}
+		cluster.getHolder(written.layout, 0).delay = 5 * time.Second
+		reads, startTime := written.newReads(0, 1), cluster.scheduler.Now()
+		cluster.newStore(1).ReadTiles(reads)
+		if elapsed := cluster.scheduler.Now() - startTime; !errors.Is(reads[0].Err, ErrUnreadable) || elapsed > time.Second {
+			t.Fatalf("the read returned %v after %v", reads[0].Err, elapsed)
+		}
+	})
+}
