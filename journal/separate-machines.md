@@ -18,10 +18,12 @@ inference: all the errors name that node, but its CPU was not recorded. The lead
 rotate over each shard's five nodes. On 600 machines no put failed, but there the two losses were 18 s apart.
 
 Until the repair delay has passed, the successor still wins every election. Rotating the order of
-campaigns would spread that too, but would let standbys with older logs campaign first. It was not tried.
+campaigns would spread that too, but would let standbys with older logs campaign first. It was not tried;
+failover.md has the handover that replaced it.
 
 ## 600 machines
 
 A node's first seals coincide, because all scanners start together; put p99 rises every 12 s, the time
 in which one scanner fills a stripe (seal-pacing.md). Health was `degraded` in 4 of 24 samples outside
 the failure, for one sample each, and we did not find out why. The slowest reads took 4.3 s, also unexplained.
+failover.md has the likely causes of both.

@@ -1,0 +1,108 @@
+# Failover on separate machines
+
+**Problem.** On one machine, a killed node resets its connections, and stalls stayed under 1.5 s. On twelve
+machines, two silent or cut-off nodes stalled requests for up to 2.4 s, a slow disk for 3.4 s, and a partial
+partition failed 818 operations.
+
+**Method.** `simtest/failover_test.go` sends puts to new directories, uploads, reads and listings at a low rate
+while two leaders, one of them the catalog's, are cut off. A low rate is the worst case: most requests are then the
+first of their sender to meet the fault. The old code stalled for 1.4, 2.1 or 2.8 s, which showed the cause at
+once: these are multiples of the 700 ms silence timeout. No single timeout was too long. They ran in series.
+
+## Serial timeouts
+
+| Second timeout | Change |
+|---|---|
+| A listing calls the catalog on one silent node, then a shard on the other | For 500 ms after a node falls silent, a router sends only to nodes that have just answered a ping |
+| A new leader calls the catalog's silent leader | Catalog calls always ping first (`CallAfterPing`); responses count as pings |
+| A direct seal writes to a silent node, and then to a silent spare | A late write probes its node, and moves to a spare after 100 ms without an answer |
+| A cut-off leader tries four destinations for each chunk, while it has long stepped down | The request returns when leadership ends (`runWhileLeading`) |
+| A cut-off leader asks each peer for a payload, and then reads chunks | Liveness and leadership are checked between the calls |
+| A read without hedge credit waits for a silent node | It probes, and a hedge around a silent node is free |
+
+| Longest stall in the simulation, 4 seeds (s) | Before | After |
+|---|---|---|
+| Two silent, 12 nodes; 5 nodes | 2.11; 2.11 | 1.11; 1.06 |
+| Two cut off from the nodes but not the clients | 2.11; 2.81 | 0.91; under 1.3 |
+| Two cut off in one direction | 2.11; 2.11 | 0.90; 1.15 |
+| One capacity disk takes 2 s for each operation | 5.2, and unknown outcomes | 0.31 |
+| All disks of one node take 200 ms | 1.59 | 0.89 |
+| One node cut off from two peers | 6.0, and 249 failures | 0.90 |
+
+The changes of the first table were measured only together. With 24 seeds the longest stall was 1.19 s.
+
+Not chosen: a shorter silence timeout, because two TCP retransmissions already take 600 ms, and a false alarm closes a
+connection with all its calls. Pinging before every request would double the messages of a gateway among 600 nodes.
+
+What failed on the way:
+
+- A probe's answer cleared the mark of a node with a stalled disk, so every read waited for that disk again.
+- A read that raced with the freeing of its segment found the live chunks missing, and waited for the silent one
+  (1.52 s), or for a slow disk (5 s, in 1 of 24 seeds). It now gives up, and finds the tile's new location.
+  Giving up on silent nodes without any missing chunk was rejected: a node with a 300 ms round trip would never finish a read.
+
+## Slow disks
+
+A direct seal duplicates a chunk on a healthy spare after 250 ms and four times the stripe's median. The loser is
+abandoned, which its node counts. Credit limits duplicates to 2% of the chunks, after a burst of 32. Background
+seals are not hedged, because nobody waits for them.
+
+That last statement was wrong once: a handover waits up to 3 s for running seals, and refused uploads meanwhile.
+An upload behind a slow seal took 2.8 s. Uploads are now admitted while the handover waits for background work.
+
+On real machines one stall of 1.77 s remained, with an SSD at 20 operations a second. Each shard found out by itself
+that the SSD was slow, so a put that needs the catalog and another shard of that node waited for two handovers. The
+first shard's finding now applies to all: 1.2 s before and 0.6 s after, in the simulation.
+
+## Partial partitions
+
+A follower relays a request whose sender cannot reach the leader, with the sender's access key. It pings the leader
+first, or a real failover would cost the relay a second timeout. The control group's followers relay too.
+Otherwise a node that is cut off from only the control leader is declared down, and later rebuilt.
+
+Not relayed: chunk I/O. A leader that cannot reach more holders of a segment than it has parity chunks cannot read it,
+and keeps leading while it has a quorum.
+
+## The ring's successor
+
+The successor is an active follower with the longest log, so it should win the election. Changing the order of
+campaigns would lengthen the failover. Instead it hands over afterwards, along an order of the other four nodes that
+depends on the shard's ID. Leadership only moves up that order, so nodes that disagree about liveness cause no cycle.
+With two adjacent nodes of 12 killed, the busiest node led 24 of 96 shards before, and leads 13 after 1.5 s.
+
+## Elections on slow SSDs
+
+A shard had twice been leaderless for over 5 s on an overloaded host. Pausing processes was the first guess; it
+explains long elections only by their own messages. Slow syncs reproduced it: a candidate started a new term after 60 to
+120 ms, before the votes of the last were durable, and the backoff ended at 1.9 s. A replica now starts no campaign until
+its vote is durable, and for twice that sync's time afterwards.
+
+| Longest time without a leader, two of 7 nodes killed, 8 seeds (s) | Before | After |
+|---|---|---|
+| No delay | 0.55 to 0.9 | the same |
+| 50 ms for each SSD operation | 0.7 to 2.7 | 0.5 to 1.4 |
+| 150 ms | 4.7 to 13 | 2.3 to 3.6 |
+| 400 ms | over 19 in all seeds | 3.8 to 7.0 |
+| Every process runs about 5 ms in each 150 ms | 1.8 to 3.0 | 1.2 to 3.0 |
+| The same, in each 400 ms | 5.5 to 11.7 | 6.3 to 9.4 |
+
+That the overloaded host had this cause is an inference: its sync times were not recorded.
+
+## Decode storms
+
+The slowest reads on 600 machines (3.5 to 4.3 s) were blamed on dead nodes. The clients' timelines say otherwise:
+one client had them 15 s before the first loss, and they built up over several seconds. A test with all disks
+saturated showed a mechanism that fits. A read that was refused as busy, or took eight hedge delays, was decoded
+from k other chunks without credit, which multiplied the load that had caused it. A busy disk now needs credit too,
+and the hedge delay is recomputed while a read waits. Forced hedges fell from 394 to 19 in `TestHandoverWastesNoSeal`, and
+requests for 200 refused reads from 11,578 to under 2,400. The run on 600 machines was not repeated.
+
+## Errors and health
+
+- With three nodes of a shard down, the first requests still wait for the whole 5 s, which is what hides a power
+  loss of all machines. After that, requests to the shard fail in 0.5 s with "3 of its 5 nodes are unreachable".
+- A timeout on a node that answers pings, a late confirmation and saturated disks are now reported as overload.
+- `unavailable` after a return: `status` never asked a node again that had refused its first connection. If that node
+  then won an election, its shards seemed leaderless for the 3 s of the collection. The first guess, a miscount of lost chunks, was wrong.
+- `degraded` without a fault: in two of the four samples on 600 machines it was one shard of 4,800, as a standby that is
+  500 ms behind causes. `status` now looks again for up to a second, if no node is down and no chunk is missing.
