@@ -31,7 +31,7 @@ for one tile is refused. A tar upload or a `DeleteObjects` continues the stream 
 the fences of all its shards, so that one probe covers them.
 
 At first every request could continue that way. A benchmark driver that reads exactly one response for each request
-then fell one response behind, on 0.1% of puts to new slides (read-path.md) and on 0.1 to 0.4% of puts to one hot key.
+then fell one response behind, on 0.1% of puts to new slides and on 0.1 to 0.4% of puts to one hot key.
 
 ## Contention
 
