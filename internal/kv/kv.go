@@ -63,6 +63,9 @@ type Store interface {
 	Flush() error
 	// Compact rewrites span so that no file holds its deleted keys or values.
 	Compact(span Span) error
+	// IsolateSpans replaces the spans inside within whose keys should share no file with other keys.
+	// It affects only the bytes written, and is forgotten at a restart.
+	IsolateSpans(within Span, spans []Span)
 	// IsOverloaded reports that Commit will soon stall, so that new writes should wait.
 	IsOverloaded() bool
 }

@@ -119,6 +119,8 @@ func (s *memoryStore) Flush() error {
 
 func (s *memoryStore) Compact(Span) error { return s.Flush() }
 
+func (*memoryStore) IsolateSpans(Span, []Span) {}
+
 func (s *memoryStore) IsOverloaded() bool {
 	s.memory.mutex.Lock()
 	defer s.memory.mutex.Unlock()

@@ -39,6 +39,7 @@ type Pebble struct {
 	cache         *pebble.Cache
 	database      *pebble.DB
 	compactions   compactionScheduler
+	boundaries    tableBoundaries
 
 	// lifetime ends at the first failure, which is its cause, or at Close.
 	lifetime    context.Context

@@ -88,6 +88,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = p.compactions
+	options.Experimental.SpanPolicyFunc = p.boundaries.findNext
 	options.Experimental.FileCacheShards = 4
 	// Reads must not cause compactions, which would make SSD writes depend on the read rate.
 	options.Experimental.ReadSamplingMultiplier = -1

@@ -162,6 +162,10 @@ func (c *change) storeSegment(record segmentRecord) {
 func (c *change) addSegment(record segmentRecord, cause device.Cause) {
 	c.segments[record.layout.ID] = newSealedSegment(record, c.now)
 	c.storeSegment(record)
+	// The second condition drops the sizes of small slides that are gone.
+	if c.slideSizes.add(record) || len(c.slideSizes) > 2*len(c.segments) {
+		c.isolateSlides()
+	}
 	switch writtenBytes := int64(record.layout.GetStoredBytes()); cause {
 	case device.CauseSeal:
 		c.totals.ledger.RecordSeal(int64(record.layout.TileBytes), writtenBytes, c.getSealedLiveBytes()+int64(record.layout.TileBytes))

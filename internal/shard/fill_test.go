@@ -40,10 +40,11 @@ const (
 	fillSlideTileCount = 30_000
 	fillNodeCount      = 600
 	// fillFirstNode keeps the chunks off the nodes of the cluster that BenchmarkRestart starts.
-	fillFirstNode        = 6
-	fillRequestTileCount = 8
-	fillEntryTileCount   = 256
-	fillSegmentBytes     = 31 << 20
+	fillFirstNode          = 6
+	fillRequestTileCount   = 8
+	fillEntryTileCount     = 256
+	fillDirectoryEntrySize = 6
+	fillSegmentBytes       = 31 << 20
 )
 
 var fillGeometry = segment.Geometry{DataCount: 16, ParityCount: 3}
@@ -162,7 +163,8 @@ func (s *filledShard) buildSegment(maxCount int) *writeOperation {
 		write.mutations, write.placements = append(write.mutations, put), append(write.placements, placement{segmentNumber: 1, offset: layout.TileBytes})
 		layout.TileBytes += put.Info.Size
 	}
-	layout.ChunkDataSize = device.RoundUp(layout.TileBytes/fillGeometry.DataCount + 1)
+	layout.DirectorySize = fillDirectoryEntrySize * len(write.mutations)
+	layout.ChunkDataSize = device.RoundUp((layout.TileBytes+layout.DirectorySize)/fillGeometry.DataCount + 1)
 	for _, node := range s.random.Perm(fillNodeCount)[:fillGeometry.GetWidth()] {
 		layout.Chunks = append(layout.Chunks, segment.Chunk{Node: clustermap.NodeID(fillFirstNode + node), Write: layout.ID.WriteID, Checksum: s.random.Uint32()})
 	}

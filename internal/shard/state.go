@@ -119,6 +119,8 @@ type stateMachine struct {
 	totals       totals
 	payloads     map[uint64]*stagedPayload
 	segments     map[chunkstore.SegmentID]*sealedSegment
+	// slideSizes also counts the segments that were removed since the last isolateSlides.
+	slideSizes slideSizes
 	// stagedBytes and stagedCount are the live tiles of payloads; pinnedBytes is their whole size.
 	stagedBytes int
 	stagedCount int
@@ -151,6 +153,7 @@ func (m *stateMachine) Load(appliedIndex uint64) ([]replication.PayloadRef, erro
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 
+	m.isolateSlides()
 	m.totals.results.startedAt = m.service.Scheduler.Now()
 	refs := make([]replication.PayloadRef, 0, len(m.payloads))
 	for _, payload := range m.listPayloads() {
