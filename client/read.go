@@ -68,6 +68,13 @@ func (c *Client) readSingle(ctx context.Context, bucket, key string, isInfoOnly 
 
 // sendRead returns one result for each key of request.
 func (c *Client) sendRead(ctx context.Context, shard clustermap.ShardID, request *protocol.ReadRequest) ([]protocol.ReadResult, error) {
+	if len(request.Keys) > 1 {
+		leave, err := c.router.EnterReadWindow(ctx, shard, len(request.Keys), c.timeout/2)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		defer leave()
+	}
 	var response protocol.ReadResponse
 	err := c.callShard(ctx, shard, protocol.MethodRead, request.Encode(), &response)
 	if err == nil && (len(response.Results) != len(request.Keys) || response.IsInfoOnly != request.IsInfoOnly) {

@@ -49,16 +49,10 @@ type Router struct {
 	mutex             sync.Mutex
 	shards            map[clustermap.ShardID]*shardState
 	nodes             map[clustermap.NodeID]*nodeState
-	writeWindows      map[writeWindowKey]*sched.Semaphore
+	windows           map[windowKey]*sched.Semaphore
 	isRefreshingMap   bool
 	nextMapRefresh    time.Duration
 	requiresPingUntil time.Duration
-}
-
-// writeWindowKey selects the window of one shard's staged or direct writes.
-type writeWindowKey struct {
-	shard    clustermap.ShardID
-	isDirect bool
 }
 
 type shardState struct {
@@ -87,12 +81,12 @@ func (s *nodeState) isUnreachable(now time.Duration) bool {
 // New returns a Router with empty caches.
 func New(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source) *Router {
 	return &Router{
-		scheduler:    scheduler,
-		transport:    transport,
-		maps:         maps,
-		shards:       map[clustermap.ShardID]*shardState{},
-		nodes:        map[clustermap.NodeID]*nodeState{},
-		writeWindows: map[writeWindowKey]*sched.Semaphore{},
+		scheduler: scheduler,
+		transport: transport,
+		maps:      maps,
+		shards:    map[clustermap.ShardID]*shardState{},
+		nodes:     map[clustermap.NodeID]*nodeState{},
+		windows:   map[windowKey]*sched.Semaphore{},
 	}
 }
 

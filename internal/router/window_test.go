@@ -1,8 +1,11 @@
 package router
 
 import (
+	"errors"
 	"testing"
+	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/sched"
 )
@@ -26,6 +29,32 @@ func TestWritesBeyondTheWindowAreRefusedUnsent(t *testing.T) {
 		c.script = []protocol.Status{protocol.StatusOK}
 		if err := c.sendWrite(t.Context(), stagedWindowSize); err != nil {
 			t.Errorf("a write of the whole window failed after the overload: %v", err)
+		}
+	})
+}
+
+func TestReadWindowLimitsOneShardAndNoWrite(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		enter := func(shard clustermap.ShardID) (func(), error) {
+			return c.router.EnterReadWindow(t.Context(), shard, 8*maxReadWeight, time.Second)
+		}
+		var leave func()
+		for range readWindowSize / maxReadWeight {
+			var err error
+			if leave, err = enter(1); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := enter(1); describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
+			t.Errorf("error is %v, expected a refusal for overload", err)
+		}
+		c.script = []protocol.Status{protocol.StatusOK}
+		if _, err := enter(2); errors.Join(err, c.sendWrite(t.Context(), 1)) != nil {
+			t.Error("a full read window stopped another shard's read, or a write")
+		}
+		leave()
+		if _, err := enter(1); err != nil {
+			t.Errorf("a read failed after another had left: %v", err)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,11 +23,6 @@ const (
 	maxLargeWriteFenceAge = time.Second
 	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
 	resendTimePerByte = 10 * time.Nanosecond
-
-	// These bound the bytes in flight to one shard. Further writes wait in the sender, where they
-	// cost the leader no memory and the network no retransmission (journal/write-path.md).
-	stagedWindowSize = 3 * protocol.MaxWriteBytes
-	directWindowSize = 2 * protocol.MaxDirectWriteBytes
 )
 
 // ErrUnknownOutcome means that a write may have been applied, or may still be. Its fence keeps it
@@ -69,9 +63,13 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
 	state.caller, _ = ctx.Value(callerKey{}).(Caller)
 	if size := int64(write.Size); size > 0 {
-		window := r.getWriteWindow(writeWindowKey{write.Shard, write.Method == protocol.MethodWriteDirect})
-		if !window.Acquire(ctx, size, write.Timeout/2) {
-			return nil, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier writes to shard %d did not complete within %v", write.Shard, write.Timeout/2))
+		kind := stagedWindow
+		if write.Method == protocol.MethodWriteDirect {
+			kind = directWindow
+		}
+		window, err := r.enterWindow(ctx, windowKey{write.Shard, kind}, size, write.Timeout/2)
+		if err != nil {
+			return nil, err
 		}
 		defer window.Release(size)
 	}
@@ -85,19 +83,6 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 		// The cause is not wrapped, so that it cannot be mistaken for a refusal.
 		return nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	}
-}
-
-func (r *Router) getWriteWindow(key writeWindowKey) *sched.Semaphore {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.writeWindows[key] == nil {
-		capacity := int64(stagedWindowSize)
-		if key.isDirect {
-			capacity = directWindowSize
-		}
-		r.writeWindows[key] = sched.NewSemaphore(r.scheduler, capacity)
-	}
-	return r.writeWindows[key]
 }
 
 type writeState struct {
@@ -142,7 +127,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			body = prependShardID(w.shardID, w.write.Encode(Attempt{w.id, w.fence}))
 		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
-		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), w.timeout/2), body)
+		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, body)
 		if result.IsFinalRefusal(w.fence) {
 			w.isAmbiguous, w.minFence = false, result.Fence
 		}
