@@ -27,3 +27,37 @@ competes with the writes, and every key that changed was copied again.
 The two changes were not measured apart. Throughput stays at a third of the even case, short of the aim of half: in these 25 s
 some shard is always copying or dropping entries. Larger imports were not tried, because an apply of 4,096 entries
 would delay writes by about 20 ms. Splitting into more than two parts at once is the next thing to try.
+
+### Many parts at once
+
+All children are now reserved in one map version, filled in parallel, and handed off in one log entry. The lineage record still
+names one child: its siblings are the parent's other pending shards in any map that has it as pending. One handoff for
+each child would have needed no such argument, but a batch spans all ranges and would have stalled once for each.
+
+**What failed.** With parallel copies alone, two of three saturated runs on 8 shared cores had not split after 8 to 10 s. A lookup
+of a random key costs the parent about as much as a write, so the backlog of changed keys need not shrink. The old code then
+held writes for whatever was left, which was its stall. Now a write to the children's ranges needs two copied records
+(`splitPacer`), so every round halves the backlog. A refusal during the handoff is also held until the map is published, because
+a client's second refusal costs it a 50 ms backoff.
+
+| `uneven-keys.sh`, quiet machine, alternately | `put-flat`, tiles/s | Shards made | Longest request | Longest request at 25,000/s |
+|---|---|---|---|---|
+| Before | 95,800, 96,000, 95,500 | 2, 2, 2 | 1,028, 624, 938 ms | 76, 64, 67 ms |
+| Up to 8 parts, paced | 117,600, 126,800, 112,700 | 35, 21, 38 | 336, 537, 414 ms | 30, 24, 53 ms |
+
+The rate was 160,000 to 190,000 after the first split, and then fell as low as 26,000 while every part split again: each was above the
+limit of 16,000 writes a second, although one shard takes over 100,000. So a part needs three times the limit.
+
+A slide of 200,000 tiles written in 3.3 s was split when its upload was over. A split inside a slide now needs four windows.
+
+Not done: a tile that the parent seals during the copy stays staged in the child, and is sealed twice. Copying relocations too would
+double the records for each write, and the pacer would have to halve the write rate again.
+
+## Disks on real processes
+
+Adding, draining (with a crash), removing and replacing a disk worked at once. Two things around them did not.
+
+- The byte counters went by a disk's position in the configuration, so a removal gave each later disk its predecessor's wear. They now go
+  by path. The ID in the disk's label would also tell a replacement from its predecessor, but a new or failed disk has none when the counters are loaded.
+- A node that rebuilds its slot tables reported itself as 100% full. On five nodes, puts were then refused with "cluster is full", although
+  staging bridges the same node being down. The map now marks such a node, and it counts as absent.
