@@ -48,3 +48,5 @@ The durable counter file is written once a second. Saving it more often costs tw
 Five nodes were stopped and then killed once an `import` had written 500 MB, about a second after it
 began. After a restart, our count was this share of the kernel's `write_bytes`, in alternating runs:
 0.35, 0.45 and 0.55 with the durable file alone, and 0.98, 0.97 and 0.99 with both.
+
+At 100 to 1,000 calls a second, that task was 4 to 5% of a node's profile. Below 32 MiB/s it now waits 100 ms.
