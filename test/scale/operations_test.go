@@ -108,3 +108,24 @@ func TestLossOfARackIsSurvived(t *testing.T) {
 	d.verifyAllTiles()
 	stopLoad()
 }
+
+func TestDrainOfANodeResumesAfterCrashes(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 7, 1)
+	d.putBatches(400, 10, d.client.Upload)
+	stopLoad := d.startLoad()
+	d.runCommand("node", "drain", "1")
+	initialCount := d.waitForStatus("the drain", func(current *status.Status) bool { return current.Nodes[0].DrainingChunkCount > 0 }).Nodes[0].DrainingChunkCount
+	interrupted := d.waitForStatus("the drain's progress", func(current *status.Status) bool { return current.Nodes[0].DrainingChunkCount < initialCount })
+	for _, index := range []int{0, int(max(interrupted.ControlLeader, 2)) - 1} {
+		d.killNode(index)
+		d.startNode(index)
+	}
+	d.waitForStatus("the end of the drain", func(current *status.Status) bool { return current.Nodes[0].IsDrained })
+	d.runCommand("node", "check-stop", "--wait", "1m", "1", "2", "3")
+	stopLoad()
+	for index := range 3 {
+		d.killNode(index)
+	}
+	d.verifyAllTiles()
+}
