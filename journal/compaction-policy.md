@@ -176,6 +176,10 @@ a 50% wave; the ledger is now divided by sealed live bytes. And each holder of a
 eighths of the keys deleted, a borrower with live tiles saw no dead space and kept the segment. A lender without live tiles now passes
 its share to a borrower. Rewriting shared segments after each split would have cost 1.2x of the shard.
 
+A tile that the parent seals after the child has copied it as staged is sealed twice. A parent now postpones seals while it splits, up to half
+of its staging limit. Ingest of 1.5 GB of flat keys on 12 nodes, with one split into four or five, alternately: 1.39x and 1.39x before, 1.31x and 1.30x
+after, where the code alone costs 1.25x. Copying such tiles again instead would double the changes that the copy must catch up with.
+
 ## Lifecycle rules by age
 
 A rule needs at least one day. A build with `go build -overlay`, whose `sched.Real.WallTime` adds an offset from the environment, ran a

@@ -85,6 +85,10 @@ func (s *sealState) isDue(unclaimedBytes, unclaimedCount int) bool {
 // scheduleSeal starts planning stripes if enough is staged. The caller holds the mutex.
 func (l *leader) scheduleSeal() {
 	s := &l.sealing
+	// A child seals the staged tiles that it has copied, so the parent would write them in vain.
+	if l.splitting.jobs.runningCount > 0 && !s.isUnderPressure && l.stagedBytes < maxStagedBytes/2 && l.stagedCount < maxStagedCount/2 {
+		return
+	}
 	unclaimedBytes := l.stagedBytes - s.claimedBytes
 	if s.threshold == 0 || !s.isDue(unclaimedBytes, l.stagedCount-len(s.claimed)) || unclaimedBytes <= s.retryBytes ||
 		!l.canStart(&s.planning, 1) || !l.canStart(&s.jobs, maxSealJobs) {

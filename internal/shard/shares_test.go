@@ -60,3 +60,23 @@ func TestChildrenOfASplitCanPayForAWave(t *testing.T) {
 		m.waitForDeadBytes(before.LiveBytes / 20)
 	})
 }
+
+func TestSplitDoesNotSealTilesTwice(t *testing.T) {
+	const tileCount, stripeBytes = 8000, 8 * 64 << 10
+	configure := func(config *node.Config) { config.SplitTileCount = tileCount }
+	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1, Configure: configure}, func(m *model) {
+		m.put(m.newFlatTiles(tileCount)...)
+		for _, machine := range m.Machines {
+			machine.SSD.InjectDelay(20 * time.Millisecond)
+		}
+		for m.GetStatus().ShardCount < 2 {
+			tiles := m.newFlatTiles(300)
+			m.recordPuts(tiles, m.client.PutBatch(background, simcluster.Bucket, tiles))
+		}
+		m.Sleep(5 * time.Second)
+		current := m.verify()
+		if excess := current.LogicalBytesSealed + current.StagedBytes - current.LogicalBytesWritten; excess > stripeBytes {
+			m.Fatalf("%d bytes were sealed twice, expected at most the stripe that was in flight", excess)
+		}
+	})
+}
