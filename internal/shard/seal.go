@@ -3,10 +3,12 @@ package shard
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
@@ -137,6 +139,10 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 	if len(stripes) == 0 {
 		s.retryBytes = unclaimedBytes + unclaimedBytes/16
 	}
+	// A new seal can wait long for a node, and an outdated chunkstore.ErrFull would refuse puts meanwhile.
+	if errors.Is(s.jobs.lastError, chunkstore.ErrFull) && !slices.ContainsFunc(l.service.Maps.GetMap().Nodes, isNearlyFull) {
+		s.jobs.lastError = nil
+	}
 	for _, tiles := range stripes {
 		s.claimTiles(tiles, 1)
 		l.startJob(&s.jobs, "seal", func() error {
@@ -149,6 +155,10 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 		})
 	}
 	return nil
+}
+
+func isNearlyFull(node clustermap.Node) bool {
+	return node.State == clustermap.NodeUp && node.FillPercent >= compaction.PressureFillPercent
 }
 
 // packDueStripes adapts the window to tiles, and packs them if they still exceed it. It seals a

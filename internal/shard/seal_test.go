@@ -172,6 +172,21 @@ func TestSealsResumeAfterShortOutages(t *testing.T) {
 	})
 }
 
+func TestWaitingSealDoesNotKeepAnOutdatedRefusal(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(m *model) {
+		victim := m.Machines[slices.IndexFunc(m.Machines, func(machine *simcluster.Machine) bool { return len(machine.Node.Shards.GetReports()) == 0 })]
+		victim.CapacityDisks[0].SetCapacity(1)
+		tiles := m.newSlide("a", 40)
+		m.recordPuts(tiles, m.client.PutBatch(background, simcluster.Bucket, tiles))
+		m.Sleep(4 * time.Second)
+		victim.CapacityDisks[0].SetCapacity(0)
+		m.Sleep(500 * time.Millisecond)
+		victim.Kill()
+		m.Sleep(2 * time.Second)
+		m.put(m.newSlide("b", 1)...)
+	})
+}
+
 func TestAbandonedSealsAreCounted(t *testing.T) {
 	for _, isLeaderKilled := range []bool{false, true} {
 		t.Run(fmt.Sprint("isLeaderKilled=", isLeaderKilled), func(t *testing.T) {
