@@ -66,8 +66,9 @@ func (p *Pebble) waitForTableRemoval() error {
 	for err == nil && p.lifetime.Err() == nil {
 		var liveNames []string
 		liveNames, err = p.listLiveTables()
+		slices.Sort(liveNames)
 		names = slices.DeleteFunc(names, func(name string) bool {
-			if filepath.Ext(name) != tableSuffix || slices.Contains(liveNames, name) {
+			if _, isLive := slices.BinarySearch(liveNames, name); isLive || filepath.Ext(name) != tableSuffix {
 				return true
 			}
 			_, err := p.fileSystem.Stat(filepath.Join(p.path, name))

@@ -12,9 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
-const manifestPrefix = "MANIFEST-"
+const (
+	manifestPrefix = "MANIFEST-"
+	// fillerConcurrency lets the syncs of filler tables share device flushes.
+	fillerConcurrency = 16
+)
 
 // fillerSpan has no live key, and precedes all other keys.
 var fillerSpan = Span{Start: []byte("\x00\x00"), End: []byte("\x00\x01")}
@@ -56,16 +61,23 @@ func (p *Pebble) listManifests() ([]string, error) {
 // ingestFillerTables adds one table more than the store has. Each holds one tombstone.
 func (p *Pebble) ingestFillerTables() error {
 	paths := make([]string, p.database.Metrics().Total().TablesCount+1)
+	var writes errgroup.Group
+	writes.SetLimit(fillerConcurrency)
 	for index := range paths {
 		paths[index] = filepath.Join(p.path, "filler-"+strconv.Itoa(index))
-		file, err := p.fileSystem.Create(paths[index], vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.engineOptions.MakeWriterOptions(0, p.database.TableFormat()))
-		if err := errors.Join(writer.Delete(binary.BigEndian.AppendUint32(slices.Clone(fillerSpan.Start), uint32(index))), writer.Close()); err != nil {
-			return err
-		}
+		writes.Go(func() error { return p.writeFillerTable(paths[index], index) })
+	}
+	if err := writes.Wait(); err != nil {
+		return err
 	}
 	return p.database.Ingest(p.lifetime, paths)
+}
+
+func (p *Pebble) writeFillerTable(path string, index int) error {
+	file, err := p.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.engineOptions.MakeWriterOptions(0, p.database.TableFormat()))
+	return errors.Join(writer.Delete(binary.BigEndian.AppendUint32(slices.Clone(fillerSpan.Start), uint32(index))), writer.Close())
 }
