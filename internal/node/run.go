@@ -178,6 +178,9 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	}
 	p.node.Store(running)
 	attachGateway(running)
+	if os.Getenv("GOMAXPROCS") == "" {
+		adaptThreadCount(running)
+	}
 	select {}
 }
 

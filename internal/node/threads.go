@@ -1,0 +1,69 @@
+package node
+
+import (
+	"math"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
+// cost of a cached read. A node that serves many requests from memory therefore gives up the threads
+// that it does not need. Disk I/O needs them, because it blocks. See journal/read-path.md.
+const (
+	threadInterval = 100 * time.Millisecond
+	minThreadCount = 2
+	// maxThreadUtilization is the share of its threads' time from which a node takes more.
+	maxThreadUtilization = 0.88
+	// Below minReducedCPU cores of load, wakeups are not worth saving.
+	minReducedCPU = 0.5
+	// maxReducedDiskRate is in bytes a second. It is well below a node's share of the peak's writes.
+	maxReducedDiskRate = 2 << 20
+)
+
+// chooseThreadCount takes the cores that the process has used and the rate of its disk I/O in the
+// last interval, which ran with current threads.
+func chooseThreadCount(current, limit int, usedCPU, diskRate float64) int {
+	needed := int(math.Ceil(usedCPU / maxThreadUtilization))
+	switch {
+	case usedCPU < minReducedCPU || diskRate > maxReducedDiskRate:
+		return limit
+	case needed > current:
+		return min(current*3/2, limit)
+	default:
+		return max(needed, minThreadCount)
+	}
+}
+
+// adaptThreadCount keeps GOMAXPROCS between minThreadCount and its present value, and never returns
+// unless they are equal.
+func adaptThreadCount(running *Node) {
+	limit := runtime.GOMAXPROCS(0)
+	previous := sampleUsage(running)
+	for current := limit; limit > minThreadCount; {
+		time.Sleep(threadInterval)
+		usage := sampleUsage(running)
+		elapsed := usage.time.Sub(previous.time).Seconds()
+		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, float64(usage.diskBytes-previous.diskBytes)/elapsed)
+		if previous = usage; chosen != current {
+			current = chosen
+			runtime.GOMAXPROCS(current)
+		}
+	}
+}
+
+type processUsage struct {
+	time      time.Time
+	cpuTime   time.Duration
+	diskBytes int64
+}
+
+func sampleUsage(running *Node) processUsage {
+	var resources syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // Fails only for invalid arguments.
+	usage := processUsage{time: time.Now(), cpuTime: time.Duration(resources.Utime.Nano() + resources.Stime.Nano())}
+	for _, counters := range running.GetDeviceCounters() {
+		usage.diskBytes += counters.SumBytes()
+	}
+	return usage
+}
