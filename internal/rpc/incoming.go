@@ -36,18 +36,18 @@ func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection
 	if err := tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	var session *tls.Conn
+	var stream *tlsStream
 	if endpoint.config.TLS != nil {
-		session = tls.Server(tcp, endpoint.config.TLS)
+		stream = newTLSStream(tcp, tls.Server, endpoint.config.TLS)
 	}
-	socket, err := newSocket(tcp, session)
+	socket, err := newSocket(tcp, stream)
 	if err != nil {
 		return nil, err
 	}
 	c := &incomingConnection{endpoint: endpoint, socket: socket}
 	c.accessKey, c.secret, err = authenticateAsAcceptor(socket.getStream(), func(accessKey string) ([]string, error) {
 		if accessKey == "" {
-			return endpoint.listNodeSecrets(session), nil
+			return endpoint.listNodeSecrets(stream), nil
 		}
 		secret := endpoint.lookupSecret(accessKey)
 		if secret == "" && !endpoint.hasPublicHandler() {
@@ -59,12 +59,12 @@ func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection
 	if err != nil {
 		return nil, err
 	}
-	return c, tcp.SetDeadline(time.Time{})
+	return c, socket.endHandshake()
 }
 
-// listNodeSecrets returns the secrets that the dialer of session may prove in order to act as a node.
-func (e *Endpoint) listNodeSecrets(session *tls.Conn) []string {
-	if session != nil && e.config.TLS.ClientCAs != nil && len(session.ConnectionState().VerifiedChains) == 0 {
+// listNodeSecrets returns the secrets that the dialer of stream may prove in order to act as a node.
+func (e *Endpoint) listNodeSecrets(stream *tlsStream) []string {
+	if stream != nil && e.config.TLS.ClientCAs != nil && len(stream.session.ConnectionState().VerifiedChains) == 0 {
 		return nil
 	}
 	return e.getNodeSecrets()

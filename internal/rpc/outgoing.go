@@ -117,18 +117,18 @@ func (c *outgoingConnection) authenticate(tcp *net.TCPConn, address string) (*so
 	if err := tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	var session *tls.Conn
+	var stream *tlsStream
 	if config.TLS != nil {
 		host, _, _ := net.SplitHostPort(address) // The dial has validated address.
 		tlsConfig := config.TLS.Clone()
 		tlsConfig.ServerName = cmp.Or(tlsConfig.ServerName, host)
-		session = tls.Client(tcp, tlsConfig)
-		if err := session.Handshake(); err != nil {
+		stream = newTLSStream(tcp, tls.Client, tlsConfig)
+		if err := stream.session.Handshake(); err != nil {
 			return nil, fmt.Errorf("TLS handshake: %w", err)
 		}
 		c.recordRead(false)
 	}
-	socket, err := newSocket(tcp, session)
+	socket, err := newSocket(tcp, stream)
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (c *outgoingConnection) authenticate(tcp *net.TCPConn, address string) (*so
 		return nil, err
 	}
 	c.recordRead(false)
-	return socket, tcp.SetDeadline(time.Time{})
+	return socket, socket.endHandshake()
 }
 
 func (c *outgoingConnection) setSocket(socket *socket) bool {

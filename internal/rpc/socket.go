@@ -1,8 +1,6 @@
 package rpc
 
 import (
-	"bufio"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -16,7 +14,6 @@ import (
 
 const (
 	readBufferSize = 64 << 10
-	tlsRecordSize  = 16 << 10
 	// stallTimeout closes a connection whose peer holds memory: it has stopped in the middle of a
 	// large frame, or does not read.
 	stallTimeout = 10 * time.Second
@@ -24,18 +21,19 @@ const (
 	writeTimePerByte = time.Microsecond
 )
 
-var (
-	readBuffers = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
-	tlsWriters  = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tlsRecordSize) }}
-)
+var readBuffers = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
 
 // socket does the I/O of one connection. It has one reader and one writer at a time.
 type socket struct {
 	tcp *net.TCPConn
 	raw syscall.RawConn
-	// session is nil without TLS.
-	session   *tls.Conn
+	// tls is nil without TLS.
+	tls       *tlsStream
 	isClosing atomic.Bool
+	// unsent is the end of ciphertext that the kernel has not taken. Both are nil without TLS.
+	ciphertext  *[]byte
+	unsent      [][]byte
+	unsentArray [1][]byte
 
 	hasReadDeadline bool
 	// writeFunction is a closure over the next three fields, so that a write does not allocate.
@@ -45,9 +43,9 @@ type socket struct {
 	writeError    syscall.Errno
 }
 
-func newSocket(tcp *net.TCPConn, session *tls.Conn) (*socket, error) {
+func newSocket(tcp *net.TCPConn, stream *tlsStream) (*socket, error) {
 	raw, err := tcp.SyscallConn()
-	s := &socket{tcp: tcp, raw: raw, session: session}
+	s := &socket{tcp: tcp, raw: raw, tls: stream}
 	s.writeFunction = func(descriptor uintptr) bool {
 		s.writtenSize, s.writeError = rawsocket.SendParts(descriptor, s.writeParts)
 		return true
@@ -55,11 +53,20 @@ func newSocket(tcp *net.TCPConn, session *tls.Conn) (*socket, error) {
 	return s, err
 }
 
+// getStream is for the handshake.
 func (s *socket) getStream() net.Conn {
-	if s.session != nil {
-		return s.session
+	if s.tls != nil {
+		return s.tls.session
 	}
 	return s.tcp
+}
+
+// endHandshake precedes all frames.
+func (s *socket) endHandshake() error {
+	if s.tls != nil {
+		s.tls.isDetached = true
+	}
+	return s.tcp.SetDeadline(time.Time{})
 }
 
 // close returns once no read or write is running, so a frameReceiver must not call it directly.
@@ -68,11 +75,30 @@ func (s *socket) close() {
 	s.tcp.Close()
 }
 
-// writeWithoutBlocking returns the parts that the kernel did not take. It modifies parts.
-func (s *socket) writeWithoutBlocking(parts [][]byte) ([][]byte, error) {
-	if s.session != nil {
-		return parts, nil
+// writeWithoutBlocking reports whether it has written all of parts, and else returns the argument
+// for writeAll. It modifies parts.
+func (s *socket) writeWithoutBlocking(parts [][]byte) (rest [][]byte, isDone bool, err error) {
+	if s.tls == nil {
+		rest, err = s.sendParts(parts)
+		return rest, len(rest) == 0, err
 	}
+	if s.ciphertext, rest, err = s.tls.encrypt(parts); err != nil {
+		return nil, false, err
+	}
+	if s.unsent, err = s.sendParts(append(s.unsentArray[:0], *s.ciphertext)); len(s.unsent) == 0 {
+		s.releaseCiphertext()
+	}
+	return rest, len(rest) == 0 && s.ciphertext == nil, err
+}
+
+func (s *socket) releaseCiphertext() {
+	*s.ciphertext = (*s.ciphertext)[:0]
+	ciphertextBuffers.Put(s.ciphertext)
+	s.ciphertext, s.unsentArray[0] = nil, nil
+}
+
+// sendParts returns the parts that the kernel did not take. It modifies parts.
+func (s *socket) sendParts(parts [][]byte) ([][]byte, error) {
 	s.writeParts = parts[:min(len(parts), rawsocket.MaxPartCount)]
 	err := s.raw.Write(s.writeFunction)
 	s.writeParts = nil
@@ -82,49 +108,56 @@ func (s *socket) writeWithoutBlocking(parts [][]byte) ([][]byte, error) {
 	case s.writeError != 0 && s.writeError != syscall.EAGAIN && s.writeError != syscall.EINTR:
 		return nil, s.writeError
 	}
-	size := s.writtenSize
+	return skipBytes(parts, s.writtenSize), nil
+}
+
+// skipBytes removes the first size bytes from parts, which it modifies.
+func skipBytes(parts [][]byte, size int) [][]byte {
 	for len(parts) > 0 && size >= len(parts[0]) {
 		size, parts = size-len(parts[0]), parts[1:]
 	}
 	if size > 0 {
 		parts[0] = parts[0][size:]
 	}
-	return parts, nil
+	return parts
 }
 
 // writeAll writes parts, of at most size bytes. It modifies parts.
-func (s *socket) writeAll(parts [][]byte, size int) error {
-	parts, err := s.writeWithoutBlocking(parts)
-	if len(parts) == 0 {
+func (s *socket) writeAll(parts [][]byte, size int) (err error) {
+	deadline := time.Now().Add(stallTimeout + time.Duration(size)*writeTimePerByte)
+	for err == nil && (len(parts) > 0 || s.ciphertext != nil) {
+		if s.ciphertext != nil {
+			err = s.writeBlocking(s.unsent, deadline)
+			s.releaseCiphertext()
+		} else if parts, _, err = s.writeWithoutBlocking(parts); s.tls == nil && len(parts) > 0 {
+			return s.writeBlocking(parts, deadline)
+		}
+	}
+	return err
+}
+
+func (s *socket) writeBlocking(parts net.Buffers, deadline time.Time) error {
+	if err := s.tcp.SetWriteDeadline(deadline); err != nil {
 		return err
 	}
-	if err := s.tcp.SetWriteDeadline(time.Now().Add(stallTimeout + time.Duration(size)*writeTimePerByte)); err != nil {
-		return err
-	}
-	buffers := net.Buffers(parts)
-	if s.session == nil {
-		_, err = buffers.WriteTo(s.tcp)
-	} else {
-		writer := tlsWriters.Get().(*bufio.Writer)
-		writer.Reset(s.session)
-		_, err = buffers.WriteTo(writer)
-		err = errors.Join(err, writer.Flush())
-		writer.Reset(nil)
-		tlsWriters.Put(writer)
-	}
+	_, err := parts.WriteTo(s.tcp)
 	return errors.Join(err, s.tcp.SetWriteDeadline(time.Time{}))
+}
+
+// receive reads from a non-blocking socket.
+func receive(descriptor uintptr, buffer []byte) (int, error) {
+	switch size, errno := rawsocket.Receive(descriptor, buffer); {
+	case errno != 0:
+		return 0, errno
+	case size == 0:
+		return 0, io.EOF
+	default:
+		return size, nil
+	}
 }
 
 // readFrames feeds parser until the connection fails.
 func (s *socket) readFrames(parser *frameParser) error {
-	if s.session != nil {
-		buffer := make([]byte, tlsRecordSize)
-		for {
-			if _, err := s.readOnce(parser, buffer, s.session.Read); err != nil {
-				return err
-			}
-		}
-	}
 	// All reads are in one RawConn.Read, which waits for the next readiness event whenever the
 	// function returns false. An idle connection therefore holds no buffer, and a short read is not
 	// followed by a second system call that only returns EAGAIN. An end of stream that arrived with
@@ -133,18 +166,15 @@ func (s *socket) readFrames(parser *frameParser) error {
 	err := s.raw.Read(func(descriptor uintptr) bool {
 		buffer := readBuffers.Get().(*[readBufferSize]byte)
 		defer readBuffers.Put(buffer)
-		read := func(target []byte) (int, error) {
-			size, errno := rawsocket.Receive(descriptor, target)
-			if errno != 0 {
-				return 0, errno
-			}
-			return size, nil
+		read := func(target []byte) (int, error) { return receive(descriptor, target) }
+		if s.tls != nil {
+			s.tls.descriptor, s.tls.isDrained, read = descriptor, false, s.tls.session.Read
 		}
 		for !s.isClosing.Load() {
 			isFull, err := s.readOnce(parser, buffer[:], read)
 			switch {
 			case errors.Is(err, syscall.EINTR):
-			case errors.Is(err, syscall.EAGAIN), err == nil && !isFull:
+			case errors.Is(err, syscall.EAGAIN), err == nil && !isFull && s.tls == nil:
 				return false
 			case err != nil:
 				readError = err
@@ -160,16 +190,14 @@ func (s *socket) readFrames(parser *frameParser) error {
 // readOnce reads into buffer, or directly into a large body, and reports whether it filled that.
 func (s *socket) readOnce(parser *frameParser, buffer []byte, read func([]byte) (int, error)) (bool, error) {
 	body := parser.getMissingBody()
-	isDirect := len(body) >= len(buffer)
+	isDirect := len(body) >= len(buffer) || s.tls != nil && len(body) > 0
 	if isDirect {
 		buffer = body
 	}
 	size, err := read(buffer)
 	switch {
-	case size <= 0 && err != nil:
-		return false, err
 	case size == 0:
-		return false, io.EOF
+		return false, err
 	case isDirect:
 		parser.advanceBody(size)
 	default:

@@ -133,15 +133,15 @@ func (w *frameWriter) flush(callCount int) {
 	w.queued = nil
 	w.mutex.Unlock()
 
-	parts := batch.getParts()
+	parts, isDone := batch.getParts(), false
 	if batch.size <= maxInlineWriteSize {
 		var err error
-		if parts, err = w.socket.writeWithoutBlocking(parts); err != nil {
+		if parts, isDone, err = w.socket.writeWithoutBlocking(parts); err != nil {
 			w.onError(err)
 			return
 		}
 	}
-	if len(parts) == 0 {
+	if isDone {
 		if batch = w.takeNextBatch(batch); batch == nil {
 			return
 		}
