@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -31,14 +33,9 @@ func (r *ReadRequest) Decode(reader *wire.Reader) {
 	r.Bucket, r.IsInfoOnly, r.Keys = reader.Text(), reader.Bool(), readKeys(reader, MaxReadCount)
 }
 
-// DecodeSingleRead reads an encoded ReadRequest, and reports whether it is valid and has one key.
-func DecodeSingleRead(reader *wire.Reader) (bucket, key string, isInfoOnly, isSingle bool) {
-	bucketBytes, isInfoOnly := reader.Bytes(), reader.Bool()
-	if reader.Uvarint() != 1 {
-		return "", "", false, false
-	}
-	key = reader.Key("")
-	return string(bucketBytes), key, isInfoOnly, reader.Err() == nil && len(key) <= tile.MaxKeyLength
+// DecodeReadStart reads an encoded ReadRequest up to its keys, which follow as for wire.Reader.Key.
+func DecodeReadStart(reader *wire.Reader) (bucket string, isInfoOnly bool, keyCount int) {
+	return reader.Text(), reader.Bool(), reader.Int(MaxReadCount)
 }
 
 func appendKeys(buffer []byte, keys []string) []byte {
@@ -78,12 +75,13 @@ type ReadResponse struct {
 
 // Encode returns the response's slices, which alias the results' Data.
 func (r *ReadResponse) Encode() [][]byte {
-	return r.AppendParts(make([][]byte, 0, 1+len(r.Results)), make([]byte, 0, 16+48*len(r.Results)))
+	return r.AppendParts(nil, nil)
 }
 
 // AppendParts appends the response's slices to parts. The first of them extends buffer.
 func (r *ReadResponse) AppendParts(parts [][]byte, buffer []byte) [][]byte {
 	first := len(parts)
+	parts, buffer = slices.Grow(parts, 1+len(r.Results)), slices.Grow(buffer, 8+48*len(r.Results))
 	parts, buffer = append(parts, nil), wire.AppendUvarint(wire.AppendBool(buffer, r.IsInfoOnly), len(r.Results))
 	for index := range r.Results {
 		result := &r.Results[index]

@@ -120,6 +120,10 @@ func (l *leader) findEntries(reads []tileRead) error {
 	return err
 }
 
+func (e *indexEntry) getTileRead(holder *sealedSegment) stripe.TileRead {
+	return stripe.TileRead{Layout: holder.layout, Offset: e.location.offset, Size: e.info.Size, Checksum: e.info.Checksum}
+}
+
 // readContents completes the reads that it can, and returns the others.
 func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 	totalBytes := 0
@@ -142,13 +146,12 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 	var sealedResults []*protocol.ReadResult
 	l.mutex.RLock()
 	for index, read := range reads {
-		info := &read.result.Info
 		if read.location.isSealed() {
 			if holder := l.segments[read.location.segment]; holder != nil {
 				if sealedReads == nil {
 					sealedReads, sealedResults = make([]stripe.TileRead, 0, len(reads)-index), make([]*protocol.ReadResult, 0, len(reads)-index)
 				}
-				sealedReads = append(sealedReads, stripe.TileRead{Layout: holder.layout, Offset: read.location.offset, Size: info.Size, Checksum: info.Checksum})
+				sealedReads = append(sealedReads, read.entry.getTileRead(holder))
 				sealedResults = append(sealedResults, read.result)
 			}
 		} else if read.result.Data = l.cache.find(read.location); read.result.Data == nil {

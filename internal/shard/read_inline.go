@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
@@ -10,90 +12,127 @@ import (
 	"stripeseal/internal/wire"
 )
 
-// inlineRead is a read of one cached tile that waits for its confirmation without a task.
+// These limit the time for which a read occupies its connection's reader.
+const (
+	maxInlineReadCount = 64
+	maxInlineReadBytes = 256 << 10
+)
+
+// inlineScratch is the memory that readInline needs only until it returns.
+type inlineScratch struct {
+	reads       [maxInlineReadCount]tileRead
+	results     [maxInlineReadCount]protocol.ReadResult
+	sealedReads [maxInlineReadCount]stripe.TileRead
+}
+
+var inlineScratches = sync.Pool{New: func() any { return new(inlineScratch) }}
+
+func (s *inlineScratch) release(count int) {
+	clear(s.reads[:count])
+	clear(s.results[:count])
+	clear(s.sealedReads[:count])
+	inlineScratches.Put(s)
+}
+
+// inlineRead is a read of cached tiles that waits for its confirmation without a task.
 type inlineRead struct {
 	rpc.Responder
 	leader *leader
-	sender caller
-	// isInfoOnly, entry and data are the result. All are immutable.
-	isInfoOnly bool
-	entry      *indexEntry
-	data       []byte
-	// parts and buffer hold the usual response without another allocation.
-	parts  [2][]byte
-	buffer [80]byte
+	keys   tile.Range
+	// parts is the response, whose first slice is for the header.
+	parts [][]byte
+	// The arrays hold the usual response for one tile without another allocation.
+	partArray   [3][]byte
+	headerArray [16]byte
+	infoArray   [56]byte
 }
 
-// readInline serves a protocol.MethodRead of one tile whose entry and content are both cached. It
-// leaves every other request, and every refusal, to leader.read. See journal/read-path.md.
+// readInline serves a protocol.MethodRead whose entries and contents are all cached. It leaves every
+// other request, and every refusal, to leader.read. See journal/read-path.md.
 //
-// It looks the tile up before it starts the confirmation. If that succeeds, no later term had a
+// It looks the tiles up before it starts the confirmation. If that succeeds, no later term had a
 // leader at the time of the lookup either.
 func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) bool {
 	reader := wire.NewReader(incoming.Body)
 	machine := s.getStateMachine(clustermap.ShardID(reader.Uvarint()))
-	bucket, key, isInfoOnly, isSingle := protocol.DecodeSingleRead(reader)
+	bucket, isInfoOnly, count := protocol.DecodeReadStart(reader)
 	clusterMap := s.Maps.GetMap()
-	if !isSingle || machine == nil || clusterMap == nil {
+	if count == 0 || count > maxInlineReadCount || machine == nil || clusterMap == nil {
 		return false
 	}
-	current, routingKey := machine.leader.Load(), tile.NewRoutingKey(bucket, key)
+	current := machine.leader.Load()
+	if current == nil {
+		return false
+	}
 	sender := caller{clusterMap: clusterMap, accessKey: incoming.AccessKey, keys: machine.getRange()}
-	if current == nil || sender.checkAccess(clustermap.VerbRead, bucket, key, routingKey) != nil {
-		return false
-	}
-	entry := current.entries.findEntry(routingKey)
-	if entry == nil {
-		return false
-	}
-	var data []byte
-	if !isInfoOnly {
-		if data = current.findCachedContent(entry); data == nil {
+	scratch := inlineScratches.Get().(*inlineScratch)
+	defer scratch.release(count)
+	reads := scratch.reads[:count]
+	key, totalBytes := "", 0
+	for index := range reads {
+		read := &reads[index]
+		key = reader.Key(key)
+		read.key = tile.NewRoutingKey(bucket, key)
+		if read.entry = current.entries.findEntry(read.key); read.entry == nil || sender.checkAccess(clustermap.VerbRead, bucket, key, read.key) != nil {
 			return false
 		}
+		totalBytes += read.entry.info.Size
 	}
-	current.load.record(routingKey, 1, s.Scheduler.Random)
-	current.replica.NotifyConfirmation(current.term, &inlineRead{
-		Responder: responder, leader: current, sender: sender, isInfoOnly: isInfoOnly, entry: entry, data: data,
-	})
+	response := protocol.ReadResponse{IsInfoOnly: isInfoOnly, Results: scratch.results[:count]}
+	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || !current.findCachedContents(scratch, count)) {
+		return false
+	}
+	for index := range reads {
+		response.Results[index].Info = reads[index].entry.info
+		current.load.record(reads[index].key, 1, s.Scheduler.Random)
+	}
+	waiting := &inlineRead{Responder: responder, leader: current, keys: sender.keys}
+	waiting.parts = response.AppendParts(waiting.partArray[:1], waiting.infoArray[:0])
+	current.replica.NotifyConfirmation(current.term, waiting)
 	return true
 }
 
-// findCachedContent returns nil if the tile is large or not cached, or if an apply holds the mutex.
-func (l *leader) findCachedContent(entry *indexEntry) []byte {
-	switch {
-	case entry.info.Size > unmeteredReadBytes:
-		return nil
-	case entry.location.isStaged():
-		return l.cache.find(entry.location)
-	case !l.mutex.TryRLock():
-		return nil
+// findCachedContents sets the Data of count results. It fails unless all is cached and the mutex is free.
+func (l *leader) findCachedContents(scratch *inlineScratch, count int) bool {
+	if !l.mutex.TryRLock() {
+		return false
 	}
-	defer l.mutex.RUnlock()
-	holder := l.segments[entry.location.segment]
-	if holder == nil {
-		return nil
+	reads, results, sealedReads, isCached := scratch.reads[:count], scratch.results[:count], scratch.sealedReads[:0], true
+	for index := range reads {
+		if entry := reads[index].entry; entry.location.isStaged() {
+			results[index].Data = l.cache.find(entry.location)
+			isCached = isCached && results[index].Data != nil
+		} else if holder := l.segments[entry.location.segment]; holder != nil {
+			sealedReads = append(sealedReads, entry.getTileRead(holder))
+		} else {
+			isCached = false
+		}
 	}
-	data, _ := l.service.Stripes.ReadCached(stripe.TileRead{Layout: holder.layout, Offset: entry.location.offset, Size: entry.info.Size, Checksum: entry.info.Checksum})
-	return data
+	l.mutex.RUnlock()
+	if !isCached || len(sealedReads) > 0 && !l.service.Stripes.ReadCached(sealedReads) {
+		return false
+	}
+	for index := range reads {
+		if !reads[index].entry.location.isStaged() {
+			results[index].Data, sealedReads = sealedReads[0].Data, sealedReads[1:]
+		}
+	}
+	return true
 }
 
 // SetResult implements replication.ConfirmationListener.
 func (r *inlineRead) SetResult(err error) {
 	l := r.leader
-	switch {
-	case err != nil:
-	case l.stopped.IsSet():
+	var header protocol.Header
+	if err == nil && l.stopped.IsSet() {
 		err = replication.ErrNotLeader
-	case l.getRange() != r.sender.keys:
+	} else if err == nil && l.getRange() != r.keys {
 		err = errWrongShard
-	default:
-		response := protocol.ReadResponse{IsInfoOnly: r.isInfoOnly, Results: []protocol.ReadResult{{Info: r.entry.info, Data: r.data}}}
-		header := protocol.Header{Fence: l.proposer.getFence()}
-		r.QueueResponse(response.AppendParts(r.parts[:0], header.Append(r.buffer[:0])))
-		return
 	}
-	header := l.describeError(err)
+	if err != nil {
+		header, r.parts = l.describeError(err), r.parts[:1]
+	}
 	header.Fence = l.proposer.getFence()
-	r.QueueResponse(encodeResponse(header, nil))
+	r.parts[0] = header.Append(r.headerArray[:0])
+	r.QueueResponse(r.parts)
 }

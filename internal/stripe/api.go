@@ -36,6 +36,9 @@ type TileRead struct {
 	// Data has been verified against Checksum. It may alias the cache and must not be modified.
 	Data []byte
 	Err  error
+
+	// cached is the extent that holds the whole tile, during Store.ReadCached.
+	cached *extent
 }
 
 // Stats has the counters of a Store, cumulative except for CacheBytes.
@@ -69,8 +72,8 @@ type Store interface {
 	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
 	// decodes around chunks that are missing, corrupt or slow.
 	ReadTiles(reads []TileRead)
-	// ReadCached is ReadTiles for one tile, if the cache holds it, and reports whether it does.
-	ReadCached(read TileRead) (data []byte, isCached bool)
+	// ReadCached is ReadTiles if the cache holds all the tiles, and reports whether it does.
+	ReadCached(reads []TileRead) bool
 	// ReadDirectory returns a segment's tiles in offset order, without Data.
 	ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error)
 	// ReadBackground is ReadTiles at background priority, without the cache.

@@ -67,19 +67,21 @@ func (r *TileRead) acceptData(data []byte) bool {
 	return true
 }
 
-// serveCached sets Data if one extent has the tile. A cached tile that fails its checksum fails
-// again in readPending, which recovers it.
-func (s *store) serveCached(read *TileRead) bool {
-	e := s.cache.findReady(read.Layout.ID, read.getSpan())
-	return e != nil && read.acceptData(e.serveSpan(read.getSpan()))
-}
-
-func (s *store) ReadCached(read TileRead) ([]byte, bool) {
-	if !s.serveCached(&read) {
-		return nil, false
+func (s *store) ReadCached(reads []TileRead) bool {
+	// No use is recorded before all are found, because ReadTiles would record it again.
+	for index := range reads {
+		read := &reads[index]
+		if read.cached = s.cache.findReady(read.Layout.ID, read.getSpan()); read.cached == nil {
+			return false
+		}
 	}
-	s.hitCount.Add(1)
-	return read.Data, true
+	for index := range reads {
+		if read := &reads[index]; !read.acceptData(read.cached.serveSpan(read.getSpan())) {
+			return false
+		}
+	}
+	s.hitCount.Add(int64(len(reads)))
+	return true
 }
 
 func (s *store) ReadTiles(reads []TileRead) {
@@ -89,7 +91,8 @@ func (s *store) ReadTiles(reads []TileRead) {
 		if !read.resetResult() {
 			continue
 		}
-		if !s.serveCached(read) {
+		// A cached tile that fails its checksum fails again in readPending, which recovers it.
+		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e == nil || !read.acceptData(e.serveSpan(read.getSpan())) {
 			pending = append(pending, pendingTile{TileRead: read})
 		}
 	}
