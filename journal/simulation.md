@@ -33,6 +33,8 @@ membership changes interleave with faults. Real processes give one unrepeatable 
 - The coverage assertion failed on ranges that missed a rare event: a corrupt payload was in 7 of 195
   seeds, because random bytes of a disk are mostly unused. Aiming bit rot at tiles and keys gives 19 of 300.
   Ranges from seed 1 are checked as before, and others from 300 seeds, where a miss has a chance of 3e-9.
+- No seed split a shard into several parts, because no client loaded a flat directory. Half of the seeds
+  now do, and 65 of 240 reach such a split.
 - Waiting for an empty reclaim backlog fails in a small 3+2 cluster, whose write budget is used up.
 
 ## Bugs found

@@ -21,7 +21,9 @@ type Machine struct {
 	SSD           *device.MemoryDisk
 	Store         *kv.Memory
 	CapacityDisks []*device.MemoryDisk
-	Process       *sim.Process
+	// IsFirstDiskDraining applies from the next start.
+	IsFirstDiskDraining bool
+	Process             *sim.Process
 	// Node is nil until the process serves.
 	Node *node.Node
 	// Failure is the last error that stopped the node.
@@ -100,9 +102,10 @@ func (m *Machine) buildConfig() node.Config {
 		Server: endpoint, Transport: observedTransport{endpoint, m},
 		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20,
 	}
-	for _, disk := range m.CapacityDisks {
+	for index, disk := range m.CapacityDisks {
 		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{
 			Disk: m.attachDisk(disk, StepCapacityWrite, StepCapacitySync), FileName: CapacityFileName, Size: c.options.CapacitySize, MayFormat: true,
+			IsDraining: index == 0 && m.IsFirstDiskDraining,
 		})
 	}
 	return config

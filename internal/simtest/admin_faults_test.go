@@ -47,3 +47,12 @@ func (n *round) removeNode(target *simcluster.Machine) {
 		n.coverage["removed a node"]++
 	}
 }
+
+// toggleDiskDrain restarts a node with its first capacity disk draining, or no longer draining.
+func (n *round) toggleDiskDrain(target *simcluster.Machine) {
+	if len(target.CapacityDisks) > 1 {
+		target.IsFirstDiskDraining = !target.IsFirstDiskDraining
+		target.KillProcess()
+		target.Start()
+	}
+}

@@ -45,6 +45,8 @@ var allFaults = []fault{
 	{"rollback", 4, (*round).rollBackDisks},
 	{"bit rot", 5, (*round).corruptDisk},
 	{"drain", 1, (*round).drainNode},
+	{"graceful restart", 2, (*round).restartGracefully},
+	{"disk drain", 1, (*round).toggleDiskDrain},
 	{"crash loop", 2, (*round).crashRepeatedly},
 	{"starvation", 2, (*round).starveMachine},
 	{"long pause", 1, (*round).suspendForLong},

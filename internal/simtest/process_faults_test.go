@@ -68,3 +68,17 @@ func (n *round) failIndex(target *simcluster.Machine) {
 		startIfStopped(target)
 	})
 }
+
+// restartGracefully hands over the node's leaderships first, as SIGTERM does.
+func (n *round) restartGracefully(target *simcluster.Machine) {
+	target = n.chooseLeader(target)
+	process, running := target.Process, target.Node
+	if running == nil {
+		return
+	}
+	process.Go(func() { running.Host.HandOver(time.Second) })
+	if n.Sleep(n.drawDuration(time.Second)); target.Process == process {
+		target.KillProcess()
+		n.scheduleStart(target)
+	}
+}

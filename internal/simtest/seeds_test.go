@@ -31,7 +31,7 @@ const (
 // expectedEvents must each occur in seeds 1 to defaultSeedCount, and in any range of completeSeedCount.
 var expectedEvents = []string{
 	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge",
-	"shard has split", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
+	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "dropped a corrupt chunk", "dropped a corrupt payload",
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "drained a node", "added a node", "removed a node", "verified a purge",
@@ -65,7 +65,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		journalCapacity: choose[int64](random, 4<<20, 8<<20, 64<<20), extentSize: choose[int64](random, 32<<10, 256<<10),
 		checkpointLogSize: choose[int64](random, 2<<10, 32<<10, 0), payloadCacheSize: choose[int64](random, -1, -1, 0),
 		cacheSize: choose[int64](random, 1, 1<<20), splitTileCount: choose[int64](random, 60, 150, 0), snapshotChunkSize: choose(random, 512, 0),
-		splitLoad: choose[int64](random, 100, 0, 0),
+		splitLoad: choose[int64](random, 100, 300, 0, 0),
 	}
 	if hasFault(faults, "bit rot") || hasRollback(faults) {
 		limits.scrubPeriod = scrubPeriod

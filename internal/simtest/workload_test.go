@@ -20,6 +20,8 @@ const (
 	slideNameCount = 6
 	// maxBulkBytes bounds the slides that one workload writes, and so the CPU time of a seed.
 	maxBulkBytes = 8 << 20
+	// maxFlatCallCount does so for the calls to a flat directory.
+	maxFlatCallCount = 100
 	// callTimeout cancels a purge, which has no timeout of its own.
 	callTimeout = 20 * time.Second
 )
@@ -27,11 +29,12 @@ const (
 // workload is concurrent clients that share a few hot keys and a few slides.
 type workload struct {
 	*trial
-	callers      []*caller
-	hotKeys      []string
-	bulkBytes    int
-	isStopped    bool
-	runningCount int
+	callers       []*caller
+	hotKeys       []string
+	bulkBytes     int
+	flatCallCount int
+	isStopped     bool
+	runningCount  int
 }
 
 func (r *trial) startWorkload() *workload {
@@ -47,6 +50,9 @@ func (r *trial) startWorkload() *workload {
 	w.startLoop(w.callers[0], 2*time.Second, w.callSlide)
 	w.startLoop(w.callers[1], 2*time.Second, w.callSlide)
 	w.startLoop(w.callers[2], 4*time.Second, w.raceWithBucketDeletion)
+	if r.drawBool(0.5) {
+		w.startLoop(w.callers[3], 400*time.Millisecond, w.callFlatDirectory)
+	}
 	gateway := r.newCaller(gatewayAddress)
 	w.startLoop(r.observer, 4*time.Second, func(ctx context.Context, _ *caller) { w.writeThroughPausedGateway(ctx, gateway) })
 	return w
@@ -152,6 +158,31 @@ func (w *workload) callSlide(ctx context.Context, sender *caller) {
 		_ = sender.listTiles(ctx, client.ListOptions{Prefix: name, Limit: 40})
 	default:
 		_ = sender.listTiles(ctx, client.ListOptions{Delimiter: "/"})
+	}
+}
+
+// callFlatDirectory loads one locality so much that its shard may split into several parts at once.
+func (w *workload) callFlatDirectory(ctx context.Context, sender *caller) {
+	if w.flatCallCount++; w.flatCallCount > maxFlatCallCount {
+		return
+	}
+	var keys []string
+	var tiles []client.Tile
+	for _, number := range w.random.Perm(120)[:30] {
+		keys = append(keys, fmt.Sprintf("flat/%03x", number))
+		tiles = append(tiles, w.newTile(keys[len(keys)-1], choose(w.random, 16, 1000)))
+	}
+	switch draw := w.random.IntN(20); {
+	case draw < 13:
+		_ = sender.putTiles(ctx, tiles...)
+	case draw < 16:
+		_ = sender.deleteTiles(ctx, keys...)
+	case draw < 18:
+		_, _ = sender.getTiles(ctx, keys...)
+	case draw < 19:
+		_ = sender.listTiles(ctx, client.ListOptions{Prefix: "flat/", Limit: 25})
+	default:
+		_ = sender.deletePrefix(ctx, choose(w.random, "flat/", "flat/03"))
 	}
 }
 
