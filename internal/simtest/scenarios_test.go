@@ -63,8 +63,17 @@ func (r *trial) waitForEvent(name string) {
 // startSeal stages more than a stripe, and returns while the leader writes its chunks.
 func (r *trial) startSeal(name string) {
 	r.T.Helper()
-	r.putSlide(name, 32)
-	r.Main.Go(func() { _ = r.observer.putTiles(background, r.newSlide(name+"-rest", 50)...) })
+	const minTotalSize = 3*128<<10 + 32<<10
+	first, rest := r.newSlide(name, 32), r.newSlide(name+"-rest", 50)
+	missingSize := minTotalSize
+	for _, source := range slices.Concat(first, rest) {
+		missingSize -= len(source.Data)
+	}
+	if missingSize > 0 {
+		rest = append(rest, r.newTile(name+"-rest/filler", max(missingSize, 16)))
+	}
+	r.Require(r.observer.putTiles(background, first...))
+	r.Main.Go(func() { _ = r.observer.putTiles(background, rest...) })
 	if _, isFound := r.waitForStep(time.Second, func(step simcluster.Step) bool { return step.Kind == simcluster.StepCapacityWrite }); !isFound {
 		r.Fatalf("no seal has started")
 	}
