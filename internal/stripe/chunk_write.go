@@ -211,7 +211,7 @@ func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	})
 	write.duration = s.Scheduler.Now() - startedAt
 	if errors.Is(write.err, chunkstore.ErrFull) {
-		s.health.recordFull(write.node.ID, w.cause)
+		s.health.recordFull(write.node, w.cause)
 	}
 }
 

@@ -42,8 +42,10 @@ type nodeHealth struct {
 	reachedAt time.Duration
 
 	failingUntil, slowUntil time.Duration
-	// fullUntil applies to every cause, and reservedUntil to device.CauseSeal.
+	// fullUntil applies to every cause, and reservedUntil to device.CauseSeal. Both end with
+	// fullEpoch, because a failed disk counts as full and its return changes the storage epoch.
 	fullUntil, reservedUntil time.Duration
+	fullEpoch                uint64
 }
 
 // writeRank orders the destinations of a chunk, best first.
@@ -95,9 +97,9 @@ func (h *health) recordResult(id clustermap.NodeID, err error) {
 	})
 }
 
-func (h *health) recordFull(id clustermap.NodeID, cause device.Cause) {
-	h.updateNode(id, func(node *nodeHealth, now time.Duration) {
-		node.reservedUntil = now + avoidanceTime
+func (h *health) recordFull(full *clustermap.Node, cause device.Cause) {
+	h.updateNode(full.ID, func(node *nodeHealth, now time.Duration) {
+		node.reservedUntil, node.fullEpoch = now+avoidanceTime, full.StorageEpoch
 		if cause != device.CauseSeal {
 			node.fullUntil = node.reservedUntil
 		}
@@ -117,7 +119,7 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 	observed, now := h.getNode(node.ID), h.scheduler.Now()
 	switch {
 	case node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= 100,
-		now < observed.fullUntil, cause == device.CauseSeal && now < observed.reservedUntil:
+		node.StorageEpoch == observed.fullEpoch && (now < observed.fullUntil || cause == device.CauseSeal && now < observed.reservedUntil):
 		return rankIneligible
 	case now < observed.failingUntil:
 		return rankFailing

@@ -18,3 +18,17 @@ func TestRebuildingNodeDoesNotMakeTheClusterFull(t *testing.T) {
 		}
 	})
 }
+
+func TestReturnedDiskIsNotConsideredFull(t *testing.T) {
+	runSimulation(t, 1, 5, func(cluster *fakeCluster, tested Store) {
+		node := &cluster.clusterMap.Nodes[0]
+		tested.(*store).health.recordFull(node, device.CauseSeal)
+		if _, err := tested.ChooseGeometry(device.CauseSeal); !errors.Is(err, chunkstore.ErrFull) {
+			t.Errorf("error is %v, expected ErrFull", err)
+		}
+		node.StorageEpoch++
+		if _, err := tested.ChooseGeometry(device.CauseSeal); err != nil {
+			t.Errorf("error is %v after a new storage epoch", err)
+		}
+	})
+}
