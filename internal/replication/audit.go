@@ -22,6 +22,10 @@ const (
 	// maxRepairBytes bounds the payloads that a node is copying; maxRepairCount those of one group.
 	maxRepairBytes = 16 << 20
 	maxRepairCount = 32
+	// A node that serves clients copies restoreBytesPerSecond of payloads. Each counts as at least
+	// minRestoreSize, for its calls and its sync. See journal/failover.md.
+	restoreBytesPerSecond = 32 << 20
+	minRestoreSize        = 128 << 10
 )
 
 // voterCondition is what an audit's result depends on for one voter.
@@ -207,7 +211,14 @@ func (a *audit) queryHolders(references []PayloadRef) []memberSet {
 func (a *audit) restoreCopies(reference PayloadRef, holders *memberSet) {
 	r, h := a.replica, a.replica.host
 	isRestored := func() bool { return holders.getCount()+a.assumedCount >= clustermap.PayloadCopyCount }
-	if isRestored() || r.leadingTerm.Load() != a.leader.term {
+	isNeeded := func() (isRetained bool) {
+		r.runLocked(func() { isRetained = r.payloads.retained[reference.Index] == reference })
+		return isRetained && r.leadingTerm.Load() == a.leader.term
+	}
+	if isRestored() || !isNeeded() {
+		return
+	}
+	if h.waitForRestoreTurn(reference.Size); !isNeeded() {
 		return
 	}
 	h.repairBytes.Acquire(context.Background(), int64(reference.Size), sched.Forever)
@@ -232,6 +243,17 @@ func (a *audit) restoreCopies(reference PayloadRef, holders *memberSet) {
 			*holders |= 1 << index
 		}
 	}
+}
+
+// waitForRestoreTurn paces the copies of payloads. After the loss of a node, every shard that it had
+// would otherwise copy thousands of single tiles at once.
+func (h *Host) waitForRestoreTurn(size int) {
+	if !h.isActive(h.tick.Load()) {
+		return
+	}
+	now, cost := h.scheduler.Now(), time.Duration(max(size, minRestoreSize))*time.Second/restoreBytesPerSecond
+	raiseTo(&h.nextRestoreTime, int64(now))
+	sched.Sleep(h.scheduler, time.Duration(h.nextRestoreTime.Add(int64(cost)))-cost-now)
 }
 
 // handleQueryHolder reports only durable copies.

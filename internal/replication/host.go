@@ -70,6 +70,8 @@ type Host struct {
 	structureLock *sched.Semaphore
 	snapshotSlots *sched.Semaphore
 	repairBytes   *sched.Semaphore
+	// nextRestoreTime is when the next copy of a payload may start.
+	nextRestoreTime atomic.Int64
 
 	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal sched.Signal
 

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 )
 
@@ -129,6 +130,25 @@ func TestBatchForAnotherNodeIsDropped(t *testing.T) {
 		c.sleepFor(time.Second)
 		if p := successor.host.getPeer(1); p.isHeard() {
 			t.Error("node 6 has taken the batches for node 5 as its own")
+		}
+	})
+}
+
+func TestCopiesAreRestoredSlowlyUnderLoad(t *testing.T) {
+	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1}, func(c *testCluster) {
+		const payloadCount = 600
+		c.commitPuts(0, payloadCount, 1000)
+		c.crashNode(c.nodes[1])
+		var firstCopyTime time.Duration
+		for c.nodes[0].getMachine(0).replica.GetStatus().MinPayloadCopies < 3 || firstCopyTime == 0 {
+			c.commitPuts(0, 1, 1000)
+			if c.sleepFor(50 * time.Millisecond); firstCopyTime == 0 && c.nodes[3].disk.GetCounters().Written[device.CauseRepair] > 0 {
+				firstCopyTime = c.main.Now()
+			}
+		}
+		expected := payloadCount * minRestoreSize * time.Second / restoreBytesPerSecond
+		if elapsed := c.main.Now() - firstCopyTime; (elapsed - expected).Abs() > expected/4 {
+			t.Errorf("%d copies took %v, expected %v", payloadCount, elapsed, expected)
 		}
 	})
 }
