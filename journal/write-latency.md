@@ -54,3 +54,35 @@ A busy machine, 12 nodes, p50 in ms, one run of 4 s each:
 No timer is on the path. The time is one sync and the hops, four with the Go client and six through S3, each of which wakes an idle core
 in 0.1 to 0.2 ms. Nothing was changed. Four S3 clients that write one slide get 1,600 puts a second. On four slides they get 940,
 because the commit window takes them for independent writers.
+
+## Pacing repair
+
+A fixed 32 MiB/s of stripes for each node is too slow where the cluster has room, and says nothing where it has none. The latency
+of puts is no usable signal, because most nodes that rebuild lead no busy shard. So a leader times quorum confirmations, every 4 ms, while
+it rebuilds. They pass the same processors, links and connections as a put. The time by which they exceed the fastest one plus 5 ms, times
+200, is the pause before the node's next rebuild. The old rate is the floor, and 16 times that the ceiling.
+
+The signal does not include SSD syncs, which a repair of chunks does not use, or reads of capacity disks, which the
+[disk scheduler](disk-scheduler.md) protects. It has not been tried on separate machines, where the link is the limit.
+
+## Results
+
+`test/measure/latency.sh`, 18 s, on the idle machine's disk. The commits before and after all changes above alternated.
+
+| | Before | After |
+|---|---|---|
+| Wave: write p99 in the worst 5 s, ms | 87.0, 29.8, 29.4 | 12.3, 11.5, 13.6 |
+| Wave: its own deletes a second, closed loop | 23,200, 30,000, 28,600 | 18,700, 26,800, 18,800 |
+| Repair: write p99 in the worst 5 s, ms | 14.3, 53.2, 15.2 | 11.6, 11.2, 11.2 |
+| Repair: segments a second | 15, 14, 12 | 33, 24, 23 |
+| Repair: viewport p99, ms | 46, 51, 55 | 43, 51, 45 |
+| Repair: bytes read for each byte served; of that, for clients | 3.9, 4.3, 4.2; 2.2, 2.6, 2.8 | 4.1, 4.8, 4.5; 2.1, 2.7, 2.3 |
+
+The wave's rate is the likely cost of the prefetch, which reads each entry twice. It also depends on the wave's random size.
+The repair before was not complete when its run ended, so it had read less. The host took 25 s of CPU from the first pair of "before" runs, and 3 to 9 s from the others.
+
+**Bytes read during a repair are counted rightly,** because they wear the disks, but the ratio describes the run's length. A node's
+repair reads about 3.4 GB here at any pace, against 1.7 GB served in 18 s. A slower repair would meet the target, and read more in all, because every
+read of a missing chunk reads 8 until then.
+
+SSD bytes at the peak share (`put --peak-multiple 1 --duration 75s`, one run) are 3.63x of the written bytes afterwards, against a recorded 3.54 to 3.62x.

@@ -1,6 +1,6 @@
 #!/bin/bash
-# Runs one workload on a new throttled cluster with 4 GiB of data and 16 MiB of caches on each node,
-# and prints latency in ms and capacity-disk traffic in MiB.
+# Runs one workload on a new throttled cluster with 4 GiB of data and --cache-size 16MiB, and prints
+# latency in ms and capacity-disk traffic in MiB.
 #
 # Usage: latency.sh DIRECTORY BASE_PORT "CLUSTER_FLAGS" "BENCH_ARGUMENTS" [EVENT]
 #
