@@ -87,6 +87,10 @@ func (s *sealState) isDue(unclaimedBytes, unclaimedCount int) bool {
 // scheduleSeal starts planning stripes if enough is staged. The caller holds the mutex.
 func (l *leader) scheduleSeal() {
 	s := &l.sealing
+	// A tile that is restaged during its seal is not relocated, and must be sealed again.
+	if s.restaging.runningCount > 0 {
+		return
+	}
 	// A child seals the staged tiles that it has copied, so the parent would write them in vain.
 	if l.splitting.jobs.runningCount > 0 && !s.isUnderPressure && l.stagedBytes < maxStagedBytes/2 && l.stagedCount < maxStagedCount/2 {
 		return
@@ -233,7 +237,7 @@ func (l *leader) scheduleRestage(windowBytes int) {
 	s := &l.sealing
 	deadBytes := l.pinnedBytes - l.stagedBytes
 	isDue := deadBytes > 2*windowBytes || (s.isUnderPressure && deadBytes > l.stagedBytes)
-	if !isDue || s.jobs.runningCount > 0 || !l.canStart(&s.restaging, 1) {
+	if !isDue || s.planning.runningCount > 0 || s.jobs.runningCount > 0 || !l.canStart(&s.restaging, 1) {
 		return
 	}
 	var sparse []uint64
@@ -243,7 +247,7 @@ func (l *leader) scheduleRestage(windowBytes int) {
 		}
 	}
 	if len(sparse) > 0 {
-		l.startJob(&s.restaging, "restage", func() error { return l.restagePayloads(sparse, device.CauseJournalMove) }, nil)
+		l.startJob(&s.restaging, "restage", func() error { return l.restagePayloads(sparse, device.CauseJournalMove) }, l.scheduleSeal)
 	}
 }
 

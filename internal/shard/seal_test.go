@@ -187,6 +187,32 @@ func TestWaitingSealDoesNotKeepAnOutdatedRefusal(t *testing.T) {
 	})
 }
 
+func TestRestagingWastesNoSeal(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1}, func(m *model) {
+		for round := range 8 {
+			// Deletes leave the payloads sparse, and the next puts make a seal due while they are restaged.
+			for batch := range 60 {
+				tiles := m.newSlide(fmt.Sprint("slide-", round, "-", batch), 8)
+				m.put(tiles...)
+				m.deleteKeys(m.listKeys(fmt.Sprint("slide-", round, "-", batch, "/"))[1:])
+			}
+			for _, machine := range m.Machines {
+				machine.SSD.InjectDelay(50 * time.Millisecond)
+			}
+			m.Sleep(time.Duration(round) * 70 * time.Millisecond)
+			tiles := m.newSlide(fmt.Sprint("large-", round), 100)
+			m.recordPuts(tiles, m.client.PutBatch(background, simcluster.Bucket, tiles))
+			m.Sleep(3 * time.Second)
+			for _, machine := range m.Machines {
+				machine.SSD.ClearFaults()
+			}
+		}
+		if current := m.verify(); current.CapacityAmplification > 1.3 {
+			m.Fatalf("amplification is %.2fx, expected only the cost of 8+2", current.CapacityAmplification)
+		}
+	})
+}
+
 func TestAbandonedSealsAreCounted(t *testing.T) {
 	for _, isLeaderKilled := range []bool{false, true} {
 		t.Run(fmt.Sprint("isLeaderKilled=", isLeaderKilled), func(t *testing.T) {
