@@ -14,7 +14,7 @@ Pebble's file system are backends below it.
 Measured by `kernel_linux_test.go` on ext4 without a file system journal. A journaling file system
 adds writes of its own for each first write of a block, which neither count includes.
 
-- Journal extents and chunks are written directly. A small buffered write into a large folio makes the
+- Journal extents and most chunks are written directly (see below). A small buffered write into a large folio makes the
   kernel count the whole folio.
 - Pebble's tables are not: they are read as soon as they are written, and a direct write would leave
   them out of the page cache. Whole pieces dirty each page once, so the counts still agree.
@@ -50,3 +50,21 @@ began. After a restart, our count was this share of the kernel's `write_bytes`, 
 0.35, 0.45 and 0.55 with the durable file alone, and 0.98, 0.97 and 0.99 with both.
 
 At 100 to 1,000 calls a second, that task was 4 to 5% of a node's profile. Below 32 MiB/s it now waits 100 ms.
+
+## New data chunks go through the page cache
+
+**Problem.** The newest slides are the most viewed, and a direct write leaves them out of the page cache. Under the
+whole peak, the disk read 150 to 460 MB/s of chunks that it had just written, and wrote only 190 to 690 MB/s of the 1,400 needed.
+
+| Option | Verdict |
+|---|---|
+| A larger node cache, filled at the seal | Not built. The cache is in the leader's Go heap, so its size is fixed and the collector adds to it. |
+| Buffered writes, left to `fdatasync` | Not built. One chunk's sync can consume another's writeback error, and the disk scheduler would time a copy. |
+| A buffered write and `sync_file_range`, one at a time for each file | Chosen. The data has reached the device on return, as with `O_DIRECT`. |
+
+Only the data chunks of seals take this path. Parity, compaction and repair are rarely read soon. Under the same load the
+disk then read 0 to 60 MB/s and wrote up to 1,440 MB/s (one run each). The kernel's count still equals ours, and the throttle
+charges a cached read like any other, so no throttled figure gains from it.
+
+Costs: a copy into the page cache, which is 7 to 8% of the CPU at the peak while the virtual machine's pages are new. And a scrub
+would have verified the cache instead of the disk, as it already did for chunks that had been read. It now reads directly.

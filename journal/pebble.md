@@ -35,3 +35,34 @@ compared one by one. `restart.md` has the runs at 333 million entries.
   key found it there. Pebble has no call that rotates the manifest, but it rotates once the edits name more tables
   than the store has. So `Compact` ingests that many one-tombstone tables, compacts them away, and removes the old
   manifests. Repeated flushes would also rotate it, but each eight of them rewrite the base level.
+
+## A table for each slide
+
+**Problem.** At 100 and 333 million entries the index wrote 739 and 790 B for each staged put and replica, which takes batches from
+3.1x to 3.8x. A slide is a run of keys at a random position, and nothing is ever inserted into it again. Yet each level
+rewrote it several times, because it shared a table with slides on both sides of the next arrival.
+
+Smaller tables had not helped (`restart.md`): they still span the gaps. Tables now end at the first and last key of each
+slide that has about 8,000 tiles in its segments (`SpanPolicyFunc`). Such a table overlaps nothing, so Pebble moves it down without a rewrite.
+
+`BenchmarkFill`, one run each on a busy machine. The first column is from `restart.md`'s runs, where only the last millions were staged.
+
+| Written for each staged put | Before | After |
+|---|---|---|
+| Up to 10 million entries | 221 B | 113 B |
+| From 10 to 100 million | 739 B (at the end) | 152 B (mean) |
+
+A prototype that ended a table at every locality wrote 118, 130 and 171 B up to 10, 30 and 60 million. It was dropped, because one-tile
+localities would each get a file. A list of only the recent slides was rejected on paper: one table that spans a gap merges all slides below it.
+
+| Cost at 100 million entries | |
+|---|---|
+| Tables | 6,100, instead of about 200 |
+| Stored for each entry | 52 B, against 49 B |
+| Open and load | 0.38 s in RAM; 2.0 s from a cold, busy disk |
+| Erasing one slide for a purge (`BenchmarkErase`, busy disk) | 35 s and 30 MB, for the filler tables that rotate the manifest; 18 s with 16 writers |
+
+Flat keys and slides of under 8,000 tiles gain nothing. 333 million entries and their restart were not run again.
+
+Not built: entries that cover runs of tiles (28 of the 50 B are checksums and offsets, which a run cannot share), and index batches built by the
+leader (they save the followers' lookups, 2 to 5% of the CPU, but no bytes, and make the log larger).

@@ -36,4 +36,4 @@ the sealed version of a tile, before any compaction. Without duplicates (200,000
 
 A slide is a run of 1.5 MB at a random position in the key space, so tables of about that size might overlap less. They
 did not: 30 million entries wrote 198 B each with tables of 16 and 32 MiB (kept), and 212 B with 2 and 4 MiB.
-The 500 to 790 B at full scale are unsolved. Larger memtables and fewer levels have not been tried.
+What solved the 500 to 790 B at full scale is in `pebble.md`.
