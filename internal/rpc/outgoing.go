@@ -75,8 +75,10 @@ type outgoingConnection struct {
 	isSwept    bool
 	// silence is how long calls have waited without traffic, as of silenceCheckedAt.
 	silence, silenceCheckedAt time.Duration
-	dialError                 error
-	closedAt                  time.Duration
+	// sweptBatchCount is the writer's batchCount at the last sweep.
+	sweptBatchCount int64
+	dialError       error
+	closedAt        time.Duration
 }
 
 func openConnection(endpoint *Endpoint, address string) *outgoingConnection {
@@ -317,7 +319,9 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 		c.silence, c.silenceCheckedAt = 0, heardAt
 	}
 	// A late sweep means that this process was paused or starved, which is not the peer's silence.
-	c.silence += min(max(now-c.silenceCheckedAt, 0), 2*sweepInterval)
+	if !c.isStalledLocally() {
+		c.silence += min(max(now-c.silenceCheckedAt, 0), 2*sweepInterval)
+	}
 	c.silenceCheckedAt = now
 	hadCalls := len(c.calls) > 0
 	if hadCalls && c.silence >= SilenceTimeout {
@@ -334,6 +338,17 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	needsPing = hadCalls && (c.silence >= pingDelay || hasTimedOut) && c.startPing(now)
 	c.isSwept = len(c.calls) > 0
 	return c.isSwept, needsPing
+}
+
+// isStalledLocally reports whether a silent connection waits for its own reader or writer. Timers,
+// and so the sweeps, overtake the run queue of an overloaded process. It requires c.mutex.
+func (c *outgoingConnection) isStalledLocally() bool {
+	previousCount := c.sweptBatchCount
+	if c.sweptBatchCount = c.writer.batchCount.Load(); c.socket == nil || c.silence < pingDelay {
+		return false
+	}
+	isReadable, isWritable := c.socket.getReadiness()
+	return isReadable || isWritable && c.sweptBatchCount == previousCount && c.writer.queuedSize.Load() > 0
 }
 
 func (c *outgoingConnection) admitFrame(header frameHeader) (bool, error) {

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"stripeseal/internal/rawsocket"
 )
 
@@ -51,6 +53,18 @@ func newSocket(tcp *net.TCPConn, stream *tlsStream) (*socket, error) {
 		return true
 	}
 	return s, err
+}
+
+// getReadiness reports whether the kernel has bytes for the reader, and room for the writer.
+func (s *socket) getReadiness() (isReadable, isWritable bool) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		// Unlike POLLIN, a peek does not mistake the end of the stream for bytes.
+		size, _, _ := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
+		polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}
+		_, _ = unix.Poll(polled, 0)
+		isReadable, isWritable = size > 0, polled[0].Revents == unix.POLLOUT
+	})
+	return isReadable, isWritable
 }
 
 // getStream is for the handshake.

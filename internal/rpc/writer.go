@@ -61,6 +61,8 @@ type frameWriter struct {
 	onError func(err error)
 	// queuedSize counts the bytes that the kernel has not taken.
 	queuedSize atomic.Int64
+	// batchCount counts the completed writes.
+	batchCount atomic.Int64
 
 	mutex sync.Mutex
 	// socket is nil until the handshake is complete.
@@ -155,6 +157,7 @@ func (w *frameWriter) flush(callCount int) {
 func (w *frameWriter) takeNextBatch(written *frameBatch) *frameBatch {
 	if written != nil {
 		w.queuedSize.Add(-int64(written.size))
+		w.batchCount.Add(1)
 		written.release()
 	}
 	w.mutex.Lock()
