@@ -11,8 +11,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -76,7 +74,7 @@ func Run(ctx context.Context, configPath string) error {
 	if err := directory.prepareState(); err != nil {
 		return err
 	}
-	defer runtime.KeepAlive(tuneRuntime(config))
+	tuneRuntime(config)
 	go func() { p.reportFailure(p.serve(reloadSignals)) }()
 	select {
 	case <-ctx.Done():
@@ -99,28 +97,6 @@ func Run(ctx context.Context, configPath string) error {
 		return fmt.Errorf("mark the SSD for wiping: %w", err)
 	}
 	return fmt.Errorf("restart %s: %w", executable, syscall.Exec(executable, os.Args, os.Environ()))
-}
-
-// tuneRuntime applies the settings that the environment does not override, and returns a ballast
-// that must stay reachable. The ballast is never touched, so it takes no memory, but it counts as
-// live heap: a collection starts after allocations of HeapHeadroom plus gcPercent of the live heap.
-func tuneRuntime(config FileConfig) (ballast []byte) {
-	// baseMemory covers the buffers and tables outside the caches. Near the limit the collector
-	// runs more often, so that a large cache is not doubled by garbage.
-	const baseMemory = 2 << 30
-	// Most of the live heap is caches without pointers, which cost little to mark.
-	const gcPercent = 25
-	ballastSize := config.HeapHeadroom * 100 / gcPercent
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-	if config.CPUCount > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(config.CPUCount)
-	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(config.CacheSize*5/4 + ballastSize + config.HeapHeadroom + baseMemory))
-	}
-	return make([]byte, ballastSize)
 }
 
 // reportFailure keeps the first error and never blocks.
