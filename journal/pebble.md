@@ -57,7 +57,7 @@ localities would each get a file. A list of only the recent slides was rejected 
 
 | Cost at 100 million entries | |
 |---|---|
-| Tables | 6,100, instead of about 200 |
+| Tables | 6,100, instead of an estimated 200 |
 | Stored for each entry | 52 B, against 49 B |
 | Open and load | 0.38 s in RAM; 2.0 s from a cold, busy disk |
 | Erasing one slide for a purge (`BenchmarkErase`, busy disk) | 35 s and 30 MB, for the filler tables that rotate the manifest; 18 s with 16 writers |

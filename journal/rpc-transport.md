@@ -47,7 +47,7 @@ smaller; the cost for each call falls as the process saturates. The effect of th
 ## Other decisions, not measured alone
 
 - Timeouts use one 20 ms sweep that runs only while a call waits. Silence is counted in sweeps, so a process that was itself
-  paused does not declare its peers silent.
+  paused does not declare its peers silent. Nor does a sweep count while the connection waits for its own reader or writer (`whole-peak.md`).
 - A ping waits behind a large request on a slow link, so the acceptor also sends pongs while a frame is incomplete.
 - A connection that carries only messages has no timer. A send adds a ping after 2 s without traffic from the peer, and a later
   send closes the connection if that ping is overdue.

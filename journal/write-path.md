@@ -103,5 +103,5 @@ Before the overload windows, `peak --mode upload --rate 605000` reached 459,000 
 ## Left
 
 - Every replica looks up each key before it writes it. A map of the staged entries would save the lookups of a seal.
-- The RPC layer allocates and zeroes each request body, and the chunk store copies it into an aligned buffer. With the collector's
-  headroom, the busiest node reaches 1.1 to 1.3 GB during direct seals at full speed.
+- The chunk store copies each chunk into an aligned buffer (about 1% of the CPU at the peak).
+- `whole-peak.md` continues from here.
