@@ -42,7 +42,7 @@ The machine was available for too short a time to run each change alone. The sha
 | Change | Evidence |
 |---|---|
 | New data chunks stay in the page cache | `devices.md`: disk reads fell from 150 to 460 MB/s to under 60. |
-| Bodies of uploads and chunks are reused; garbage is limited to a quarter of the live heap plus `heap_headroom` (measured together) | Page faults fell from 23% to 11% in the first run of a machine. Nodes reach 1.0 to 1.2 GB, against 1.1 to 2.6. |
+| Bodies of uploads and chunks are reused; garbage is limited to a quarter of the live heap plus `heap_headroom` (measured together) | Page faults fell from 23% (in RAM) to 11% (on the disk), each early in a machine's life. Nodes reach 1.0 to 1.2 GB, against 1.1 to 2.6. |
 | MD5 in 16 AVX2 lanes | The machine lacks AVX-512, so MD5 had been scalar: 3.1% fell to 1.2%, at a third more puts. One shared core: 0.50 to 1.9 GB/s. |
 | A window for batch reads | See below. |
 
