@@ -88,17 +88,21 @@ prefix. That cost was not measured.
 
 ## Planted bugs
 
-The first seed that reported a failure, of seeds run four at a time from 1. All of them pass without the patch.
+The first seed that reported a failure at add1ec6, of seeds run twelve at a time from 1.
 
 | Patch | Seed | Symptom |
 |---|---|---|
-| `two-copies` | 35 | A tile is unreadable |
-| `skipped-journal-sync` | 3 | A node wipes an intact SSD |
+| `two-copies` | 11 | Health never returns |
+| `skipped-journal-sync` | 1 | A node wipes an intact SSD |
 | `skipped-chunk-sync` | 10 | Health never returns |
-| `unconditional-relocation` | 2 | A tile is unreadable |
-| `unconfirmed-read` | 48 | Stale read |
-| `old-disk-vote` | 2 | Health never returns |
-| `no-fence` | 4 | A listing shows a deleted prefix |
-| `no-prefix-fence` | 10 | Stale read |
-| `no-deduplication` | 27 | A write whose condition failed is read |
-| `split-without-changes` | 66 | "Not found" for a tile that exists |
+| `unconditional-relocation` | 6 | A tile is unreadable |
+| `unconfirmed-read` | 430 | "Not found" for a tile that exists |
+| `old-disk-vote` | 29 | Stale read |
+| `no-fence` | 10 | Stale read |
+| `no-prefix-fence` | 10 | An acknowledged put is lost with its bucket |
+| `no-deduplication`, `no-result-log` | 5 | A write whose condition failed is read |
+| `no-bucket-check` | 3 | An acknowledged put is lost with its bucket |
+| `split-without-changes` | 11 | Stale read |
+
+`unconfirmed-read` needed so many seeds because busy clients leave a paused leader before it resumes.
+With a fault that reads through an idle client, seed 5 finds it.

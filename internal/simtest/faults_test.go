@@ -47,6 +47,7 @@ var allFaults = []fault{
 	{"drain", 1, (*round).drainNode},
 	{"graceful restart", 2, (*round).restartGracefully},
 	{"disk drain", 1, (*round).toggleDiskDrain},
+	{"deposed leader", 2, (*round).readFromDeposedLeader},
 	{"crash loop", 2, (*round).crashRepeatedly},
 	{"starvation", 2, (*round).starveMachine},
 	{"long pause", 1, (*round).suspendForLong},

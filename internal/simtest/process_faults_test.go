@@ -82,3 +82,20 @@ func (n *round) restartGracefully(target *simcluster.Machine) {
 		n.scheduleStart(target)
 	}
 }
+
+// readFromDeposedLeader resumes a leader behind a partition, and reads through a client that has not
+// seen its successor.
+func (n *round) readFromDeposedLeader(*simcluster.Machine) {
+	voters, keys := n.findShard(), n.chooseKeys("hot/", 1)
+	if voters == nil {
+		return
+	}
+	process := voters[0].Process
+	_, _ = n.idleReader.getTiles(background, keys...)
+	n.isolateMachines(voters[0])
+	process.Pause()
+	n.Sleep(failoverTime)
+	process.Resume()
+	n.scheduleUndo("heal the partitions", n.Network.Heal)
+	_, _ = n.idleReader.getTiles(background, keys...)
+}

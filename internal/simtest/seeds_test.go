@@ -90,6 +90,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 	options, description := drawOptions(seed, faults, random)
 	return runTrial(t, options, func(r *trial) {
 		r.logEvent("%s", description)
+		r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
 		load := r.startWorkload()
 		r.Sleep(r.drawDuration(3 * time.Second))
 		for range 1 + r.random.IntN(3) {

@@ -48,7 +48,9 @@ type trial struct {
 	random  *rand.Rand
 	content *rand.ChaCha8
 	// observer is a client that no fault affects directly.
-	observer   *caller
+	observer *caller
+	// idleReader is a client that only faults use.
+	idleReader *caller
 	operations []history.Operation
 	// keys has every key that was put, in the order of its first put.
 	keys          []string
