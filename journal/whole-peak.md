@@ -95,15 +95,16 @@ It then cost 49 to 54 µs for each tile against 39 to 48, and on a new cluster 5
 
 Shared, one run of 1 s each, so these are lower bounds. Tiles/s with one client, and with many.
 
-| | 200 B | 256 KiB |
-|---|---|---|
-| S3 put | 293; 11,000 | 157; 1,190 |
-| Single put | 423; 20,000 | 224; 1,440 |
-| Staged batch | 17,900; 191,000 | 1,020; 1,960 |
-| Direct seal | 179,000; 241,000 | 1,390; 5,250 |
-| S3 delete | 371; 13,500 | 466; 10,200 |
-| Single delete | 444; 21,800 | 641; 20,100 |
-| Batch delete | 25,200; 193,000 | 25,800; 144,000 |
-| Prefix delete | 152,000; 360,000 | 71,300; 348,000 |
+| | 200 B | 6 KB | 256 KiB |
+|---|---|---|---|
+| S3 put | 293; 11,000 | 362; 9,700 | 157; 1,190 |
+| Single put | 423; 20,000 | 593; 17,100 | 224; 1,440 |
+| Staged batch | 17,900; 191,000 | 11,600; 38,700 | 1,020; 1,960 |
+| Direct seal | 179,000; 241,000 | 43,200; 135,000 | 1,390; 5,250 |
+| S3 delete | 371; 13,500 | 497; 13,200 | 466; 10,200 |
+| Single delete | 444; 21,800 | 675; 28,900 | 641; 20,100 |
+| Batch delete | 25,200; 193,000 | 25,500; 163,000 | 25,800; 144,000 |
+| Prefix delete | 152,000; 360,000 | 180,000; 402,000 | 71,300; 348,000 |
+| `stripeseal import`, one process | 89,000 | 70,800 | 2,770 |
 
 No row stands out from its bytes or its round trips. The profile of an S3 PUT is flat: system calls 27%, the five applies 15%, the Go scheduler 8%.
