@@ -97,6 +97,32 @@ from k other chunks without credit, which multiplied the load that had caused it
 and the hedge delay is recomputed while a read waits. Forced hedges fell from 394 to 19 in `TestHandoverWastesNoSeal`, and
 requests for 200 refused reads from 11,578 to under 2,400. The run on 600 machines was not repeated.
 
+## At the peak share
+
+Twelve 2-core machines, throttled, with 96 shards and a repair delay of 20 s; `bench peak --size 1GiB --peak-multiple 1
+--duration 55s` from a 4-core machine. Two adjacent nodes are cut off from everything, 6 to 23 s into the run. Without a
+fault the longest stall was 0.18 s. Failed operations include those that the generator dropped.
+
+| Version | Lost nodes | Failed operations | Longest stall (s) | Worst second's put p99 during the repair (s) |
+|---|---|---|---|---|
+| Before (c7c69b9) | 1, 2 | 0 | 0.84 | 0.54 |
+| Before | 5, 6 | 24,039 | 6.4 | 6.1 |
+| The changes above (30d0c75) | 1, 2 | 0 | 1.14 | 0.61 |
+| The same | 5, 6 | 20,566 | 7.2 | 5.1 |
+| Later (909203e; 4e9faf3 three times) | 5, 6 | 0 | 1.15; 1.01, 0.89, 1.02 | 0.78; 0.92, 0.51, 0.80 |
+| 4e9faf3 with paced payload copies, alternating with it | 5, 6 | 0 | 0.89, 1.09, 1.21 | under 0.5, under 0.5, 0.59 |
+
+The failover itself never stalled a request for more than 1.21 s. The two collapses began 24 s later, when the repair
+started, and lasted to the end of the run. In the run on 909203e the busiest machine then used 185% of its two
+cores, of which the node had 75 and the rest went mostly to the network's tunnel. So that cluster has little room for a repair.
+Which change between 30d0c75 and 909203e ended the collapses is not known; many changes of the write path and
+the repair's pacing lie between them.
+
+That machine's CPU already rose 3 s before the repair, when the audits began to restore the third copy of each staged payload:
+32 at a time for every shard, with a call and a sync for each tile. They are now paced at 256 payloads or 32 MiB
+a second for each node, while it replicates. A node with 20,000 staged single puts therefore needs 80 s to restore them.
+The gain is small, and three runs barely separate it from the noise.
+
 ## Errors and health
 
 - With three nodes of a shard down, the first requests still wait for the whole 5 s, which is what hides a power
