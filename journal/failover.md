@@ -132,3 +132,32 @@ The gain is small, and three runs barely separate it from the noise.
   then won an election, its shards seemed leaderless for the 3 s of the collection. The first guess, a miscount of lost chunks, was wrong.
 - `degraded` without a fault: in two of the four samples on 600 machines it was one shard of 4,800, as a standby that is
   500 ms behind causes. `status` now looks again for up to a second, if no node is down and no chunk is missing.
+
+## The fault run
+
+`faulttest load --duration 525s`, without `--linger`, on add1ec6: twelve 2-core machines and a 4-core client on a tunnelled
+network, 24 shards, 128 KiB chunks and a repair delay of 20 s. It had 1.89 million operations and no violation.
+
+| Fault | Count | Failed operations | Longest stall (s) | Before (s) |
+|---|---|---|---|---|
+| Two silent, for clients too | 2 | 0 | 1.06 | |
+| One or two cut off from the other nodes | 3 | 0 | 0.88 | 2.39 |
+| Two cut off in one direction | 2 | 0 | 0.95 | 2.23 |
+| One or two cut off from only two peers, once in one direction | 3 | 0 | 0.74 | 8.15, and 818 failures |
+| Power loss of one or two, once with both wiped | 3 | 0 | 0.77 | 1.51 |
+| Two paused | 1 | 0 | 0.76 | 0.91 |
+| The disks of one or two at 20 operations a second | 2 | 0 | 0.67 | 3.41 |
+| One with 10% packet loss and 30 ms of delay | 1 | 0 | 0.90 | 0.65 |
+| Two destroyed; `ok` after 25.5 s | 1 | 0 | 0.73 | 0.74 |
+| Power loss of all | 1 | 0 | 2.61 | 4.81 |
+| Split into three and nine | 1 | 99 | 6.37 | 10.15 |
+
+The last column is from the earlier runs on one-core machines, so it is no controlled comparison. Requests to the gateway
+of a failed node are left out. The first table listed four of them as errors outside any fault, because the list of faults
+ended the destroyed nodes' failure at `ok`; the list was corrected and the same record checked again.
+
+After the other faults, `health` was `ok` within 2.1 s of the nodes' return. Three times it then fell back to `degraded` for 0.3 s, 1 to 3 s later.
+
+An earlier run of the same faults, without the destruction, used a build that preceded the fixes in what is now
+`shard/conflict.go`. It had one violation in 1.68 million operations: an S3 put that its caller had abandoned after
+13 ms took effect after a later put. That is the defect which those fixes address, judging by the record alone.
