@@ -196,7 +196,7 @@ func (r *request) readEncodedBody() ([]byte, error) {
 	case int64(len(data)) > limit:
 		return nil, newBadRequest("EntityTooLarge", "the body exceeds %d bytes", limit)
 	}
-	r.connection.hasUnreadBody = false
+	r.connection.hasUnreadBody.Store(false)
 	return data, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -55,17 +56,18 @@ type connection struct {
 	readContext context.Context
 	readBuffer  client.Buffer
 	// ctx is passed to the other client calls. It stops a write whose caller has closed the socket.
-	ctx           context.Context
-	verifier      sigv4.Verifier
-	request       request
-	reservedSize  int64
-	hasUnreadBody bool
+	ctx          context.Context
+	verifier     sigv4.Verifier
+	request      request
+	reservedSize int64
+	// hasUnreadBody is atomic because a shutdown closes idle connections from another goroutine.
+	hasUnreadBody atomic.Bool
 }
 
 // Close first discards the rest of a refused body. Closing with unread data sends a reset, and
 // a caller that is still sending would report that instead of the error response.
 func (c *connection) Close() error {
-	if c.hasUnreadBody && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
+	if c.hasUnreadBody.Load() && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		_, _ = io.Copy(io.Discard, c.Conn)
 	}
@@ -92,7 +94,7 @@ func (c *connection) reserveMemory(size int64, timeout time.Duration) error {
 func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	current := accepted.(*connection)
 	if state == fasthttp.StateIdle {
-		current.hasUnreadBody = false
+		current.hasUnreadBody.Store(false)
 	}
 	current.readBuffer.Release()
 	if current.reservedSize > 0 {

@@ -206,7 +206,7 @@ func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) err
 
 // prepare does everything that needs only the headers, and sets r.operation.
 func (r *request) prepare() error {
-	r.connection.hasUnreadBody = r.exchange.Request.Header.ContentLength() > 0 || r.exchange.Request.Header.ContentLength() == chunkedLength
+	r.connection.hasUnreadBody.Store(r.exchange.Request.Header.ContentLength() > 0 || r.exchange.Request.Header.ContentLength() == chunkedLength)
 	r.exchange.Response.Header.DisableNormalizing()
 	if err := r.parse(); err != nil {
 		return err
@@ -238,7 +238,7 @@ func (r *request) isExtraPath() bool {
 }
 
 func (r *request) serveExtraPath() error {
-	if r.connection.hasUnreadBody || !r.isRead() {
+	if r.connection.hasUnreadBody.Load() || !r.isRead() {
 		return errMethodNotAllowed
 	}
 	r.server.extraHandler(r.exchange)
@@ -246,7 +246,7 @@ func (r *request) serveExtraPath() error {
 }
 
 func handleProtocolError(exchange *fasthttp.RequestCtx, err error) {
-	exchange.Conn().(*connection).hasUnreadBody = true
+	exchange.Conn().(*connection).hasUnreadBody.Store(true)
 	var smallBuffer *fasthttp.ErrSmallBuffer
 	if errors.As(err, &smallBuffer) {
 		writeError(exchange, newBadRequest("RequestHeaderSectionTooLarge", "the request headers exceed %d bytes", maxHeaderSize))
