@@ -43,6 +43,9 @@ The first version was wrong. It required only that the overwrite was accepted af
 *abandoned* put could count as later than its own retry. The simulation and the harness both found it within minutes.
 The overwrite's fence must be from after the other write's first refusal.
 
+That left writes that lose to conditional writes or batches: with five writers on four keys, 0.15% of S3 puts used
+up their probes and got 503. A write that is refused twice now reserves its key for 100 ms, in which others wait.
+
 ## Result
 
 The fault harness on five nodes, from another machine with 3% packet loss and 20% reordering:

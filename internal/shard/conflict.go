@@ -60,6 +60,14 @@ func (p *proposer) waitUntilSuperseded(refused *guard) bool {
 	return false
 }
 
+// wasRefusedBefore reports whether the fence of a refused write is from an earlier refusal.
+func (p *proposer) wasRefusedBefore(refused *guard) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	record, isRecorded := p.refusals.find(refused.id)
+	return isRecorded && refused.fence.Term == p.term && refused.fence.Index >= record.firstSequence
+}
+
 // recentWrites is a ring of the latest applied writes of one key. A contended key is frequent in it.
 type recentWrites struct {
 	guards [128]*guard

@@ -61,9 +61,15 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 	if err != nil {
 		result, err = l.proposer.refuse(checked, err)
 	}
+	if len(checked.keys) == 1 {
+		l.reservations.release(checked)
+	}
 	if errors.Is(err, errStaleFence) && len(checked.keys) == 1 {
 		if outcome, isResolved := l.resolveConflict(sender, &request.Mutations[0], checked); isResolved {
 			return &protocol.WriteResponse{ModifiedAt: l.service.Scheduler.WallTime().UnixMilli(), Outcomes: []protocol.Outcome{outcome}}, nil
+		}
+		if l.proposer.wasRefusedBefore(checked) {
+			l.reservations.waitForKeys(l.service.Scheduler, checked, true)
 		}
 	}
 	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
@@ -74,6 +80,7 @@ func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, ma
 		return writeResult{}, err
 	}
 	l.splitting.pacer.waitForTurn(l.service.Scheduler, checked.keys)
+	l.reservations.waitForKeys(l.service.Scheduler, checked, false)
 	var putKeys []tile.RoutingKey
 	for index, key := range checked.keys {
 		l.load.record(key, writeLoad, l.service.Scheduler.Random)

@@ -19,6 +19,7 @@ type remoteCaller struct {
 	lastContact    time.Duration
 	hasLeft        bool
 	roundTripCount int
+	roundTripTime  time.Duration
 }
 
 func (c *remoteCaller) GetLastContact() time.Duration { return c.lastContact }
@@ -30,6 +31,7 @@ func (c *remoteCaller) Confirm(since, _ time.Duration) error {
 		return errors.New("the caller has reset the connection")
 	default:
 		c.lastContact = c.scheduler.Now() + 1
+		sched.Sleep(c.scheduler, c.roundTripTime)
 		c.roundTripCount++
 	}
 	return nil
@@ -42,7 +44,7 @@ func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 		// The calls are not recorded: the checker cannot search so many concurrent puts.
 		writer := r.observer.client
 		call := func(name string, write func(ctx context.Context) error) {
-			remote := &remoteCaller{scheduler: r.Main}
+			remote := &remoteCaller{scheduler: r.Main, roundTripTime: 5 * time.Millisecond}
 			if err := write(router.WithCaller(background, remote)); err != nil || remote.roundTripCount > maxRoundTripCount {
 				r.T.Errorf("%s has error %v after %d round trips, expected success after at most %d", name, err, remote.roundTripCount, maxRoundTripCount)
 			}
@@ -75,6 +77,20 @@ func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 			for range 10 {
 				call("Put", func(ctx context.Context) error {
 					_, err := writer.Put(ctx, simcluster.Bucket, r.newTile("hot/key", 100))
+					return err
+				})
+			}
+		})
+		// A failed conditional write changes the key's fence, but supersedes nothing.
+		sched.RunParallel(r.Main, writerCount, func(index int) {
+			source := r.newTile("hot/key", 100)
+			for range 10 {
+				if source.Condition.IfAbsent = index%5 != 0; source.Condition.IfAbsent {
+					_, _ = writer.Put(background, simcluster.Bucket, source)
+					continue
+				}
+				call("Put among conditional puts", func(ctx context.Context) error {
+					_, err := writer.Put(ctx, simcluster.Bucket, source)
 					return err
 				})
 			}
