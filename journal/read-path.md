@@ -91,8 +91,4 @@ them, probably because the preceding batches had split shards, and a new shard's
 | Nodes pinned to groups of 8 cores, one run | 103,400 against 102,500 | No gain |
 | `GOMAXPROCS` 8 or 10 for the generator | S3 GET -2 to +9%, 7 to 9 us less in the generator | Left to the environment |
 
-## Not tried
-
-- Filling the cache from a seal or a split.
-- Serving a cached read on the connection's reader, with a callback from the confirmation. It would save two goroutine handoffs.
-- One request for the keys of all shards that a node leads. It would help batches that spread over many slides.
+The work continues in [cached-reads.md](cached-reads.md).

@@ -52,3 +52,23 @@ smaller; the cost for each call falls as the process saturates. The effect of th
 - A connection that carries only messages has no timer. A send adds a ping after 2 s without traffic from the peer, and a later
   send closes the connection if that ping is overdue.
 - Handlers above a limit are refused, not queued. A queue could deadlock nested calls and would hide overload from the router.
+
+## TLS
+
+A deployed cluster always has TLS, and a read cost twice as much with it. The cipher was not the cause. `tls.Conn` blocks, so every
+frame went to a writer goroutine, each record was a system call that also woke the runtime's monitor thread, and every read ended
+with `EAGAIN`. The session now sits on a stream that never blocks (`rpc/tls.go`): it collects records in memory, and returns `EAGAIN`,
+which `crypto/tls` treats as temporary. Both kinds of connection then share the plain path.
+
+`cluster up [--tls]` with 12 nodes on 8 shared cores, RAM-backed. `bench get --size 256MiB --slide-tiles 2000` and `bench put`, 128
+callers unless batched, 1.5 to 2 s each. TLS applies to S3, to clients and between nodes. Node CPU us for each tile, three alternating runs:
+
+| | No TLS | TLS before | TLS after |
+|---|---|---|---|
+| S3 GET | 241, 211, 249 | 404, 422, 384 | 249, 288, 262 |
+| Go client, single get | 98, 75, 83 | 182, 183, 161 | 85, 97, 91 |
+| Batch get | 31, 23, 25 | 43, 45, 45 | 28, 34, 32 |
+| S3 PUT | 654, 542, 558 | 721, 806, 686 | 579, 686, 661 |
+| Direct seal | 47, 42, 47 | 72, 68, 62 | 66, 61, 54 |
+
+By the medians, TLS now adds 9% to an S3 GET, 18% to an S3 PUT, 26% to a batch get and 31% to a direct seal.

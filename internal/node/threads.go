@@ -9,7 +9,7 @@ import (
 
 // With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
 // cost of a cached read. A node that serves many requests from memory therefore gives up the threads
-// that it does not need. Disk I/O needs them, because it blocks. See journal/read-path.md.
+// that it does not need. Disk I/O needs them, because it blocks. See journal/cached-reads.md.
 const (
 	threadInterval = 100 * time.Millisecond
 	minThreadCount = 2

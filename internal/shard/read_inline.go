@@ -48,7 +48,7 @@ type inlineRead struct {
 }
 
 // readInline serves a protocol.MethodRead whose entries and contents are all cached. It leaves every
-// other request, and every refusal, to leader.read. See journal/read-path.md.
+// other request, and every refusal, to leader.read. See journal/cached-reads.md.
 //
 // It looks the tiles up before it starts the confirmation. If that succeeds, no later term had a
 // leader at the time of the lookup either.
