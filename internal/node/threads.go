@@ -5,28 +5,31 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"stripeseal/internal/device"
 )
 
 // With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
-// cost of a cached read. A node that serves many requests from memory therefore gives up the threads
-// that it does not need. Disk I/O needs them, because it blocks. See journal/cached-reads.md.
+// cost of a cached read. A node that serves many reads and hardly any writes therefore gives up the
+// threads that it does not need. Writes need them for their bursts and their syncs.
+// See journal/cached-reads.md.
 const (
 	threadInterval = 100 * time.Millisecond
 	minThreadCount = 2
 	// maxThreadUtilization is the share of its threads' time from which a node takes more.
 	maxThreadUtilization = 0.88
-	// Below minReducedCPU cores of load, wakeups are not worth saving.
+	// Below minReducedCPU cores of load, wakeups are not worth saving. A reduction lasts down to half of it.
 	minReducedCPU = 0.5
-	// maxReducedDiskRate is in bytes a second. It is well below a node's share of the peak's writes.
-	maxReducedDiskRate = 2 << 20
+	// maxReducedJournalRate is in bytes a second, of about 20 puts.
+	maxReducedJournalRate = 400 << 10
 )
 
-// chooseThreadCount takes the cores that the process has used and the rate of its disk I/O in the
+// chooseThreadCount takes the cores that the process has used and the rate of its journal writes in the
 // last interval, which ran with current threads.
-func chooseThreadCount(current, limit int, usedCPU, diskRate float64) int {
+func chooseThreadCount(current, limit int, usedCPU, journalRate float64) int {
 	needed := int(math.Ceil(usedCPU / maxThreadUtilization))
 	switch {
-	case usedCPU < minReducedCPU || diskRate > maxReducedDiskRate:
+	case journalRate > maxReducedJournalRate, usedCPU < minReducedCPU/2, usedCPU < minReducedCPU && current == limit:
 		return limit
 	case needed > current:
 		return min(current*3/2, limit)
@@ -44,7 +47,7 @@ func adaptThreadCount(running *Node) {
 		time.Sleep(threadInterval)
 		usage := sampleUsage(running)
 		elapsed := usage.time.Sub(previous.time).Seconds()
-		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, float64(usage.diskBytes-previous.diskBytes)/elapsed)
+		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, float64(usage.journalBytes-previous.journalBytes)/elapsed)
 		if previous = usage; chosen != current {
 			current = chosen
 			runtime.GOMAXPROCS(current)
@@ -53,9 +56,9 @@ func adaptThreadCount(running *Node) {
 }
 
 type processUsage struct {
-	time      time.Time
-	cpuTime   time.Duration
-	diskBytes int64
+	time         time.Time
+	cpuTime      time.Duration
+	journalBytes int64
 }
 
 func sampleUsage(running *Node) processUsage {
@@ -63,7 +66,7 @@ func sampleUsage(running *Node) processUsage {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // Fails only for invalid arguments.
 	usage := processUsage{time: time.Now(), cpuTime: time.Duration(resources.Utime.Nano() + resources.Stime.Nano())}
 	for _, counters := range running.GetDeviceCounters() {
-		usage.diskBytes += counters.SumBytes()
+		usage.journalBytes += counters.Written[device.CauseJournal]
 	}
 	return usage
 }
