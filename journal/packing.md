@@ -87,3 +87,17 @@ Splitting by directory always would have given the small levels of different sli
 |---|---|---|
 | By locality | 1.364 | 48% |
 | By numbered directory | 1.194 | 1% |
+
+## Restaging raced with seals
+
+300 scanners on an overloaded machine cost 1.34x before any delete, though the stored stripes had the usual 1.20x. Interleaved slides leave
+payloads sparse, so under journal pressure they are restaged. A seal could start meanwhile, and then found its tiles moved: its stripe was dead at once.
+The first guesses, narrower stripes and duplicated chunk writes, did not fit the stored size or the few orphans. The two jobs now exclude each other.
+
+| 24 nodes, 3 GiB, one turnover, one run each | For each sealed byte | `journal_move` on the SSDs |
+|---|---|---|
+| Before | 1.33 | 2.0 GiB |
+| After | 1.27 | 4.3 GiB |
+
+The second run was less overloaded, so the SSD figures may not be comparable. The rest of the excess is not explained; changes of leader
+during seals are the likely cause, since nodes freed orphans in both runs. At a rate that the machine sustained, the cost was 1.23x.
