@@ -42,3 +42,26 @@ the put median rose from 7.2 to 7.9 ms. So a local cluster with four or more nod
 300 nodes was not measured, and single calls there still miss 30,000 a second.
 
 Pebble's scheduler had a 100 ms ticker too. It was removed later (`restart.md`), so the idle figures above include it.
+
+## The Go runtime's monitor thread
+
+**Problem.** At 100 calls a second a node slept 1,800 times a second, far more than its 230 messages and 105 syncs explain.
+Go's profiler does not sample the thread that causes this; `perf` put 21% of the node's CPU in `runtime.sysmon`. A blocking
+system call wakes it, it then polls every 20 µs while any goroutine runs or waits in a call, and it moves the scheduler to another
+thread during each journal write, which costs more wakeups.
+
+| Option | Verdict |
+|---|---|
+| Asynchronous journal writes (`io_submit`, completion by `eventfd`) | It would help every node, but `io_submit` can block in the file system, and would then stop the node. Not built. |
+| A timer slack for that thread alone | It starts before any of our code, and setting another thread's slack needs `CAP_SYS_NICE`. |
+| A timer slack of 2 ms for the whole process, on a crowded machine | Chosen. Every timer may be 2 ms late, the throttle's included, so the imitated disks are slower. A deployed node has none. |
+
+| `MODE=single many-nodes.sh BINARY 300 faults`, quiet machine, alternately | Tiles/s | Dropped | Put p50 | Longest stall | Node CPU for each tile |
+|---|---|---|---|---|---|
+| Before | 21,700, 26,000, 26,600 | 183,000, 81,000, 69,000 | 620, 428, 366 ms | 6.3, 4.3, 4.5 s | 721, 682, 657 µs |
+| With the slack | 29,400, 29,800, 29,800 | 10,000, 0, 0 | 78, 36, 35 ms | 2.0, 1.0, 0.9 s | 499, 508, 523 µs |
+
+The host was busiest during the first pair. The 7 s stalls were queues on a saturated machine, not a fault of failover.
+
+We expected heartbeats and read confirmations to dominate, and were wrong: with the slack, the ticker is 3% of the profile. The journal's
+three syncs for each write are 21%, socket sends 13%, and the machine's disk takes 45,000 writes a second.
