@@ -23,8 +23,8 @@ const (
 	backgroundHedgeDelay = 5 * time.Second
 	// transferTimePerByte extends the hedge delay of a long range, at 50 MB/s.
 	transferTimePerByte = 20 * time.Nanosecond
-	// minDecodeWeight for each input makes decodeMemoryLimit bound the number of decodes too.
-	minDecodeWeight         = 128 << 10
+	// minDecodeWeight for each input makes the decode limits bound the number of decodes too.
+	minDecodeWeight         = 16 << 10
 	clientDecodeTimeout     = 5 * time.Second
 	backgroundDecodeTimeout = 5 * time.Minute
 )

@@ -16,9 +16,10 @@ const (
 	defaultCacheSize = 256 << 20
 	// writeMemoryLimit bounds the stripes of concurrent writes.
 	writeMemoryLimit = 256 << 20
-	// decodeMemoryLimit bounds the inputs of concurrent decodes, for clients and for background
-	// work separately.
-	decodeMemoryLimit = 128 << 20
+	// These bound the inputs of concurrent decodes, for background work and for clients apart. All
+	// inputs arrive at once, and replication's messages queue behind them (journal/separate-machines.md).
+	backgroundDecodeLimit = 128 << 20
+	clientDecodeLimit     = 8 << 20
 )
 
 // Config holds the dependencies of a Store.
@@ -59,8 +60,8 @@ func New(config Config) Store {
 		cache:                  &cache{capacity: cmp.Or(config.CacheSize, defaultCacheSize)},
 		readAhead:              newReadAhead(),
 		writeMemory:            sched.NewSemaphore(config.Scheduler, writeMemoryLimit),
-		clientDecodeMemory:     sched.NewSemaphore(config.Scheduler, decodeMemoryLimit),
-		backgroundDecodeMemory: sched.NewSemaphore(config.Scheduler, decodeMemoryLimit),
+		clientDecodeMemory:     sched.NewSemaphore(config.Scheduler, clientDecodeLimit),
+		backgroundDecodeMemory: sched.NewSemaphore(config.Scheduler, backgroundDecodeLimit),
 		recoveries:             map[recoveryKey]*recovery{},
 	}
 }
