@@ -50,8 +50,8 @@ limit of 16,000 writes a second, although one shard takes over 100,000. So a par
 
 A slide of 200,000 tiles written in 3.3 s was split when its upload was over. A split inside a slide now needs four windows.
 
-Not done: a tile that the parent seals during the copy stays staged in the child, and is sealed twice. Copying relocations too would
-double the records for each write, and the pacer would have to halve the write rate again.
+A tile that the parent seals during the copy stays staged in the child, and is sealed twice. Copying relocations too would double the
+records for each write, and the pacer would have to halve the write rate again. The parent postpones its seals instead (compaction-policy.md).
 
 ## Disks on real processes
 

@@ -27,3 +27,27 @@ A node's first seals coincide, because all scanners start together; put p99 rise
 in which one scanner fills a stripe (seal-pacing.md). Health was `degraded` in 4 of 24 samples outside
 the failure, for one sample each, and we did not find out why. The slowest reads took 4.3 s, also unexplained.
 failover.md has the likely causes of both.
+
+## What keeps two cores busy
+
+`perf` on one of 24 machines at the peak share, once each. The load on that node differed between the runs, so only the shares compare.
+
+| Share of the busy time | Node | Tunnel | Kernel threads |
+|---|---|---|---|
+| Files on a loop device, as in the runs above | 38% | 20% | about 40%: the loop device, and its file system's journal |
+| Files on the root disk | 64% | 24% | 11% |
+
+Put p50 fell from 18 to 14 ms with that change of the test. The node's own profile is flat: journal writes 20%, incoming
+messages 22%, applies 12%, the runtime's monitor thread 11% (idle-cost.md).
+
+## 24 machines again: degraded reads
+
+Three runs with the same seeds stalled for 4.0, 4.2 and 4.8 s after two adjacent nodes were destroyed, and leaders lost their quorum
+to peers that were alive. The first guess was the restoration of staged payloads, but the second run had that paced. Socket queues and
+goroutine dumps showed the cause: a new leader of a hot slide has a cold cache, and each miss on a lost chunk reads its whole
+read-ahead window from 16 nodes. Up to 128 MiB were in flight to one node, whose confirmations and appends queued behind them.
+With two of five voters gone, every group needed that node.
+
+With 8 MiB, in one run, viewport p99 was 1.3 s in the seconds of the loss, and the generator dropped nothing (before: 1,000 to 12,500 tiles).
+What the lower limit costs a scan of degraded data on a fast network was not measured. Repair still stalled requests for up to
+2.0 s. It reads a whole stripe at once, so the mechanism is probably the same.
