@@ -68,6 +68,11 @@ Bugs 3, 7, 8, 10 and 12 later got directed tests, each of which fails with its f
 `TestBorrowerLearnsOfAReplacedChunkThatReturns`. That of bug 10 covers the storage epoch; no test covers
 the refresh that continues after an error.
 
+Open: `TestFullClusterRecoversDespiteFaults`, seed 50422 at ffe8d2c, does not resume writes within a minute
+of deleting 70% of the tiles. It has 76 shards on seven 4 MiB disks and 4 MiB journals. Five disks are 100% full,
+including the reserve, and three journals are at their reserve limit, so seals and restaging both fail
+while 72% of the sealed bytes are dead. Purges had written 4.3 MiB; that they used up the reserve is a guess.
+
 ### Fencing a prefix delete
 
 A fence stops a write whose key has changed, but a prefix delete changes only the keys that exist.
