@@ -81,6 +81,10 @@ The signal does not include SSD syncs, which a repair of chunks does not use, or
 The wave's rate is the likely cost of the prefetch, which reads each entry twice. It also depends on the wave's random size.
 The repair before was not complete when its run ended, so it had read less. The host took 25 s of CPU from the first pair of "before" runs, and 3 to 9 s from the others.
 
+[Compaction and wear](../docs/compaction.md#measured-latency) has the other conditions, which were measured only afterwards, on commit `0cb5ba2`.
+Put p50 and p99 without an event were 6.4 and 19.9, 3.3 and 7.8, 3.7 and 7.9 ms. With pacing off, the tail appears in the last
+3 s of a run, when compaction has written 0.7 to 1.3 GB instead of 0.2; it was not traced. Waves by prefix and S3 clients were not measured.
+
 **Bytes read during a repair are counted rightly,** because they wear the disks, but the ratio describes the run's length. A node's
 repair reads about 3.4 GB here at any pace, against 1.7 GB served in 18 s. A slower repair would meet the target, and read more in all, because every
 read of a missing chunk reads 8 until then.
