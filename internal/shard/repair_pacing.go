@@ -77,10 +77,11 @@ func (l *leader) measureRepairDelay(rebuild func()) {
 	scheduler.Go(func() {
 		var roundTrips []time.Duration
 		for dueAt := l.now(); !finished.Wait(background, scheduler, dueAt-l.now()); dueAt = l.now() + repairProbeInterval {
-			if l.replica.ConfirmLeadership(l.term).Wait() != nil {
-				return
+			// A confirmation that times out is the latest round trip of all.
+			err := l.replica.ConfirmLeadership(l.term).Wait()
+			if roundTrips = append(roundTrips, l.now()-dueAt); err != nil {
+				break
 			}
-			roundTrips = append(roundTrips, l.now()-dueAt)
 		}
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
