@@ -44,8 +44,9 @@ a client's second refusal costs it a 50 ms backoff.
 |---|---|---|---|---|
 | Before | 95,800, 96,000, 95,500 | 2, 2, 2 | 1,028, 624, 938 ms | 76, 64, 67 ms |
 | Up to 8 parts, paced | 117,600, 126,800, 112,700 | 35, 21, 38 | 336, 537, 414 ms | 30, 24, 53 ms |
+| The same with the higher limit below; a later commit, not alternated | 159,300, 165,000, 168,400 | 7, 7, 7 | 166, 160, 219 ms | |
 
-The rate was 160,000 to 190,000 after the first split, and then fell as low as 26,000 while every part split again: each was above the
+In the second row, the rate was 160,000 to 190,000 after the first split, and then fell as low as 26,000 while every part split again: each was above the
 limit of 16,000 writes a second, although one shard takes over 100,000. So a part needs three times the limit.
 
 A slide of 200,000 tiles written in 3.3 s was split when its upload was over. A split inside a slide now needs four windows.
