@@ -47,7 +47,7 @@ func (c *controlCaller) call(ctx context.Context, method rpc.Method, input any) 
 			response, err = rpc.CallJSON[protocol.MapResponse](ctx, c.transport, *address, method, c.timeout, input)
 			switch {
 			case err != nil:
-				isAmbiguous = isAmbiguous || !errors.Is(err, rpc.ErrNotSent) && !errors.Is(err, rpc.ErrOverloaded) && !errors.Is(err, rpc.ErrDenied)
+				isAmbiguous = isAmbiguous || protocol.ClassifyCallError(err) == protocol.StatusInterrupted
 			case response.Status == protocol.StatusOK:
 				c.lastAddress.Store(address)
 				return response, false, nil

@@ -39,14 +39,6 @@ func (c *leaderClient) getUnreachableAddress() string {
 	return ""
 }
 
-// classifyCallError returns StatusInterrupted if the handler may have run.
-func classifyCallError(err error) protocol.Status {
-	if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrDenied) {
-		return protocol.StatusUnavailable
-	}
-	return protocol.StatusInterrupted
-}
-
 func (c *leaderClient) getLeaderAddress() string {
 	if address := c.leaderAddress.Load(); address != nil {
 		return *address
@@ -90,7 +82,7 @@ func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request 
 		switch {
 		case err != nil:
 			reason = address + ": " + err.Error()
-			if classifyCallError(err) == protocol.StatusInterrupted {
+			if protocol.ClassifyCallError(err) == protocol.StatusInterrupted {
 				status = protocol.StatusInterrupted
 			}
 			if isHinted && (errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost)) {

@@ -60,7 +60,7 @@ func (a *Agent) relayRequest(request leaderRequest) leaderResponse {
 	request.UnreachableAddress = ""
 	response, err := rpc.CallJSON[leaderResponse](context.Background(), a.config.Transport, address, methodCallLeader, changeTimeout, request)
 	if err != nil {
-		return leaderResponse{Status: classifyCallError(err), Message: address + ": " + err.Error()}
+		return leaderResponse{Status: protocol.ClassifyCallError(err), Message: address + ": " + err.Error()}
 	}
 	return response
 }

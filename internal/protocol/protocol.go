@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 
 	"stripeseal/internal/clustermap"
@@ -62,6 +63,15 @@ const (
 	// stages the tiles with MethodWrite.
 	StatusCannotSeal
 )
+
+// ClassifyCallError returns the status of a failed rpc call: StatusInterrupted if its handler may
+// have run, and otherwise StatusUnavailable.
+func ClassifyCallError(err error) Status {
+	if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrDenied) {
+		return StatusUnavailable
+	}
+	return StatusInterrupted
+}
 
 // Fence is a position in a shard's log. A write is applied only in the fence's term, and only if
 // none of its keys has changed after the fence. The sender must have received the fence at a time

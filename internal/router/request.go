@@ -258,7 +258,7 @@ func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Hea
 	if state := r.router.getNodeState(node); !state.isSuspect && !r.isLate {
 		state.isSuspect, r.router.requiresPingUntil = true, r.router.scheduler.Now()+pingPeriod
 	}
-	// After a failed relay the next attempt is plain, because a node of an earlier version cannot relay.
+	// After a failed relay the leader is unknown, so the next attempt is not relayed.
 	if r.shard.leader == node || r.isRelayed {
 		r.shard.leader, r.shard.isLeaderConfirmed = 0, false
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"errors"
 	"math"
 	"time"
 
@@ -61,11 +60,7 @@ func (s *Service) relayRequest(incoming rpc.Request, method rpc.Method) ([][]byt
 	}
 	response, err := s.Transport.Call(background, node.Address, method, relayTimeout, wire.AppendBytes(nil, incoming.AccessKey), incoming.Body)
 	if err != nil {
-		header := protocol.Header{Status: protocol.StatusInterrupted, Message: "relay to the leader: " + err.Error()}
-		if errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrOverloaded) || errors.Is(err, rpc.ErrDenied) {
-			header.Status = protocol.StatusUnavailable
-		}
-		return encodeResponse(header, nil), nil
+		return encodeResponse(protocol.Header{Status: protocol.ClassifyCallError(err), Message: "relay to the leader: " + err.Error()}, nil), nil
 	}
 	reader := wire.NewReader(response)
 	header := protocol.ReadHeader(reader)
