@@ -161,7 +161,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node) chunkWrite
 
 func (w *stripeWrite) needsHedge(position int, elapsed, silence time.Duration) bool {
 	return w.isHedged && w.placement.hasHealthyNode(position) &&
-		(silence >= probeHedgeDelay || w.isSlow(elapsed, minWriteHedgeDelay) && w.store.health.takeWriteHedgeCredit())
+		(silence >= probeHedgeDelay || w.isSlow(elapsed, minWriteHedgeDelay) && w.store.health.writeHedges.takeCredit(writeHedgeCost, maxWriteHedgeDebt))
 }
 
 // abandonRace returns failure, unless a write has just succeeded.
@@ -226,7 +226,7 @@ func (w *stripeWrite) finishWrite(race *chunkRace, write chunkWrite) (isLoser bo
 	if race.result, race.isDecided = write, write.err == nil; race.isDecided {
 		index, _ := slices.BinarySearch(w.durations, write.duration)
 		w.durations = slices.Insert(w.durations, index, write.duration)
-		w.store.health.earnWriteHedgeCredit()
+		w.store.health.writeHedges.earnCredit()
 	}
 	race.signal.Notify()
 	return false

@@ -159,7 +159,7 @@ func (f *fetch) readTargets() (needsSources bool) {
 		elapsed := f.store.Scheduler.Now() - startedAt
 		delay = f.getHedgeDelay()
 		if !isBusy && f.countSilent(f.targets) > 0 || elapsed >= forcedHedgeRound*delay ||
-			(isBusy || elapsed >= delay) && f.store.health.takeHedgeCredit(f.layout.DataCount) {
+			(isBusy || elapsed >= delay) && f.store.health.readHedges.takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt) {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
 			return true

@@ -18,16 +18,6 @@ const (
 	minHedgeDelay = 60 * time.Millisecond
 	// hedgeLatencyFactor times the mean latency of interactive reads is the hedge delay.
 	hedgeLatencyFactor = 4
-	// Each read of a chunk earns one credit, and each read that a hedge adds costs hedgeReadCost,
-	// so that hedges add at most 10% to the load of busy disks, after a burst of maxHedgeDebt.
-	hedgeReadCost = 10
-	maxHedgeDebt  = 128 * hedgeReadCost
-	// Likewise, duplicates of slow chunks add at most 2% to the chunks written, after a burst.
-	hedgeWriteCost    = 50
-	maxWriteHedgeDebt = 32 * hedgeWriteCost
-
-	// probeHedgeDelay without an answer to a probe tells a silent node from one with busy disks.
-	probeHedgeDelay = 100 * time.Millisecond
 )
 
 // nodeHealth is what this node has observed of another. It is ahead of the cluster map.
@@ -59,13 +49,12 @@ const (
 )
 
 type health struct {
-	scheduler sched.Scheduler
+	scheduler               sched.Scheduler
+	readHedges, writeHedges hedgeBudget
 
-	mutex          sync.Mutex
-	nodes          map[clustermap.NodeID]nodeHealth
-	meanLatency    time.Duration
-	hedgeDebt      int
-	writeHedgeDebt int
+	mutex       sync.Mutex
+	nodes       map[clustermap.NodeID]nodeHealth
+	meanLatency time.Duration
 }
 
 func (h *health) updateNode(id clustermap.NodeID, update func(node *nodeHealth, now time.Duration)) {
@@ -132,84 +121,16 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 
 // recordReadLatency adds a successful interactive read to the mean, and earns a hedge credit.
 func (h *health) recordReadLatency(latency time.Duration) {
+	h.readHedges.earnCredit()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	// The limit keeps one stalled disk from raising the hedge delay of all reads.
 	latency = min(latency, max(minHedgeDelay, hedgeLatencyFactor*h.meanLatency))
 	h.meanLatency += (latency - h.meanLatency) / 32
-	h.hedgeDebt = max(h.hedgeDebt-1, 0)
 }
 
 func (h *health) getHedgeDelay() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return max(minHedgeDelay, hedgeLatencyFactor*h.meanLatency)
-}
-
-// takeHedgeCredit reports whether the budget allows readCount more reads, and charges them if so.
-func (h *health) takeHedgeCredit(readCount int) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.hedgeDebt >= maxHedgeDebt {
-		return false
-	}
-	h.hedgeDebt += readCount * hedgeReadCost
-	return true
-}
-
-// earnWriteHedgeCredit is called for each stored chunk.
-func (h *health) earnWriteHedgeCredit() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.writeHedgeDebt = max(h.writeHedgeDebt-1, 0)
-}
-
-// takeWriteHedgeCredit reports whether the budget allows a duplicate chunk, and charges it if so.
-func (h *health) takeWriteHedgeCredit() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.writeHedgeDebt >= maxWriteHedgeDebt {
-		return false
-	}
-	h.writeHedgeDebt += hedgeWriteCost
-	return true
-}
-
-// measureSilence returns how long node has not answered a probe or any other request. It starts a
-// probe unless one is running or recent, and never blocks.
-func (s *store) measureSilence(node *clustermap.Node) (silence time.Duration) {
-	needsProbe := false
-	s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
-		if observed.isProbing {
-			silence = now - max(observed.probedAt, observed.respondedAt)
-		} else if needsProbe = now-observed.probedAt >= probeHedgeDelay; needsProbe {
-			observed.isProbing, observed.probedAt = true, now
-		}
-	})
-	if needsProbe {
-		s.Scheduler.Go(func() {
-			// An answer says nothing about the node's disks, so it does not clear isSilent.
-			err := s.probeNode(node)
-			if err != nil {
-				s.health.recordResult(node.ID, err)
-			}
-			s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
-				if observed.isProbing = false; err == nil {
-					observed.reachedAt = now
-				}
-			})
-		})
-	}
-	return silence
-}
-
-// probeNode sends a request that needs no disk.
-func (s *store) probeNode(node *clustermap.Node) error {
-	_, _, err := s.Chunks.FindMissing(node.Address, nil)
-	return err
-}
-
-// hasAnsweredSinceFailure reports whether the node has answered anything after its last failure.
-func (n nodeHealth) hasAnsweredSinceFailure() bool {
-	return max(n.respondedAt, n.reachedAt) > n.failingUntil-avoidanceTime
 }
