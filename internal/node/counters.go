@@ -20,12 +20,6 @@ const (
 	// so reads alone are saved only every readSaveInterval.
 	writeSaveInterval = time.Second
 	readSaveInterval  = time.Minute
-	// The file of recent counters is not synced. It outlasts the process, but not a power failure.
-	recentCounterFileName = "recent-counters"
-	// It is written after recentSaveInterval, or five times as late while the devices move less than
-	// busyByteRate a second.
-	recentSaveInterval = 20 * time.Millisecond
-	busyByteRate       = 32 << 20
 )
 
 // counterFile is the JSON content of the SSD's counter file.
@@ -94,22 +88,6 @@ func (c *Config) encodeCounters() []byte {
 	// Encoding integers and strings cannot fail.
 	content, _ := json.Marshal(saved)
 	return content
-}
-
-// runRecentCounterWriter puts the counters in the page cache whenever written is notified, so that
-// SIGKILL loses the counts of at most one interval. See journal/devices.md.
-func runRecentCounterWriter(ssd *device.Directory, written sched.Signal, config *Config) {
-	savedBytes, savedAt := int64(0), time.Now()
-	for written.Wait(context.Background(), sched.Forever) {
-		// The counterWriter reports an SSD that cannot be written.
-		_ = ssd.OverwriteFile(recentCounterFileName, config.encodeCounters())
-		currentBytes, interval := (&counterFile{Devices: config.getDeviceCounters()}).sumBytes(), recentSaveInterval
-		if float64(currentBytes-savedBytes) < busyByteRate*time.Since(savedAt).Seconds() {
-			interval *= 5
-		}
-		savedBytes, savedAt = currentBytes, time.Now()
-		time.Sleep(interval)
-	}
 }
 
 type counterWriter struct {

@@ -96,6 +96,15 @@ type Status struct {
 // HasAllShards reports whether the sums cover the whole cluster.
 func (s *Status) HasAllShards() bool { return s.ShardCount > 0 && s.ServingShardCount == s.ShardCount }
 
+// RestoreCounters copies the counters of an earlier status into one that no node has answered.
+func (s *Status) RestoreCounters(earlier Status) {
+	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes
+	earlier.ControlLeader, earlier.SurvivableFailures = s.ControlLeader, s.SurvivableFailures
+	earlier.ServingShardCount, earlier.RedundantShardCount, earlier.FullShardCount = 0, 0, 0
+	*s = earlier
+	s.addWarning("the counters are those of %s", s.CountersTime.Format(time.RFC3339))
+}
+
 // Node is the status of one node.
 type Node struct {
 	clustermap.Node

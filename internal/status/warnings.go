@@ -2,7 +2,6 @@ package status
 
 import (
 	"fmt"
-	"time"
 
 	"stripeseal/internal/bytesize"
 	"stripeseal/internal/compaction"
@@ -35,13 +34,4 @@ func (s *Status) addWarnings() {
 	if zeroedBytes := s.CapacityBytesWritten[device.CauseDiscard.String()]; zeroedBytes > 0 {
 		s.addWarning("%v were written to zero freed space on raw block devices; a file on XFS or ext4 needs no such writes", bytesize.Size(zeroedBytes))
 	}
-}
-
-// RestoreCounters copies the counters of an earlier status into one that no node has answered.
-func (s *Status) RestoreCounters(earlier Status) {
-	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes
-	earlier.ControlLeader, earlier.SurvivableFailures = s.ControlLeader, s.SurvivableFailures
-	earlier.ServingShardCount, earlier.RedundantShardCount, earlier.FullShardCount = 0, 0, 0
-	*s = earlier
-	s.addWarning("the counters are those of %s", s.CountersTime.Format(time.RFC3339))
 }
