@@ -51,7 +51,8 @@ The runtime wakes an idle thread for each goroutine that becomes ready. No fixed
 as few as its CPU use needs while its journal is nearly idle, and otherwise all. **This helps only while a node takes no writes**, so the peak mix gains nothing.
 
 The first rule kept all threads above 2 MiB/s of any disk I/O. It gained nothing: 81,000, 88,000 and 96,000 against 75,000, 96,000 and
-102,000 with five threads. Presumably the misses of one overfull node, or the last seals, exceeded that limit.
+102,000 with five threads. A trace on 8 cores showed why: a few percent of the reads miss the caches, and their read-ahead reads over 10 MB/s on every node.
+With the journal as the signal, all 12 nodes in that trace went down to two threads. Its throughput on 32 cores is not measured yet.
 
 ## Compared with SeaweedFS
 
