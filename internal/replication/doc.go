@@ -38,6 +38,6 @@
 //
 // # Formats
 //
-// Every format starts with formatVersion. They are described at their encoders: batches in
+// Every format starts with its version. They are described at their encoders: batches in
 // message.go, journal records in record.go, store records in descriptor.go, boots in mark.go.
 package replication

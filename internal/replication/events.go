@@ -42,7 +42,7 @@ func (h *Host) flushPeers() {
 }
 
 func (h *Host) handleBatch(request rpc.Request) {
-	reader, err := newVersionedReader(request.Body)
+	reader, err := newReaderOfVersion(request.Body, batchVersion)
 	if err == nil && h.failure.Load() == nil {
 		err = h.processBatch(reader)
 		h.flushPeers()

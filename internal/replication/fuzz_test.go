@@ -20,7 +20,7 @@ func FuzzParsers(f *testing.F) {
 		_, _ = readSnapshotOffer(wire.NewReader(content))
 		_, _, _ = decodeConfigChange(content)
 		_ = (&recovery{states: map[replicaKey]*raftState{}}).replayRecord(1, content)
-		reader, err := newVersionedReader(content)
+		reader, err := newReaderOfVersion(content, batchVersion)
 		if err != nil {
 			return
 		}

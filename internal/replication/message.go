@@ -12,7 +12,11 @@ import (
 	"stripeseal/internal/wire"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// batchVersion replaces formatVersion in a batch. A batch of version 1 has no recipient.
+	batchVersion = 2
+)
 
 const (
 	methodBatch        rpc.Method = 32
@@ -26,9 +30,13 @@ const (
 
 // newVersionedReader returns a reader that is positioned after the version byte.
 func newVersionedReader(content []byte) (*wire.Reader, error) {
+	return newReaderOfVersion(content, formatVersion)
+}
+
+func newReaderOfVersion(content []byte, expected byte) (*wire.Reader, error) {
 	reader := wire.NewReader(content)
-	if version := reader.Byte(); version != formatVersion {
-		return nil, fmt.Errorf("replication format version %d is not supported; expected %d", version, formatVersion)
+	if version := reader.Byte(); version != expected {
+		return nil, fmt.Errorf("replication format version %d is not supported; expected %d", version, expected)
 	}
 	return reader, nil
 }
@@ -240,7 +248,7 @@ type batch struct {
 }
 
 func (b *batch) encode() []byte {
-	buffer := append(make([]byte, 0, 48+len(b.messages)), formatVersion)
+	buffer := append(make([]byte, 0, 48+len(b.messages)), batchVersion)
 	buffer = b.mark.appendTo(appendUvarints(buffer, uint64(b.sender), uint64(b.recipient)))
 	buffer = wire.AppendBool(appendUvarints(buffer, uint64(b.space), uint64(b.skippedTickCount)), b.hasHeartbeat)
 	if h := &b.heartbeat; b.hasHeartbeat {
