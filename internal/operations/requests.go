@@ -14,13 +14,13 @@ var (
 	}{
 		{protocol.MethodWrite, "write"}, {protocol.MethodWriteDirect, "write_direct"}, {protocol.MethodRead, "read"},
 		{protocol.MethodScan, "scan"}, {protocol.MethodScanCatalog, "scan_catalog"},
-		{protocol.MethodDeletePrefix, "delete_prefix"}, {protocol.MethodPurge, "purge"},
+		{protocol.MethodDeletePrefix, "delete_prefix"}, {protocol.MethodPurge, "purge"}, {protocol.MethodFenceBucket, "fence_bucket"},
 	}
 	outcomeNames = [...]string{
 		protocol.StatusOK: "ok", protocol.StatusNotLeader: "not_leader", protocol.StatusWrongShard: "wrong_shard",
 		protocol.StatusStaleFence: "stale_fence", protocol.StatusFenceExpired: "fence_expired", protocol.StatusInterrupted: "interrupted",
 		protocol.StatusOverloaded: "overloaded", protocol.StatusFull: "full", protocol.StatusUnavailable: "unavailable",
-		protocol.StatusInvalid: "invalid", protocol.StatusDenied: "denied",
+		protocol.StatusInvalid: "invalid", protocol.StatusDenied: "denied", protocol.StatusCannotSeal: "cannot_seal",
 	}
 )
 
