@@ -83,7 +83,9 @@ The repair before was not complete when its run ended, so it had read less. The 
 
 [Compaction and wear](../docs/compaction.md#measured-latency) has the other conditions, which were measured only afterwards, on commit `0cb5ba2`.
 Put p50 and p99 without an event were 6.4 and 19.9, 3.3 and 7.8, 3.7 and 7.9 ms. With pacing off, the tail appears in the last
-3 s of a run, when compaction has written 0.7 to 1.3 GB instead of 0.2; it was not traced. Waves by prefix and S3 clients were not measured.
+3 s of a run, when compaction has written 0.7 to 1.3 GB instead of 0.2; it was not traced. At six times the peak share the worst 5 s had 1,352, 354 and 352 ms, and at eight
+569, 483 and 420 ms, with the host withholding 12 to 51 s in each run. The cause was not traced; those runs write about 10 GB or more to the one real disk.
+Five times, waves by prefix and S3 clients were not measured.
 
 **Bytes read during a repair are counted rightly,** because they wear the disks, but the ratio describes the run's length. A node's
 repair reads about 3.4 GB here at any pace, against 1.7 GB served in 18 s. A slower repair would meet the target, and read more in all, because every
