@@ -68,10 +68,14 @@ Bugs 3, 7, 8, 10 and 12 later got directed tests, each of which fails with its f
 `TestBorrowerLearnsOfAReplacedChunkThatReturns`. That of bug 10 covers the storage epoch; no test covers
 the refresh that continues after an error.
 
-Open: `TestFullClusterRecoversDespiteFaults`, seed 50422 at ffe8d2c, does not resume writes within a minute
-of deleting 70% of the tiles. It has 76 shards on seven 4 MiB disks and 4 MiB journals. Five disks are 100% full,
-including the reserve, and three journals are at their reserve limit, so seals and restaging both fail
-while 72% of the sealed bytes are dead. Purges had written 4.3 MiB; that they used up the reserve is a guess.
+`TestFullClusterRecoversDespiteFaults` failed in 9 of 2,400 seeds, in three ways:
+
+- Three times a purge or a repair had used up the disks' reserve, so that compaction had no slot to free space with, and writes
+  did not resume after the deletes. Both now leave half of the reserve.
+- Five times the test was wrong. Journals of 64 MiB had staged more than the 4 MiB disks hold, and the tiles that remained after
+  the deletes could not fit. It now deletes until they fit into 80% of the capacity.
+- Once (seed 2084 at e4b85fa) a split had begun before the journals filled up. Its child could not import, and `health` stayed
+  `degraded` for it, although the parent had every tile at full redundancy. That is not fixed.
 
 ### Fencing a prefix delete
 

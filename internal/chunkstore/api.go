@@ -95,7 +95,7 @@ const (
 // chunk. A chunk that was present in one epoch is present until the epoch changes or it is freed.
 type Client interface {
 	// Write durably stores the concatenation of parts, whose CRC32C is checksum. It is idempotent.
-	// device.CauseSeal cannot use the last free slots, which are reserved for compaction and repair.
+	// The last free slots are reserved for compaction and repair; see ReserveLevel.
 	Write(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
 	// WriteThrough is Write for a chunk that will soon be read. It stays in the node's page cache.
 	WriteThrough(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)

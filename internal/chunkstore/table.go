@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// reserveDivisor gives the share of a disk that device.CauseSeal cannot use.
-	reserveDivisor = 20
 	// reuseSearchLimit bounds the search for a freed extent of the right size.
 	reuseSearchLimit = 256
 )
@@ -76,7 +74,7 @@ func (t *table) findReusable(length int) int {
 // beginWrite allocates a slot for a chunk that is not in the table. The size of the result is
 // that of the old data in the slot.
 func (t *table) beginWrite(id ChunkID, length int, cause device.Cause) (allocated freedExtent, isFound bool) {
-	if cause == device.CauseSeal && t.countAvailableSlots()*reserveDivisor < t.totalSlotCount+reserveDivisor {
+	if !GetReserveLevel(cause).admits(t.countAvailableSlots(), t.totalSlotCount) {
 		return allocated, false
 	}
 	if index := t.findReusable(length); index >= 0 {

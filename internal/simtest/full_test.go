@@ -47,6 +47,10 @@ func TestFullClusterRecoversDespiteFaults(t *testing.T) {
 				load.stop()
 				r.readAll()
 				r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.7)...))
+				// Staging can hold more than these small disks, so the rest may still not fit at 3+2.
+				for r.GetStatus().LiveBytes*5/3 > int64(options.NodeCount)*options.CapacitySize*8/10 {
+					r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.3)...))
+				}
 				r.waitUntil(func() error { return r.observer.putTiles(background, r.newSlide("resumed", 40)...) })
 				r.Require(r.observer.deletePrefix(background, "filler-"))
 				r.Sleep(maxMessageDelay + 5*time.Second)

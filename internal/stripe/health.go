@@ -32,10 +32,10 @@ type nodeHealth struct {
 	reachedAt time.Duration
 
 	failingUntil, slowUntil time.Duration
-	// fullUntil applies to every cause, and reservedUntil to device.CauseSeal. Both end with
-	// fullEpoch, because a failed disk counts as full and its return changes the storage epoch.
-	fullUntil, reservedUntil time.Duration
-	fullEpoch                uint64
+	// fullUntil is indexed by reserve level. It ends with fullEpoch, because a failed disk counts as
+	// full and its return changes the storage epoch.
+	fullUntil [chunkstore.ReserveLevelCount]time.Duration
+	fullEpoch uint64
 }
 
 // writeRank orders the destinations of a chunk, best first.
@@ -88,9 +88,9 @@ func (h *health) recordResult(id clustermap.NodeID, err error) {
 
 func (h *health) recordFull(full *clustermap.Node, cause device.Cause) {
 	h.updateNode(full.ID, func(node *nodeHealth, now time.Duration) {
-		node.reservedUntil, node.fullEpoch = now+avoidanceTime, full.StorageEpoch
-		if cause != device.CauseSeal {
-			node.fullUntil = node.reservedUntil
+		node.fullEpoch = full.StorageEpoch
+		for level := range chunkstore.GetReserveLevel(cause) + 1 {
+			node.fullUntil[level] = now + avoidanceTime
 		}
 	})
 }
@@ -108,7 +108,7 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 	observed, now := h.getNode(node.ID), h.scheduler.Now()
 	switch {
 	case node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= 100,
-		node.StorageEpoch == observed.fullEpoch && (now < observed.fullUntil || cause == device.CauseSeal && now < observed.reservedUntil):
+		node.StorageEpoch == observed.fullEpoch && now < observed.fullUntil[chunkstore.GetReserveLevel(cause)]:
 		return rankIneligible
 	case now < observed.failingUntil:
 		return rankFailing

@@ -1,0 +1,38 @@
+package chunkstore
+
+import "stripeseal/internal/device"
+
+// ReserveLevel is how much of a disk's last free slots a write may use.
+type ReserveLevel int
+
+// A disk that is full for one level is full for all lower ones.
+const (
+	// ReserveNone leaves a twentieth of the slots free.
+	ReserveNone ReserveLevel = iota
+	// ReserveHalf leaves a fortieth. Repair frees nothing, and a purge of a shared segment nothing at
+	// first, so either could take the slots that compaction needs to free any.
+	ReserveHalf
+	// ReserveAll is for compaction.
+	ReserveAll
+	ReserveLevelCount
+)
+
+// GetReserveLevel returns the level of a write's cause.
+func GetReserveLevel(cause device.Cause) ReserveLevel {
+	switch cause {
+	case device.CauseSeal:
+		return ReserveNone
+	case device.CauseCompaction, device.CausePressure:
+		return ReserveAll
+	default:
+		return ReserveHalf
+	}
+}
+
+func (l ReserveLevel) admits(availableCount, totalCount int) bool {
+	if l == ReserveAll {
+		return true
+	}
+	divisor := 20 << l
+	return availableCount*divisor >= totalCount+divisor
+}
