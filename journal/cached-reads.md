@@ -52,7 +52,19 @@ as few as its CPU use needs while its journal is nearly idle, and otherwise all.
 
 The first rule kept all threads above 2 MiB/s of any disk I/O. It gained nothing: 81,000, 88,000 and 96,000 against 75,000, 96,000 and
 102,000 with five threads. A trace on 8 cores showed why: a few percent of the reads miss the caches, and their read-ahead reads over 10 MB/s on every node.
-With the journal as the signal, all 12 nodes in that trace went down to two threads. Its throughput on 32 cores is not measured yet.
+With the journal as the signal, all 12 nodes in that trace went down to two threads.
+
+That rule on the idle machine, alternately with SeaweedFS. The adaptive cluster ran first in each round, and the runs had 4 to 14 s of CPU steal.
+
+| | GETs a second | CPU | p99, ms | PUTs a second |
+|---|---|---|---|---|
+| SeaweedFS | 27,300, 26,800, 28,000 | 882, 899, 884 | 51, 53, 51 | 7,200, 7,600, 7,800 |
+| Five threads | 101,900, 100,300, 104,000 | 192, 192, 190 | 19, 20, 18 | 43,800, 43,600, 45,400 |
+| Adaptive | 116,900, 112,000, 118,600 | 144, 147, 149 | 17, 15, 15 | 30,600, 39,500, 41,400 |
+
+That is 4.2 to 4.3 times SeaweedFS, so the target of 5 is missed, and it is less than two fixed threads gave; the reason is not known. **Puts were slower.**
+The likely cause is that a node with no replica of the current slide gave up its threads just before it led the next. A reduction now needs a whole second
+without journal writes. That change is not measured.
 
 ## Compared with SeaweedFS
 

@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,10 +23,12 @@ const (
 	minReducedCPU = 0.5
 	// maxReducedJournalRate is in bytes a second, of about 20 puts.
 	maxReducedJournalRate = 400 << 10
+	// Writes move between nodes from one slide to the next, so this many intervals must have none.
+	journalIntervalCount = 10
 )
 
-// chooseThreadCount takes the cores that the process has used and the rate of its journal writes in the
-// last interval, which ran with current threads.
+// chooseThreadCount takes the cores that the process has used in the last interval, which ran with
+// current threads, and the highest recent rate of its journal writes.
 func chooseThreadCount(current, limit int, usedCPU, journalRate float64) int {
 	needed := int(math.Ceil(usedCPU / maxThreadUtilization))
 	switch {
@@ -43,11 +46,14 @@ func chooseThreadCount(current, limit int, usedCPU, journalRate float64) int {
 func adaptThreadCount(running *Node) {
 	limit := runtime.GOMAXPROCS(0)
 	previous := sampleUsage(running)
+	var journalRates [journalIntervalCount]float64
 	for current := limit; limit > minThreadCount; {
 		time.Sleep(threadInterval)
 		usage := sampleUsage(running)
 		elapsed := usage.time.Sub(previous.time).Seconds()
-		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, float64(usage.journalBytes-previous.journalBytes)/elapsed)
+		copy(journalRates[1:], journalRates[:])
+		journalRates[0] = float64(usage.journalBytes-previous.journalBytes) / elapsed
+		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, slices.Max(journalRates[:]))
 		if previous = usage; chosen != current {
 			current = chosen
 			runtime.GOMAXPROCS(current)
