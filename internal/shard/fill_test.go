@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"flag"
 	"math/bits"
@@ -260,7 +261,7 @@ func BenchmarkFill(b *testing.B) {
 	sched.RunParallel(sched.Real{}, fillWorkerCount, func(worker int) {
 		failures[worker] = index.fillShards(groups[worker], *fillEntryCount/fillReplicaCount)
 	})
-	if err := getFirstError(append(failures, index.store.Flush())); err != nil {
+	if err := cmp.Or(append(failures, index.store.Flush())...); err != nil {
 		b.Fatal(err)
 	}
 	// Compactions are finished once no table is written for 2 s.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -208,6 +209,14 @@ func runWhileLeading[T any](l *leader, work func() (T, error)) (T, error) {
 		}
 	}
 	return result, err
+}
+
+// visitInParallel calls visit for all elements, at most limit at a time. It returns the error of the
+// first element that has one.
+func visitInParallel[T any](scheduler sched.Scheduler, elements []T, limit int, visit func(T) error) error {
+	failures := make([]error, len(elements))
+	sched.RunLimited(scheduler, len(elements), limit, func(index int) { failures[index] = visit(elements[index]) })
+	return cmp.Or(failures...)
 }
 
 // openWrite returns a new WriteID, whose chunks are not orphans until closeWrite.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -87,7 +88,7 @@ func (l *leader) refreshFromOwner(owner clustermap.ShardID, records []segmentRec
 			failures[index] = l.narrowSegment(records[index], device.CauseRepair)
 		}
 	}
-	return getFirstError(failures)
+	return cmp.Or(failures...)
 }
 
 // layoutQuery is the request of methodGetLayouts.

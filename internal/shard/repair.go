@@ -196,7 +196,7 @@ func (l *leader) startRepair(damages []damage) {
 			}
 			l.measureRepairDelay(func() { failures[index] = l.repairSegment(records[index], found) })
 		}
-		return getFirstError(failures)
+		return cmp.Or(failures...)
 	}, func() {
 		l.releaseSegments(records)
 		l.scheduleRepair(l.service.Maps.GetMap())

@@ -166,9 +166,7 @@ func (l *leader) newSplitCopy(children []clustermap.Shard) *splitCopy {
 
 // visitChildren calls visit for all children in parallel.
 func (s *splitCopy) visitChildren(visit func(child *childCopy) error) error {
-	failures := make([]error, len(s.children))
-	sched.RunParallel(s.service.Scheduler, len(s.children), func(index int) { failures[index] = visit(s.children[index]) })
-	return getFirstError(failures)
+	return visitInParallel(s.service.Scheduler, s.children, len(s.children), visit)
 }
 
 // run is steps 2 to 5.
@@ -297,11 +295,11 @@ func (l *leader) publishChildren() error {
 		return nil
 	}
 	children := l.listChildren(clusterMap)
-	failures := make([]error, len(children))
-	sched.RunParallel(l.service.Scheduler, len(children), func(index int) {
-		_, failures[index] = l.callSplitStep(children[index].ID, &splitOperation{step: stepActivate, target: current})
+	err := visitInParallel(l.service.Scheduler, children, len(children), func(child clustermap.Shard) error {
+		_, err := l.callSplitStep(child.ID, &splitOperation{step: stepActivate, target: current})
+		return err
 	})
-	if err := getFirstError(failures); err != nil {
+	if err != nil {
 		return err
 	}
 	return l.service.Splits.PublishShards(current.peer)

@@ -8,7 +8,6 @@ import (
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -85,16 +84,14 @@ func (l *leader) readStagedTiles(tiles []*liveTile, cause device.Cause) ([]*live
 // readPayloads sets the data of tiles, which is keyed by payload index. It returns the first error
 // of a payload that is still staged.
 func (l *leader) readPayloads(refs []replication.PayloadRef, tiles map[uint64][]*liveTile, concurrency int, cause device.Cause) error {
-	failures := make([]error, len(refs))
-	sched.RunLimited(l.service.Scheduler, len(refs), concurrency, func(index int) {
-		ref := refs[index]
+	return visitInParallel(l.service.Scheduler, refs, concurrency, func(ref replication.PayloadRef) error {
 		if err := l.readFromPayload(ref, tiles[ref.Index], cause); err != nil {
 			if _, isStaged := l.findPayload(ref.Index); isStaged {
-				failures[index] = fmt.Errorf("read payload %d: %w", ref.Index, err)
+				return fmt.Errorf("read payload %d: %w", ref.Index, err)
 			}
 		}
+		return nil
 	})
-	return getFirstError(failures)
 }
 
 func (l *leader) readFromPayload(ref replication.PayloadRef, tiles []*liveTile, cause device.Cause) error {
@@ -136,15 +133,6 @@ func (l *leader) restagePayloads(payloadIndexes []uint64, cause device.Cause) er
 		}
 		tiles, readErr := l.readStagedTiles(tiles, cause)
 		if err := errors.Join(readErr, l.restageTiles(tiles, cause)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func getFirstError(failures []error) error {
-	for _, err := range failures {
-		if err != nil {
 			return err
 		}
 	}
