@@ -9,22 +9,21 @@ import (
 )
 
 const (
-	// pacingBurst is the number of writes that may be admitted ahead of the copy.
-	pacingBurst = importSliceCount / 2
-	// pacingTimeout is the time without progress after which a copy holds back no write.
-	pacingTimeout = 100 * time.Millisecond
+	// splitPacingBurst is the number of writes that may be admitted ahead of the copy.
+	splitPacingBurst = importSliceCount / 2
+	// splitPacingTimeout is the time without progress after which a copy holds back no write.
+	splitPacingTimeout = 100 * time.Millisecond
 )
 
 // splitPacer admits one write to the children's ranges for every two records that are copied, in
 // arrival order. Each catch-up round is then at most half as long as the one before, even if clients
 // saturate the shard. A lighter load never waits.
 type splitPacer struct {
-	mutex    sync.Mutex
-	keys     tile.Range
-	isPacing bool
+	mutex sync.Mutex
+	keys  tile.Range
 	// requestedCount and allowedCount are running totals of writes.
 	requestedCount, allowedCount int
-	// progress is set and replaced whenever allowedCount or isPacing changes. It is nil unless isPacing.
+	// progress is set and replaced whenever allowedCount changes. It is nil while all writes are admitted.
 	progress *sched.Event
 }
 
@@ -32,22 +31,22 @@ type splitPacer struct {
 func (p *splitPacer) recordCopy(keys tile.Range, count int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isPacing {
+	if p.progress != nil {
 		p.progress.Set()
 	} else {
-		p.allowedCount = p.requestedCount + pacingBurst
+		p.allowedCount = p.requestedCount + splitPacingBurst
 	}
-	p.keys, p.isPacing, p.progress = keys, true, &sched.Event{}
-	p.allowedCount = min(p.allowedCount+count/2, p.requestedCount+pacingBurst)
+	p.keys, p.progress = keys, &sched.Event{}
+	p.allowedCount = min(p.allowedCount+count/2, p.requestedCount+splitPacingBurst)
 }
 
 // release admits all writes until the next recordCopy.
 func (p *splitPacer) release() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isPacing {
+	if p.progress != nil {
 		p.progress.Set()
-		p.isPacing, p.progress = false, nil
+		p.progress = nil
 	}
 }
 
@@ -55,16 +54,16 @@ func (p *splitPacer) release() {
 func (p *splitPacer) waitForTurn(scheduler sched.Scheduler, keys []tile.RoutingKey) {
 	p.mutex.Lock()
 	turn := 0
-	for index := 0; p.isPacing && index < len(keys); index++ {
+	for index := 0; p.progress != nil && index < len(keys); index++ {
 		if p.keys.Contains(keys[index]) {
 			p.requestedCount++
 			turn = p.requestedCount
 		}
 	}
-	for p.isPacing && turn > p.allowedCount {
+	for p.progress != nil && turn > p.allowedCount {
 		progress := p.progress
 		p.mutex.Unlock()
-		if !progress.Wait(background, scheduler, pacingTimeout) {
+		if !progress.Wait(background, scheduler, splitPacingTimeout) {
 			p.release()
 		}
 		p.mutex.Lock()

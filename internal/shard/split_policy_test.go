@@ -61,11 +61,11 @@ func TestSplitPacerAdmitsHalfOfWhatIsCopied(t *testing.T) {
 			sched.Sleep(process, 10*time.Millisecond)
 			pacer.recordCopy(allKeys, importSliceCount)
 		}
-		sched.Sleep(process, pacingTimeout/2)
-		if expected := pacingBurst + sliceCount*importSliceCount/2; admittedCount != expected {
+		sched.Sleep(process, splitPacingTimeout/2)
+		if expected := splitPacingBurst + sliceCount*importSliceCount/2; admittedCount != expected {
 			t.Errorf("%d writes were admitted during the copy, expected %d", admittedCount, expected)
 		}
-		if sched.Sleep(process, pacingTimeout); admittedCount < 100_000 {
+		if sched.Sleep(process, splitPacingTimeout); admittedCount < 100_000 {
 			t.Errorf("a stalled copy holds back writes after %d", admittedCount)
 		}
 	})
