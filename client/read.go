@@ -59,7 +59,11 @@ func (c *Client) readSingle(ctx context.Context, bucket, key string, isInfoOnly 
 		result.Info.Key = key
 		request := protocol.ReadRequest{Bucket: bucket, IsInfoOnly: isInfoOnly, Keys: []string{key}}
 		reads, err := c.sendRead(ctx, clusterMap.FindShard(tile.NewRoutingKey(bucket, key)).ID, &request)
-		if result.Err = err; err == nil && convertReadResult(&reads[0], isInfoOnly, &result) || err != nil && !errors.Is(err, errWrongShard) {
+		switch {
+		case err == nil && convertReadResult(&reads[0], isInfoOnly, &result):
+			return result
+		case err != nil && !errors.Is(err, errWrongShard):
+			result.Err = err
 			return result
 		}
 	}
