@@ -59,8 +59,8 @@ const (
 	StatusInvalid
 	// StatusDenied means that the credential's scope excludes the request.
 	StatusDenied
-	// StatusCannotSeal means that too few nodes take the chunks of a MethodWriteDirect. The sender
-	// stages the tiles with MethodWrite.
+	// StatusCannotSeal means that too few nodes take the chunks of a MethodWriteDirect, or that its
+	// repeated keys have more than MaxWriteBytes. The sender stages the tiles with MethodWrite.
 	StatusCannotSeal
 )
 

@@ -15,6 +15,7 @@ import (
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/node"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
@@ -244,5 +245,17 @@ func TestSealsAreNotRepeatedOnADeadNode(t *testing.T) {
 		if written := m.verify().CapacityBytesWritten["seal"]; written > stripeBytes {
 			m.Fatalf("failed seals wrote %d bytes, expected at most one stripe of %d", written, stripeBytes)
 		}
+	})
+}
+
+func TestUploadWithManyVersionsOfOneKeyStoresTheLast(t *testing.T) {
+	runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(m *model) {
+		const tileSize = 100 << 10
+		tiles := make([]client.Tile, protocol.MaxWriteBytes/tileSize+5)
+		for index := range tiles {
+			tiles[index] = m.newTile("a/12/0_0.jpeg", tileSize)
+		}
+		m.recordPuts(tiles, m.client.Upload(background, simcluster.Bucket, tiles))
+		m.verify()
 	})
 }

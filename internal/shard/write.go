@@ -248,7 +248,7 @@ func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKe
 		l.finishStripe(written, false)
 	}
 	if err == nil {
-		return nil, protocol.NewError(protocol.StatusInvalid, "direct write has %d bytes under repeated keys; the limit is %d", stagedBytes, protocol.MaxWriteBytes)
+		return nil, protocol.NewError(protocol.StatusCannotSeal, "direct write has %d bytes under repeated keys; the limit is %d", stagedBytes, protocol.MaxWriteBytes)
 	}
 	if errors.Is(err, chunkstore.ErrFull) || errors.Is(err, chunkstore.ErrBusy) {
 		return nil, l.explainSealFailure(err)
