@@ -51,3 +51,9 @@ With two of five voters gone, every group needed that node.
 With 8 MiB, in one run, viewport p99 was 1.3 s in the seconds of the loss, and the generator dropped nothing (before: 1,000 to 12,500 tiles).
 What the lower limit costs a scan of degraded data on a fast network was not measured. Repair still stalled requests for up to
 2.0 s. It reads a whole stripe at once, so the mechanism is probably the same.
+
+## 100 machines again: the first put of a slide
+
+At 9c79e5b no put failed at the loss of two nodes, but all puts stalled for 3.8 s when the load began, and the generators dropped
+15,915. Every put to a slide that was not yet in the catalog sent its own request to the catalog's leader, so one 2-core
+machine got the whole cluster's 30,000 puts a second, and the slower it answered the more arrived. Concurrent puts now share one request.

@@ -115,3 +115,9 @@ The first seed that reported a failure at add1ec6, of seeds run twelve at a time
 
 `unconfirmed-read` needed so many seeds because busy clients leave a paused leader before it resumes.
 With a fault that reads through an idle client, seed 5 finds it.
+
+### A name that returned after a purge
+
+The real-process purge test failed once under load. A delete schedules the removal of an empty directory from the catalog for 5 s later.
+A purge removed it at once, and the scheduled removal then wrote the name to the catalog's journal again. The test had always searched
+the devices within those 5 s; it now waits them out.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/localcluster"
@@ -83,6 +84,8 @@ func TestPurgeErasesDeletedTilesFromAllDevices(t *testing.T) {
 		if len(result.PendingNodes) > 0 {
 			t.Errorf("got pending nodes %v, expected none", result.PendingNodes)
 		}
+		// Background jobs that follow a delete must not write a name again.
+		s.wait(6*time.Second, 6*time.Second)
 		s.beginFault(allNodes)
 		s.killNodes(allNodes)
 		for _, marker := range markers {

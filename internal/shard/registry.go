@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -48,6 +49,14 @@ type registration struct {
 	pinCount     int
 	// useCount counts all pins so far.
 	useCount int
+	// attempt is the request in flight that adds the record, or nil.
+	attempt *registrationAttempt
+}
+
+// registrationAttempt is shared by concurrent puts, which would otherwise flood the catalog's leader.
+type registrationAttempt struct {
+	done sched.Event
+	err  error
 }
 
 // pin returns the registration of a locality. The caller holds the mutex.
@@ -102,36 +111,54 @@ func (l *leader) pinLocalities(keys []tile.RoutingKey) ([]*registration, error) 
 		return nil, nil
 	}
 	var pinned, unregistered []*registration
+	var own *registrationAttempt
+	var awaited []*registrationAttempt
 	l.catalog.mutex.Lock()
 	for _, key := range keys {
 		if len(pinned) > 0 && strings.HasPrefix(string(key), string(pinned[len(pinned)-1].locality)) {
 			continue
 		}
 		added := l.catalog.pin(key.GetLocality())
-		if pinned = append(pinned, added); !added.isRegistered {
-			unregistered = append(unregistered, added)
+		pinned = append(pinned, added)
+		switch {
+		case added.isRegistered:
+		case added.attempt != nil:
+			awaited = append(awaited, added.attempt)
+		default:
+			if own == nil {
+				own = &registrationAttempt{}
+				awaited = append(awaited, own)
+			}
+			added.attempt, unregistered = own, append(unregistered, added)
 		}
 	}
 	generation := l.takeGeneration()
 	l.catalog.mutex.Unlock()
-	if len(unregistered) == 0 {
-		return pinned, nil
+	if own != nil {
+		own.err = l.register(unregistered, generation)
+		own.done.Set()
 	}
+	for _, attempt := range awaited {
+		if attempt.done.Wait(background, l.service.Scheduler, sched.Forever); attempt.err != nil {
+			return pinned, attempt.err
+		}
+	}
+	return pinned, nil
+}
 
+// register adds the records of pinned localities, and ends their attempt.
+func (l *leader) register(registrations []*registration, generation protocol.Fence) error {
 	// A locality that has a tile needs no request, so a catalog outage stops only new ones.
-	empty, err := l.selectEmpty(unregistered)
+	empty, err := l.selectEmpty(registrations)
 	if err == nil {
 		err = l.sendCatalogChange(empty, catalogOperation{generation: generation})
 	}
-	if err != nil {
-		return pinned, err
-	}
 	l.catalog.mutex.Lock()
 	defer l.catalog.mutex.Unlock()
-	for _, added := range unregistered {
-		added.isRegistered = true
+	for _, added := range registrations {
+		added.isRegistered, added.attempt = err == nil, nil
 	}
-	return pinned, nil
+	return err
 }
 
 func getLocalityRange(locality tile.RoutingKey) tile.Range {
@@ -222,7 +249,7 @@ func (r *catalogRegistry) takeShrunk(deadline time.Duration) []tile.RoutingKey {
 // if it has kept one of them because a put or another check had pinned it.
 func (l *leader) unregisterEmpty(localities []tile.RoutingKey) (isComplete bool, err error) {
 	var pinned []*registration
-	owner := caller{keys: l.getRange()}
+	owner, startedAt := caller{keys: l.getRange()}, l.now()
 	useCounts := map[*registration]int{}
 	l.catalog.mutex.Lock()
 	for _, locality := range localities {
@@ -254,5 +281,21 @@ func (l *leader) unregisterEmpty(localities []tile.RoutingKey) (isComplete bool,
 	}
 	generation := l.takeGeneration()
 	l.catalog.mutex.Unlock()
-	return len(empty) == emptyCount, l.sendCatalogChange(empty, catalogOperation{isRemoval: true, generation: generation})
+	if err := l.sendCatalogChange(empty, catalogOperation{isRemoval: true, generation: generation}); err != nil {
+		return false, err
+	}
+	l.catalog.cancelChecks(empty, startedAt)
+	return len(empty) == emptyCount, nil
+}
+
+// cancelChecks forgets that removed localities have shrunk before removedAt. A second removal
+// would write their names to the catalog's journal again, after a purge has erased them.
+func (r *catalogRegistry) cancelChecks(removed []*registration, removedAt time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, candidate := range removed {
+		if r.shrunkAt[candidate.locality] < removedAt {
+			delete(r.shrunkAt, candidate.locality)
+		}
+	}
 }
