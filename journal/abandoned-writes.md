@@ -26,8 +26,8 @@ always newer than the previous response. A key that changed in the last second t
 and one probe.
 
 `HTTP/1.1 ` has nine bytes. A probe takes two, in separate segments: Linux delays the acknowledgement of one
-small segment by 40 ms, but acknowledges two when the application reads them. After four probes a request
-for one tile is refused. A tar upload or a `DeleteObjects` continues the stream as `100 Continue`; a batch first fetches
+small segment by 40 ms, but acknowledges two when the application reads them. A request for one tile has three such probes and
+three of one byte, and is then refused. A tar upload or a `DeleteObjects` continues the stream as `100 Continue`; a batch first fetches
 the fences of all its shards, so that one probe covers them.
 
 At first every request could continue that way. A benchmark driver that reads exactly one response for each request
@@ -45,6 +45,7 @@ The overwrite's fence must be from after the other write's first refusal.
 
 That left writes that lose to conditional writes or batches: with five writers on four keys, 0.15% of S3 puts used
 up their probes and got 503. A write that is refused twice now reserves its key for 100 ms, in which others wait.
+Prefix deletes did not wait at first, and their retries alone used up four probes in 6 ms.
 
 ## Result
 

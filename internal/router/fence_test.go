@@ -47,7 +47,7 @@ func TestDelayedRequestUsesFenceFromBeforeLastContact(t *testing.T) {
 				t.Errorf("delay %v: sent fence %v with error %v, expected at most %v without a round trip", delay, sent, err, fenceAtContact)
 			}
 			writeFor(3 * fenceSampleInterval)
-			if err := c.sendWrite(WithCaller(t.Context(), caller), 0); describeOutcome(err) != describeStatus(protocol.StatusUnavailable) {
+			if err := c.sendWrite(WithCaller(t.Context(), caller), 0); describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
 				t.Errorf("delay %v: error is %v once all cached fences are after the last contact, expected a refusal", delay, err)
 			}
 		})

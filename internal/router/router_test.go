@@ -202,7 +202,7 @@ func TestDepartedCallerGetsNoNewFence(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.script = []protocol.Status{protocol.StatusStaleFence, protocol.StatusOK}
 		err := c.sendWrite(withCallerCheck(t.Context(), func() bool { return len(c.writes) == 0 }), 0)
-		if describeOutcome(err) != describeStatus(protocol.StatusUnavailable) || len(c.writes) != 1 {
+		if describeOutcome(err) != describeStatus(protocol.StatusOverloaded) || len(c.writes) != 1 {
 			t.Errorf("error is %v after %d attempts", err, len(c.writes))
 		}
 	})

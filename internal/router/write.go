@@ -172,7 +172,7 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 func (w *writeState) confirmCaller(since time.Duration) error {
 	if w.caller != nil {
 		if err := w.caller.Confirm(since, max(w.getRemainingTime(), w.timeout/2)); err != nil {
-			return protocol.NewError(protocol.StatusUnavailable, "the write is abandoned: %v", err)
+			return protocol.NewError(protocol.StatusOverloaded, "the write is abandoned: %v", err)
 		}
 	}
 	return w.ctx.Err()

@@ -18,7 +18,9 @@ const (
 	// Further probes, where they are allowed, continue with interim responses.
 	interimResponse = statusLinePrefix + "100 Continue\r\n\r\n"
 	// Linux acknowledges two small segments as soon as they are read, but one only after 40 ms.
+	// The probes from slowProbeOffset on have one segment, which leaves more of them and backs off.
 	probeSegmentCount = 2
+	slowProbeOffset   = 6
 
 	minAcknowledgementPollInterval = 100 * time.Microsecond
 	maxAcknowledgementPollInterval = 20 * time.Millisecond
@@ -100,13 +102,17 @@ func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) error 
 	c.probeMutex.Lock()
 	defer c.probeMutex.Unlock()
 	for c.GetLastContact() <= since {
-		if !c.allowsInterimResponses && c.probeOffset+probeSegmentCount > len(statusLinePrefix) {
+		if !c.allowsInterimResponses && c.probeOffset == len(statusLinePrefix) {
 			return errors.New("too many attempts were refused")
 		}
 		if err := c.SetWriteDeadline(deadline); err != nil {
 			return err
 		}
-		for range probeSegmentCount {
+		segmentCount := probeSegmentCount
+		if !c.allowsInterimResponses && c.probeOffset >= slowProbeOffset {
+			segmentCount = 1
+		}
+		for range segmentCount {
 			if _, err := c.Conn.Write([]byte{interimResponse[c.probeOffset]}); err != nil {
 				return err
 			}

@@ -76,7 +76,7 @@ func TestProbesStopBeforeAnInterimResponse(t *testing.T) {
 	for probeCount < 100 && accepted.Confirm(sched.Real{}.Now(), time.Minute) == nil {
 		probeCount++
 	}
-	checkEqual(t, "probe count", probeCount, len(statusLinePrefix)/probeSegmentCount)
+	checkEqual(t, "probe count", probeCount, 6)
 }
 
 // A probe for the second request would otherwise follow a part of the first response.

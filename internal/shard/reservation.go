@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +40,15 @@ func (r *reservations) waitForKeys(scheduler sched.Scheduler, checked *guard, sh
 		}
 		other.released.Wait(background, scheduler, min(other.expiresAt, deadline)-now)
 	}
+}
+
+// waitForPrefix is waitForKeys for the reserved keys that start with prefix.
+func (r *reservations) waitForPrefix(scheduler sched.Scheduler, prefix tile.RoutingKey) {
+	r.mutex.Lock()
+	keys := slices.Sorted(maps.Keys(r.byKey))
+	r.mutex.Unlock()
+	keys = slices.DeleteFunc(keys, func(key tile.RoutingKey) bool { return !strings.HasPrefix(string(key), string(prefix)) })
+	r.waitForKeys(scheduler, &guard{keys: keys}, false)
 }
 
 func (r *reservations) findOrReserve(checked *guard, shouldReserve bool, now time.Duration) *reservation {

@@ -37,7 +37,7 @@ func (c *remoteCaller) Confirm(since, _ time.Duration) error {
 	return nil
 }
 
-// A gateway has four round trips for a request before it needs an interim response.
+// A gateway has three fast round trips, and three slow ones, for a request before it needs an interim response.
 func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 	const writerCount, maxRoundTripCount = 50, 3
 	runScenario(t, simcluster.Options{ShardCount: 20}, func(r *trial) {
