@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -82,10 +83,8 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 
 // stopCluster first records the counters that status shows while the cluster is down.
 func stopCluster(ctx context.Context, cluster *localcluster.Cluster) error {
-	if _, err := cluster.GetStatusWithLastCounters(ctx); err != nil {
-		return err
-	}
-	return cluster.Down()
+	_, err := cluster.GetStatusWithLastCounters(ctx)
+	return errors.Join(err, cluster.Down())
 }
 
 type clusterStartNodeCommand struct {
