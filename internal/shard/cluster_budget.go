@@ -31,9 +31,8 @@ type nodeBudget struct {
 	// restagedBytes is compaction.DiskTraffic.RestagedBytes.
 	restagedBytes atomic.Int64
 
-	mutex       sync.Mutex
-	pacer       compaction.Pacer
-	repairPacer repairPacer
+	mutex sync.Mutex
+	pacer compaction.Pacer
 	// share is the last estimate, less the jobs that were running then or have started since.
 	share compaction.Allowance
 	// available is share, or more for one job after rounding.

@@ -190,11 +190,12 @@ func (l *leader) startRepair(damages []damage) {
 	l.startJob(&l.repairing.jobs, "repair", func() error {
 		failures := make([]error, len(damages))
 		for index, found := range damages {
-			l.service.waitForRepairTurn(records[index].layout.GetStoredBytes(), found.margin)
 			if l.stopped.IsSet() {
 				break
 			}
-			l.measureRepairDelay(func() { failures[index] = l.repairSegment(records[index], found) })
+			l.runPacedRebuild(records[index].layout.GetStoredBytes(), found.margin, func() {
+				failures[index] = l.repairSegment(records[index], found)
+			})
 		}
 		return cmp.Or(failures...)
 	}, func() {

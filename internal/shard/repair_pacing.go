@@ -9,9 +9,13 @@ import (
 
 // See journal/write-latency.md for the measurements behind these values.
 const (
-	// minRepairBytesPerSecond is the stripe bytes that a node's leaders rebuild each second, however
-	// much that delays writes. It is doubled for a segment that cannot lose another chunk.
-	minRepairBytesPerSecond = 32 << 20
+	// baseRepairBytesPerSecond is the stripe bytes that a node's leaders rebuild each second, even if
+	// that delays writes. It is doubled for a segment that cannot lose another chunk.
+	baseRepairBytesPerSecond = 32 << 20
+	// A delay of several times stallDelay divides that rate, by at most maxRepairSlowdown. It means
+	// that repair saturates a link, where queues would grow until requests stall for seconds.
+	stallDelay        = 50 * time.Millisecond
+	maxRepairSlowdown = 4
 	// maxRepairSpeedup is the highest multiple of that rate while clients write.
 	maxRepairSpeedup = 16
 	// A quorum round trip is late if it takes toleratedRepairDelay more than the fastest one.
@@ -25,21 +29,24 @@ const (
 // makes every leader read whole stripes at once, which delays puts.
 type repairPacer struct {
 	nextStartAt time.Duration
+	// longestDelay is the delay of the latest round trip during the last rebuild.
+	longestDelay time.Duration
 	// lateTime is the smoothed time in late round trips during one rebuild.
 	lateTime time.Duration
-	// speedupSteps counts the measured rebuilds. Each raises the limit of the rate by the least rate.
+	// speedupSteps counts the measured rebuilds. Each raises the limit of the rate by the base rate.
 	speedupSteps int
 }
 
-// reserveTurn returns the start time for a rebuild of size bytes.
-func (p *repairPacer) reserveTurn(size, margin int, now time.Duration) time.Duration {
-	longest := time.Duration(size) * time.Second / minRepairBytesPerSecond
+// getInterval returns the time from the start of a rebuild of size bytes to that of the next.
+func (p *repairPacer) getInterval(size, margin int) time.Duration {
+	base := time.Duration(size) * time.Second / baseRepairBytesPerSecond
 	if margin == 0 {
-		longest /= 2
+		base /= 2
 	}
-	startAt := max(now, p.nextStartAt)
-	p.nextStartAt = startAt + min(max(p.lateTime*lateShareDivisor, longest/time.Duration(1+p.speedupSteps)), longest)
-	return startAt
+	if slowdown := min(p.longestDelay/stallDelay, maxRepairSlowdown); slowdown > 1 {
+		return base * slowdown
+	}
+	return min(max(p.lateTime*lateShareDivisor, base/time.Duration(1+p.speedupSteps)), base)
 }
 
 // recordRebuild takes the quorum round trips that were measured during one rebuild.
@@ -52,30 +59,39 @@ func (p *repairPacer) recordRebuild(roundTrips []time.Duration) {
 	for _, roundTrip := range roundTrips {
 		lateTime += max(roundTrip-limit, 0)
 	}
+	p.longestDelay = slices.Max(roundTrips) - limit
 	p.lateTime += (lateTime - p.lateTime) / 4
 	p.speedupSteps = min(p.speedupSteps+1, maxRepairSpeedup-1)
 }
 
-func (s *Service) waitForRepairTurn(size, margin int) {
-	b, now := &s.budget, s.Scheduler.Now()
+// runPacedRebuild runs rebuild. While clients write, a node runs one at a time, so that each starts
+// only after the delay of the previous one is known.
+func (l *leader) runPacedRebuild(size, margin int, rebuild func()) {
+	s, b := l.service, &l.service.budget
 	b.mutex.Lock()
-	startAt := now
-	if !b.pacer.IsIdle() {
-		startAt = b.repairPacer.reserveTurn(size, margin, now)
-	}
+	isIdle := b.pacer.IsIdle()
 	b.mutex.Unlock()
-	if startAt > now {
-		sched.Sleep(s.Scheduler, startAt-now)
+	if isIdle {
+		rebuild()
+		return
 	}
+	s.repairTurn.Acquire(background, 1, sched.Forever)
+	defer s.repairTurn.Release(1)
+	if l.sleep(max(s.repairPacer.nextStartAt-l.now(), 0)) != nil {
+		return
+	}
+	startedAt := l.now()
+	s.repairPacer.recordRebuild(l.measureRepairDelay(rebuild))
+	s.repairPacer.nextStartAt = startedAt + s.repairPacer.getInterval(size, margin)
 }
 
 // measureRepairDelay runs rebuild, and meanwhile times confirmations of leadership. They pass the
 // processors, links and connections that a put passes, and exist also on a node that leads no put.
-func (l *leader) measureRepairDelay(rebuild func()) {
-	b, scheduler := &l.service.budget, l.service.Scheduler
-	var finished sched.Event
+func (l *leader) measureRepairDelay(rebuild func()) (roundTrips []time.Duration) {
+	scheduler := l.service.Scheduler
+	var finished, measured sched.Event
 	scheduler.Go(func() {
-		var roundTrips []time.Duration
+		defer measured.Set()
 		for dueAt := l.now(); !finished.Wait(background, scheduler, dueAt-l.now()); dueAt = l.now() + repairProbeInterval {
 			// A confirmation that times out is the latest round trip of all.
 			err := l.replica.ConfirmLeadership(l.term).Wait()
@@ -83,10 +99,9 @@ func (l *leader) measureRepairDelay(rebuild func()) {
 				break
 			}
 		}
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.repairPacer.recordRebuild(roundTrips)
 	})
 	rebuild()
 	finished.Set()
+	measured.Wait(background, scheduler, sched.Forever)
+	return roundTrips
 }

@@ -73,10 +73,13 @@ type Service struct {
 	sealMemory            *sched.Semaphore
 	backgroundMemory      *sched.Semaphore
 	stagingWindow         *sched.Semaphore
-	mapChanged            sched.Signal
-	budget                nodeBudget
-	jobFailures           jobFailureLog
-	handlers              map[rpc.Method]shardHandler
+	// repairTurn guards repairPacer.
+	repairTurn  *sched.Semaphore
+	repairPacer repairPacer
+	mapChanged  sched.Signal
+	budget      nodeBudget
+	jobFailures jobFailureLog
+	handlers    map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex
 	machines map[clustermap.ShardID]*stateMachine
@@ -92,6 +95,7 @@ func NewService(config Config) *Service {
 		readMemory:       sched.NewSemaphore(config.Scheduler, readMemory),
 		sealMemory:       sched.NewSemaphore(config.Scheduler, sealMemory),
 		backgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
+		repairTurn:       sched.NewSemaphore(config.Scheduler, 1),
 		stagingWindow:    sched.NewSemaphore(config.Scheduler, stagingWindow),
 		mapChanged:       config.Scheduler.NewSignal(),
 		jobFailures:      jobFailureLog{jobs: map[string]jobFailures{}},
