@@ -43,9 +43,8 @@ The first version was wrong. It required only that the overwrite was accepted af
 *abandoned* put could count as later than its own retry. The simulation and the harness both found it within minutes.
 The overwrite's fence must be from after the other write's first refusal.
 
-That left writes that lose to conditional writes or batches: with five writers on four keys, 0.15% of S3 puts used
-up their probes and got 503. A write that is refused twice now reserves its key for 100 ms, in which others wait.
-Prefix deletes did not wait at first, and their retries alone used up four probes in 6 ms.
+That left writes that lose to conditional writes or batches: with five writers on four keys, the simulation shows puts that use
+up their probes. A write that is refused twice now reserves its key for 100 ms, in which others wait.
 
 ## Result
 
@@ -61,3 +60,8 @@ The fault harness on five nodes, from another machine with 3% packet loss and 20
 
 It held back the end of a response while a pipelined request was buffered, and a probe would have landed inside
 that response. Every response is now flushed.
+
+## A wrong attribution
+
+The last reports of 503 were first put down to prefix deletes, and the wait for reservations there was written for them. All 17 samples that were
+then traced were puts to a bucket that was being deleted, whose refusals each cost a probe. That case remains.

@@ -57,3 +57,4 @@ What the lower limit costs a scan of degraded data on a fast network was not mea
 At 9c79e5b no put failed at the loss of two nodes, but all puts stalled for 3.8 s when the load began, and the generators dropped
 15,915. Every put to a slide that was not yet in the catalog sent its own request to the catalog's leader, so one 2-core
 machine got the whole cluster's 30,000 puts a second, and the slower it answered the more arrived. Concurrent puts now share one request.
+The next run (877b10d) had a put p99 of 68 ms in its first second, and dropped nothing.

@@ -121,3 +121,9 @@ With a fault that reads through an idle client, seed 5 finds it.
 The real-process purge test failed once under load. A delete schedules the removal of an empty directory from the catalog for 5 s later.
 A purge removed it at once, and the scheduled removal then wrote the name to the catalog's journal again. The test had always searched
 the devices within those 5 s; it now waits them out.
+
+### Open
+
+Seed 7586 at 877b10d: after a node's pause of 65 s, a put whose attempt was interrupted got an unknown outcome, because the leader's
+result log did not reach back to its fence. The answer is allowed, but the simulation asserts more. Seeds 1 to 20,000 passed at 94d2acd,
+which differs only in the pacing of repair.

@@ -92,3 +92,11 @@ repair reads about 3.4 GB here at any pace, against 1.7 GB served in 18 s. A slo
 read of a missing chunk reads 8 until then.
 
 SSD bytes at the peak share (`put --peak-multiple 1 --duration 75s`, one run) are 3.63x of the written bytes afterwards, against a recorded 3.54 to 3.62x.
+
+## Repair on a slow network
+
+On 12 separate machines at the peak share, the start of a repair stalled requests for 2.03 s (one run at 94d2acd). The floor of
+32 MiB/s, doubled without a spare chunk, was near what those links carry, and all of a node's jobs reserved their turns before the first
+delay was measured. A node now rebuilds one segment at a time, and goes down to a quarter of the floor after a stalled round trip. The longest
+stall was then 0.95 s, at the failover (one run), and 1.15 s on 100 machines. A lower floor for everyone was rejected without a trial,
+because a saturated machine always has late round trips and would repair four times slower.
