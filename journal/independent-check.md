@@ -72,9 +72,10 @@ refusals of a full cluster, and the duration of purges (up to 36 s).
 
 1. **Open: an S3 put can get 503 `SlowDown`, "too many attempts were refused",** also with no node down. These are
    all the errors in the table. Nearly all are puts to a bucket that is being deleted and re-created,
-   although the docs say that such puts wait; 4 of 53 were to other buckets. They have no effect.
+   although the docs say that such puts wait; 4 of 53, counting those in larger outages, were to other buckets. They have no effect.
    The first guess, contention on one key, was wrong, and two fixes for it did not remove the error.
-2. **One recovery took 16.7 s on `877b10d`.** On `94d2acd` none took more than 3.4 s. The cause was not
+2. **Three recoveries were slower on `877b10d`:** 16.7 s after two nodes of a nearly full cluster lost their capacity
+   disks, 7.2 s on five nodes, and 4.2 s after a cold start. On `94d2acd` none took more than 3.4 s. The cause was not
    established: the pacing of repair changed, and more clusters shared the cores.
 3. **A caller that forks can have an abandoned put replace a later one.** Until its `exec`, the child keeps the
    closed socket open, so the gateway sees a caller that still waits. That is outside the documented
