@@ -100,3 +100,8 @@ On 12 separate machines at the peak share, the start of a repair stalled request
 delay was measured. A node now rebuilds one segment at a time, and goes down to a quarter of the floor after a stalled round trip. The longest
 stall was then 0.95 s, at the failover (one run), and 1.15 s on 100 machines. A lower floor for everyone was rejected without a trial,
 because a saturated machine always has late round trips and would repair four times slower.
+
+## A wave on 24 nodes
+
+All the work above used 12 nodes. With 24 on the same machine (877b10d), a wave gave 79, 74 and 116 ms, and 305, 127 and 108 ms without pacing.
+The nodes used only 15 cores, and put p50 doubled to 7 to 10 ms. The shared disk's syncs are a suspect; nothing was traced.
