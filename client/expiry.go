@@ -54,8 +54,8 @@ func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifi
 
 // deleteSelection deletes one slice after another, and adds their counts to total.
 func (c *Client) deleteSelection(ctx context.Context, request protocol.DeletePrefixRequest, total *atomic.Int64) error {
-	encode := func(attempt router.Attempt) [][]byte {
-		request.ID, request.Fence = attempt.ID, attempt.Fence
+	encode := func(id protocol.RequestID, fence protocol.Fence) [][]byte {
+		request.ID, request.Fence = id, fence
 		return request.Encode()
 	}
 	for {

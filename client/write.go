@@ -173,8 +173,8 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 		Bucket:  batch.bucket,
 		Timeout: c.timeout + time.Duration(size)*timeoutPerByte,
 		Size:    size,
-		Encode: func(attempt router.Attempt) [][]byte {
-			request := protocol.WriteRequest{ID: attempt.ID, Fence: attempt.Fence, Bucket: batch.bucket, Mutations: mutations}
+		Encode: func(id protocol.RequestID, fence protocol.Fence) [][]byte {
+			request := protocol.WriteRequest{ID: id, Fence: fence, Bucket: batch.bucket, Mutations: mutations}
 			return request.Encode()
 		},
 	}, &response)

@@ -93,8 +93,8 @@ func runCluster(t *testing.T, seed uint64, test func(c *testCluster)) {
 	}
 }
 
-func encodeDelete(attempt Attempt) [][]byte {
-	request := protocol.WriteRequest{ID: attempt.ID, Fence: attempt.Fence, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "key"}}}
+func encodeDelete(id protocol.RequestID, fence protocol.Fence) [][]byte {
+	request := protocol.WriteRequest{ID: id, Fence: fence, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: "key"}}}
 	return request.Encode()
 }
 
@@ -255,7 +255,7 @@ func TestCallRefreshesMapWhenLeaderMoved(t *testing.T) {
 		moved := *c.currentMap
 		moved.Shards = []clustermap.Shard{{ID: 1, Nodes: []clustermap.NodeID{6, 2, 3, 4, 5}}}
 		c.currentMap, c.leader, c.hasHints = &moved, 6, false
-		if _, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, time.Second, encodeDelete(Attempt{Fence: c.fence})...); err != nil {
+		if _, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, time.Second, encodeDelete(protocol.RequestID{}, c.fence)...); err != nil {
 			t.Error(err)
 		}
 	})
@@ -277,7 +277,7 @@ func TestUnreachableShardIsRefusalAndRecovers(t *testing.T) {
 func TestSlowLeaderIsReportedAsOverloaded(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.onWrite = func() { sched.Sleep(c.processes[c.leader], 2*DefaultTimeout) }
-		_, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, DefaultTimeout, encodeDelete(Attempt{Fence: c.fence})...)
+		_, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, DefaultTimeout, encodeDelete(protocol.RequestID{}, c.fence)...)
 		if describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
 			t.Errorf("outcome is %q (%v), expected overload", describeOutcome(err), err)
 		}

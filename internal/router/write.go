@@ -44,14 +44,8 @@ type Write struct {
 	Timeout time.Duration
 	// Size is the approximate length of the body.
 	Size int
-	// Encode returns a new body.
-	Encode func(Attempt) [][]byte
-}
-
-// Attempt is the fields of a write's body that the Router chooses.
-type Attempt struct {
-	ID    protocol.RequestID
-	Fence protocol.Fence
+	// Encode returns a new body with the given ID and fence.
+	Encode func(id protocol.RequestID, fence protocol.Fence) [][]byte
 }
 
 // Write applies write at most once, and returns a reader that is positioned after the header.
@@ -124,7 +118,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 				return nil, err
 			}
 			w.fence = chosen.Fence
-			body = prependShardID(w.shardID, w.write.Encode(Attempt{w.id, w.fence}))
+			body = prependShardID(w.shardID, w.write.Encode(w.id, w.fence))
 		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, body)
