@@ -268,6 +268,27 @@ func TestCommitWindowAdaptsToWriters(t *testing.T) {
 	}
 }
 
+// Writers of different slides spend a varying time on other nodes, so they arrive out of step.
+func TestCommitWindowStaysClosedForFewWritersOutOfStep(t *testing.T) {
+	runSimulation(t, 1, func(h *harness) {
+		h.capacity = 1024 * testExtentSize
+		h.requireNoError(h.restartJournal())
+		const writerCount, stepCount = 4, 500
+		var totalLatency time.Duration
+		sched.RunParallel(h.main, writerCount, func(writer int) {
+			for step := range stepCount {
+				sched.Sleep(h.main, time.Duration(h.world.Rand.ExpFloat64()*float64(2*time.Millisecond)))
+				start := h.main.Now()
+				commitRecord(h.main, h.Journal, makeShardRecord(step*writerCount+writer, writerCount))
+				totalLatency += h.main.Now() - start
+			}
+		})
+		if mean := totalLatency / (writerCount * stepCount); mean > 600*time.Microsecond {
+			t.Fatalf("mean latency is %v, expected no window", mean)
+		}
+	})
+}
+
 func makeShardRecord(index, shardCount int) Record {
 	record := makeRecord(uint64(index), 1)
 	record.Payloads[0].ID.Shard = clustermap.ShardID(1 + index%shardCount)

@@ -11,23 +11,30 @@ const (
 	windowFrameSize   = 64 << 10
 	windowRecordCount = 8
 
-	windowProbeInterval = 250 * time.Millisecond
-	windowProbeCredit   = 2
-	windowSuccessCredit = 2
-	maxWindowCredit     = 12
+	// fewWriterCount writers that wait for their commits cannot put more payloads into a frame.
+	fewWriterCount = 4
+
+	// At a node's peak share, about one frame in eight succeeds. See journal/ssd-journal-commit-window.md.
+	windowProbeCredit   = 6
+	windowSuccessCredit = 24
+	maxWindowCredit     = 96
+	// The interval doubles with each probe, until a frame succeeds.
+	minWindowProbeInterval = 125 * time.Millisecond
+	maxWindowProbeInterval = 4 * time.Second
 )
 
 // commitWindow decides whether a frame waits for more records.
 //
-// Writers that wait for their own commits all arrive at the start of a window, and the rest of it
-// is wasted. Independent writers also arrive in its second half, and on other shards. So the
-// window gains credit from each frame with such a late arrival, loses credit from each frame without
-// one, and is open while it has credit. Only a payload that overlaps one of another shard reopens it,
-// which the uploader of a single slide never causes.
+// A window slows writers that wait for their own commits, and gathers few of their records. A frame
+// succeeds if it shows independent writers instead: it has more than fewWriterCount payloads, and
+// one of another shard arrives in the second half of its window. The window gains credit from each
+// such frame, loses credit from one that gathers little, and is open while it has credit. Only a payload that
+// overlaps one of another shard reopens it, which the uploader of a single slide never causes.
 type commitWindow struct {
 	length        time.Duration
 	credit        int
 	nextProbeTime time.Duration
+	probeInterval time.Duration
 	// pendingCount counts the records without MaxDelay that are not durable.
 	pendingCount int
 	// lastShard is that of the last payload without MaxDelay.
@@ -39,6 +46,7 @@ type frameTiming struct {
 	deadline time.Duration
 	// The other fields describe only the records without MaxDelay.
 	urgentCount  int
+	payloadCount int
 	firstArrival time.Duration
 	// lastArrival is that of the last payload whose shard differs from that of the one before it.
 	lastArrival time.Duration
@@ -54,13 +62,15 @@ func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.D
 			w.lastShard, timing.lastArrival = record.Payloads[0].ID.Shard, now
 		}
 		if isOtherShard && w.credit == 0 && w.pendingCount > 0 && now >= w.nextProbeTime && w.length > 0 {
-			w.credit, w.nextProbeTime = windowProbeCredit, now+windowProbeInterval
+			w.probeInterval = min(max(2*w.probeInterval, minWindowProbeInterval), maxWindowProbeInterval)
+			w.credit, w.nextProbeTime = windowProbeCredit, now+w.probeInterval
 		}
 		if timing.urgentCount == 0 {
 			timing.firstArrival, timing.hasWindow = now, w.credit > 0
 		}
 		w.pendingCount++
 		timing.urgentCount++
+		timing.payloadCount += min(len(record.Payloads), 1)
 		if maxDelay = 0; timing.hasWindow {
 			maxDelay = w.length
 		}
@@ -76,10 +86,12 @@ func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.D
 // completeFrame learns from a frame that has become durable.
 func (w *commitWindow) completeFrame(timing *frameTiming) {
 	w.pendingCount -= timing.urgentCount
+	hasLateArrival := timing.lastArrival-timing.firstArrival > w.length/2
 	switch {
 	case !timing.hasWindow:
-	case timing.lastArrival-timing.firstArrival > w.length/2:
-		w.credit = min(maxWindowCredit, w.credit+windowSuccessCredit)
+	case hasLateArrival && timing.payloadCount > fewWriterCount:
+		w.credit, w.probeInterval = min(maxWindowCredit, w.credit+windowSuccessCredit), 0
+	case hasLateArrival && timing.payloadCount > fewWriterCount/2: // This is no evidence either way.
 	case timing.deadline >= timing.firstArrival+w.length:
 		w.credit = max(0, w.credit-1)
 	}
