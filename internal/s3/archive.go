@@ -13,6 +13,8 @@ import (
 	"path"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"stripeseal/client"
 )
 
@@ -38,8 +40,10 @@ type extraction struct {
 	request    *request
 	attributes client.Attributes
 
-	batch       []client.Tile
-	batchSize   int
+	batch     []client.Tile
+	batchSize int
+	// upload is the previous batch, which owns the fields after it until it ends.
+	upload      errgroup.Group
 	storedCount int
 	storedSize  int
 }
@@ -64,7 +68,8 @@ func (r *request) extractArchive() error {
 		return err
 	}
 	state := &extraction{request: r, attributes: attributes}
-	if err := state.storeEntries(tar.NewReader(stream)); err != nil {
+	err = state.storeEntries(tar.NewReader(stream))
+	if err = cmp.Or(state.upload.Wait(), err); err != nil {
 		return state.describeFailure(err)
 	}
 	return writeXML(r.exchange, struct {
@@ -138,18 +143,35 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	return nil
 }
 
+// storeBatch starts to store the batch once the previous one is stored. The next one is read
+// meanwhile, unless other requests need that memory.
 func (e *extraction) storeBatch() error {
+	if err := e.upload.Wait(); err != nil {
+		return err
+	}
+	// The client may retain the batch, so the next one is a new slice.
+	batch, size, memory := e.batch, int64(e.batchSize), e.request.server.memory
+	e.batch, e.batchSize = nil, 0
+	if !memory.TryAcquire(size) {
+		return e.storeTiles(batch)
+	}
+	e.upload.Go(func() error {
+		defer memory.Release(size)
+		return e.storeTiles(batch)
+	})
+	return nil
+}
+
+func (e *extraction) storeTiles(batch []client.Tile) error {
 	var failure error
-	for index, result := range e.request.server.store.Upload(e.request.connection.ctx, e.request.bucket, e.batch) {
+	for index, result := range e.request.server.store.Upload(e.request.connection.ctx, e.request.bucket, batch) {
 		if result.Err == nil {
 			e.storedCount++
-			e.storedSize += len(e.batch[index].Data)
+			e.storedSize += len(batch[index].Data)
 		} else if failure == nil || errors.Is(result.Err, client.ErrUnknownOutcome) {
 			failure = result.Err
 		}
 	}
-	// The client may retain the batch, so the next one is a new slice.
-	e.batch, e.batchSize = nil, 0
 	return failure
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -41,6 +42,10 @@ type importer struct {
 
 	batch          []sourceFile
 	batchByteCount int
+	// slideByteCount is the part of batchByteCount that has the last file's locality prefix.
+	slideByteCount int
+	// buffers holds *[]byte. The page faults of a new buffer cost more than reading the files.
+	buffers sync.Pool
 }
 
 // Import copies the regular files below inputDirectory to destination, whose bucket it creates if
@@ -100,12 +105,17 @@ func (i *importer) addEntry(ctx context.Context, entryPath, key string, info fs.
 	case info.Size() > int64(i.store.GetMaxTileSize()):
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", client.ErrTooLarge, info.Size(), i.store.GetMaxTileSize())
 	}
-	// A batch that is large enough for its own stripe ends with its slide. Smaller ones are merged.
+	// A slide that is large enough for its own stripe ends its batch. Smaller ones are merged, so
+	// that each shard gets a few large requests.
 	const minSlideByteCount = 1 << 20
-	if i.batchByteCount >= maxBatchByteCount || len(i.batch) >= maxBatchFileCount ||
-		i.batchByteCount >= minSlideByteCount && tile.GetLocalityPrefix(key) != tile.GetLocalityPrefix(i.batch[len(i.batch)-1].key) {
+	isNewSlide := len(i.batch) > 0 && tile.GetLocalityPrefix(key) != tile.GetLocalityPrefix(i.batch[len(i.batch)-1].key)
+	if i.batchByteCount >= maxBatchByteCount || len(i.batch) >= maxBatchFileCount || isNewSlide && i.slideByteCount >= minSlideByteCount {
 		i.startUpload(ctx)
 	}
+	if isNewSlide {
+		i.slideByteCount = 0
+	}
+	i.slideByteCount += int(info.Size())
 	i.batch = append(i.batch, sourceFile{path: entryPath, key: key, size: int(info.Size())})
 	i.batchByteCount += int(info.Size())
 	return nil
@@ -114,7 +124,7 @@ func (i *importer) addEntry(ctx context.Context, entryPath, key string, info fs.
 // startUpload blocks while batchConcurrency batches are in flight.
 func (i *importer) startUpload(ctx context.Context) {
 	batch, byteCount := i.batch, i.batchByteCount
-	i.batch, i.batchByteCount = nil, 0
+	i.batch, i.batchByteCount, i.slideByteCount = nil, 0, 0
 	if len(batch) == 0 || ctx.Err() != nil {
 		return
 	}
@@ -124,7 +134,11 @@ func (i *importer) startUpload(ctx context.Context) {
 
 func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCount int) error {
 	// Each file has one more byte than its size, to detect growth.
-	buffer, tiles, errs := make([]byte, byteCount+len(files)), make([]client.Tile, len(files)), make([]error, len(files))
+	pooled, _ := i.buffers.Get().(*[]byte)
+	if size := byteCount + len(files); pooled == nil || len(*pooled) < size {
+		pooled = new(make([]byte, size+size/8))
+	}
+	buffer, tiles, errs := *pooled, make([]client.Tile, len(files)), make([]error, len(files))
 	for index, file := range files {
 		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1]}
 		tiles[index].Attributes.ContentType = getContentType(file.key)
@@ -140,13 +154,18 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 		files[readCount], tiles[readCount] = files[index], tiles[index]
 		readCount++
 	}
-	return i.uploadTiles(ctx, files[:readCount], tiles[:readCount])
+	wasRepeated, err := i.uploadTiles(ctx, files[:readCount], tiles[:readCount])
+	// The client may still send the data of a failed attempt.
+	if err == nil && !wasRepeated {
+		i.buffers.Put(pooled)
+	}
+	return err
 }
 
 // uploadTiles repeats the tiles that fail transiently, which is safe because their content is the same.
-func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []client.Tile) error {
+func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []client.Tile) (wasRepeated bool, err error) {
 	const retryTimeout, retryDelay = time.Minute, 200 * time.Millisecond
-	for deadline := time.Now().Add(retryTimeout); len(tiles) > 0; {
+	for deadline := time.Now().Add(retryTimeout); len(tiles) > 0; wasRepeated = true {
 		var failedFiles []sourceFile
 		var failedTiles []client.Tile
 		var copiedCount int
@@ -168,11 +187,11 @@ func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []
 		}
 		isTransient := errors.Is(lastError, client.ErrOverloaded) || errors.Is(lastError, client.ErrUnavailable) || errors.Is(lastError, client.ErrUnknownOutcome)
 		if !isTransient || time.Now().After(deadline) {
-			return fmt.Errorf("upload %q: %w", files[len(files)-1].path, lastError)
+			return wasRepeated, fmt.Errorf("upload %q: %w", files[len(files)-1].path, lastError)
 		}
 		time.Sleep(retryDelay)
 	}
-	return nil
+	return wasRepeated, nil
 }
 
 // readFile fills content, which has capacity for one more byte, from a file of exactly its length.

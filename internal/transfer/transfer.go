@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"stripeseal/client"
+	"stripeseal/internal/sched"
 )
 
 const (
@@ -104,13 +105,12 @@ func isTileError(err error) bool {
 // runConcurrently calls process for the indexes below count. Each goroutine has a contiguous range,
 // so that they mostly work in different directories.
 func runConcurrently(count int, process func(index int)) {
-	var tasks sync.WaitGroup
-	for part := range fileConcurrency {
-		tasks.Go(func() {
-			for index := part * count / fileConcurrency; index < (part+1)*count/fileConcurrency; index++ {
-				process(index)
-			}
-		})
-	}
-	tasks.Wait()
+	// Waking a goroutine takes as long as several system calls.
+	const minPartLength = 16
+	partCount := min(max(count/minPartLength, 1), fileConcurrency)
+	sched.RunParallel(sched.Real{}, partCount, func(part int) {
+		for index := part * count / partCount; index < (part+1)*count/partCount; index++ {
+			process(index)
+		}
+	})
 }

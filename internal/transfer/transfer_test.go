@@ -57,6 +57,7 @@ func (s *memoryStore) Upload(_ context.Context, _ string, tiles []client.Tile) [
 		if keys[index] = uploaded.Key; len(s.uploadErrors) > 0 {
 			results[index].Err, s.uploadErrors = s.uploadErrors[0], s.uploadErrors[1:]
 		} else {
+			uploaded.Data = slices.Clone(uploaded.Data)
 			s.tiles[uploaded.Key] = uploaded
 		}
 	}
@@ -161,6 +162,43 @@ func TestImportUploadsOneSlideAtATime(t *testing.T) {
 	requireNoError(t, err)
 	if slices.SortFunc(store.uploads, slices.Compare); fmt.Sprint(store.uploads) != "[[a_files/0/0 a_files/1/0] [b_files/0/0]]" {
 		t.Errorf("uploads are %v", store.uploads)
+	}
+}
+
+func TestImportMergesSmallDirectories(t *testing.T) {
+	files, store := map[string]string{}, newMemoryStore(nil)
+	for index := range 8 {
+		files[fmt.Sprintf("case-%d/tile", index)] = strings.Repeat("x", testMaxTileSize/2)
+	}
+	_, err := Import(t.Context(), store, createTree(t, files), Location{Bucket: "bucket"}, recordFailures(nil))
+	requireNoError(t, err)
+	if len(store.uploads) != 1 {
+		t.Errorf("uploads are %v, expected one", store.uploads)
+	}
+}
+
+// retainingStore keeps the tiles of its first upload, whose outcome is unknown.
+type retainingStore struct {
+	*memoryStore
+	once     sync.Once
+	retained []client.Tile
+}
+
+func (s *retainingStore) Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result {
+	results := s.memoryStore.Upload(ctx, bucket, tiles)
+	s.once.Do(func() { s.retained, results[0].Err = slices.Clone(tiles), client.ErrUnknownOutcome })
+	return results
+}
+
+func TestImportDoesNotReuseTheBufferOfAnUnknownOutcome(t *testing.T) {
+	store := &retainingStore{memoryStore: newMemoryStore(nil)}
+	directory := createTree(t, map[string]string{"a": "aaaa", "b": "bbbb", "c": "cccc"})
+	uploader := &importer{tracker: tracker{observer: recordFailures(nil)}, store: store}
+	for _, name := range []string{"a", "b", "c"} {
+		requireNoError(t, uploader.uploadBatch(t.Context(), []sourceFile{{path: filepath.Join(directory, name), key: name, size: 4}}, 4))
+	}
+	if contents := fmt.Sprintf("%s %s %s", store.retained[0].Data, store.tiles["b"].Data, store.tiles["c"].Data); contents != "aaaa bbbb cccc" {
+		t.Errorf("the retained tile and the later ones are %q", contents)
 	}
 }
 
