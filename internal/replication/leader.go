@@ -43,7 +43,10 @@ type leaderState struct {
 	// pendingConfigIndex is the index of the last proposed membership change.
 	pendingConfigIndex uint64
 	isLoadingTail      bool
-	transfer           transferState
+	// blockedIndex is 0, or the entry that findBlockedEntry has returned since blockedTick.
+	blockedIndex uint64
+	blockedTick  int64
+	transfer     transferState
 	// deferralCount counts the unfinished calls of DeferHandover, and backgroundDeferralCount
 	// those of them for which no client waits.
 	deferralCount, backgroundDeferralCount int
@@ -195,6 +198,9 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 		copy(l.recentCommits[1:], l.recentCommits[:])
 		l.recentCommits[0] = r.commit
 		r.measureSyncLag(tick)
+	}
+	if r.pollBlockedEntry(tick) {
+		return
 	}
 	if l.transfer.slowSyncCount >= slowSyncTicks && !r.isServing() && r.log.getTerm(r.commit) == r.term {
 		r.abstainFromLeading("the SSD has not synced an entry that the followers have committed")

@@ -1,0 +1,49 @@
+package replication
+
+import "stripeseal/internal/clustermap"
+
+// A leader admits a payload only if three journals have room for it. If the append is lost, other
+// groups can take that room. The entry then blocks all later ones, including the seals and deletes
+// that would free space. Only a leader that lacks the entry can drop it.
+
+// blockedEntryTicks is below abstainTicks, so that a second holder of the entry gives up too while
+// the first still abstains.
+const blockedEntryTicks = 10
+
+// pollBlockedEntry steps down once an entry has been blocked for blockedEntryTicks, and reports whether it has.
+func (r *replica) pollBlockedEntry(tick int64) bool {
+	l, index := r.leader, uint64(0)
+	if r.commit == l.recentCommits[caughtUpTicks-1] {
+		index = r.findBlockedEntry()
+	}
+	if index == 0 || index != l.blockedIndex {
+		l.blockedIndex, l.blockedTick = index, tick
+	}
+	if tick-l.blockedTick < blockedEntryTicks {
+		return false
+	}
+	r.abstainFromLeading("the followers have no room for the payload of an uncommitted entry")
+	r.withdrawReports(r.commit)
+	return true
+}
+
+// findBlockedEntry returns the index of the first uncommitted entry that a quorum of live voters
+// lacks and has no room for, or 0. That quorum can elect a leader without the entry's holders.
+func (r *replica) findBlockedEntry() uint64 {
+	table := r.table.Load()
+	var missingSizes [maxMemberCount]int
+	for _, entry := range r.log.getEntriesAfter(r.commit) {
+		fullCount, size := 0, parseEntry(entry).Payload.Size
+		for index, f := range r.leader.followers {
+			if size > 0 && f.isVoter && table.isLive(f.memberIndex) && f.match < entry.GetIndex() {
+				if missingSizes[index] += size; !f.peer.getSpace().hasRoom(missingSizes[index], hardLimit) {
+					fullCount++
+				}
+			}
+		}
+		if fullCount > clustermap.VoterCount/2 {
+			return entry.GetIndex()
+		}
+	}
+	return 0
+}
