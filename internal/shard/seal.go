@@ -289,6 +289,10 @@ func (l *leader) explainFullStaging() error {
 	err := l.sealing.getLastError()
 	l.mutex.RUnlock()
 	if err == nil {
+		// Other shards may have filled the journals, before this one has tried a seal.
+		_, err = l.service.Stripes.ChooseGeometry(device.CauseSeal)
+	}
+	if err == nil {
 		return protocol.NewError(protocol.StatusOverloaded, "staging of shard %d is full: writes arrive faster than they are sealed", l.id)
 	}
 	return l.explainSealFailure(err)

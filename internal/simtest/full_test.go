@@ -10,7 +10,11 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/node"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/tile"
 )
 
 // fillUntilRefused writes slides with the prefix "filler-" until the cluster reports that it is full.
@@ -57,5 +61,65 @@ func TestFullClusterRecoversDespiteFaults(t *testing.T) {
 				r.verifyCluster()
 			})
 		})
+	})
+}
+
+func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
+	for name, limitSpace := range map[string]func(r *trial){
+		"slots": func(*trial) {},
+		// The slot tables of these nodes still have room.
+		"file_systems": func(r *trial) {
+			for _, machine := range r.Machines[:3] {
+				machine.CapacityDisks[0].SetCapacity(1 << 20)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Options{ShardCount: 2, CapacitySize: 4 << 20}, func(r *trial) {
+				limitSpace(r)
+				r.fillUntilRefused()
+				r.fillUntilRefused()
+				r.Sleep(20 * time.Second)
+				before := r.GetStatus().CapacityBytesWritten.GetTotal()
+				r.Sleep(time.Minute)
+				if written := r.GetStatus().CapacityBytesWritten.GetTotal() - before; written != 0 {
+					r.Fatalf("the full cluster has written %d bytes to its capacity disks in a minute", written)
+				}
+				for _, machine := range r.Machines {
+					machine.CapacityDisks[0].SetCapacity(0)
+				}
+				r.Require(r.observer.deletePrefix(background, "filler-"))
+				r.waitUntil(func() error { return r.observer.uploadTiles(background, r.newSlide("resumed", 100)...) })
+			})
+		})
+	}
+}
+
+// The journals are full of one shard's tiles. The other shard has tried no seal, but gives the same cause.
+func TestFullJournalsWithoutFiveNodesNameTheCause(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, ShardCount: 2, Configure: func(config *node.Config) {
+		config.JournalCapacity, config.JournalExtentSize = 4<<20, 32<<10
+	}}
+	runScenario(t, options, func(r *trial) {
+		current, absent := r.Machines[0].Node.Agent.GetMap(), r.Machines[4]
+		findShard := func(key string) clustermap.ShardID {
+			return current.FindShard(tile.NewRoutingKey(simcluster.Bucket, key)).ID
+		}
+		other := "other/0"
+		for index := 0; findShard(other) == findShard("filler/0"); index++ {
+			other = fmt.Sprintf("other-%d/0", index)
+		}
+		absent.Kill()
+		for index := 0; r.observer.putTiles(background, r.newTile(fmt.Sprint("filler/", index), 64<<10)) == nil; index++ {
+			continue
+		}
+		var err error
+		for err == nil {
+			err = r.observer.putTiles(background, r.newTile(other, 256<<10))
+		}
+		if !isSealRefusal(err) {
+			r.Fatalf("a put returned %v, expected a refusal that names the missing nodes", err)
+		}
+		absent.Start()
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
+	"stripeseal/internal/stripe"
 )
 
 const (
@@ -61,7 +62,7 @@ func (r *trial) verifyCluster() {
 	targets := r.destroyTwoMachines()
 	r.Sleep(failoverTime)
 	r.readAll()
-	if err := r.observer.putTiles(background, r.newTile("last", 100)); !errors.Is(err, client.ErrRefused) || !r.isStagingBlocked() {
+	if err := r.observer.putTiles(background, r.newTile("last", 100)); !isSealRefusal(err) || !r.isStagingBlocked() {
 		r.Require(err)
 	}
 	r.Require(r.observer.deletePrefix(background, ""))
@@ -69,6 +70,12 @@ func (r *trial) verifyCluster() {
 	r.readAll()
 	r.checkHistory()
 	r.waitUntil(func() error { return r.findStorageProblem(0) })
+}
+
+// isSealRefusal reports whether err refuses a put because no stripe can be written. It is ErrFull
+// only for full capacity disks, and ErrUnavailable for missing machines.
+func isSealRefusal(err error) bool {
+	return errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrUnavailable) && strings.Contains(err.Error(), stripe.ErrTooFewNodes.Error())
 }
 
 // isStagingBlocked reports that too few machines are left for a stripe, and that live payloads fill

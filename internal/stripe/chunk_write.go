@@ -42,6 +42,10 @@ type chunkWrite struct {
 	err          error
 }
 
+func (c *chunkWrite) describeError() error {
+	return fmt.Errorf("%w: write chunk %d to node %d: %w", ErrTooFewNodes, c.position, c.node.ID, c.err)
+}
+
 // stripeWrite stores chunks of one segment.
 type stripeWrite struct {
 	store     *store
@@ -70,18 +74,18 @@ type chunkRace struct {
 	isDecided bool
 }
 
-// writeChunks stores chunks in parallel, and replaces each of writes with its result. It returns a
-// copy of the layout with the chunks that were stored, and an error if any was not.
-func (w *stripeWrite) writeChunks(writes []chunkWrite, urgency Urgency) (Written, error) {
-	s := w.store
-	isStarted := make([]sched.Event, len(writes))
-	sched.RunParallel(s.Scheduler, len(writes), func(index int) {
+// writeChunks stores the chunks of writes[storedCount:] in parallel, and replaces each with its result.
+// It returns a copy of the layout with the chunks that were stored, and an error if any was not.
+func (w *stripeWrite) writeChunks(writes []chunkWrite, storedCount int, urgency Urgency) (Written, error) {
+	s, unsent := w.store, writes[storedCount:]
+	isStarted := make([]sched.Event, len(unsent))
+	sched.RunParallel(s.Scheduler, len(unsent), func(index int) {
 		if index > 0 && s.pacer.getChunkInterval(w.layout.ChunkDataSize, urgency) > 0 {
 			isStarted[index-1].Wait(context.Background(), s.Scheduler, sched.Forever)
 			sched.Sleep(s.Scheduler, s.pacer.getChunkInterval(w.layout.ChunkDataSize, urgency))
 		}
 		isStarted[index].Set()
-		writes[index] = w.storeChunk(writes[index].position, writes[index].node)
+		unsent[index] = w.storeChunk(unsent[index].position, unsent[index].node, w.placement)
 	})
 	if urgency == Paced {
 		w.resumeWrites(writes)
@@ -92,7 +96,7 @@ func (w *stripeWrite) writeChunks(writes []chunkWrite, urgency Urgency) (Written
 	var err error
 	for _, write := range writes {
 		if write.err != nil {
-			err = fmt.Errorf("%w: write chunk %d to node %d: %w", ErrTooFewNodes, write.position, write.node.ID, write.err)
+			err = write.describeError()
 			continue
 		}
 		if w.isSlow(write.duration, minSlowWriteTime) {
@@ -114,7 +118,7 @@ func (w *stripeWrite) isSlow(duration, minimum time.Duration) bool {
 }
 
 // storeChunk writes a chunk to node, and to spare nodes while its writes fail or need a hedge.
-func (w *stripeWrite) storeChunk(position int, node *clustermap.Node) chunkWrite {
+func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *placement) chunkWrite {
 	s := w.store
 	race := &chunkRace{signal: s.Scheduler.NewSignal()}
 	checkInterval := sched.Forever
@@ -125,7 +129,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node) chunkWrite
 	for destinationCount := 0; ; {
 		if node != nil {
 			destinationCount, startedAt = destinationCount+1, s.Scheduler.Now()
-			w.startWrite(race, chunkWrite{position: position, node: node})
+			w.startWrite(race, chunkWrite{position: position, node: node}, spares)
 		}
 		race.signal.Wait(context.Background(), checkInterval)
 		w.mutex.Lock()
@@ -143,8 +147,8 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node) chunkWrite
 			}
 		}
 		node = nil
-		if destinationCount < maxDestinationCount && (len(pending) == 0 || w.needsHedge(position, elapsed, silence)) {
-			node = w.placement.takeNode(position)
+		if destinationCount < maxDestinationCount && (len(pending) == 0 || w.needsHedge(position, elapsed, silence, spares)) {
+			node = spares.takeNode(position)
 		}
 		switch {
 		case node != nil && len(pending) > 0:
@@ -159,8 +163,8 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node) chunkWrite
 	}
 }
 
-func (w *stripeWrite) needsHedge(position int, elapsed, silence time.Duration) bool {
-	return w.isHedged && w.placement.hasHealthyNode(position) &&
+func (w *stripeWrite) needsHedge(position int, elapsed, silence time.Duration, spares *placement) bool {
+	return w.isHedged && spares.hasHealthyNode(position) &&
 		(silence >= probeHedgeDelay || w.isSlow(elapsed, minWriteHedgeDelay) && w.store.health.writeHedges.takeCredit(writeHedgeCost, maxWriteHedgeDebt))
 }
 
@@ -178,13 +182,13 @@ func (w *stripeWrite) getChunkID(position int) chunkstore.ChunkID {
 	return chunkstore.ChunkID{Segment: w.layout.ID, Position: uint8(position), Write: w.id}
 }
 
-func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite) {
+func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite, spares *placement) {
 	w.mutex.Lock()
 	race.pending = append(race.pending, write.node)
 	w.mutex.Unlock()
 	w.store.Scheduler.Go(func() {
 		if w.sendChunk(&write); write.err != nil {
-			w.placement.releaseRack(write.node)
+			spares.releaseRack(write.node)
 		}
 		if isLoser := w.finishWrite(race, write); isLoser && write.err == nil {
 			w.store.health.recordSlowWrite(write.node.ID)
@@ -212,6 +216,8 @@ func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	write.duration = s.Scheduler.Now() - startedAt
 	if errors.Is(write.err, chunkstore.ErrFull) {
 		s.health.recordFull(write.node, w.cause)
+	} else if write.err == nil {
+		s.health.recordRoom(write.node, w.cause)
 	}
 }
 

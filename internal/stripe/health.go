@@ -33,7 +33,7 @@ type nodeHealth struct {
 
 	failingUntil, slowUntil time.Duration
 	// fullUntil is indexed by reserve level. It ends with fullEpoch, because a failed disk counts as
-	// full and its return changes the storage epoch.
+	// full and its return changes the storage epoch. It stays above 0 until a later write succeeds.
 	fullUntil [chunkstore.ReserveLevelCount]time.Duration
 	fullEpoch uint64
 }
@@ -93,6 +93,21 @@ func (h *health) recordFull(full *clustermap.Node, cause device.Cause) {
 			node.fullUntil[level] = now + avoidanceTime
 		}
 	})
+}
+
+// recordRoom notes a stored chunk. A write that was concurrent with a refusal proves no room.
+func (h *health) recordRoom(target *clustermap.Node, cause device.Cause) {
+	h.updateNode(target.ID, func(node *nodeHealth, now time.Duration) {
+		for level := chunkstore.GetReserveLevel(cause); level < chunkstore.ReserveLevelCount; level++ {
+			if now >= node.fullUntil[level] || target.StorageEpoch != node.fullEpoch {
+				node.fullUntil[level] = 0
+			}
+		}
+	})
+}
+
+func (h *health) wasFull(id clustermap.NodeID, cause device.Cause) bool {
+	return h.getNode(id).fullUntil[chunkstore.GetReserveLevel(cause)] > 0
 }
 
 func (h *health) recordSlowWrite(id clustermap.NodeID) {

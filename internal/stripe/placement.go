@@ -51,6 +51,8 @@ const anyPosition = -1
 type destination struct {
 	node *clustermap.Node
 	rank writeRank
+	// wasFull means that the node has refused a chunk as full, and has stored none since.
+	wasFull bool
 	// sortKey is exponentially distributed, at a rate that grows with the node's free space.
 	sortKey float64
 	// position is the only one that the node may take, or anyPosition.
@@ -82,8 +84,9 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 		}
 		uniform := float64(s.Scheduler.Random()>>11+1) / (1 << 53)
 		freePercent := float64(100 - node.FillPercent)
-		result.destinations = append(result.destinations,
-			destination{node: node, rank: rank, sortKey: -math.Log(uniform) / (freePercent * freePercent), position: position})
+		result.destinations = append(result.destinations, destination{
+			node: node, rank: rank, wasFull: s.health.wasFull(node.ID, cause), sortKey: -math.Log(uniform) / (freePercent * freePercent), position: position,
+		})
 	}
 	return result
 }

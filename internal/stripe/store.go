@@ -39,6 +39,7 @@ type store struct {
 	readAhead *readAhead
 
 	writeMemory            *sched.Semaphore
+	fullNodeLock           *sched.Semaphore
 	pacer                  pacer
 	clientDecodeMemory     *sched.Semaphore
 	backgroundDecodeMemory *sched.Semaphore
@@ -60,6 +61,7 @@ func New(config Config) Store {
 		cache:                  &cache{capacity: cmp.Or(config.CacheSize, defaultCacheSize)},
 		readAhead:              newReadAhead(),
 		writeMemory:            sched.NewSemaphore(config.Scheduler, writeMemoryLimit),
+		fullNodeLock:           sched.NewSemaphore(config.Scheduler, 1),
 		clientDecodeMemory:     sched.NewSemaphore(config.Scheduler, clientDecodeLimit),
 		backgroundDecodeMemory: sched.NewSemaphore(config.Scheduler, backgroundDecodeLimit),
 		recoveries:             map[recoveryKey]*recovery{},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"stripeseal/internal/chunkstore"
@@ -43,10 +44,12 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	s.writeMemory.Acquire(context.Background(), stripeSize, sched.Forever)
 	defer s.writeMemory.Release(stripeSize)
 
-	positions := listPositions(layout)
-	placement := s.newPlacement(layout, positions, cause)
-	writes := placement.assignNodes(s.shufflePositions(positions))
-	if len(writes) < len(positions) {
+	placement, wereFull, release := s.planPlacement(layout, cause)
+	release = sync.OnceFunc(release)
+	defer release()
+	positions := s.shufflePositions(listPositions(layout))
+	writes := placement.assignNodes(positions)
+	if len(writes) < len(positions) && wereFull == nil {
 		return Written{}, fmt.Errorf("%w: %d for %d chunks", ErrTooFewNodes, len(writes), len(positions))
 	}
 	if err := s.probeFailingNodes(writes, cause, urgency); err != nil {
@@ -62,7 +65,13 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	}
 
 	stripe := &stripeWrite{store: s, layout: layout, chunks: chunks, placement: placement, id: id.WriteID, cause: cause, isHedged: urgency == Immediate}
-	written, err := stripe.writeChunks(writes, urgency)
+	stored, err := stripe.writeToFullNodes(positions[len(writes):], wereFull)
+	if release(); err != nil {
+		s.freeChunks(layout, stored)
+		return Written{}, err
+	}
+	writes = append(stored, writes...)
+	written, err := stripe.writeChunks(writes, len(stored), urgency)
 	if err != nil {
 		s.freeChunks(layout, writes)
 		return Written{}, err
@@ -140,7 +149,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 		return Written{}, err
 	}
 	stripe := &stripeWrite{store: s, layout: layout, chunks: slices.Collect(slices.Chunk(chunks, 1)), placement: placement, id: write, cause: cause}
-	written, err := stripe.writeChunks(writes, Immediate)
+	written, err := stripe.writeChunks(writes, 0, Immediate)
 	if len(written.StorageEpochs) == 0 {
 		return Written{}, err
 	}

@@ -1,0 +1,72 @@
+package stripe
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/segment"
+)
+
+// Only a write shows that a full node has room again, because its file system may be what is full.
+// A stripe that cannot do without such nodes writes their chunks first, one at a time. A full cluster
+// then writes nothing, however often its seals are retried. See journal/simulation.md.
+
+// fullNodeLockTimeout limits the wait for another stripe's writes to nodes that were full.
+const fullNodeLockTimeout = 250 * time.Millisecond
+
+// planPlacement returns the destinations of a new stripe. If wereFull is not nil, it has those that
+// were full, and the stripe needs some of them. The caller calls release when it has tried them.
+func (s *store) planPlacement(layout *segment.Layout, cause device.Cause) (others, wereFull *placement, release func()) {
+	plan := func() {
+		others = s.newPlacement(layout, listPositions(layout), cause)
+		wereFull = others.separateFullNodes(layout.GetWidth())
+	}
+	// Stripes that competed for a node's last slot would keep it marked as full.
+	if plan(); wereFull == nil || !s.fullNodeLock.Acquire(context.Background(), 1, fullNodeLockTimeout) {
+		return others, wereFull, func() {}
+	}
+	plan()
+	return others, wereFull, func() { s.fullNodeLock.Release(1) }
+}
+
+// separateFullNodes removes and returns the destinations that were full, if fewer than width others
+// remain. The failing ones go with them, and so stay the last choice.
+func (p *placement) separateFullNodes(width int) *placement {
+	if !slices.ContainsFunc(p.destinations, func(entry destination) bool { return entry.wasFull }) {
+		return nil
+	}
+	var others, wereFull []destination
+	for _, entry := range p.destinations {
+		if entry.wasFull || entry.rank == rankFailing {
+			wereFull = append(wereFull, entry)
+		} else {
+			others = append(others, entry)
+		}
+	}
+	if len(others) >= width {
+		return nil
+	}
+	p.destinations = others
+	return &placement{destinations: wereFull, rackCounts: maps.Clone(p.rackCounts)}
+}
+
+// writeToFullNodes stores the chunks at positions in turn, and stops at the first that no node takes.
+func (w *stripeWrite) writeToFullNodes(positions []int, wereFull *placement) (stored []chunkWrite, err error) {
+	for _, position := range positions {
+		node := wereFull.takeNode(position)
+		if node == nil {
+			return stored, fmt.Errorf("%w: %w", ErrTooFewNodes, chunkstore.ErrFull)
+		}
+		write := w.storeChunk(position, node, wereFull)
+		if write.err != nil {
+			return stored, write.describeError()
+		}
+		stored = append(stored, write)
+	}
+	return stored, nil
+}
