@@ -41,19 +41,24 @@ func (r *Router) PrefetchFence(ctx context.Context, shard clustermap.ShardID, bu
 	r.mutex.Lock()
 	latest := state.fences.getLatest()
 	r.mutex.Unlock()
-	if latest.Fence == (protocol.Fence{}) || r.scheduler.Now()-latest.receivedAt > maxFenceAge/2 {
-		empty := protocol.WriteRequest{Bucket: bucket}
-		_, _ = r.Call(ctx, shard, protocol.MethodWrite, prefetchTimeout, empty.Encode()...) // The write reports any error.
+	if latest.Fence == (protocol.Fence{}) || r.scheduler.Now()-latest.requestedAt > maxFenceAge/2 {
+		_, _ = r.Call(ctx, shard, protocol.MethodWrite, prefetchTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
 	}
+}
+
+// encodeFenceRequest returns an empty write, which a leader answers with only its fence.
+func encodeFenceRequest(bucket string) [][]byte {
+	return (&protocol.WriteRequest{Bucket: bucket}).Encode()
 }
 
 // HasCaller reports whether ctx is from WithCaller.
 func HasCaller(ctx context.Context) bool { return ctx.Value(callerKey{}) != nil }
 
-// fenceSample is a fence with the time at which the Router received it.
+// fenceSample is a fence that was given out between requestedAt and receivedAt. Its age counts from
+// requestedAt, because a paused process receives a response long after it was sent.
 type fenceSample struct {
 	protocol.Fence
-	receivedAt time.Duration
+	requestedAt, receivedAt time.Duration
 }
 
 // fenceCache holds a shard's latest fence, and two earlier ones. The newest is first.
@@ -61,14 +66,14 @@ type fenceCache [3]fenceSample
 
 func (c *fenceCache) getLatest() fenceSample { return c[0] }
 
-func (c *fenceCache) add(fence protocol.Fence, now time.Duration) {
+func (c *fenceCache) add(fence protocol.Fence, requestedAt, now time.Duration) {
 	if fence == (protocol.Fence{}) || fence.IsBefore(c[0].Fence) {
 		return
 	}
 	if c[1].Term != c[0].Term || c[0].receivedAt-c[1].receivedAt >= fenceSampleInterval {
 		c[1], c[2] = c[0], c[1]
 	}
-	c[0] = fenceSample{fence, now}
+	c[0] = fenceSample{fence, max(requestedAt, c[0].requestedAt), now}
 }
 
 // discard replaces a fence that was rejected, and all earlier ones, with the latest. If the cause was
@@ -81,11 +86,11 @@ func (c *fenceCache) discard(rejected protocol.Fence) {
 	}
 }
 
-// choose returns the newest fence of the latest term that is not before minFence and arrived between
-// earliest and lastContact, or else the latest fence.
+// choose returns the newest fence of the latest term that is not before minFence and was given out
+// between earliest and lastContact, or else the latest fence.
 func (c *fenceCache) choose(minFence protocol.Fence, earliest, lastContact time.Duration) fenceSample {
 	for _, sample := range c {
-		if sample.Term == c[0].Term && !sample.IsBefore(minFence) && earliest <= sample.receivedAt && sample.receivedAt < lastContact {
+		if sample.Term == c[0].Term && !sample.IsBefore(minFence) && earliest <= sample.requestedAt && sample.receivedAt < lastContact {
 			return sample
 		}
 	}

@@ -57,11 +57,11 @@ func TestDelayedRequestUsesFenceFromBeforeLastContact(t *testing.T) {
 func TestRejectedFenceIsNotChosenAgain(t *testing.T) {
 	var fences fenceCache
 	for index := range uint64(3) {
-		fences.add(protocol.Fence{Term: 2, Index: index}, time.Duration(index+1))
+		fences.add(protocol.Fence{Term: 2, Index: index}, 0, time.Duration(index+1))
 	}
 	fences.discard(protocol.Fence{Term: 2})
-	fences.add(protocol.Fence{Term: 2, Index: 9}, 10)
-	if chosen := fences.choose(protocol.Fence{}, 0, 5); chosen != (fenceSample{protocol.Fence{Term: 2, Index: 2}, 3}) {
+	fences.add(protocol.Fence{Term: 2, Index: 9}, 0, 10)
+	if chosen := fences.choose(protocol.Fence{}, 0, 5); chosen != (fenceSample{protocol.Fence{Term: 2, Index: 2}, 0, 3}) {
 		t.Fatalf("chose %v, expected the latest fence at the time of the rejection", chosen)
 	}
 }

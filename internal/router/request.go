@@ -193,6 +193,7 @@ func (r *request) send(node *clustermap.Node, method rpc.Method, timeout time.Du
 	if r.isRelayed {
 		method, body = wrapInRelay(method, body)
 	}
+	sentAt := r.router.scheduler.Now()
 	response, err := r.router.transport.Call(r.ctx, node.Address, method, timeout, body...)
 	if errors.Is(err, rpc.ErrTimeout) && timeout <= rpc.SilenceTimeout && r.lastFailure.Status == protocol.StatusOverloaded {
 		r.isLate = true // The attempt was too short to say more than the one before.
@@ -210,7 +211,7 @@ func (r *request) send(node *clustermap.Node, method rpc.Method, timeout time.Du
 	if reader.Err() != nil {
 		return result{}, rpc.RemoteError(fmt.Sprintf("node %d sent a malformed response header", node.ID))
 	}
-	r.recordResponse(node.ID, header)
+	r.recordResponse(node.ID, header, sentAt)
 	if isRetryable(header.Status) {
 		r.lastFailure = header
 		// Two consecutive redirects may be a cycle of old hints, so the second one is delayed.
@@ -265,12 +266,12 @@ func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Hea
 	return header, nil
 }
 
-func (r *request) recordResponse(node clustermap.NodeID, header protocol.Header) {
+func (r *request) recordResponse(node clustermap.NodeID, header protocol.Header, sentAt time.Duration) {
 	now := r.router.scheduler.Now()
 	r.router.mutex.Lock()
 	defer r.router.mutex.Unlock()
 	shard := r.shard
-	shard.fences.add(header.Fence, now)
+	shard.fences.add(header.Fence, sentAt, now)
 	if r.requiresPing {
 		r.router.getNodeState(node).responsiveUntil = now + pingValidity
 	}

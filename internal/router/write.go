@@ -23,6 +23,9 @@ const (
 	maxLargeWriteFenceAge = time.Second
 	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
 	resendTimePerByte = 10 * time.Nanosecond
+	// A gateway has six round trips to its Caller for one write. After urgentRoundTripCount, it sends
+	// each rejected fence again, which needs none: the second rejection reserves the write's key.
+	urgentRoundTripCount = 3
 )
 
 // ErrUnknownOutcome means that a write may have been applied, or may still be. Its fence keeps it
@@ -83,9 +86,12 @@ type writeState struct {
 	request
 	write Write
 	id    protocol.RequestID
-	fence protocol.Fence
+	fence fenceSample
+	// rejectionCount counts the refusals that rule out another attempt with fence.
+	rejectionCount int
 	// caller is nil if the write's caller is in this process.
-	caller Caller
+	caller         Caller
+	roundTripCount int
 	// minFence is the fence that the last refusal gave.
 	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
@@ -101,10 +107,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 			return nil, err
 		}
 		fences, isLeader := w.getCachedFences(node.ID)
-		latest := fences.getLatest()
-		age := w.router.scheduler.Now() - latest.receivedAt
-		needsFence := !w.isAmbiguous && (latest.Fence == (protocol.Fence{}) || (age > maxFenceAge && !hasJustFetched))
-		isFresh := isLeader && age < maxLargeWriteFenceAge
+		latest, now := fences.getLatest(), w.router.scheduler.Now()
+		needsFence := !w.isAmbiguous && (latest.Fence == (protocol.Fence{}) || (now-latest.requestedAt > maxFenceAge && !hasJustFetched))
+		isFresh := isLeader && now-latest.receivedAt < maxLargeWriteFenceAge
 		if needsFence || (w.write.Size >= largeWriteSize && !isFresh && !hasJustFetched) {
 			if hasJustFetched, err = w.fetchFence(node); err != nil {
 				return nil, err
@@ -112,18 +117,21 @@ func (w *writeState) run() (*wire.Reader, error) {
 			continue
 		}
 		hasJustFetched = false
-		if chosen := w.chooseFence(&fences); !w.isAmbiguous && chosen.Fence != w.fence {
+		if chosen := w.chooseFence(&fences); !w.isAmbiguous && chosen.Fence != w.fence.Fence {
 			// The order matters: any write that the caller starts after giving up is after the fence.
 			if err := w.confirmCaller(chosen.receivedAt); err != nil {
 				return nil, err
 			}
-			w.fence = chosen.Fence
-			body = prependShardID(w.shardID, w.write.Encode(w.id, w.fence))
+			w.fence, w.rejectionCount = chosen, 0
+			body = prependShardID(w.shardID, w.write.Encode(w.id, chosen.Fence))
 		}
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, body)
-		if result.IsFinalRefusal(w.fence) {
+		if result.IsFinalRefusal(w.fence.Fence) {
 			w.isAmbiguous, w.minFence = false, result.Fence
+		}
+		if result.IsFinalRefusal(w.fence.Fence) || isFenceRejection(result.Status) {
+			w.rejectionCount++
 		}
 		switch {
 		case err != nil:
@@ -160,11 +168,23 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 	if w.caller == nil {
 		return fences.getLatest()
 	}
-	return fences.choose(w.minFence, w.router.scheduler.Now()-maxFenceAge, w.caller.GetLastContact())
+	// The caller has confirmed the current fence. It is kept even for a new leader, whose rejection
+	// brings the write closer to a reservation.
+	earliest, maxRejectionCount := w.router.scheduler.Now()-maxFenceAge, 0
+	if w.roundTripCount >= urgentRoundTripCount {
+		maxRejectionCount = 1
+	}
+	if w.fence.Term != 0 && w.fence.requestedAt >= earliest && w.rejectionCount <= maxRejectionCount {
+		return w.fence
+	}
+	return fences.choose(w.minFence, earliest, w.caller.GetLastContact())
 }
 
 func (w *writeState) confirmCaller(since time.Duration) error {
 	if w.caller != nil {
+		if since >= w.caller.GetLastContact() {
+			w.roundTripCount++
+		}
 		if err := w.caller.Confirm(since, max(w.getRemainingTime(), w.timeout/2)); err != nil {
 			return protocol.NewError(protocol.StatusOverloaded, "the write is abandoned: %v", err)
 		}
@@ -174,8 +194,7 @@ func (w *writeState) confirmCaller(since time.Duration) error {
 
 // fetchFence sends an empty write, and reports whether node answered it as the leader.
 func (w *writeState) fetchFence(node *clustermap.Node) (bool, error) {
-	empty := protocol.WriteRequest{ID: NewRequestID(w.router.scheduler), Bucket: w.write.Bucket}
-	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, empty.Encode()))
+	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, encodeFenceRequest(w.write.Bucket)))
 	switch {
 	case err != nil:
 		return false, err
@@ -204,7 +223,7 @@ func (w *writeState) handleFenceRejection(header protocol.Header) error {
 		return protocol.NewError(header.Status, "the leader of shard %d has no record of the interrupted attempt", w.shardID)
 	}
 	w.router.mutex.Lock()
-	w.shard.fences.discard(w.fence)
+	w.shard.fences.discard(w.fence.Fence)
 	w.router.mutex.Unlock()
 	w.isAmbiguous, w.minFence = false, header.Fence
 	w.lastFailure = protocol.Header{Status: protocol.StatusOverloaded, Message: "concurrent writes kept changing the same keys"}

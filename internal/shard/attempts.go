@@ -21,6 +21,7 @@ type refusal struct {
 	minSequence uint64
 	// firstSequence is the first fence index that was given out after an attempt had arrived.
 	firstSequence uint64
+	attemptCount  int
 }
 
 // findAttempt returns the attempt of a write that is accepted or applied, if there is one. It
@@ -107,12 +108,16 @@ func (p *proposer) recordRefusal(checked *guard) (*submission, error) {
 		return nil, replication.ErrNotLeader
 	}
 	earlier, err := p.findAttempt(checked)
-	if earlier == nil && err == nil && checked.fence.Term == p.term && !p.isRefused(checked) {
-		// The response then has a fence that the next attempt can use.
-		sequence := p.advanceFence()
-		previous, _ := p.refusals.find(checked.id)
-		refused := refusal{minSequence: checked.fence.Index + 1, firstSequence: cmp.Or(previous.firstSequence, sequence)}
-		p.refusals.add(checked.id, refused, p.getFence(), p.machine.service.Scheduler.Now())
+	if earlier != nil || err != nil {
+		return earlier, err
 	}
-	return earlier, err
+	refused, _ := p.refusals.find(checked.id)
+	if checked.fence.Term == p.term {
+		refused.minSequence = max(refused.minSequence, checked.fence.Index+1)
+	}
+	// The response then has a fence that the next attempt can use.
+	refused.firstSequence = cmp.Or(refused.firstSequence, p.advanceFence())
+	refused.attemptCount++
+	p.refusals.add(checked.id, refused, p.getFence(), p.machine.service.Scheduler.Now())
+	return nil, nil
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
@@ -17,6 +19,10 @@ import (
 //
 // A shard that is published after step 1 needs no fence, because a leader accepts puts only with a
 // map in which its shard is published.
+
+// maxClosedBucketWait is how long a put waits for the end of its bucket's deletion before it is
+// refused. Each refusal costs a gateway one of its few probes (router.Caller).
+const maxClosedBucketWait = 1500 * time.Millisecond
 
 // mapVersionOperation raises the least version of the map with which a leader may accept a put.
 type mapVersionOperation struct{ version uint64 }
@@ -55,7 +61,12 @@ func (l *leader) checkBucket(clusterMap *clustermap.Map, bucket string, key tile
 	if l.checkBucketInMap(clusterMap, bucket, key) == nil {
 		return nil
 	}
+	deadline := l.now() + maxClosedBucketWait
 	current, err := l.service.Maps.RefreshMap(background)
+	for err == nil && current.Buckets[bucket].ClosedVersion != 0 && l.now() < deadline {
+		err = l.sleep(admissionRetryDelay)
+		current = l.service.Maps.GetMap()
+	}
 	if err != nil {
 		return err
 	}

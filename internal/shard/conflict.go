@@ -60,12 +60,12 @@ func (p *proposer) waitUntilSuperseded(refused *guard) bool {
 	return false
 }
 
-// wasRefusedBefore reports whether the fence of a refused write is from an earlier refusal.
+// wasRefusedBefore reports whether this leader has refused an earlier attempt of a refused write.
 func (p *proposer) wasRefusedBefore(refused *guard) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	record, isRecorded := p.refusals.find(refused.id)
-	return isRecorded && refused.fence.Term == p.term && refused.fence.Index >= record.firstSequence
+	record, _ := p.refusals.find(refused.id)
+	return record.attemptCount > 1
 }
 
 // recentWrites is a ring of the latest applied writes of one key. A contended key is frequent in it.

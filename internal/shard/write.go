@@ -61,7 +61,8 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 	if err != nil {
 		result, err = l.proposer.refuse(checked, err)
 	}
-	if len(checked.keys) == 1 {
+	// After a handover that fails, the write returns with the same fence.
+	if len(checked.keys) == 1 && !errors.Is(err, replication.ErrNotLeader) {
 		l.reservations.release(checked)
 	}
 	if errors.Is(err, errStaleFence) && len(checked.keys) == 1 {

@@ -117,15 +117,17 @@ func TestLeaderWithAnOldMapAcceptsNoPutToADeletedBucket(t *testing.T) {
 	})
 }
 
+// changeBucket takes one step of a deletion.
+func (r *trial) changeBucket(request protocol.BucketRequest) protocol.MapResponse {
+	response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, r.Machines[0].Address, protocol.MethodChangeBucket, time.Second, request)
+	r.Require(err)
+	return response
+}
+
 func TestAbandonedDeletionReopensTheBucket(t *testing.T) {
 	runScenario(t, simcluster.Options{}, func(r *trial) {
 		writer := r.dialWriter("writer:1")
-		sendChange := func(request protocol.BucketRequest) protocol.MapResponse {
-			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, r.Machines[0].Address, protocol.MethodChangeBucket, time.Second, request)
-			r.Require(err)
-			return response
-		}
-		closed := sendChange(protocol.BucketRequest{Action: protocol.BucketClose, Name: scratchBucket}).Map.Buckets[scratchBucket]
+		closed := r.changeBucket(protocol.BucketRequest{Action: protocol.BucketClose, Name: scratchBucket}).Map.Buckets[scratchBucket]
 		put := func() error {
 			_, err := writer.Put(background, scratchBucket, r.newTile("slide/1", 100))
 			return err
@@ -134,7 +136,7 @@ func TestAbandonedDeletionReopensTheBucket(t *testing.T) {
 			r.Fatalf("a put to a closed bucket returned %v, expected a refusal", err)
 		}
 		r.waitUntil(put)
-		late := sendChange(protocol.BucketRequest{Action: protocol.BucketDelete, Name: scratchBucket, ClosedVersion: closed.ClosedVersion})
+		late := r.changeBucket(protocol.BucketRequest{Action: protocol.BucketDelete, Name: scratchBucket, ClosedVersion: closed.ClosedVersion})
 		if late.Outcome != protocol.OutcomeConditionFailed {
 			r.Fatalf("the late deletion has outcome %d, expected a failed condition", late.Outcome)
 		}

@@ -200,3 +200,29 @@ func TestOutcomeIsKnownAtALeaderThatWasPausedForLong(t *testing.T) {
 		r.Network.Heal()
 	})
 }
+
+// The resumed client receives a response whose fence is older than all remembered results.
+func TestOutcomeIsKnownAtAClientThatWasPausedForLong(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		const address = "sender:1"
+		sender := r.newCaller(address)
+		r.Require(sender.putTiles(background, r.newTile("slide/0", 100)))
+		r.Network.SetExtraLatency(address, 10*time.Millisecond)
+		var finished sched.Event
+		sender.process.Go(func() {
+			r.Require(sender.headTile(background, "slide/0"))
+			r.Network.BlockLink(r.findShard()[0].Address, address)
+			r.World.After(time.Second, r.Network.Heal)
+			r.Require(sender.putTiles(background, r.newTile("slide/0", 100)))
+			finished.Set()
+		})
+		r.Sleep(15 * time.Millisecond)
+		sender.process.Pause()
+		for range 100 {
+			r.Require(r.observer.putTiles(background, r.newTile("slide/1", 100)))
+			r.Sleep(time.Second)
+		}
+		sender.process.Resume()
+		finished.Wait(background, r.Main, sched.Forever)
+	})
+}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
@@ -96,5 +98,87 @@ func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 			}
 		})
 		r.Require(writer.Delete(background, simcluster.Bucket, "hot/key"))
+	})
+}
+
+// putThroughGateway is a put on a new S3 connection, which has the probes of s3.callerStream.
+func (r *trial) putThroughGateway(gateway *client.Client, bucket string, source client.Tile) error {
+	remote := &gatewayCaller{remoteCaller{scheduler: r.Main, roundTripTime: time.Millisecond}}
+	_, err := gateway.Put(router.WithCaller(background, remote), bucket, source)
+	return err
+}
+
+type gatewayCaller struct{ remoteCaller }
+
+func (c *gatewayCaller) Confirm(since, timeout time.Duration) error {
+	const fastProbeCount, probeCount = 3, 6
+	if c.roundTripCount == probeCount && since >= c.lastContact {
+		return errors.New("too many attempts were refused")
+	}
+	if c.roundTripCount == fastProbeCount {
+		c.roundTripTime = 40 * time.Millisecond
+	}
+	return c.remoteCaller.Confirm(since, timeout)
+}
+
+func TestGatewayPutWaitsWhileItsBucketIsClosed(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		gateway := r.dialWriter("writer:1")
+		for _, duration := range []time.Duration{300 * time.Millisecond, 4 * time.Second} {
+			closed := r.changeBucket(protocol.BucketRequest{Action: protocol.BucketClose, Name: scratchBucket}).Map.Buckets[scratchBucket]
+			r.Sleep(100 * time.Millisecond)
+			r.runParallel(func() { r.Require(r.putThroughGateway(gateway, scratchBucket, r.newTile("slide/1", 100))) }, func() {
+				r.Sleep(duration)
+				r.changeBucket(protocol.BucketRequest{Action: protocol.BucketReopen, Name: scratchBucket, ClosedVersion: closed.ClosedVersion})
+			})
+		}
+		r.Require(r.emptyScratchBucket())
+	})
+}
+
+// runGatewayPuts calls event while gateways put to a few keys of scratchBucket, without a pause.
+func (r *trial) runGatewayPuts(event func()) {
+	const writerCount = 12
+	gateways, isStopped := []*client.Client{r.dialWriter("writer:1"), r.Dial(r.Main, "writer:2")}, false
+	sched.RunParallel(r.Main, writerCount+1, func(index int) {
+		if index == writerCount {
+			event()
+			isStopped = true
+		}
+		for ; !isStopped; r.Sleep(r.drawDuration(100 * time.Millisecond)) {
+			source := r.newTile(fmt.Sprintf("hot/k%d", r.random.IntN(2)), 16)
+			source.Condition.IfAbsent = index%4 == 0
+			if err := r.putThroughGateway(gateways[index%2], scratchBucket, source); !errors.Is(err, client.ErrConditionFailed) {
+				r.Require(err)
+			}
+		}
+	})
+	r.Require(r.emptyScratchBucket())
+}
+
+func TestGatewayPutsSurviveRepeatedPrefixDeletes(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		r.runGatewayPuts(func() {
+			for range 300 {
+				r.Require(r.emptyScratchBucket())
+			}
+		})
+	})
+}
+
+// TestGatewayPutsSurviveTwoFailures runs one seed for every eight of TestRandomFaults.
+func TestGatewayPutsSurviveTwoFailures(t *testing.T) {
+	first, last := getSeedRange(t)
+	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
+		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 5 + 2*(index%3), ShardCount: 1 + index%2}
+		runSubtest(t, fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
+			runTrial(t, options, func(r *trial) {
+				r.runGatewayPuts(func() {
+					for range 3 {
+						r.failTwoMachines()
+					}
+				})
+			})
+		})
 	})
 }
