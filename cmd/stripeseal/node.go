@@ -16,6 +16,7 @@ import (
 
 type nodeCommand struct {
 	Start     nodeRunCommand       `cmd:"" name:"run" default:"withargs" help:"Run one node. This is the default: stripeseal node --config FILE."`
+	Reload    nodeReloadCommand    `cmd:"" help:"Make the running node apply the capacity disks, certificates and node secrets of its configuration."`
 	CheckStop nodeCheckStopCommand `cmd:"" help:"Check whether nodes are safe to stop together."`
 	Drain     nodeDrainCommand     `cmd:"" help:"Move a node's replicas and chunks to other nodes."`
 	Undrain   nodeUndrainCommand   `cmd:"" help:"Cancel the drain of a node."`
@@ -45,6 +46,27 @@ func (c *nodeRunCommand) Run(ctx context.Context) error {
 	config.NodeSecret, config.AcceptedNodeSecret = "(hidden)", ""
 	fmt.Println("# The configuration is valid.")
 	return toml.NewEncoder(os.Stdout).Encode(config)
+}
+
+type nodeReloadCommand struct{ configFlag }
+
+func (c *nodeReloadCommand) Run(ctx context.Context) error {
+	config, err := node.LoadConfig(c.Config)
+	if err != nil {
+		return err
+	}
+	result, err := node.Reload(ctx, config)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The node has reloaded %s.\n", result.ConfigPath)
+	for _, disk := range result.Disks {
+		fmt.Printf("%s: %v\n", disk.Path, disk)
+	}
+	if result.NeedsRestart {
+		fmt.Println("The file has other changes, which take effect at the next start.")
+	}
+	return nil
 }
 
 func (f *connectionFlags) administer(ctx context.Context, request control.AdminRequest) (control.AdminResponse, error) {

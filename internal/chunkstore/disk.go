@@ -24,20 +24,27 @@ const (
 
 // capacityDisk is one capacity disk with its slot table.
 type capacityDisk struct {
-	store  *Store
+	store *Store
+	// config is the one with which the disk was opened.
 	config DiskConfig
 	label  Label
 	file   device.File
 	io     *diskScheduler
 	log    *tableLog
 
-	commitLock, discardLock *sched.Semaphore
-	discardSignal           sched.Signal
-	readErrorCount          atomic.Int32
+	commitLock, discardLock    *sched.Semaphore
+	discardSignal, drainSignal sched.Signal
+	stopped, closed            sched.Event
+	readErrorCount             atomic.Int32
 
 	mutex   sync.Mutex
 	state   DiskState
 	failure error
+	// useCount is the number of calls of useFiles in progress.
+	useCount   int
+	isDraining bool
+	// drainError is the reason why the drain is paused, or nil.
+	drainError error
 	// table is set before state becomes DiskOK.
 	table  *table
 	writes []*diskWrite
@@ -55,26 +62,6 @@ type diskWrite struct {
 	hasFailed bool
 }
 
-func (d *capacityDisk) getState() DiskState {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.state
-}
-
-// fail takes the disk out of service until the next start.
-func (d *capacityDisk) fail(err error) {
-	d.mutex.Lock()
-	wasFailed := d.state == DiskFailed
-	if !wasFailed {
-		d.state, d.failure = DiskFailed, err
-	}
-	d.mutex.Unlock()
-	if !wasFailed {
-		d.store.config.Logger.Error("capacity disk is out of service", "file", d.config.getName(), "error", err)
-		d.store.changeEpoch()
-	}
-}
-
 // checkWriteError returns nil, ErrBusy or ErrFull. A device error fails the disk, which then has
 // no free slot.
 func (d *capacityDisk) checkWriteError(err error) error {
@@ -88,7 +75,9 @@ func (d *capacityDisk) checkWriteError(err error) error {
 }
 
 // commit makes the changes so far durable. Concurrent callers share a frame.
-func (d *capacityDisk) commit() error {
+func (d *capacityDisk) commit() error { return d.useFiles(d.writeChanges) }
+
+func (d *capacityDisk) writeChanges() error {
 	d.mutex.Lock()
 	targetCount, isCommitted := d.changeCount, d.committedCount == d.changeCount
 	d.mutex.Unlock()
@@ -133,11 +122,18 @@ func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
 	return slot{}, false
 }
 
+// hasSlot reports whether a result of findSlot is still current.
+func (d *capacityDisk) hasSlot(entry slot) bool {
+	current, isFound := d.findSlot(entry.getID())
+	return isFound && current.sequence == entry.sequence
+}
+
 // beginWrite returns nil if no slot is ready. canRetry means that a discard may provide one.
 func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *diskWrite, canRetry bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.state != DiskOK {
+	// A disk that has just returned to service can hold the chunk already.
+	if d.state != DiskOK || d.isDraining || d.table.index.find(header.ID) != nil {
 		return nil, false
 	}
 	allocated, isFound := d.table.beginWrite(header.ID, header.Length, cause)
@@ -162,11 +158,11 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMeth
 	err := d.commit()
 	if err == nil {
 		d.label.encodeHeader(buffer, write.allocated.unit, header)
-		err = d.checkWriteError(d.writeSlot(write.allocated, buffer, method, class, cause))
+		err = d.checkWriteError(d.useFiles(func() error { return d.writeSlot(write.allocated, buffer, method, class, cause) }))
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if err == nil && d.state != DiskOK {
+	if d.state != DiskOK {
 		// A failed sync of another write may have consumed the error of this one.
 		err = ErrFull
 	}
@@ -198,15 +194,21 @@ func (d *capacityDisk) writeSlot(allocated freedExtent, buffer []byte, method wr
 
 // readAt returns ErrBusy, or ErrMissing for a device error.
 func (d *capacityDisk) readAt(offset int64, length int, class ioClass, cause device.Cause) ([]byte, error) {
-	data, err := d.io.read(offset, length, class, cause)
+	var data []byte
+	err := d.useFiles(func() (err error) {
+		data, err = d.io.read(offset, length, class, cause)
+		return err
+	})
 	switch {
 	case err == nil:
 		d.readErrorCount.Store(0)
 		return data, nil
 	case errors.Is(err, ErrBusy):
 		return nil, err
+	case errors.Is(err, errOutOfService):
+		return nil, ErrMissing
 	}
-	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.getName(), "offset", offset, "error", err)
+	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.Path, "offset", offset, "error", err)
 	if d.readErrorCount.Add(1) >= maxReadErrorCount {
 		d.fail(fmt.Errorf("%d consecutive reads failed: %w", maxReadErrorCount, err))
 	}
@@ -216,7 +218,7 @@ func (d *capacityDisk) readAt(offset int64, length int, class ioClass, cause dev
 // readRange reads part of a chunk's data. It returns ErrMissing if the chunk is freed meanwhile.
 func (d *capacityDisk) readRange(entry slot, offset, length int, class ioClass, cause device.Cause) ([]byte, error) {
 	data, err := d.readAt(d.label.getOffset(int(entry.unit))+int64(HeaderSize+offset), length, class, cause)
-	if current, isFound := d.findSlot(entry.getID()); !isFound || current.sequence != entry.sequence {
+	if !d.hasSlot(entry) {
 		return nil, ErrMissing
 	}
 	return data, err
@@ -255,7 +257,7 @@ func (d *capacityDisk) dropChunk(damaged slot) {
 	}
 	d.mutex.Unlock()
 	if isDropped {
-		d.store.config.Logger.Error("dropped a corrupt chunk", "file", d.config.getName(),
+		d.store.config.Logger.Error("dropped a corrupt chunk", "file", d.config.Path,
 			"offset", d.label.getOffset(int(damaged.unit)), "chunk", damaged.getID())
 		d.store.changeEpoch()
 		_ = d.commit() // after an error the record stays pending
@@ -285,10 +287,14 @@ func (d *capacityDisk) freeChunks(ids []ChunkID, isErased bool) error {
 	case state != DiskOK:
 		return nil
 	}
-	if err := d.commit(); err != nil || !isErased {
-		return err
+	err := d.commit()
+	if err == nil && isErased {
+		err = d.erase()
 	}
-	return d.erase()
+	if errors.Is(err, errOutOfService) {
+		return nil
+	}
+	return err
 }
 
 // erase returns once all data that was freed before the call is discarded or overwritten.
@@ -320,13 +326,7 @@ func (d *capacityDisk) discardFreed(limit int) (writes []*diskWrite, hasMore boo
 	// Without durable free records, a crash would leave a table that does not match the disk. That
 	// costs only a rebuild, so a full metadata disk does not stop the discard that may relieve it.
 	_ = d.commit()
-	for index := 0; err == nil && index < len(extents); index++ {
-		err = d.file.Discard(d.label.getOffset(extents[index].unit), extents[index].size)
-	}
-	if err == nil && len(extents) > 0 {
-		err = d.file.Sync()
-	}
-	err = d.checkWriteError(err)
+	err = d.checkWriteError(d.useFiles(func() error { return d.discardExtents(extents) }))
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err == nil {
@@ -336,6 +336,18 @@ func (d *capacityDisk) discardFreed(limit int) (writes []*diskWrite, hasMore boo
 		d.discardSignal.Notify()
 	}
 	return writes, hasMore, err
+}
+
+func (d *capacityDisk) discardExtents(extents []freedExtent) error {
+	for _, extent := range extents {
+		if err := d.file.Discard(d.label.getOffset(extent.unit), extent.size); err != nil {
+			return err
+		}
+	}
+	if len(extents) == 0 {
+		return nil
+	}
+	return d.file.Sync()
 }
 
 func (d *capacityDisk) runDiscards() {

@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -18,32 +19,56 @@ const (
 	drainRetryDelay     = 5 * time.Second
 )
 
-// runDrain moves the disk's chunks to the node's other disks. A chunk keeps its ID and its node, so
-// no shard takes part. A crash leaves at most one chunk on two disks.
+var errNoDrainSpace = fmt.Errorf("the node's other disks are out of service or %d%% full", maxDrainFillPercent)
+
+func (d *capacityDisk) setDraining(isDraining bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isDraining != isDraining {
+		d.isDraining, d.drainError = isDraining, nil
+	}
+	d.drainSignal.Notify()
+}
+
+// runDrain moves the disk's chunks to the node's other disks while it is draining. A chunk keeps its
+// ID and its node, so no shard takes part. A crash leaves at most one chunk on two disks.
 func (d *capacityDisk) runDrain() {
-	config := &d.store.config
-	for lastError := error(nil); d.getState() == DiskOK; sched.Sleep(config.Scheduler, drainRetryDelay) {
-		err := d.moveChunks()
-		if status := d.getStatus(); status.State == DiskOK && status.ChunkCount == 0 {
-			config.Logger.Info("capacity disk is drained", "file", d.config.getName())
-			return
+	for !d.stopped.IsSet() {
+		timeout := sched.Forever
+		if status := d.getStatus(); status.IsDraining && !status.IsDrained() {
+			if d.setDrainError(d.moveChunks()); d.getStatus().IsDrained() {
+				d.store.config.Logger.Info("capacity disk is drained", "file", d.config.Path)
+			} else {
+				timeout = drainRetryDelay
+			}
 		}
-		if err != nil && !errors.Is(err, lastError) {
-			config.Logger.Warn("the drain of a capacity disk is paused", "file", d.config.getName(), "error", err)
-		}
-		lastError = err
+		d.drainSignal.Wait(context.Background(), timeout)
+	}
+}
+
+func (d *capacityDisk) setDrainError(err error) {
+	d.mutex.Lock()
+	isNew := err != nil && !errors.Is(err, d.drainError)
+	d.drainError = err
+	d.mutex.Unlock()
+	if isNew {
+		d.store.config.Logger.Warn("the drain of a capacity disk is paused", "file", d.config.Path, "error", err)
 	}
 }
 
 func (d *capacityDisk) moveChunks() error {
 	ids, _ := d.listIDs(0, math.MaxInt)
 	for _, id := range ids {
+		if !d.getStatus().IsDraining {
+			return nil
+		}
 		if d.store.GetStatus().FillPercent >= maxDrainFillPercent {
-			return ErrFull
+			return errNoDrainSpace
 		}
 		if err := d.moveChunk(id); err != nil && !errors.Is(err, ErrMissing) {
 			return err
 		}
+		d.setDrainError(nil)
 	}
 	return nil
 }
@@ -61,12 +86,12 @@ func (d *capacityDisk) moveChunk(id ChunkID) error {
 	// The lock keeps a free from missing the new copy.
 	s.moveLock.Acquire(context.Background(), moveWeight, sched.Forever)
 	defer s.moveLock.Release(moveWeight)
-	if current, isFound := d.findSlot(id); !isFound || current.sequence != entry.sequence {
+	if !d.hasSlot(entry) {
 		return nil
 	}
-	for _, other := range s.disks {
+	for _, other := range s.getDisks() {
 		if _, isDuplicate := other.findSlot(id); isDuplicate && other != d {
-			if err := other.freeChunks([]ChunkID{id}, false); err != nil {
+			if err := other.freeCopy(id); err != nil {
 				return err
 			}
 		}
@@ -74,5 +99,11 @@ func (d *capacityDisk) moveChunk(id ChunkID) error {
 	if err := s.writeToAnyDisk(header, data, device.File.WriteAt, classSeal, device.CauseRebalance); err != nil {
 		return err
 	}
+	return d.freeCopy(id)
+}
+
+// freeCopy frees the disk's copy of a chunk that another disk holds too. It needs Store.moveLock.
+func (d *capacityDisk) freeCopy(id ChunkID) error {
+	d.store.moveCount.Add(1)
 	return d.freeChunks([]ChunkID{id}, false)
 }

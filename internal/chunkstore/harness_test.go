@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -69,11 +70,18 @@ func (n *testNode) open(mayFormat bool) (err error) {
 	config := n.config
 	config.Scheduler, config.MetadataDisk = n.process, n.ssd.Attach(n.process)
 	config.Server = n.network.Attach(n.process, testAddress, "")
-	for _, hdd := range n.hdds {
-		config.Disks = append(config.Disks, DiskConfig{Disk: hdd.Attach(n.process), FileName: testFileName, Size: n.diskSize, MayFormat: mayFormat, IsDraining: hdd == n.drainingDisk})
-	}
+	config.Disks = n.listDiskConfigs(mayFormat)
 	n.store, err = Open(config)
 	return err
+}
+
+func (n *testNode) listDiskConfigs(mayFormat bool) (configs []DiskConfig) {
+	for index, hdd := range n.hdds {
+		configs = append(configs, DiskConfig{
+			Disk: hdd.Attach(n.process), FileName: testFileName, Path: strconv.Itoa(index), Size: n.diskSize, MayFormat: mayFormat, IsDraining: hdd == n.drainingDisk,
+		})
+	}
+	return configs
 }
 
 func (n *testNode) start() {

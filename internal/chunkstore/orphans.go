@@ -158,7 +158,7 @@ func (o *orphanSweeper) sweepShard(shard clustermap.ShardID) bool {
 }
 
 func (o *orphanSweeper) visitPages(visit func(ids []ChunkID)) {
-	for _, disk := range o.store.disks {
+	for _, disk := range o.store.getDisks() {
 		for start, hasMore := 0, true; hasMore; start += sweepPageSize {
 			var ids []ChunkID
 			ids, hasMore = disk.listIDs(start, sweepPageSize)
@@ -201,17 +201,23 @@ func (o *orphanSweeper) sweep(ids []ChunkID) {
 	})
 }
 
-// freeDuplicates frees the copies of a chunk on later disks, if that on disk is intact. A write
+// freeDuplicates frees the copies of a chunk on other disks, if that on disk is intact. A write
 // that has failed a disk is repeated on another, and its first copy can return with that disk.
-// A drain frees its own duplicates.
 func (o *orphanSweeper) freeDuplicates(disk *capacityDisk, entry slot) {
-	for _, other := range o.store.disks[slices.Index(o.store.disks, disk)+1:] {
-		if _, isFound := other.findSlot(entry.getID()); !isFound || disk.config.IsDraining || other.config.IsDraining {
+	s := o.store
+	for _, other := range s.getDisks() {
+		if _, isFound := other.findSlot(entry.getID()); !isFound || other == disk {
 			continue
 		}
-		if _, _, err := disk.readVerified(entry, classBackground, device.CauseScrub); err == nil {
-			_ = other.freeChunks([]ChunkID{entry.getID()}, false) // the next full sweep tries again
+		if _, _, err := disk.readVerified(entry, classBackground, device.CauseScrub); err != nil {
+			return
 		}
+		// A drain may have moved the verified copy to the other disk.
+		s.moveLock.Acquire(context.Background(), 1, sched.Forever)
+		if disk.hasSlot(entry) {
+			_ = other.freeCopy(entry.getID()) // the next full sweep tries again
+		}
+		s.moveLock.Release(1)
 	}
 }
 

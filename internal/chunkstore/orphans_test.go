@@ -9,7 +9,7 @@ import (
 )
 
 func (n *testNode) countStoredCopies() (count int) {
-	for _, disk := range n.store.disks {
+	for _, disk := range n.store.getDisks() {
 		ids, _ := disk.listIDs(0, sweepPageSize)
 		count += len(ids)
 	}

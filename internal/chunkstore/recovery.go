@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
-	"io/fs"
 	"slices"
 
 	"stripeseal/internal/device"
@@ -22,69 +20,6 @@ const (
 )
 
 var errTableMismatch = errors.New("slot table does not match the capacity disk")
-
-// openFile opens or formats the disk, and sets file and label.
-func (d *capacityDisk) openFile() (isFormatted bool, err error) {
-	config := &d.store.config
-	if d.file, err = d.config.Disk.Open(d.config.FileName); err == nil {
-		d.label, err = ReadLabel(d.file)
-	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel):
-		if !d.config.MayFormat {
-			return false, fmt.Errorf("formatting is not allowed: %w", err)
-		}
-		return true, d.format()
-	case err != nil:
-		return false, err
-	case d.label.ClusterID != config.ClusterID || d.label.NodeID != config.NodeID:
-		return false, fmt.Errorf("%w: it belongs to node %d of cluster %q, not to node %d of cluster %q",
-			ErrIncompatible, d.label.NodeID, d.label.ClusterID, config.NodeID, config.ClusterID)
-	case config.MaxChunkSize > regionUnitCount*d.label.UnitSize || config.MaxChunkSize > d.label.UnitCount*d.label.UnitSize:
-		return false, fmt.Errorf("%w: its %d units of %d bytes cannot hold chunks of %d bytes",
-			ErrIncompatible, d.label.UnitCount, d.label.UnitSize, config.MaxChunkSize)
-	}
-	// The sync covers chunks that an earlier process wrote without one.
-	return false, d.file.Sync()
-}
-
-func (d *capacityDisk) format() error {
-	config := &d.store.config
-	size, isNew := d.config.Size, d.file == nil || d.file.Size() <= labelSize
-	if !isNew {
-		size = d.file.Size() / device.BlockSize * device.BlockSize
-	}
-	unitSize := device.RoundUp(config.MaxChunkSize / unitsPerChunk)
-	d.label = Label{
-		ClusterID: config.ClusterID, NodeID: config.NodeID, DiskID: config.Scheduler.Random(),
-		UnitSize: unitSize, UnitCount: int(min((size-labelSize)/int64(unitSize), maxUnitCount)),
-	}
-	if d.label.UnitCount < 2*d.label.countUnits(int64(config.MaxChunkSize)) {
-		return fmt.Errorf("%w: its size of %d bytes cannot hold two chunks of %d bytes", ErrIncompatible, size, config.MaxChunkSize)
-	}
-	var err error
-	if isNew {
-		if d.file != nil {
-			_ = d.file.Close() // nothing was written to it
-		}
-		d.file, err = d.config.Disk.Create(d.config.FileName, size)
-	} else {
-		err = d.discardIfUsed(size)
-	}
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.file.WriteAt(encodeLabel(d.label), 0, device.CauseMetadata), d.file.Sync())
-}
-
-// discardIfUsed empties a disk whose first block is not blank, such as one with a damaged label.
-func (d *capacityDisk) discardIfUsed(size int64) error {
-	block := make([]byte, labelSize)
-	if err := d.file.ReadAt(block, 0, device.CauseMetadata); err != nil || bytes.Equal(block, make([]byte, labelSize)) {
-		return err
-	}
-	return errors.Join(d.file.Discard(labelSize, size-labelSize), d.file.Sync())
-}
 
 // loadTable returns the stored table, after it has resolved the writes that a crash interrupted.
 func (d *capacityDisk) loadTable() (*table, error) {
@@ -177,14 +112,14 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 	unitSize := int64(d.label.UnitSize)
 	var unknown []freedExtent
 	var slotErr error
-	err := scanUnits(d.file, &d.label, func(unit int, header *Header) {
+	err := scanUnits(d.file, &d.label, func(unit int, header *Header) bool {
 		if header == nil {
 			if last := len(unknown) - 1; last >= 0 && unknown[last].unit+d.label.countUnits(unknown[last].size) == unit {
 				unknown[last].size += unitSize
 			} else {
 				unknown = append(unknown, freedExtent{unit: unit, size: unitSize})
 			}
-			return
+			return !d.stopped.IsSet()
 		}
 		slotErr = errors.Join(slotErr, d.discardTail(unit, getStoredSize(header.Length)))
 		if duplicate := rebuilt.index.find(header.ID); duplicate != nil {
@@ -192,14 +127,18 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 			slotErr = errors.Join(slotErr, err)
 			if isIntact {
 				rebuilt.addFreed(freedExtent{unit: unit, size: getStoredSize(header.Length)})
-				return
+				return true
 			}
 			rebuilt.addFreed(rebuilt.remove(duplicate))
 		}
 		entry := newSlot(header.ID, unit, header.Length, slotStored)
 		entry.sequence = rebuilt.lastSequence + 1
 		rebuilt.insert(entry)
+		return !d.stopped.IsSet()
 	})
+	if d.stopped.IsSet() {
+		return nil, errOutOfService
+	}
 	for _, extent := range unknown {
 		rebuilt.addFreed(extent)
 	}
@@ -214,35 +153,4 @@ func (d *capacityDisk) discardTail(unit int, size int64) error {
 		return err
 	}
 	return d.file.Discard(start, end-start)
-}
-
-// rebuild puts the disk in service with a rebuilt table.
-func (d *capacityDisk) rebuild() {
-	rebuilt, err := d.rebuildTable()
-	if err != nil {
-		d.fail(fmt.Errorf("rebuilding the slot table: %w", err))
-		return
-	}
-	d.startService(rebuilt, true)
-	d.store.orphans.requestFullSweep()
-}
-
-// startService puts the disk in service. A new table replaces the stored one.
-func (d *capacityDisk) startService(current *table, isNew bool) {
-	d.mutex.Lock()
-	d.table = current
-	if isNew {
-		d.log.needsCheckpoint = true
-		d.changeCount++
-	}
-	d.mutex.Unlock()
-	_ = d.commit() // after an error, the next commit writes the checkpoint
-	d.mutex.Lock()
-	d.state = DiskOK
-	d.mutex.Unlock()
-	d.store.config.Scheduler.Go(d.runDiscards)
-	d.store.config.Scheduler.Go(d.runScrub)
-	if d.config.IsDraining {
-		d.store.config.Scheduler.Go(d.runDrain)
-	}
 }

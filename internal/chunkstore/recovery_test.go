@@ -43,7 +43,7 @@ func TestUnusableTableIsRebuilt(t *testing.T) {
 			n.ssd.CorruptBytes(name+".log", 3*device.BlockSize+10, 1)
 		}},
 		"stray data": {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) {
-			label := &n.store.disks[0].label
+			label := &n.store.getDisks()[0].label
 			n.hdds[0].CorruptBytes(testFileName, label.getOffset(label.UnitCount-2), 1)
 		}},
 		"checkpoint": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) { n.ssd.CorruptBytes(name+".checkpoint", 8, 1) }},
@@ -56,7 +56,7 @@ func TestUnusableTableIsRebuilt(t *testing.T) {
 				oldSSD, oldHDD := n.ssd.Clone(), n.hdds[0].Clone()
 				n.writeRange(20, 40)
 				n.crash()
-				test.damage(n, oldSSD, oldHDD, n.store.disks[0].log.name)
+				test.damage(n, oldSSD, oldHDD, n.store.getDisks()[0].log.name)
 				n.start()
 				n.requireMissingCount(makeIDs(0, 40), test.missingCount)
 				n.writeRange(40, 50)

@@ -18,8 +18,8 @@ func readHeader(file device.File, label *Label, unit int) (header Header, isVali
 }
 
 // scanUnits calls visit, in offset order, for each slot and, with a nil header, for each other
-// unit that is not a hole.
-func scanUnits(file device.File, label *Label, visit func(unit int, header *Header)) error {
+// unit that is not a hole, until visit returns false.
+func scanUnits(file device.File, label *Label, visit func(unit int, header *Header) bool) error {
 	for unit := 0; ; {
 		var err error
 		if unit, err = findDataUnit(file, label, unit); err != nil || unit == label.UnitCount {
@@ -29,13 +29,14 @@ func scanUnits(file device.File, label *Label, visit func(unit int, header *Head
 		if err != nil {
 			return err
 		}
-		if isValid {
-			visit(unit, &header)
-			unit += label.countUnits(getStoredSize(header.Length))
-		} else {
-			visit(unit, nil)
-			unit++
+		found, unitCount := &header, label.countUnits(getStoredSize(header.Length))
+		if !isValid {
+			found, unitCount = nil, 1
 		}
+		if !visit(unit, found) {
+			return nil
+		}
+		unit += unitCount
 	}
 }
 
@@ -47,10 +48,11 @@ func ListHeaders(file device.File) (Label, []Header, error) {
 		return label, nil, err
 	}
 	var headers []Header
-	err = scanUnits(file, &label, func(_ int, header *Header) {
+	err = scanUnits(file, &label, func(_ int, header *Header) bool {
 		if header != nil {
 			headers = append(headers, *header)
 		}
+		return true
 	})
 	return label, headers, err
 }

@@ -128,7 +128,7 @@ func TestFastDiskServesReadsInParallel(t *testing.T) {
 		for index := range 40 {
 			n.requireError(n.readTile(index%8, 0), nil)
 		}
-		io, startedAt := n.store.disks[0].io, n.main.Now()
+		io, startedAt := n.store.getDisks()[0].io, n.main.Now()
 		sched.RunParallel(n.main, 64, func(index int) {
 			_, err := io.read(int64(index)*200_000, 6000, classInteractive, device.CauseRead)
 			n.requireError(err, nil)

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -27,7 +28,9 @@ func (d *capacityDisk) runScrub() {
 	d.mutex.Unlock()
 	for d.getState() == DiskOK {
 		if position.unit == d.label.UnitCount {
-			sched.Sleep(scheduler, min(time.Unix(position.startedAt, 0).Add(period).Sub(scheduler.WallTime()), period))
+			if d.stopped.Wait(context.Background(), scheduler, min(time.Unix(position.startedAt, 0).Add(period).Sub(scheduler.WallTime()), period)) {
+				return
+			}
 			position.unit = 0
 		}
 		if position.unit == 0 {

@@ -1,5 +1,7 @@
 package chunkstore
 
+import "fmt"
+
 // DiskState tells whether a capacity disk is in service.
 type DiskState string
 
@@ -8,47 +10,65 @@ const (
 	DiskOK DiskState = "ok"
 	// DiskRebuilding is a disk whose slot table is being rebuilt. Its chunks count as missing.
 	DiskRebuilding DiskState = "rebuilding"
-	// DiskFailed is a disk that is out of service until the next start.
+	// DiskFailed is a disk that is out of service until SetDisks opens it again.
 	DiskFailed DiskState = "failed"
 )
 
 // DiskStatus describes one capacity disk. The counters start at zero in each process.
 type DiskStatus struct {
-	FileName string    `json:"file_name"`
-	State    DiskState `json:"state"`
+	Path  string
+	State DiskState
 	// Error is the reason for DiskFailed.
-	Error         string `json:"error,omitempty"`
-	IsDraining    bool   `json:"is_draining,omitempty"`
-	CapacityBytes int64  `json:"capacity_bytes"`
+	Error      string
+	IsDraining bool
+	// DrainError is the reason why a drain is paused.
+	DrainError    string
+	CapacityBytes int64
 	// AvailableBytes is the space for chunks of the largest size, the reserve included.
-	AvailableBytes    int64 `json:"available_bytes"`
-	StoredBytes       int64 `json:"stored_bytes"`
-	ChunkCount        int   `json:"chunk_count"`
-	CorruptChunkCount int64 `json:"corrupt_chunk_count"`
-	ScrubbedBytes     int64 `json:"scrubbed_bytes"`
+	AvailableBytes    int64
+	StoredBytes       int64
+	ChunkCount        int
+	CorruptChunkCount int64
+	ScrubbedBytes     int64
+}
+
+// IsDrained reports whether the disk holds no chunk and takes none.
+func (s DiskStatus) IsDrained() bool { return s.State == DiskOK && s.IsDraining && s.ChunkCount == 0 }
+
+// String describes the disk to an operator.
+func (s DiskStatus) String() string {
+	switch {
+	case s.State == DiskFailed:
+		return "out of service: " + s.Error
+	case s.State == DiskRebuilding:
+		return "rebuilding its slot table"
+	case s.IsDraining:
+		return fmt.Sprintf("draining, %d chunks left", s.ChunkCount)
+	}
+	return fmt.Sprintf("in service, %d chunks", s.ChunkCount)
 }
 
 // Status describes a node's chunk store.
 type Status struct {
-	StorageEpoch uint64 `json:"storage_epoch"`
+	StorageEpoch uint64
 	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none.
 	// Seals are refused from 95.
-	FillPercent int `json:"fill_percent"`
+	FillPercent int
 	// IsRebuilding means that a disk is in the state DiskRebuilding.
-	IsRebuilding bool `json:"is_rebuilding,omitempty"`
-	// Disks is in the order of Config.Disks.
-	Disks []DiskStatus `json:"disks"`
+	IsRebuilding bool
+	// Disks is in the order of the last SetDisks.
+	Disks []DiskStatus
 }
 
 // GetStatus returns the current status. It does not block.
 func (s *Store) GetStatus() Status {
 	status := Status{StorageEpoch: s.epoch.Load(), FillPercent: 100}
 	var capacityBytes, availableBytes int64
-	for _, disk := range s.disks {
+	for _, disk := range s.getDisks() {
 		diskStatus := disk.getStatus()
 		status.Disks = append(status.Disks, diskStatus)
 		status.IsRebuilding = status.IsRebuilding || diskStatus.State == DiskRebuilding
-		if !disk.config.IsDraining {
+		if !diskStatus.IsDraining {
 			capacityBytes += diskStatus.CapacityBytes
 			availableBytes += diskStatus.AvailableBytes
 		}
@@ -62,9 +82,12 @@ func (s *Store) GetStatus() Status {
 func (d *capacityDisk) getStatus() DiskStatus {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	status := DiskStatus{FileName: d.config.FileName, State: d.state, IsDraining: d.config.IsDraining, CorruptChunkCount: d.corruptChunkCount, ScrubbedBytes: d.scrubbedBytes}
+	status := DiskStatus{Path: d.config.Path, State: d.state, IsDraining: d.isDraining, CorruptChunkCount: d.corruptChunkCount, ScrubbedBytes: d.scrubbedBytes}
 	if d.failure != nil {
 		status.Error = d.failure.Error()
+	}
+	if d.isDraining && d.drainError != nil {
+		status.DrainError = d.drainError.Error()
 	}
 	if d.state == DiskOK {
 		slotSize := int64(d.store.config.MaxChunkSize)

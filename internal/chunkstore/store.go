@@ -16,12 +16,15 @@ import (
 
 // Store serves the chunks of one node.
 type Store struct {
-	config  Config
-	disks   []*capacityDisk
-	orphans *orphanSweeper
-	// lookupOrder has the draining disks first, so that a lookup finds a chunk that is being moved.
-	lookupOrder []*capacityDisk
-	moveLock    *sched.Semaphore
+	config Config
+	// disks is replaced by SetDisks, which holds changeLock.
+	disks      atomic.Pointer[[]*capacityDisk]
+	changeLock *sched.Semaphore
+	orphans    *orphanSweeper
+	// moveLock is held alone by a move, and shared by frees.
+	moveLock *sched.Semaphore
+	// moveCount increases before the free of a copy whose chunk stays on another disk.
+	moveCount atomic.Uint64
 	// buffers holds aligned *[]byte of MaxChunkSize.
 	buffers sync.Pool
 	// epoch changes after a chunk is lost, so a handler reads it before it looks for a chunk.
@@ -32,6 +35,8 @@ type Store struct {
 	mutex sync.Mutex
 	// writes has an event for each chunk that is being written.
 	writes map[ChunkID]*sched.Event
+	// tableOwners has the open disks, by ID.
+	tableOwners map[uint64]*capacityDisk
 }
 
 func (s *Store) changeEpoch() {
@@ -56,12 +61,18 @@ func (s *Store) checkMetadataError(err error) error {
 
 // findChunk returns the disk that holds a chunk, or nil.
 func (s *Store) findChunk(id ChunkID) (*capacityDisk, slot) {
-	for _, disk := range s.lookupOrder {
-		if entry, isFound := disk.findSlot(id); isFound {
-			return disk, entry
+	for {
+		moveCount := s.moveCount.Load()
+		for _, disk := range s.getDisks() {
+			if entry, isFound := disk.findSlot(id); isFound {
+				return disk, entry
+			}
+		}
+		// A chunk may have moved to a disk that was already searched.
+		if s.moveCount.Load() == moveCount {
+			return nil, slot{}
 		}
 	}
-	return nil, slot{}
 }
 
 func (s *Store) getBackgroundClass() ioClass {
@@ -134,7 +145,7 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, cl
 	buffer := (*pooled)[:getStoredSize(len(data))]
 	clear(buffer[HeaderSize+copy(buffer[HeaderSize:], data):])
 	refusal := ErrFull
-	if slices.ContainsFunc(s.disks, func(disk *capacityDisk) bool { return disk.getState() == DiskRebuilding }) {
+	if slices.ContainsFunc(s.getDisks(), func(disk *capacityDisk) bool { return disk.getState() == DiskRebuilding }) {
 		refusal = ErrBusy
 	}
 	for _, disk := range s.rankDisks(header.Length) {
@@ -151,11 +162,11 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, cl
 // then emptiest.
 func (s *Store) rankDisks(length int) []*capacityDisk {
 	type rank struct{ writeCount, newSlotCount, usedPermille int }
-	ranks := make(map[*capacityDisk]rank, len(s.disks))
+	ranks := make(map[*capacityDisk]rank)
 	var disks []*capacityDisk
-	for _, disk := range s.disks {
+	for _, disk := range s.getDisks() {
 		disk.mutex.Lock()
-		if table := disk.table; disk.state == DiskOK && !disk.config.IsDraining {
+		if table := disk.table; disk.state == DiskOK && !disk.isDraining {
 			current := rank{writeCount: len(disk.writes), usedPermille: 1000 - 1000*table.countAvailableSlots()/table.totalSlotCount}
 			if table.findReusable(length) < 0 {
 				current.newSlotCount = 1
@@ -176,24 +187,35 @@ func (s *Store) rankDisks(length int) []*capacityDisk {
 	return disks
 }
 
+// readChunk calls read with the slot of a chunk, and again if the chunk has moved meanwhile.
+func (s *Store) readChunk(id ChunkID, read func(disk *capacityDisk, entry slot) ([]byte, error)) ([]byte, error) {
+	for disk, entry := s.findChunk(id); disk != nil; {
+		data, err := read(disk, entry)
+		if !errors.Is(err, ErrMissing) {
+			return data, err
+		}
+		source := disk
+		if disk, entry = s.findChunk(id); disk == source {
+			break
+		}
+	}
+	return nil, ErrMissing
+}
+
 func (s *Store) readRange(extent Extent, priority Priority, cause device.Cause) ([]byte, error) {
-	disk, entry := s.findChunk(extent.Chunk)
-	if disk == nil {
-		return nil, ErrMissing
-	}
-	if extent.Offset+extent.Length > int(entry.length) {
-		return nil, fmt.Errorf("offset %d and length %d are outside the chunk's %d bytes", extent.Offset, extent.Length, entry.length)
-	}
-	return disk.readRange(entry, extent.Offset, extent.Length, s.getReadClass(priority), cause)
+	return s.readChunk(extent.Chunk, func(disk *capacityDisk, entry slot) ([]byte, error) {
+		if extent.Offset+extent.Length > int(entry.length) {
+			return nil, fmt.Errorf("offset %d and length %d are outside the chunk's %d bytes", extent.Offset, extent.Length, entry.length)
+		}
+		return disk.readRange(entry, extent.Offset, extent.Length, s.getReadClass(priority), cause)
+	})
 }
 
 func (s *Store) readVerified(id ChunkID, priority Priority, cause device.Cause) ([]byte, error) {
-	disk, entry := s.findChunk(id)
-	if disk == nil {
-		return nil, ErrMissing
-	}
-	_, data, err := disk.readVerified(entry, s.getReadClass(priority), cause)
-	return data, err
+	return s.readChunk(id, func(disk *capacityDisk, entry slot) ([]byte, error) {
+		_, data, err := disk.readVerified(entry, s.getReadClass(priority), cause)
+		return data, err
+	})
 }
 
 func (s *Store) freeChunks(ids []ChunkID, isErased bool) error {
@@ -203,10 +225,9 @@ func (s *Store) freeChunks(ids []ChunkID, isErased bool) error {
 	s.orphans.takeUnconfirmed(ids...)
 	s.moveLock.Acquire(context.Background(), 1, sched.Forever)
 	defer s.moveLock.Release(1)
-	errs := make([]error, len(s.disks))
-	sched.RunParallel(s.config.Scheduler, len(s.disks), func(index int) {
-		errs[index] = s.disks[index].freeChunks(ids, isErased)
-	})
+	disks := s.getDisks()
+	errs := make([]error, len(disks))
+	sched.RunParallel(s.config.Scheduler, len(disks), func(index int) { errs[index] = disks[index].freeChunks(ids, isErased) })
 	return errors.Join(errs...)
 }
 

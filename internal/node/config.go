@@ -60,6 +60,7 @@ type DiskFileConfig struct {
 	MayFormat  bool          `toml:"may_format"`
 	Endurance  bytesize.Size `toml:"endurance,omitzero"`
 	IsDraining bool          `toml:"drain,omitempty"`
+	IsOffline  bool          `toml:"offline,omitempty"`
 }
 
 // GetDefaultConfig returns the values of the keys that a file may omit.

@@ -25,8 +25,7 @@ const (
 // counterFile is the JSON content of the SSD's counter file.
 type counterFile struct {
 	Format int `json:"format"`
-	// Devices has the SSD first, and then every capacity disk that the node has had. A disk keeps its
-	// index, because the control group records the counters by index.
+	// Devices is indexed like a driveList.
 	Devices []device.Counters `json:"devices"`
 	// Paths has the path of Devices[n+1] at index n. Without it, the order is the configuration's.
 	Paths []string `json:"paths,omitempty"`
@@ -80,10 +79,10 @@ func readCounterFile(ssd device.Disk, name string) (stored counterFile, err erro
 	return stored, nil
 }
 
-func (c *Config) encodeCounters() []byte {
-	saved := counterFile{Format: counterFormat, Devices: c.getDeviceCounters()}
-	for index := 1; index < len(c.DeviceInfos); index++ {
-		saved.Paths = append(saved.Paths, c.DeviceInfos[index].Path)
+func (l *driveList) encodeCounters() []byte {
+	saved := counterFile{Format: counterFormat, Devices: l.getCounters()}
+	for _, info := range l.getInfos()[1:len(saved.Devices)] {
+		saved.Paths = append(saved.Paths, info.Path)
 	}
 	// Encoding integers and strings cannot fail.
 	content, _ := json.Marshal(saved)
@@ -105,7 +104,7 @@ func startCounterWriter(config *Config) *counterWriter {
 func (w *counterWriter) save() error {
 	w.lock.Acquire(context.Background(), 1, sched.Forever)
 	defer w.lock.Release(1)
-	return w.config.SSD.WriteFile(counterFileName, w.config.encodeCounters())
+	return w.config.SSD.WriteFile(counterFileName, w.config.drives.encodeCounters())
 }
 
 func (w *counterWriter) run() {
@@ -114,7 +113,7 @@ func (w *counterWriter) run() {
 	savedAt := scheduler.Now()
 	for {
 		sched.Sleep(scheduler, writeSaveInterval)
-		current := w.config.getDeviceCounters()
+		current := w.config.drives.getCounters()
 		// The write of the counter file must not cause the next one.
 		current[0].Written[device.CauseMetadata] = 0
 		hasWritten := !slices.EqualFunc(current, saved, func(a, b device.Counters) bool { return a.Written == b.Written })

@@ -2,14 +2,13 @@ package node
 
 import (
 	"context"
+	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
 )
 
@@ -17,10 +16,6 @@ const indexDirectoryName = "index"
 
 // openDevices sets the disks and the store of config.
 func (p *process) openDevices(stateDirectory string, config *Config) error {
-	ssdThrottle, capacityThrottle := device.ThrottleNone, device.ThrottleNone
-	if p.config.IsThrottled {
-		ssdThrottle, capacityThrottle = device.ThrottleSSD, device.ThrottleHDD
-	}
 	// The counters are an option of the device that stores them.
 	uncounted, err := device.OpenDirectory(stateDirectory, device.Options{})
 	if err != nil {
@@ -31,9 +26,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		return err
 	}
 	saved.addDisks(p.config.CapacityDisks)
-	counters := saved.Devices
-	written := sched.Real{}.NewSignal()
-	ssd, err := device.OpenDirectory(stateDirectory, device.Options{Throttle: ssdThrottle, IsVolatile: p.config.IsVolatile, InitialCounters: counters[0], OnWrite: written.Notify})
+	ssd, err := device.OpenDirectory(stateDirectory, p.getDeviceOptions(device.ThrottleSSD, saved.Devices[0]))
 	if err != nil {
 		return err
 	}
@@ -45,28 +38,50 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	}
 	go p.scrubIndex(store)
 	config.SSD, config.Store = ssd, store
-	config.DeviceInfos = []status.DeviceInfo{{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)}}
-	config.RemovedCounters = map[int]device.Counters{}
+	config.drives = newDriveList(ssd, status.DeviceInfo{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)})
 	for index, path := range saved.Paths {
-		position := slices.IndexFunc(p.config.CapacityDisks, func(disk DiskFileConfig) bool { return disk.Path == path })
-		if position < 0 {
-			config.RemovedCounters[1+index] = counters[1+index]
-			config.DeviceInfos = append(config.DeviceInfos, status.DeviceInfo{Path: path})
-			continue
-		}
-		disk := p.config.CapacityDisks[position]
-		var opened device.Disk
-		opened, err = device.OpenDirectory(filepath.Dir(disk.Path), device.Options{
-			Throttle: capacityThrottle, IsVolatile: p.config.IsVolatile, IsExclusive: true, InitialCounters: counters[1+index], OnWrite: written.Notify,
-		})
-		if err != nil {
-			opened = failedDisk{err: err, counters: counters[1+index]}
-		}
-		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{Disk: opened, FileName: filepath.Base(disk.Path), Path: disk.Path, Size: int64(disk.Size), MayFormat: disk.MayFormat, IsDraining: disk.IsDraining})
-		config.DeviceInfos = append(config.DeviceInfos, status.DeviceInfo{Path: disk.Path, EnduranceBytes: int64(disk.Endurance)})
+		config.drives.setDrive(status.DeviceInfo{Path: path}, unopenedDisk{counters: saved.Devices[1+index]})
 	}
-	go runRecentCounterWriter(ssd, written, config)
+	config.CapacityDisks = p.openCapacityDisks(config.drives, p.config.CapacityDisks)
+	go runRecentCounterWriter(ssd, p.written, config.drives)
 	return nil
+}
+
+func (p *process) getDeviceOptions(throttle device.Throttle, counters device.Counters) device.Options {
+	if !p.config.IsThrottled {
+		throttle = device.ThrottleNone
+	}
+	return device.Options{Throttle: throttle, IsVolatile: p.config.IsVolatile, IsExclusive: true, InitialCounters: counters, OnWrite: p.written.Notify}
+}
+
+func (p *process) openCapacityDisks(drives *driveList, configs []DiskFileConfig) (disks []CapacityDisk) {
+	for _, config := range configs {
+		disks = append(disks, CapacityDisk{EnduranceBytes: int64(config.Endurance), DiskConfig: chunkstore.DiskConfig{
+			Disk: p.openCapacityDirectory(config, drives.findDisk(config.Path)), FileName: filepath.Base(config.Path), Path: config.Path,
+			Size: int64(config.Size), MayFormat: config.MayFormat, IsDraining: config.IsDraining, IsOffline: config.IsOffline,
+		}})
+	}
+	return disks
+}
+
+// openCapacityDirectory returns a disk that continues the counters of previous, which may be nil.
+// It creates a missing directory only for a disk that may be formatted.
+func (p *process) openCapacityDirectory(config DiskFileConfig, previous device.Disk) device.Disk {
+	var counters device.Counters
+	if previous != nil {
+		counters = previous.GetCounters()
+	}
+	var opened *device.Directory
+	_, err := os.Stat(filepath.Dir(config.Path))
+	if err == nil || config.MayFormat && !config.IsOffline {
+		opened, err = device.OpenDirectory(filepath.Dir(config.Path), p.getDeviceOptions(device.ThrottleHDD, counters))
+	}
+	if _, isOpen := previous.(*device.Directory); isOpen {
+		return previous // Its file may be in use, and keeps counting there.
+	} else if err != nil {
+		return unopenedDisk{err: err, counters: counters}
+	}
+	return opened
 }
 
 // scrubIndex verifies the index once a day. The store reports damage to its OnFailure.
@@ -79,17 +94,17 @@ func (p *process) scrubIndex(store *kv.Pebble) {
 	}
 }
 
-// failedDisk is a capacity disk whose directory cannot be opened. The node serves without it.
-type failedDisk struct {
+// unopenedDisk is a capacity disk that is removed, or whose directory cannot be opened.
+type unopenedDisk struct {
 	err      error
 	counters device.Counters
 }
 
-func (d failedDisk) Open(string) (device.File, error)          { return nil, d.err }
-func (d failedDisk) Create(string, int64) (device.File, error) { return nil, d.err }
-func (d failedDisk) Remove(string) error                       { return d.err }
-func (d failedDisk) List(string) ([]string, error)             { return nil, d.err }
-func (d failedDisk) ReadFile(string) ([]byte, error)           { return nil, d.err }
-func (d failedDisk) WriteFile(string, []byte) error            { return d.err }
-func (d failedDisk) GetCounters() device.Counters              { return d.counters }
-func (d failedDisk) GetFreeSpace() (int64, error)              { return 0, d.err }
+func (d unopenedDisk) Open(string) (device.File, error)          { return nil, d.err }
+func (d unopenedDisk) Create(string, int64) (device.File, error) { return nil, d.err }
+func (d unopenedDisk) Remove(string) error                       { return d.err }
+func (d unopenedDisk) List(string) ([]string, error)             { return nil, d.err }
+func (d unopenedDisk) ReadFile(string) ([]byte, error)           { return nil, d.err }
+func (d unopenedDisk) WriteFile(string, []byte) error            { return d.err }
+func (d unopenedDisk) GetCounters() device.Counters              { return d.counters }
+func (d unopenedDisk) GetFreeSpace() (int64, error)              { return 0, d.err }

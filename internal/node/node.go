@@ -38,13 +38,9 @@ type Config struct {
 
 	SSD           device.Disk
 	Store         kv.Store
-	CapacityDisks []chunkstore.DiskConfig
-	// DeviceInfos describes the SSD and then the capacity disks in status reports. It may be empty.
-	DeviceInfos []status.DeviceInfo
-	// RemovedCounters has the disks that are no longer in CapacityDisks, by their index in DeviceInfos.
-	RemovedCounters map[int]device.Counters
-	Server          rpc.Server
-	Transport       rpc.Transport
+	CapacityDisks []CapacityDisk
+	Server        rpc.Server
+	Transport     rpc.Transport
 
 	JournalCapacity   int64
 	JournalExtentSize int64
@@ -64,6 +60,9 @@ type Config struct {
 	// OnFailure must end the process. If RequiresWipe(err), the next start needs an empty SSD and
 	// an empty Store. The same holds for an error of Start.
 	OnFailure func(err error)
+
+	// drives, if not nil, has the drives of earlier starts.
+	drives *driveList
 }
 
 // RequiresWipe reports whether err means that the SSD is corrupt or an old copy.
@@ -95,6 +94,10 @@ type Node struct {
 // Start returns once the node serves. An empty node blocks until control.Bootstrap includes it or
 // it has joined through a seed.
 func Start(config Config) (*Node, error) {
+	if config.drives == nil {
+		config.drives = newDriveList(config.SSD, status.DeviceInfo{})
+	}
+	config.drives.setCapacityDisks(config.CapacityDisks)
 	agentConfig := control.AgentConfig{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
@@ -158,7 +161,7 @@ func (n *Node) openStorage() (err error) {
 	})
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
-		MetadataDisk: config.SSD, Disks: config.CapacityDisks, MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
+		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
 		IsPacingDisabled: config.IsPacingDisabled,
 		ScrubPeriod:      config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {

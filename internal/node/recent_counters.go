@@ -19,12 +19,12 @@ const (
 
 // runRecentCounterWriter puts the counters in the page cache whenever written is notified, so that
 // SIGKILL loses the counts of at most one interval. See journal/devices.md.
-func runRecentCounterWriter(ssd *device.Directory, written sched.Signal, config *Config) {
+func runRecentCounterWriter(ssd *device.Directory, written sched.Signal, drives *driveList) {
 	savedBytes, savedAt := int64(0), time.Now()
 	for written.Wait(context.Background(), sched.Forever) {
 		// The counterWriter reports an SSD that cannot be written.
-		_ = ssd.OverwriteFile(recentCounterFileName, config.encodeCounters())
-		currentBytes, interval := (&counterFile{Devices: config.getDeviceCounters()}).sumBytes(), recentSaveInterval
+		_ = ssd.OverwriteFile(recentCounterFileName, drives.encodeCounters())
+		currentBytes, interval := (&counterFile{Devices: drives.getCounters()}).sumBytes(), recentSaveInterval
 		if float64(currentBytes-savedBytes) < busyByteRate*time.Since(savedAt).Seconds() {
 			interval *= 5
 		}

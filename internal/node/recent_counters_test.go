@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
 )
 
 func TestCountersAreReadableWithoutADurableSave(t *testing.T) {
@@ -14,11 +15,11 @@ func TestCountersAreReadableWithoutADurableSave(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config := Config{SSD: ssd}
-	if err := ssd.WriteFile(counterFileName, config.encodeCounters()); err != nil {
+	drives := newDriveList(ssd, status.DeviceInfo{})
+	if err := ssd.WriteFile(counterFileName, drives.encodeCounters()); err != nil {
 		t.Fatal(err)
 	}
-	go runRecentCounterWriter(ssd, written, &config)
+	go runRecentCounterWriter(ssd, written, drives)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 		counters, err := readCounters(ssd)
 		if err == nil && counters.Devices[0].Written[device.CauseMetadata] == device.BlockSize {

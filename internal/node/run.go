@@ -28,7 +28,9 @@ type process struct {
 	config     FileConfig
 	logger     *slog.Logger
 	failures   chan error
-	maps       atomic.Pointer[clustermap.Source]
+	// written is notified after each write to a drive.
+	written sched.Signal
+	maps    atomic.Pointer[clustermap.Source]
 	// service and gateway are set before node.
 	service *operations.Service
 	gateway *s3.Server
@@ -38,7 +40,7 @@ type process struct {
 // Run runs a node until it fails, or until ctx is done and other nodes have taken over its work. The
 // caller must then exit. If the SSD is corrupt or an old copy, Run executes the program again under
 // the same process ID, and that start wipes the SSD.
-// SIGHUP reloads the certificates and the node secrets.
+// SIGHUP reloads the certificates, the node secrets and the capacity disks.
 func Run(ctx context.Context, configPath string) error {
 	reloadSignals := make(chan os.Signal, 1)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
@@ -51,6 +53,7 @@ func Run(ctx context.Context, configPath string) error {
 		config:     config,
 		logger:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})),
 		failures:   make(chan error, 1),
+		written:    sched.Real{}.NewSignal(),
 	}
 	slog.SetDefault(p.logger)
 	executable, err := os.Executable()
@@ -120,7 +123,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	if err != nil {
 		return fmt.Errorf("listen on address: %w", err)
 	}
-	go p.runReloads(reloadSignals, endpoint, tlsConfigs)
+	(&reloader{process: p, endpoint: endpoint, tlsConfigs: tlsConfigs}).start(reloadSignals)
 	if address := p.config.PprofAddress; address != "" {
 		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
 	}

@@ -71,11 +71,11 @@ func (s *Service) collectNodeMetrics(output metricWriter) {
 			output.writeCounter("device_read_bytes_total", "Bytes read from a drive.", counters.Read[cause], labels...)
 		}
 	}
-	usage, storage := node.GetJournalUsage(), node.GetStorageStatus()
+	usage := node.GetJournalUsage()
 	output.writeGauge("journal_used_bytes", "Space in use in the journal.", float64(usage.Used))
 	output.writeGauge("journal_capacity_bytes", "Limit of the journal.", float64(usage.Capacity))
-	for index, disk := range storage.Disks {
-		labels := []string{"device", getDeviceName(1 + index)}
+	for index, disk := range node.GetDiskStatuses() {
+		labels := []string{"device", getDeviceName(index)}
 		output.writeFlag("disk_failed", "Whether a capacity disk is out of service.", disk.State == chunkstore.DiskFailed, labels...)
 		output.writeGauge("disk_capacity_bytes", "Usable size of a capacity disk.", float64(disk.CapacityBytes), labels...)
 		output.writeGauge("disk_available_bytes", "Free space on a capacity disk.", float64(disk.AvailableBytes), labels...)

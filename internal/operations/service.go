@@ -48,8 +48,9 @@ type Node struct {
 	Maps clustermap.Source
 	// GetDeviceCounters returns the SSD first, and then the capacity disks.
 	GetDeviceCounters func() []device.Counters
-	GetStorageStatus  func() chunkstore.Status
-	GetJournalUsage   func() journal.Usage
+	// GetDiskStatuses returns the capacity disks by their index in GetDeviceCounters.
+	GetDiskStatuses func() map[int]chunkstore.DiskStatus
+	GetJournalUsage func() journal.Usage
 	// VisitS3RequestCounts is (*s3.Server).VisitRequestCounts.
 	VisitS3RequestCounts func(visit func(method, outcome string, count int64))
 }

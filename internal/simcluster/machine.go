@@ -1,6 +1,7 @@
 package simcluster
 
 import (
+	"strconv"
 	"time"
 
 	"stripeseal/internal/chunkstore"
@@ -15,13 +16,13 @@ import (
 const CapacityFileName = "chunks"
 
 // Machine is the disks and the current process of one node. Its disks may be replaced while it is
-// not running.
+// not running, and its capacity disks also before a reload.
 type Machine struct {
 	Address       string
 	SSD           *device.MemoryDisk
 	Store         *kv.Memory
 	CapacityDisks []*device.MemoryDisk
-	// IsFirstDiskDraining applies from the next start.
+	// IsFirstDiskDraining applies from the next start or reload.
 	IsFirstDiskDraining bool
 	Process             *sim.Process
 	// Node is nil until the process serves.
@@ -102,13 +103,32 @@ func (m *Machine) buildConfig() node.Config {
 		Server: endpoint, Transport: observedTransport{endpoint, m},
 		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20,
 	}
+	config.CapacityDisks = m.AttachCapacityDisks()
+	return config
+}
+
+// AttachCapacityDisks returns the configuration of the capacity disks for the current process. A
+// disk's path is its index.
+func (m *Machine) AttachCapacityDisks() (disks []node.CapacityDisk) {
 	for index, disk := range m.CapacityDisks {
-		config.CapacityDisks = append(config.CapacityDisks, chunkstore.DiskConfig{
-			Disk: m.attachDisk(disk, StepCapacityWrite, StepCapacitySync), FileName: CapacityFileName, Size: c.options.CapacitySize, MayFormat: true,
-			IsDraining: index == 0 && m.IsFirstDiskDraining,
+		disks = append(disks, node.CapacityDisk{DiskConfig: chunkstore.DiskConfig{
+			Disk: m.attachDisk(disk, StepCapacityWrite, StepCapacitySync), FileName: CapacityFileName, Path: strconv.Itoa(index),
+			Size: m.cluster.options.CapacitySize, MayFormat: true, IsDraining: index == 0 && m.IsFirstDiskDraining,
+		}})
+	}
+	return disks
+}
+
+// StartReload makes a node that serves apply CapacityDisks and IsFirstDiskDraining, in the background.
+func (m *Machine) StartReload() {
+	if running := m.Node; m.IsRunning() && running != nil {
+		disks := m.AttachCapacityDisks()
+		m.Process.Go(func() {
+			if err := running.SetCapacityDisks(disks); err != nil {
+				m.cluster.NewLogger(m.Address).Warn("the reload is refused", "error", err)
+			}
 		})
 	}
-	return config
 }
 
 // KillProcess ends the process. Its unsynced writes stay readable, until a power loss.

@@ -3,6 +3,7 @@ package simtest
 import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/device"
 	"stripeseal/internal/simcluster"
 )
 
@@ -48,11 +49,19 @@ func (n *round) removeNode(target *simcluster.Machine) {
 	}
 }
 
-// toggleDiskDrain restarts a node with its first capacity disk draining, or no longer draining.
+// toggleDiskDrain reloads a node with its first capacity disk draining, or no longer draining.
 func (n *round) toggleDiskDrain(target *simcluster.Machine) {
 	if len(target.CapacityDisks) > 1 {
 		target.IsFirstDiskDraining = !target.IsFirstDiskDraining
-		target.KillProcess()
-		target.Start()
+		target.StartReload()
+	}
+}
+
+// swapDisk replaces a capacity disk of a node that serves with an empty one.
+func (n *round) swapDisk(target *simcluster.Machine) {
+	if target = n.claimLoss(target); target.IsRunning() && target.Node != nil {
+		n.logEvent("swap a capacity disk of %s", target.Address)
+		target.CapacityDisks[n.random.IntN(len(target.CapacityDisks))] = device.NewMemoryDisk()
+		target.StartReload()
 	}
 }

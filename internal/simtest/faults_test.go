@@ -46,7 +46,8 @@ var allFaults = []fault{
 	{"bit rot", 5, (*round).corruptDisk},
 	{"drain", 1, (*round).drainNode},
 	{"graceful restart", 2, (*round).restartGracefully},
-	{"disk drain", 1, (*round).toggleDiskDrain},
+	{"disk drain", 2, (*round).toggleDiskDrain},
+	{"disk swap", 2, (*round).swapDisk},
 	{"deposed leader", 2, (*round).readFromDeposedLeader},
 	{"crash loop", 2, (*round).crashRepeatedly},
 	{"starvation", 2, (*round).starveMachine},
@@ -270,6 +271,7 @@ func (n *round) jumpClock(target *simcluster.Machine) {
 func (n *round) scheduleDiskRepair(target *simcluster.Machine, disk *device.MemoryDisk) {
 	n.scheduleUndo("repair the disk of "+target.Address, func() {
 		disk.ClearFaults()
+		target.StartReload()
 		startIfStopped(target)
 	})
 }

@@ -35,7 +35,7 @@ func (n *round) healAll() {
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
 	n.WaitForStatus("health ok", 2*time.Minute, func(current *status.Status) bool {
-		return !n.restartFailedDisks() && current.Health == status.HealthOK
+		return !n.reopenFailedDisks() && current.Health == status.HealthOK
 	})
 	if slices.ContainsFunc(n.Machines, func(machine *simcluster.Machine) bool { return n.getState(machine).hasLatentDamage }) {
 		n.waitForScrub()
@@ -64,15 +64,20 @@ func (n *round) destroyDrainedMachines() {
 	}
 }
 
-// restartFailedDisks restarts each node with a capacity disk that is out of service, as an operator
-// does after repairing it. It reports whether there was one, or may be one on a node that is starting.
-func (n *round) restartFailedDisks() (isFound bool) {
+// reopenFailedDisks reloads or restarts each node with a capacity disk that is out of service, as an
+// operator does after repairing it. It reports whether there was one, or may be one on a starting node.
+func (n *round) reopenFailedDisks() (isFound bool) {
 	isFailed := func(disk chunkstore.DiskStatus) bool { return disk.State == chunkstore.DiskFailed }
 	for _, machine := range n.Machines {
 		if machine.IsRunning() && machine.Node != nil && slices.ContainsFunc(machine.Node.Chunks.GetStatus().Disks, isFailed) {
-			n.logEvent("restart %s with its repaired disk", machine.Address)
-			machine.Kill()
-			machine.Start()
+			if isFound = true; n.drawBool(0.7) {
+				n.logEvent("reload %s with its repaired disk", machine.Address)
+				machine.StartReload()
+			} else {
+				n.logEvent("restart %s with its repaired disk", machine.Address)
+				machine.Kill()
+				machine.Start()
+			}
 		}
 		isFound = isFound || machine.IsRunning() && machine.Node == nil
 	}

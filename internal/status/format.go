@@ -118,6 +118,9 @@ func (s *Status) FormatNotes(node *Node) string {
 		} else if count := drive.DrainingChunkCount; count != nil {
 			notes = append(notes, fmt.Sprintf("%s draining: %d chunks left", drive.Path, *count))
 		}
+		if drive.DrainError != "" {
+			notes = append(notes, "its drain is paused: "+drive.DrainError)
+		}
 	}
 	return strings.Join(notes, "; ")
 }

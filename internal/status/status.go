@@ -142,6 +142,8 @@ type DeviceInfo struct {
 	Failure string `json:"failure,omitempty"`
 	// DrainingChunkCount is the number of chunks that remain on a draining disk, and nil for others.
 	DrainingChunkCount *int `json:"draining_chunk_count,omitempty"`
+	// DrainError is the reason why the drain of a disk is paused, or empty.
+	DrainError string `json:"drain_error,omitempty"`
 }
 
 // Device is the status of one drive.

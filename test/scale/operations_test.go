@@ -1,20 +1,41 @@
 package scale
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/node"
 	"stripeseal/internal/status"
 )
 
-// restartNode applies a change of the node's configuration or disks, as the runbook describes.
+// restartNode applies a change while the node is stopped, as the runbook describes.
 func (d *deployment) restartNode(index int, change func()) {
-	d.runCommand("node", "check-stop", "--wait", "2m", "1")
+	d.runCommand("node", "check-stop", "--wait", "2m", fmt.Sprint(index+1))
 	d.killNode(index)
 	change()
 	d.startNode(index)
+}
+
+// reloadFirstNode applies the first node's configuration, and returns the command's output.
+func (d *deployment) reloadFirstNode() (string, error) {
+	d.require(d.configs[0].Save(d.getPath(0, "node.toml")))
+	output, err := exec.CommandContext(d.Context(), clustertest.GetExecutable(d), "node", "reload", "--config", d.getPath(0, "node.toml")).CombinedOutput()
+	return string(output), err
+}
+
+// changeDisks requires that a reload with disks succeeds or fails as expected, and prints expectedText.
+func (d *deployment) changeDisks(isAccepted bool, expectedText string, disks ...node.DiskFileConfig) {
+	d.Helper()
+	d.configs[0].CapacityDisks = disks
+	if output, err := d.reloadFirstNode(); (err == nil) != isAccepted || !strings.Contains(output, expectedText) {
+		d.Fatalf("the reload gave error %v and the output %q, expected one with %q", err, output, expectedText)
+	}
 }
 
 // findDisk returns the status of a capacity disk of the first node, or the zero value.
@@ -35,18 +56,36 @@ func (d *deployment) waitForDrain(limit int) int {
 	}), "a").DrainingChunkCount
 }
 
+// requireClosed checks, on Linux, that the first node keeps none of the files from being unmounted.
+func (d *deployment) requireClosed(paths ...string) {
+	descriptors, err := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", d.processes[0].Process.Pid))
+	d.require(err)
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); slices.Contains(paths, target) {
+			d.Errorf("%s is still open", target)
+		}
+	}
+}
+
 func TestDisksAreChangedUnderLoad(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 5, 1)
-	config := &d.configs[0]
+	a, b, c := d.newDisk(0, "a"), d.newDisk(0, "b"), d.newDisk(0, "c")
 	d.putBatches(800, 10, d.client.Upload)
 	stopLoad := d.startLoad()
 
+	d.changeDisks(false, "a/chunks is in service", b, c)
+	d.changeDisks(false, "formatting is not allowed", a, b, node.DiskFileConfig{Path: c.Path, Size: c.Size})
+	d.changeDisks(false, "belongs to node 2", a, b, c, d.newDisk(1, "a"))
+	if _, err := os.Stat(c.Path); err == nil {
+		t.Error("a refused reload has created a disk")
+	}
+
 	// Add c and drain a, with a crash in mid-drain.
-	d.restartNode(0, func() {
-		config.CapacityDisks = append(config.CapacityDisks, d.newDisk(0, "c"))
-		config.CapacityDisks[0].IsDraining = true
-	})
+	a.IsDraining = true
+	d.changeDisks(true, "c/chunks: in service", a, b, c)
+	d.changeDisks(false, "a/chunks is in service", b, c)
+	d.changeDisks(true, "a/chunks: draining", a, b, c)
 	interruptedCount := d.waitForDrain(d.waitForDrain(1000) - 20)
 	d.killNode(0)
 	d.startNode(0)
@@ -60,7 +99,7 @@ func TestDisksAreChangedUnderLoad(t *testing.T) {
 
 	// Remove a. The other disks keep their counters.
 	before := d.waitUntilHealthy()
-	d.restartNode(0, func() { config.CapacityDisks = slices.Delete(config.CapacityDisks, 0, 1) })
+	d.changeDisks(true, "b/chunks: in service", b, c)
 	after := d.waitUntilHealthy()
 	if repaired := after.CapacityBytesWritten["repair"]; repaired > 0 {
 		t.Errorf("the removal of a drained disk caused %d bytes of repair", repaired)
@@ -72,7 +111,12 @@ func TestDisksAreChangedUnderLoad(t *testing.T) {
 	}
 
 	// Replace b, with a crash in mid-repair.
-	d.restartNode(0, func() { d.require(os.Remove(config.CapacityDisks[0].Path)) })
+	b.IsOffline = true
+	d.changeDisks(true, "b/chunks: out of service", b, c)
+	d.requireClosed(a.Path, b.Path)
+	d.require(os.RemoveAll(filepath.Dir(b.Path)))
+	b.IsOffline = false
+	d.changeDisks(true, "b/chunks: in service", b, c)
 	d.waitForStatus("the repair's progress", func(current *status.Status) bool { return current.CapacityBytesWritten["repair"] > 0 })
 	d.killNode(0)
 	d.startNode(0)

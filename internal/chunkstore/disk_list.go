@@ -1,0 +1,138 @@
+package chunkstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// rebuildWaitTime is how long SetDisks waits for rebuilds, which then continue in the background.
+	rebuildWaitTime = 5 * time.Second
+	// closeWaitTime is how long SetDisks waits for the last I/O of a disk that is out of service.
+	closeWaitTime = 5 * time.Second
+)
+
+var (
+	errOffline = errors.New("it is configured as offline")
+	errRemoved = errors.New("it has been removed")
+)
+
+// DiskConfig names one capacity disk.
+type DiskConfig struct {
+	Disk     device.Disk
+	FileName string
+	// Path identifies the disk in SetDisks and in messages.
+	Path string
+	// Size is the size of the file if it is created. An existing file keeps its size.
+	Size int64
+	// MayFormat allows formatting a file that is absent or has no valid label. Otherwise such a
+	// disk is out of service.
+	MayFormat bool
+	// IsDraining moves the disk's chunks to the other disks, and gives it no new ones.
+	IsDraining bool
+	// IsOffline keeps the disk closed. Its chunks count as missing.
+	IsOffline bool
+}
+
+func (s *Store) getDisks() []*capacityDisk { return *s.disks.Load() }
+
+// SetDisks replaces the list of disks while the store serves. It opens the new disks and those that
+// are out of service, and closes the removed ones. It stores no state of its own, so a crash at any
+// step is recovered by Open with the same list.
+//
+// After an error the list is unchanged. It is an error to remove a disk that is in service and not
+// drained, to add one that cannot be opened, or to list one that matches ErrIncompatible.
+func (s *Store) SetDisks(configs []DiskConfig) error {
+	s.changeLock.Acquire(context.Background(), 1, sched.Forever)
+	defer s.changeLock.Release(1)
+	removed := slices.Clone(s.getDisks())
+	previous := make([]*capacityDisk, len(configs))
+	for index, config := range configs {
+		if position := slices.IndexFunc(removed, func(disk *capacityDisk) bool { return disk.config.Path == config.Path }); position >= 0 {
+			previous[index] = removed[position]
+			removed = slices.Delete(removed, position, position+1)
+		}
+	}
+	for _, disk := range removed {
+		if status := disk.getStatus(); status.State != DiskFailed && !status.IsDrained() {
+			return fmt.Errorf("%s is in service with %d chunks; drain it, or set it offline, before its removal", status.Path, status.ChunkCount)
+		}
+	}
+	disks := slices.Clone(previous)
+	var openings []*diskOpening
+	for index, config := range configs {
+		if previous[index] == nil || !config.IsOffline && previous[index].prepareToReopen(config) {
+			disks[index] = s.newDisk(config)
+			openings = append(openings, &diskOpening{disk: disks[index], isRequired: previous[index] == nil && s.isOpen.Load() && !config.IsOffline})
+		}
+	}
+	if err := s.openDisks(openings); err != nil {
+		return err
+	}
+	s.disks.Store(&disks)
+	for index, config := range configs {
+		disks[index].setDraining(config.IsDraining)
+		if config.IsOffline {
+			disks[index].fail(errOffline)
+			disks[index].waitForClose()
+		}
+	}
+	for _, disk := range removed {
+		disk.stopService(errRemoved)
+		disk.waitForClose()
+	}
+	s.startDisks(openings)
+	if err := s.removeOtherTables(); err != nil {
+		s.config.Logger.Warn("cannot remove the slot tables of earlier disks", "error", err)
+	}
+	return nil
+}
+
+// prepareToReopen reports whether the disk is out of service and closed. It first fails a disk that
+// is no longer at its path, because the next start would not find its chunks.
+func (d *capacityDisk) prepareToReopen(config DiskConfig) bool {
+	if d.getState() != DiskFailed {
+		err := d.checkPath(config)
+		if err == nil {
+			return false
+		}
+		d.fail(err)
+	}
+	return d.waitForClose()
+}
+
+func (s *Store) startDisks(openings []*diskOpening) {
+	scheduler := s.config.Scheduler
+	var started sched.Event
+	scheduler.Go(func() {
+		sched.RunParallel(scheduler, len(openings), func(index int) { openings[index].startDisk() })
+		started.Set()
+	})
+	started.Wait(context.Background(), scheduler, rebuildWaitTime)
+}
+
+// removeOtherTables keeps every table while a disk is out of service, since its ID may be unknown.
+func (s *Store) removeOtherTables() error {
+	if slices.ContainsFunc(s.getDisks(), func(disk *capacityDisk) bool { return disk.getState() == DiskFailed }) {
+		return nil
+	}
+	// A disk that fails meanwhile releases its table, but stays in the list.
+	var tableNames []string
+	for _, disk := range s.getDisks() {
+		tableNames = append(tableNames, getTableName(disk.label.DiskID))
+	}
+	names, err := s.config.MetadataDisk.List(tableFilePrefix)
+	for _, name := range names {
+		if tableName, _, _ := strings.Cut(name, "."); err == nil && !slices.Contains(tableNames, tableName) {
+			err = s.config.MetadataDisk.Remove(name)
+		}
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package chunkstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+// diskOpening is a disk on its way into service.
+type diskOpening struct {
+	disk *capacityDisk
+	// isRequired makes any error refuse the change. Otherwise the disk is listed as failed.
+	isRequired bool
+	// formatSize is not zero if the disk has no label yet.
+	formatSize int64
+	// table is nil if it must be rebuilt, for rebuildReason.
+	table         *table
+	rebuildReason error
+	err           error
+}
+
+// openDisks formats a disk only if no other is refused. After an error it closes all of them.
+func (s *Store) openDisks(openings []*diskOpening) error {
+	sched.RunParallel(s.config.Scheduler, len(openings), func(index int) { openings[index].err = openings[index].inspectDisk() })
+	var refusal error
+	for _, step := range []func(*diskOpening) error{(*diskOpening).claimTable, (*diskOpening).formatDisk, (*diskOpening).verifyFormat} {
+		for _, opening := range openings {
+			if opening.err == nil {
+				opening.err = step(opening)
+			}
+			if opening.err != nil && (opening.isRequired || errors.Is(opening.err, ErrIncompatible)) {
+				refusal = errors.Join(refusal, fmt.Errorf("%s: %w", opening.disk.config.Path, opening.err))
+			}
+		}
+		if refusal != nil {
+			for _, opening := range openings {
+				opening.disk.closeFiles()
+			}
+			return refusal
+		}
+	}
+	return nil
+}
+
+// inspectDisk opens the disk, and reads its label and its table. It writes nothing.
+func (o *diskOpening) inspectDisk() (err error) {
+	d := o.disk
+	config := &d.store.config
+	if d.config.IsOffline {
+		return errOffline
+	}
+	if d.file, err = d.config.Disk.Open(d.config.FileName); err == nil {
+		d.label, err = ReadLabel(d.file)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel):
+		if !d.config.MayFormat {
+			return fmt.Errorf("formatting is not allowed: %w", err)
+		}
+		return o.planFormat()
+	case err != nil:
+		return err
+	case d.label.ClusterID != config.ClusterID || d.label.NodeID != config.NodeID:
+		return fmt.Errorf("%w: it belongs to node %d of cluster %q, not to node %d of cluster %q",
+			ErrIncompatible, d.label.NodeID, d.label.ClusterID, config.NodeID, config.ClusterID)
+	case config.MaxChunkSize > regionUnitCount*d.label.UnitSize || config.MaxChunkSize > d.label.UnitCount*d.label.UnitSize:
+		return fmt.Errorf("%w: its %d units of %d bytes cannot hold chunks of %d bytes",
+			ErrIncompatible, d.label.UnitCount, d.label.UnitSize, config.MaxChunkSize)
+	}
+	// The sync covers chunks that were written without one before the disk was last closed.
+	if err := d.file.Sync(); err != nil {
+		return err
+	}
+	d.log = newTableLog(config.MetadataDisk, &d.label)
+	loaded, err := d.loadTable()
+	if errors.Is(err, ErrIncompatible) {
+		return err
+	}
+	if o.rebuildReason = err; err == nil {
+		o.table = loaded
+	}
+	return nil
+}
+
+func (d *capacityDisk) needsNewFile() bool { return d.file == nil || d.file.Size() <= labelSize }
+
+// planFormat chooses the label of a disk that has none.
+func (o *diskOpening) planFormat() error {
+	d := o.disk
+	config := &d.store.config
+	if o.formatSize = d.config.Size; !d.needsNewFile() {
+		o.formatSize = d.file.Size() / device.BlockSize * device.BlockSize
+	}
+	unitSize := device.RoundUp(config.MaxChunkSize / unitsPerChunk)
+	d.label = Label{
+		ClusterID: config.ClusterID, NodeID: config.NodeID, DiskID: config.Scheduler.Random(),
+		UnitSize: unitSize, UnitCount: int(min((o.formatSize-labelSize)/int64(unitSize), maxUnitCount)),
+	}
+	if d.label.UnitCount < 2*d.label.countUnits(int64(config.MaxChunkSize)) {
+		return fmt.Errorf("%w: its size of %d bytes cannot hold two chunks of %d bytes", ErrIncompatible, o.formatSize, config.MaxChunkSize)
+	}
+	d.log, o.table = newTableLog(config.MetadataDisk, &d.label), newTable(&d.label, config.MaxChunkSize)
+	o.table.scrub = scrubPosition{startedAt: config.Scheduler.WallTime().Unix(), unit: d.label.UnitCount}
+	return nil
+}
+
+// claimTable gives the disk the exclusive use of its slot table, until closeFiles.
+func (o *diskOpening) claimTable() error {
+	s, id := o.disk.store, o.disk.label.DiskID
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if owner := s.tableOwners[id]; owner != nil {
+		return fmt.Errorf("%w: %s has the same ID %016x", ErrIncompatible, owner.config.Path, id)
+	}
+	s.tableOwners[id] = o.disk
+	return nil
+}
+
+func (o *diskOpening) formatDisk() (err error) {
+	d := o.disk
+	switch {
+	case o.formatSize == 0:
+		return nil
+	case d.needsNewFile():
+		if d.file != nil {
+			_ = d.file.Close() // nothing was written to it
+		}
+		d.file, err = d.config.Disk.Create(d.config.FileName, o.formatSize)
+	default:
+		err = o.discardIfUsed()
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.file.WriteAt(encodeLabel(d.label), 0, device.CauseMetadata), d.file.Sync())
+}
+
+// discardIfUsed empties a disk whose first block is not blank, such as one with a damaged label.
+func (o *diskOpening) discardIfUsed() error {
+	file, block := o.disk.file, make([]byte, labelSize)
+	if err := file.ReadAt(block, 0, device.CauseMetadata); err != nil || bytes.Equal(block, make([]byte, labelSize)) {
+		return err
+	}
+	return errors.Join(file.Discard(labelSize, o.formatSize-labelSize), file.Sync())
+}
+
+// verifyFormat detects two paths of one file, of which the later format has replaced the earlier.
+func (o *diskOpening) verifyFormat() error {
+	if o.formatSize == 0 {
+		return nil
+	}
+	if err := o.disk.checkPath(o.disk.config); err != nil {
+		return fmt.Errorf("%w: another listed path may lead to the same file: %w", ErrIncompatible, err)
+	}
+	return nil
+}
+
+// checkPath returns an error if the file of config is known to be absent or another disk. A block
+// device that is open cannot be opened again, and gives no error.
+func (d *capacityDisk) checkPath(config DiskConfig) error {
+	var label Label
+	file, err := config.Disk.Open(config.FileName)
+	if err == nil {
+		label, err = ReadLabel(file)
+		_ = file.Close() // nothing was written to it
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel) || err == nil && label.DiskID != d.label.DiskID {
+		return fmt.Errorf("the disk with ID %016x is no longer at its path", d.label.DiskID)
+	}
+	return nil
+}
+
+// startDisk puts the disk in service, or out of service. It blocks during a rebuild.
+func (o *diskOpening) startDisk() {
+	d, err := o.disk, o.err
+	if err == nil && o.table == nil {
+		d.store.config.Logger.Warn("rebuilding the slot table from chunk headers", "file", d.config.Path, "reason", o.rebuildReason)
+		if err = d.useFiles(func() (err error) { o.table, err = d.rebuildTable(); return err }); err != nil {
+			err = fmt.Errorf("rebuilding the slot table: %w", err)
+		}
+	}
+	if err != nil {
+		d.fail(err)
+		return
+	}
+	d.startService(o.table, o.formatSize > 0 || o.rebuildReason != nil)
+}
