@@ -14,8 +14,9 @@ import (
 
 const (
 	formatVersion = 1
-	// batchVersion replaces formatVersion in a batch. A batch of version 1 has no recipient.
-	batchVersion = 2
+	// batchVersion replaces formatVersion in a batch. A batch of version 1 has no recipient, and the
+	// sender of version 2 cannot apply a shard's inserts.
+	batchVersion = 3
 )
 
 const (

@@ -126,6 +126,8 @@ type Tile struct {
 	Key    tile.RoutingKey
 	Size   int
 	Offset int
+	// Index lets the caller of PackStripe identify the tiles that it returns.
+	Index int
 	// Data is set only while the segment is built.
 	Data []byte
 }

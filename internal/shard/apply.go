@@ -87,7 +87,7 @@ func (m *stateMachine) commitCells(cells []cell, batch kv.Batch) error {
 func (c *change) applyEntry(entry replication.Entry, decoded command) []writeResult {
 	c.payload, c.payloadOffset, c.payloadKeys = nil, 0, c.payloadKeys[:0]
 	if entry.Payload.Size > 0 {
-		c.payload = &stagedPayload{ref: entry.Payload, isChanged: true}
+		c.payload = &stagedPayload{ref: entry.Payload, entries: &stagedEntries{}, isChanged: true}
 		c.payloads[entry.Index] = c.payload
 		c.pinnedBytes += entry.Payload.Size
 		c.changedPayloads = append(c.changedPayloads, c.payload)
@@ -115,7 +115,8 @@ func (c *change) stageTile(key tile.RoutingKey, offset int) location {
 	return location{payloadIndex: c.payload.ref.Index, offset: c.payloadOffset + offset}
 }
 
-// account adds (sign 1) or subtracts (sign -1) a tile in the live totals of its location.
+// account adds (sign 1) or subtracts (sign -1) a tile in the live totals of its location. A
+// staged tile is added directly after its stageTile.
 func (c *change) account(entry *indexEntry, sign int) {
 	size := sign * entry.info.Size
 	c.totals.tileCount += int64(sign)
@@ -127,6 +128,11 @@ func (c *change) account(entry *indexEntry, sign int) {
 		payload.liveCount += sign
 		c.stagedBytes += size
 		c.stagedCount += sign
+		if sign > 0 {
+			payload.addEntry(entry, len(c.payloadKeys)-1)
+		} else {
+			payload.removeEntry(entry.location.offset)
+		}
 		if !payload.isChanged {
 			payload.isChanged, c.changedPayloads = true, append(c.changedPayloads, payload)
 		}

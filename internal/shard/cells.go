@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -32,27 +33,57 @@ type cellSet struct {
 type cellRequest struct {
 	key    tile.RoutingKey
 	target **cell
+	// isAbsent means that key does not exist before the requesting operation.
+	isAbsent bool
+	// source, unless nil, is a location that key has had.
+	source *location
+	// order is the request's position in the log.
+	order int
 }
 
-// request has load point target at the cell of key.
-func (s *cellSet) request(key tile.RoutingKey, target **cell) {
-	s.requests = append(s.requests, cellRequest{key: key, target: target})
+// request has load point the request's target at the cell of its key.
+func (s *cellSet) request(added cellRequest) {
+	added.order = len(s.requests)
+	s.requests = append(s.requests, added)
 }
 
 func (s *cellSet) load(machine *stateMachine) error {
 	if len(s.requests) == 0 {
 		return nil
 	}
-	slices.SortFunc(s.requests, func(a, b cellRequest) int { return strings.Compare(string(a.key), string(b.key)) })
+	slices.SortFunc(s.requests, func(a, b cellRequest) int {
+		return cmp.Or(strings.Compare(string(a.key), string(b.key)), a.order-b.order)
+	})
 	s.cells = make([]cell, 0, len(s.requests))
 	return machine.readIndex(allKeys, func(index *indexReader) {
-		for _, request := range s.requests {
-			if len(s.cells) == 0 || s.cells[len(s.cells)-1].key != request.key {
-				s.cells = append(s.cells, readCell(index, request.key))
+		for rest := s.requests; len(rest) > 0; {
+			count := 1
+			for count < len(rest) && rest[count].key == rest[0].key {
+				count++
 			}
-			*request.target = &s.cells[len(s.cells)-1]
+			s.cells = append(s.cells, machine.loadCell(index, rest[:count]))
+			for _, request := range rest[:count] {
+				*request.target = &s.cells[len(s.cells)-1]
+			}
+			rest = rest[count:]
 		}
 	})
+}
+
+// loadCell takes all requests for one key, in log order. It reads the index only if they do not tell the record.
+func (m *stateMachine) loadCell(index *indexReader, requests []cellRequest) cell {
+	key := requests[0].key
+	if requests[0].isAbsent {
+		return cell{key: key}
+	}
+	for _, request := range requests {
+		if request.source != nil {
+			if entry, isFound := m.findStagedEntry(*request.source); isFound {
+				return cell{key: key, exists: true, entry: entry}
+			}
+		}
+	}
+	return readCell(index, key)
 }
 
 func readCell(index *indexReader, key tile.RoutingKey) cell {

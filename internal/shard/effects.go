@@ -21,7 +21,7 @@ type writeResult struct {
 func (o *writeOperation) loadCells(cells *cellSet) {
 	o.cells = make([]*cell, len(o.mutations))
 	for index := range o.mutations {
-		cells.request(tile.NewRoutingKey(o.bucket, o.mutations[index].Key), &o.cells[index])
+		cells.request(cellRequest{key: tile.NewRoutingKey(o.bucket, o.mutations[index].Key), target: &o.cells[index], isAbsent: o.isInsert})
 	}
 }
 
@@ -53,6 +53,9 @@ func (o *writeOperation) apply(c *change) writeResult {
 			c.putTile(target, indexEntry{location: stored, info: mutation.Info})
 		case protocol.MutationSetAttributes:
 			target.entry.info.Attributes, target.entry.info.ModifiedAt, target.isChanged = mutation.Info.Attributes, o.modifiedAt, true
+			if target.entry.location.isStaged() {
+				c.payloads[target.entry.location.payloadIndex].entries = nil
+			}
 		case protocol.MutationDelete:
 			if target.exists && (o.modifiedBefore == 0 || target.entry.info.ModifiedAt < o.modifiedBefore) {
 				c.deleteTile(target)
@@ -98,7 +101,7 @@ func (c *change) deleteTile(target *cell) {
 func (o *relocateOperation) loadCells(cells *cellSet) {
 	o.cells = make([]*cell, len(o.moves))
 	for index := range o.moves {
-		cells.request(o.moves[index].key, &o.cells[index])
+		cells.request(cellRequest{key: o.moves[index].key, target: &o.cells[index], source: &o.moves[index].source})
 	}
 }
 
@@ -158,7 +161,7 @@ func (o *removeSegmentsOperation) apply(c *change) writeResult {
 func (o *catalogOperation) loadCells(cells *cellSet) {
 	o.cells = make([]*cell, len(o.keys))
 	for index, key := range o.keys {
-		cells.request(key, &o.cells[index])
+		cells.request(cellRequest{key: key, target: &o.cells[index]})
 	}
 }
 

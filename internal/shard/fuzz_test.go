@@ -23,6 +23,7 @@ func listSampleOperations() []operation {
 			bucket: "bucket", modifiedAt: 1, segments: []segmentRecord{record}, placements: []placement{{segmentNumber: 1}},
 			mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: "slide/1/0_0", Info: tile.Info{Size: 9000}}},
 		},
+		&writeOperation{bucket: "bucket", isInsert: true, mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: "slide/1/0_0"}}},
 		&relocateOperation{target: id, added: []segmentRecord{record}, moves: []move{{key: key, source: location{payloadIndex: 4}}}},
 		&mapVersionOperation{version: 7},
 		&replaceChunksOperation{layout: record.layout},

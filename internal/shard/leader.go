@@ -62,7 +62,7 @@ func newLeader(machine *stateMachine, term uint64) *leader {
 		catalog:      catalogRegistry{localities: map[tile.RoutingKey]*registration{}, shrunkAt: map[tile.RoutingKey]time.Duration{}},
 		openWrites:   map[chunkstore.WriteID]struct{}{},
 		busySegments: map[chunkstore.SegmentID]struct{}{},
-		sealing:      sealState{claimed: map[location]struct{}{}, claimedByPayload: map[uint64]int{}, progress: &sched.Event{}},
+		sealing:      sealState{progress: &sched.Event{}},
 		freeing:      freeState{freedAt: map[chunkstore.SegmentID]time.Duration{}},
 		repairing:    repairState{presence: map[chunkstore.SegmentID][]chunkPresence{}},
 		purging:      purgeState{requests: map[protocol.RequestID]*purgeProgress{}},
@@ -209,6 +209,22 @@ func runWhileLeading[T any](l *leader, work func() (T, error)) (T, error) {
 		}
 	}
 	return result, err
+}
+
+// pendingCall is a request of one task, whose result other tasks wait for.
+type pendingCall struct {
+	done sched.Event
+	err  error
+}
+
+func (c *pendingCall) finish(err error) {
+	c.err = err
+	c.done.Set()
+}
+
+func (c *pendingCall) waitForResult(scheduler sched.Scheduler) error {
+	c.done.Wait(background, scheduler, sched.Forever)
+	return c.err
 }
 
 // visitInParallel calls visit for all elements, at most limit at a time. It returns the error of the

@@ -218,7 +218,7 @@ func (o *importOperation) Decode(reader *wire.Reader) {
 func (o *importOperation) loadCells(cells *cellSet) {
 	o.cells = make([]*cell, len(o.records))
 	for index := range o.records {
-		cells.request(o.records[index].key, &o.cells[index])
+		cells.request(cellRequest{key: o.records[index].key, target: &o.cells[index]})
 	}
 }
 

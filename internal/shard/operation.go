@@ -32,6 +32,7 @@ const (
 	inheritBudgetKind
 	growLoansKind
 	mapVersionKind
+	insertKind
 )
 
 // command is a decoded log entry.
@@ -58,9 +59,9 @@ func decodeCommand(encoded []byte) (command, error) {
 }
 
 func readOperation(reader *wire.Reader) operation {
-	switch reader.Byte() {
-	case writeKind:
-		return readWriteOperation(reader)
+	switch kind := reader.Byte(); kind {
+	case writeKind, insertKind:
+		return readWriteOperation(reader, kind == insertKind)
 	case relocateKind:
 		return readRelocateOperation(reader)
 	case replaceChunksKind:
@@ -153,6 +154,8 @@ type writeOperation struct {
 	segments       []segmentRecord
 	// placements has one element for each mutation if there are segments.
 	placements []placement
+	// isInsert means that none of the keys exists before the write. See insert.go.
+	isInsert bool
 	// isDetached means that nothing refers to the request's body once the write is submitted.
 	isDetached bool
 
@@ -167,7 +170,11 @@ func (o *writeOperation) getPlacement(index int) placement {
 }
 
 func (o *writeOperation) append(buffer []byte) []byte {
-	buffer = wire.AppendBytes(append(append(buffer, writeKind), o.id[:]...), o.bucket)
+	kind := byte(writeKind)
+	if o.isInsert {
+		kind = insertKind
+	}
+	buffer = wire.AppendBytes(append(append(buffer, kind), o.id[:]...), o.bucket)
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, o.modifiedAt), o.modifiedBefore)
 	buffer = wire.AppendUvarint(appendSlice(buffer, o.segments), len(o.mutations))
 	previousKey := ""
@@ -180,8 +187,8 @@ func (o *writeOperation) append(buffer []byte) []byte {
 	return buffer
 }
 
-func readWriteOperation(reader *wire.Reader) *writeOperation {
-	o := &writeOperation{}
+func readWriteOperation(reader *wire.Reader, isInsert bool) *writeOperation {
+	o := &writeOperation{isInsert: isInsert}
 	copy(o.id[:], reader.Raw(len(o.id)))
 	o.bucket, o.modifiedAt, o.modifiedBefore = reader.Text(), int64(reader.Uvarint()), int64(reader.Uvarint())
 	o.segments = readSlice(reader, readSegmentRecord)

@@ -30,6 +30,7 @@ var (
 
 // submission is an operation on its way into the log.
 type submission struct {
+	operation   operation
 	encoded     []byte
 	payload     [][]byte
 	payloadSize int
@@ -54,6 +55,15 @@ type guard struct {
 	putLocalities []*registration
 	// isOverwrite means that the write's effect does not depend on the current tiles.
 	isOverwrite bool
+	// lookupSequence is the last applied write that checkInsert has seen, and lastChangeSequence the
+	// last earlier write that has any of the keys.
+	lookupSequence, lastChangeSequence uint64
+	// sequence is that of the write's last acceptance.
+	sequence uint64
+}
+
+func (s *submission) encode() {
+	s.encoded = s.operation.append(wire.AppendUvarint(make([]byte, 0, 192), s.payloadSize))
 }
 
 // keyChange is the last accepted write to a key.
@@ -80,6 +90,10 @@ type proposer struct {
 	cache   *payloadCache
 	// sequence rises with each accepted write. It is the index of the current fence.
 	sequence atomic.Uint64
+	// appliedSequence is that of the last write that is in the index.
+	appliedSequence atomic.Uint64
+	// stagedCount counts the tiles in the payloads of accepted writes.
+	stagedCount atomic.Int64
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -116,8 +130,8 @@ func (p *proposer) getFence() protocol.Fence {
 // submit commits an operation and returns its result. Any error but errInterrupted means that this
 // call had no effect. isDuplicate reports that the result or error is that of an earlier attempt.
 func (p *proposer) submit(submitted operation, template *submission) (result writeResult, isDuplicate bool, err error) {
-	template.payloadSize = wire.SumLengths(template.payload)
-	template.encoded = submitted.append(wire.AppendUvarint(make([]byte, 0, 192), template.payloadSize))
+	template.operation, template.payloadSize = submitted, wire.SumLengths(template.payload)
+	template.encode()
 	accepted, err := p.accept(template)
 	if err != nil {
 		return writeResult{}, false, err
@@ -145,12 +159,18 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 		if earlier, err := p.checkGuard(checked); earlier != nil || err != nil {
 			return earlier, err
 		}
-		accepted := keyChange{sequence: p.sequence.Add(1), requestHash: hashRequestID(checked.id)}
+		if write, isWrite := submitted.operation.(*writeOperation); isWrite && write.isInsert && !p.isLookupCurrent(checked) {
+			write.isInsert = false
+			submitted.encode()
+		}
+		checked.sequence = p.sequence.Add(1)
+		accepted := keyChange{sequence: checked.sequence, requestHash: hashRequestID(checked.id)}
 		position, now := p.getFence(), p.machine.service.Scheduler.Now()
 		for _, key := range checked.keys {
 			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
 		}
 		p.pending[checked.id] = submitted
+		p.stagedCount.Add(int64(len(submitted.payload)))
 	}
 	p.queue = append(p.queue, submitted)
 	p.proposeQueue()
@@ -182,6 +202,7 @@ func (p *proposer) checkGuard(checked *guard) (*submission, error) {
 		if last.sequence > checked.fence.Index && last.requestHash != requestHash {
 			return nil, errStaleFence
 		}
+		checked.lastChangeSequence = max(checked.lastChangeSequence, last.sequence)
 	}
 	return nil, p.checkRange(checked.keys)
 }
@@ -281,6 +302,7 @@ func (p *proposer) complete(index uint64, position protocol.Fence, results []wri
 	now := p.machine.service.Scheduler.Now()
 	for number, applied := range p.inFlight[0].submissions {
 		if applied.guard != nil {
+			p.appliedSequence.Store(applied.guard.sequence)
 			p.rememberResult(applied.guard.id, results[number], position, now)
 		}
 		p.finish(applied, results[number], nil)

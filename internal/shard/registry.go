@@ -11,7 +11,6 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -49,14 +48,9 @@ type registration struct {
 	pinCount     int
 	// useCount counts all pins so far.
 	useCount int
-	// attempt is the request in flight that adds the record, or nil.
-	attempt *registrationAttempt
-}
-
-// registrationAttempt is shared by concurrent puts, which would otherwise flood the catalog's leader.
-type registrationAttempt struct {
-	done sched.Event
-	err  error
+	// attempt is the request in flight that adds the record, or nil. Concurrent puts share it, and
+	// would otherwise flood the catalog's leader.
+	attempt *pendingCall
 }
 
 // pin returns the registration of a locality. The caller holds the mutex.
@@ -111,8 +105,8 @@ func (l *leader) pinLocalities(keys []tile.RoutingKey) ([]*registration, error) 
 		return nil, nil
 	}
 	var pinned, unregistered []*registration
-	var own *registrationAttempt
-	var awaited []*registrationAttempt
+	var own *pendingCall
+	var awaited []*pendingCall
 	l.catalog.mutex.Lock()
 	for _, key := range keys {
 		if len(pinned) > 0 && strings.HasPrefix(string(key), string(pinned[len(pinned)-1].locality)) {
@@ -126,7 +120,7 @@ func (l *leader) pinLocalities(keys []tile.RoutingKey) ([]*registration, error) 
 			awaited = append(awaited, added.attempt)
 		default:
 			if own == nil {
-				own = &registrationAttempt{}
+				own = &pendingCall{}
 				awaited = append(awaited, own)
 			}
 			added.attempt, unregistered = own, append(unregistered, added)
@@ -135,12 +129,11 @@ func (l *leader) pinLocalities(keys []tile.RoutingKey) ([]*registration, error) 
 	generation := l.takeGeneration()
 	l.catalog.mutex.Unlock()
 	if own != nil {
-		own.err = l.register(unregistered, generation)
-		own.done.Set()
+		own.finish(l.register(unregistered, generation))
 	}
 	for _, attempt := range awaited {
-		if attempt.done.Wait(background, l.service.Scheduler, sched.Forever); attempt.err != nil {
-			return pinned, attempt.err
+		if err := attempt.waitForResult(l.service.Scheduler); err != nil {
+			return pinned, err
 		}
 	}
 	return pinned, nil

@@ -16,6 +16,8 @@ import (
 const (
 	// relocateSliceCount bounds the moves of one log entry, so that no apply delays writes for long.
 	relocateSliceCount = 256
+	// maxRelocateSliceCount is the bound for a seal that has to keep up with more puts than that.
+	maxRelocateSliceCount = 2048
 	// restageSliceBytes is the payload size from which a restaging operation takes no more tiles.
 	restageSliceBytes = 512 << 10
 	// stripeWriteConcurrency limits the stripes that one request or job writes at a time.
@@ -65,12 +67,7 @@ func (l *leader) chooseStripeLimits(cause device.Cause) (stripeLimits, error) {
 // packStripes divides tiles, which have distinct keys and are oldest first, into full stripes. It
 // stops when no stripe can be filled, or when isEnough accepts the size and count of the rest.
 func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes, restCount int) bool) (stripes [][]*liveTile, rest []*liveTile) {
-	// unpacked has the index in tiles of each tile that is in no stripe yet.
-	unpacked := make(map[tile.RoutingKey]int, len(tiles))
-	isPacked := func(key tile.RoutingKey) bool {
-		_, isUnpacked := unpacked[key]
-		return !isUnpacked
-	}
+	isPacked := make([]bool, len(tiles))
 	var groups [][]segment.Tile
 	groupIndexes := map[tile.RoutingKey]int{}
 	var slide tile.RoutingKey
@@ -83,27 +80,26 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 				groupIndex, groupIndexes[slide], groups = len(groups), len(groups), append(groups, nil)
 			}
 		}
-		groups[groupIndex], unpacked[added.key] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size}), index
+		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size, Index: index})
 	}
-	for restBytes := sumSizes(tiles); len(unpacked) > 0 && !isEnough(restBytes, len(unpacked)); {
+	for restBytes, restCount := sumSizes(tiles), len(tiles); restCount > 0 && !isEnough(restBytes, restCount); {
 		chosen := segment.PackStripe(groups, limits.geometry, limits.maxChunkSize)
 		if len(chosen) == 0 {
 			break
 		}
 		packed := make([]*liveTile, len(chosen))
 		for index, member := range chosen {
-			packed[index], restBytes = tiles[unpacked[member.Key]], restBytes-member.Size
-			delete(unpacked, member.Key)
+			packed[index], isPacked[member.Index], restBytes = tiles[member.Index], true, restBytes-member.Size
 		}
-		stripes = append(stripes, packed)
+		stripes, restCount = append(stripes, packed), restCount-len(packed)
 		for index, group := range groups {
-			groups[index] = slices.DeleteFunc(group, func(member segment.Tile) bool { return isPacked(member.Key) })
+			groups[index] = slices.DeleteFunc(group, func(member segment.Tile) bool { return isPacked[member.Index] })
 		}
 		groups = slices.DeleteFunc(groups, func(group []segment.Tile) bool { return len(group) == 0 })
-		slices.SortFunc(groups, func(a, b []segment.Tile) int { return unpacked[a[0].Key] - unpacked[b[0].Key] })
+		slices.SortFunc(groups, func(a, b []segment.Tile) int { return a[0].Index - b[0].Index })
 	}
-	for _, candidate := range tiles {
-		if !isPacked(candidate.key) {
+	for index, candidate := range tiles {
+		if !isPacked[index] {
 			rest = append(rest, candidate)
 		}
 	}
@@ -169,7 +165,8 @@ func (l *leader) commitStripe(written *writtenStripe, cause device.Cause) error 
 	slices.SortFunc(written.tiles, func(a, b *liveTile) int { return strings.Compare(string(a.key), string(b.key)) })
 	added := []segmentRecord{written.record}
 	var err error
-	for tiles := range slices.Chunk(written.tiles, relocateSliceCount) {
+	for rest, count := written.tiles, relocateSliceCount; len(rest) > 0; {
+		tiles, stagedCount := rest[:min(count, len(rest))], l.proposer.stagedCount.Load()
 		relocation := &relocateOperation{cause: cause, target: written.Layout.ID, added: added, moves: make([]move, len(tiles))}
 		for index, moved := range tiles {
 			relocation.moves[index] = move{key: moved.key, source: moved.source, offset: moved.targetOffset}
@@ -177,7 +174,11 @@ func (l *leader) commitStripe(written *writtenStripe, cause device.Cause) error 
 		if err = l.commitWithRetry(relocation, nil); err != nil {
 			break
 		}
-		added = nil
+		added, rest = nil, rest[len(tiles):]
+		if cause == device.CauseSeal {
+			// A slice takes as long to commit as a put, so a smaller one than the puts meanwhile falls behind.
+			count = min(max(int(l.proposer.stagedCount.Load()-stagedCount), relocateSliceCount), maxRelocateSliceCount)
+		}
 	}
 	l.finishStripe(written, added == nil || errors.Is(err, errInterrupted))
 	return err

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -46,10 +45,7 @@ type sealState struct {
 	// retryBytes is the unclaimed size that must be exceeded after a plan has filled no stripe.
 	retryBytes int
 
-	// claimed is the staged tiles that a running seal has chosen.
-	claimed          map[location]struct{}
-	claimedByPayload map[uint64]int
-	claimedBytes     int
+	claims sealClaims
 	// progress is set and replaced whenever a seal ends.
 	progress *sched.Event
 }
@@ -84,26 +80,28 @@ func (s *sealState) isDue(unclaimedBytes, unclaimedCount int) bool {
 	return unclaimedBytes >= s.threshold || unclaimedCount >= countLimit
 }
 
+// areSealsPostponed is true during a split, while staging has room. A child seals the staged tiles
+// that it has copied, so the parent would write them in vain. The caller holds the mutex.
+func (l *leader) areSealsPostponed() bool {
+	return l.splitting.jobs.runningCount > 0 && !l.sealing.isUnderPressure && l.stagedBytes < maxStagedBytes/2 && l.stagedCount < maxStagedCount/2
+}
+
 // scheduleSeal starts planning stripes if enough is staged. The caller holds the mutex.
 func (l *leader) scheduleSeal() {
 	s := &l.sealing
 	// A tile that is restaged during its seal is not relocated, and must be sealed again.
-	if s.restaging.runningCount > 0 {
+	if s.restaging.runningCount > 0 || l.areSealsPostponed() {
 		return
 	}
-	// A child seals the staged tiles that it has copied, so the parent would write them in vain.
-	if l.splitting.jobs.runningCount > 0 && !s.isUnderPressure && l.stagedBytes < maxStagedBytes/2 && l.stagedCount < maxStagedCount/2 {
-		return
-	}
-	unclaimedBytes := l.stagedBytes - s.claimedBytes
-	if s.threshold == 0 || !s.isDue(unclaimedBytes, l.stagedCount-len(s.claimed)) || unclaimedBytes <= s.retryBytes ||
+	unclaimedBytes := l.stagedBytes - s.claims.sumBytes()
+	if s.threshold == 0 || !s.isDue(unclaimedBytes, l.stagedCount-s.claims.sumCounts()) || unclaimedBytes <= s.retryBytes ||
 		!l.canStart(&s.planning, 1) || !l.canStart(&s.jobs, maxSealJobs) {
 		return
 	}
 	var payloadIndexes []uint64
 	windowBytes, windowCount := 0, 0
 	for _, payload := range l.listPayloads() {
-		if freeBytes := payload.liveBytes - s.claimedByPayload[payload.ref.Index]; freeBytes > 0 {
+		if freeBytes := payload.liveBytes - s.claims.sumPayloadBytes(payload.ref.Index); freeBytes > 0 {
 			payloadIndexes = append(payloadIndexes, payload.ref.Index)
 			windowBytes, windowCount = windowBytes+freeBytes, windowCount+payload.liveCount
 		}
@@ -123,19 +121,17 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 	s := &l.sealing
 	// Claims are read before the index, so that a tile which is sealed meanwhile is left out by one of them.
 	l.mutex.RLock()
-	claimed := maps.Clone(s.claimed)
+	claims := slices.Clone(s.claims)
 	l.mutex.RUnlock()
 	staged, err := l.listStagedTiles(payloadIndexes)
 	if err != nil {
 		return err
 	}
-	var unclaimed []*liveTile
-	for _, candidate := range staged {
-		if _, isClaimed := claimed[candidate.source]; !isClaimed {
-			unclaimed = append(unclaimed, candidate)
-		}
+	stripes := l.packDueStripes(claims.removeClaimed(staged), limits)
+	added := make([]*sealClaim, len(stripes))
+	for index, tiles := range stripes {
+		added[index] = newSealClaim(tiles)
 	}
-	stripes := l.packDueStripes(unclaimed, limits)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -147,12 +143,12 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 	if errors.Is(s.jobs.lastError, chunkstore.ErrFull) && !slices.ContainsFunc(l.service.Maps.GetMap().Nodes, isNearlyFull) {
 		s.jobs.lastError = nil
 	}
-	for _, tiles := range stripes {
-		s.claimTiles(tiles, 1)
+	s.claims = append(s.claims, added...)
+	for index, tiles := range stripes {
 		l.startJob(&s.jobs, "seal", func() error {
 			return l.runWithoutHandover(func() error { return l.sealTiles(tiles, limits) })
 		}, func() {
-			s.claimTiles(tiles, -1)
+			s.claims = slices.DeleteFunc(s.claims, func(claim *sealClaim) bool { return claim == added[index] })
 			s.progress.Set()
 			s.progress, s.retryBytes = &sched.Event{}, 0
 			l.scheduleSeal()
@@ -184,22 +180,6 @@ func (l *leader) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 	target := sealState{threshold: min(due.threshold, max(due.threshold*3/4, due.stripeCapacity))}
 	target.stripeCapacity = target.threshold
 	return packOlderSlides(tiles, limits, func(restBytes, restCount int) bool { return !target.isDue(restBytes, restCount) })
-}
-
-// claimTiles adds (sign 1) or removes (sign -1) the claims on tiles.
-func (s *sealState) claimTiles(tiles []*liveTile, sign int) {
-	for _, member := range tiles {
-		index := member.source.payloadIndex
-		s.claimedBytes += sign * member.size
-		if s.claimedByPayload[index] += sign * member.size; s.claimedByPayload[index] == 0 {
-			delete(s.claimedByPayload, index)
-		}
-		if sign > 0 {
-			s.claimed[member.source] = struct{}{}
-		} else {
-			delete(s.claimed, member.source)
-		}
-	}
 }
 
 func (l *leader) sealTiles(tiles []*liveTile, limits stripeLimits) error {

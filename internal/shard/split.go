@@ -35,6 +35,8 @@ const (
 	// finalChangeCount is the backlog for each child from which step 3 starts.
 	finalChangeCount = importSliceCount / 4
 	splitCallTimeout = 5 * time.Second
+	// maxSealWait bounds the time for which step 2 waits for running seals.
+	maxSealWait = 2 * time.Second
 	// maxHandoffWait bounds the time for which a refusal is held back during steps 3 to 5.
 	maxHandoffWait = 500 * time.Millisecond
 )
@@ -173,6 +175,7 @@ func (s *splitCopy) visitChildren(visit func(child *childCopy) error) error {
 func (s *splitCopy) run() error {
 	defer s.splitting.pacer.release()
 	startedAt := s.now()
+	s.waitForSeals()
 	if err := s.visitChildren((*childCopy).copyRange); err != nil {
 		return err
 	}
@@ -193,6 +196,19 @@ func (s *splitCopy) run() error {
 	handoff.Set()
 	s.service.Logger.Info("shard has split", "shard", s.id, "child_count", len(s.children), "copy_time", copiedAt-startedAt, "handoff_time", s.now()-copiedAt)
 	return s.finishSplit()
+}
+
+// waitForSeals lets the running seals finish. The tiles that they relocate after the copy has read
+// them would be sealed again by a child, and leave dead space for the parent to compact.
+func (s *splitCopy) waitForSeals() {
+	for deadline := s.now() + maxSealWait; s.now() < deadline; {
+		s.mutex.RLock()
+		isWaiting := s.areSealsPostponed() && s.sealing.planning.runningCount+s.sealing.jobs.runningCount > 0
+		s.mutex.RUnlock()
+		if !isWaiting || s.sleep(admissionRetryDelay) != nil {
+			return
+		}
+	}
 }
 
 // handOff is steps 3 and 4.

@@ -7,7 +7,6 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 )
 
@@ -27,14 +26,9 @@ type childCopy struct {
 	target   lineage
 	sequence uint64
 	// sending is the import in flight, or nil. The next one is read meanwhile.
-	sending      *pendingImport
+	sending      *pendingCall
 	sentSegments map[chunkstore.SegmentID]struct{}
 	loans        []loan
-}
-
-type pendingImport struct {
-	done sched.Event
-	err  error
 }
 
 // copyRange empties the child, and copies all keys of its range once.
@@ -86,19 +80,22 @@ func (s *childCopy) copyKeys(keys []tile.RoutingKey) error {
 			return err
 		}
 		s.splitting.pacer.recordCopy(s.keys, len(records))
-		sending := &pendingImport{}
+		sending := &pendingCall{}
 		s.sending = sending
 		s.service.Scheduler.Go(func() {
-			_, sending.err = s.service.Router.Call(background, s.childID, methodImport, splitCallTimeout, body...)
-			sending.done.Set()
+			_, err := s.service.Router.Call(background, s.childID, methodImport, splitCallTimeout, body...)
+			sending.finish(err)
 		})
 	}
 	return nil
 }
 
 func (s *childCopy) waitForImport() error {
-	if s.sending != nil && s.sending.done.Wait(background, s.service.Scheduler, sched.Forever) && s.sending.err != nil {
-		return fmt.Errorf("import into shard %d: %w", s.childID, s.sending.err)
+	if s.sending == nil {
+		return nil
+	}
+	if err := s.sending.waitForResult(s.service.Scheduler); err != nil {
+		return fmt.Errorf("import into shard %d: %w", s.childID, err)
 	}
 	return nil
 }

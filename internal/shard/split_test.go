@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/node"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
@@ -57,6 +58,21 @@ func TestSplitBySizeLendsSegments(t *testing.T) {
 			m.Fatalf("%d segments remain", current.SegmentCount)
 		}
 		m.verify()
+	})
+}
+
+// The puts do not pause, and the disks are slow, so a seal is running when each split begins.
+func TestSplitDuringASealLeavesNoDeadSpace(t *testing.T) {
+	configure := func(config *node.Config) { config.SplitTileCount = 4000 }
+	options := simcluster.Options{NodeCount: 10, ShardCount: 1, IsThrottled: true, Settings: clustermap.Settings{ChunkSize: 1 << 20}, Configure: configure}
+	runModel(t, options, func(m *model) {
+		for len(m.Machines[0].Node.Agent.GetMap().Shards) < 2 {
+			m.put(m.newFlatTiles(100)...)
+		}
+		m.Sleep(2 * time.Second)
+		if current := m.verify(); current.CapacityBytesWritten["compaction"] > 0 || current.DeadBytes > 0 {
+			m.Fatalf("splits rewrote %d bytes and left %d dead", current.CapacityBytesWritten["compaction"], current.DeadBytes)
+		}
 	})
 }
 

@@ -43,6 +43,10 @@ func (l *leader) listStagedTiles(payloadIndexes []uint64) ([]*liveTile, error) {
 	var tiles []*liveTile
 	err = l.readIndex(allKeys, func(index *indexReader) {
 		for position, payloadIndex := range payloadIndexes {
+			var isInMemory bool
+			if tiles, isInMemory = l.appendTilesFromMemory(tiles, payloadIndex, keys[position]); isInMemory {
+				continue
+			}
 			// A key can occur twice in a payload. Offsets rise, so the live one is listed once.
 			listed := map[int]struct{}{}
 			for _, key := range keys[position] {

@@ -62,6 +62,8 @@ type stagedPayload struct {
 	ref       replication.PayloadRef
 	liveBytes int
 	liveCount int
+	// entries is nil if only the index has them: after Load, a change of attributes, or large attributes.
+	entries *stagedEntries
 
 	isStored      bool
 	isUsageStored bool

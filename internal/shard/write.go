@@ -158,6 +158,7 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 			payload = append(payload, data)
 		}
 	}
+	l.checkInsert(write, checked)
 	deadline := l.now() + admissionTimeout
 	if len(payload) > 0 {
 		if err := l.waitForStagingRoom(deadline); err != nil {

@@ -90,6 +90,20 @@ func newCountingOptions(visitCount *int) simcluster.Options {
 	}}
 }
 
+func TestNewTileCostsOneLookupUntilItIsSealed(t *testing.T) {
+	const tileCount = 5000
+	visitCount := 0
+	configure := func(config *node.Config) { config.Store = countingStore{config.Store, &visitCount} }
+	runScenario(t, simcluster.Options{Configure: configure}, func(r *trial) {
+		visitCount = 0
+		r.putSmallTiles("slide", tileCount)
+		r.Sleep(2 * time.Second)
+		if current := r.GetStatus(); visitCount > tileCount*5/4 || current.StagedBytes > current.LiveBytes/2 {
+			r.Fatalf("5 replicas visited %d index entries for %d new tiles, and %d of %d bytes are staged", visitCount, tileCount, current.StagedBytes, current.LiveBytes)
+		}
+	})
+}
+
 func TestRestartDoesNotReadTheIndex(t *testing.T) {
 	const tileCount = 5000
 	visitCount := 0

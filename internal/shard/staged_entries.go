@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// maxStagedAttributesSize limits the attributes of a tile in stagedEntries.
+const maxStagedAttributesSize = 128
+
+// stagedEntries repeats the index entries of one payload's tiles in memory, at about 45 bytes each,
+// so that a seal needs no lookups (journal/hot-shard.md). Only Apply changes it, with the mutex held.
+type stagedEntries struct {
+	// tiles is in the order of offsets.
+	tiles []stagedTile
+	// infos is the encoded tile.Info of each tile.
+	infos []byte
+}
+
+type stagedTile struct {
+	offset    int32
+	infoStart int32
+	// keyIndex is the position of the tile's key in the payload record.
+	keyIndex int32
+	isLive   bool
+}
+
+// addEntry adds the payload's next live tile.
+func (p *stagedPayload) addEntry(entry *indexEntry, keyIndex int) {
+	if len(entry.info.Attributes) > maxStagedAttributesSize {
+		p.entries = nil
+	}
+	if e := p.entries; e != nil {
+		e.tiles = append(e.tiles, stagedTile{offset: int32(entry.location.offset), infoStart: int32(len(e.infos)), keyIndex: int32(keyIndex), isLive: true})
+		e.infos = entry.info.Append(e.infos)
+	}
+}
+
+func (p *stagedPayload) removeEntry(offset int) {
+	if removed := p.findTile(offset); removed != nil {
+		removed.isLive = false
+	}
+}
+
+// findTile returns the live tile at offset. It returns nil if there is none, or if entries is nil.
+func (p *stagedPayload) findTile(offset int) *stagedTile {
+	if p.entries == nil {
+		return nil
+	}
+	position, isFound := slices.BinarySearchFunc(p.entries.tiles, offset, func(candidate stagedTile, offset int) int {
+		return cmp.Compare(int(candidate.offset), offset)
+	})
+	if !isFound || !p.entries.tiles[position].isLive {
+		return nil
+	}
+	return &p.entries.tiles[position]
+}
+
+// getEntry returns an entry whose attributes must not be modified.
+func (p *stagedPayload) getEntry(staged *stagedTile) indexEntry {
+	return indexEntry{
+		location: location{payloadIndex: p.ref.Index, offset: int(staged.offset)},
+		info:     tile.ReadInfo(wire.NewReader(p.entries.infos[staged.infoStart:])),
+	}
+}
+
+// findStagedEntry returns the index entry that has the location source, if that is in memory. The
+// caller holds the mutex, or is Apply.
+func (m *stateMachine) findStagedEntry(source location) (indexEntry, bool) {
+	if payload := m.payloads[source.payloadIndex]; payload != nil {
+		if staged := payload.findTile(source.offset); staged != nil {
+			return payload.getEntry(staged), true
+		}
+	}
+	return indexEntry{}, false
+}
+
+// appendTilesFromMemory appends the live tiles of a payload whose record has keys. It reports false
+// if only the index has them.
+func (m *stateMachine) appendTilesFromMemory(tiles []*liveTile, payloadIndex uint64, keys []tile.RoutingKey) ([]*liveTile, bool) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	payload := m.payloads[payloadIndex]
+	if payload == nil || len(keys) == 0 {
+		return tiles, true
+	} else if payload.entries == nil {
+		return tiles, false
+	}
+	for position := range payload.entries.tiles {
+		if staged := &payload.entries.tiles[position]; staged.isLive {
+			tiles = append(tiles, newLiveTile(keys[staged.keyIndex], payload.getEntry(staged)))
+		}
+	}
+	return tiles, true
+}
