@@ -84,7 +84,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	request := protocol.BucketRequest{Action: protocol.BucketDelete, Name: name, ClosedVersion: closed.Buckets[name].ClosedVersion}
 	fence := protocol.FenceBucketRequest{Bucket: name, MapVersion: request.ClosedVersion}
 	err = c.runRequests(len(closed.Shards), func(index int) error {
-		_, err := c.router.Call(ctx, closed.Shards[index].ID, protocol.MethodFenceBucket, c.timeout, fence.Encode()...)
+		_, err := c.router.CallAfterPing(ctx, closed.Shards[index].ID, protocol.MethodFenceBucket, c.timeout, fence.Encode()...)
 		return convertError(err)
 	})
 	if err == nil {
@@ -132,7 +132,7 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 		return nil, err
 	}
 	request.ID = router.NewRequestID(c.scheduler)
-	response, isAmbiguous, err := c.control.call(ctx, protocol.MethodChangeBucket, request)
+	response, isAmbiguous, err := c.control.call(ctx, protocol.MethodChangeBucket, request, true)
 	switch {
 	case isAmbiguous && ctx.Err() != nil:
 		return nil, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())

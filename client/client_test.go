@@ -163,6 +163,8 @@ func TestBuckets(t *testing.T) {
 		cluster.isControlDown = true
 		expectError(t, getError(client.GetBucket(ctx, testBucket)), nil)
 		expectError(t, getError(client.GetBucket(ctx, "other")), ErrUnavailable)
+		expectError(t, client.CreateBucket(ctx, "other"), ErrUnavailable)
+		cluster.isControlDown, cluster.isChangeInterrupted = false, true
 		expectError(t, client.CreateBucket(ctx, "other"), ErrUnknownOutcome)
 	})
 }

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,8 +18,9 @@ import (
 )
 
 const (
-	// maxPingCount limits the nodes that are pinged in parallel to find a responsive one.
-	maxPingCount = 5
+	// maxProbeCount nodes are probed in parallel, once the last one has not answered for probeHedgeDelay.
+	maxProbeCount   = 5
+	probeHedgeDelay = 100 * time.Millisecond
 	// maxDenialCount is the number of rejections after which a credential counts as wrong. A node
 	// with an old map may reject a valid one.
 	maxDenialCount = 3
@@ -37,13 +40,11 @@ type controlCaller struct {
 
 // call retries until the timeout. Its error is that of ctx or a *protocol.Error. isAmbiguous
 // reports whether a failed attempt may have had an effect.
-func (c *controlCaller) call(ctx context.Context, method rpc.Method, input any) (response protocol.MapResponse, isAmbiguous bool, err error) {
+func (c *controlCaller) call(ctx context.Context, method rpc.Method, input any, needsGroup bool) (response protocol.MapResponse, isAmbiguous bool, err error) {
 	deadline, denialCount := c.scheduler.Now()+c.timeout, 0
-	for address := c.lastAddress.Load(); ; address = nil {
-		if address == nil {
-			address, err = c.findResponsiveNode(ctx)
-		}
-		if address != nil {
+	for {
+		var address *string
+		if address, err = c.findServingNode(ctx, needsGroup); address != nil {
 			response, err = rpc.CallJSON[protocol.MapResponse](ctx, c.transport, *address, method, c.timeout, input)
 			switch {
 			case err != nil:
@@ -74,43 +75,65 @@ func (c *controlCaller) call(ctx context.Context, method rpc.Method, input any) 
 	}
 }
 
-// findResponsiveNode pings a random sample of the nodes, and returns the first to answer.
-func (c *controlCaller) findResponsiveNode(ctx context.Context) (*string, error) {
-	addresses := c.sampleAddresses()
-	if len(addresses) == 0 {
-		return nil, errors.New("no node address is known")
-	}
+// findServingNode returns the first node to answer a probe: the last one that served, or after
+// probeHedgeDelay any of a random sample. With needsGroup, the node must reach the control group.
+func (c *controlCaller) findServingNode(ctx context.Context, needsGroup bool) (*string, error) {
 	var (
 		mutex        sync.Mutex
 		first        *string
-		failure      error
-		failureCount int
+		failure      = errors.New("no node address is known")
+		pendingCount int
 	)
-	done := c.scheduler.NewSignal()
-	for _, address := range addresses {
-		c.scheduler.Go(func() {
-			_, err := c.transport.Call(ctx, address, rpc.MethodPing, c.timeout)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err != nil {
-				if failureCount++; !errors.Is(failure, rpc.ErrDenied) {
+	changed := c.scheduler.NewSignal()
+	startProbes := func(addresses ...string) {
+		mutex.Lock()
+		pendingCount += len(addresses)
+		mutex.Unlock()
+		for _, address := range addresses {
+			c.scheduler.Go(func() {
+				err := c.probeNode(ctx, address, needsGroup)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err == nil {
+					first = cmp.Or(first, &address)
+				} else if !errors.Is(failure, rpc.ErrDenied) {
 					failure = fmt.Errorf("%s: %w", address, err)
 				}
-			} else if first == nil {
-				first = &address
-			}
-			if first != nil || failureCount == len(addresses) {
-				done.Notify()
-			}
-		})
+				pendingCount--
+				changed.Notify()
+			})
+		}
 	}
-	done.Wait(context.Background(), sched.Forever)
-	mutex.Lock()
-	defer mutex.Unlock()
-	if first == nil {
-		return nil, failure
+	getResult := func() (address *string, isPending bool, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if first != nil {
+			return first, false, nil
+		}
+		return nil, pendingCount > 0, failure
 	}
-	return first, nil
+	if last := c.lastAddress.Load(); last != nil {
+		startProbes(*last)
+		changed.Wait(context.Background(), probeHedgeDelay)
+	}
+	if address, _, _ := getResult(); address == nil {
+		startProbes(c.sampleAddresses()...)
+	}
+	for ; ; changed.Wait(context.Background(), sched.Forever) {
+		if address, isPending, err := getResult(); !isPending {
+			return address, err
+		}
+	}
+}
+
+// probeNode asks for a map that is newer than any, so the response has none.
+func (c *controlCaller) probeNode(ctx context.Context, address string, needsGroup bool) error {
+	request := protocol.GetMapRequest{KnownVersion: math.MaxUint64, IsLinearizable: needsGroup}
+	response, err := rpc.CallJSON[protocol.MapResponse](ctx, c.transport, address, protocol.MethodGetMap, c.timeout, request)
+	if err == nil && response.Status == protocol.StatusUnavailable {
+		return errors.New(response.Message)
+	}
+	return err
 }
 
 func (c *controlCaller) sampleAddresses() []string {
@@ -122,7 +145,7 @@ func (c *controlCaller) sampleAddresses() []string {
 			}
 		}
 	}
-	sampleSize := min(len(addresses), maxPingCount)
+	sampleSize := min(len(addresses), maxProbeCount)
 	for index := range sampleSize {
 		other := index + int(c.scheduler.Random()%uint64(len(addresses)-index))
 		addresses[index], addresses[other] = addresses[other], addresses[index]
@@ -158,7 +181,7 @@ func (m *remoteMaps) fetchMap(ctx context.Context, request protocol.GetMapReques
 	if known := m.current.Load(); known != nil {
 		request.KnownVersion = known.Version
 	}
-	response, _, err := m.control.call(ctx, protocol.MethodGetMap, request)
+	response, _, err := m.control.call(ctx, protocol.MethodGetMap, request, request.IsLinearizable)
 	if err != nil {
 		return nil, err
 	}

@@ -36,9 +36,10 @@ type fakeCluster struct {
 	clock      int64
 
 	// limitPage may shorten a page, even to zero.
-	limitPage     func(limit int) int
-	editRead      func(result *protocol.ReadResult)
-	isControlDown bool
+	limitPage           func(limit int) int
+	editRead            func(result *protocol.ReadResult)
+	isChangeInterrupted bool
+	isControlDown       bool
 
 	callCounts map[rpc.Method]int
 	// scannedCount counts the selections, items and catalog records of listings.
@@ -140,7 +141,7 @@ func (c *fakeCluster) serveChangeBucket(_ string, request protocol.BucketRequest
 	defer c.mutex.Unlock()
 	_, exists := c.clusterMap.Buckets[request.Name]
 	switch isCreate := request.Action == protocol.BucketCreate; {
-	case c.isControlDown:
+	case c.isControlDown, c.isChangeInterrupted:
 		return protocol.MapResponse{Status: protocol.StatusInterrupted}, nil
 	case exists && isCreate:
 		return protocol.MapResponse{Outcome: protocol.OutcomeConditionFailed}, nil

@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/kv"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
@@ -86,6 +87,7 @@ func NewAgent(config AgentConfig, identity Identity) (*Agent, error) {
 		return nil, ErrRemoved
 	}
 	agent.state.Store(cached)
+	agent.client.pinger = router.New(config.Scheduler, config.Transport, agent)
 	agent.addHandlers()
 	config.Scheduler.Go(agent.runCacheWriter)
 	return agent, nil

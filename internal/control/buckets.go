@@ -17,6 +17,15 @@ var (
 	errBucketReopened = errors.New("bucket has been reopened")
 )
 
+// getPublishTimeout returns how long a change of a bucket waits for a node that does not answer. A
+// node that lacks a bucket refreshes its map, and so does a shard's leader when it is fenced.
+func getPublishTimeout(action protocol.BucketAction) time.Duration {
+	if action == protocol.BucketClose {
+		return 50 * time.Millisecond
+	}
+	return 200 * time.Millisecond
+}
+
 func planBucketChange(current *state, request *protocol.BucketRequest, now time.Time) (*delta, error) {
 	bucket, exists := current.Buckets[request.Name]
 	switch {

@@ -3,12 +3,13 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
@@ -18,25 +19,21 @@ type leaderClient struct {
 	scheduler sched.Scheduler
 	transport rpc.Transport
 	seeds     []string
-	// leaderAddress is the address that last answered as the leader or for it, or nil.
+	// pinger is nil until the node has a map.
+	pinger *router.Router
+	// leaderAddress is the address that last answered as the leader, directly or not, or nil.
 	leaderAddress atomic.Pointer[string]
-	// unreachable is the last leader that did not answer, or nil. Its followers relay requests.
-	unreachable atomic.Pointer[unreachableLeader]
+	// isLeaderConfirmed means that it has answered the last attempt directly.
+	isLeaderConfirmed atomic.Bool
 }
 
-// relayPeriod is the time after which an unreachable leader is called directly again.
-const relayPeriod = 10 * time.Second
-
-type unreachableLeader struct {
-	address string
-	until   time.Duration
-}
-
-func (c *leaderClient) getUnreachableAddress() string {
-	if leader := c.unreachable.Load(); leader != nil && c.scheduler.Now() < leader.until {
-		return leader.address
-	}
-	return ""
+// isResponsive reports whether address answers a ping promptly, or cannot be pinged. A request is
+// sent only then, so that silent nodes cost it at most one rpc.SilenceTimeout.
+func (c *leaderClient) isResponsive(known *clustermap.Map, address string) bool {
+	index := slices.IndexFunc(known.Nodes, func(node clustermap.Node) bool {
+		return node.Address == address && node.State != clustermap.NodeRemoved
+	})
+	return c.pinger == nil || index < 0 || c.pinger.WaitForPing(&known.Nodes[index])
 }
 
 func (c *leaderClient) getLeaderAddress() string {
@@ -65,44 +62,48 @@ func (c *leaderClient) chooseAddress(known *clustermap.Map, attempt uint64) stri
 func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
 	const minBackoff, maxBackoff = 10 * time.Millisecond, 250 * time.Millisecond
 	request.Format, request.ClusterID, request.KnownVersion = formatVersion, known.ClusterID, known.Version
-	deadline := c.scheduler.Now() + timeout
+	startedAt := c.scheduler.Now()
+	deadline := startedAt + timeout
 	status, reason := protocol.StatusUnavailable, "no leader is elected"
-	address, attempt, backoff := c.getLeaderAddress(), c.scheduler.Random(), minBackoff
-	for c.scheduler.Now() < deadline && ctx.Err() == nil {
-		request.UnreachableAddress = c.getUnreachableAddress()
-		isHinted := address != "" && address != request.UnreachableAddress
-		if !isHinted {
+	leader, attempt := c.getLeaderAddress(), c.scheduler.Random()
+	// Nobody waits for a heartbeat, and pings would double the leader's load.
+	isTrusted := request.Heartbeat != nil && c.isLeaderConfirmed.Load()
+	for hasFailed := false; c.scheduler.Now() < deadline && ctx.Err() == nil; isTrusted = false {
+		address := leader
+		isDirect := leader != "" && !hasFailed && (isTrusted || c.isResponsive(known, leader))
+		if request.UnreachableAddress, hasFailed = "", false; !isDirect {
 			attempt++
-			if address = c.chooseAddress(known, attempt); address == request.UnreachableAddress {
-				attempt++
-				address = c.chooseAddress(known, attempt)
+			address, request.UnreachableAddress = c.chooseAddress(known, attempt), leader
+			if address == leader || !c.isResponsive(known, address) {
+				reason = address + " does not answer"
+				sched.Sleep(c.scheduler, max(minBackoff, min((c.scheduler.Now()-startedAt)/32, maxBackoff)))
+				continue
 			}
 		}
-		response, err := rpc.CallJSON[leaderResponse](ctx, c.transport, address, methodCallLeader, deadline-c.scheduler.Now(), request)
+		response, err := rpc.CallJSON[leaderResponse](ctx, c.transport, address, methodCallLeader, max(deadline-c.scheduler.Now(), minBackoff), request)
+		c.isLeaderConfirmed.Store(isDirect && err == nil && response.Status == protocol.StatusOK)
 		switch {
 		case err != nil:
-			reason = address + ": " + err.Error()
+			reason, hasFailed = address+": "+err.Error(), isDirect
 			if protocol.ClassifyCallError(err) == protocol.StatusInterrupted {
 				status = protocol.StatusInterrupted
 			}
-			if isHinted && (errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost)) {
-				c.unreachable.Store(&unreachableLeader{address: address, until: c.scheduler.Now() + relayPeriod})
-			}
 		case response.Status == protocol.StatusOK:
-			c.leaderAddress.Store(&address)
+			c.leaderAddress.Store(new(cmp.Or(response.LeaderAddress, address)))
 			return response, nil
 		case response.Status == protocol.StatusInvalid:
 			return response, protocol.NewError(response.Status, "%s", response.Message)
 		case response.Status == protocol.StatusInterrupted:
 			status = response.Status
 		}
-		if address == c.getLeaderAddress() {
-			c.leaderAddress.Store(nil)
+		previous := leader
+		if reason = cmp.Or(response.Message, reason); err == nil && (isDirect || response.LeaderAddress != "") {
+			if leader = response.LeaderAddress; address == c.getLeaderAddress() {
+				c.leaderAddress.Store(nil)
+			}
 		}
-		address, reason = response.LeaderAddress, cmp.Or(response.Message, reason)
-		if isHinted || address == "" {
-			sched.Sleep(c.scheduler, backoff)
-			backoff = min(2*backoff, maxBackoff)
+		if isDirect || leader == previous {
+			sched.Sleep(c.scheduler, max(minBackoff, min((c.scheduler.Now()-startedAt)/8, maxBackoff)))
 		}
 	}
 	return leaderResponse{}, protocol.NewError(status, "the control group is unavailable: %s", reason)

@@ -46,7 +46,7 @@ func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResp
 	if member := a.group.Load(); member != nil {
 		if node := a.GetMap().GetNode(member.replica.GetStatus().Leader); node != nil {
 			response.LeaderAddress = node.Address
-			if node.Address == request.UnreachableAddress {
+			if node.Address == request.UnreachableAddress && a.client.pinger.WaitForPing(node) {
 				return a.relayRequest(request), nil
 			}
 		}
@@ -61,6 +61,9 @@ func (a *Agent) relayRequest(request leaderRequest) leaderResponse {
 	response, err := rpc.CallJSON[leaderResponse](context.Background(), a.config.Transport, address, methodCallLeader, changeTimeout, request)
 	if err != nil {
 		return leaderResponse{Status: protocol.ClassifyCallError(err), Message: address + ": " + err.Error()}
+	}
+	if response.Status == protocol.StatusOK {
+		response.LeaderAddress = address
 	}
 	return response
 }

@@ -151,11 +151,17 @@ func (l *leader) commitRequest(id protocol.RequestID, plan func(current *state) 
 	return err
 }
 
-// commitChange is commitRequest that returns once every reachable node has the change.
-func (l *leader) commitChange(id protocol.RequestID, plan func(current *state) (*delta, error)) error {
+// commitChange is commitRequest that returns once every reachable node has the change, or after
+// publishTimeout.
+func (l *leader) commitChange(id protocol.RequestID, publishTimeout time.Duration, plan func(current *state) (*delta, error)) error {
 	err := l.commitRequest(id, plan)
 	if err == nil {
-		l.publish()
+		var published sched.Event
+		l.config.Scheduler.Go(func() {
+			l.publish()
+			published.Set()
+		})
+		published.Wait(context.Background(), l.config.Scheduler, publishTimeout)
 	}
 	return err
 }
@@ -169,11 +175,11 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	case request.Join != nil:
 		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return l.planJoin(current, request.Join) })
 	case request.Bucket != nil:
-		err = l.commitChange(request.Bucket.ID, func(current *state) (*delta, error) {
+		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), func(current *state) (*delta, error) {
 			return planBucketChange(current, request.Bucket, l.config.Scheduler.WallTime())
 		})
 	case request.Admin != nil:
-		err = l.commitChange(request.Admin.ID, func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) })
+		err = l.commitChange(request.Admin.ID, sched.Forever, func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) })
 	case request.Split != nil:
 		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return planSplit(current, request.Split) })
 	case len(request.Counters) > 0:

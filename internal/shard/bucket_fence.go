@@ -45,7 +45,7 @@ func (l *leader) fenceBucket(sender caller, request *protocol.FenceBucketRequest
 	}
 	clusterMap := sender.clusterMap
 	if clusterMap.Version < request.MapVersion {
-		if clusterMap, err = l.service.Maps.RefreshMap(background); err != nil {
+		if clusterMap, err = l.refreshMap(); err != nil {
 			return nil, err
 		}
 	}
@@ -56,13 +56,17 @@ func (l *leader) fenceBucket(sender caller, request *protocol.FenceBucketRequest
 	return nil, l.proposer.commit(&mapVersionOperation{version: request.MapVersion})
 }
 
+func (l *leader) refreshMap() (*clustermap.Map, error) {
+	return runWhileLeading(l, func() (*clustermap.Map, error) { return l.service.Maps.RefreshMap(background) })
+}
+
 // checkBucket returns nil if a put of key to bucket may be accepted. It refuses only on a current map.
 func (l *leader) checkBucket(clusterMap *clustermap.Map, bucket string, key tile.RoutingKey) error {
 	if l.checkBucketInMap(clusterMap, bucket, key) == nil {
 		return nil
 	}
 	deadline := l.now() + maxClosedBucketWait
-	current, err := l.service.Maps.RefreshMap(background)
+	current, err := l.refreshMap()
 	for err == nil && current.Buckets[bucket].ClosedVersion != 0 && l.now() < deadline {
 		err = l.sleep(admissionRetryDelay)
 		current = l.service.Maps.GetMap()

@@ -61,6 +61,16 @@ func (r *trial) listOthers(excluded ...*simcluster.Machine) []*simcluster.Machin
 	return slices.DeleteFunc(slices.Clone(r.Machines), func(m *simcluster.Machine) bool { return slices.Contains(excluded, m) })
 }
 
+// requirePrompt applies the checks of requireInvisible to a call that the record does not have.
+func (r *trial) requirePrompt(api string, call func() error) error {
+	startTime := r.World.Now()
+	err := call()
+	if elapsed := r.World.Now() - startTime; err != nil || elapsed > maxFailoverStall {
+		r.T.Errorf("%s at %v took %v and returned %v, expected success within %v", api, startTime, elapsed, err, maxFailoverStall)
+	}
+	return err
+}
+
 // requireInvisible sends every kind of request through Go clients and through the client of each
 // of gateways, and calls inject meanwhile. The load is light, so that most requests are the first
 // of their sender to meet a fault. None may fail or exceed maxFailoverStall.
@@ -86,6 +96,12 @@ func (r *trial) requireInvisible(gateways []*simcluster.Machine, inject func()) 
 		},
 		func(sender *caller) error {
 			return sender.listTiles(background, client.ListOptions{Prefix: "probe/", Limit: 20})
+		},
+		func(sender *caller) error {
+			name := strings.ReplaceAll(newDirectory(), "/", "-")
+			err := r.requirePrompt("CreateBucket", func() error { return sender.client.CreateBucket(background, name) })
+			sched.Sleep(sender.process, r.drawDuration(time.Second))
+			return errors.Join(err, r.requirePrompt("DeleteBucket", func() error { return sender.client.DeleteBucket(background, name) }))
 		},
 	}
 	var senders []*caller
@@ -342,4 +358,27 @@ func TestBriefLagOfAStandbyLeavesHealthOK(t *testing.T) {
 			r.Fatalf("health is %s: %v", current.Health, current.Problems)
 		}
 	})
+}
+
+// The victims are any two machines, so they include members of the control group and holders of chunks.
+func TestAnyTwoSilentNodesAreInvisible(t *testing.T) {
+	for _, nodeCount := range []int{5, 7, 12} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runFailover(t, nodeCount, func(r *trial) {
+				victims := r.chooseMachines(2)
+				if r.drawBool(0.5) {
+					victims = []*simcluster.Machine{r.Machines[0], r.Machines[1+r.random.IntN(4)]}
+				}
+				r.requireInvisible(r.listOthers(victims...)[:2], func() {
+					r.logEvent("silence %v", listAddresses(victims))
+					choose(r.random, victims[0].Process.Pause, victims[0].Process.Pause, victims[0].Kill)()
+					choose(r.random, victims[1].Process.Pause, victims[1].Process.Pause, victims[1].Kill)()
+				})
+				for _, victim := range victims {
+					victim.Process.Resume()
+				}
+				startIfStopped(victims...)
+			})
+		})
+	}
 }
