@@ -115,6 +115,8 @@ type Client interface {
 	Erase(address string, shard clustermap.ShardID) error
 	// FindMissing returns the indexes in ids of the chunks that the node does not hold.
 	FindMissing(address string, ids []ChunkID) (missing []int, storageEpoch uint64, err error)
+	// NewRelayed returns a Client that can only read, through the node at relayAddress.
+	NewRelayed(relayAddress string) Client
 }
 
 // OrphanFinder asks a shard's leader which of a node's chunks are not referenced and never will

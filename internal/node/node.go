@@ -148,12 +148,13 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 func (n *Node) openStorage() (err error) {
 	config, id := &n.config, n.Identity.NodeID
 	chunks := chunkstore.NewClient(config.Scheduler, config.Transport)
+	chunkstore.ServeRelay(config.Server, config.Transport)
 	var openedChunks atomic.Pointer[chunkstore.Store]
 	n.Shards = shard.NewService(shard.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: config.Server,
 		Router:           router.New(config.Scheduler, config.Transport, n.Agent),
 		Transport:        config.Transport,
-		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
+		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
 		IsPacingDisabled: config.IsPacingDisabled,
 		GetDiskTraffic:   func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },
 		Chunks:           chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,

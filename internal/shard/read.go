@@ -124,6 +124,22 @@ func (e *indexEntry) getTileRead(holder *sealedSegment) stripe.TileRead {
 	return stripe.TileRead{Layout: holder.layout, Offset: e.location.offset, Size: e.info.Size, Checksum: e.info.Checksum}
 }
 
+// readSealedTiles returns as soon as leadership ends. A leader that is cut off would wait for its
+// peers once for each round of chunk reads. After an error, reads may still change.
+func (l *leader) readSealedTiles(reads []stripe.TileRead) error {
+	if l.service.Stripes.ReadCached(reads) {
+		return nil
+	}
+	if l.stopped.IsSet() {
+		return replication.ErrNotLeader
+	}
+	_, err := runWhileLeading(l, func() (struct{}, error) {
+		l.service.Stripes.ReadTiles(reads)
+		return struct{}{}, nil
+	})
+	return err
+}
+
 // readContents completes the reads that it can, and returns the others.
 func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 	totalBytes := 0
@@ -171,11 +187,9 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 		})
 	}
 	if len(sealedReads) > 0 {
-		// A leader that is cut off has already waited for its peers once.
-		if l.stopped.IsSet() {
-			return nil, replication.ErrNotLeader
+		if err := l.readSealedTiles(sealedReads); err != nil {
+			return nil, err
 		}
-		l.service.Stripes.ReadTiles(sealedReads)
 		for index, read := range sealedReads {
 			if read.Err == nil {
 				sealedResults[index].Data = read.Data

@@ -135,6 +135,9 @@ func (c *fakeCluster) FindMissing(address string, _ []chunkstore.ChunkID) ([]int
 	return nil, 7, nil
 }
 
+// NewRelayed has the same faults, because the cluster has no partitions.
+func (c *fakeCluster) NewRelayed(string) chunkstore.Client { return c }
+
 func (c *fakeCluster) Erase(string, clustermap.ShardID) error { return errors.ErrUnsupported }
 
 func (c *fakeCluster) Abandon(address string, ids []chunkstore.ChunkID) error {

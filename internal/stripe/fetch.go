@@ -43,6 +43,8 @@ type fetchRequest struct {
 	isExhaustive bool
 	priority     chunkstore.Priority
 	cause        device.Cause
+	// route is nil unless an earlier fetch was cut off from too many chunks.
+	route *relayRoute
 }
 
 // fetch reads its targets, and if they fail or are slow, enough other chunks to decode them.
@@ -51,12 +53,13 @@ type fetch struct {
 	store      *store
 	clusterMap *clustermap.Map
 	signal     sched.Signal
+	startedAt  time.Duration
 	isStarted  []bool
 
-	mutex      sync.Mutex
-	progress   fetchProgress
-	ranges     [][]byte
-	isFinished []bool
+	mutex    sync.Mutex
+	progress fetchProgress
+	ranges   [][]byte
+	failures []error
 }
 
 type fetchProgress struct {
@@ -70,8 +73,8 @@ type fetchProgress struct {
 func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bool, err error) {
 	width := request.layout.GetWidth()
 	f := &fetch{
-		fetchRequest: request, store: s, clusterMap: s.getMap(), signal: s.Scheduler.NewSignal(),
-		isStarted: make([]bool, width), ranges: make([][]byte, width), isFinished: make([]bool, width),
+		fetchRequest: request, store: s, clusterMap: s.getMap(), signal: s.Scheduler.NewSignal(), startedAt: s.Scheduler.Now(),
+		isStarted: make([]bool, width), ranges: make([][]byte, width), failures: make([]error, width),
 	}
 	memory, timeout := s.clientDecodeMemory, clientDecodeTimeout
 	if request.priority == chunkstore.PriorityBackground {
@@ -80,8 +83,11 @@ func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bo
 	weight := int64(request.layout.DataCount * max(request.length, minDecodeWeight))
 	if f.readTargets() {
 		if memory.Acquire(context.Background(), weight, timeout) {
+			if request.route = f.readSources(); request.route != nil {
+				memory.Release(weight)
+				return s.fetchRanges(request)
+			}
 			defer memory.Release(weight)
-			f.readSources()
 		} else if !f.isComplete(f.getProgress()) {
 			return nil, false, fmt.Errorf("%w: %w: no memory for a degraded read within %v", ErrUnreadable, chunkstore.ErrBusy, timeout)
 		}
@@ -124,10 +130,14 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 	if node := f.clusterMap.GetNode(id); node == nil || node.State != clustermap.NodeUp {
 		return sourceDown
 	}
-	if f.store.health.getNode(id).isSilent {
+	if f.store.health.getNode(id).isSilent && !f.isRelayed(position) {
 		return sourceSilent
 	}
 	return sourceUp
+}
+
+func (f *fetch) isRelayed(position int) bool {
+	return f.route != nil && slices.Contains(f.route.positions, position)
 }
 
 // readTargets returns true once other chunks should be read, or false once the targets are read or
@@ -186,7 +196,7 @@ func (f *fetch) waitForTargets(timeout time.Duration) bool {
 func (f *fetch) countSilent(positions []int) (count int) {
 	for _, position := range positions {
 		f.mutex.Lock()
-		isPending := f.isStarted[position] && !f.isFinished[position]
+		isPending := f.isStarted[position] && f.ranges[position] == nil && f.failures[position] == nil && !f.isRelayed(position)
 		f.mutex.Unlock()
 		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.measureSilence(node) >= probeHedgeDelay {
 			count++
@@ -232,7 +242,8 @@ func (f *fetch) recordOverdueReads(sentAt time.Duration) {
 
 // readSources reads other chunks until the fetch is complete or impossible. It keeps DataCount
 // reads successful or pending, not counting slow targets, and reads all chunks after a hedge delay.
-func (f *fetch) readSources() {
+// It returns a route if the fetch should start again through a relay.
+func (f *fetch) readSources() *relayRoute {
 	var sources []int
 	ranks := make([]sourceRank, len(f.isStarted))
 	for position, isStarted := range f.isStarted {
@@ -247,7 +258,7 @@ func (f *fetch) readSources() {
 	for isHedged := f.isExhaustive; ; {
 		progress := f.getProgress()
 		if (f.isComplete(progress) || f.isImpossible(progress, isHedged)) && (!f.isExhaustive || len(sources) == 0) {
-			return
+			return f.findRoute(probeHedgeDelay)
 		}
 		pendingTargetCount := max(0, startedTargetCount-progress.readTargetCount-progress.failedTargetCount)
 		startCount := f.layout.DataCount - progress.readCount - (progress.pendingCount - pendingTargetCount)
@@ -259,6 +270,9 @@ func (f *fetch) readSources() {
 			sources = sources[1:]
 		}
 		if isHedged {
+			if route := f.findRoute(0); route != nil {
+				return route
+			}
 			f.signal.Wait(context.Background(), probeHedgeDelay)
 		} else if isHedged = !f.signal.Wait(context.Background(), max(hedgeAt-f.store.Scheduler.Now(), 1)); isHedged {
 			f.recordOverdueReads(startedAt)
@@ -279,7 +293,7 @@ func (f *fetch) startRead(position int) {
 		}
 		f.mutex.Lock()
 		f.progress.pendingCount--
-		f.isFinished[position] = true
+		f.failures[position] = err
 		if err == nil {
 			f.ranges[position] = data
 			f.progress.readCount++
@@ -301,14 +315,20 @@ func (f *fetch) readChunk(position int) (data []byte, err error) {
 		return nil, errUnknownNode
 	}
 	startedAt := s.Scheduler.Now()
-	err = s.callNode(node.ID, func() (err error) {
+	read := func(chunks chunkstore.Client) (err error) {
 		if f.isVerified {
-			data, err = s.Chunks.ReadVerified(node.Address, id, f.priority, f.cause)
+			data, err = chunks.ReadVerified(node.Address, id, f.priority, f.cause)
 		} else {
-			data, err = s.Chunks.Read(node.Address, chunkstore.Extent{Chunk: id, Offset: f.offset, Length: f.length}, f.priority, f.cause)
+			data, err = chunks.Read(node.Address, chunkstore.Extent{Chunk: id, Offset: f.offset, Length: f.length}, f.priority, f.cause)
 		}
 		return err
-	})
+	}
+	// The result of a relayed read says nothing about the direct path.
+	if f.isRelayed(position) {
+		err = read(s.Chunks.NewRelayed(f.route.node.Address))
+	} else {
+		err = s.callNode(node.ID, func() error { return read(s.Chunks) })
+	}
 	if err != nil {
 		return nil, err
 	}

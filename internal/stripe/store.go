@@ -26,6 +26,7 @@ const (
 type Config struct {
 	Scheduler sched.Scheduler
 	Logger    *slog.Logger
+	NodeID    clustermap.NodeID
 	Maps      clustermap.Source
 	Chunks    chunkstore.Client
 	// CacheSize is the limit of the read cache in bytes. The default is 256 MiB.

@@ -1,0 +1,47 @@
+package simtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/internal/simcluster"
+)
+
+// The leader keeps a quorum, and reaches no other node. Every stripe has more chunks on those than it has parity.
+func TestLeaderReadsChunksThroughARelay(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 12}, func(r *trial) {
+		r.Require(r.observer.uploadTiles(background, r.newSlide("slide", 600)...))
+		voters := r.findShard()
+		r.Network.Partition(listAddresses(voters[:1]), listAddresses(r.listOthers(voters...)))
+		for range 8 {
+			r.Require(r.requirePrompt("GetBatch", func() error {
+				_, err := r.observer.getTiles(background, r.chooseKeys("slide", 0.05)...)
+				return err
+			}))
+			r.Sleep(500 * time.Millisecond)
+		}
+		if r.findShard()[0] != voters[0] {
+			r.Fatalf("the leader has changed, so the test needs no relay")
+		}
+		r.Network.Heal()
+	})
+}
+
+// The batch needs more degraded reads than may run at once, and each of them waits for a timeout.
+func TestCutOffLeaderDoesNotHoldALargeRead(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 12}, func(r *trial) {
+		for index := range 4 {
+			r.Require(r.observer.uploadTiles(background, r.newSlide(fmt.Sprint("slide-", index), 200)...))
+		}
+		victims := r.findShard()[:2]
+		for _, victim := range victims {
+			r.isolateMachines(victim)
+		}
+		r.Require(r.requirePrompt("GetBatch", func() error {
+			_, err := r.observer.getTiles(background, r.keys...)
+			return err
+		}))
+		r.Network.Heal()
+	})
+}

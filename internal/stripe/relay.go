@@ -1,0 +1,82 @@
+package stripe
+
+import (
+	"errors"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// In a partial partition, a node can be cut off from more holders of a stripe than it has parity
+// chunks, while the control group sees them up. Its fetch then starts again, through another node.
+
+const (
+	// relayProbeCount random nodes are probed if none has answered during the fetch.
+	relayProbeCount   = 8
+	relayPollInterval = 10 * time.Millisecond
+)
+
+// relayRoute is the node that reads the chunks at positions for a fetch.
+type relayRoute struct {
+	node      *clustermap.Node
+	positions []int
+}
+
+// isUnreachable reports whether err is a failure of the path to a node, and not its answer.
+func isUnreachable(err error) bool {
+	return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost)
+}
+
+// listCutOff returns the positions on nodes that are up and do not answer, if the fetch needs them
+// and they are enough for it.
+func (f *fetch) listCutOff() (positions []int) {
+	if f.route != nil || f.isComplete(f.getProgress()) {
+		return nil
+	}
+	lostCount := 0
+	for position := range f.isStarted {
+		f.mutex.Lock()
+		err := f.failures[position]
+		f.mutex.Unlock()
+		switch {
+		case f.getSourceRank(position) == sourceDown, err != nil && !isUnreachable(err):
+			lostCount++
+		case err != nil, f.countSilent([]int{position}) > 0:
+			positions = append(positions, position)
+		}
+	}
+	if lostCount > f.layout.ParityCount || lostCount+len(positions) <= f.layout.ParityCount {
+		return nil
+	}
+	return positions
+}
+
+// findRoute returns nil unless the fetch needs a relay, and another node answers within timeout.
+func (f *fetch) findRoute(timeout time.Duration) *relayRoute {
+	s, nodes, positions := f.store, f.clusterMap.Nodes, f.listCutOff()
+	if len(positions) == 0 {
+		return nil
+	}
+	for deadline := s.Scheduler.Now() + timeout; ; sched.Sleep(s.Scheduler, relayPollInterval) {
+		// A random start spreads the fetches over the relays.
+		start := int(s.Scheduler.Random() % uint64(len(nodes)))
+		for offset := range nodes {
+			node := &nodes[(start+offset)%len(nodes)]
+			if node.ID == s.NodeID || node.State != clustermap.NodeUp {
+				continue
+			}
+			observed := s.health.getNode(node.ID)
+			if max(observed.respondedAt, observed.reachedAt) > f.startedAt && s.measureSilence(node) < probeHedgeDelay {
+				return &relayRoute{node: node, positions: positions}
+			}
+			if offset < relayProbeCount {
+				s.measureSilence(node)
+			}
+		}
+		if s.Scheduler.Now() >= deadline {
+			return nil
+		}
+	}
+}
