@@ -144,8 +144,12 @@ func (h *health) recordReadLatency(latency time.Duration) {
 	h.meanLatency += (latency - h.meanLatency) / 32
 }
 
-func (h *health) getHedgeDelay() time.Duration {
+func (h *health) getMeanLatency() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return max(minHedgeDelay, hedgeLatencyFactor*h.meanLatency)
+	return h.meanLatency
+}
+
+func (h *health) getHedgeDelay() time.Duration {
+	return max(minHedgeDelay, hedgeLatencyFactor*h.getMeanLatency())
 }

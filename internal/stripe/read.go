@@ -98,7 +98,12 @@ func (s *store) ReadTiles(reads []TileRead) {
 	}
 	missCount := 0
 	if len(pending) > 0 {
-		extentReads := planReads(pending, s.claimExtents)
+		var extentReads []extentRead
+		if delay := min(s.health.getMeanLatency()/gatherDivisor, maxGatherDelay); len(reads) == 1 && delay >= minGatherDelay {
+			extentReads = s.planGathered(pending, delay)
+		} else {
+			extentReads = planReads(pending, s.claimExtents)
+		}
 		for index := range pending {
 			if slices.ContainsFunc(pending[index].parts, func(part extentPart) bool { return !part.extent.done.IsSet() }) {
 				missCount++

@@ -38,6 +38,7 @@ type store struct {
 	health    health
 	cache     *cache
 	readAhead *readAhead
+	gatherer  missGatherer
 
 	writeMemory            *sched.Semaphore
 	fullNodeLock           *sched.Semaphore
@@ -61,6 +62,7 @@ func New(config Config) Store {
 		health:                 health{scheduler: config.Scheduler, nodes: map[clustermap.NodeID]nodeHealth{}},
 		cache:                  &cache{capacity: cmp.Or(config.CacheSize, defaultCacheSize)},
 		readAhead:              newReadAhead(),
+		gatherer:               missGatherer{groups: map[chunkstore.SegmentID]*missGroup{}},
 		writeMemory:            sched.NewSemaphore(config.Scheduler, writeMemoryLimit),
 		fullNodeLock:           sched.NewSemaphore(config.Scheduler, 1),
 		clientDecodeMemory:     sched.NewSemaphore(config.Scheduler, clientDecodeLimit),

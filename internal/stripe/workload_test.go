@@ -240,7 +240,7 @@ func TestReadAheadOnHardDisks(t *testing.T) {
 		}{
 			{"batched viewports", workload{viewportRate: 1334, batchSize: 35, connectionCount: 1}, 0.11, 1.8},
 			{"viewports on 6 connections", workload{viewportRate: 1334, batchSize: 1, connectionCount: 6}, 0.15, 4},
-			{"viewports on 35 connections", workload{viewportRate: 1334, batchSize: 1, connectionCount: 35}, 0.15, 4},
+			{"viewports on 35 connections", workload{viewportRate: 1334, batchSize: 1, connectionCount: 35}, 0.15, 2.2},
 			{"row-major scan", workload{scanRate: 1334, batchSize: 1, connectionCount: 6}, 0.03, 1.3},
 			{"key-order scan", workload{scanRate: 1334, batchSize: 1, connectionCount: 6, isKeyOrderScan: true}, 0.05, 1.6},
 			{"batched scan", workload{scanRate: 1334, batchSize: 35, connectionCount: 1}, 0.03, 1.3},
