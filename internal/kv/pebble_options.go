@@ -69,7 +69,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		MemTableStopWritesThreshold: stallMemTableCount,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       stallSublevelCount,
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               128 << 20,
 		TargetFileSizes:             [...]int64{2 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		MaxManifestFileSize:         1, // replaceManifests needs a rotation at any size
@@ -89,6 +89,8 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = p.compactions
 	options.Experimental.SpanPolicyFunc = p.boundaries.findNext
+	// With random keys, this rewrites a third less than the default of 10.
+	options.Experimental.LevelMultiplier = 4
 	options.Experimental.FileCacheShards = 4
 	// Reads must not cause compactions, which would make SSD writes depend on the read rate.
 	options.Experimental.ReadSamplingMultiplier = -1
