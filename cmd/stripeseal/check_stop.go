@@ -2,37 +2,49 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
 )
 
 type nodeCheckStopCommand struct {
 	connectionFlags
-	IDs  []clustermap.NodeID `arg:"" name:"id" help:"IDs of the nodes to stop together, as status shows them."`
-	Wait time.Duration       `placeholder:"DURATION" help:"Wait this long for the health to become ok."`
+	IDs   []clustermap.NodeID `arg:"" optional:"" name:"id" help:"IDs of the nodes to stop together, as status shows them."`
+	Racks []string            `name:"rack" placeholder:"RACK" help:"Stop all nodes of this rack as well."`
+	Wait  time.Duration       `placeholder:"DURATION" help:"Wait this long for the health to become ok."`
 }
 
 func (c *nodeCheckStopCommand) Help() string {
 	return "The exit code is 0 only if every tile stays readable and writable without the nodes."
 }
 
+func (c *nodeCheckStopCommand) Validate() error {
+	if len(c.IDs)+len(c.Racks) == 0 {
+		return errors.New("a node ID or --rack is required")
+	}
+	return nil
+}
+
 func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
+	endpoint, addresses, err := c.openEndpoint()
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
 	for deadline := time.Now().Add(c.Wait); ; time.Sleep(time.Second) {
-		current, err := c.getStatus(ctx)
-		if err != nil {
-			return err
+		verdict, err := status.CheckStop(ctx, sched.Real{}, endpoint, addresses, c.IDs, c.Racks)
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case err == nil:
+			fmt.Printf("Stopping the nodes %v is safe. Survivable failures afterwards: %d\n", verdict.Nodes, verdict.SurvivableFailures)
+			return nil
+		case !errors.Is(err, status.ErrNotHealthy) || time.Now().After(deadline):
+			return fmt.Errorf("stopping the nodes is not known to be safe: %w", err)
 		}
-		if current.Health != status.HealthOK && time.Now().Before(deadline) {
-			continue
-		}
-		survivableFailures, err := current.CheckStop(c.IDs)
-		if err != nil {
-			return fmt.Errorf("stopping the nodes %v is not known to be safe: %w", c.IDs, err)
-		}
-		fmt.Printf("Stopping the nodes %v is safe. Survivable failures afterwards: %d\n", c.IDs, survivableFailures)
-		return nil
 	}
 }

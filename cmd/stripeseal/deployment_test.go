@@ -101,7 +101,7 @@ func TestInitAndJoinCreateAClusterWithMutualTLS(t *testing.T) {
 		name, value, _ := strings.Cut(line, "=")
 		t.Setenv(name, strings.Trim(value, "'\n"))
 	}
-	requireFailure(t, "only 2 failures", "node", "check-stop", "--wait", "1m", "1", "2", "3")
+	requireFailure(t, "3 of its 5 voters", "node", "check-stop", "--wait", "1m", "1", "2", "3")
 	addedURL := startJoinedNode(t, requireSuccess(t, "join-token", "--authority", directory, addresses[founderCount]), basePort+2*founderCount+1)
 	waitForStatusCode(t, http.StatusOK, tlsConfig, addedURL+"ready")
 	requireSuccess(t, "node", "check-stop", "--wait", "1m", "6")

@@ -79,6 +79,15 @@ func buildRing(records []nodeRecord) ring {
 	})
 }
 
+// listIndexes returns the ring index of the node with ID n at index n.
+func (r ring) listIndexes() []int {
+	indexes := make([]int, len(r)+1)
+	for index := range r {
+		indexes[r[index].ID] = index
+	}
+	return indexes
+}
+
 // choosePosition returns the ring position for a new node: the middle of the widest gap among
 // those that are farthest from the other nodes of rack.
 func (r ring) choosePosition(rack string) uint64 {
@@ -135,16 +144,6 @@ func isFailed(node *clustermap.Node) bool {
 	return node.State == clustermap.NodeLost || node.State == clustermap.NodeRemoved
 }
 
-func countCommon(a, b []clustermap.NodeID) int {
-	count := 0
-	for _, id := range a {
-		if slices.Contains(b, id) {
-			count++
-		}
-	}
-	return count
-}
-
 // balanceHomes returns the home of each shard. It moves data shards from draining and removed
 // nodes, and from nodes that have two more than another. A lost node stays the home of its
 // shards, so it gets the same replicas back when it returns.
@@ -192,10 +191,7 @@ func balanceHomes(current *state) []clustermap.NodeID {
 // planPlacement returns the next step of each reported group toward its target placement.
 func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *delta {
 	nodes := buildRing(current.nodeRecords)
-	ringIndexes := make([]int, len(nodes)+1)
-	for index := range nodes {
-		ringIndexes[nodes[index].ID] = index
-	}
+	ringIndexes := nodes.listIndexes()
 	incomingCounts := make([]int, len(nodes)+1)
 	for _, record := range current.shardRecords {
 		report, isReported := reports[record.ID]
@@ -212,7 +208,7 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 		if report, isReported := reports[record.ID]; isReported {
 			target := spreadLeader(nodes.findTarget(ringIndexes[home], placement), home, record.ID)
 			placement = stepPlacement(&current.Map, placement, target, report, incomingCounts)
-			if len(target) > 0 && !slices.Contains(placement, target[0]) && countCommon(placement, record.Nodes) == len(placement) {
+			if len(target) > 0 && !slices.Contains(placement, target[0]) && clustermap.CountCommonNodes(placement, record.Nodes) == len(placement) {
 				placement = record.Nodes // The leader stays until its successor has a replica.
 			}
 		}
@@ -222,6 +218,27 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 		}
 	}
 	return changes
+}
+
+// CountPlannedVoters returns the most voters that a group can get on the nodes ids, by the moves and
+// splits that may follow while no node changes.
+func (a *Agent) CountPlannedVoters(ids []clustermap.NodeID) int {
+	return countPlannedVoters(a.state.Load(), ids)
+}
+
+func countPlannedVoters(current *state, ids []clustermap.NodeID) (maxCount int) {
+	nodes := buildRing(current.nodeRecords)
+	ringIndexes := nodes.listIndexes()
+	// A split can give its child any home.
+	for index := range nodes {
+		maxCount = max(maxCount, clustermap.CountCommonNodes(nodes.findTarget(index, nil), ids))
+	}
+	// A move passes through mixtures of the placement and the target.
+	for id, home := range balanceHomes(current) {
+		placement := current.shardRecords[id].Nodes
+		maxCount = max(maxCount, clustermap.CountCommonNodes(clustermap.UniteNodes(placement, nodes.findTarget(ringIndexes[home], placement)), ids))
+	}
+	return maxCount
 }
 
 // spreadLeader rotates the target of a shard whose home is not usable. Otherwise the next node on
@@ -264,10 +281,10 @@ func stepPlacement(current *clustermap.Map, placement, target []clustermap.NodeI
 		if slices.Contains(placement, candidate) {
 			continue
 		}
-		isSettled := report.HealthyVoterCount >= clustermap.VoterCount && countCommon(placement, report.Voters) == clustermap.VoterCount
+		isSettled := report.HealthyVoterCount >= clustermap.VoterCount && clustermap.CountCommonNodes(placement, report.Voters) == clustermap.VoterCount
 		mayReplace := isFailed(current.GetNode(placement[last])) || (isSettled && incomingCounts[candidate] < maxIncomingReplicas)
 		replaced := slices.Concat(placement[:last], []clustermap.NodeID{candidate})
-		if mayReplace && countCommon(replaced, report.Voters) >= quorumSize {
+		if mayReplace && clustermap.CountCommonNodes(replaced, report.Voters) >= quorumSize {
 			placement = sortByRank(replaced)
 			incomingCounts[candidate]++
 		}

@@ -74,7 +74,7 @@ func converge(t testing.TB, current *state) (converged *state, movedCount int) {
 			return current, movedCount
 		}
 		for _, record := range changes.Shards {
-			movedCount += clustermap.VoterCount - countCommon(record.Nodes, current.shardRecords[record.ID].Nodes)
+			movedCount += clustermap.VoterCount - clustermap.CountCommonNodes(record.Nodes, current.shardRecords[record.ID].Nodes)
 		}
 		current = mustApply(t, current)(changes, nil)
 	}
@@ -87,7 +87,7 @@ func countReplicas(current *state, id clustermap.NodeID) (leaderCount, replicaCo
 		if shard.Nodes[0] == id {
 			leaderCount++
 		}
-		replicaCount += countCommon(shard.Nodes, []clustermap.NodeID{id})
+		replicaCount += clustermap.CountCommonNodes(shard.Nodes, []clustermap.NodeID{id})
 	}
 	return leaderCount, replicaCount
 }
@@ -200,11 +200,43 @@ func TestPlacementKeepsAQuorumOfReportedVoters(t *testing.T) {
 			settled := reportSettled(current)
 			for _, record := range current.shardRecords {
 				distinct := slices.Compact(slices.Sorted(slices.Values(record.Nodes)))
-				if voters := reports[record.ID].Voters; len(distinct) != clustermap.VoterCount || countCommon(record.Nodes, voters) < quorumSize {
+				if voters := reports[record.ID].Voters; len(distinct) != clustermap.VoterCount || clustermap.CountCommonNodes(record.Nodes, voters) < quorumSize {
 					t.Fatalf("seed %d: shard %d is placed on %v with voters %v", seed, record.ID, record.Nodes, voters)
 				}
 				if random.IntN(4) == 0 {
 					reports[record.ID] = settled[record.ID]
+				}
+			}
+		}
+	}
+}
+
+// The prediction covers every placement on the way to the target, and those of later splits.
+func TestPlannedVotersBoundAllLaterPlacements(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 50 {
+		current := newTestState(t, 12, 4, 12)
+		for index := range 4 {
+			current = mustApply(t, current)(planJoin(current, &joinRequest{Location: Location{Address: fmt.Sprint("new:", index), Rack: "4"}, Incarnation: 7}))
+		}
+		var ids []clustermap.NodeID
+		for _, index := range random.Perm(len(current.Nodes))[:4] {
+			ids = append(ids, clustermap.NodeID(index+1))
+		}
+		bound := countPlannedVoters(current, ids)
+		for step := range 60 {
+			if parent := current.Shards[random.IntN(len(current.Shards))]; step >= 40 {
+				current = mustApply(t, current)(planSplit(current, &splitRequest{Shard: parent.ID, Ranges: []tile.Range{{Start: parent.Range.Start + "x", End: parent.Range.End}}}))
+				if homes := balanceHomes(current); slices.ContainsFunc(current.shardRecords, func(record shardRecord) bool { return homes[record.ID] != record.Home }) {
+					t.Fatal("a split has made the homes unbalanced")
+				}
+			}
+			if changes := planPlacement(current, reportSettled(current)); !changes.isEmpty() {
+				current = mustApply(t, current)(changes, nil)
+			}
+			for _, record := range current.shardRecords {
+				if count := clustermap.CountCommonNodes(record.Nodes, ids); count > bound {
+					t.Fatalf("shard %d has %d voters on %v, expected at most %d", record.ID, count, ids, bound)
 				}
 			}
 		}

@@ -78,13 +78,11 @@ func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*
 	if len(current.shardRecords)+len(ranges) > 1+maxShardsPerNode*len(current.Nodes) {
 		return nil, newInvalidError("the cluster has reached the limit of %d shards for each node", maxShardsPerNode)
 	}
-	// The parent keeps a part of the load, so its node is the last choice among equals.
-	homeCounts[parent.Home]++
 	nodes := buildRing(current.nodeRecords)
 	for _, keys := range ranges {
 		id := clustermap.ShardID(len(current.shardRecords) + len(changes.Shards))
 		child := shardRecord{Shard: clustermap.Shard{ID: id, Range: keys, Parent: parent.ID}}
-		if child.Nodes = nodes.findTarget(nodes.chooseHome(id, homeCounts), nil); len(child.Nodes) < clustermap.VoterCount {
+		if child.Nodes = nodes.findTarget(nodes.chooseHome(id, parent.Home, homeCounts), nil); len(child.Nodes) < clustermap.VoterCount {
 			return nil, newInvalidError("a split needs %d nodes that are up, but there are %d", clustermap.VoterCount, len(child.Nodes))
 		}
 		child.Home = child.Nodes[0]
@@ -97,13 +95,21 @@ func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*
 	return changes, nil
 }
 
-// chooseHome returns the ring index of a usable node with the lowest of homeCounts.
-func (r ring) chooseHome(child clustermap.ShardID, homeCounts []int) int {
+// chooseHome returns the ring index of a usable node with the lowest of homeCounts, so that
+// balanceHomes has nothing to move afterwards. The parent keeps a part of the load, so its home is the
+// last choice among equals.
+func (r ring) chooseHome(child clustermap.ShardID, parentHome clustermap.NodeID, homeCounts []int) int {
+	getRank := func(id clustermap.NodeID) int {
+		if id == parentHome {
+			return 2*homeCounts[id] + 1
+		}
+		return 2 * homeCounts[id]
+	}
 	best := -1
 	for offset := range r {
 		// The stride, a prime above maxNodeCount, spreads the children of equally loaded nodes.
 		index := (offset*2053 + int(child)*clustermap.VoterCount) % len(r)
-		if node := &r[index]; node.State == clustermap.NodeUp && !node.IsDraining && (best < 0 || homeCounts[node.ID] < homeCounts[r[best].ID]) {
+		if node := &r[index]; node.State == clustermap.NodeUp && !node.IsDraining && (best < 0 || getRank(node.ID) < getRank(r[best].ID)) {
 			best = index
 		}
 	}

@@ -29,7 +29,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	report := &status.NodeReport{
 		NodeCounters: control.NodeCounters{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation, Devices: n.GetDeviceCounters()},
 		ClusterID:    n.Identity.ClusterID, StorageEpoch: n.Chunks.GetStatus().StorageEpoch, MapVersion: publicMap.Version, NodesVersion: nodesVersion,
-		Control: n.Agent.GetControlReport(), Shards: n.Shards.GetReports(), Groups: n.application.getGroupReports(),
+		Control: n.Agent.GetControlReport(), Shards: n.Shards.GetReports(request.Stopped...), Groups: n.application.getGroupReports(),
 		DeviceInfos:      n.config.drives.getInfos(),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}
@@ -39,6 +39,9 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		if disk.IsDraining && disk.State == chunkstore.DiskOK {
 			info.DrainingChunkCount, info.DrainError = &disk.ChunkCount, disk.DrainError
 		}
+	}
+	if report.Control != nil && len(request.Stopped) > 0 {
+		report.PlannedVoterCount = new(n.Agent.CountPlannedVoters(request.Stopped))
 	}
 	if request.IncludesMap {
 		report.Map = publicMap

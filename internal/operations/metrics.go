@@ -91,6 +91,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 		output.writeFlag("cluster_health", "1 for the current health.", current.Health == health, "health", string(health))
 	}
 	output.writeGauge("cluster_survivable_failures", "Further node failures that the worst-placed data can take, or -1.", float64(current.SurvivableFailures))
+	output.writeFlag("cluster_survives_rack_loss", "Whether the health is ok and all data can lose any one rack.", current.SurvivesRackLoss)
 	output.writeFlag("cluster_control_available", "Whether the control group has a leader.", current.ControlLeader != 0)
 	output.writeGauge("cluster_shards", "Shards.", float64(current.ShardCount))
 	output.writeGauge("cluster_serving_shards", "Shards that have a leader and a quorum.", float64(current.ServingShardCount))

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 )
@@ -20,6 +22,8 @@ type Report struct {
 	// SurvivableFailures is how many more nodes the worst-placed data can lose. It is negative
 	// if some data is unreadable.
 	SurvivableFailures int `json:"survivable_failures"`
+	// Placement is nil in the report of an earlier release.
+	Placement *PlacementReport `json:"placement,omitempty"`
 	// IsFull reports that puts are refused, because the capacity disks take no further stripe.
 	IsFull bool `json:"is_full,omitempty"`
 
@@ -49,22 +53,24 @@ type Report struct {
 	DrainingChunkCount map[clustermap.NodeID]int `json:"draining_chunk_count,omitempty"`
 }
 
-// GetReports returns a Report for each shard that this node leads.
-func (s *Service) GetReports() []Report {
+// GetReports returns a Report for each shard that this node leads. PlacementReport.StopMargin is
+// that without the nodes stopped.
+func (s *Service) GetReports(stopped ...clustermap.NodeID) []Report {
 	clusterMap := s.Maps.GetMap()
 	if clusterMap == nil {
 		return nil
 	}
 	var reports []Report
+	analyzer := newPlacementAnalyzer(clusterMap.Nodes, stopped)
 	for _, current := range s.listLeaders() {
 		if current.lineage.Load().phase != phaseImporting {
-			reports = append(reports, current.buildReport(clusterMap))
+			reports = append(reports, current.buildReport(clusterMap, analyzer))
 		}
 	}
 	return reports
 }
 
-func (l *leader) buildReport(clusterMap *clustermap.Map) Report {
+func (l *leader) buildReport(clusterMap *clustermap.Map, analyzer *placementAnalyzer) Report {
 	status := l.replica.GetStatus()
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
@@ -77,6 +83,7 @@ func (l *leader) buildReport(clusterMap *clustermap.Map) Report {
 		HealthyVoterCount:     status.HealthyVoterCount,
 		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
 		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - quorum,
+		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8},
 		IsFull:                l.isFull(),
 		LogicalBytesWritten:   l.totals.logicalWritten,
 		LogicalBytesSealed:    l.totals.logicalSealed,
@@ -92,6 +99,9 @@ func (l *leader) buildReport(clusterMap *clustermap.Map) Report {
 	for id, counted := range l.segments {
 		if _, isFreed := l.freeing.freedAt[id]; !isFreed {
 			l.addSegmentToReport(&report, counted, clusterMap)
+			if counted.isReferenced() || l.isFilling(counted) {
+				analyzer.addSegment(report.Placement, counted.layout)
+			}
 		}
 	}
 	return report

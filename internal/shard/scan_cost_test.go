@@ -63,7 +63,7 @@ func BenchmarkLeaderScans(b *testing.B) {
 	}
 	b.Run("report", func(b *testing.B) {
 		for b.Loop() {
-			surveyed.buildReport(&environment.clusterMap)
+			surveyed.buildReport(&environment.clusterMap, newPlacementAnalyzer(environment.clusterMap.Nodes, nil))
 		}
 	})
 	measureScans("healthy", surveyed.repairing)

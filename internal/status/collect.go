@@ -34,6 +34,8 @@ const (
 // ReportRequest asks a node for its report.
 type ReportRequest struct {
 	IncludesMap bool `json:"includes_map"`
+	// Stopped is the nodes of a CheckStop.
+	Stopped []clustermap.NodeID `json:"stopped,omitempty"`
 }
 
 // NodeReport is a node's state at the time of the request.
@@ -48,6 +50,8 @@ type NodeReport struct {
 	// Control and Shards are the groups that the node leads.
 	Control *control.GroupReport `json:"control,omitempty"`
 	Shards  []shard.Report       `json:"shards,omitempty"`
+	// PlannedVoterCount is control.Agent.CountPlannedVoters of the request's Stopped, if it has any and Control is set.
+	PlannedVoterCount *int `json:"planned_voter_count,omitempty"`
 	// Groups is the membership of every group that the node leads, the children of unfinished splits included.
 	Groups []control.GroupReport `json:"groups,omitempty"`
 	// DeviceInfos is indexed like NodeCounters.Devices.
@@ -59,6 +63,9 @@ type NodeReport struct {
 type collector struct {
 	scheduler sched.Scheduler
 	transport rpc.Transport
+	stopped   []clustermap.NodeID
+	// deadline ends the repeats.
+	deadline time.Duration
 
 	mutex sync.Mutex
 	// failures has the error of each address that has not answered. It is asked again only if
@@ -74,19 +81,29 @@ type failure struct {
 // Collect asks every node of the cluster at addresses for its report. It returns a Status with
 // HealthUnavailable if none answers.
 func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string) *Status {
-	c := &collector{scheduler: scheduler, transport: transport, failures: map[string]failure{}}
-	deadline := scheduler.Now() + settleTimeout
+	c := newCollector(scheduler, transport)
 	source := c.findMap(ctx, addresses)
 	if source == nil {
 		return c.describeOutage(addresses)
 	}
+	observed := c.collectView(ctx, source)
+	return observed.summarize(c.recordCounters(ctx, observed), scheduler.WallTime())
+}
+
+func newCollector(scheduler sched.Scheduler, transport rpc.Transport) *collector {
+	return &collector{scheduler: scheduler, transport: transport, failures: map[string]failure{}, deadline: scheduler.Now() + settleTimeout}
+}
+
+// collectView asks the nodes in the map of source, and again while the cluster changes.
+func (c *collector) collectView(ctx context.Context, source *NodeReport) *view {
+	scheduler := c.scheduler
 	for lagDeadline := sched.Forever; ; {
 		view := newView(source.Map, source.NodesVersion, c.getReports(ctx, source.Map))
 		newest := view.findNewerMap()
 		lagDeadline = min(lagDeadline, scheduler.Now()+lagTimeout)
 		isSettling := view.isSettling() || scheduler.Now() < lagDeadline && view.isOnlyLagging()
-		if (newest == nil && !isSettling) || scheduler.Now() >= deadline || ctx.Err() != nil {
-			return view.summarize(c.recordCounters(ctx, view), scheduler.WallTime())
+		if (newest == nil && !isSettling) || scheduler.Now() >= c.deadline || ctx.Err() != nil {
+			return view
 		}
 		if newest == nil {
 			sched.Sleep(scheduler, settleInterval)
@@ -108,7 +125,7 @@ func (c *collector) getReport(ctx context.Context, address string, includesMap b
 		return nil
 	}
 	startedAt := c.scheduler.Now()
-	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, MethodGetReport, reportTimeout, ReportRequest{IncludesMap: includesMap})
+	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, MethodGetReport, reportTimeout, ReportRequest{IncludesMap: includesMap, Stopped: c.stopped})
 	if err != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -76,7 +76,11 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		return table.Flush()
 	}
 	fmt.Fprintf(table, "Shards:\t%d, of which %d serve and %d have full redundancy\n", s.ShardCount, s.ServingShardCount, s.RedundantShardCount)
-	fmt.Fprintf(table, "Survivable failures:\t%d\n", max(0, s.SurvivableFailures))
+	rackNote := ""
+	if s.SurvivesRackLoss {
+		rackNote = ", or any one rack"
+	}
+	fmt.Fprintf(table, "Survivable failures:\t%d%s\n", max(0, s.SurvivableFailures), rackNote)
 	fmt.Fprintf(table, "Tiles:\t%s in %v, of which %v staged\n", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
 	fmt.Fprintf(table, "Segments:\t%d in %v, of which %d degraded\n", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
 	s.printTraffic(table)

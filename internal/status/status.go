@@ -64,6 +64,8 @@ type Status struct {
 	FullShardCount int `json:"full_shard_count"`
 	// SurvivableFailures is how many more nodes the worst-placed data can lose, or -1.
 	SurvivableFailures int `json:"survivable_failures"`
+	// SurvivesRackLoss means that the health is HealthOK, and that all data can instead lose any one rack.
+	SurvivesRackLoss bool `json:"survives_rack_loss"`
 
 	// CountersTime is when the counters were collected. It is absent if they are unknown, and 0.
 	CountersTime          time.Time `json:"counters_time,omitzero"`
@@ -99,7 +101,7 @@ func (s *Status) HasAllShards() bool { return s.ShardCount > 0 && s.ServingShard
 // RestoreCounters copies the counters of an earlier status into one that no node has answered.
 func (s *Status) RestoreCounters(earlier Status) {
 	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes
-	earlier.ControlLeader, earlier.SurvivableFailures = s.ControlLeader, s.SurvivableFailures
+	earlier.ControlLeader, earlier.SurvivableFailures, earlier.SurvivesRackLoss = s.ControlLeader, s.SurvivableFailures, s.SurvivesRackLoss
 	earlier.ServingShardCount, earlier.RedundantShardCount, earlier.FullShardCount = 0, 0, 0
 	*s = earlier
 	s.addWarning("the counters are those of %s", s.CountersTime.Format(time.RFC3339))

@@ -1,36 +1,175 @@
 package status
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/stripe"
 )
 
-// CheckStop returns how many further failures the worst-placed data can take once the nodes with
-// ids are stopped, or the reason why stopping them is not safe.
-//
-// It assumes that some shard, staged payload or stripe depends on all of the nodes, as one that is
-// written after the check may. Only a node that is drained or already stopped does not count.
-func (s *Status) CheckStop(ids []clustermap.NodeID) (survivableFailures int, err error) {
-	if len(s.Nodes) == 0 {
-		return 0, fmt.Errorf("the cluster's state is unknown: %s", strings.Join(s.Problems, "; "))
+// spareVoterCount is how many voters a group can lose. Any three of them have a copy of each staged
+// payload, so the payloads need no check of their own.
+const spareVoterCount = clustermap.VoterCount - quorumSize
+
+// ErrNotHealthy means that no node is safe to stop until the health is HealthOK.
+var ErrNotHealthy = errors.New("the health is not ok")
+
+// StopVerdict is the result of CheckStop for nodes that are safe to stop.
+type StopVerdict struct {
+	Nodes []clustermap.NodeID
+	// SurvivableFailures is how many more nodes the worst-placed data can lose without them.
+	SurvivableFailures int
+}
+
+// CheckStop returns an error unless every tile stays readable and writable without the nodes with ids
+// and those of racks. That includes the data that is written, split or moved after the check, as long
+// as no other node fails, joins or is drained.
+func CheckStop(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string, ids []clustermap.NodeID, racks []string) (StopVerdict, error) {
+	c := newCollector(scheduler, transport)
+	source := c.findMap(ctx, addresses)
+	if source == nil {
+		return StopVerdict{}, c.describeOutage(addresses).explainHealth()
 	}
-	stoppedCount := 0
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		if node := s.getNode(id); node.ID == 0 {
-			return 0, fmt.Errorf("the cluster has no node with ID %d", id)
-		} else if node.IsReachable && !node.IsDrained {
-			stoppedCount++
+	var err error
+	if c.stopped, err = selectNodes(source.Map, ids, racks); err != nil {
+		return StopVerdict{}, err
+	}
+	observed := c.collectView(ctx, source)
+	margin, err := observed.checkStop(observed.summarize(nil, scheduler.WallTime()), c.stopped)
+	return StopVerdict{Nodes: c.stopped, SurvivableFailures: margin}, err
+}
+
+func (s *Status) explainHealth() error {
+	problems := strings.Join(s.Problems, "; ")
+	if s.IsDenied {
+		return errors.New(problems)
+	}
+	return fmt.Errorf("%w, but %s: %s", ErrNotHealthy, s.Health, problems)
+}
+
+func selectNodes(current *clustermap.Map, ids []clustermap.NodeID, racks []string) ([]clustermap.NodeID, error) {
+	selected := slices.Clone(ids)
+	for _, id := range ids {
+		if current.GetNode(id) == nil {
+			return nil, fmt.Errorf("the cluster has no node with ID %d", id)
 		}
 	}
-	switch {
-	case s.Health != HealthOK:
-		// Shards judge their stripes by the cluster map, which may not show a new failure yet.
-		return 0, fmt.Errorf("health is %s: %s", s.Health, strings.Join(s.Problems, "; "))
-	case stoppedCount > s.SurvivableFailures:
-		return 0, fmt.Errorf("%d of the nodes hold data, but the worst-placed data can take only %d failures", stoppedCount, s.SurvivableFailures)
+	for _, rack := range racks {
+		count := len(selected)
+		for _, node := range current.Nodes {
+			if node.Rack == rack && node.State != clustermap.NodeRemoved {
+				selected = append(selected, node.ID)
+			}
+		}
+		if len(selected) == count {
+			return nil, fmt.Errorf("the cluster has no node in rack %q", rack)
+		}
 	}
-	return s.SurvivableFailures - stoppedCount, nil
+	return clustermap.UniteNodes(selected), nil
+}
+
+// checkStop returns the survivable failures without stopped, the nodes that the reports were asked about.
+func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, error) {
+	if summary.Health != HealthOK {
+		// Shards judge their stripes by the cluster map, which may not show a new failure yet.
+		return 0, summary.explainHealth()
+	}
+	holders := slices.DeleteFunc(slices.Clone(stopped), func(id clustermap.NodeID) bool {
+		return !summary.getNode(id).IsReachable || summary.getNode(id).IsDrained
+	})
+	// This bound holds for any placement.
+	worstMargin := summary.SurvivableFailures - len(holders)
+	margin, reason := v.findPlacementMargin(summary, stopped, holders)
+	if margin = max(margin, worstMargin); margin < 0 {
+		return 0, errors.New(reason)
+	}
+	return margin, nil
+}
+
+// findPlacementMargin returns the least margin of all present and future data, and what has it.
+func (v *view) findPlacementMargin(summary *Status, stopped, holders []clustermap.NodeID) (margin int, reason string) {
+	margin = spareVoterCount
+	limitMargin := func(limit int, format string, arguments ...any) {
+		// The first reason is kept, because present data comes before future data.
+		if limit < margin && margin >= 0 {
+			margin, reason = limit, fmt.Sprintf(format, arguments...)
+		}
+	}
+	for id, voters := range v.listVoters() {
+		count := clustermap.CountCommonNodes(voters, stopped)
+		limitMargin(spareVoterCount-count, "%s has %d of its %d voters on them", getGroupName(id), count, clustermap.VoterCount)
+	}
+	for _, group := range v.clusterMap.Shards {
+		if report := v.shards[group.ID]; report.Placement == nil {
+			limitMargin(-1, "node %d runs an earlier release, which reports no placement", report.leader)
+		} else {
+			limitMargin(report.Placement.StopMargin, "a segment of shard %d has more chunks on them than parity chunks", group.ID)
+		}
+	}
+	for _, node := range summary.Nodes {
+		if node.IsDraining && node.State != clustermap.NodeRemoved && !node.IsDrained {
+			limitMargin(-1, "the drain of node %d may move replicas and chunks to them", node.ID)
+		}
+	}
+	plannedCount := cmp.Or(v.nodes[v.controlLeader-1].PlannedVoterCount, new(len(holders)))
+	limitMargin(spareVoterCount-*plannedCount, "a split or a move can put %d voters of one shard on them", *plannedCount)
+	limitMargin(stripe.PredictMargin(v.clusterMap.Nodes, func(node *clustermap.Node) bool { return slices.Contains(holders, node.ID) }),
+		"the present data can do without them, but the next stripe can have more chunks on them than parity chunks")
+	return margin, reason
+}
+
+func getGroupName(id clustermap.ShardID) string {
+	if id == clustermap.ControlShard {
+		return "the control group"
+	}
+	return fmt.Sprint("shard ", id)
+}
+
+// listVoters yields each group with the nodes that vote in it or are meant to. The health must be HealthOK.
+func (v *view) listVoters() iter.Seq2[clustermap.ShardID, []clustermap.NodeID] {
+	return func(yield func(clustermap.ShardID, []clustermap.NodeID) bool) {
+		for _, group := range slices.Concat([]clustermap.Shard{v.clusterMap.Control}, v.clusterMap.Shards, v.clusterMap.PendingShards) {
+			var voters []clustermap.NodeID
+			if report := v.shards[group.ID]; report.Report != nil {
+				voters = report.Voters
+			} else if group.ID == clustermap.ControlShard {
+				voters = v.control.Voters
+			} else {
+				voters = v.findGroup(group.ID).Voters
+			}
+			if !yield(group.ID, clustermap.UniteNodes(group.Nodes, voters)) {
+				return
+			}
+		}
+	}
+}
+
+// survivesRackLoss reports whether the present data can do without any one rack. The health must be HealthOK.
+func (v *view) survivesRackLoss() bool {
+	for _, group := range v.clusterMap.Shards {
+		if placement := v.shards[group.ID].Placement; placement == nil || placement.RackMargin < 0 {
+			return false
+		}
+	}
+	for _, voters := range v.listVoters() {
+		counts := map[string]int{}
+		for _, id := range voters {
+			node := v.clusterMap.GetNode(id)
+			if node == nil {
+				return false
+			}
+			if counts[node.Rack]++; counts[node.Rack] > spareVoterCount {
+				return false
+			}
+		}
+	}
+	return true
 }

@@ -1,33 +1,84 @@
 package status
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/shard"
 )
 
-func TestCheckStopCountsEachNodeThatHoldsData(t *testing.T) {
-	current := &Status{Health: HealthOK, SurvivableFailures: 2}
-	for id := range clustermap.NodeID(7) {
-		current.Nodes = append(current.Nodes, Node{Node: clustermap.Node{ID: id + 1}, IsReachable: true, IsDrained: id+1 == 7})
+// buildRackCluster returns 28 nodes in 7 racks. Node n is in the rack (n-1)%7, and nodes 1 to 5 are the
+// voters of both groups.
+func buildRackCluster() (*clustermap.Map, []*NodeReport) {
+	current, reports := buildHealthyCluster()
+	for id := clustermap.NodeID(len(reports) + 1); id <= 28; id++ {
+		current.Nodes = append(current.Nodes, clustermap.Node{ID: id, State: clustermap.NodeUp})
+		reports = append(reports, &NodeReport{NodeCounters: control.NodeCounters{Node: id}})
 	}
-	for _, test := range []struct {
-		health        Health
-		ids           []clustermap.NodeID
+	for index := range current.Nodes {
+		current.Nodes[index].Rack = fmt.Sprint(index % 7)
+	}
+	reports[0].PlannedVoterCount, reports[1].Shards[0].Placement = new(1), &shard.PlacementReport{}
+	return current, reports
+}
+
+func TestCheckStop(t *testing.T) {
+	type reports = []*NodeReport
+	type ids = []clustermap.NodeID
+	rack := ids{1, 8, 15, 22}
+	for name, test := range map[string]struct {
+		stopped       ids
+		change        func(*clustermap.Map, reports)
 		expectedCount int
 		expectedError string
 	}{
-		{HealthOK, []clustermap.NodeID{1, 1}, 1, ""},
-		{HealthOK, []clustermap.NodeID{1, 2, 7}, 0, ""},
-		{HealthOK, []clustermap.NodeID{1, 2, 3}, 0, "only 2 failures"},
-		{HealthOK, []clustermap.NodeID{8}, 0, "no node with ID 8"},
-		{HealthDegraded, []clustermap.NodeID{1}, 0, "health is degraded"},
+		"one node":           {stopped: ids{1}, expectedCount: 1},
+		"rack":               {stopped: rack},
+		"three nodes":        {stopped: ids{1, 9, 17}},
+		"four nodes":         {stopped: ids{1, 9, 17, 25}, expectedError: "the next stripe"},
+		"three voters":       {stopped: ids{1, 2, 3}, expectedError: "the control group has 3 of its 5 voters"},
+		"voters that leave":  {rack, func(_ *clustermap.Map, r reports) { r[1].Shards[0].Voters = ids{2, 3, 4, 8, 15} }, 0, "shard 1 has 3"},
+		"voters that follow": {rack, func(_ *clustermap.Map, r reports) { r[0].PlannedVoterCount = new(3) }, 0, "a split or a move"},
+		"older segment":      {rack, func(_ *clustermap.Map, r reports) { r[1].Shards[0].Placement.StopMargin = -1 }, 0, "a segment of shard 1"},
+		"too few racks": {rack, func(m *clustermap.Map, _ reports) {
+			m.Nodes[5].Rack, m.Nodes[12].Rack, m.Nodes[19].Rack, m.Nodes[26].Rack = "4", "4", "4", "4"
+		}, 0, "the next stripe"},
+		"rack nearly full": {rack, func(m *clustermap.Map, _ reports) {
+			m.Nodes[5].FillPercent, m.Nodes[12].FillPercent, m.Nodes[19].FillPercent, m.Nodes[26].FillPercent = 90, 90, 90, 90
+		}, 0, "the next stripe"},
+		"drain":                    {rack, func(m *clustermap.Map, _ reports) { m.Nodes[2].IsDraining = true }, 0, "the drain of node 3"},
+		"drained node":             {ids{1, 2, 7}, func(m *clustermap.Map, _ reports) { m.Nodes[6].IsDraining = true }, 0, ""},
+		"earlier release":          {rack, func(_ *clustermap.Map, r reports) { r[1].Shards[0].Placement = nil }, 0, "an earlier release"},
+		"earlier release, 2 nodes": {ids{1, 2}, func(_ *clustermap.Map, r reports) { r[1].Shards[0].Placement = nil }, 0, ""},
+		"silent node":              {ids{1}, func(_ *clustermap.Map, r reports) { r[20] = nil }, 0, "health is not ok, but degraded"},
 	} {
-		current.Health = test.health
-		count, err := current.CheckStop(test.ids)
+		current, nodeReports := buildRackCluster()
+		if test.change != nil {
+			test.change(current, nodeReports)
+		}
+		observed := newView(current, testMapVersion, nodeReports)
+		count, err := observed.checkStop(observed.summarize(nil, time.Time{}), test.stopped)
 		if count != test.expectedCount || (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
-			t.Errorf("%+v gave %d with error %v", test, count, err)
+			t.Errorf("%s: %d survivable failures and error %v, expected %d and %q", name, count, err, test.expectedCount, test.expectedError)
+		}
+	}
+}
+
+func TestRackLossIsSurvivedOnlyByAllData(t *testing.T) {
+	for name, change := range map[string]func(*clustermap.Map, []*NodeReport){
+		"none":        func(*clustermap.Map, []*NodeReport) {},
+		"segment":     func(_ *clustermap.Map, r []*NodeReport) { r[1].Shards[0].Placement.RackMargin = -1 },
+		"voters":      func(m *clustermap.Map, _ []*NodeReport) { m.Nodes[1].Rack, m.Nodes[2].Rack = "0", "0" },
+		"silent node": func(_ *clustermap.Map, r []*NodeReport) { r[20] = nil },
+	} {
+		current, reports := buildRackCluster()
+		change(current, reports)
+		if actual := newView(current, testMapVersion, reports).summarize(nil, time.Time{}).SurvivesRackLoss; actual != (name == "none") {
+			t.Errorf("after the change %q, SurvivesRackLoss is %v", name, actual)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package status
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -164,6 +163,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	}
 	summary.checkPendingShards(v)
 	summary.checkNodes(v)
+	summary.SurvivesRackLoss = summary.Health == HealthOK && v.survivesRackLoss()
 	summary.addWarnings()
 	if sealed := summary.LogicalBytesSealed; sealed > 0 {
 		written := summary.CapacityBytesWritten
@@ -205,7 +205,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 
 func (s *Status) addShards(v *view) {
 	var leaderless, unreadable, degraded []clustermap.ShardID
-	s.SurvivableFailures = clustermap.VoterCount - quorumSize
+	s.SurvivableFailures = spareVoterCount
 	if v.control != nil {
 		s.countReplicas(v.clusterMap.Control.Nodes, v.control.Voters)
 	}
@@ -254,7 +254,7 @@ func (s *Status) getNode(id clustermap.NodeID) *Node {
 }
 
 func (s *Status) countReplicas(placement, voters []clustermap.NodeID) {
-	for _, id := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(placement, voters)))) {
+	for _, id := range clustermap.UniteNodes(placement, voters) {
 		s.getNode(id).ReplicaCount++
 	}
 }
@@ -298,7 +298,7 @@ func (s *Status) checkPendingShards(v *view) {
 // their redundancy by the map.
 func (s *Status) checkNodes(v *view) {
 	// The shards still count the chunks of a node that has failed but is up in the map.
-	margin := clustermap.VoterCount - quorumSize
+	margin := spareVoterCount
 	for index := range s.Nodes {
 		node, report := &s.Nodes[index], v.nodes[index]
 		problem := ""

@@ -188,7 +188,7 @@ func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite, spares *plac
 	w.mutex.Unlock()
 	w.store.Scheduler.Go(func() {
 		if w.sendChunk(&write); write.err != nil {
-			spares.releaseRack(write.node)
+			spares.racks.removeChunk(write.node)
 		}
 		if isLoser := w.finishWrite(race, write); isLoser && write.err == nil {
 			w.store.health.recordSlowWrite(write.node.ID)

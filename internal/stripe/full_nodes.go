@@ -3,7 +3,6 @@ package stripe
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ const fullNodeLockTimeout = 250 * time.Millisecond
 // were full, and the stripe needs some of them. The caller calls release when it has tried them.
 func (s *store) planPlacement(layout *segment.Layout, cause device.Cause) (others, wereFull *placement, release func()) {
 	plan := func() {
-		others = s.newPlacement(layout, listPositions(layout), cause)
+		others = s.newPlacement(layout, listPositions(layout), cause, getRackLimit(s.getMap().Nodes, fullPercent))
 		wereFull = others.separateFullNodes(layout.GetWidth())
 	}
 	// Stripes that competed for a node's last slot would keep it marked as full.
@@ -41,18 +40,21 @@ func (p *placement) separateFullNodes(width int) *placement {
 		return nil
 	}
 	var others, wereFull []destination
+	otherCount, otherRacks := 0, newRackCounter(p.racks.limit)
 	for _, entry := range p.destinations {
 		if entry.wasFull || entry.rank == rankFailing {
 			wereFull = append(wereFull, entry)
 		} else {
-			others = append(others, entry)
+			if others = append(others, entry); otherRacks.addChunk(entry.node) {
+				otherCount++
+			}
 		}
 	}
-	if len(others) >= width {
+	if otherCount >= width {
 		return nil
 	}
 	p.destinations = others
-	return &placement{destinations: wereFull, rackCounts: maps.Clone(p.rackCounts)}
+	return &placement{destinations: wereFull, racks: p.racks}
 }
 
 // writeToFullNodes stores the chunks at positions in turn, and stops at the first that no node takes.

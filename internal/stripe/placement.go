@@ -14,35 +14,28 @@ import (
 )
 
 func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
-	var nodeCount, upCount, eligibleCount, healthyCount int
 	nodes := s.getMap().Nodes
-	for index := range nodes {
-		node := &nodes[index]
-		if node.State != clustermap.NodeRemoved && !node.IsDraining {
-			nodeCount++
-		}
-		// A node without space counts as full, unless that ends with its rebuild.
-		if node.State == clustermap.NodeUp && !node.IsDraining && !node.IsRebuilding {
-			upCount++
-		}
-		rank := s.health.getWriteRank(node, cause)
-		if rank < rankIneligible {
-			eligibleCount++
-		}
-		if rank < rankFailing {
-			healthyCount++
-		}
-	}
 	// If too few nodes are healthy, the write is a retry on those that failed.
-	for _, count := range []int{healthyCount, eligibleCount} {
-		if geometry, isPossible := segment.ChooseGeometry(nodeCount, count); isPossible {
+	for _, worstRank := range []writeRank{rankSlow, rankFailing} {
+		if geometry, isPossible := s.fitGeometry(nodes, cause, worstRank); isPossible {
 			return geometry, nil
 		}
 	}
-	if _, isPossible := segment.ChooseGeometry(nodeCount, upCount); isPossible {
+	// A node without space counts as full, unless that ends with its rebuild.
+	upCount := countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool {
+		return node.State == clustermap.NodeUp && !node.IsDraining && !node.IsRebuilding
+	})
+	if _, isPossible := segment.ChooseGeometry(countMembers(nodes), upCount); isPossible {
 		return segment.Geometry{}, fmt.Errorf("%w: %w", ErrTooFewNodes, chunkstore.ErrFull)
 	}
 	return segment.Geometry{}, ErrTooFewNodes
+}
+
+// fitGeometry returns the widest geometry for the nodes up to worstRank.
+func (s *store) fitGeometry(nodes []clustermap.Node, cause device.Cause, worstRank writeRank) (segment.Geometry, bool) {
+	return segment.ChooseGeometry(countMembers(nodes), countDestinations(nodes, getRackLimit(nodes, fullPercent), func(node *clustermap.Node) bool {
+		return s.health.getWriteRank(node, cause) <= worstRank
+	}))
 }
 
 // anyPosition marks a destination that holds no chunk of the segment.
@@ -63,19 +56,19 @@ type destination struct {
 type placement struct {
 	mutex        sync.Mutex
 	destinations []destination
-	rackCounts   map[string]int
+	racks        *rackCounter
 }
 
 // newPlacement returns the destinations for the chunks of layout at positions. A node that layout
 // names can take only its own position again.
-func (s *store) newPlacement(layout *segment.Layout, positions []int, cause device.Cause) *placement {
-	result := &placement{rackCounts: map[string]int{}}
+func (s *store) newPlacement(layout *segment.Layout, positions []int, cause device.Cause, rackLimit int) *placement {
+	result := &placement{racks: newRackCounter(rackLimit)}
 	nodes := s.getMap().Nodes
 	for index := range nodes {
 		node := &nodes[index]
 		position := slices.IndexFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID })
 		if position != anyPosition && !slices.Contains(positions, position) {
-			result.rackCounts[node.Rack]++
+			result.racks.addChunk(node)
 			continue
 		}
 		rank := s.health.getWriteRank(node, cause)
@@ -96,12 +89,11 @@ func (p *placement) takeNode(position int) *clustermap.Node {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	bestIndex := p.findBest(position)
-	if bestIndex < 0 {
+	if bestIndex < 0 || !p.racks.addChunk(p.destinations[bestIndex].node) {
 		return nil
 	}
 	node := p.destinations[bestIndex].node
 	p.destinations = slices.Delete(p.destinations, bestIndex, bestIndex+1)
-	p.rackCounts[node.Rack]++
 	return node
 }
 
@@ -113,28 +105,23 @@ func (p *placement) hasHealthyNode(position int) bool {
 	return bestIndex >= 0 && p.destinations[bestIndex].rank == rankHealthy
 }
 
-// findBest returns the index of the best destination for position, or -1: the healthiest, then the
-// one whose rack has the fewest chunks, then a weighted random one. It requires the mutex.
+// findBest returns the index of the best destination for position within the rack limit, or -1: the
+// healthiest, then the one whose rack has the fewest chunks, then a weighted random one. It requires
+// the mutex.
 func (p *placement) findBest(position int) int {
-	bestIndex := -1
+	p.racks.mutex.Lock()
+	defer p.racks.mutex.Unlock()
+	bestIndex, bestCount := -1, 0
 	for index, entry := range p.destinations {
-		if (entry.position == anyPosition || entry.position == position) &&
-			(bestIndex < 0 || p.compareDestinations(entry, p.destinations[bestIndex]) < 0) {
-			bestIndex = index
+		count := p.racks.counts[entry.node.Rack]
+		if entry.position != anyPosition && entry.position != position || count >= p.racks.limit {
+			continue
+		}
+		if best := &p.destinations[max(bestIndex, 0)]; bestIndex < 0 || cmp.Or(cmp.Compare(entry.rank, best.rank), count-bestCount, cmp.Compare(entry.sortKey, best.sortKey)) < 0 {
+			bestIndex, bestCount = index, count
 		}
 	}
 	return bestIndex
-}
-
-func (p *placement) compareDestinations(a, b destination) int {
-	return cmp.Or(cmp.Compare(a.rank, b.rank), p.rackCounts[a.node.Rack]-p.rackCounts[b.node.Rack], cmp.Compare(a.sortKey, b.sortKey))
-}
-
-// releaseRack reverses the rack count of a node that did not store its chunk.
-func (p *placement) releaseRack(node *clustermap.Node) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.rackCounts[node.Rack]--
 }
 
 // assignNodes returns a write for each of positions that has a node. Positions that cannot return

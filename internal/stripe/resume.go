@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
-	"stripeseal/internal/segment"
 )
 
 const (
@@ -34,20 +32,8 @@ func (w *stripeWrite) resumeWrites(writes []chunkWrite) {
 				w.sendChunk(&writes[index])
 				writes[index].duration = 0
 			})
-		} else if s.hasHealthyStripe(w.cause) {
+		} else if _, isPossible := s.fitGeometry(s.getMap().Nodes, w.cause, rankSlow); isPossible {
 			return
 		}
 	}
-}
-
-// hasHealthyStripe reports whether the healthy nodes are enough for a stripe of any width.
-func (s *store) hasHealthyStripe(cause device.Cause) bool {
-	nodes, healthyCount := s.getMap().Nodes, 0
-	for index := range nodes {
-		if s.health.getWriteRank(&nodes[index], cause) < rankFailing {
-			healthyCount++
-		}
-	}
-	_, isPossible := segment.ChooseGeometry(len(nodes), healthyCount)
-	return isPossible
 }

@@ -133,7 +133,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	if len(positions) == 0 || positions[0] < 0 || positions[len(positions)-1] >= layout.GetWidth() {
 		return Written{}, fmt.Errorf("positions %v are invalid for a stripe of %d chunks", positions, layout.GetWidth())
 	}
-	placement := s.newPlacement(layout, positions, cause)
+	placement := s.newPlacement(layout, positions, cause, noRackLimit)
 	writes := placement.assignNodes(positions)
 	if len(writes) == 0 {
 		return Written{}, ErrTooFewNodes

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/localcluster/clustertest"
 	"stripeseal/internal/node"
 	"stripeseal/internal/status"
@@ -142,14 +143,24 @@ func TestLossOfARackIsSurvived(t *testing.T) {
 	d := startDeployment(t, 7*rackSize, rackSize)
 	d.putBatches(100, 100, d.client.Upload)
 	stopLoad := d.startLoad()
-	d.waitUntilHealthy()
-	for index := range rackSize {
-		d.killNode(index)
+	d.waitForStatus("the tolerance of a rack's loss", func(current *status.Status) bool { return current.SurvivesRackLoss })
+	// The second rack is safe only if the stripes of the first one's outage were narrowed.
+	for rack := range 2 {
+		d.Log(d.runCommand("node", "check-stop", "--wait", "2m", "--rack", fmt.Sprint("rack-", rack)))
+		for index := range rackSize {
+			d.killNode(rack*rackSize + index)
+		}
+		stopLoad()
+		d.waitForStatus("health degraded", func(current *status.Status) bool {
+			return current.Health == status.HealthDegraded && current.ControlLeader != 0 && current.Nodes[rack*rackSize].State == clustermap.NodeDown
+		})
+		d.putBatches(20, 100, d.client.Upload)
+		stopLoad = d.startLoad()
+		d.verifyAllTiles()
+		for index := range rackSize {
+			d.startNode(rack*rackSize + index)
+		}
 	}
-	d.waitForStatus("health degraded", func(current *status.Status) bool {
-		return current.Health == status.HealthDegraded && current.ControlLeader != 0
-	})
-	d.verifyAllTiles()
 	stopLoad()
 }
 

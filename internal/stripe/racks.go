@@ -1,0 +1,98 @@
+package stripe
+
+import (
+	"math"
+	"sync"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/segment"
+)
+
+// If the racks allow it, a new stripe has at most its parity count of chunks in each, so that it
+// survives the loss of one. It narrows or fails before it exceeds that limit. A rebuild only prefers
+// it. See journal/racks.md.
+
+const (
+	noRackLimit = math.MaxInt
+	// fullPercent is the fill level from which a node refuses seals.
+	fullPercent = 95
+	// nearlyFullPercent is the fill level from which a prediction counts a node as full.
+	nearlyFullPercent = 90
+)
+
+// rackCounter counts the chunks of a stripe in each rack.
+type rackCounter struct {
+	limit  int
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+func newRackCounter(limit int) *rackCounter {
+	return &rackCounter{limit: limit, counts: map[string]int{}}
+}
+
+// addChunk counts a chunk on node. It returns false, and does nothing, if the rack is at the limit.
+func (c *rackCounter) addChunk(node *clustermap.Node) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.counts[node.Rack] >= c.limit {
+		return false
+	}
+	c.counts[node.Rack]++
+	return true
+}
+
+func (c *rackCounter) removeChunk(node *clustermap.Node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.counts[node.Rack]--
+}
+
+// countDestinations returns the most chunks of a stripe that the selected nodes can take.
+func countDestinations(nodes []clustermap.Node, rackLimit int, isSelected func(node *clustermap.Node) bool) (count int) {
+	counter := newRackCounter(rackLimit)
+	for index := range nodes {
+		if node := &nodes[index]; isSelected(node) && (rackLimit == noRackLimit || counter.addChunk(node)) {
+			count++
+		}
+	}
+	return count
+}
+
+// countMembers returns the cluster size that determines the full geometry.
+func countMembers(nodes []clustermap.Node) int {
+	return countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool { return node.State != clustermap.NodeRemoved && !node.IsDraining })
+}
+
+// getRackLimit returns the parity count if, within that limit, a full stripe fits the nodes that are
+// up or expected back, and a narrow one those that are up. Nodes from maxFillPercent do not count.
+func getRackLimit(nodes []clustermap.Node, maxFillPercent int) int {
+	memberCount := countMembers(nodes)
+	full, isPossible := segment.ChooseGeometry(memberCount, memberCount)
+	if !isPossible {
+		return noRackLimit
+	}
+	count := func(other clustermap.NodeState) int {
+		return countDestinations(nodes, full.ParityCount, func(node *clustermap.Node) bool {
+			return (node.State == clustermap.NodeUp || node.State == other) && !node.IsDraining && node.FillPercent < maxFillPercent
+		})
+	}
+	if count(clustermap.NodeDown) < full.GetWidth() {
+		return noRackLimit
+	}
+	if narrow, _ := segment.ChooseGeometry(memberCount, count(clustermap.NodeUp)); narrow.ParityCount < full.ParityCount {
+		return noRackLimit
+	}
+	return full.ParityCount
+}
+
+// PredictMargin returns the fewest parity chunks that a stripe has left without the stopped nodes, if
+// it is written before the map changes. It is negative if such a stripe could be unreadable.
+func PredictMargin(nodes []clustermap.Node, isStopped func(node *clustermap.Node) bool) int {
+	roomCount := countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool {
+		return node.State == clustermap.NodeUp && !node.IsDraining && node.FillPercent < nearlyFullPercent
+	})
+	// The narrowest stripe has the fewest parity chunks.
+	geometry, _ := segment.ChooseGeometry(countMembers(nodes), max(roomCount, clustermap.VoterCount))
+	return geometry.ParityCount - countDestinations(nodes, getRackLimit(nodes, nearlyFullPercent), isStopped)
+}
