@@ -89,7 +89,7 @@ func TestRefusedDiskChangeHasNoEffect(t *testing.T) {
 			{append(listed, newConfig("new", device.NewMemoryDisk(), testChunkSize, true)), "cannot hold two chunks"},
 			{append(listed, newConfig("new", foreign, n.diskSize, true)), "belongs to node 7"},
 			{append(listed, newConfig("new", n.hdds[1].Clone(), n.diskSize, true)), "1 has the same ID"},
-			{append(listed[:2:2], newConfig("a", aliased, n.diskSize, true), newConfig("b", aliased, n.diskSize, true)), "lead to the same file"},
+			{append(listed[:2:2], newConfig("a", aliased, n.diskSize, true), newConfig("b", aliased, n.diskSize, true)), "leads to the same file"},
 		} {
 			if err := n.store.SetDisks(test.configs); err == nil || !strings.Contains(err.Error(), test.expectedError) {
 				t.Errorf("error is %v, expected one with %q", err, test.expectedError)
@@ -152,6 +152,19 @@ func TestReplacedDiskIsFormattedOnlyIfAllowed(t *testing.T) {
 		n.writeRange(20, 25)
 		if disk := n.store.GetStatus().Disks[0]; disk.ChunkCount != 5 {
 			t.Fatalf("the new disk is %v, expected 5 chunks", disk)
+		}
+	})
+}
+
+func TestBitRotAfterAFormatFailsOnlyThatDisk(t *testing.T) {
+	runSimulation(t, 4, 2, func(n *testNode) {
+		n.start()
+		n.hdds[0] = device.NewMemoryDisk()
+		configs := n.listDiskConfigs(true)
+		configs[0].Disk = n.hdds[0].AttachObserved(n.process, func(device.Operation) { n.hdds[0].CorruptBytes(testFileName, 0, 1) })
+		n.requireError(n.store.SetDisks(configs), nil)
+		if disks := n.store.GetStatus().Disks; disks[0].Error != ErrNoLabel.Error() || disks[1].State != DiskOK {
+			t.Fatalf("the disks are %v, expected the first to lack its label", disks)
 		}
 	})
 }

@@ -10,6 +10,8 @@ import (
 	"stripeseal/internal/sched"
 )
 
+var errOtherDisk = errors.New("another disk is at its path")
+
 // diskOpening is a disk on its way into service.
 type diskOpening struct {
 	disk *capacityDisk
@@ -153,14 +155,15 @@ func (o *diskOpening) verifyFormat() error {
 	if o.formatSize == 0 {
 		return nil
 	}
-	if err := o.disk.checkPath(o.disk.config); err != nil {
-		return fmt.Errorf("%w: another listed path may lead to the same file: %w", ErrIncompatible, err)
+	err := o.disk.checkPath(o.disk.config)
+	if errors.Is(err, errOtherDisk) {
+		return fmt.Errorf("%w: another listed path leads to the same file", ErrIncompatible)
 	}
-	return nil
+	return err
 }
 
-// checkPath returns an error if the file of config is known to be absent or another disk. A block
-// device that is open cannot be opened again, and gives no error.
+// checkPath returns an error if the file of config is known to be absent, unlabeled or another disk.
+// A block device that is open cannot be opened again, and gives no error.
 func (d *capacityDisk) checkPath(config DiskConfig) error {
 	var label Label
 	file, err := config.Disk.Open(config.FileName)
@@ -168,8 +171,10 @@ func (d *capacityDisk) checkPath(config DiskConfig) error {
 		label, err = ReadLabel(file)
 		_ = file.Close() // nothing was written to it
 	}
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel) || err == nil && label.DiskID != d.label.DiskID {
-		return fmt.Errorf("the disk with ID %016x is no longer at its path", d.label.DiskID)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel) {
+		return err
+	} else if err == nil && label.DiskID != d.label.DiskID {
+		return errOtherDisk
 	}
 	return nil
 }
