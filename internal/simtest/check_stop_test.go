@@ -3,6 +3,7 @@ package simtest
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,12 +14,18 @@ import (
 	"stripeseal/internal/status"
 )
 
-// configureRacks puts each rackSize consecutive machines in a rack, and makes shards split early.
+// assignRack puts each rackSize consecutive machines in a rack.
+func assignRack(config *node.Config, rackSize int) {
+	var number int
+	_, _ = fmt.Sscanf(config.Location.Address, "node-%d:", &number) // Every address has this form.
+	config.Location.Rack = fmt.Sprint("rack-", (number-1)/rackSize)
+}
+
+// configureRacks also makes shards split early.
 func configureRacks(rackSize int) func(*node.Config) {
 	return func(config *node.Config) {
-		var number int
-		_, _ = fmt.Sscanf(config.Location.Address, "node-%d:", &number) // Every address has this form.
-		config.Location.Rack, config.SplitTileCount = fmt.Sprint("rack-", (number-1)/rackSize), 200
+		assignRack(config, rackSize)
+		config.SplitTileCount = 200
 	}
 }
 
@@ -42,7 +49,7 @@ func TestNodesThatAreSafeToStopAreNotNeeded(t *testing.T) {
 						r.waitUntil(func() error {
 							var ids []clustermap.NodeID
 							for _, machine := range r.chooseMachines(3 + r.random.IntN(2)) {
-								ids = append(ids, machine.Node.Identity.NodeID)
+								ids = append(ids, clustermap.NodeID(1+slices.Index(r.Machines, machine)))
 							}
 							verdict, err = r.checkStop(ids)
 							return err

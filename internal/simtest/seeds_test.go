@@ -59,13 +59,13 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 	}
 	limits := struct {
 		journalCapacity, extentSize, checkpointLogSize, payloadCacheSize, cacheSize, splitTileCount, splitLoad int64
-		snapshotChunkSize                                                                                      int
+		rackSize, snapshotChunkSize                                                                            int
 		scrubPeriod                                                                                            time.Duration
 	}{
 		journalCapacity: choose[int64](random, 4<<20, 8<<20, 64<<20), extentSize: choose[int64](random, 32<<10, 256<<10),
 		checkpointLogSize: choose[int64](random, 2<<10, 32<<10, 0), payloadCacheSize: choose[int64](random, -1, -1, 0),
 		cacheSize: choose[int64](random, 1, 1<<20), splitTileCount: choose[int64](random, 60, 150, 0), snapshotChunkSize: choose(random, 512, 0),
-		splitLoad: choose[int64](random, 100, 300, 0, 0),
+		splitLoad: choose[int64](random, 100, 300, 0, 0), rackSize: choose(random, 2, 3, 100, 100),
 	}
 	if hasFault(faults, "bit rot") || hasRollback(faults) {
 		limits.scrubPeriod = scrubPeriod
@@ -73,6 +73,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 	description := fmt.Sprintf("%d nodes, %d shards, %d capacity disks, throttled: %v, %+v, %+v",
 		options.NodeCount, options.ShardCount, options.CapacityDiskCount, options.IsThrottled, options.Settings, limits)
 	options.Configure = func(config *node.Config) {
+		assignRack(config, limits.rackSize)
 		config.JournalCapacity, config.JournalExtentSize, config.CheckpointLogSize = limits.journalCapacity, limits.extentSize, limits.checkpointLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod
