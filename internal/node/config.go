@@ -35,14 +35,15 @@ type FileConfig struct {
 
 	ShutdownDelay time.Duration `toml:"shutdown_delay"`
 
-	Directory    string        `toml:"directory"`
-	SSDEndurance bytesize.Size `toml:"ssd_endurance,omitzero"`
-	JournalSize  bytesize.Size `toml:"journal_size"`
-	CacheSize    bytesize.Size `toml:"cache_size"`
-	MemTableSize bytesize.Size `toml:"memtable_size"`
-	HeapHeadroom bytesize.Size `toml:"heap_headroom"`
-	CPUCount     int           `toml:"cpu_count,omitzero"`
-	LogLevel     slog.Level    `toml:"log_level"`
+	Directory      string        `toml:"directory"`
+	SSDEndurance   bytesize.Size `toml:"ssd_endurance,omitzero"`
+	JournalSize    bytesize.Size `toml:"journal_size"`
+	CacheSize      bytesize.Size `toml:"cache_size"`
+	MemTableSize   bytesize.Size `toml:"memtable_size"`
+	HeapHeadroom   bytesize.Size `toml:"heap_headroom"`
+	CPUCount       int           `toml:"cpu_count,omitzero"`
+	SplitTileCount int64         `toml:"split_tile_count,omitzero"`
+	LogLevel       slog.Level    `toml:"log_level"`
 
 	IsInsecureTestNetwork bool `toml:"insecure_test_network,omitempty"`
 	IsPacingDisabled      bool `toml:"disable_pacing,omitempty"`
@@ -123,7 +124,7 @@ func checkOptionalSize(key string, size, minSize bytesize.Size) error {
 
 // Validate returns an error that names every invalid key. It reads no file.
 func (c FileConfig) Validate() error {
-	const minSecretLength = 16
+	const minSecretLength, minSplitTileCount = 16, 1000
 	var failures []error
 	require := func(condition bool, format string, arguments ...any) {
 		if !condition {
@@ -151,6 +152,7 @@ func (c FileConfig) Validate() error {
 	// The decoder reads a number without a unit as nanoseconds.
 	require(c.ShutdownDelay == 0 || c.ShutdownDelay >= time.Millisecond, `shutdown_delay of %v must be 0 or a duration with a unit, such as "5s"`, c.ShutdownDelay)
 	require(c.CPUCount >= 0, "cpu_count %d must not be negative", c.CPUCount)
+	require(c.SplitTileCount == 0 || c.SplitTileCount >= minSplitTileCount, "split_tile_count %d must be at least %d", c.SplitTileCount, minSplitTileCount)
 	require(len(c.CapacityDisks) > 0, "at least one [[capacity_disk]] is required")
 	require(len(c.CapacityDisks) == 0 || slices.ContainsFunc(c.CapacityDisks, func(disk DiskFileConfig) bool { return !disk.IsDraining }),
 		"every [[capacity_disk]] has drain = true; to empty the node, use `stripeseal node drain`")

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/bytesize"
 	"stripeseal/internal/control"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/localcluster/clustertest"
@@ -30,6 +31,7 @@ const testBucket = "slides"
 type deployment struct {
 	*testing.T
 	directory   string
+	diskSize    bytesize.Size
 	configs     []node.FileConfig
 	processes   []*exec.Cmd
 	environment []string
@@ -40,7 +42,11 @@ type deployment struct {
 
 // startDeployment starts throttled nodes with two capacity disks each. Adjacent nodes share a rack.
 func startDeployment(t *testing.T, nodeCount, rackSize int) *deployment {
-	d := &deployment{T: t, directory: t.TempDir(), processes: make([]*exec.Cmd, nodeCount)}
+	return startCustomDeployment(t, nodeCount, rackSize, 1<<30)
+}
+
+func startCustomDeployment(t *testing.T, nodeCount, rackSize int, diskSize bytesize.Size, initFlags ...string) *deployment {
+	d := &deployment{T: t, directory: t.TempDir(), diskSize: diskSize, processes: make([]*exec.Cmd, nodeCount)}
 	basePort, err := localcluster.FindFreePorts(nodeCount)
 	d.require(err)
 	var addresses []string
@@ -58,7 +64,8 @@ func startDeployment(t *testing.T, nodeCount, rackSize int) *deployment {
 		d.startNode(index)
 		t.Cleanup(func() { d.killNode(index) })
 	}
-	d.runCommand("init", "--config", d.getPath(0, "node.toml"), "--shards", fmt.Sprint(nodeCount), "--chunk-size", "128KiB", "--repair-delay", "1m")
+	arguments := []string{"init", "--config", d.getPath(0, "node.toml"), "--shards", fmt.Sprint(nodeCount), "--chunk-size", "128KiB", "--repair-delay", "1m"}
+	d.runCommand(append(arguments, initFlags...)...)
 	d.client, err = client.Dial(t.Context(), client.Config{Addresses: addresses, AccessKey: accessKey, SecretKey: secretKey})
 	d.require(err)
 	t.Cleanup(func() { d.client.Close() })
@@ -78,7 +85,7 @@ func (d *deployment) getPath(index int, name string) string {
 }
 
 func (d *deployment) newDisk(index int, name string) node.DiskFileConfig {
-	return node.DiskFileConfig{Path: d.getPath(index, name+"/chunks"), Size: 1 << 30, MayFormat: true}
+	return node.DiskFileConfig{Path: d.getPath(index, name+"/chunks"), Size: d.diskSize, MayFormat: true}
 }
 
 func (d *deployment) startNode(index int) {
