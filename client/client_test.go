@@ -15,6 +15,7 @@ import (
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/sched"
 )
 
 func expectError(t *testing.T, err error, expected ...error) {
@@ -143,6 +144,35 @@ func TestUnreadableTileIsRetriedThenUnavailable(t *testing.T) {
 			expectContents(t, client, tiles)
 		})
 	}
+}
+
+func TestStartGetRetriesAsGetDoes(t *testing.T) {
+	runSimulation(t, 1, func(cluster *fakeCluster, client *Client, network *simnet.Network) {
+		tiles := makeTiles("s%d/t", 50, 100)
+		expectSuccess(t, client.PutBatch(t.Context(), testBucket, tiles))
+		getTile := func(bucket, key string) (data []byte, err error) {
+			var done sched.Event
+			client.StartGet(bucket, key, func(result *Result) {
+				data, err = bytes.Clone(result.Data), result.Err
+				done.Set()
+			})
+			done.Wait(t.Context(), client.scheduler, sched.Forever)
+			return data, err
+		}
+		expectError(t, getError(getTile(testBucket, "absent")), ErrNotFound)
+		expectError(t, getError(getTile("absent", tiles[0].Key)), ErrNoSuchBucket)
+		cluster.editRead = func(result *protocol.ReadResult) { result.Data = bytes.Repeat([]byte("junk"), 25) }
+		expectError(t, getError(getTile(testBucket, tiles[0].Key)), ErrUnavailable)
+		cluster.editRead = func(*protocol.ReadResult) {}
+
+		network.SetFaults(simnet.Faults{LossProbability: 0.1})
+		cluster.setShardCount(11)
+		for _, expected := range tiles {
+			if data, err := getTile(testBucket, expected.Key); err != nil || !bytes.Equal(data, expected.Data) {
+				t.Errorf("key %q has %d bytes and error %v", expected.Key, len(data), err)
+			}
+		}
+	})
 }
 
 func TestBuckets(t *testing.T) {

@@ -53,21 +53,69 @@ func (c *Client) Head(ctx context.Context, bucket, key string) (Info, error) {
 	return result.Info, result.Err
 }
 
-// readSingle makes the first attempt without the bookkeeping of a batch, and leaves the rest to readBatch.
-func (c *Client) readSingle(ctx context.Context, bucket, key string, isInfoOnly bool) (result Result) {
-	if clusterMap := c.maps.GetMap(); hasBucket(clusterMap, bucket) && validateKey(key) == nil {
-		result.Info.Key = key
-		request := protocol.ReadRequest{Bucket: bucket, IsInfoOnly: isInfoOnly, Keys: []string{key}}
-		reads, err := c.sendRead(ctx, clusterMap.FindShard(tile.NewRoutingKey(bucket, key)).ID, &request)
-		switch {
-		case err == nil && convertReadResult(&reads[0], isInfoOnly, &result):
-			return result
-		case err != nil && !errors.Is(err, errWrongShard):
-			result.Err = err
-			return result
-		}
+// StartGet is Get without a waiting goroutine, for a server with many callers. It never blocks, and
+// calls handler once. handler must not block, because it usually runs in the goroutine that reads a
+// connection. The result is valid only until it returns.
+func (c *Client) StartGet(bucket, key string, handler func(*Result)) {
+	read := &singleRead{bucket: bucket, keys: [1]string{key}}
+	if !read.findShard(c) {
+		read.retryInTask(c, handler)
+		return
 	}
-	return c.readBatch(ctx, protocol.ReadRequest{Bucket: bucket, IsInfoOnly: isInfoOnly, Keys: []string{key}})[0]
+	c.router.StartCall(read.shard, protocol.MethodRead, c.timeout, func(reader *wire.Reader, err error) {
+		if read.acceptResponse(reader, err) {
+			handler(&read.result)
+		} else {
+			read.retryInTask(c, handler)
+		}
+	}, read.getRequest().Encode()...)
+}
+
+func (c *Client) readSingle(ctx context.Context, bucket, key string, isInfoOnly bool) Result {
+	read := singleRead{bucket: bucket, keys: [1]string{key}, isInfoOnly: isInfoOnly}
+	if read.findShard(c) && read.acceptResponse(c.router.Call(ctx, read.shard, protocol.MethodRead, c.timeout, read.getRequest().Encode()...)) {
+		return read.result
+	}
+	return c.readBatch(ctx, *read.getRequest())[0]
+}
+
+// singleRead is the first attempt to read one tile, without the bookkeeping of a batch. Whatever
+// it cannot finish is left to readBatch.
+type singleRead struct {
+	bucket     string
+	keys       [1]string
+	isInfoOnly bool
+	shard      clustermap.ShardID
+	result     Result
+}
+
+func (r *singleRead) getRequest() *protocol.ReadRequest {
+	return &protocol.ReadRequest{Bucket: r.bucket, IsInfoOnly: r.isInfoOnly, Keys: r.keys[:]}
+}
+
+// findShard reports whether the key is valid and the cached map has the bucket.
+func (r *singleRead) findShard(c *Client) bool {
+	clusterMap := c.maps.GetMap()
+	if !hasBucket(clusterMap, r.bucket) || validateKey(r.keys[0]) != nil {
+		return false
+	}
+	r.shard = clusterMap.FindShard(tile.NewRoutingKey(r.bucket, r.keys[0])).ID
+	return true
+}
+
+// acceptResponse takes the router's result, and reports whether r.result is final.
+func (r *singleRead) acceptResponse(reader *wire.Reader, err error) bool {
+	r.result.Info.Key = r.keys[0]
+	reads, err := decodeReads(r.shard, r.getRequest(), reader, err)
+	if err != nil {
+		r.result.Err = err
+		return !errors.Is(err, errWrongShard)
+	}
+	return convertReadResult(&reads[0], r.isInfoOnly, &r.result)
+}
+
+func (r *singleRead) retryInTask(c *Client, handler func(*Result)) {
+	c.scheduler.Go(func() { handler(&c.readBatch(context.Background(), *r.getRequest())[0]) })
 }
 
 // sendRead returns one result for each key of request.
@@ -79,12 +127,20 @@ func (c *Client) sendRead(ctx context.Context, shard clustermap.ShardID, request
 		}
 		defer leave()
 	}
-	var response protocol.ReadResponse
-	err := c.callShard(ctx, shard, protocol.MethodRead, request.Encode(), &response)
-	if err == nil && (len(response.Results) != len(request.Keys) || response.IsInfoOnly != request.IsInfoOnly) {
-		err = newMalformedResponseError(shard)
+	reader, err := c.router.Call(ctx, shard, protocol.MethodRead, c.timeout, request.Encode()...)
+	return decodeReads(shard, request, reader, err)
+}
+
+// decodeReads takes the router's result for request.
+func decodeReads(shard clustermap.ShardID, request *protocol.ReadRequest, reader *wire.Reader, err error) ([]protocol.ReadResult, error) {
+	if err != nil {
+		return nil, convertError(err)
 	}
-	return response.Results, err
+	var response protocol.ReadResponse
+	if response.Decode(reader); reader.Err() != nil || len(response.Results) != len(request.Keys) || response.IsInfoOnly != request.IsInfoOnly {
+		return nil, newMalformedResponseError(shard)
+	}
+	return response.Results, nil
 }
 
 func (c *Client) readBatch(ctx context.Context, batch protocol.ReadRequest) []Result {

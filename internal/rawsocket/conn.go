@@ -22,6 +22,9 @@ type Conn struct {
 	net.Conn
 	raw         syscall.RawConn
 	read, write transfer
+	watch       watch
+	// tryWrite is attemptWrite for Control.
+	tryWrite func(descriptor uintptr)
 }
 
 // transfer holds the arguments and results of a call, so that its closure is allocated only once.
@@ -38,6 +41,7 @@ func NewConn(tcp *net.TCPConn) (*Conn, error) {
 	raw, err := tcp.SyscallConn()
 	c := &Conn{Conn: tcp, raw: raw}
 	c.read.attempt, c.write.attempt = c.attemptRead, c.attemptWrite
+	c.tryWrite = func(descriptor uintptr) { c.attemptWrite(descriptor) }
 	c.read.deadline.setTimer, c.write.deadline.setTimer = tcp.SetReadDeadline, tcp.SetWriteDeadline
 	return c, err
 }
@@ -54,15 +58,31 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	c.read.buffer = buffer
-	err := c.raw.Read(c.read.attempt)
-	for err != nil && c.read.deadline.extendAfter(err) {
-		err = c.raw.Read(c.read.attempt)
+	var err error
+	if c.watch.isActive {
+		err = c.readWatched()
+	} else {
+		err = c.repeatWhenReadable(c.read.attempt)
 	}
 	size, err := c.finishTransfer("read", &c.read, err)
 	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return size, err
+}
+
+func (c *Conn) repeatWhenReadable(attempt func(descriptor uintptr) (isDone bool)) error {
+	err := c.raw.Read(attempt)
+	for err != nil && c.read.deadline.extendAfter(err) {
+		err = c.raw.Read(attempt)
+	}
+	return err
+}
+
+// TryWrite writes the prefix of buffer that needs no waiting. It ignores the deadline.
+func (c *Conn) TryWrite(buffer []byte) (int, error) {
+	c.write.buffer = buffer
+	return c.finishTransfer("write", &c.write, c.raw.Control(c.tryWrite))
 }
 
 // Write implements net.Conn.

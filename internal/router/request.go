@@ -46,6 +46,8 @@ type request struct {
 	lastFailure protocol.Header
 	// isLate means that the last attempt timed out on a node that answers pings.
 	isLate bool
+	// wasInterrupted means that an attempt of a call may have run.
+	wasInterrupted bool
 }
 
 // result is the outcome of one attempt. Transport errors are mapped to statuses.
@@ -190,11 +192,14 @@ func (r *request) checkEligibility(node *clustermap.Node, now time.Duration) boo
 // send makes one attempt, updates the caches and sets the delay before the next one. After an
 // error the request cannot be retried, and the handler may have run.
 func (r *request) send(node *clustermap.Node, method rpc.Method, timeout time.Duration, body [][]byte) (result, error) {
-	if r.isRelayed {
-		method, body = wrapInRelay(method, body)
-	}
+	method, body = r.wrapIfRelayed(method, body)
 	sentAt := r.router.scheduler.Now()
 	response, err := r.router.transport.Call(r.ctx, node.Address, method, timeout, body...)
+	return r.finishAttempt(node, sentAt, timeout, response, err)
+}
+
+// finishAttempt is the part of send that follows the transport's call.
+func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Duration, response []byte, err error) (result, error) {
 	if errors.Is(err, rpc.ErrTimeout) && timeout <= rpc.SilenceTimeout && r.lastFailure.Status == protocol.StatusOverloaded {
 		r.isLate = true // The attempt was too short to say more than the one before.
 	} else {
@@ -223,8 +228,11 @@ func (r *request) send(node *clustermap.Node, method rpc.Method, timeout time.Du
 	return result{header, reader}, nil
 }
 
-// wrapInRelay requires that the first slice of body is the shard's ID.
-func wrapInRelay(method rpc.Method, body [][]byte) (rpc.Method, [][]byte) {
+// wrapIfRelayed requires that the first slice of body is the shard's ID.
+func (r *request) wrapIfRelayed(method rpc.Method, body [][]byte) (rpc.Method, [][]byte) {
+	if !r.isRelayed {
+		return method, body
+	}
 	body = slices.Concat(body[:1], [][]byte{wire.AppendUvarint(nil, method)}, body[1:])
 	if method&rpc.Bulk != 0 {
 		return protocol.MethodRelayBulk, body

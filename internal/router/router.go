@@ -108,28 +108,66 @@ func (r *Router) CallAfterPing(ctx context.Context, shard clustermap.ShardID, me
 	return request.call(method, prependShardID(shard, body))
 }
 
+// StartCall is Call without a waiting task, unless it must retry. It never blocks. It calls handler
+// once, under the rules of an rpc.ResponseHandler.
+func (r *Router) StartCall(shard clustermap.ShardID, method rpc.Method, timeout time.Duration, handler func(*wire.Reader, error), body ...[]byte) {
+	call := &startedCall{request: r.newRequest(context.Background(), shard, timeout), method: method, body: prependShardID(shard, body), handler: handler}
+	if call.node = call.chooseNode(r.maps.GetMap()); call.node == nil {
+		r.scheduler.Go(call.retry)
+		return
+	}
+	call.hasStarted = true
+	sentMethod, sentBody := call.wrapIfRelayed(method, call.body)
+	r.transport.StartCall(call.node.Address, sentMethod, timeout, call.handleResponse, sentBody...)
+}
+
+// startedCall is a call whose first attempt, to node, has no task.
+type startedCall struct {
+	request
+	method  rpc.Method
+	body    [][]byte
+	handler func(*wire.Reader, error)
+	node    *clustermap.Node
+}
+
+func (c *startedCall) handleResponse(response []byte, err error) {
+	if reader, err := c.convertResult(c.finishAttempt(c.node, c.startedAt, c.timeout, response, err)); reader != nil || err != nil {
+		c.handler(reader, err)
+	} else {
+		c.router.scheduler.Go(c.retry)
+	}
+}
+
+func (c *startedCall) retry() { c.handler(c.call(c.method, c.body)) }
+
 func (r *request) call(method rpc.Method, body [][]byte) (*wire.Reader, error) {
-	isAmbiguous := false
 	for {
 		node, err := r.waitForNode()
 		if err != nil {
 			var failure *protocol.Error
-			if isAmbiguous && errors.As(err, &failure) && failure.Status == protocol.StatusUnavailable {
+			if r.wasInterrupted && errors.As(err, &failure) && failure.Status == protocol.StatusUnavailable {
 				failure.Status = protocol.StatusInterrupted
 			}
 			return nil, err
 		}
-		result, err := r.send(node, method, max(r.getRemainingTime(), time.Millisecond), body)
-		switch {
-		case err != nil:
-			return nil, err
-		case result.Status == protocol.StatusOK:
-			return result.reader, nil
-		case !isRetryable(result.Status):
-			return nil, result.getError()
+		if reader, err := r.convertResult(r.send(node, method, max(r.getRemainingTime(), time.Millisecond), body)); reader != nil || err != nil {
+			return reader, err
 		}
-		isAmbiguous = isAmbiguous || result.Status == protocol.StatusInterrupted
 	}
+}
+
+// convertResult returns the outcome of a call after an attempt, or two nils if it must be retried.
+func (r *request) convertResult(attempt result, err error) (*wire.Reader, error) {
+	switch {
+	case err != nil:
+		return nil, err
+	case attempt.Status == protocol.StatusOK:
+		return attempt.reader, nil
+	case !isRetryable(attempt.Status):
+		return nil, attempt.getError()
+	}
+	r.wasInterrupted = r.wasInterrupted || attempt.Status == protocol.StatusInterrupted
+	return nil, nil
 }
 
 // WaitForPing reports whether node has just answered, or does within leaderPingTimeout.

@@ -158,21 +158,55 @@ func (e *Endpoint) Call(ctx context.Context, address string, method Method, time
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	size := wire.SumLengths(body)
-	if size > MaxBodySize {
-		return nil, fmt.Errorf("%w: body of %d bytes exceeds %d", ErrNotSent, size, MaxBodySize)
+	header, err := newRequestHeader(method, body)
+	if err != nil {
+		return nil, err
 	}
 	if e.isOwnAddress(address) {
-		return e.loopback.call(ctx, method, timeout, body)
+		return e.loopback.call(ctx, header, timeout, body)
 	}
+	var response []byte
+	err = e.useConnection(address, method, func(connection *outgoingConnection) (err error) {
+		response, err = connection.call(ctx, header, timeout, body)
+		return err
+	})
+	return response, err
+}
+
+// StartCall implements Transport.
+func (e *Endpoint) StartCall(address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte) {
+	header, err := newRequestHeader(method, body)
+	switch {
+	case err != nil:
+	case e.isOwnAddress(address):
+		e.loopback.startCall(header, timeout, handler, body)
+	default:
+		err = e.useConnection(address, method, func(connection *outgoingConnection) error {
+			return connection.startCall(header, timeout, handler, body)
+		})
+	}
+	if err != nil {
+		handler(nil, err)
+	}
+}
+
+func newRequestHeader(method Method, body [][]byte) (frameHeader, error) {
+	header := frameHeader{size: wire.SumLengths(body), kind: frameRequest, method: method}
+	if header.size > MaxBodySize {
+		return header, fmt.Errorf("%w: body of %d bytes exceeds %d", ErrNotSent, header.size, MaxBodySize)
+	}
+	return header, nil
+}
+
+// useConnection calls use again for as long as it returns errConnectionClosed.
+func (e *Endpoint) useConnection(address string, method Method, use func(*outgoingConnection) error) error {
 	for {
 		connection, err := e.selectConnection(address, method)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		response, err := connection.call(ctx, frameHeader{size: size, kind: frameRequest, method: method}, timeout, body)
-		if !errors.Is(err, errConnectionClosed) {
-			return response, err
+		if err = use(connection); !errors.Is(err, errConnectionClosed) {
+			return err
 		}
 	}
 }

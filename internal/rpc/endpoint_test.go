@@ -68,6 +68,17 @@ func addBlockingHandler(t *testing.T, node *Endpoint) *atomic.Int64 {
 	return &startedCount
 }
 
+// startCallAndWait is Call by means of StartCall. A second call of the handler panics.
+func startCallAndWait(caller *Endpoint, address string, method Method, timeout time.Duration, body ...[]byte) (response []byte, err error) {
+	done := make(chan struct{})
+	caller.StartCall(address, method, timeout, func(received []byte, failure error) {
+		response, err = bytes.Clone(received), failure
+		close(done)
+	}, body...)
+	<-done
+	return response, err
+}
+
 func expectCallError(t *testing.T, caller *Endpoint, address string, method Method, expected error) {
 	t.Helper()
 	if _, err := caller.Call(t.Context(), address, method, testTimeout, []byte("body")); !errors.Is(err, expected) {
@@ -161,7 +172,13 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 							parts = append(parts, rest[:min(partSize, len(rest))])
 						}
 						method := []Method{methodEcho, methodBulkEcho}[random.IntN(2)]
-						response, err := caller.Call(t.Context(), server.GetAddress(), method, testTimeout, parts...)
+						var response []byte
+						var err error
+						if seed%2 == 0 {
+							response, err = caller.Call(t.Context(), server.GetAddress(), method, testTimeout, parts...)
+						} else {
+							response, err = startCallAndWait(caller, server.GetAddress(), method, testTimeout, parts...)
+						}
 						if err != nil || !bytes.Equal(response, body) {
 							t.Errorf("echo of %d bytes returned %d bytes and error %v", len(body), len(response), err)
 							return
@@ -212,6 +229,30 @@ func TestHandlerFailures(t *testing.T) {
 			t.Errorf("blocked call returned %v", err)
 		}
 	}
+}
+
+func TestStartedCallFailures(t *testing.T) {
+	server, caller := startNode(t, Config{}), startNode(t, Config{})
+	server.Handle(50, func(Request) ([][]byte, error) { return nil, io.ErrShortWrite })
+	server.Handle(52, func(Request) ([][]byte, error) {
+		time.Sleep(200 * time.Millisecond)
+		return nil, nil
+	})
+	server.Handle(53, func(Request) ([][]byte, error) { return nil, server.Close() })
+	expectError := func(caller *Endpoint, method Method, timeout time.Duration, size int, expected error) {
+		if _, err := startCallAndWait(caller, server.GetAddress(), method, timeout, make([]byte, size)); !errors.Is(err, expected) {
+			t.Errorf("method %d returned %v, expected %v", method, err, expected)
+		}
+	}
+	for _, caller := range []*Endpoint{caller, server} {
+		expectError(caller, 50, testTimeout, 0, RemoteError(io.ErrShortWrite.Error()))
+		expectError(caller, 51, testTimeout, 0, ErrNotSent)
+		expectError(caller, methodEcho, testTimeout, MaxBodySize+1, ErrNotSent)
+		expectError(caller, 52, time.Millisecond, 0, ErrTimeout)
+		expectError(caller, 52, testTimeout, 0, nil) // Meanwhile the late response arrives.
+	}
+	expectError(caller, 53, testTimeout, 0, ErrConnectionLost)
+	expectError(caller, methodEcho, testTimeout, 0, ErrNotSent)
 }
 
 func TestSlowHandlerIsNotSilence(t *testing.T) {
@@ -356,6 +397,10 @@ type frameRecorder struct {
 
 func (r *frameRecorder) admitFrame(header frameHeader) (bool, error) {
 	return header.callID%2 == 0 && header.size < 1<<16, nil
+}
+
+func (r *frameRecorder) inspectFrame(header frameHeader, body []byte) {
+	r.receiveFrame(header, bytes.Clone(body))
 }
 
 func (r *frameRecorder) receiveFrame(header frameHeader, body []byte) {

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 )
@@ -70,9 +69,11 @@ func convertReply(kind frameKind, body []byte) ([]byte, error) {
 type frameReceiver interface {
 	// admitFrame returns false to have the body discarded without an allocation.
 	admitFrame(header frameHeader) (bool, error)
-	// getBodyBuffer returns header.size bytes for the body of an admitted frame, or nil for new memory.
+	// inspectFrame gets an admitted frame that has arrived in one read. It must not retain body.
+	inspectFrame(header frameHeader, body []byte)
+	// getBodyBuffer returns header.size bytes for the body of any other admitted frame, or nil for new memory.
 	getBodyBuffer(header frameHeader) []byte
-	// receiveFrame takes ownership of the body of an admitted frame.
+	// receiveFrame takes ownership of that body.
 	receiveFrame(header frameHeader, body []byte)
 	// recordRead follows each read. isPartial means that it ended inside a frame.
 	recordRead(isPartial bool)
@@ -124,19 +125,16 @@ func (p *frameParser) parseBytes(input []byte) (err error) {
 			if p.isAdmitted, err = p.receiver.admitFrame(p.header); err != nil {
 				return err
 			}
-			p.missingSize = p.header.size
-			if p.isAdmitted {
-				p.body = p.receiver.getBodyBuffer(p.header)
-			}
-			needsBody := p.isAdmitted && p.body == nil
-			if needsBody && p.header.size <= len(input) {
-				// Unlike make, Clone does not zero the memory first.
-				p.body, input = bytes.Clone(input[:p.header.size]), input[p.header.size:]
-				p.advanceBody(p.header.size)
+			if p.isAdmitted && p.header.size <= len(input) {
+				p.headerLength, p.isAdmitted = 0, false
+				p.receiver.inspectFrame(p.header, input[:p.header.size])
+				input = input[p.header.size:]
 				continue
 			}
-			if needsBody {
-				p.body = allocateBody(p.header)
+			if p.missingSize = p.header.size; p.isAdmitted {
+				if p.body = p.receiver.getBodyBuffer(p.header); p.body == nil {
+					p.body = allocateBody(p.header)
+				}
 			}
 		}
 		count := min(p.missingSize, len(input))

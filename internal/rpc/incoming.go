@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -125,6 +126,11 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 	default:
 		return false, fmt.Errorf("unexpected frame of kind %d from a dialer", header.kind)
 	}
+}
+
+func (c *incomingConnection) inspectFrame(header frameHeader, body []byte) {
+	// Unlike make, Clone does not zero the memory first.
+	c.receiveFrame(header, bytes.Clone(body))
 }
 
 func (*incomingConnection) getBodyBuffer(frameHeader) []byte { return nil }

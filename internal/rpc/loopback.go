@@ -5,8 +5,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"stripeseal/internal/wire"
 )
 
 // loopback carries an endpoint's traffic to itself. It copies bodies, as a socket does.
@@ -34,19 +32,49 @@ func (c *loopbackCall) queueReply(header frameHeader, body [][]byte) {
 
 func (c *loopbackCall) flushReplies() {}
 
-func (l *loopback) call(ctx context.Context, method Method, timeout time.Duration, body [][]byte) ([]byte, error) {
-	request := Request{Body: allocateBody(frameHeader{kind: frameRequest, method: method, size: wire.SumLengths(body)})[:0]}
-	for _, part := range body {
-		request.Body = append(request.Body, part...)
-	}
-	admitted, refusal := l.dispatcher.admitRequest(method, len(request.Body))
+// startJob answers caller with the refusal, if there is one.
+func (l *loopback) startJob(header frameHeader, body [][]byte, caller replier) {
+	request := Request{Body: appendParts(allocateBody(header)[:0], body)}
+	admitted, refusal := l.dispatcher.admitRequest(header.method, header.size)
 	if refusal != 0 {
-		return convertReply(refusal, nil)
+		caller.queueReply(frameHeader{kind: refusal}, nil)
+		return
 	}
+	l.dispatcher.startJob(job{admission: admitted, request: request, caller: caller})
+}
+
+func appendParts(buffer []byte, parts [][]byte) []byte {
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
+}
+
+// startedLoopbackCall ends with its reply or its timer, whichever is first.
+type startedLoopbackCall struct {
+	handler ResponseHandler
+	timer   *time.Timer
+}
+
+func (c *startedLoopbackCall) queueReply(header frameHeader, body [][]byte) {
+	if c.timer.Stop() {
+		response := appendParts(getPooledBuffer(header.size)[:0], body)
+		c.handler(convertReply(header.kind, response))
+		putPooledBuffer(response)
+	}
+}
+
+func (c *startedLoopbackCall) flushReplies() {}
+
+func (l *loopback) startCall(header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) {
+	l.startJob(header, body, &startedLoopbackCall{handler, time.AfterFunc(timeout, func() { handler(nil, ErrTimeout) })})
+}
+
+func (l *loopback) call(ctx context.Context, header frameHeader, timeout time.Duration, body [][]byte) ([]byte, error) {
 	call := &loopbackCall{pendingCall{done: make(chan struct{}, 1)}}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
-	l.dispatcher.startJob(job{admission: admitted, request: request, caller: call})
+	l.startJob(header, body, call)
 	select {
 	case <-call.done:
 		return call.response, call.err

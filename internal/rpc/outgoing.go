@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -42,15 +43,28 @@ var pendingCalls = sync.Pool{New: func() any { return &pendingCall{done: make(ch
 type pendingCall struct {
 	startedAt, timeout time.Duration
 	// buffers is nil unless the response's memory will be reused.
-	buffers  *ResponseBuffers
+	buffers *ResponseBuffers
+	// handler is nil if a task waits for done.
+	handler  ResponseHandler
 	done     chan struct{}
 	response []byte
 	err      error
 }
 
+// finish calls the handler, if there is one, so it must not be called with a mutex held.
 func (c *pendingCall) finish(response []byte, err error) {
+	if handler := c.handler; handler != nil {
+		c.release()
+		handler(response, err)
+		return
+	}
 	c.response, c.err = response, err
 	c.done <- struct{}{}
+}
+
+func (c *pendingCall) release() {
+	c.buffers, c.handler, c.response, c.err = nil, nil, nil, nil
+	pendingCalls.Put(c)
 }
 
 // outgoingConnection is the dialer's side. It accepts frames while it is still connecting.
@@ -247,16 +261,11 @@ func (c *outgoingConnection) send(header frameHeader, body [][]byte) bool {
 
 func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeout time.Duration, body [][]byte) ([]byte, error) {
 	call := pendingCalls.Get().(*pendingCall)
-	defer func() {
-		call.buffers, call.response, call.err = nil, nil, nil
-		pendingCalls.Put(call)
-	}()
-	call.startedAt, call.timeout, call.buffers = getMonotonicTime(), timeout, findResponseBuffers(ctx, header.method)
-	callCount, err := c.addCall(call, &header)
-	if err != nil {
+	defer call.release()
+	call.timeout, call.buffers = timeout, findResponseBuffers(ctx, header.method)
+	if err := c.sendRequest(call, &header, body); err != nil {
 		return nil, err
 	}
-	c.writer.writeFrame(header, body, callCount)
 	if cancelled := ctx.Done(); cancelled == nil {
 		<-call.done
 	} else {
@@ -271,6 +280,26 @@ func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeo
 	}
 	call.buffers.add(call.response)
 	return call.response, call.err
+}
+
+// startCall calls handler unless it returns an error.
+func (c *outgoingConnection) startCall(header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) error {
+	call := pendingCalls.Get().(*pendingCall)
+	call.timeout, call.handler = timeout, handler
+	err := c.sendRequest(call, &header, body)
+	if err != nil {
+		call.release()
+	}
+	return err
+}
+
+func (c *outgoingConnection) sendRequest(call *pendingCall, header *frameHeader, body [][]byte) error {
+	call.startedAt = getMonotonicTime()
+	callCount, err := c.addCall(call, header)
+	if err == nil {
+		c.writer.writeFrame(*header, body, callCount)
+	}
+	return err
 }
 
 // addCall sets the call ID of header, and returns the number of waiting calls.
@@ -332,7 +361,7 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 		if now-call.startedAt >= call.timeout {
 			hasTimedOut = true
 			delete(c.calls, callID)
-			call.finish(nil, ErrTimeout)
+			go call.finish(nil, ErrTimeout)
 		}
 	}
 	needsPing = hadCalls && (c.silence >= pingDelay || hasTimedOut) && c.startPing(now)
@@ -361,7 +390,7 @@ func (c *outgoingConnection) admitFrame(header frameHeader) (bool, error) {
 func (c *outgoingConnection) getBodyBuffer(header frameHeader) []byte {
 	c.mutex.Lock()
 	call := c.calls[header.callID]
-	isPooled := call != nil && call.buffers != nil
+	isPooled := call != nil && (call.buffers != nil || call.handler != nil)
 	c.mutex.Unlock()
 	if !isPooled {
 		return nil
@@ -369,11 +398,42 @@ func (c *outgoingConnection) getBodyBuffer(header frameHeader) []byte {
 	return getPooledBuffer(header.size)
 }
 
-func (c *outgoingConnection) receiveFrame(header frameHeader, body []byte) {
-	c.meanResponseSize.Add((int64(len(body)) - c.meanResponseSize.Load()) / responseSizeSmoothing)
-	if call := c.removeCall(header.callID); call != nil {
-		call.finish(convertReply(header.kind, body))
+// takeAnsweredCall returns nil if the call has ended already.
+func (c *outgoingConnection) takeAnsweredCall(header frameHeader) *pendingCall {
+	c.meanResponseSize.Add((int64(header.size) - c.meanResponseSize.Load()) / responseSizeSmoothing)
+	return c.removeCall(header.callID)
+}
+
+func (c *outgoingConnection) inspectFrame(header frameHeader, body []byte) {
+	call := c.takeAnsweredCall(header)
+	switch {
+	case call == nil:
+		return
+	case call.buffers != nil:
+		body = append(getPooledBuffer(len(body))[:0], body...)
+	case call.handler == nil:
+		body = bytes.Clone(body)
 	}
+	call.finish(convertReply(header.kind, body))
+}
+
+func (c *outgoingConnection) receiveFrame(header frameHeader, body []byte) {
+	switch call := c.takeAnsweredCall(header); {
+	case call == nil:
+	case call.handler == nil:
+		call.finish(convertReply(header.kind, body))
+	case len(body) > readBufferSize:
+		// The handler takes time in proportion to the body, and other responses wait behind it.
+		go call.finishAndRecycle(header.kind, body)
+	default:
+		call.finishAndRecycle(header.kind, body)
+	}
+}
+
+// finishAndRecycle requires a handler, and takes body from getPooledBuffer.
+func (c *pendingCall) finishAndRecycle(kind frameKind, body []byte) {
+	c.finish(convertReply(kind, body))
+	putPooledBuffer(body)
 }
 
 func (c *outgoingConnection) recordRead(bool) { c.heardAt.Store(int64(getMonotonicTime())) }

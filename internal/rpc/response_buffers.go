@@ -18,16 +18,23 @@ var bufferPools [maxBufferShift + 1]sync.Pool
 
 func getBufferShift(size int) int { return max(bits.Len(uint(max(size, 1)-1)), minBufferShift) }
 
-// getPooledBuffer returns size bytes of any content, or nil if size is too large.
+// getPooledBuffer returns size bytes of any content.
 func getPooledBuffer(size int) []byte {
 	shift := getBufferShift(size)
 	if shift > maxBufferShift {
-		return nil
+		return make([]byte, size)
 	}
 	if first, isPooled := bufferPools[shift].Get().(*byte); isPooled {
 		return unsafe.Slice(first, 1<<shift)[:size]
 	}
 	return make([]byte, size, 1<<shift)
+}
+
+// putPooledBuffer takes back a result of getPooledBuffer.
+func putPooledBuffer(buffer []byte) {
+	if shift := getBufferShift(cap(buffer)); shift <= maxBufferShift {
+		bufferPools[shift].Put(unsafe.SliceData(buffer))
+	}
 }
 
 // ResponseBuffers collects the responses of calls, so that their memory can be reused. A reused
@@ -57,9 +64,9 @@ func findResponseBuffers(ctx context.Context, method Method) *ResponseBuffers {
 	return nil
 }
 
-// add takes a response that getPooledBuffer has returned, unless it was too large. b may be nil.
+// add takes a response that getPooledBuffer has returned. b may be nil.
 func (b *ResponseBuffers) add(response []byte) {
-	if b == nil || response == nil || len(response) > 1<<maxBufferShift {
+	if b == nil || response == nil {
 		return
 	}
 	b.mutex.Lock()
@@ -70,7 +77,7 @@ func (b *ResponseBuffers) add(response []byte) {
 // Release invalidates all responses so far. No call that uses b may be running.
 func (b *ResponseBuffers) Release() {
 	for _, buffer := range b.buffers {
-		bufferPools[getBufferShift(cap(buffer))].Put(unsafe.SliceData(buffer))
+		putPooledBuffer(buffer)
 	}
 	clear(b.buffers)
 	b.buffers = b.buffers[:0]

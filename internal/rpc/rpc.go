@@ -80,6 +80,10 @@ type Responder interface {
 // MessageHandler receives one-way messages, in order for each connection. It must not block.
 type MessageHandler func(request Request)
 
+// ResponseHandler receives what Transport.Call would return, usually in the task that reads the
+// connection. It must not block, and response is valid only until it returns.
+type ResponseHandler func(response []byte, err error)
+
 // Server dispatches incoming traffic. Handlers may be added at any time; a call to a method
 // without a handler fails with ErrNotSent.
 type Server interface {
@@ -94,6 +98,9 @@ type Server interface {
 type Transport interface {
 	// Call returns the response, which belongs to the caller, or to the ResponseBuffers of ctx.
 	Call(ctx context.Context, address string, method Method, timeout time.Duration, body ...[]byte) ([]byte, error)
+	// StartCall is Call without a waiting task. It never blocks, and calls handler once, possibly
+	// before it returns.
+	StartCall(address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte)
 	// Send queues a one-way message and never blocks. It returns false if the message was dropped
 	// at once because the queue is full or the peer is known to be unreachable. Messages may also
 	// be lost later, and may be duplicated or reordered across reconnections.

@@ -5,11 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"stripeseal/internal/rawsocket"
-	"stripeseal/internal/sched"
 )
 
 const (
@@ -36,21 +32,6 @@ const (
 	socketAcknowledged
 )
 
-// timedSocket records when it last sent data.
-type timedSocket struct {
-	*rawsocket.Conn
-	lastWriteStart atomic.Int64
-}
-
-func (s *timedSocket) Write(buffer []byte) (int, error) {
-	start := sched.Real{}.Now()
-	size, err := s.Conn.Write(buffer)
-	if size > 0 {
-		s.lastWriteStart.Store(int64(start))
-	}
-	return size, err
-}
-
 // callerStream is a connection that implements router.Caller.
 //
 // The absence of a FIN does not show that the caller waits, because the FIN may be lost. The
@@ -60,7 +41,7 @@ func (s *timedSocket) Write(buffer []byte) (int, error) {
 type callerStream struct {
 	// Conn is socket, or TLS on top of it.
 	net.Conn
-	socket timedSocket
+	socket callerSocket
 
 	probeMutex sync.Mutex
 	// probeOffset is the length of the prefix of interimResponse that the stream ends with.

@@ -13,6 +13,15 @@ type readConditions struct {
 	ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string
 }
 
+func (r *request) getReadConditions() readConditions {
+	return readConditions{
+		ifMatch: r.Headers.Get("if-match"), ifNoneMatch: r.Headers.Get("if-none-match"),
+		ifModifiedSince: r.Headers.Get("if-modified-since"), ifUnmodifiedSince: r.Headers.Get("if-unmodified-since"),
+	}
+}
+
+func (c readConditions) isRevalidation() bool { return c.ifNoneMatch != "" || c.ifModifiedSince != "" }
+
 // evaluate returns 200, 304 or 412, with the precedence of RFC 9110, section 13.2.2.
 func (c readConditions) evaluate(info *client.Info) int {
 	if c.ifMatch != "" {

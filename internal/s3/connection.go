@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	result.ctx = router.WithCaller(context.Background(), &result.callerStream)
 	result.readContext = client.WithBuffer(context.Background(), &result.readBuffer)
 	result.request = request{server: l.server, connection: result}
+	result.handleTile = result.finishGet
 	return result, nil
 }
 
@@ -62,11 +64,20 @@ type connection struct {
 	reservedSize int64
 	// hasUnreadBody is atomic because a shutdown closes idle connections from another goroutine.
 	hasUnreadBody atomic.Bool
+
+	// isIdle means that the HTTP server has answered a request, and has no byte of the next.
+	isIdle bool
+	// handleTile is finishGet, allocated once.
+	handleTile func(*client.Result)
+	// responseMutex is held from startGet until endResponse. Meanwhile request belongs to finishGet.
+	responseMutex sync.Mutex
+	responseError error
 }
 
 // Close first discards the rest of a refused body. Closing with unread data sends a reset, and
 // a caller that is still sending would report that instead of the error response.
 func (c *connection) Close() error {
+	_ = c.waitForResponse() // A shutdown takes the connection for idle after startGet.
 	if c.hasUnreadBody.Load() && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		_, _ = io.Copy(io.Discard, c.Conn)
@@ -93,12 +104,16 @@ func (c *connection) reserveMemory(size int64, timeout time.Duration) error {
 
 func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	current := accepted.(*connection)
-	if state == fasthttp.StateIdle {
+	if current.isIdle = state == fasthttp.StateIdle; current.isIdle {
 		current.hasUnreadBody.Store(false)
 	}
 	current.readBuffer.Release()
-	if current.reservedSize > 0 {
-		current.request.server.memory.Release(current.reservedSize)
-		current.reservedSize = 0
+	current.releaseMemory()
+}
+
+func (c *connection) releaseMemory() {
+	if c.reservedSize > 0 {
+		c.request.server.memory.Release(c.reservedSize)
+		c.reservedSize = 0
 	}
 }

@@ -22,6 +22,8 @@ type fakeStore struct {
 	// pendingMap replaces clusterMap on a refresh.
 	pendingMap   atomic.Pointer[clustermap.Map]
 	refreshCount atomic.Int64
+	// startedGetCount counts the calls of StartGet.
+	startedGetCount atomic.Int64
 
 	mutex sync.RWMutex
 	tiles map[[2]string]client.Result
@@ -112,6 +114,15 @@ func (f *fakeStore) Get(_ context.Context, bucket, key string) ([]byte, client.I
 		err = client.ErrNotFound
 	}
 	return stored.Data, stored.Info, err
+}
+
+func (f *fakeStore) StartGet(bucket, key string, handler func(*client.Result)) {
+	f.startedGetCount.Add(1)
+	go func() {
+		var result client.Result
+		result.Data, result.Info, result.Err = f.Get(context.Background(), bucket, key)
+		handler(&result)
+	}()
 }
 
 func (f *fakeStore) Head(ctx context.Context, bucket, key string) (client.Info, error) {

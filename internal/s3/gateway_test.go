@@ -33,6 +33,7 @@ const (
 // testGateway is a Server on a loopback port, on top of a fakeStore.
 type testGateway struct {
 	t       testing.TB
+	server  *Server
 	store   *fakeStore
 	address string
 	scheme  string
@@ -78,10 +79,11 @@ func startGateway(t testing.TB, config Config) *testGateway {
 		config.Client, config.Maps = gateway.store, gateway.store
 	}
 	result := make(chan error)
-	go func() { result <- NewServer(config).Serve(tcpListener) }()
+	gateway.server = NewServer(config)
+	go func() { result <- gateway.server.Serve(tcpListener) }()
 	t.Cleanup(func() {
 		gateway.transport.CloseIdleConnections()
-		requireNoError(t, tcpListener.Close())
+		_ = tcpListener.Close() // A shutdown has closed it already.
 		requireNoError(t, <-result)
 	})
 	return gateway

@@ -48,6 +48,7 @@ type Store interface {
 	Put(ctx context.Context, bucket string, tile client.Tile) (client.Info, error)
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	Get(ctx context.Context, bucket, key string) ([]byte, client.Info, error)
+	StartGet(bucket, key string, handler func(*client.Result))
 	Head(ctx context.Context, bucket, key string) (client.Info, error)
 	Delete(ctx context.Context, bucket, key string) error
 	DeleteBatch(ctx context.Context, bucket string, keys []string) []client.Result
@@ -206,7 +207,7 @@ func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) err
 
 // prepare does everything that needs only the headers, and sets r.operation.
 func (r *request) prepare() error {
-	r.connection.hasUnreadBody.Store(r.exchange.Request.Header.ContentLength() > 0 || r.exchange.Request.Header.ContentLength() == chunkedLength)
+	r.connection.hasUnreadBody.Store(hasBody(&r.exchange.Request.Header))
 	r.exchange.Response.Header.DisableNormalizing()
 	if err := r.parse(); err != nil {
 		return err
@@ -215,6 +216,15 @@ func (r *request) prepare() error {
 		r.operation = &operation{handle: (*request).serveExtraPath}
 		return nil
 	}
+	return r.admit()
+}
+
+func hasBody(header *fasthttp.RequestHeader) bool {
+	return header.ContentLength() > 0 || header.ContentLength() == chunkedLength
+}
+
+// admit is the part of prepare for a parsed S3 request.
+func (r *request) admit() error {
 	if attached := &r.server.attached; !attached.IsSet() && !attached.Wait(r.connection.ctx, sched.Real{}, r.server.config.Timeout) {
 		return errStarting
 	}

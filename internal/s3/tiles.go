@@ -9,19 +9,20 @@ import (
 
 // getTile serves GetObject and HeadObject.
 func (r *request) getTile() error {
-	conditions := readConditions{
-		ifMatch: r.Headers.Get("if-match"), ifNoneMatch: r.Headers.Get("if-none-match"),
-		ifModifiedSince: r.Headers.Get("if-modified-since"), ifUnmodifiedSince: r.Headers.Get("if-unmodified-since"),
-	}
-	data, info, err := r.loadTile(conditions)
+	data, info, err := r.loadTile(r.getReadConditions())
 	if err != nil {
 		return err
 	}
-	switch conditions.evaluate(&info) {
+	return r.setTileResponse(data, &info)
+}
+
+// setTileResponse makes the response refer to data.
+func (r *request) setTileResponse(data []byte, info *client.Info) error {
+	switch r.getReadConditions().evaluate(info) {
 	case http.StatusPreconditionFailed:
 		return errPreconditionFailed
 	case http.StatusNotModified:
-		r.setCacheHeaders(&info)
+		r.setCacheHeaders(info)
 		r.exchange.SetStatusCode(http.StatusNotModified)
 		return nil
 	}
@@ -31,7 +32,7 @@ func (r *request) getTile() error {
 	}
 
 	rangeHeader := r.Headers.Get("range")
-	if ifRange := r.Headers.Get("if-range"); ifRange != "" && !matchesETag(ifRange, &info) {
+	if ifRange := r.Headers.Get("if-range"); ifRange != "" && !matchesETag(ifRange, info) {
 		rangeHeader = ""
 	}
 	start, end, status := parseRange(rangeHeader, info.Size)
@@ -46,7 +47,7 @@ func (r *request) getTile() error {
 	}
 	r.exchange.SetStatusCode(status)
 	r.setHeader("Accept-Ranges", "bytes")
-	r.setCacheHeaders(&info)
+	r.setCacheHeaders(info)
 	r.setAttributeHeaders(&info.Attributes)
 	if r.Method == http.MethodHead {
 		r.exchange.Response.Header.SetContentLength(end - start)
@@ -59,7 +60,7 @@ func (r *request) getTile() error {
 // loadTile returns the Info, and the data unless the response will have no body. A revalidation
 // thus reads only the index.
 func (r *request) loadTile(conditions readConditions) ([]byte, client.Info, error) {
-	if r.Method == http.MethodHead || conditions.ifNoneMatch != "" || conditions.ifModifiedSince != "" {
+	if r.Method == http.MethodHead || conditions.isRevalidation() {
 		info, err := r.server.store.Head(r.connection.ctx, r.bucket, r.key)
 		if err != nil || r.Method == http.MethodHead || conditions.evaluate(&info) != http.StatusOK {
 			return nil, info, err

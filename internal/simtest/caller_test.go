@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
@@ -164,8 +165,9 @@ func (c *caller) purgePrefix(ctx context.Context, prefix string) (client.PurgeRe
 // getTiles also returns the total size of the tiles. A missing tile is not an error.
 func (c *caller) getTiles(ctx context.Context, keys ...string) (totalSize int64, err error) {
 	calledAt := c.beginCall()
-	for index, result := range c.client.GetBatch(ctx, simcluster.Bucket, keys) {
-		operation := history.Operation{Kind: history.Get, API: "GetBatch", Key: keys[index]}
+	api, results := c.readTiles(ctx, keys)
+	for index, result := range results {
+		operation := history.Operation{Kind: history.Get, API: api, Key: keys[index]}
 		if result.Err == nil {
 			operation.Value, operation.Size = history.HashContent(result.Data), len(result.Data)
 		} else if !errors.Is(result.Err, client.ErrNotFound) && err == nil {
@@ -175,6 +177,20 @@ func (c *caller) getTiles(ctx context.Context, keys ...string) (totalSize int64,
 		totalSize += int64(operation.Size)
 	}
 	return totalSize, err
+}
+
+// readTiles reads a single key as the gateway does.
+func (c *caller) readTiles(ctx context.Context, keys []string) (api string, results []client.Result) {
+	if len(keys) != 1 || ctx.Err() != nil {
+		return "GetBatch", c.client.GetBatch(ctx, simcluster.Bucket, keys)
+	}
+	var done sched.Event
+	c.client.StartGet(simcluster.Bucket, keys[0], func(result *client.Result) {
+		results = []client.Result{{Data: bytes.Clone(result.Data), Err: result.Err}}
+		done.Set()
+	})
+	done.Wait(background, c.process, sched.Forever)
+	return "StartGet", results
 }
 
 func (c *caller) headTile(ctx context.Context, key string) error {

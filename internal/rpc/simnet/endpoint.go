@@ -121,6 +121,16 @@ func (e *Endpoint) Call(ctx context.Context, address string, method rpc.Method, 
 	return pending.response, pending.err
 }
 
+// StartCall implements rpc.Transport. It overwrites the response once handler has returned.
+func (e *Endpoint) StartCall(address string, method rpc.Method, timeout time.Duration, handler rpc.ResponseHandler, body ...[]byte) {
+	e.process.Go(func() {
+		response, err := e.Call(context.Background(), address, method, timeout, body...)
+		response = bytes.Clone(response)
+		handler(response, err)
+		clear(response)
+	})
+}
+
 // deliverRequest runs outside any task. peer is nil if nothing listened when the call started.
 func (e *Endpoint) deliverRequest(peer *Endpoint, address string, method rpc.Method, request rpc.Request, pending *call) {
 	respond := func(response []byte, err error) {

@@ -1,0 +1,167 @@
+package s3
+
+import (
+	"bufio"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+// dialReused returns a connection that has had one request, so that its GETs go to startGet.
+func (g *testGateway) dialReused() net.Conn {
+	socket := g.dial()
+	checkEqual(g.t, "outcome of the first request", g.sendOn(socket, g.formatHead(adminKey, "HEAD", "/tiles")).outcome, "200")
+	return socket
+}
+
+func (g *testGateway) sendOn(socket net.Conn, text string) testResponse {
+	g.t.Helper()
+	writeText(g.t, socket, text)
+	method, _, _ := strings.Cut(text, " ")
+	return g.readResponse(socket, method)
+}
+
+func writeText(t testing.TB, socket net.Conn, text string) {
+	t.Helper()
+	_, err := io.WriteString(socket, text)
+	requireNoError(t, err)
+}
+
+// sendStartedGet returns once the store has been asked for the tile.
+func (g *testGateway) sendStartedGet(t *testing.T, socket net.Conn, target string) {
+	count := g.store.startedGetCount.Load()
+	writeText(t, socket, g.formatHead(adminKey, "GET", target))
+	waitUntil(t, "the get has started", func() bool { return g.store.startedGetCount.Load() > count })
+}
+
+func readBodyText(t *testing.T, reader *bufio.Reader) string {
+	t.Helper()
+	response, err := http.ReadResponse(reader, nil)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return string(body)
+}
+
+func TestAsyncGetAnswersAsTheServerDoes(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, gateway *testGateway) {
+		etag := gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "content", "x-amz-meta-a: b", "cache-control: max-age=1").header.Get("ETag")
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles/empty", "")
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", strings.Repeat("0123456789", fakeMaxTileSize/10))
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles?cors", "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>")
+		socket := gateway.dialReused()
+		for _, test := range []struct {
+			outcome    string
+			startCount int64
+			text       string
+		}{
+			{"200", 1, gateway.formatHead(adminKey, "GET", "/tiles/k")},
+			{"200", 1, gateway.formatHead(adminKey, "GET", "/tiles/empty", "content-length: 0")},
+			{"200", 1, gateway.formatHead(adminKey, "GET", "/tiles/large")},
+			{"200", 1, gateway.formatHead(adminKey, "GET", "/tiles/k?response-content-type=a%2Fb", "origin: http://viewer")},
+			{"206", 1, gateway.formatHead(adminKey, "GET", "/tiles/k", "range: bytes=2-3")},
+			{"416 InvalidRange", 1, gateway.formatHead(adminKey, "GET", "/tiles/k", "range: bytes=20-")},
+			{"412 PreconditionFailed", 1, gateway.formatHead(adminKey, "GET", "/tiles/empty", "if-match: "+etag)},
+			{"404 NoSuchKey", 1, gateway.formatHead(adminKey, "GET", "/tiles/absent", "origin: http://viewer")},
+			{"403 AccessDenied", 0, gateway.formatHead("", "GET", "/tiles/k", "origin: http://viewer")},
+			{"403 AccessDenied", 0, gateway.formatHead(scopedKey, "GET", "/tiles/k")},
+			{"403 SignatureDoesNotMatch", 0, strings.Replace(gateway.formatHead(adminKey, "GET", "/tiles/x"), "/x", "/k", 1)},
+			{"501 NotImplemented", 0, gateway.formatHead(adminKey, "GET", "/tiles/k?acl")},
+			{"304", 0, gateway.formatHead(adminKey, "GET", "/tiles/k", "if-none-match: "+etag)},
+			{"200", 0, gateway.formatHead(adminKey, "GET", "/tiles?prefix=k")},
+			{"404", 0, gateway.formatHead("", "GET", ExtraPathPrefix+"k")},
+			{"200", 0, gateway.formatHead(adminKey, "GET", "/tiles/k", "connection: close")},
+		} {
+			expected, previousCount := gateway.sendText(test.text), gateway.store.startedGetCount.Load()
+			actual := gateway.sendOn(socket, test.text)
+			expected.header.Del("Date")
+			actual.header.Del("Date")
+			checkEqual(t, "outcome of "+test.text, actual.outcome, test.outcome)
+			checkEqual(t, "headers of "+test.text, fmt.Sprint(actual.header), fmt.Sprint(expected.header))
+			checkEqual(t, "body of "+test.text, actual.body, expected.body)
+			checkEqual(t, "started gets of "+test.text, gateway.store.startedGetCount.Load()-previousCount, test.startCount)
+		}
+	})
+}
+
+func TestRequestsWaitForAnAsyncGet(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, gateway *testGateway) {
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "old")
+		socket := gateway.dialReused()
+		reader := bufio.NewReader(socket)
+		gateway.store.mutex.Lock()
+		gateway.sendStartedGet(t, socket, "/tiles/k")
+		writeText(t, socket, gateway.formatHead("", "GET", ExtraPathPrefix)+gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 3")+"new"+
+			gateway.formatHead(adminKey, "GET", "/tiles/k"))
+		time.Sleep(50 * time.Millisecond)
+		gateway.store.mutex.Unlock()
+		for _, expected := range []string{"old", "404 page not found\n", "", "new"} {
+			checkEqual(t, "pipelined body", readBodyText(t, reader), expected)
+		}
+
+		gateway.store.mutex.Lock()
+		gateway.sendStartedGet(t, socket, "/tiles/k")
+		requireNoError(t, socket.(interface{ CloseWrite() error }).CloseWrite())
+		time.Sleep(50 * time.Millisecond)
+		gateway.store.mutex.Unlock()
+		checkEqual(t, "body after the caller's end of stream", readBodyText(t, reader), "new")
+	})
+}
+
+func TestPartialHeadOnReusedConnectionTimesOut(t *testing.T) {
+	gateway := startGateway(t, Config{Timeout: 300 * time.Millisecond})
+	socket, head := gateway.dialReused(), gateway.formatHead(adminKey, "GET", "/tiles/k")
+	checkEqual(t, "outcome of a whole head", gateway.sendOn(socket, head).outcome, "404 NoSuchKey")
+	checkEqual(t, "outcome of a partial head", gateway.sendOn(socket, head[:len(head)-2]).outcome, "400 RequestTimeout")
+}
+
+// stallAsyncGet requests a tile of fakeMaxTileSize until the gateway holds memory for a response
+// that the socket's buffers cannot take. It returns the number of requests.
+func (g *testGateway) stallAsyncGet(t *testing.T, socket net.Conn) (count int) {
+	for isStalled := false; !isStalled; count++ {
+		g.sendStartedGet(t, socket, "/tiles/large")
+		time.Sleep(100 * time.Millisecond)
+		if isStalled = !g.server.memory.TryAcquire(defaultMemoryLimit); !isStalled {
+			g.server.memory.Release(defaultMemoryLimit)
+		}
+	}
+	return count
+}
+
+func TestSlowReaderOfAsyncGet(t *testing.T) {
+	content := strings.Repeat("0123456789", fakeMaxTileSize/10)
+	for _, config := range []Config{{Timeout: 2 * time.Second}, {Timeout: 2 * time.Second, TLS: &tls.Config{}}} {
+		gateway := startGateway(t, config)
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", content)
+		socket := gateway.dialReused()
+		reader := bufio.NewReader(socket)
+		for range gateway.stallAsyncGet(t, socket) {
+			checkEqual(t, "body after a stall", readBodyText(t, reader), content)
+		}
+
+		gateway.stallAsyncGet(t, socket)
+		waitUntil(t, "the timeout has closed the connection", func() bool { return gateway.server.http.GetOpenConnectionsCount() == 0 })
+		checkEqual(t, "whether all memory is free", gateway.server.memory.TryAcquire(defaultMemoryLimit), true)
+	}
+}
+
+func TestShutdownWaitsForAsyncGet(t *testing.T) {
+	gateway := startGateway(t, Config{})
+	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "content")
+	socket := gateway.dialReused()
+	gateway.store.mutex.Lock()
+	gateway.sendStartedGet(t, socket, "/tiles/k")
+	time.AfterFunc(keepAliveGrace*3/2, gateway.store.mutex.Unlock)
+	requireNoError(t, gateway.server.Shutdown())
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	checkEqual(t, "status", response.StatusCode, http.StatusOK)
+	checkEqual(t, "whether the response closes the connection", response.Close, true)
+}

@@ -1,0 +1,79 @@
+package s3
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"stripeseal/internal/rawsocket"
+	"stripeseal/internal/sched"
+)
+
+type writeMode int
+
+const (
+	writeBlocking writeMode = iota
+	// writeTrying sends what the kernel takes at once. If that is not all, writeQueueing follows.
+	writeTrying
+	writeQueueing
+)
+
+// callerSocket records when it last sent data, and can be written without blocking.
+type callerSocket struct {
+	*rawsocket.Conn
+	lastWriteStart atomic.Int64
+
+	// mutex is needed because the reader of a TLS session writes too.
+	mutex  sync.Mutex
+	mode   writeMode
+	queued []byte
+}
+
+func (s *callerSocket) Write(buffer []byte) (size int, err error) {
+	s.mutex.Lock()
+	if s.mode == writeBlocking {
+		s.mutex.Unlock()
+		return s.send((*rawsocket.Conn).Write, buffer)
+	}
+	defer s.mutex.Unlock()
+	if s.mode == writeTrying {
+		if size, err = s.send((*rawsocket.Conn).TryWrite, buffer); err != nil || size == len(buffer) {
+			return size, err
+		}
+	}
+	s.mode, s.queued = writeQueueing, append(s.queued, buffer[size:]...)
+	return len(buffer), nil
+}
+
+func (s *callerSocket) send(write func(*rawsocket.Conn, []byte) (int, error), buffer []byte) (int, error) {
+	start := sched.Real{}.Now()
+	size, err := write(s.Conn, buffer)
+	if size > 0 {
+		s.lastWriteStart.Store(int64(start))
+	}
+	return size, err
+}
+
+// stopBlocking makes Write queue what the kernel does not take, until takeQueued returns nil.
+func (s *callerSocket) stopBlocking() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.mode = writeTrying
+}
+
+// takeQueued returns the argument for sendQueued, or nil.
+func (s *callerSocket) takeQueued() (queued []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if queued, s.queued = s.queued, nil; queued == nil {
+		s.mode = writeBlocking
+	}
+	return queued
+}
+
+// sendQueued blocks until queued, and all that is queued meanwhile, has been sent.
+func (s *callerSocket) sendQueued(queued []byte) (err error) {
+	for ; queued != nil && err == nil; queued = s.takeQueued() {
+		_, err = s.send((*rawsocket.Conn).Write, queued)
+	}
+	return err
+}
