@@ -13,18 +13,18 @@ type purgeCommand struct {
 	prefixFlags
 }
 
-// pendingNodesError lists the IDs of the offline nodes that may still hold purged tiles.
+// pendingNodesError lists the IDs of the nodes that may still hold purged tiles.
 type pendingNodesError []int
 
 func (e pendingNodesError) Error() string {
-	return fmt.Sprintf("purge is pending on the offline nodes with IDs %v; run it again once they are back or removed", []int(e))
+	return fmt.Sprintf("purge is pending on the nodes with IDs %v, which are offline or still erasing; run it again later", []int(e))
 }
 
 // ExitCode implements kong.ExitCoder.
 func (pendingNodesError) ExitCode() int { return purgePendingExitCode }
 
 func (c *purgeCommand) Help() string {
-	return fmt.Sprintf("Live tiles are kept, so delete them first. The exit code is 0 when the erasure is complete, and %d while offline nodes are pending.", purgePendingExitCode)
+	return fmt.Sprintf("Live tiles are kept, so delete them first. The exit code is 0 when the erasure is complete, and %d while nodes are pending.", purgePendingExitCode)
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {

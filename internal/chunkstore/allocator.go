@@ -1,6 +1,9 @@
 package chunkstore
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 const (
 	// unitsPerChunk is the number of slot sizes.
@@ -17,18 +20,19 @@ type allocator struct {
 	// clean has a word for each region and a bit for each unit.
 	clean []uint64
 	// byLongestRun groups the regions by their longest clean run, capped at fullUnitCount.
-	byLongestRun []regionSet
+	byLongestRun []bitSet
 	// fullSlotCount is the number of largest slots that fit in the clean runs.
 	fullSlotCount int
 }
 
-type regionSet struct {
+// bitSet finds its lowest member in amortized constant time.
+type bitSet struct {
 	words []uint64
 	// firstWord is a lower bound on the index of the first word that is not zero.
 	firstWord int
 }
 
-func (s *regionSet) findLowest() (region int, isFound bool) {
+func (s *bitSet) findLowest() (member int, isFound bool) {
 	for ; s.firstWord < len(s.words); s.firstWord++ {
 		if word := s.words[s.firstWord]; word != 0 {
 			return s.firstWord*64 + bits.TrailingZeros64(word), true
@@ -39,7 +43,7 @@ func (s *regionSet) findLowest() (region int, isFound bool) {
 
 func newAllocator(unitCount, fullUnitCount int) *allocator {
 	regionCount := (unitCount + regionUnitCount - 1) / regionUnitCount
-	a := &allocator{fullUnitCount: fullUnitCount, clean: make([]uint64, regionCount), byLongestRun: make([]regionSet, fullUnitCount+1)}
+	a := &allocator{fullUnitCount: fullUnitCount, clean: make([]uint64, regionCount), byLongestRun: make([]bitSet, fullUnitCount+1)}
 	for index := range a.byLongestRun {
 		a.byLongestRun[index].words = make([]uint64, (regionCount+63)/64)
 	}
@@ -75,17 +79,28 @@ func (a *allocator) setRegion(region int, word uint64) {
 	set.firstWord = min(set.firstWord, region/64)
 }
 
+// iterateMasks yields each region that count units from unit touch, and the bits of those units.
+func iterateMasks(unit, count int) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
+		for end := unit + count; unit < end; {
+			start := unit % regionUnitCount
+			length := min(end-unit, regionUnitCount-start)
+			if !yield(unit/regionUnitCount, makeMask(start, length)) {
+				return
+			}
+			unit += length
+		}
+	}
+}
+
 // mark sets the state of count units from unit.
 func (a *allocator) mark(unit, count int, isClean bool) {
-	for end := unit + count; unit < end; {
-		region, start := unit/regionUnitCount, unit%regionUnitCount
-		length := min(end-unit, regionUnitCount-start)
-		word := a.clean[region] &^ makeMask(start, length)
+	for region, mask := range iterateMasks(unit, count) {
+		word := a.clean[region] &^ mask
 		if isClean {
-			word |= makeMask(start, length)
+			word |= mask
 		}
 		a.setRegion(region, word)
-		unit += length
 	}
 }
 

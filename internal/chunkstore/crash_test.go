@@ -61,13 +61,7 @@ func (m *crashModel) runOperation() error {
 }
 
 func (m *crashModel) checkAfterRestart(isWiped bool) {
-	for _, number := range m.erased[max(len(m.erased)-4, 0):] {
-		for _, hdd := range m.hdds {
-			if len(hdd.FindBytes(getMarker(number))) > 0 {
-				m.t.Fatalf("erased chunk %d is still on a disk", number)
-			}
-		}
-	}
+	m.requireErased(m.erased[max(len(m.erased)-4, 0):]...)
 	for _, number := range m.uncertain {
 		m.requireError(m.write(number, m.lengths[number], device.CauseRepair), nil)
 		m.stored[number] = true
@@ -86,9 +80,12 @@ func (m *crashModel) checkAfterRestart(isWiped bool) {
 	m.uncertain, m.erased = nil, nil
 }
 
-func runCrashes(t *testing.T, seed uint64) (traceHash uint64) {
+func runCrashes(t *testing.T, seed uint64, isBlockDevice bool) (traceHash uint64) {
 	return runSimulation(t, seed, 1+int(seed%2), func(n *testNode) {
 		n.diskSize = 12 << 20
+		if isBlockDevice {
+			n.useBlockDevices()
+		}
 		n.start()
 		model, random := &crashModel{testNode: n, stored: map[int]bool{}}, n.world.Rand
 		for range 10 {
@@ -112,6 +109,9 @@ func runCrashes(t *testing.T, seed uint64) (traceHash uint64) {
 			n.start()
 			model.checkAfterRestart(isWiped)
 			if random.IntN(2) == 0 {
+				if isBlockDevice {
+					n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+				}
 				n.requireNoLeak()
 			}
 		}
@@ -124,13 +124,14 @@ func TestCrashesKeepAcknowledgedOperations(t *testing.T) {
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 465, 789, 792} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
-			runCrashes(t, seed)
+			runCrashes(t, seed, false)
+			runCrashes(t, seed, true)
 		})
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	if first, second := runCrashes(t, 101), runCrashes(t, 101); first != second {
+	if first, second := runCrashes(t, 101, true), runCrashes(t, 101, true); first != second {
 		t.Fatalf("trace hashes are %x and %x, expected equal values", first, second)
 	}
 }

@@ -149,8 +149,10 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *dis
 // writeChunk stores buffer, which has room for the header before the data.
 func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
 	write, canRetry := d.beginWrite(header, cause)
-	if canRetry && d.erase() == nil {
-		write, _ = d.beginWrite(header, cause)
+	if canRetry {
+		if _, _, err := d.discardFreed(math.MaxInt); err == nil {
+			write, _ = d.beginWrite(header, cause)
+		}
 	}
 	if write == nil {
 		return ErrFull
@@ -272,7 +274,7 @@ func (d *capacityDisk) freeEntry(entry *slot) {
 }
 
 // freeChunks durably frees the chunks that the disk holds.
-func (d *capacityDisk) freeChunks(ids []ChunkID, isErased bool) error {
+func (d *capacityDisk) freeChunks(ids []ChunkID) error {
 	d.mutex.Lock()
 	state := d.state
 	for index := 0; state == DiskOK && index < len(ids); index++ {
@@ -281,52 +283,32 @@ func (d *capacityDisk) freeChunks(ids []ChunkID, isErased bool) error {
 		}
 	}
 	d.mutex.Unlock()
-	switch {
-	case state == DiskRebuilding && isErased:
-		return ErrBusy
-	case state != DiskOK:
+	if state != DiskOK {
 		return nil
 	}
-	err := d.commit()
-	if err == nil && isErased {
-		err = d.erase()
+	if err := d.commit(); !errors.Is(err, errOutOfService) {
+		return err
 	}
-	if errors.Is(err, errOutOfService) {
-		return nil
-	}
-	return err
+	return nil
 }
 
-// erase returns once all data that was freed before the call is discarded or overwritten.
-func (d *capacityDisk) erase() error {
-	for {
-		writes, _, err := d.discardFreed(math.MaxInt)
-		isComplete := true
-		for _, write := range writes {
-			if write.allocated.size > 0 {
-				write.done.Wait(context.Background(), d.store.config.Scheduler, sched.Forever)
-				isComplete = isComplete && !write.hasFailed
-			}
-		}
-		if err != nil || isComplete {
-			return err
-		}
-	}
-}
-
-// discardFreed discards up to limit freed extents. It returns the writes that were in progress
-// when it chose them, and whether it left any.
+// discardFreed discards up to limit freed extents, and during an erase some residue. It returns the
+// writes that were in progress when it chose them, and whether it left any.
 func (d *capacityDisk) discardFreed(limit int) (writes []*diskWrite, hasMore bool, err error) {
 	d.discardLock.Acquire(context.Background(), 1, sched.Forever)
 	defer d.discardLock.Release(1)
 	d.mutex.Lock()
-	extents := d.table.beginDiscard(limit)
-	writes, hasMore = slices.Clone(d.writes), len(d.table.freed) > 0
+	isErasing := d.table.eraseCount > 0
+	if isErasing && d.table.freeResidue() {
+		d.changeCount++
+	}
+	ranges := d.table.beginDiscard(limit)
+	writes, hasMore = slices.Clone(d.writes), len(d.table.freed) > 0 || isErasing && !d.table.residue.isEmpty()
 	d.mutex.Unlock()
 	// Without durable free records, a crash would leave a table that does not match the disk. That
 	// costs only a rebuild, so a full metadata disk does not stop the discard that may relieve it.
 	_ = d.commit()
-	err = d.checkWriteError(d.useFiles(func() error { return d.discardExtents(extents) }))
+	err = d.discardRanges(ranges)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if err == nil {
@@ -338,16 +320,18 @@ func (d *capacityDisk) discardFreed(limit int) (writes []*diskWrite, hasMore boo
 	return writes, hasMore, err
 }
 
-func (d *capacityDisk) discardExtents(extents []freedExtent) error {
-	for _, extent := range extents {
-		if err := d.file.Discard(d.label.getOffset(extent.unit), extent.size); err != nil {
-			return err
-		}
-	}
-	if len(extents) == 0 {
+func (d *capacityDisk) discardRanges(ranges []byteRange) error {
+	if len(ranges) == 0 {
 		return nil
 	}
-	return d.file.Sync()
+	return d.checkWriteError(d.useFiles(func() error {
+		for _, discarded := range ranges {
+			if err := d.file.Discard(discarded.offset, discarded.size); err != nil {
+				return err
+			}
+		}
+		return d.file.Sync()
+	}))
 }
 
 func (d *capacityDisk) runDiscards() {

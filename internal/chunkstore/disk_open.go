@@ -105,7 +105,7 @@ func (o *diskOpening) planFormat() error {
 	if d.label.UnitCount < 2*d.label.countUnits(int64(config.MaxChunkSize)) {
 		return fmt.Errorf("%w: its size of %d bytes cannot hold two chunks of %d bytes", ErrIncompatible, o.formatSize, config.MaxChunkSize)
 	}
-	d.log, o.table = newTableLog(config.MetadataDisk, &d.label), newTable(&d.label, config.MaxChunkSize)
+	d.log, o.table = newTableLog(config.MetadataDisk, &d.label), d.newTable()
 	o.table.scrub = scrubPosition{startedAt: config.Scheduler.WallTime().Unix(), unit: d.label.UnitCount}
 	return nil
 }
@@ -141,11 +141,16 @@ func (o *diskOpening) formatDisk() (err error) {
 	return errors.Join(d.file.WriteAt(encodeLabel(d.label), 0, device.CauseMetadata), d.file.Sync())
 }
 
-// discardIfUsed empties a disk whose first block is not blank, such as one with a damaged label.
+// discardIfUsed empties a disk whose first block is not blank, such as one with a damaged label. A
+// block device keeps the data as residue.
 func (o *diskOpening) discardIfUsed() error {
 	file, block := o.disk.file, make([]byte, labelSize)
 	if err := file.ReadAt(block, 0, device.CauseMetadata); err != nil || bytes.Equal(block, make([]byte, labelSize)) {
 		return err
+	}
+	if o.table.isBlockDevice {
+		o.table.addResidue(0, o.disk.label.UnitCount)
+		return nil
 	}
 	return errors.Join(file.Discard(labelSize, o.formatSize-labelSize), file.Sync())
 }

@@ -12,10 +12,10 @@
 //	        write term and sequence (8 each), disk ID (8), first unit (4), data length (4),
 //	        data CRC32C (4), CRC32C of the preceding bytes (4)
 //
-// Every unit is clean (it reads as zeros), or belongs to one slot or to one freed extent. A freed
+// Every unit is clean (it has no header), or belongs to one slot or to one freed extent. A freed
 // extent is reused whole, by a chunk of the same unit count, or is durably discarded before its
-// units become clean. So a stale header never covers another chunk. A header names its disk and
-// its unit, so a copy of one in a tile is not valid.
+// units become clean; on a block device only its header is (see residue.go). So a stale header never
+// covers another chunk. A header names its disk and its unit, so a copy of one in a tile is not valid.
 //
 // # Slot table, version 1
 //

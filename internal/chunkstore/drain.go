@@ -105,5 +105,5 @@ func (d *capacityDisk) moveChunk(id ChunkID) error {
 // freeCopy frees the disk's copy of a chunk that another disk holds too. It needs Store.moveLock.
 func (d *capacityDisk) freeCopy(id ChunkID) error {
 	d.store.moveCount.Add(1)
-	return d.freeChunks([]ChunkID{id}, false)
+	return d.freeChunks([]ChunkID{id})
 }

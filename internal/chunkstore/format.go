@@ -41,6 +41,8 @@ func (l *Label) countUnits(size int64) int {
 	return int((size + int64(l.UnitSize) - 1) / int64(l.UnitSize))
 }
 
+func (l *Label) roundToUnits(size int64) int64 { return int64(l.countUnits(size)) * int64(l.UnitSize) }
+
 // getStoredSize returns the bytes that are written for a chunk with length bytes of data.
 func getStoredSize(length int) int64 { return device.RoundUp(int64(HeaderSize + length)) }
 

@@ -84,6 +84,13 @@ func (n *testNode) listDiskConfigs(mayFormat bool) (configs []DiskConfig) {
 	return configs
 }
 
+// useBlockDevices must precede the first start.
+func (n *testNode) useBlockDevices() {
+	for _, hdd := range n.hdds {
+		hdd.AddBlockDevice(testFileName, n.diskSize)
+	}
+}
+
 func (n *testNode) start() {
 	n.t.Helper()
 	n.requireError(n.open(true), nil)

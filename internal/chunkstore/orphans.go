@@ -73,14 +73,14 @@ func (s *Store) countAbandoned(ids []ChunkID) {
 
 func (s *Store) abandonChunks(ids []ChunkID) error {
 	s.countAbandoned(ids)
-	return s.freeChunks(ids, false)
+	return s.freeChunks(ids)
 }
 
 // revokeChunks frees chunks that a shard may count as present, as a borrower does until it learns
 // that a repair has replaced them.
 func (s *Store) revokeChunks(ids []ChunkID) error {
 	isAnyHeld := len(s.findMissing(ids)) < len(ids)
-	err := s.freeChunks(ids, false)
+	err := s.freeChunks(ids)
 	if isAnyHeld {
 		s.changeEpoch()
 	}

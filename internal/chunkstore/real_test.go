@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -53,7 +54,7 @@ func TestSparseFileIsRebuiltWithoutReadingHoles(t *testing.T) {
 	hdd := openDirectory(t)
 	store := openReal(t, openDirectory(t), hdd, testChunkSize)
 	writeChunks(t, store, 40, 4)
-	if err := store.freeChunks(makeIDs(0, 30), true); err != nil {
+	if err := errors.Join(store.freeChunks(makeIDs(0, 30)), store.eraseFreed()); err != nil {
 		t.Fatal(err)
 	}
 	startedAt := time.Now()

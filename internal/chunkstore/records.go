@@ -14,9 +14,11 @@ const (
 	recordStored                     // as recordIntent, for a durable chunk in a checkpoint
 	recordCompletion                 // chunk ID
 	recordFree                       // chunk ID
-	recordFreed                      // unit, size: a freed extent in a checkpoint
+	recordFreed                      // unit, size: a freed extent in a checkpoint, or one that was residue
 	recordDiscard                    // unit
 	recordScrub                      // start time, unit
+	recordResidue                    // unit, unit count
+	recordTail                       // table.firstTailSequence
 )
 
 func appendSlotRecord(buffer []byte, entry *slot) []byte {
@@ -32,19 +34,36 @@ func appendDiscardRecord(buffer []byte, unit int) []byte {
 	return wire.AppendUvarint(append(buffer, recordDiscard), unit)
 }
 
+func appendFreedRecord(buffer []byte, extent freedExtent) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(append(buffer, recordFreed), extent.unit), extent.size)
+}
+
+func appendResidueRecord(buffer []byte, unit, count int) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(append(buffer, recordResidue), unit), count)
+}
+
+func appendTailRecord(buffer []byte, sequence uint32) []byte {
+	return wire.AppendUvarint(append(buffer, recordTail), sequence)
+}
+
 func appendScrubRecord(buffer []byte, position scrubPosition) []byte {
 	return wire.AppendUvarint(wire.AppendUvarint(append(buffer, recordScrub), position.startedAt), position.unit)
 }
 
 // snapshot is a copy of a table's durable state, so that it can be encoded without the lock.
 type snapshot struct {
-	entries []slot
-	freed   []freedExtent
-	scrub   scrubPosition
+	entries           []slot
+	freed             []freedExtent
+	scrub             scrubPosition
+	residue           unitSet
+	firstTailSequence uint32
 }
 
 func (t *table) takeSnapshot() snapshot {
-	return snapshot{entries: slices.Clone(t.index.entries), freed: slices.Concat(t.discarding, t.freed), scrub: t.scrub}
+	return snapshot{
+		entries: slices.Clone(t.index.entries), freed: slices.Concat(t.discarding, t.freed), scrub: t.scrub,
+		residue: t.residue.clone(), firstTailSequence: t.firstTailSequence,
+	}
 }
 
 func (s *snapshot) appendRecords(buffer []byte) []byte {
@@ -54,7 +73,13 @@ func (s *snapshot) appendRecords(buffer []byte) []byte {
 		}
 	}
 	for _, extent := range s.freed {
-		buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, recordFreed), extent.unit), extent.size)
+		buffer = appendFreedRecord(buffer, extent)
+	}
+	for unit, count := range s.residue.iterateRuns() {
+		buffer = appendResidueRecord(buffer, unit, count)
+	}
+	if s.firstTailSequence != 0 {
+		buffer = appendTailRecord(buffer, s.firstTailSequence)
 	}
 	return appendScrubRecord(buffer, s.scrub)
 }
@@ -106,10 +131,16 @@ func (t *table) replayRecord(reader *wire.Reader, freedSizes map[int]int64) {
 	case recordFreed:
 		unit := reader.Int(unitCount)
 		freedSizes[unit] = int64(reader.Int((unitCount - unit) * unitSize))
+		t.residue.removeUnits(unit, t.label.countUnits(freedSizes[unit]))
 	case recordDiscard:
 		unit := reader.Int(unitCount)
 		t.allocator.mark(unit, t.label.countUnits(freedSizes[unit]), true)
 		delete(freedSizes, unit)
+	case recordResidue:
+		unit := reader.Int(unitCount)
+		t.residue.addUnits(unit, reader.Int(unitCount-unit))
+	case recordTail:
+		t.firstTailSequence = uint32(reader.Int(math.MaxUint32))
 	case recordScrub:
 		t.scrub = scrubPosition{startedAt: int64(reader.Uvarint()), unit: reader.Int(unitCount)}
 	default:

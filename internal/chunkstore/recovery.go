@@ -21,13 +21,19 @@ const (
 
 var errTableMismatch = errors.New("slot table does not match the capacity disk")
 
+func (d *capacityDisk) newTable() *table {
+	created := newTable(&d.label, d.store.config.MaxChunkSize)
+	created.isBlockDevice = device.IsBlockDevice(d.file)
+	return created
+}
+
 // loadTable returns the stored table, after it has resolved the writes that a crash interrupted.
 func (d *capacityDisk) loadTable() (*table, error) {
 	batches, err := d.log.load()
 	if err != nil {
 		return nil, err
 	}
-	loaded := newTable(&d.label, d.store.config.MaxChunkSize)
+	loaded := d.newTable()
 	if err := loaded.replay(batches); err != nil {
 		return nil, err
 	}
@@ -108,7 +114,10 @@ func (d *capacityDisk) checkCleanUnits(loaded *table) error {
 // rebuildTable builds a table from the chunk headers. It trusts a header unless another has the
 // same ID; the scrub that follows verifies the data. Data without a header becomes freed extents.
 func (d *capacityDisk) rebuildTable() (*table, error) {
-	rebuilt := newTable(&d.label, d.store.config.MaxChunkSize)
+	rebuilt := d.newTable()
+	if rebuilt.isBlockDevice {
+		rebuilt.firstTailSequence = 1
+	}
 	unitSize := int64(d.label.UnitSize)
 	var unknown []freedExtent
 	var slotErr error
@@ -121,18 +130,19 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 			}
 			return !d.stopped.IsSet()
 		}
-		slotErr = errors.Join(slotErr, d.discardTail(unit, getStoredSize(header.Length)))
+		entry := newSlot(header.ID, unit, header.Length, slotStored)
+		if entry.sequence = rebuilt.lastSequence + 1; !rebuilt.hasTailResidue(&entry) {
+			slotErr = errors.Join(slotErr, d.discardTail(unit, getStoredSize(header.Length)))
+		}
 		if duplicate := rebuilt.index.find(header.ID); duplicate != nil {
 			isIntact, err := d.verifySlot(duplicate)
 			slotErr = errors.Join(slotErr, err)
 			if isIntact {
-				rebuilt.addFreed(freedExtent{unit: unit, size: getStoredSize(header.Length)})
+				rebuilt.addFreed(rebuilt.getExtent(&entry))
 				return true
 			}
 			rebuilt.addFreed(rebuilt.remove(duplicate))
 		}
-		entry := newSlot(header.ID, unit, header.Length, slotStored)
-		entry.sequence = rebuilt.lastSequence + 1
 		rebuilt.insert(entry)
 		return !d.stopped.IsSet()
 	})

@@ -152,7 +152,11 @@ func TestReadsRaceWithFreeAndReuse(t *testing.T) {
 			})
 			sched.RunParallel(sched.Real{}, 3, func(index int) {
 				if index == 0 {
-					if err := store.freeChunks(makeIDs(number, number+1), number%4 == 0); err != nil {
+					err := store.freeChunks(makeIDs(number, number+1))
+					if err == nil && number%4 == 0 {
+						err = store.eraseFreed()
+					}
+					if err != nil {
 						t.Error(err)
 					}
 				} else if read, err := store.readVerified(makeID(number), Priority(index), device.CauseRead); !errors.Is(err, ErrMissing) && !bytes.Equal(read, data) {

@@ -39,7 +39,7 @@ func (s *Store) addHandlers() {
 	server.Handle(methodRead, newHandler(s.handleRead))
 	server.Handle(methodReadBulk, newHandler(s.handleRead))
 	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
-	server.Handle(methodFree, newFreeHandler(func(ids []ChunkID) error { return s.freeChunks(ids, false) }))
+	server.Handle(methodFree, newFreeHandler(s.freeChunks))
 	server.Handle(methodAbandon, newFreeHandler(s.abandonChunks))
 	server.Handle(methodRevoke, newFreeHandler(s.revokeChunks))
 	server.Handle(methodErase, newHandler(s.handleErase))
@@ -137,7 +137,7 @@ func (s *Store) handleErase(reader *wire.Reader) ([]byte, error) {
 	if !s.orphans.sweepShard(shard) {
 		return nil, fmt.Errorf("the leader of shard %d did not list its orphan chunks", shard)
 	}
-	return nil, s.freeChunks(nil, true)
+	return nil, s.eraseFreed()
 }
 
 func (s *Store) handleFindMissing(reader *wire.Reader) ([]byte, error) {

@@ -218,16 +218,21 @@ func (s *Store) readVerified(id ChunkID, priority Priority, cause device.Cause) 
 	})
 }
 
-func (s *Store) freeChunks(ids []ChunkID, isErased bool) error {
+func (s *Store) freeChunks(ids []ChunkID) error {
 	for _, id := range ids {
 		s.waitForWrite(id, false)
 	}
 	s.orphans.takeUnconfirmed(ids...)
 	s.moveLock.Acquire(context.Background(), 1, sched.Forever)
 	defer s.moveLock.Release(1)
+	return s.visitDisks(func(disk *capacityDisk) error { return disk.freeChunks(ids) })
+}
+
+// visitDisks calls visit for all disks in parallel.
+func (s *Store) visitDisks(visit func(disk *capacityDisk) error) error {
 	disks := s.getDisks()
 	errs := make([]error, len(disks))
-	sched.RunParallel(s.config.Scheduler, len(disks), func(index int) { errs[index] = disks[index].freeChunks(ids, isErased) })
+	sched.RunParallel(s.config.Scheduler, len(disks), func(index int) { errs[index] = visit(disks[index]) })
 	return errors.Join(errs...)
 }
 

@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"cmp"
 	"slices"
 
 	"stripeseal/internal/device"
@@ -17,6 +18,8 @@ type freedExtent struct {
 	// size is the number of bytes, from the first unit, that may not be zero.
 	size int64
 }
+
+type byteRange struct{ offset, size int64 }
 
 // scrubPosition is the progress of the current scrub pass.
 type scrubPosition struct {
@@ -38,6 +41,16 @@ type table struct {
 	storedBytes       int64
 	lastSequence      uint32
 	scrub             scrubPosition
+
+	isBlockDevice bool
+	// residue has the clean units that may hold old data.
+	residue unitSet
+	// firstTailSequence is the first slot that may hold old data after its chunk, or 0.
+	firstTailSequence uint32
+	// eraseCount is the number of erases in progress.
+	eraseCount int
+	// isDiscardPartial means that the discard in progress leaves residue.
+	isDiscardPartial bool
 
 	pending []byte
 }
@@ -62,6 +75,10 @@ func (t *table) countAvailableSlots() int {
 
 // findReusable returns the index in freed of an extent for a chunk of length bytes, or -1.
 func (t *table) findReusable(length int) int {
+	if t.eraseCount > 0 && t.firstTailSequence != 0 {
+		// The erase may be discarding the tail of a slot that was freed just now.
+		return -1
+	}
 	unitCount := t.label.countUnits(getStoredSize(length))
 	for index := len(t.freed) - 1; index >= max(len(t.freed)-reuseSearchLimit, 0); index-- {
 		if t.label.countUnits(t.freed[index].size) == unitCount {
@@ -72,7 +89,7 @@ func (t *table) findReusable(length int) int {
 }
 
 // beginWrite allocates a slot for a chunk that is not in the table. The size of the result is
-// that of the old data in the slot.
+// that of the old data in the slot that the write must replace or discard.
 func (t *table) beginWrite(id ChunkID, length int, cause device.Cause) (allocated freedExtent, isFound bool) {
 	if !GetReserveLevel(cause).admits(t.countAvailableSlots(), t.totalSlotCount) {
 		return allocated, false
@@ -86,6 +103,12 @@ func (t *table) beginWrite(id ChunkID, length int, cause device.Cause) (allocate
 	}
 	entry := newSlot(id, allocated.unit, length, slotWriting)
 	entry.sequence = t.lastSequence + 1
+	if size := getStoredSize(length); t.leavesResidue() {
+		allocated.size = 0
+		t.setFirstTailSequence(cmp.Or(t.firstTailSequence, entry.sequence))
+	} else if t.residue.removeUnits(allocated.unit, t.label.countUnits(size)) {
+		allocated.size = t.label.roundToUnits(size)
+	}
 	t.insert(entry)
 	t.pending = appendSlotRecord(t.pending, &entry)
 	return allocated, true
@@ -95,6 +118,7 @@ func (t *table) insert(entry slot) {
 	size := getStoredSize(int(entry.length))
 	t.index.insert(entry)
 	t.allocator.mark(int(entry.unit), t.label.countUnits(size), false)
+	t.residue.removeUnits(int(entry.unit), t.label.countUnits(size))
 	t.storedBytes += size
 	t.lastSequence = max(t.lastSequence, entry.sequence)
 }
@@ -104,14 +128,20 @@ func (t *table) completeWrite(entry *slot) {
 	t.pending = entry.getID().Append(append(t.pending, recordCompletion))
 }
 
+// getExtent returns the space that may hold data once the chunk of entry is freed.
+func (t *table) getExtent(entry *slot) freedExtent {
+	extent := freedExtent{unit: int(entry.unit), size: getStoredSize(int(entry.length))}
+	// While a slot is written, its tail may not have been discarded yet.
+	if entry.state == slotWriting || t.hasTailResidue(entry) {
+		extent.size = t.label.roundToUnits(extent.size)
+	}
+	return extent
+}
+
 // remove deletes an entry and returns its space, which stays allocated.
 func (t *table) remove(entry *slot) freedExtent {
-	extent := freedExtent{unit: int(entry.unit), size: getStoredSize(int(entry.length))}
-	t.storedBytes -= extent.size
-	if entry.state == slotWriting {
-		// The tail of a reused slot may not have been discarded yet.
-		extent.size = int64(t.label.countUnits(extent.size)) * int64(t.label.UnitSize)
-	}
+	extent := t.getExtent(entry)
+	t.storedBytes -= getStoredSize(int(entry.length))
 	t.index.remove(entry)
 	return extent
 }
@@ -124,16 +154,23 @@ func (t *table) free(entry *slot) {
 func (t *table) addFreed(extent freedExtent) {
 	unitCount := t.label.countUnits(extent.size)
 	t.allocator.mark(extent.unit, unitCount, false)
+	t.residue.removeUnits(extent.unit, unitCount)
 	t.freed = append(t.freed, extent)
 	t.freedUnitCount += unitCount
 }
 
-// beginDiscard withdraws up to limit of the oldest freed extents from reuse, and returns them.
-// They still count as available.
-func (t *table) beginDiscard(limit int) []freedExtent {
+// beginDiscard withdraws up to limit of the oldest freed extents from reuse, and returns what must be
+// discarded of them. They still count as available.
+func (t *table) beginDiscard(limit int) (ranges []byteRange) {
 	count := min(limit, len(t.freed))
-	t.discarding, t.freed = slices.Clone(t.freed[:count]), t.freed[count:]
-	return t.discarding
+	t.discarding, t.freed, t.isDiscardPartial = slices.Clone(t.freed[:count]), t.freed[count:], t.leavesResidue()
+	for _, extent := range t.discarding {
+		if t.isDiscardPartial {
+			extent.size = device.BlockSize
+		}
+		ranges = append(ranges, byteRange{offset: t.label.getOffset(extent.unit), size: extent.size})
+	}
+	return ranges
 }
 
 // completeDiscard makes the extents of beginDiscard clean.
@@ -143,6 +180,9 @@ func (t *table) completeDiscard() {
 		t.allocator.mark(extent.unit, unitCount, true)
 		t.freedUnitCount -= unitCount
 		t.pending = appendDiscardRecord(t.pending, extent.unit)
+		if t.isDiscardPartial {
+			t.addResidue(extent.unit, unitCount)
+		}
 	}
 	t.discarding = nil
 }

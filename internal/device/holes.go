@@ -15,10 +15,16 @@ func FindData(file File, offset int64) (int64, error) {
 	return offset, nil
 }
 
+// IsBlockDevice reports whether file, which may be nil, is a raw block device.
+func IsBlockDevice(file File) bool {
+	metered, isMetered := file.(*meteredFile)
+	return isMetered && metered.backend.isBlockDevice()
+}
+
 func (f *memoryFile) findData(offset int64) (int64, error) {
 	found := f.content.size
 	err := f.runLocked(func() error {
-		if f.content.blocks[offset/BlockSize] != nil {
+		if f.content.isBlockDevice || f.content.blocks[offset/BlockSize] != nil {
 			found = offset
 			return nil
 		}

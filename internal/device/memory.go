@@ -26,8 +26,9 @@ type MemoryDisk struct {
 
 // memoryContent is the content of one file. Absent blocks read as zeros.
 type memoryContent struct {
-	size   int64
-	blocks map[int64]*block
+	size          int64
+	isBlockDevice bool
+	blocks        map[int64]*block
 	// unsynced lists the changes since the last sync, oldest first.
 	unsynced    []blockChange
 	syncedCount int
@@ -54,6 +55,13 @@ func (c *memoryContent) changeBlock(index int64, content *block) {
 // NewMemoryDisk returns an empty disk without a space limit.
 func NewMemoryDisk() *MemoryDisk {
 	return &MemoryDisk{meter: &meter{}, files: map[string]*memoryContent{}}
+}
+
+// AddBlockDevice adds a file that acts as a raw block device: it shows no holes, and its discards count as written.
+func (d *MemoryDisk) AddBlockDevice(name string, size int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.files[name] = &memoryContent{size: size, isBlockDevice: true, blocks: map[int64]*block{}}
 }
 
 // Attach returns the disk as one process sees it. Operations take 20 to 300 microseconds of
@@ -109,7 +117,7 @@ func (d *MemoryDisk) Clone() *MemoryDisk {
 	clone := NewMemoryDisk()
 	clone.setCounters(d.GetCounters())
 	for name, content := range d.files {
-		clone.files[name] = &memoryContent{size: content.size, blocks: maps.Clone(content.blocks), unsynced: slices.Clone(content.unsynced)}
+		clone.files[name] = &memoryContent{size: content.size, isBlockDevice: content.isBlockDevice, blocks: maps.Clone(content.blocks), unsynced: slices.Clone(content.unsynced)}
 	}
 	return clone
 }

@@ -207,4 +207,4 @@ func (f *memoryFile) close() error {
 	return nil
 }
 
-func (f *memoryFile) isBlockDevice() bool { return false }
+func (f *memoryFile) isBlockDevice() bool { return f.content.isBlockDevice }

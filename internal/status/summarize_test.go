@@ -76,13 +76,12 @@ func TestFullDisksGiveWarningsAtHealthOK(t *testing.T) {
 	reports[1].Shards[0].IsFull = true
 	reports[0].DeviceInfos = []DeviceInfo{{}, {SizeBytes: 100, UsedBytes: 96}}
 	reports[1].DeviceInfos = []DeviceInfo{{}, {Failure: "I/O error"}}
-	reports[2].Devices[1].Written[device.CauseDiscard] = 1
 	summary := newView(current, testMapVersion, reports).summarize(nil, time.Time{})
 	var output strings.Builder
 	if err := summary.PrintSummary(&output); err != nil || summary.Health != HealthOK {
 		t.Fatalf("error is %v and health is %s", err, summary.Health)
 	}
-	for _, expected := range []string{"1 of 1 shards refuse writes", "96.0% full", "out of service: 1", "raw block devices"} {
+	for _, expected := range []string{"1 of 1 shards refuse writes", "96.0% full", "out of service: 1"} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("output lacks %q:\n%s", expected, &output)
 		}

@@ -3,9 +3,7 @@ package status
 import (
 	"fmt"
 
-	"stripeseal/internal/bytesize"
 	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
 )
 
 func (s *Status) addWarning(format string, arguments ...any) {
@@ -30,8 +28,5 @@ func (s *Status) addWarnings() {
 	}
 	if failedCount > 0 {
 		s.addWarning("capacity disks out of service: %d", failedCount)
-	}
-	if zeroedBytes := s.CapacityBytesWritten[device.CauseDiscard.String()]; zeroedBytes > 0 {
-		s.addWarning("%v were written to zero freed space on raw block devices; a file on XFS or ext4 needs no such writes", bytesize.Size(zeroedBytes))
 	}
 }

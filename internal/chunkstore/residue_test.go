@@ -1,0 +1,81 @@
+package chunkstore
+
+import (
+	"testing"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+)
+
+func (n *testNode) requireErased(numbers ...int) {
+	n.t.Helper()
+	for _, number := range numbers {
+		for _, hdd := range n.hdds {
+			if len(hdd.FindBytes(getMarker(number))) > 0 {
+				n.t.Fatalf("erased chunk %d is still on a disk", number)
+			}
+		}
+	}
+}
+
+func TestBlockDeviceIsZeroedOnlyByAnErase(t *testing.T) {
+	const chunkCount, shortLength = 40, 3*device.BlockSize - HeaderSize
+	for name, interrupt := range map[string]func(n *testNode){
+		"none":    func(*testNode) {},
+		"restart": func(n *testNode) { n.restart() },
+		"checkpoint": func(n *testNode) {
+			n.store.getDisks()[0].log.needsCheckpoint = true
+			n.writeRange(999, 1000)
+			n.restart()
+		},
+		"lost table": func(n *testNode) { n.crash(); n.ssd = device.NewMemoryDisk(); n.start() },
+	} {
+		runSimulation(t, 1, 1, func(n *testNode) {
+			hdd := n.hdds[0]
+			n.useBlockDevices()
+			n.start()
+			n.writeRange(0, chunkCount)
+			n.requireError(n.client.Free(testAddress, makeIDs(0, chunkCount)), nil)
+			n.sleep(2 * discardDelay)
+			// Each of these chunks ends inside a unit of an old one.
+			for number := chunkCount; number < 2*chunkCount; number++ {
+				n.requireError(n.write(number, shortLength, device.CauseSeal), nil)
+			}
+			if zeroed := hdd.GetCounters().Written[device.CauseDiscard]; zeroed != chunkCount*device.BlockSize {
+				t.Fatalf("%d bytes were zeroed, expected one block for each of %d chunks", zeroed, chunkCount)
+			}
+			interrupt(n)
+			n.requireMissingCount(makeIDs(0, 2*chunkCount), chunkCount)
+
+			n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+			for number := range chunkCount {
+				n.requireErased(number)
+				n.requireChunk(chunkCount+number, shortLength)
+			}
+			n.writeRange(1000, 1001)
+			n.restart()
+			before := hdd.GetCounters().Written[device.CauseDiscard]
+			n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+			if zeroed := hdd.GetCounters().Written[device.CauseDiscard] - before; zeroed > 0 {
+				t.Errorf("%s: a second erase has zeroed %d bytes", name, zeroed)
+			}
+		})
+	}
+}
+
+func TestFormatOfAUsedBlockDeviceLeavesItsDataToAnErase(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.useBlockDevices()
+		n.start()
+		n.writeRange(0, 3)
+		n.hdds[0].CorruptBytes(testFileName, 0, 1)
+		n.restart()
+		n.requireMissingCount(makeIDs(0, 3), 3)
+		if zeroed := n.hdds[0].GetCounters().Written[device.CauseDiscard]; zeroed > 0 {
+			t.Errorf("the format has zeroed %d bytes", zeroed)
+		}
+		n.restart()
+		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+		n.requireErased(0, 1, 2)
+	})
+}
