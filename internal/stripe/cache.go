@@ -20,6 +20,8 @@ const (
 	probationShare = 2
 	// sealedShare, likewise, is kept for extents that come from a seal. They may also use free room.
 	sealedShare = 8
+	// A use is recent until recentShare of the capacity, likewise, has been admitted after it.
+	recentShare = 2
 	// maxReplacedSize is the largest cached extent that is read again to save a seek.
 	maxReplacedSize = 48 << 10
 )
@@ -53,6 +55,8 @@ type extent struct {
 
 	// servedBytes counts from the extent's last move in the queues, up to just over its length.
 	servedBytes atomic.Int64
+	// usedAt is cache.clock at the last use that servedBytes counts.
+	usedAt atomic.Int64
 
 	// The fields below are guarded by cache.queueMutex.
 	queue     *extentQueue
@@ -60,10 +64,11 @@ type extent struct {
 	isRemoved bool
 }
 
-// serveSpan returns the bytes of part, which is inside the extent, and records their use.
-func (e *extent) serveSpan(part span) []byte {
+// serveSpan returns the bytes of part, which is inside e, and records their use.
+func (c *cache) serveSpan(e *extent, part span) []byte {
 	if !e.isReused() {
 		e.servedBytes.Add(int64(part.getLength()))
+		e.usedAt.Store(c.clock.Load())
 	}
 	if e.usage != nil {
 		e.usage.recordUse(part.start-e.start, part.end-e.start)
@@ -128,11 +133,13 @@ type cachePartition struct {
 }
 
 // cache holds extents. A new extent passes through a FIFO queue, probation or sealed, and moves to
-// the protected queue only if it is reused there. A hit takes only a partition's read lock. The
+// the protected queue only if it is reused or being scanned. A hit takes only a partition's read lock. The
 // lock order is a partition's mutex, then queueMutex.
 type cache struct {
 	partitions [1 << partitionBits]cachePartition
 	capacity   int64
+	// clock is the bytes that have been admitted.
+	clock atomic.Int64
 
 	queueMutex                   sync.Mutex
 	probation, sealed, protected extentQueue
@@ -236,6 +243,7 @@ func (c *cache) admitExtent(e *extent, queue *extentQueue) {
 	c.queueMutex.Lock()
 	if !e.isRemoved {
 		e.moveToQueue(queue)
+		c.clock.Add(e.getCharge())
 	}
 	// The limit ends the loop even if concurrent hits keep every extent reused.
 	moveLimit := c.probation.extents.Len() + c.sealed.extents.Len() + c.protected.extents.Len()
@@ -243,6 +251,8 @@ func (c *cache) admitExtent(e *extent, queue *extentQueue) {
 		oldest := c.chooseEvictedQueue().extents.Front().Value.(*extent)
 		if moveLimit--; moveLimit >= 0 && oldest.isReused() {
 			oldest.servedBytes.Store(0)
+			oldest.moveToQueue(&c.protected)
+		} else if moveLimit >= 0 && c.isBeingScanned(oldest) {
 			oldest.moveToQueue(&c.protected)
 		} else {
 			oldest.moveToQueue(nil)
@@ -253,6 +263,12 @@ func (c *cache) admitExtent(e *extent, queue *extentQueue) {
 	for _, victim := range victims {
 		c.removeExtent(victim)
 	}
+}
+
+// isBeingScanned reports whether e was used recently, and has much that is not served yet. A scan by
+// rows passes over an extent once for each row of a band, and would otherwise read it as often.
+func (c *cache) isBeingScanned(e *extent) bool {
+	return e.queue != &c.sealed && 8*e.servedBytes.Load() < 7*int64(e.getLength()) && c.clock.Load()-e.usedAt.Load() < c.capacity/recentShare
 }
 
 // chooseEvictedQueue requires queueMutex and a cache above its capacity.

@@ -76,7 +76,7 @@ func (s *store) ReadCached(reads []TileRead) bool {
 		}
 	}
 	for index := range reads {
-		if read := &reads[index]; !read.acceptData(read.cached.serveSpan(read.getSpan())) {
+		if read := &reads[index]; !read.acceptData(s.cache.serveSpan(read.cached, read.getSpan())) {
 			return false
 		}
 	}
@@ -92,7 +92,7 @@ func (s *store) ReadTiles(reads []TileRead) {
 			continue
 		}
 		// A cached tile that fails its checksum fails again in readPending, which recovers it.
-		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e == nil || !read.acceptData(e.serveSpan(read.getSpan())) {
+		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e == nil || !read.acceptData(s.cache.serveSpan(e, read.getSpan())) {
 			pending = append(pending, pendingTile{TileRead: read})
 		}
 	}
@@ -270,7 +270,7 @@ func (s *store) assembleTile(tile *pendingTile) bool {
 			// The failed read may have used a layout from before a repair.
 			return slices.Equal(e.failedLayout.Chunks, tile.Layout.Chunks)
 		}
-		data = appendPart(data, part.extent.serveSpan(part.span), tile.Size)
+		data = appendPart(data, s.cache.serveSpan(part.extent, part.span), tile.Size)
 	}
 	if tile.acceptData(data) {
 		return true

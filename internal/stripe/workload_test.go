@@ -108,6 +108,8 @@ type workload struct {
 	batchSize, connectionCount int
 	isKeyOrderScan             bool
 	downNodeCount              int
+	// cacheSize replaces workloadCacheSize.
+	cacheSize int64
 }
 
 type workloadResult struct {
@@ -212,7 +214,7 @@ func runWorkload(t *testing.T, model *slideModel, load workload) (result workloa
 			if node < load.downNodeCount {
 				cluster.clusterMap.Nodes[node].State = clustermap.NodeDown
 			}
-			run.startClients(New(Config{Scheduler: process, Maps: cluster, Chunks: disks, CacheSize: workloadCacheSize}), node*slideCount)
+			run.startClients(New(Config{Scheduler: process, Maps: cluster, Chunks: disks, CacheSize: cmp.Or(load.cacheSize, workloadCacheSize)}), node*slideCount)
 		}
 		sched.Sleep(process, workloadDuration/2)
 		run.tileCount, run.servedBytes, run.viewportLatencies, disks.seekCount, disks.readBytes = 0, 0, nil, 0, 0
@@ -258,5 +260,13 @@ func TestReadAheadOnHardDisks(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A band of the slide is 4.8 MB, and the viewports add 4 MB while the scan passes over it.
+func TestScanKeepsItsBandInASmallCache(t *testing.T) {
+	load := workload{viewportRate: 700, scanRate: 1334, batchSize: 1, connectionCount: 35, cacheSize: 7 << 20}
+	if result := runWorkload(t, newSlideModel(t, 2<<20, false), load); result.amplification > 1.4 {
+		t.Errorf("%.2f bytes were read for each byte served, expected at most 1.4", result.amplification)
 	}
 }
