@@ -19,6 +19,8 @@ type cell struct {
 	// isRelocated is a change of the location alone, and isChanged any other.
 	isRelocated bool
 	isChanged   bool
+	// isInserted means that the record did not exist before the group, without a lookup.
+	isInserted bool
 	// entry is the value of a tile, and generation that of a catalog record.
 	entry      indexEntry
 	generation protocol.Fence
@@ -74,7 +76,7 @@ func (s *cellSet) load(machine *stateMachine) error {
 func (m *stateMachine) loadCell(index *indexReader, requests []cellRequest) cell {
 	key := requests[0].key
 	if requests[0].isAbsent {
-		return cell{key: key}
+		return cell{key: key, isInserted: true}
 	}
 	for _, request := range requests {
 		if request.source != nil {

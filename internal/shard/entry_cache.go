@@ -16,6 +16,9 @@ const (
 	typicalEntrySize = 256
 	// maxEntryVariableSize limits the key and the attributes of a cached entry together.
 	maxEntryVariableSize = 512
+	// maxCachedChangeCount is the size of a change above which its staged tiles are not added. The
+	// apply then limits the shard's rate, and they would be replaced before they are read.
+	maxCachedChangeCount = 1024
 	// entryWayCount makes an entrySet fill one cache line.
 	entryWayCount = 4
 	// referencedBit is set in the tag of an entry that was found since the set's hand passed it.
@@ -155,12 +158,14 @@ func (c *entryCache) commitChange(cells []cell, commit func() error) error {
 	c.mutex.Unlock()
 	defer c.version.Add(1)
 	var kept []*cachedEntry
+	addsStaged := len(cells) <= maxCachedChangeCount
 	for index := range cells {
 		changed := &cells[index]
 		if !changed.isChanged && !changed.isRelocated {
 			continue
 		}
-		if wasCached := c.removeEntry(changed.key); changed.exists && (wasCached || changed.isChanged && changed.entry.location.isStaged()) {
+		wasCached := !changed.isInserted && c.removeEntry(changed.key)
+		if changed.exists && (wasCached || addsStaged && changed.isChanged && changed.entry.location.isStaged()) {
 			added := &cachedEntry{key: changed.key, entry: changed.entry}
 			// The attributes may alias a whole log entry.
 			added.entry.info.Attributes = bytes.Clone(added.entry.info.Attributes)
