@@ -172,7 +172,7 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 		Method:  batch.method,
 		Bucket:  batch.bucket,
 		Timeout: c.timeout + time.Duration(size)*timeoutPerByte,
-		Size:    size,
+		Size:    size, MutationCount: len(mutations),
 		Encode: func(id protocol.RequestID, fence protocol.Fence) [][]byte {
 			request := protocol.WriteRequest{ID: id, Fence: fence, Bucket: batch.bucket, Mutations: mutations}
 			return request.Encode()

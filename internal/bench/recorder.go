@@ -125,8 +125,8 @@ func (o *operationRecorder) record(result outcome, intendedStart, start time.Tim
 	if result.firstError == nil {
 		_ = o.latencies.RecordValue(latency)
 		_ = o.window.Current.RecordValue(latency)
-	} else if o.report.FirstError == "" {
-		o.report.FirstError = result.firstError.Error()
+	} else if o.report.FirstError == "" || result.errorCount > 0 && o.report.ErrorCount == int64(result.errorCount) {
+		o.report.FirstError = result.firstError.Error() // The first error replaces a refusal.
 	}
 }
 

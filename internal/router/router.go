@@ -49,7 +49,7 @@ type Router struct {
 	mutex             sync.Mutex
 	shards            map[clustermap.ShardID]*shardState
 	nodes             map[clustermap.NodeID]*nodeState
-	windows           map[windowKey]*sched.Semaphore
+	windows           map[windowKey]*sched.Window
 	isRefreshingMap   bool
 	nextMapRefresh    time.Duration
 	requiresPingUntil time.Duration
@@ -86,7 +86,7 @@ func New(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Sou
 		maps:      maps,
 		shards:    map[clustermap.ShardID]*shardState{},
 		nodes:     map[clustermap.NodeID]*nodeState{},
-		windows:   map[windowKey]*sched.Semaphore{},
+		windows:   map[windowKey]*sched.Window{},
 	}
 }
 

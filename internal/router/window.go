@@ -11,9 +11,14 @@ import (
 )
 
 // A window bounds what is in flight to one shard. Further requests wait in the sender, where they
-// cost the leader no memory and delay no other kind of request (journal/write-path.md).
+// cost the leader no memory and delay no other kind of request (journal/overload.md).
 const (
-	stagedWindowSize = 3 * protocol.MaxWriteBytes
+	// The windows of staged writes adapt between these sizes, so that a write takes at most stagedTargetTime.
+	minStagedWindowSize = 512 << 10
+	maxStagedWindowSize = 3 * protocol.MaxWriteBytes
+	stagedTargetTime    = 250 * time.Millisecond
+	// mutationWeight is the size of the content that costs a shard about as much as a key.
+	mutationWeight   = 1 << 10
 	directWindowSize = 2 * protocol.MaxDirectWriteBytes
 	// readWindowSize is in keys, of which one batch counts at most maxReadWeight.
 	readWindowSize = 4096
@@ -24,11 +29,29 @@ type windowKind uint8
 
 const (
 	stagedWindow windowKind = iota
+	// keyWindow is for writes without contents, which must pass the puts that wait for staging.
+	keyWindow
 	directWindow
 	readWindow
 )
 
-var windowSizes = [...]int64{stagedWindow: stagedWindowSize, directWindow: directWindowSize, readWindow: readWindowSize}
+var windowLimits = [...]sched.WindowLimits{
+	stagedWindow: {MinSize: minStagedWindowSize, MaxSize: maxStagedWindowSize, TargetTime: stagedTargetTime},
+	keyWindow:    {MinSize: minStagedWindowSize, MaxSize: maxStagedWindowSize, TargetTime: stagedTargetTime},
+	directWindow: {MinSize: directWindowSize, MaxSize: directWindowSize},
+	readWindow:   {MinSize: readWindowSize, MaxSize: readWindowSize},
+}
+
+// chooseWindow returns the weight 0 for a write that needs no window.
+func (w *Write) chooseWindow() (kind windowKind, weight int64) {
+	if w.Method == protocol.MethodWriteDirect {
+		return directWindow, int64(w.Size)
+	}
+	if kind = stagedWindow; w.Size == 0 {
+		kind = keyWindow
+	}
+	return kind, int64(w.Size + w.MutationCount*mutationWeight)
+}
 
 type windowKey struct {
 	shard clustermap.ShardID
@@ -38,22 +61,21 @@ type windowKey struct {
 // EnterReadWindow waits until a batch of keyCount reads may be sent to shard. The caller calls leave
 // once it has the response. The error is that of ctx or a *protocol.Error.
 func (r *Router) EnterReadWindow(ctx context.Context, shard clustermap.ShardID, keyCount int, timeout time.Duration) (leave func(), err error) {
-	weight := int64(min(keyCount, maxReadWeight))
-	window, err := r.enterWindow(ctx, windowKey{shard, readWindow}, weight, timeout)
-	return func() { window.Release(weight) }, err
+	share, err := r.enterWindow(ctx, windowKey{shard, readWindow}, int64(min(keyCount, maxReadWeight)), timeout)
+	return share.Leave, err
 }
 
-// enterWindow returns the window, of which the caller then holds weight.
-func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, timeout time.Duration) (*sched.Semaphore, error) {
+func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, timeout time.Duration) (sched.WindowShare, error) {
 	r.mutex.Lock()
 	window := r.windows[key]
 	if window == nil {
-		window = sched.NewSemaphore(r.scheduler, windowSizes[key.kind])
+		window = sched.NewWindow(r.scheduler, windowLimits[key.kind])
 		r.windows[key] = window
 	}
 	r.mutex.Unlock()
-	if !window.Acquire(ctx, weight, timeout) {
-		return nil, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier requests to shard %d did not complete within %v", key.shard, timeout))
+	share, isAdmitted := window.Enter(ctx, weight, timeout)
+	if !isAdmitted {
+		return share, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier requests to shard %d did not complete within %v", key.shard, timeout))
 	}
-	return window, nil
+	return share, nil
 }

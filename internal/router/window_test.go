@@ -12,10 +12,10 @@ import (
 
 func TestWritesBeyondTheWindowAreRefusedUnsent(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
-		const windowWriteCount = stagedWindowSize / protocol.MaxWriteBytes
+		const windowWriteCount, size = 4, minStagedWindowSize / 4
 		c.script = []protocol.Status{protocol.StatusOverloaded}
 		sched.RunParallel(c.process, 3*windowWriteCount, func(int) {
-			if err := c.sendWrite(t.Context(), protocol.MaxWriteBytes); describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
+			if err := c.sendWrite(t.Context(), size); describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
 				t.Errorf("error is %v, expected a refusal for overload", err)
 			}
 		})
@@ -27,10 +27,53 @@ func TestWritesBeyondTheWindowAreRefusedUnsent(t *testing.T) {
 			t.Errorf("%d writes reached the leader, expected %d", len(sentIDs), windowWriteCount)
 		}
 		c.script = []protocol.Status{protocol.StatusOK}
-		if err := c.sendWrite(t.Context(), stagedWindowSize); err != nil {
+		if err := c.sendWrite(t.Context(), maxStagedWindowSize); err != nil {
 			t.Errorf("a write of the whole window failed after the overload: %v", err)
 		}
 	})
+}
+
+func TestWriteThatWasRefusedForLongLearnsItsOutcome(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.script = []protocol.Status{protocol.StatusOverloaded}
+		c.process.Go(func() {
+			sched.Sleep(c.process, DefaultTimeout-time.Second)
+			c.script = []protocol.Status{protocol.StatusInterrupted}
+			sched.Sleep(c.process, DefaultTimeout-time.Second)
+			c.script = []protocol.Status{protocol.StatusOK}
+		})
+		if err := c.sendWrite(t.Context(), 1); err != nil {
+			t.Errorf("error is %v, although the shard was interrupted for less than the timeout", err)
+		}
+	})
+}
+
+// The leader serves one write at a time, and the sender offers three times as many.
+func TestOverloadOfASlowLeaderHasNoUnknownOutcome(t *testing.T) {
+	const serviceTime, size, writeCount = 200 * time.Millisecond, 200 << 10, 150
+	for _, write := range []Write{{Size: size, MutationCount: 1}, {MutationCount: size / mutationWeight}} {
+		runCluster(t, 1, func(c *testCluster) {
+			turn := sched.NewSemaphore(c.process, 1)
+			c.onWrite = func() {
+				turn.Acquire(t.Context(), 1, sched.Forever)
+				defer turn.Release(1)
+				sched.Sleep(c.process, serviceTime)
+			}
+			write.Shard, write.Method, write.Timeout, write.Encode = 1, protocol.MethodWrite, DefaultTimeout, encodeDelete
+			servedCount := 0
+			sched.RunParallel(c.process, writeCount, func(index int) {
+				sched.Sleep(c.process, time.Duration(index)*serviceTime/3)
+				if _, err := c.router.Write(t.Context(), write); err == nil {
+					servedCount++
+				} else if describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
+					t.Errorf("write %d of %d bytes: error is %v, expected a refusal for overload", index, write.Size, err)
+				}
+			})
+			if servedCount < writeCount/3 || servedCount != len(c.writes) {
+				t.Errorf("%d writes succeeded of %d that the leader got, expected all and at least %d", servedCount, len(c.writes), writeCount/3)
+			}
+		})
+	}
 }
 
 func TestReadWindowLimitsOneShardAndNoWrite(t *testing.T) {

@@ -45,8 +45,8 @@ type Write struct {
 	Method  rpc.Method
 	Bucket  string
 	Timeout time.Duration
-	// Size is the approximate length of the body.
-	Size int
+	// Size is the length of the contents in the body, and MutationCount the number of its keys.
+	Size, MutationCount int
 	// Encode returns a new body with the given ID and fence.
 	Encode func(id protocol.RequestID, fence protocol.Fence) [][]byte
 }
@@ -55,20 +55,17 @@ type Write struct {
 //
 // If the error matches ErrUnknownOutcome, it may also match the error of ctx. Any other error is
 // that of ctx or a *protocol.Error, and means that the write has no effect. No attempt starts
-// after write.Timeout; the last one may take half as long again.
+// after write.Timeout; the last one may take half as long again. The timeout restarts with the first
+// attempt that is interrupted, so that a write which has queued has all of it to learn its outcome.
 func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
 	state.caller, _ = ctx.Value(callerKey{}).(Caller)
-	if size := int64(write.Size); size > 0 {
-		kind := stagedWindow
-		if write.Method == protocol.MethodWriteDirect {
-			kind = directWindow
-		}
-		window, err := r.enterWindow(ctx, windowKey{write.Shard, kind}, size, write.Timeout/2)
+	if kind, weight := write.chooseWindow(); weight > 0 {
+		share, err := r.enterWindow(ctx, windowKey{write.Shard, kind}, weight, write.Timeout/2)
 		if err != nil {
 			return nil, err
 		}
-		defer window.Release(size)
+		defer share.Leave()
 	}
 	reader, err := state.run()
 	switch {
@@ -100,7 +97,7 @@ type writeState struct {
 
 func (w *writeState) run() (*wire.Reader, error) {
 	var body [][]byte
-	hasJustFetched := false
+	hasJustFetched, wasInterrupted := false, false
 	for {
 		node, err := w.waitForNode()
 		if err != nil {
@@ -125,6 +122,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			w.fence, w.rejectionCount = chosen, 0
 			body = prependShardID(w.shardID, w.write.Encode(w.id, chosen.Fence))
 		}
+		sentAt := w.router.scheduler.Now()
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, body)
 		if result.IsFinalRefusal(w.fence.Fence) {
@@ -140,7 +138,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 		case result.Status == protocol.StatusOK:
 			return result.reader, nil
 		case result.Status == protocol.StatusInterrupted:
-			w.isAmbiguous = true
+			if w.isAmbiguous = true; !wasInterrupted {
+				wasInterrupted, w.startedAt = true, sentAt
+			}
 		case result.Status == protocol.StatusOverloaded:
 			w.delay += time.Duration(w.write.Size) * resendTimePerByte
 		case isFenceRejection(result.Status):

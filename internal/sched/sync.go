@@ -90,11 +90,11 @@ func (e *Event) Wait(ctx context.Context, scheduler Scheduler, timeout time.Dura
 // Semaphore is a weighted semaphore that serves waiters in arrival order.
 type Semaphore struct {
 	scheduler Scheduler
-	capacity  int64
 
-	mutex   sync.Mutex
-	used    int64
-	waiters []*semaphoreWaiter
+	mutex    sync.Mutex
+	capacity int64
+	used     int64
+	waiters  []*semaphoreWaiter
 }
 
 type semaphoreWaiter struct {
@@ -140,6 +140,19 @@ func (s *Semaphore) Release(weight int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.used -= weight
+	s.grantWaiters()
+}
+
+func (s *Semaphore) getUsed() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.used
+}
+
+func (s *Semaphore) releaseAndResize(weight, capacity int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.used, s.capacity = s.used-weight, capacity
 	s.grantWaiters()
 }
 
