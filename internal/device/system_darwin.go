@@ -20,6 +20,8 @@ func syncData(file *os.File) error { return file.Sync() }
 
 func writeBack(file *os.File, _, _ int64) error { return unix.Fsync(int(file.Fd())) }
 
+func adviseHugePages([]byte) {}
+
 func punchHole(file *os.File, offset, length int64) error {
 	// The layout is that of fpunchhole_t.
 	hole := struct {

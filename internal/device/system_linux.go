@@ -21,6 +21,14 @@ func writeBack(file *os.File, offset, length int64) error {
 	return unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }
 
+// adviseHugePages empties buffer, because pages that are already present would stay small.
+func adviseHugePages(buffer []byte) {
+	// A kernel without huge pages refuses, and the buffer works as it is.
+	if unix.Madvise(buffer, unix.MADV_HUGEPAGE) == nil {
+		_ = unix.Madvise(buffer, unix.MADV_DONTNEED)
+	}
+}
+
 // punchHole zeroes the range if the file is a block device that cannot unmap it.
 func punchHole(file *os.File, offset, length int64) error {
 	err := unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)

@@ -2,8 +2,6 @@ package journal
 
 import (
 	"math"
-	"math/bits"
-	"sync"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
@@ -67,21 +65,6 @@ func decodeFrameHeader(content []byte, journalID uint64) (frameHeader, bool) {
 		header.firstSequence < math.MaxInt64
 }
 
-// frameBuffer is the reusable memory of a frameBuilder.
-type frameBuffer struct {
-	blocks      []byte
-	logs        []byte
-	descriptors []byte
-}
-
-// bufferPools holds buffers by the base-2 logarithm of their size.
-var bufferPools [bits.UintSize]sync.Pool
-
-func getBufferPool(size int) (pool *sync.Pool, bufferSize int) {
-	class := bits.Len(uint(size - 1))
-	return &bufferPools[class], 1 << class
-}
-
 // frameBuilder assembles one frame.
 type frameBuilder struct {
 	frameHeader
@@ -90,19 +73,13 @@ type frameBuilder struct {
 	payloads  []*storedPayload
 }
 
-func newFrameBuilder(sizeLimit int) frameBuilder {
-	pool, bufferSize := getBufferPool(sizeLimit)
-	buffer, isReused := pool.Get().(*frameBuffer)
-	if !isReused {
-		buffer = &frameBuffer{blocks: device.AllocateBuffer(bufferSize)}
-	}
+func newFrameBuilder(buffer *frameBuffer, sizeLimit int) frameBuilder {
 	buffer.logs, buffer.descriptors = buffer.logs[:0], buffer.descriptors[:0]
 	return frameBuilder{frameBuffer: buffer, sizeLimit: sizeLimit}
 }
 
 func (b *frameBuilder) releaseBuffer() {
-	pool, _ := getBufferPool(len(b.blocks))
-	pool.Put(b.frameBuffer)
+	b.release()
 	b.frameBuffer = nil
 }
 

@@ -69,6 +69,7 @@ type extentJournal struct {
 	manifestFile  device.File
 	writerSignal  sched.Signal
 	cleanerSignal sched.Signal
+	buffers       contiguousBuffers
 
 	mutex   sync.Mutex
 	failure error

@@ -85,14 +85,20 @@ func (j *extentJournal) getFillingFrame(encodedSize int) *queuedFrame {
 		}
 		j.writerSignal.Notify()
 	}
-	frame := &queuedFrame{frameBuilder: j.startFrame(encodedSize), timing: frameTiming{deadline: sched.Forever}}
+	frame := &queuedFrame{timing: frameTiming{deadline: sched.Forever}}
+	if frameHeaderSize+encodedSize <= j.frameLimit {
+		frame.frameBuilder = newFrameBuilder(j.buffers.take(j.frameLimit, j.queuedSize), j.frameLimit)
+	} else {
+		frame.frameBuilder = j.startFrame(encodedSize)
+	}
 	j.queue = append(j.queue, frame)
 	return frame
 }
 
 // startFrame returns an empty frame with room for at least encodedSize bytes.
 func (j *extentJournal) startFrame(encodedSize int) frameBuilder {
-	return newFrameBuilder(max(j.frameLimit, device.RoundUp(frameHeaderSize+encodedSize)))
+	sizeLimit := max(j.frameLimit, device.RoundUp(frameHeaderSize+encodedSize))
+	return newFrameBuilder(takePooledBuffer(sizeLimit), sizeLimit)
 }
 
 func (j *extentJournal) runWriter() {
