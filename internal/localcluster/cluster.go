@@ -191,7 +191,7 @@ func getCPUCount(nodeCount int) int {
 	if isCrowded(nodeCount) {
 		return 1
 	}
-	return min(runtime.NumCPU(), max(2, 2*runtime.NumCPU()/nodeCount))
+	return max(node.MinDefaultCPUCount, 2*runtime.NumCPU()/nodeCount)
 }
 
 func (c *Cluster) buildNodeConfig(index int) node.FileConfig {

@@ -1,11 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 )
+
+// MinDefaultCPUCount is the default cpu_count of a small machine. Go's scheduler has no priorities, so
+// a request waits while background jobs hold all threads. The kernel does prefer a thread that wakes.
+// See journal/write-latency.md.
+const MinDefaultCPUCount = 6
 
 const (
 	// baseMemory covers the buffers and tables outside the caches. Near the memory limit the
@@ -19,8 +25,8 @@ const (
 
 // tuneRuntime applies the settings that the environment does not override.
 func tuneRuntime(config FileConfig) {
-	if config.CPUCount > 0 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(config.CPUCount)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(cmp.Or(config.CPUCount, max(runtime.GOMAXPROCS(0), MinDefaultCPUCount)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(config.CacheSize*5/4 + config.HeapHeadroom + baseMemory))
