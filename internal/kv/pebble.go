@@ -188,6 +188,7 @@ func (p *Pebble) runMonitor() {
 		metrics := p.database.Metrics()
 		p.isOverloaded.Store(metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
 			metrics.Levels[0].Sublevels >= overloadSublevelCount)
+		p.compactions.pacer.isBehind.Store(metrics.Levels[0].Sublevels >= urgentSublevelCount || metrics.Compact.NumInProgress > 1)
 		// A filter that misses the cache costs far more than the block that it would save.
 		filterSize := metrics.Total().TablesSize / tableBytesPerFilterByte
 		p.useLastLevelFilters.Store(filterSize < p.options.CacheSize/2)
@@ -234,6 +235,7 @@ func (p *Pebble) Flush() error {
 func (p *Pebble) Close() error {
 	p.failureOnce.Do(func() { p.endLifetime(pebble.ErrClosed) })
 	p.fileSystem.AbortWaits()
+	p.compactions.pacer.waiterCount.Add(1)
 	if p.isWedged.Load() {
 		return context.Cause(p.lifetime)
 	}

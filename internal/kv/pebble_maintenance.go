@@ -27,6 +27,8 @@ func (p *Pebble) Compact(span Span) error {
 	if bytes.Compare(span.Start, span.End) >= 0 {
 		return nil
 	}
+	p.compactions.pacer.waiterCount.Add(1)
+	defer p.compactions.pacer.waiterCount.Add(-1)
 	p.snapshotMutex.Lock()
 	snapshots := slices.Collect(maps.Keys(p.snapshots))
 	p.snapshotMutex.Unlock()
