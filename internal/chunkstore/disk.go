@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// discardDelay is how long a freed slot may wait to be reused.
+	// discardDelay is the mean time for which a freed slot waits to be reused.
 	discardDelay     = 2 * time.Second
 	discardBatchSize = 256
 	// maxReadErrorCount is the number of consecutive read errors that fail a disk.
@@ -336,7 +336,9 @@ func (d *capacityDisk) discardRanges(ranges []byteRange) error {
 
 func (d *capacityDisk) runDiscards() {
 	for d.getState() == DiskOK {
-		sched.Sleep(d.store.config.Scheduler, discardDelay)
+		// The chunks of a segment are freed together, and their disks may share a device.
+		scheduler := d.store.config.Scheduler
+		sched.Sleep(scheduler, discardDelay/2+time.Duration(scheduler.Random()%uint64(discardDelay)))
 		for hasMore, err := true, error(nil); hasMore && err == nil; {
 			_, hasMore, err = d.discardFreed(discardBatchSize)
 		}
