@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -16,8 +17,11 @@ import (
 )
 
 const (
-	// maxEntriesInFlight is how many small entries may be unapplied. Later operations share an entry.
-	maxEntriesInFlight = 4
+	// targetEntriesInFlight is how many small entries may be unapplied. Later operations share an entry.
+	targetEntriesInFlight = 4
+	// While those are late, further entries follow at half the usual time of one, up to maxEntriesInFlight.
+	// A write would otherwise wait for the end of one stall, and then for its own commit.
+	maxEntriesInFlight = 32
 	// entryTargetSize is the size from which an entry takes no more operations and does not wait.
 	entryTargetSize = 512 << 10
 )
@@ -75,6 +79,7 @@ type keyChange struct {
 
 type proposedEntry struct {
 	index       uint64
+	proposedAt  time.Duration
 	submissions []*submission
 }
 
@@ -103,6 +108,8 @@ type proposer struct {
 	pending     map[protocol.RequestID]*submission
 	queue       []*submission
 	inFlight    []proposedEntry
+	// entryTime is the smoothed time from the proposal of an entry to its apply.
+	entryTime time.Duration
 	// floors is keyed by the hash of a locality or a bucket, and maxFloor is its greatest value. See prefix_fence.go.
 	floors   history[uint64, uint64]
 	maxFloor uint64
@@ -239,7 +246,7 @@ func (p *proposer) restrictRange(restriction *tile.Range) {
 func (p *proposer) proposeQueue() {
 	for len(p.queue) > 0 {
 		count, isFull := countNextEntry(p.queue)
-		if !isFull && len(p.inFlight) >= maxEntriesInFlight {
+		if !isFull && !p.admitsSmallEntry() {
 			return
 		}
 		submissions := slices.Clone(p.queue[:count])
@@ -255,6 +262,11 @@ func (p *proposer) proposeQueue() {
 			}
 		}
 	}
+}
+
+func (p *proposer) admitsSmallEntry() bool {
+	count := len(p.inFlight)
+	return count < targetEntriesInFlight || count < maxEntriesInFlight && p.machine.service.Scheduler.Now()-p.inFlight[count-1].proposedAt > p.entryTime/2
 }
 
 // countNextEntry returns how many submissions share the next entry, and whether it is full.
@@ -287,7 +299,7 @@ func (p *proposer) propose(submissions []*submission) error {
 	if err != nil {
 		return err
 	}
-	p.inFlight = append(p.inFlight, proposedEntry{index: index, submissions: submissions})
+	p.inFlight = append(p.inFlight, proposedEntry{index: index, proposedAt: p.machine.service.Scheduler.Now(), submissions: submissions})
 	p.cache.add(index, proposal.Payload)
 	return nil
 }
@@ -300,6 +312,7 @@ func (p *proposer) complete(index uint64, position protocol.Fence, results []wri
 		return
 	}
 	now := p.machine.service.Scheduler.Now()
+	p.entryTime += (now - p.inFlight[0].proposedAt - p.entryTime) / 32
 	for number, applied := range p.inFlight[0].submissions {
 		if applied.guard != nil {
 			p.appliedSequence.Store(applied.guard.sequence)
