@@ -79,6 +79,7 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 // commitCells commits batch, whose changes of the index must all be in cells.
 func (m *stateMachine) commitCells(cells []cell, batch kv.Batch) error {
 	if current := m.leader.Load(); current != nil {
+		defer current.prefetched.removeChanged(cells)
 		return current.entries.commitChange(cells, batch.Commit)
 	}
 	return batch.Commit()

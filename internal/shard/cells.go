@@ -85,6 +85,12 @@ func (m *stateMachine) loadCell(index *indexReader, requests []cellRequest) cell
 			}
 		}
 	}
+	// A split removes the records outside the range without cells.
+	if current := m.leader.Load(); current != nil && m.getRange().Contains(key) {
+		if prefetched, isFound := current.prefetched.findCell(key); isFound {
+			return prefetched
+		}
+	}
 	return readCell(index, key)
 }
 

@@ -29,6 +29,7 @@ type leader struct {
 	reservations reservations
 	cache        payloadCache
 	entries      *entryCache
+	prefetched   prefetchedCells
 	catalog      catalogRegistry
 	deletions    deletionLog
 	load         loadTracker

@@ -21,8 +21,6 @@ const (
 	admissionTimeout = time.Second
 	// admissionRetryDelay is the pause before a write that replication has refused is proposed again.
 	admissionRetryDelay = 5 * time.Millisecond
-	// minPrefetchCount is the number of deletes from which a write prefetches its index entries.
-	minPrefetchCount = 16
 )
 
 // write serves protocol.MethodWrite.
@@ -95,26 +93,12 @@ func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, ma
 		}
 	}
 	checked.isOverwrite = isOverwrite(request.Mutations)
-	if len(checked.keys)-len(putKeys) >= minPrefetchCount {
-		l.prefetchEntries(checked.keys)
-	}
 	checked.putLocalities, err = l.pinLocalities(putKeys)
 	defer l.catalog.unpin(checked.putLocalities)
 	if err != nil {
 		return writeResult{}, err
 	}
 	return commit(&writeOperation{id: request.ID, bucket: request.Bucket, mutations: request.Mutations}, checked)
-}
-
-// prefetchEntries brings the index blocks of keys into the cache. Deleted tiles are old, so the apply
-// would otherwise wait for the SSD once for each block, with all later writes of the shard behind it.
-func (l *leader) prefetchEntries(keys []tile.RoutingKey) {
-	// The apply repeats the reads, and handles their errors.
-	_ = l.readIndex(allKeys, func(index *indexReader) {
-		for _, key := range slices.Sorted(slices.Values(keys)) {
-			index.findValue(key)
-		}
-	})
 }
 
 // validateWrite returns the routing key of each mutation.
@@ -158,7 +142,9 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 			payload = append(payload, data)
 		}
 	}
-	l.checkInsert(write, checked)
+	if l.checkInsert(write, checked); !write.isInsert {
+		defer l.prefetched.release(l.prefetchCells(checked.keys))
+	}
 	deadline := l.now() + admissionTimeout
 	if len(payload) > 0 {
 		if err := l.waitForStagingRoom(deadline); err != nil {
