@@ -58,6 +58,8 @@ type stripeWrite struct {
 	isHedged bool
 	// mayHoldChunks means that the transport may still read chunks, for a failed or overtaken request.
 	mayHoldChunks atomic.Bool
+	// hasFullNode makes every pending write overdue, because too few may succeed for a median.
+	hasFullNode atomic.Bool
 
 	mutex sync.Mutex
 	// durations has those of the stored chunks, in ascending order.
@@ -140,7 +142,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 		}
 		// A write is overdue long before its node counts as silent or slow, so that probes are rare.
 		elapsed, silence := s.Scheduler.Now()-startedAt, time.Duration(0)
-		if len(pending) > 0 && w.isHedged && w.isSlow(elapsed, writeCheckInterval) {
+		if len(pending) > 0 && w.isHedged && (w.hasFullNode.Load() || w.isSlow(elapsed, writeCheckInterval)) {
 			silence = sched.Forever
 			for _, awaited := range pending {
 				silence = min(silence, s.measureSilence(awaited))
@@ -215,6 +217,7 @@ func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	})
 	write.duration = s.Scheduler.Now() - startedAt
 	if errors.Is(write.err, chunkstore.ErrFull) {
+		w.hasFullNode.Store(true)
 		s.health.recordFull(write.node, w.cause)
 	} else if write.err == nil {
 		s.health.recordRoom(write.node, w.cause)

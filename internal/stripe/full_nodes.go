@@ -60,6 +60,7 @@ func (p *placement) separateFullNodes(width int) *placement {
 // writeToFullNodes stores the chunks at positions in turn, and stops at the first that no node takes.
 func (w *stripeWrite) writeToFullNodes(positions []int, wereFull *placement) (stored []chunkWrite, err error) {
 	for _, position := range positions {
+		w.hasFullNode.Store(true)
 		node := wereFull.takeNode(position)
 		if node == nil {
 			return stored, fmt.Errorf("%w: %w", ErrTooFewNodes, chunkstore.ErrFull)
