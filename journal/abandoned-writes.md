@@ -64,4 +64,20 @@ that response. Every response is now flushed.
 ## A wrong attribution
 
 The last reports of 503 were first put down to prefix deletes, and the wait for reservations there was written for them. All 17 samples that were
-then traced were puts to a bucket that was being deleted, whose refusals each cost a probe. That case remains.
+then traced were puts to a bucket that was being deleted, whose refusals each cost a probe. Such a put now waits at the leader,
+for 1.5 s in each attempt. The wait in prefix deletes is needed all the same: without it, `TestGatewayPutsSurviveRepeatedPrefixDeletes` fails at once.
+
+## Probes during a failover
+
+The rare 503 on a hot key appeared once the simulation's callers had a gateway's six probes: in 13 of 500 seeds with twelve writers on two keys and
+two failing machines. A reservation took three probes, and each new leader started the count again. A failover has two new leaders, because the
+first hands over. A write also dropped its confirmed fence whenever the cache had a newer one.
+
+| Option | Why not |
+|---|---|
+| Continue with interim responses | Minimal clients take them for the answer. |
+| Reserve at the first refusal, or for any fence of an earlier term | All writers of a hot key would queue for reservations, instead of being superseded together. |
+| A flag in the request | It changes the format, and a repeated fence says the same. |
+
+Chosen: a write keeps its fence until that is refused, and a leader counts the refusal of an earlier term's fence. After three probes, the gateway sends
+each refused fence once more, which reserves the key without a probe. A new leader then costs one probe, and 750 of 750 seeds pass. The changes were measured only together.

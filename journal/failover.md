@@ -60,8 +60,33 @@ A follower relays a request whose sender cannot reach the leader, with the sende
 first, or a real failover would cost the relay a second timeout. The control group's followers relay too.
 Otherwise a node that is cut off from only the control leader is declared down, and later rebuilt.
 
-Not relayed: chunk I/O. A leader that cannot reach more holders of a segment than it has parity chunks cannot read it,
-and keeps leading while it has a quorum.
+A leader that was cut off from more holders of a segment than it has parity chunks could not read it, and kept leading while it
+had a quorum: a get failed after 7 s. Its fetch now starts again through a node that has just answered (`stripe/relay.go`). Handing over instead was
+rejected, because the next leader may be cut off from other nodes. Writes need no relay, because a stripe avoids the nodes that fail.
+
+The stall of 1.60 s on separate machines has a likely cause too. A leader without a quorum finished its batch get before it answered, and only 8 MiB of degraded reads
+run at a time, each for a timeout. 800 tiles took 3.7 s in the simulation. The read now ends with the leadership, in under 1.3 s.
+
+## Bucket operations
+
+The independent check saw `DeleteBucket` stall for 2.4 s. With bucket operations in the failover tests, the simulation gave 1.4, 2.1 and 2.8 s: serial timeouts again.
+
+| Timeout | Change |
+|---|---|
+| Each change waited for its publication to a silent node | At most 200 ms, and 50 ms for closing a bucket |
+| The client called the node that had served it last | It first probes that node, and five others after 100 ms. The probe reads from the control group. |
+| A node called the control leader, a relay called it again, and then came a silent member | Each pings first. Heartbeats do not, while the leader answers. |
+| The fence of each shard | It pings first |
+| A cut-off leader refreshed its map for the fence (4.4 s, once the others were gone) | It returns when leadership ends |
+
+In 440 runs no bucket operation then took over 1.3 s. Hedging the change itself was rejected: a duplicate of a refused change could apply seconds later.
+The probe costs each bucket operation and map refresh one more round trip, and turns an unknown outcome during an outage of the control group into a refusal.
+
+`Upload` did not reproduce its 2.2 s: the longest of those runs was 1.31 s, and 1.45 s in 200 more with splits, half of them on small disks.
+
+Nor did the recovery of 16.7 s. After two of eight nearly full nodes lost their capacity disks (225 MiB stored), the simulation took 0.4 to 1.0 s. With
+random pauses of up to 20 ms it took 1.8 to 2.0 s, and with up to 250 ms 4.5 to 4.9 s. Repair slows down on purpose when writes are delayed, and three clusters shared
+those cores, so that is the likely cause. Nothing was changed.
 
 ## The ring's successor
 

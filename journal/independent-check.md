@@ -70,7 +70,7 @@ refusals of a full cluster, and the duration of purges (up to 36 s).
 
 ### Findings
 
-1. **Open: an S3 put can get 503 `SlowDown`, "too many attempts were refused",** also with no node down. These are
+1. **[Fixed later](abandoned-writes.md#a-wrong-attribution): an S3 put could get 503 `SlowDown`, "too many attempts were refused",** also with no node down. These are
    all the errors in the table. Nearly all are puts to a bucket that is being deleted and re-created,
    although the docs say that such puts wait; 4 of 53, counting those in larger outages, were to other buckets. They have no effect.
    The first guess, contention on one key, was wrong, and two fixes for it did not remove the error.

@@ -75,7 +75,7 @@ the refresh that continues after an error.
 - Five times the test was wrong. Journals of 64 MiB had staged more than the 4 MiB disks hold, and the tiles that remained after
   the deletes could not fit. It now deletes until they fit into 80% of the capacity.
 - Once (seed 2084 at e4b85fa) a split had begun before the journals filled up. Its child could not import, and `health` stayed
-  `degraded` for it, although the parent had every tile at full redundancy. That is not fixed.
+  `degraded` for it, although the parent had every tile at full redundancy. See [below](#an-entry-that-no-follower-has-room-for).
 
 ### Fencing a prefix delete
 
@@ -122,8 +122,47 @@ The real-process purge test failed once under load. A delete schedules the remov
 A purge removed it at once, and the scheduled removal then wrote the name to the catalog's journal again. The test had always searched
 the devices within those 5 s; it now waits them out.
 
-### Open
+### A fence that looked new
 
-Seed 7586 at 877b10d: after a node's pause of 65 s, a put whose attempt was interrupted got an unknown outcome, because the leader's
-result log did not reach back to its fence. The answer is allowed, but the simulation asserts more. Seeds 1 to 20,000 passed at 94d2acd,
-which differs only in the pacing of repair.
+Seed 7586 at 877b10d had an unknown outcome after a pause of 65 s. We blamed a paused node and the length of the result log. A trace
+showed a paused *client*: it received a response 65 s after its request, and dated the fence from the arrival. Its next put used that fence and was interrupted.
+A fence's age now counts from the request. No result log could have been long enough, because a pause has no limit.
+
+### An entry that no follower has room for
+
+Seed 2084 looked like a split that could not import. But another child of the same seed could not import either, and was healthy.
+The stuck one had no serving leader. Its leader had admitted a payload of up to 1 MiB, a partition lost the append, and other groups then filled
+the 4 MiB journals. The followers dropped every repetition, and the entry's holder won every election. This can block any shard, with its deletes.
+
+| Option | Why not |
+|---|---|
+| Cancel the split | It leaves the cause, and needs a new step in the control group. |
+| Followers accept the payload beyond their limit | Many groups can do so at once, and the last sixteenths are what lets a seal commit. |
+| Commit the entry without its payload | It may have been acknowledged under an earlier leader. |
+
+Chosen (`replication/blocked_entry.go`): after a second, the leader steps down and abstains, if a quorum of live voters lacks the entry.
+Seed 2084 passes at e4b85fa with only that change. With fewer such voters the group still waits for space or for its nodes.
+
+### Retried seals in a full cluster
+
+A node that refused a chunk was avoided for 5 s. Then every seal was tried again, and wrote to the nodes that still had a slot: 11.8 MB a minute in a
+cluster of 28 MiB. Seed 2084 had an amplification of 4.4.
+
+| Option | Why not |
+|---|---|
+| Trust the fill level in the map | It lags, and does not show a full file system. |
+| Ask each node for its free slots | A new call, and it does not show a full file system either. |
+| Back off for longer | It only divides the waste, and delays the recovery. |
+
+Chosen (`stripe/full_nodes.go`): a node counts as full until it has stored a chunk again, and a stripe that needs such nodes tries them first.
+The same minute then writes 0 bytes. The stripes that first meet a full node are still wasted, once for each sender.
+The first version waited for each silent node in turn, up to 1.65 s, because a write was probed only when it was slower than its stripe's median.
+
+Requiring `ErrFull` of the simulation's last put would have been wrong: with fewer than five machines the disks are not full. It now requires `ErrFull`, or
+`ErrUnavailable` that names the missing nodes. A shard that had tried no seal itself reported overload there, which is fixed.
+
+### Shared segments on real processes
+
+`TestSharedSegmentsAreReclaimed` splits 10,000 tiles of one directory into eight shards on 12 nodes, and deletes three quarters. With T = 20 s no dead
+byte was left after 7.7 to 13.2 s (six runs on a busy machine, files in RAM), at an amplification of 1.58. The rest left the files 1.9 s after its delete.
+The test first compared `used_bytes`, which counts the gaps between chunks, and timed out with nothing dead. It now asks the file system.
