@@ -122,9 +122,9 @@ func (m *Machine) AttachCapacityDisks() (disks []node.CapacityDisk) {
 // StartReload makes a node that serves apply CapacityDisks and IsFirstDiskDraining, in the background.
 func (m *Machine) StartReload() {
 	if running := m.Node; m.IsRunning() && running != nil {
-		disks := m.AttachCapacityDisks()
 		m.Process.Go(func() {
-			if err := running.SetCapacityDisks(disks); err != nil {
+			// A real reload opens the paths when it runs. After a pause, these tasks run in any order.
+			if err := running.SetCapacityDisks(m.AttachCapacityDisks()); err != nil {
 				m.cluster.NewLogger(m.Address).Warn("the reload is refused", "error", err)
 			}
 		})
