@@ -198,7 +198,6 @@ func createUncachedExtent(layout *segment.Layout, required span, pieces []piece)
 func (s *store) claimExtents(layout *segment.Layout, required span, pieces []piece) (created []*extent) {
 	chunkStart := required.start - required.start%layout.ChunkDataSize
 	chunk := span{chunkStart, chunkStart + layout.ChunkDataSize}
-	required = alignToBlocks(chunk, required)
 	s.cache.updateSegment(layout.ID, func(extents extentList) extentList {
 		var plan readPlan
 		for _, piece := range pieces {

@@ -20,6 +20,9 @@ const (
 	sequentialRunLength = 1 << 20
 	scanRunLength       = 4 << 20
 
+	// The rest of a longer miss's blocks is mostly parts of tiles, so without read-ahead it is not cached.
+	minUnalignedLength = 1 << 10
+
 	minWindow           = 96 << 10
 	maxWindow           = 256 << 10
 	maxSequentialWindow = 1 << 20
@@ -33,6 +36,8 @@ const (
 var (
 	nearbyAge = missTime{2 * time.Second, 256}
 	runAge    = missTime{10 * time.Second, 1024}
+	// followerAge is short, so that random misses do not turn read-ahead on by chance.
+	followerAge = missTime{2 * time.Second, 64}
 )
 
 // missTime is a time or an age, both on the clock and in misses of the cache. At thousands of
@@ -111,7 +116,7 @@ func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch b
 		}
 		if e.createdAt.isWithin(nearbyAge, now) {
 			pattern = patternNearby
-			if e.awaitingFollower != nil && e.start >= chunk.start && e.end <= chunk.end &&
+			if e.awaitingFollower != nil && e.createdAt.isWithin(followerAge, now) && e.start >= chunk.start && e.end <= chunk.end &&
 				max(required.start-e.end, e.start-required.end) < minWindow {
 				e.awaitingFollower.followedCount.Add(1)
 				e.awaitingFollower = nil
@@ -139,7 +144,9 @@ func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch b
 		}
 		plan.window.start -= window
 	}
-	plan.window = alignToBlocks(chunk, plan.window)
+	if plan.hasReadAhead || required.getLength() < minUnalignedLength {
+		plan.window = alignToBlocks(chunk, plan.window)
+	}
 	return plan
 }
 
@@ -164,6 +171,7 @@ func (r *readAhead) trackExtent(e *extent, plan readPlan, required span) {
 		return
 	}
 	e.usage = &readAheadUsage{
+		missCount: &r.missCount, expiry: e.createdAt.missCount + runAge.missCount,
 		controller: plan.controller, aheadBytes: e.getLength() - required.getLength(),
 		usedBlocks: make([]atomic.Uint64, e.getLength()/device.BlockSize/64+1),
 	}
@@ -232,9 +240,15 @@ type readAheadUsage struct {
 	controller *windowController
 	aheadBytes int
 	usedBlocks []atomic.Uint64
+	// A use counts until missCount reaches expiry, because random reads use every block in the end.
+	missCount *atomic.Int64
+	expiry    int64
 }
 
 func (u *readAheadUsage) recordUse(start, end int) {
+	if u.missCount.Load() >= u.expiry {
+		return
+	}
 	if newCount := u.markBlocks(start, end); newCount > 0 {
 		u.controller.usedBytes.Add(int64(newCount * device.BlockSize))
 	}

@@ -3,6 +3,7 @@ package stripe
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -129,6 +130,21 @@ type workloadRun struct {
 	viewportLatencies      []time.Duration
 }
 
+func (r *workloadRun) placeSlides(count int) {
+	for slide := range count {
+		var layouts []*segment.Layout
+		for _, template := range r.model.layouts {
+			layout := new(*template)
+			layout.ID.Shard, layout.Chunks = clustermap.ShardID(slide), nil
+			for _, node := range r.random.Perm(workloadNodeCount)[:layout.GetWidth()] {
+				layout.Chunks = append(layout.Chunks, segment.Chunk{Node: clustermap.NodeID(node + 1)})
+			}
+			layouts = append(layouts, layout)
+		}
+		r.layouts = append(r.layouts, layouts)
+	}
+}
+
 func (r *workloadRun) readTiles(store Store, slide int, indexes []int) {
 	batches := slices.Collect(slices.Chunk(indexes, r.batchSize))
 	sched.RunLimited(r.scheduler, len(batches), r.connectionCount, func(batch int) {
@@ -197,18 +213,7 @@ func runWorkload(t *testing.T, model *slideModel, load workload) (result workloa
 	world := sim.NewWorld(1)
 	err := world.Run(time.Minute, func(process *sim.Process) {
 		run := &workloadRun{workload: load, t: t, model: model, scheduler: process, random: world.Rand}
-		for slide := range workloadNodeCount * slideCount {
-			var layouts []*segment.Layout
-			for _, template := range model.layouts {
-				layout := new(*template)
-				layout.ID.Shard, layout.Chunks = clustermap.ShardID(slide), nil
-				for _, node := range world.Rand.Perm(workloadNodeCount)[:layout.GetWidth()] {
-					layout.Chunks = append(layout.Chunks, segment.Chunk{Node: clustermap.NodeID(node + 1)})
-				}
-				layouts = append(layouts, layout)
-			}
-			run.layouts = append(run.layouts, layouts)
-		}
+		run.placeSlides(workloadNodeCount * slideCount)
 		disks, cluster := &diskModel{scheduler: process}, newFakeCluster(process, workloadNodeCount, 0)
 		for node := range workloadNodeCount {
 			if node < load.downNodeCount {
@@ -268,5 +273,36 @@ func TestScanKeepsItsBandInASmallCache(t *testing.T) {
 	load := workload{viewportRate: 700, scanRate: 1334, batchSize: 1, connectionCount: 35, cacheSize: 7 << 20}
 	if result := runWorkload(t, newSlideModel(t, 2<<20, false), load); result.amplification > 1.4 {
 		t.Errorf("%.2f bytes were read for each byte served, expected at most 1.4", result.amplification)
+	}
+}
+
+// Popular tiles are scattered over two slides, which are twice the size of the cache.
+func TestPopularTilesStayCachedWithoutTheirNeighbors(t *testing.T) {
+	const popularSlideCount, batchSize, roundCount = 2, 11, 20000
+	world, model := sim.NewWorld(1), newSlideModel(t, 2<<20, false)
+	err := world.Run(time.Hour, func(process *sim.Process) {
+		run := &workloadRun{workload: workload{batchSize: batchSize, connectionCount: 1}, t: t, model: model, scheduler: process, random: world.Rand}
+		run.placeSlides(popularSlideCount)
+		disks := &diskModel{scheduler: process}
+		store := New(Config{Scheduler: process, Maps: newFakeCluster(process, workloadNodeCount, 0), Chunks: disks, CacheSize: 192 << 20})
+		byRank, indexes := world.Rand.Perm(len(model.reads)), make([]int, batchSize)
+		for round := range 2 * roundCount {
+			if round == roundCount {
+				run.tileCount, disks.seekCount = 0, 0
+				run.servedBytes, disks.readBytes = 0, 0
+			}
+			for index := range indexes {
+				indexes[index] = byRank[int(math.Pow(float64(len(byRank)), world.Rand.Float64()))-1]
+			}
+			run.readTiles(store, round%popularSlideCount, indexes)
+		}
+		seeksPerTile, amplification := float64(disks.seekCount)/float64(run.tileCount), float64(disks.readBytes)/float64(run.servedBytes)
+		t.Logf("%.3f seeks per tile, %.2fx bytes", seeksPerTile, amplification)
+		if seeksPerTile > 0.11 || amplification > 0.25 {
+			t.Error("expected at most 0.11 seeks per tile and 0.25x bytes")
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
