@@ -6,8 +6,6 @@ import (
 	"slices"
 	"syscall"
 	"time"
-
-	"stripeseal/internal/device"
 )
 
 // With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
@@ -18,27 +16,34 @@ const (
 	threadInterval = 100 * time.Millisecond
 	minThreadCount = 2
 	// maxThreadUtilization is the share of its threads' time from which a node takes more.
-	maxThreadUtilization = 0.88
+	maxThreadUtilization = 0.93
+	// targetThreadUtilization is the highest share that a reduction may lead to.
+	targetThreadUtilization = 0.85
+	// The same load takes CPU time in proportion to this power of the thread count, as measured for 2 to 6.
+	threadCostExponent = 0.4
 	// Below minReducedCPU cores of load, wakeups are not worth saving. A reduction lasts down to half of it.
 	minReducedCPU = 0.5
-	// maxReducedJournalRate is in bytes a second, of about 20 puts.
-	maxReducedJournalRate = 400 << 10
-	// Writes move between nodes from one slide to the next, so this many intervals must have none.
-	journalIntervalCount = 10
+	// maxReducedWriteRate is in bytes a second to all devices, of about 20 puts.
+	maxReducedWriteRate = 400 << 10
+	// Staging moves between nodes from one slide to the next, and chunks reach each node only now and
+	// then, so this many intervals must have no writes.
+	writeIntervalCount = 4
 )
 
 // chooseThreadCount takes the cores that the process has used in the last interval, which ran with
-// current threads, and the highest recent rate of its journal writes.
-func chooseThreadCount(current, limit int, usedCPU, journalRate float64) int {
-	needed := int(math.Ceil(usedCPU / maxThreadUtilization))
+// current threads, and the highest recent rate of its device writes.
+func chooseThreadCount(current, limit int, usedCPU, writeRate float64) int {
 	switch {
-	case journalRate > maxReducedJournalRate, usedCPU < minReducedCPU/2, usedCPU < minReducedCPU && current == limit:
+	case writeRate > maxReducedWriteRate, usedCPU < minReducedCPU/2, usedCPU < minReducedCPU && current == limit:
 		return limit
-	case needed > current:
+	case usedCPU > maxThreadUtilization*float64(current):
 		return min(current*3/2, limit)
-	default:
-		return max(needed, minThreadCount)
 	}
+	count := minThreadCount
+	for count < current && usedCPU*math.Pow(float64(count)/float64(current), threadCostExponent) > targetThreadUtilization*float64(count) {
+		count++
+	}
+	return count
 }
 
 // adaptThreadCount keeps GOMAXPROCS between minThreadCount and its present value, and never returns
@@ -46,14 +51,14 @@ func chooseThreadCount(current, limit int, usedCPU, journalRate float64) int {
 func adaptThreadCount(running *Node) {
 	limit := runtime.GOMAXPROCS(0)
 	previous := sampleUsage(running)
-	var journalRates [journalIntervalCount]float64
+	var writeRates [writeIntervalCount]float64
 	for current := limit; limit > minThreadCount; {
 		time.Sleep(threadInterval)
 		usage := sampleUsage(running)
 		elapsed := usage.time.Sub(previous.time).Seconds()
-		copy(journalRates[1:], journalRates[:])
-		journalRates[0] = float64(usage.journalBytes-previous.journalBytes) / elapsed
-		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, slices.Max(journalRates[:]))
+		copy(writeRates[1:], writeRates[:])
+		writeRates[0] = float64(usage.writtenBytes-previous.writtenBytes) / elapsed
+		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, slices.Max(writeRates[:]))
 		if previous = usage; chosen != current {
 			current = chosen
 			runtime.GOMAXPROCS(current)
@@ -64,7 +69,7 @@ func adaptThreadCount(running *Node) {
 type processUsage struct {
 	time         time.Time
 	cpuTime      time.Duration
-	journalBytes int64
+	writtenBytes int64
 }
 
 func sampleUsage(running *Node) processUsage {
@@ -72,7 +77,9 @@ func sampleUsage(running *Node) processUsage {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // Fails only for invalid arguments.
 	usage := processUsage{time: time.Now(), cpuTime: time.Duration(resources.Utime.Nano() + resources.Stime.Nano())}
 	for _, counters := range running.GetDeviceCounters() {
-		usage.journalBytes += counters.Written[device.CauseJournal]
+		for _, size := range counters.Written {
+			usage.writtenBytes += size
+		}
 	}
 	return usage
 }

@@ -5,20 +5,23 @@ import "testing"
 func TestChooseThreadCount(t *testing.T) {
 	const limit = 8
 	for _, test := range []struct {
-		name                 string
-		current, expected    int
-		usedCPU, journalRate float64
+		name               string
+		current, expected  int
+		usedCPU, writeRate float64
 	}{
 		{"idle", 2, limit, 0.1, 0},
 		{"light load", limit, limit, 0.4, 0},
 		{"light load after a reduction", 2, 2, 0.4, 0},
 		{"cached reads", limit, 2, 1.6, 0},
-		{"more cached reads", limit, 4, 3, 0},
+		{"more cached reads", limit, 3, 3, 0},
+		{"a third thread that only adds wakeups", 3, 2, 1.9, 0},
+		{"a third thread that is needed", 3, 3, 2.2, 0},
+		{"nearly saturated", 2, 2, 1.8, 0},
 		{"saturated", 2, 3, 1.9, 0},
 		{"saturated near the limit", 6, limit, 5.9, 0},
 		{"writes", 2, limit, 1, 6 << 20},
 	} {
-		if chosen := chooseThreadCount(test.current, limit, test.usedCPU, test.journalRate); chosen != test.expected {
+		if chosen := chooseThreadCount(test.current, limit, test.usedCPU, test.writeRate); chosen != test.expected {
 			t.Errorf("%s: chose %d threads, expected %d", test.name, chosen, test.expected)
 		}
 	}
