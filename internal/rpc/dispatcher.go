@@ -112,9 +112,9 @@ func (d *dispatcher) admitRequest(method Method, size int) (admission, frameKind
 }
 
 type replier interface {
-	// queueReply must be followed by flushReplies.
+	// queueReply must be followed by flushReplies. isComplete means that no further reply is imminent.
 	queueReply(header frameHeader, body [][]byte)
-	flushReplies()
+	flushReplies(isComplete bool)
 }
 
 // job is an admitted request.
@@ -134,14 +134,14 @@ func (d *dispatcher) startJob(next job) {
 
 func (j *job) run() {
 	j.queueResult(j.handler(j.request))
-	j.Flush()
+	j.caller.flushReplies(false)
 }
 
 // QueueResponse implements Responder.
 func (j *job) QueueResponse(body [][]byte) { j.queueResult(body, nil) }
 
 // Flush implements Responder.
-func (j *job) Flush() { j.caller.flushReplies() }
+func (j *job) Flush() { j.caller.flushReplies(true) }
 
 func (j *job) queueResult(body [][]byte, err error) {
 	j.release()

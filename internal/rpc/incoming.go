@@ -120,7 +120,7 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 		}
 		if refusal != 0 {
 			c.queueReply(frameHeader{kind: refusal, callID: header.callID}, nil)
-			c.flushReplies()
+			c.flushReplies(false)
 		}
 		return refusal == 0, nil
 	default:
@@ -163,7 +163,14 @@ func (c *incomingConnection) queueReply(header frameHeader, body [][]byte) {
 	c.queueFrame(header, body)
 }
 
-func (c *incomingConnection) flushReplies() { c.writer.flush(int(c.callCount.Load()) + 1) }
+// flushReplies leaves large replies to a goroutine if more are due, so that their copies overlap.
+func (c *incomingConnection) flushReplies(isComplete bool) {
+	if isComplete && c.writer.queuedSize.Load() <= readBufferSize {
+		c.writer.flush(0)
+	} else {
+		c.writer.flush(int(c.callCount.Load()) + 1)
+	}
+}
 
 func (c *incomingConnection) queueFrame(header frameHeader, body [][]byte) {
 	if !c.writer.hasRoom(header.size, responseBytesHardLimit) {

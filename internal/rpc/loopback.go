@@ -30,7 +30,7 @@ func (c *loopbackCall) queueReply(header frameHeader, body [][]byte) {
 	c.finish(convertReply(header.kind, bytes.Join(body, nil)))
 }
 
-func (c *loopbackCall) flushReplies() {}
+func (c *loopbackCall) flushReplies(bool) {}
 
 // startJob answers caller with the refusal, if there is one.
 func (l *loopback) startJob(header frameHeader, body [][]byte, caller replier) {
@@ -64,7 +64,7 @@ func (c *startedLoopbackCall) queueReply(header frameHeader, body [][]byte) {
 	}
 }
 
-func (c *startedLoopbackCall) flushReplies() {}
+func (c *startedLoopbackCall) flushReplies(bool) {}
 
 func (l *loopback) startCall(header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) {
 	l.startJob(header, body, &startedLoopbackCall{handler, time.AfterFunc(timeout, func() { handler(nil, ErrTimeout) })})
