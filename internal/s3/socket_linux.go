@@ -1,11 +1,18 @@
 package s3
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
 
+	"golang.org/x/sys/unix"
+)
+
+// getSocketState runs for every put. It uses a raw system call for the reason that package rawsocket does.
 func getSocketState(descriptor int) socketState {
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	switch {
-	case err != nil || info.State != unix.BPF_TCP_ESTABLISHED:
+	case errno != 0 || info.State != unix.BPF_TCP_ESTABLISHED:
 		return socketClosed
 	case info.Unacked > 0 || info.Notsent_bytes > 0:
 		return socketUnacknowledged
