@@ -99,5 +99,23 @@ The first guesses, narrower stripes and duplicated chunk writes, did not fit the
 | Before | 1.33 | 2.0 GiB |
 | After | 1.27 | 4.3 GiB |
 
-The second run was less overloaded, so the SSD figures may not be comparable. The rest of the excess is not explained; changes of leader
-during seals are the likely cause, since nodes freed orphans in both runs. At a rate that the machine sustained, the cost was 1.23x.
+The second run was less overloaded, so the SSD figures may not be comparable. At a rate that the machine sustained, the cost was 1.23x.
+
+## The rest of the cost under overload
+
+A temporary patch logged each stripe. 24 RAM-backed nodes, 300 scanners, 2 GiB and one turnover, at 60,000 operations a second. On 16 cores nothing
+was refused. On 3 cores at idle priority, requests stalled for 20 to 32 s, and tens of thousands had an unknown outcome.
+
+| Capacity bytes for each sealed byte | 16 cores | 3 cores | 3 cores, a deposed leader stops its chunks | 3 cores, a quorum confirms the leader before each stripe |
+|---|---|---|---|---|
+| Code, directories and padding of the stored segments | 1.196 | 1.197 | about the same | about the same |
+| Stripes whose leader was deposed before it had committed them | | up to 0.04 (38 stripes of 1,207) | 0.01 (12 of 1,030) | 0.06 (71 of 1,409) |
+| Compaction | 0.001 | 0.034 | 0.033 | 0.039 |
+| Total | 1.201 | 1.276 (1.246 in another run) | 1.254 | 1.328 |
+
+No stripe was narrow, and no chunk write failed. Segments were 4 to 6% dead before the first delete, from puts that the generator repeated after an unknown outcome. So the
+workload had become one with overwrites, and with prefix deletes that stop halfway, and compaction reclaims those as it should.
+
+Both changes were removed again. Leadership ends during or after the write, so the confirmation caught 7 stripes, and stopping saved 38 chunks, or 0.003.
+The totals differ by the number of elections, which the starvation decides. A new leader could adopt such a stripe only by giving up the rule that frees
+orphans: a chunk of an earlier term can never commit.

@@ -62,7 +62,40 @@ localities would each get a file. A list of only the recent slides was rejected 
 | Open and load | 0.38 s in RAM; 2.0 s from a cold, busy disk |
 | Erasing one slide for a purge (`BenchmarkErase`, busy disk) | 35 s and 30 MB, for the filler tables that rotate the manifest; 18 s with 16 writers |
 
-Flat keys and slides of under 8,000 tiles gain nothing. 333 million entries and their restart were not run again.
+Flat keys and slides of under 8,000 tiles gain nothing from this. 333 million entries and their restart were not run again.
 
-Not built: entries that cover runs of tiles (28 of the 50 B are checksums and offsets, which a run cannot share), and index batches built by the
-leader (they save the followers' lookups, 2 to 5% of the CPU, but no bytes, and make the log larger).
+## Level sizes
+
+Random keys are rewritten in each level about half as often as the ratio of level sizes. A temporary test scaled a full index down 32 times: 10 million
+entries in runs of 31, with the memtable, cache, tables and base level divided likewise. Bytes are the mean of the last 30% of the fill. The
+real index wrote 790 B with the first row's settings.
+
+| Ratio | Base level, MiB | `L0CompactionThreshold` | Written for each put, B | Filter probes for each miss |
+|---|---|---|---|---|
+| 10 | 256 | 8 (before) | 661, 649 | 4.2 |
+| 4 | 256 | 8 | 592 | |
+| 4 | 128 | 8 (kept) | 458, 453 | 6.1 |
+| 4 | 64 | 8 | 480 | 5.9 |
+| 3 | 128 | 8 | 504 | |
+| 4 | 128 | 12 | 405 | 6.9 |
+| 4 | 128 | 16 | 379, 375 | 7.8 |
+| 6 | 128 | 16 | 454 | 6.8 |
+| 4 | 128 | 8, with a memtable of 128 MiB | 382 | 5.9 |
+
+A higher threshold adds probes to every put of every workload, so it stays; `memtable_size` buys the same with memory. Large slides are unaffected:
+`BenchmarkFill` to 40 million entries wrote 137 B before and 132 B after, stored 51 and 53 B, and a lookup took 38 and 41 µs (one run each, busy machine). The upper levels now
+hold a quarter of the index instead of a tenth, so deleted entries may take more space. That was not measured.
+
+## Entries that cover runs of tiles
+
+A temporary test rewrote 240,000 sealed entries into values that hold a run, each tile as its difference from the previous one.
+
+| Tiles in an entry | 1 | 16 | 64 |
+|---|---|---|---|
+| Stored for each tile, B | 50.1 | 37.6 | 34.8 |
+
+28 B are checksums and offsets, which a run cannot share. For large slides the gain would be 0.03 SSD bytes for each logical byte. Flat keys, which have
+the problem, arrive one to a run, and each put or delete would rewrite 600 B or more. Not built.
+
+Index batches built by the leader would save the followers' lookups, 2 to 5% of the CPU, but no bytes, and would make the log larger. They were not built either:
+an entry instead tells the followers which keys are new.

@@ -41,6 +41,39 @@ The first controller had a p99 of 572 ms for single reads after key-order arriva
 
 The last two changes were made together, and took the mixture from 3,823 to 334 ms. Bands of 4 rows took it to 157 ms.
 
+## Bytes read during a repair
+
+At twice the peak share with 16 MiB caches, a repair took the bytes read for each byte served to between 3.8 and 5.2. The repair's 2.0 is fixed by the code, so
+the clients' part had to fall. Measured apart, viewports cost 1.3 and scans 1.04, but together 1.6: each was raising the other's cost.
+
+- **Gathering.** 35 concurrent single reads were served by read-ahead, at twice the bytes of a batch. A single miss now waits an eighth of the mean
+  read latency, at most 2 ms, for others of its segment. More than 6 are planned as a batch. Disks that answer within 4 ms get no wait.
+- **Scans in progress.** A scan by rows passes four times over a band of 4 MB, and the viewports' ranges evicted it in between. A
+  range that was used recently and is not served yet in full now moves to the protected queue.
+
+| Bytes read for each byte served | Before | Gathering | Both |
+|---|---|---|---|
+| Model: viewports on 35 connections | 3.1 | 1.5 | 1.5 |
+| Model: a scan beside them, 7 MiB cache | | 1.62 | 1.35 |
+| Viewports and 4 scans, 8,000 tiles a second each | 1.6, 1.5 | 1.1, 1.1 | |
+| The same with one node down | 2.2, 2.4 | 1.6, 1.7 | |
+| The same with 6 scans | | 2.0, 2.3, 2.1, 2.2 | 1.7, 1.6, 1.7, 1.8 |
+| `latency.sh` with a repair, clients only | 3.4, 3.2, 2.4 | 1.5, 2.1, 1.4 | 2.4, 1.5, 1.5 |
+| The same, all reads | 4.9, 5.2, 4.4 | 3.5, 4.1, 3.4 | 3.7, 3.2, 3.1 |
+| The same, viewport p99 in ms | 56, 56, 49 | 40, 51, 39 | 3,950, 70, 147 |
+
+The first two columns of the last three rows alternated on an idle machine. The other real runs are RAM-backed and from a busy one. There the repair was
+not complete when a run ended, which lowers the total by 0.3 to 0.6, and the first run was so starved that it refused puts.
+Gathering adds 2 ms to a cold single read. In the model, the p99 of viewports on 6 connections went from 35 to 39 ms, and that of the
+nearly saturated mixture from 84 to 90 ms (158 to 186 ms after key-order arrival).
+
+| Tried | Result |
+|---|---|
+| Merging groups of 2 to 6 misses into one range with read-ahead | The mixture's p99 rose to 156 ms. They are planned one by one. |
+| Another round in probation for a scanned range | 1.21 in the model, but 2.2 and 1.9 with 6 scans: real viewers fill the protected half, and the rest is too small |
+| A use counts as recent for a quarter of the capacity, instead of half | 1.68 in the model, because a row takes longer than that |
+| Rebuilding hot slides first | Not built. A node repairs only its own shards, about two slides here. |
+
 ## Limits
 
 Viewport p99 in ms and bytes for each byte served, after row-major / key-order arrival:

@@ -27,6 +27,43 @@ distinguish them from independent writers. Their timing does: they all arrive ea
 window stays open only while records arrive in its second half, and is probed at most every 250 ms,
 when records overlap. The probes are the cost in the p99 of 4 writers. A frame of 8 records or 64 KiB never waits.
 
-**Limit.** A few closed-loop clients that are spread over many nodes can look independent to each node,
-and then pay for the window, unless they write to one shard ([write-path.md](write-path.md)).
-A negative `Config.CommitWindow` turns it off.
+## A few writers on different slides
+
+Four S3 clients on one slide were exempt ([write-path.md](write-path.md)), but on several slides they got 940 puts a second instead of 1,600. They
+spend part of each request on other nodes, so they reach a journal out of step, and arrive late in its windows too.
+
+They differ from the peak share in number: four writers never put five payloads into a frame, and 900 independent records a second do in
+one frame of nine. Only such a frame now earns credit. A probe needs more frames to see one, so the interval between probes doubles from 125 ms to 4 s.
+
+| 12 nodes, 8 slides, alternating runs | Before | After |
+|---|---|---|
+| 4 S3 clients, puts a second: an idle machine's disk, the first 2 s of a cluster | 1,320, 1,310, 1,490 | 1,650, 1,680, 1,780 |
+| The same, RAM-backed, on a busy machine, for 3 s | 1,530, 2,050 | 3,540, 4,180 |
+| SSD bytes for each written byte at the peak share, on that disk, before any index flush | 3.47, 3.49, 3.54 | 3.54, 3.55, 3.54 |
+| The same with 100 slides, RAM-backed | 3.56, 3.50 | 3.65, 3.61 |
+
+The rows in RAM had only this change, with two thirds of the final credit. The others also include unrelated changes. The four clients themselves now cost
+4.1 to 4.2 SSD bytes for each byte, instead of 4.0 to 4.1.
+
+| Tried | Result |
+|---|---|
+| Every other frame loses credit, in probes of 8 frames | The probe raised the mean latency of four writers in step above the test's limit |
+| A frame without a late arrival loses twice as much | Half of the probes failed at the peak share: 745 frames for 1,000 records, where under 450 are expected |
+| A frame of 3 or 4 payloads is neutral, in probes of 6 | Kept |
+| Closing a window once the padding happens to be small | On paper, the same bytes for 40% less waiting. It shortens the frames that are the evidence. Not built. |
+
+**Limit.** From five closed-loop clients on, a node that serves several of them can open its window. Well below the peak share
+it is mostly closed, so each byte costs more there. A negative `Config.CommitWindow` turns it off.
+
+## 512 B alignment
+
+A temporary counter rounded each frame both ways, during `bench put --peak-multiple 1 --duration 8s` on 12 RAM-backed nodes (one run each, busy machine).
+Cells are journal bytes for each payload byte, in one copy.
+
+| Window | Padded to 4 KiB (kept) | Padded to 512 B | The 4 KiB blocks that those writes touch |
+|---|---|---|---|
+| On | 1.18 | 1.06 | 1.29 |
+| Off | 1.36 | 1.09 | 1.59 |
+
+512 B would make the window unnecessary, but only by the count of sectors. Flash is mapped in 4 KiB, so the drive writes a shared block
+twice, and a power failure during the second write could tear a frame that was acknowledged.
