@@ -6,17 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 
 	"stripeseal/internal/bench"
 	"stripeseal/internal/bench/target"
+	"stripeseal/internal/heap"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/node"
 )
 
-// benchGCPercent trades memory for CPU: the client allocates every tile that it reads.
-const benchGCPercent = 400
+// benchHeapHeadroom makes collections rare. Each delays all requests by 10 to 20 ms, which would be
+// reported as the latency of the cluster.
+const benchHeapHeadroom = 2 << 30
 
 type benchCommand struct {
 	connectionFlags
@@ -30,7 +31,7 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context) error {
-	debug.SetGCPercent(benchGCPercent)
+	heap.KeepHeadroom(benchHeapHeadroom)
 	var monitor *bench.Monitor
 	if c.Directory != "" || len(c.Addresses) > 0 || len(c.Endpoints) == 0 && os.Getenv(addressVariable) != "" {
 		monitor = &bench.Monitor{GetStatus: c.getStatus, Directory: c.Directory}

@@ -5,7 +5,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
+
+	"stripeseal/internal/heap"
 )
 
 // MinDefaultCPUCount is the default cpu_count of a small machine. Go's scheduler has no priorities, so
@@ -13,15 +14,9 @@ import (
 // See journal/write-latency.md.
 const MinDefaultCPUCount = 6
 
-const (
-	// baseMemory covers the buffers and tables outside the caches. Near the memory limit the
-	// collector runs more often.
-	baseMemory = 2 << 30
-	// baseGCPercent is low because most of the live heap is caches without pointers, which cost little to mark.
-	baseGCPercent = 25
-	// minLiveHeap is the size to which the runtime applies the percentage if the live heap is smaller.
-	minLiveHeap = 4 << 20
-)
+// baseMemory covers the buffers and tables outside the caches. Near the memory limit the
+// collector runs more often.
+const baseMemory = 2 << 30
 
 // tuneRuntime applies the settings that the environment does not override.
 func tuneRuntime(config FileConfig) {
@@ -32,20 +27,6 @@ func tuneRuntime(config FileConfig) {
 		debug.SetMemoryLimit(int64(config.CacheSize*5/4 + config.HeapHeadroom + baseMemory))
 	}
 	if os.Getenv("GOGC") == "" {
-		keepHeapHeadroom(uint64(config.HeapHeadroom))
+		heap.KeepHeadroom(uint64(config.HeapHeadroom))
 	}
-}
-
-// keepHeapHeadroom makes each collection start after allocations of headroom plus baseGCPercent of
-// the live heap. A ballast would do that too, but the allocator sometimes zeroes it, which makes it resident.
-func keepHeapHeadroom(headroom uint64) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}
-	metrics.Read(samples)
-	var liveSize uint64
-	for _, sample := range samples {
-		liveSize += sample.Value.Uint64()
-	}
-	debug.SetGCPercent(baseGCPercent + int(100*headroom/max(liveSize, minLiveHeap)))
-	// The next collection frees the object. It has a pointer, so that it shares its memory with no other.
-	runtime.AddCleanup(new(*byte), keepHeapHeadroom, headroom)
 }

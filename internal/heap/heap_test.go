@@ -1,4 +1,4 @@
-package node
+package heap
 
 import (
 	"os"
@@ -20,7 +20,7 @@ func TestHeapGoalFollowsTheLiveHeap(t *testing.T) {
 		}
 		return
 	}
-	keepHeapHeadroom(headroom)
+	KeepHeadroom(headroom)
 	for _, liveSize := range []int64{256 << 20, 32 << 20} {
 		live := make([]byte, liveSize)
 		expected, goal := liveSize*(100+baseGCPercent)/100+headroom, []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
