@@ -24,6 +24,7 @@ type change struct {
 	payloadOffset int
 	payloadKeys   []tile.RoutingKey
 
+	putCount        int64
 	changedPayloads []*stagedPayload
 	changedSegments []*sealedSegment
 	// shrunkLocalities has the locality of each run of deleted tiles.
@@ -62,6 +63,7 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 	applied.storeUsage()
 	m.mutex.Unlock()
 
+	m.service.deletePacer.putCount.Add(applied.putCount)
 	cells.store(m.id, batch)
 	if err := m.commitCells(cells.cells, batch); err != nil {
 		return err

@@ -83,6 +83,7 @@ func (c *change) putTile(target *cell, entry indexEntry) {
 	}
 	target.entry, target.exists, target.isChanged = entry, true, true
 	c.account(&target.entry, 1)
+	c.putCount++
 	c.totals.logicalWritten += int64(entry.info.Size)
 	if entry.location.isSealed() {
 		c.totals.logicalSealed += int64(entry.info.Size)

@@ -160,6 +160,7 @@ func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixReques
 	if isDuplicate {
 		return describeEarlierDelete(request, result), err
 	}
+	l.paceDeletes(result.deletedCount)
 	response.DeletedCount = result.deletedCount
 	return response, err
 }

@@ -48,7 +48,7 @@ type Config struct {
 	Chunks    chunkstore.Client
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
-	// IsPacingDisabled turns compaction.Pacer off. Space then returns sooner after an expiry wave, and
+	// IsPacingDisabled turns compaction.Pacer and deletePacer off. Space then returns sooner after an expiry wave, and
 	// puts wait longer. It is for measuring that cost; see journal/compaction-policy.md.
 	IsPacingDisabled bool
 	// PayloadCacheSize limits the staged payloads that leaders keep in memory, in bytes.
@@ -76,6 +76,7 @@ type Service struct {
 	// repairTurn guards repairPacer.
 	repairTurn  *sched.Semaphore
 	repairPacer repairPacer
+	deletePacer deletePacer
 	mapChanged  sched.Signal
 	budget      nodeBudget
 	jobFailures jobFailureLog
@@ -157,6 +158,7 @@ func (s *Service) runScheduler() {
 	}
 	for {
 		s.mapChanged.Wait(background, scheduleInterval)
+		s.deletePacer.samplePuts(s.Scheduler.Now())
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
 			s.updateBudget(clusterMap, leaders)

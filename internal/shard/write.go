@@ -71,6 +71,7 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 			l.reservations.waitForKeys(l.service.Scheduler, checked, true)
 		}
 	}
+	l.paceDeletes(result.deletedCount)
 	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
 }
 

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// See journal/write-latency.md.
+const (
+	// minPacedDeleteCount is the number of deletes from which a request is paced.
+	minPacedDeleteCount = 32
+	// From minPacingPutRate puts a second in its replicas, a node's leaders delete baseDeleteRate
+	// tiles a second, plus deletesPerPut for each put, so that expiry always outruns ingest.
+	minPacingPutRate = 100
+	baseDeleteRate   = 6000
+	deletesPerPut    = 2
+	// maxDeletePause is half of the time from which a sender's window shrinks. So pacing causes no
+	// refusal, and a sender with many thousands of deletes in flight exceeds the rate.
+	maxDeletePause = 125 * time.Millisecond
+)
+
+// deletePacer slows an expiry wave on a node that takes part in puts. Each delete costs an index
+// lookup on five replicas, and a sender that is not held back takes all of their time.
+type deletePacer struct {
+	// putCount counts the puts that the node's replicas have applied since the last sample.
+	putCount atomic.Int64
+
+	mutex     sync.Mutex
+	sampledAt time.Duration
+	// rate is in deletes a second, or 0 while they are not paced.
+	rate       int64
+	nextTurnAt time.Duration
+}
+
+func (p *deletePacer) samplePuts(now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if elapsed := now - p.sampledAt; elapsed >= scheduleInterval/2 {
+		putRate := p.putCount.Swap(0) * int64(time.Second) / int64(elapsed)
+		if p.sampledAt, p.rate = now, 0; putRate >= minPacingPutRate {
+			p.rate = baseDeleteRate + deletesPerPut*putRate
+		}
+	}
+}
+
+// takeTurn returns the pause before the response to count deletes.
+func (p *deletePacer) takeTurn(count int, now time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.rate == 0 {
+		return 0
+	}
+	pause := min(max(p.nextTurnAt-now, 0), maxDeletePause)
+	p.nextTurnAt = now + pause + time.Duration(int64(count)*int64(time.Second)/p.rate)
+	return pause
+}
+
+// paceDeletes delays the response to count committed deletes. A pause before their proposal would
+// give concurrent writes more time to make its fence stale.
+func (l *leader) paceDeletes(count int) {
+	if count < minPacedDeleteCount || l.service.IsPacingDisabled {
+		return
+	}
+	if pause := l.service.deletePacer.takeTurn(count, l.now()); pause > 0 {
+		_ = l.sleep(pause) // The result stands even if the leadership ends.
+	}
+}
