@@ -2,14 +2,18 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 
 	"stripeseal/client"
+	"stripeseal/internal/control"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
 )
 
 const (
@@ -67,6 +71,35 @@ func (f *connectionFlags) openEndpoint() (*rpc.Endpoint, []string, error) {
 	}
 	endpoint, err := rpc.NewEndpoint(rpc.Config{AccessKey: config.AccessKey, SecretKey: config.SecretKey, TLS: config.TLS})
 	return endpoint, config.Addresses, err
+}
+
+func (f *connectionFlags) administer(ctx context.Context, request control.AdminRequest) (control.AdminResponse, error) {
+	endpoint, addresses, err := f.openEndpoint()
+	if err != nil {
+		return control.AdminResponse{}, err
+	}
+	defer endpoint.Close()
+	return control.Administer(ctx, sched.Real{}, endpoint, addresses, request)
+}
+
+func (f *connectionFlags) getStatus(ctx context.Context) (*status.Status, error) {
+	if f.Directory != "" {
+		cluster, err := localcluster.Load(f.Directory)
+		if err != nil {
+			return nil, err
+		}
+		return cluster.GetStatusWithLastCounters(ctx)
+	}
+	endpoint, addresses, err := f.openEndpoint()
+	if err != nil {
+		return nil, err
+	}
+	defer endpoint.Close()
+	current := status.Collect(ctx, sched.Real{}, endpoint, addresses)
+	if current.IsDenied {
+		return nil, errors.New(strings.Join(current.Problems, "; "))
+	}
+	return current, ctx.Err()
 }
 
 // openNodeEndpoint returns a node's configuration and a transport with that node's permissions.

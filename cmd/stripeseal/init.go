@@ -88,7 +88,7 @@ func waitUntilServing(ctx context.Context, endpoint *rpc.Endpoint, addresses []s
 	const timeout, pollInterval = time.Minute, 200 * time.Millisecond
 	for deadline := time.Now().Add(timeout); ctx.Err() == nil; time.Sleep(pollInterval) {
 		current := status.Collect(ctx, sched.Real{}, endpoint, addresses)
-		if current.Health != status.HealthUnavailable && current.ControlLeader != 0 {
+		if current.IsServing() {
 			return
 		} else if time.Now().After(deadline) {
 			fmt.Fprintf(os.Stderr, "The cluster does not serve yet: %s\n", strings.Join(current.Problems, "; "))

@@ -84,10 +84,7 @@ func (c *joinCommand) createConfig(token authority.JoinToken) error {
 	config := node.GetDefaultConfig()
 	config.ClusterID, config.NodeSecret, config.Seeds, config.Address = token.ClusterID, token.NodeSecret, token.Seeds, token.Address
 	config.S3Address, config.Directory, config.Rack = net.JoinHostPort(host, c.S3Port), c.Directory, c.Rack
-	config.TLS = node.TLSFiles{
-		CertificateFile: filepath.Join(configDirectory, "node.crt"), KeyFile: filepath.Join(configDirectory, "node.key"),
-		CAFile: filepath.Join(configDirectory, authority.CertificateFileName),
-	}
+	config.TLS = node.GetDefaultTLSFiles(configDirectory)
 	if len(c.CapacityDisks) == 0 {
 		return errors.New("a new configuration needs at least one --capacity-disk")
 	}

@@ -22,7 +22,7 @@ type commandLine struct {
 	Delete     deleteCommand     `cmd:"" help:"Delete every tile with a key prefix."`
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
-	Node       nodeCommand       `cmd:"" help:"Run one node, or drain or remove one."`
+	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`
 	Init       initCommand       `cmd:"" help:"Create a deployed cluster and its certificates."`
 	JoinToken  joinTokenCommand  `cmd:"" help:"Print a token that adds a machine or renews its certificate."`
 	Join       joinCommand       `cmd:"" help:"Write this machine's configuration and certificate from a join token."`

@@ -7,11 +7,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
 	"stripeseal/internal/node"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
 )
 
 type nodeCommand struct {
@@ -67,62 +63,4 @@ func (c *nodeReloadCommand) Run(ctx context.Context) error {
 		fmt.Println("The file has other changes, which take effect at the next start.")
 	}
 	return nil
-}
-
-func (f *connectionFlags) administer(ctx context.Context, request control.AdminRequest) (control.AdminResponse, error) {
-	endpoint, addresses, err := f.openEndpoint()
-	if err != nil {
-		return control.AdminResponse{}, err
-	}
-	defer endpoint.Close()
-	return control.Administer(ctx, sched.Real{}, endpoint, addresses, request)
-}
-
-type nodeSelection struct {
-	connectionFlags
-	ID clustermap.NodeID `arg:"" help:"ID of the node, as status shows it."`
-}
-
-func (s *nodeSelection) changeNode(ctx context.Context, action control.AdminAction, result string) error {
-	if _, err := s.administer(ctx, control.AdminRequest{Action: action, Node: s.ID}); err != nil {
-		return err
-	}
-	fmt.Printf("Node %d %s.\n", s.ID, result)
-	return nil
-}
-
-type nodeDrainCommand struct{ nodeSelection }
-
-func (c *nodeDrainCommand) Run(ctx context.Context) error {
-	return c.changeNode(ctx, control.DrainNode, "is draining; status shows its progress")
-}
-
-type nodeUndrainCommand struct{ nodeSelection }
-
-func (c *nodeUndrainCommand) Run(ctx context.Context) error {
-	return c.changeNode(ctx, control.UndrainNode, "is not draining")
-}
-
-type nodeRemoveCommand struct {
-	nodeSelection
-	Force bool `help:"Remove a node that still holds data. It counts as one failure until repair ends."`
-}
-
-func (c *nodeRemoveCommand) Run(ctx context.Context) error {
-	if !c.Force {
-		current, err := c.getStatus(ctx)
-		if err != nil {
-			return err
-		}
-		for _, member := range current.Nodes {
-			isRebuilt := member.State == clustermap.NodeLost && current.Health == status.HealthOK
-			if member.ID == c.ID && member.State != clustermap.NodeRemoved && !member.IsDrained && !isRebuilt {
-				return fmt.Errorf("node %d may still hold data; wait until status shows it as drained, or as lost with health ok, or pass --force", c.ID)
-			}
-		}
-		if len(current.Nodes) == 0 {
-			return fmt.Errorf("cannot check node %d: %s", c.ID, current.Problems[0])
-		}
-	}
-	return c.changeNode(ctx, control.RemoveNode, "is removed. Its SSD and its configuration still hold the cluster's secrets: erase them, or rotate the secrets")
 }

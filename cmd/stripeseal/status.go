@@ -3,13 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"os"
-	"strings"
-
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
 )
 
 type statusCommand struct {
@@ -41,24 +35,4 @@ func (c *wearCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return current.PrintWear(os.Stdout)
-}
-
-func (f *connectionFlags) getStatus(ctx context.Context) (*status.Status, error) {
-	if f.Directory != "" {
-		cluster, err := localcluster.Load(f.Directory)
-		if err != nil {
-			return nil, err
-		}
-		return cluster.GetStatusWithLastCounters(ctx)
-	}
-	endpoint, addresses, err := f.openEndpoint()
-	if err != nil {
-		return nil, err
-	}
-	defer endpoint.Close()
-	current := status.Collect(ctx, sched.Real{}, endpoint, addresses)
-	if current.IsDenied {
-		return nil, errors.New(strings.Join(current.Problems, "; "))
-	}
-	return current, ctx.Err()
 }

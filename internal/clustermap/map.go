@@ -22,6 +22,8 @@ const (
 	ControlShard ShardID = 0
 	// VoterCount is the number of voters of every Raft group.
 	VoterCount = 5
+	// QuorumSize is the number of voters that a group needs.
+	QuorumSize = VoterCount/2 + 1
 	// PayloadCopyCount is the number of replicas that store each staged payload.
 	PayloadCopyCount = 3
 )

@@ -16,12 +16,8 @@ import (
 // shares Raft groups with about 8 others at any cluster size. journal/control-group.md has the
 // alternatives.
 
-const (
-	quorumSize = clustermap.VoterCount/2 + 1
-	// maxIncomingReplicas limits the replicas that one node receives at a time, except to replace
-	// a lost node.
-	maxIncomingReplicas = 4
-)
+// maxIncomingReplicas limits the replicas that one node receives at a time, except to replace a lost node.
+const maxIncomingReplicas = 4
 
 // GroupReport is what the leader of a Raft group reports about its membership.
 type GroupReport struct {
@@ -284,7 +280,7 @@ func stepPlacement(current *clustermap.Map, placement, target []clustermap.NodeI
 		isSettled := report.HealthyVoterCount >= clustermap.VoterCount && clustermap.CountCommonNodes(placement, report.Voters) == clustermap.VoterCount
 		mayReplace := isFailed(current.GetNode(placement[last])) || (isSettled && incomingCounts[candidate] < maxIncomingReplicas)
 		replaced := slices.Concat(placement[:last], []clustermap.NodeID{candidate})
-		if mayReplace && clustermap.CountCommonNodes(replaced, report.Voters) >= quorumSize {
+		if mayReplace && clustermap.CountCommonNodes(replaced, report.Voters) >= clustermap.QuorumSize {
 			placement = sortByRank(replaced)
 			incomingCounts[candidate]++
 		}

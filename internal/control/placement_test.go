@@ -200,7 +200,7 @@ func TestPlacementKeepsAQuorumOfReportedVoters(t *testing.T) {
 			settled := reportSettled(current)
 			for _, record := range current.shardRecords {
 				distinct := slices.Compact(slices.Sorted(slices.Values(record.Nodes)))
-				if voters := reports[record.ID].Voters; len(distinct) != clustermap.VoterCount || clustermap.CountCommonNodes(record.Nodes, voters) < quorumSize {
+				if voters := reports[record.ID].Voters; len(distinct) != clustermap.VoterCount || clustermap.CountCommonNodes(record.Nodes, voters) < clustermap.QuorumSize {
 					t.Fatalf("seed %d: shard %d is placed on %v with voters %v", seed, record.ID, record.Nodes, voters)
 				}
 				if random.IntN(4) == 0 {
@@ -248,5 +248,18 @@ func BenchmarkPlanPlacement600Nodes(b *testing.B) {
 	reports := reportSettled(current)
 	for b.Loop() {
 		planPlacement(current, reports)
+	}
+}
+
+func BenchmarkCountPlannedVoters600Nodes(b *testing.B) {
+	current := newTestState(b, 600, 30, 4800)
+	var rack []clustermap.NodeID
+	for id := range clustermap.NodeID(20) {
+		rack = append(rack, id+1)
+	}
+	for b.Loop() {
+		if count := countPlannedVoters(current, rack); count != 1 {
+			b.Fatalf("a rack can get %d voters of one shard, expected 1", count)
+		}
 	}
 }

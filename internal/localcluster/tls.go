@@ -12,11 +12,7 @@ func (c *Cluster) getTLSFiles() node.TLSFiles {
 	if !c.Options.UsesTLS {
 		return node.TLSFiles{}
 	}
-	directory := filepath.Join(c.Options.Directory, "tls")
-	return node.TLSFiles{
-		CertificateFile: filepath.Join(directory, "node.crt"), KeyFile: filepath.Join(directory, "node.key"),
-		CAFile: filepath.Join(directory, authority.CertificateFileName),
-	}
+	return node.GetDefaultTLSFiles(filepath.Join(c.Options.Directory, "tls"))
 }
 
 func (c *Cluster) createCertificates() error {

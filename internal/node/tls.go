@@ -5,9 +5,11 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/authority"
 	"stripeseal/internal/rpc"
 )
 
@@ -20,6 +22,14 @@ type TLSFiles struct {
 	// S3CertificateFile and S3KeyFile, if set, replace the node's key pair on the S3 port.
 	S3CertificateFile string `toml:"s3_certificate_file,omitempty"`
 	S3KeyFile         string `toml:"s3_key_file,omitempty"`
+}
+
+// GetDefaultTLSFiles returns the files of a node's key pair and its authority in directory.
+func GetDefaultTLSFiles(directory string) TLSFiles {
+	return TLSFiles{
+		CertificateFile: filepath.Join(directory, "node.crt"), KeyFile: filepath.Join(directory, "node.key"),
+		CAFile: filepath.Join(directory, authority.CertificateFileName),
+	}
 }
 
 // TLSConfigs is the content of TLSFiles. Its fields are nil if TLS is disabled.

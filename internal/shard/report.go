@@ -74,7 +74,6 @@ func (l *leader) buildReport(clusterMap *clustermap.Map, analyzer *placementAnal
 	status := l.replica.GetStatus()
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	const quorum = clustermap.VoterCount/2 + 1
 	report := Report{
 		Shard:                 l.id,
 		Term:                  l.term,
@@ -82,7 +81,7 @@ func (l *leader) buildReport(clusterMap *clustermap.Map, analyzer *placementAnal
 		Voters:                status.Voters,
 		HealthyVoterCount:     status.HealthyVoterCount,
 		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
-		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - quorum,
+		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - clustermap.QuorumSize,
 		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8},
 		IsFull:                l.isFull(),
 		LogicalBytesWritten:   l.totals.logicalWritten,

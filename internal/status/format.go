@@ -153,15 +153,15 @@ func (s *Status) PrintWear(output io.Writer) error {
 	fmt.Fprintf(table, "Compaction budget left:\t%v\n", bytesize.Size(s.CompactionBudgetBytes))
 	fmt.Fprintf(table, "Capacity bytes read:\t%v\n", s.CapacityBytesRead)
 	fmt.Fprintf(table, "SSD bytes read:\t%v\n", s.SSDBytesRead)
-	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWRITTEN\tREAD")
+	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWRITTEN\tREAD\tPATH")
 	for _, node := range s.Nodes {
 		for index, drive := range node.Devices {
 			name := string(drive.Kind)
 			if drive.Kind == DeviceCapacity {
 				name = fmt.Sprintf("%s %d", name, index-1)
 			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%v\t%v\n", node.ID, name,
-				FormatPercent(drive.BytesWritten.GetTotal(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead)
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%v\t%v\t%s\n", node.ID, name,
+				FormatPercent(drive.BytesWritten.GetTotal(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead, drive.Path)
 		}
 	}
 	return table.Flush()

@@ -98,6 +98,9 @@ type Status struct {
 // HasAllShards reports whether the sums cover the whole cluster.
 func (s *Status) HasAllShards() bool { return s.ShardCount > 0 && s.ServingShardCount == s.ShardCount }
 
+// IsServing reports whether every shard and the control group serve requests.
+func (s *Status) IsServing() bool { return s.Health != HealthUnavailable && s.ControlLeader != 0 }
+
 // RestoreCounters copies the counters of an earlier status into one that no node has answered.
 func (s *Status) RestoreCounters(earlier Status) {
 	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes

@@ -17,7 +17,7 @@ import (
 
 // spareVoterCount is how many voters a group can lose. Any three of them have a copy of each staged
 // payload, so the payloads need no check of their own.
-const spareVoterCount = clustermap.VoterCount - quorumSize
+const spareVoterCount = clustermap.VoterCount - clustermap.QuorumSize
 
 // ErrNotHealthy means that no node is safe to stop until the health is HealthOK.
 var ErrNotHealthy = errors.New("the health is not ok")

@@ -7,122 +7,9 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
-	"stripeseal/internal/shard"
 )
 
-const (
-	quorumSize      = clustermap.VoterCount/2 + 1
-	maxProblemCount = 10
-)
-
-// view is one round of reports and the map that they are compared with.
-type view struct {
-	clusterMap   *clustermap.Map
-	nodesVersion uint64
-	// nodes has the report of the node with ID n at index n-1, or nil.
-	nodes []*NodeReport
-	// shards and control have the report with the highest term of each group.
-	shards        map[clustermap.ShardID]leaderReport
-	control       *control.GroupReport
-	controlLeader clustermap.NodeID
-}
-
-type leaderReport struct {
-	*shard.Report
-	leader clustermap.NodeID
-}
-
-func newView(clusterMap *clustermap.Map, nodesVersion uint64, nodes []*NodeReport) *view {
-	v := &view{clusterMap: clusterMap, nodesVersion: nodesVersion, nodes: nodes, shards: map[clustermap.ShardID]leaderReport{}}
-	for _, node := range nodes {
-		if node == nil {
-			continue
-		}
-		for index := range node.Shards {
-			report := &node.Shards[index]
-			if known, exists := v.shards[report.Shard]; !exists || report.Term > known.Term {
-				v.shards[report.Shard] = leaderReport{report, node.Node}
-			}
-		}
-		if node.Control != nil && (v.control == nil || node.Control.Term > v.control.Term) {
-			v.control, v.controlLeader = node.Control, node.Node
-		}
-	}
-	if v.control != nil && v.countReachable(v.control.Voters) < quorumSize {
-		v.control, v.controlLeader = nil, 0
-	}
-	return v
-}
-
-func (v *view) countReachable(ids []clustermap.NodeID) int {
-	count := 0
-	for _, id := range ids {
-		if node := v.clusterMap.GetNode(id); node != nil && v.nodes[id-1] != nil && v.nodes[id-1].Incarnation == node.Incarnation {
-			count++
-		}
-	}
-	return count
-}
-
-// findNewerMap returns a node whose map has a later change of a node, or nil.
-func (v *view) findNewerMap() *clustermap.Node {
-	var newest *clustermap.Node
-	version := v.nodesVersion
-	for index, report := range v.nodes {
-		if report != nil && report.NodesVersion > version {
-			newest, version = &v.clusterMap.Nodes[index], report.NodesVersion
-		}
-	}
-	return newest
-}
-
-// isSettling reports whether a group that has a reachable quorum is between two leaders.
-func (v *view) isSettling() bool {
-	hasQuorum := func(group *clustermap.Shard) bool { return v.countReachable(group.Nodes) >= quorumSize }
-	for index := range v.clusterMap.Shards {
-		if group := &v.clusterMap.Shards[index]; v.shards[group.ID].Report == nil && hasQuorum(group) {
-			return true
-		}
-	}
-	for index := range v.clusterMap.PendingShards {
-		if group := &v.clusterMap.PendingShards[index]; v.findGroup(group.ID).Term == 0 && hasQuorum(group) {
-			return true
-		}
-	}
-	return v.control == nil && hasQuorum(&v.clusterMap.Control)
-}
-
-// isOnlyLagging reports whether a shard lacks full redundancy, although every node that is up
-// answers, none is down, and no chunk is known to be missing.
-func (v *view) isOnlyLagging() (isLagging bool) {
-	for index, node := range v.clusterMap.Nodes {
-		if node.State == clustermap.NodeDown || node.State == clustermap.NodeUp && v.nodes[index] == nil {
-			return false
-		}
-	}
-	for _, report := range v.shards {
-		if report.DegradedSegmentCount > 0 {
-			return false
-		}
-		isLagging = isLagging || !report.IsFullyRedundant
-	}
-	return isLagging || v.control != nil && v.control.HealthyVoterCount < clustermap.VoterCount
-}
-
-// findGroup returns the report with the highest term of a group, or the zero report.
-func (v *view) findGroup(id clustermap.ShardID) (found control.GroupReport) {
-	for _, node := range v.nodes {
-		if node == nil {
-			continue
-		}
-		for _, report := range node.Groups {
-			if report.Shard == id && report.Term > found.Term {
-				found = report
-			}
-		}
-	}
-	return found
-}
+const maxProblemCount = 10
 
 func newStatus() *Status {
 	return &Status{
@@ -219,8 +106,8 @@ func (s *Status) addShards(v *view) {
 		s.countReplicas(group.Nodes, report.Voters)
 		s.addReport(report)
 		reachableCount := v.countReachable(report.Voters)
-		s.SurvivableFailures = max(-1, min(s.SurvivableFailures, report.SurvivableFailures, reachableCount-quorumSize))
-		if reachableCount < quorumSize {
+		s.SurvivableFailures = max(-1, min(s.SurvivableFailures, report.SurvivableFailures, reachableCount-clustermap.QuorumSize))
+		if reachableCount < clustermap.QuorumSize {
 			leaderless = append(leaderless, group.ID)
 			continue
 		}
@@ -289,7 +176,7 @@ func (s *Status) checkPendingShards(v *view) {
 		s.countReplicas(group.Nodes, report.Voters)
 		if count := min(report.HealthyVoterCount, v.countReachable(report.Voters)); count < clustermap.VoterCount {
 			s.lowerHealth(HealthDegraded, "shard %d, which is being split from shard %d, has %d healthy voters", group.ID, group.Parent, count)
-			s.SurvivableFailures = min(s.SurvivableFailures, max(count-quorumSize, 0))
+			s.SurvivableFailures = min(s.SurvivableFailures, max(count-clustermap.QuorumSize, 0))
 		}
 	}
 }

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+)
+
+type nodeSelection struct {
+	connectionFlags
+	ID clustermap.NodeID `arg:"" help:"ID of the node, as status shows it."`
+}
+
+func (s *nodeSelection) changeNode(ctx context.Context, action control.AdminAction, result string) error {
+	if _, err := s.administer(ctx, control.AdminRequest{Action: action, Node: s.ID}); err != nil {
+		return err
+	}
+	fmt.Printf("Node %d %s.\n", s.ID, result)
+	return nil
+}
+
+type nodeDrainCommand struct{ nodeSelection }
+
+func (c *nodeDrainCommand) Run(ctx context.Context) error {
+	return c.changeNode(ctx, control.DrainNode, "is draining; status shows its progress")
+}
+
+type nodeUndrainCommand struct{ nodeSelection }
+
+func (c *nodeUndrainCommand) Run(ctx context.Context) error {
+	return c.changeNode(ctx, control.UndrainNode, "is not draining")
+}
+
+type nodeRemoveCommand struct {
+	nodeSelection
+	Force bool `help:"Remove a node that still holds data. It counts as one failure until repair ends."`
+}
+
+func (c *nodeRemoveCommand) Run(ctx context.Context) error {
+	if !c.Force {
+		current, err := c.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if err := current.CheckRemoval(c.ID); err != nil {
+			return fmt.Errorf("%w, or pass --force", err)
+		}
+	}
+	return c.changeNode(ctx, control.RemoveNode, "is removed. Its SSD and its configuration still hold the cluster's secrets: erase them, or rotate the secrets")
+}
