@@ -27,9 +27,7 @@ histogram, which would need two clock reads for each request.
 
 ## Safe to stop
 
-An exact answer from today's placement would admit a whole rack, but a stripe that is sealed between
-the check and the stop is not covered by it. `check-stop` instead assumes that some data depends on all
-listed nodes, which admits two at a time. At 5 minutes for each step, 600 nodes take 25 hours.
+`check-stop` first counted nodes only. [racks.md](racks.md) has its present design.
 
 The first screenshot of the page, taken just after a kill, showed a repair backlog of 0: shards judge
 chunks by the cluster map, which had not noticed yet. Two failures in different Raft groups would then
@@ -76,6 +74,28 @@ have locked out a removed machine. SIGHUP now applies the secrets and the key pa
 in the cluster map was the alternative, but S3 clients would not consult it, and between nodes the
 secret already decides.
 
+A signal has no reply, so `systemctl reload` succeeded even if the node refused the file. `node reload` now calls the node and
+prints its answer. A Unix socket in the node's directory would also work with an expired certificate, but its path is limited to 108
+bytes, and tools that copy a directory fail on it. SIGHUP stays for that case.
+
+## The unit under systemd
+
+Debian 12 (systemd 252) ran under QEMU's software emulation, with one node under the unit and four beside it, all with TLS.
+
+| Step | Result |
+|---|---|
+| Start | `ready` is 503 before `init`, and 200 after it |
+| Reload with an unknown key, or with a new disk that root owns | `systemctl` fails, the journal names the cause, and the node runs on |
+| Mount a disk after the start, and reload | In service: the mount reaches the unit's namespace |
+| `offline`, reload, `umount` | Succeeds; before the reload the disk is busy |
+| Add a raw device, set it offline, bring it back | It returns with its chunks |
+| SIGKILL | Restarted, and healthy again |
+| Stop | `ready` is 503 within a second; exit status 0 after 6 s |
+| Corrupt SSD | The node wipes it and executes itself again, with no restart by systemd |
+
+A system call filter and eight other options took `systemd-analyze security` from 4.9 to 2.3, and all steps passed with them. `ProtectClock` and
+`PrivateDevices` stay off, because they deny raw devices. The emulated machine was too slow for `bench` at its default concurrency: nodes counted each other as silent.
+
 ## The manual on separate machines
 
 Six one-core virtual machines ran nodes from the release archive, with mutual TLS; one had a loop device
@@ -97,7 +117,7 @@ systemd, so a script started and signaled the nodes as the unit does.
 - `join` wrote `2GB` as `1953125KiB`, and `init` repeated the list of missing nodes every few seconds.
 - The kernel counted 108.8 MiB written to the loop device, and the node 109 MiB, of which 53 MiB were
   `discard`. A restart zeroed that space again, because the record of a discard waits for the slot
-  table's next frame. That is not fixed; on a file it costs nothing.
+  table's next frame. A raw device now has only its headers zeroed ([devices.md](devices.md#raw-block-devices)).
 
 A rolling upgrade from commit `c7c69b9` passed under plain load, but then a DeleteBucket through a new
 node made the three old ones exit on an unknown log entry. Upgrading them restored the cluster. Nothing

@@ -26,11 +26,27 @@ adds writes of its own for each first write of a block, which neither count incl
 
 ## Raw block devices
 
-`Discard` on a raw device must leave zeros, because purge and the rebuild of the slot table rely on
-that. A hard disk cannot unmap, so it writes them. Whether a drive did is not visible, so every discard
-on a block device counts as written, with the cause `discard`. That is up to one more write of every
-chunk, so the manual recommends files. Refusing raw devices was the alternative; it would also have
-excluded those that do unmap.
+`Discard` on a raw device must leave zeros. A hard disk cannot unmap, so it writes them. Whether a drive did is not visible, so every discard
+on a block device counts as written, with the cause `discard`. Discarding every freed slot was up to one more write of every chunk.
+
+Two things relied on the zeros. The rebuild of the slot table needs only the header to be gone, which is one block. A purge needs all of them, but is rare.
+
+| Option | Verdict |
+|---|---|
+| Keep freed slots for reuse, and discard none | Not built. A slot is reused only by a chunk of its size, so a mix of sizes would still discard. |
+| Zero the header, and the tail of a slot when it is reused | Not built. A 64 KiB chunk in a 128 KiB unit would again write twice. |
+| Encrypt each chunk with a key in its header | Not built. The header has no room, and range reads would need the key in the slot table. |
+| Zero the header, and record the rest as residue for a purge | Chosen. One bit for each unit, and one sequence number from which slots may have old tails. |
+
+While an erase runs, the disk acts like a file, so the residue only shrinks. Five nodes on loop devices in RAM (3+2, so 1.67 at best), alternately, on a busy machine:
+`bench turnover --mode batch --size 256MiB --slide-tiles 4000 --turnovers 5 --rate 12000 --expiry prefix`, with 512 KiB chunks.
+
+| | Capacity amplification | Zeroed, of 1.6 GiB logical | Zeroed by a purge afterwards |
+|---|---|---|---|
+| Before | @OLD@ | 1.0 to 1.1 GiB | 14 MiB (one run) |
+| After | @NEW@ | 15 to 17 MiB | @PURGE@ |
+
+The cost moves to the purge, which zeroes whatever is free and not yet overwritten, for all shards. A cluster that purges after every expiry gains little.
 
 The node opens a block device with `O_EXCL`, so that `may_format` with a mistyped path cannot erase a
 mounted file system.

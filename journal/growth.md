@@ -62,3 +62,25 @@ Adding, draining (with a crash), removing and replacing a disk worked at once. T
   by path. The ID in the disk's label would also tell a replacement from its predecessor, but a new or failed disk has none when the counters are loaded.
 - A node that rebuilds its slot tables reported itself as 100% full. On five nodes, puts were then refused with "cluster is full", although
   staging bridges the same node being down. The map now marks such a node, and it counts as absent.
+
+## Changing disks without a restart
+
+**Problem.** Every disk change restarted the node, which spends one of the two survivable failures. A failed disk also stayed open, so it could not be unmounted.
+
+The configuration file is the only record of the disks, and a reload reconciles the store with it. `Open` is the same call on an empty list, so a crash
+at any step is recovered by the ordinary start. Commands such as `disk add` were the alternative; they would need a second, stored list that can disagree with the file.
+
+- All disks are inspected before any is formatted, so a refused reload leaves a blank disk blank.
+- A reload refuses to remove a disk that is in service. One wrong template, reloaded on all nodes, would otherwise drop a disk on each. `offline` is the explicit way.
+- A disk never returns to service. Its path is opened as a new object once the old one's last I/O has ended, because both would write one slot table.
+
+Three things had relied on a fixed list, and were found by reading:
+
+| Assumption | Now |
+|---|---|
+| Lookups search draining disks first, so they never miss a moving chunk | A lookup that misses repeats if a move has ended meanwhile |
+| The sweep of duplicates skips draining disks. A drain that began during its read could have freed one copy, and the sweep the other. | The sweep takes the move lock, and checks its copy again |
+| Only losses change the storage epoch. Chunks of a table that was rebuilt in the background stayed missing for the leaders. | Entering service changes it too |
+
+**What failed.** Two paths of one file are detected by reading each new label back. At first any mismatch refused the start, and two seeds rotted a label in that
+millisecond. Only another intact label counts now. The first test of reads during a drain passed without the fix: whole-chunk reads still find the freed bytes, and only range reads notice a move.
