@@ -167,22 +167,6 @@ func (o *orphanSweeper) visitPages(visit func(ids []ChunkID)) {
 	}
 }
 
-// listIDs returns the chunks in count table entries from start.
-func (d *capacityDisk) listIDs(start, count int) (ids []ChunkID, hasMore bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.state != DiskOK {
-		return nil, false
-	}
-	entries := d.table.index.entries
-	for index := start; index < min(start+count, len(entries)); index++ {
-		if entries[index].state == slotStored {
-			ids = append(ids, entries[index].getID())
-		}
-	}
-	return ids, start+count < len(entries)
-}
-
 func (o *orphanSweeper) sweep(ids []ChunkID) {
 	idsByShard := map[clustermap.ShardID][]ChunkID{}
 	for _, id := range ids {

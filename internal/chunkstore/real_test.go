@@ -4,6 +4,10 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,4 +90,39 @@ func BenchmarkCachedRead(b *testing.B) {
 			}
 		}
 	})
+}
+
+// The simulation yields only where a task blocks, so it finds no race inside a lookup.
+func TestDisksChangeUnderConcurrentLookups(t *testing.T) {
+	const chunkCount = 4
+	store := openReal(t, device.NewMemoryDisk().Attach(sched.Real{}), device.NewMemoryDisk().Attach(sched.Real{}), device.BlockSize)
+	writeChunks(t, store, chunkCount, 1)
+	var isStopped atomic.Bool
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer isStopped.Store(true)
+	for range 4 {
+		readers.Go(func() {
+			for !isStopped.Load() {
+				if missing := store.findMissing(makeIDs(0, chunkCount)); len(missing) > 0 {
+					t.Errorf("the chunks %v are missing", missing)
+					return
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	current := store.getDisks()[0].config
+	for round := range 20 {
+		added := DiskConfig{Disk: device.NewMemoryDisk().Attach(sched.Real{}), FileName: testFileName, Path: strconv.Itoa(round), Size: 1 << 20, MayFormat: true}
+		current.IsDraining = true
+		err := store.SetDisks([]DiskConfig{added, current})
+		for err == nil && !store.GetStatus().Disks[1].IsDrained() {
+			time.Sleep(time.Millisecond)
+		}
+		if err = errors.Join(err, store.eraseFreed(), store.SetDisks([]DiskConfig{added})); err != nil {
+			t.Fatal(err)
+		}
+		current = added
+	}
 }

@@ -1,0 +1,83 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+
+	"stripeseal/internal/device"
+)
+
+// maxReadErrorCount is the number of consecutive read errors that fail a disk.
+const maxReadErrorCount = 8
+
+// readAt returns ErrBusy, or ErrMissing for a device error.
+func (d *capacityDisk) readAt(offset int64, length int, class ioClass, cause device.Cause) ([]byte, error) {
+	var data []byte
+	err := d.useFiles(func() (err error) {
+		data, err = d.io.read(offset, length, class, cause)
+		return err
+	})
+	switch {
+	case err == nil:
+		d.readErrorCount.Store(0)
+		return data, nil
+	case errors.Is(err, ErrBusy):
+		return nil, err
+	case errors.Is(err, errOutOfService):
+		return nil, ErrMissing
+	}
+	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.Path, "offset", offset, "error", err)
+	if d.readErrorCount.Add(1) >= maxReadErrorCount {
+		d.fail(fmt.Errorf("%d consecutive reads failed: %w", maxReadErrorCount, err))
+	}
+	return nil, ErrMissing
+}
+
+// readRange reads part of a chunk's data. It returns ErrMissing if the chunk is freed meanwhile.
+func (d *capacityDisk) readRange(entry slot, offset, length int, class ioClass, cause device.Cause) ([]byte, error) {
+	data, err := d.readAt(d.label.getOffset(int(entry.unit))+int64(HeaderSize+offset), length, class, cause)
+	if !d.hasSlot(entry) {
+		return nil, ErrMissing
+	}
+	return data, err
+}
+
+// readVerified returns a chunk's header and data, and drops the chunk if it is damaged.
+func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Cause) (Header, []byte, error) {
+	offset, size := d.label.getOffset(int(entry.unit)), HeaderSize+int(entry.length)
+	stored, err := d.readAt(offset, size, class, cause)
+	if errors.Is(err, ErrMissing) {
+		// A read error is evidence against the chunk only if it repeats on a disk that works.
+		if _, err := d.readAt(0, labelSize, class, cause); err != nil {
+			return Header{}, nil, err
+		}
+		stored, err = d.readAt(offset, size, class, cause)
+	}
+	if errors.Is(err, ErrBusy) {
+		return Header{}, nil, err
+	}
+	header, isIntact := d.label.decodeChunk(stored, int(entry.unit), entry.getID())
+	if !isIntact {
+		d.dropChunk(entry)
+		return Header{}, nil, ErrMissing
+	}
+	return header, stored[HeaderSize:], nil
+}
+
+// dropChunk frees a damaged chunk, unless it was freed while it was read.
+func (d *capacityDisk) dropChunk(damaged slot) {
+	d.mutex.Lock()
+	entry := d.table.findStored(damaged.getID())
+	isDropped := entry != nil && entry.sequence == damaged.sequence
+	if isDropped {
+		d.freeEntry(entry)
+		d.corruptChunkCount++
+	}
+	d.mutex.Unlock()
+	if isDropped {
+		d.store.config.Logger.Error("dropped a corrupt chunk", "file", d.config.Path,
+			"offset", d.label.getOffset(int(damaged.unit)), "chunk", damaged.getID())
+		d.store.changeEpoch()
+		_ = d.commit() // after an error the record stays pending
+	}
+}
