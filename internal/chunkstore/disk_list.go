@@ -78,7 +78,6 @@ func (s *Store) SetDisks(configs []DiskConfig) error {
 	}
 	s.disks.Store(&disks)
 	for index, config := range configs {
-		disks[index].setDraining(config.IsDraining)
 		if config.IsOffline {
 			disks[index].fail(errOffline)
 			disks[index].waitForClose()
@@ -89,6 +88,10 @@ func (s *Store) SetDisks(configs []DiskConfig) error {
 		disk.waitForClose()
 	}
 	s.startDisks(openings)
+	// A drain would pause if its destinations were not in service yet.
+	for index, config := range configs {
+		disks[index].setDraining(config.IsDraining)
+	}
 	if err := s.removeOtherTables(); err != nil {
 		s.config.Logger.Warn("cannot remove the slot tables of earlier disks", "error", err)
 	}
