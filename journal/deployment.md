@@ -94,7 +94,7 @@ Debian 12 (systemd 252) ran under QEMU's software emulation, with one node under
 | Corrupt SSD | The node wipes it and executes itself again, with no restart by systemd |
 
 A system call filter and eight other options took `systemd-analyze security` from 4.9 to 2.3, and all steps passed with them. `ProtectClock` and
-`PrivateDevices` stay off, because they deny raw devices. The emulated machine was too slow for `bench` at its default concurrency: nodes counted each other as silent.
+`PrivateDevices` stay off, because they deny raw devices. The emulated machine was too slow for `bench` at its default concurrency: nodes counted each other as silent. With `--concurrency 1`, every tile was verified.
 
 ## The manual on separate machines
 

@@ -43,8 +43,8 @@ While an erase runs, the disk acts like a file, so the residue only shrinks. Fiv
 
 | | Capacity amplification | Zeroed, of 1.6 GiB logical | Zeroed by a purge afterwards |
 |---|---|---|---|
-| Before | @OLD@ | 1.0 to 1.1 GiB | 14 MiB (one run) |
-| After | @NEW@ | 15 to 17 MiB | @PURGE@ |
+| Before | 2.28, 2.33, 2.39 | 1.0 to 1.1 GiB | 14 MiB (one run) |
+| After | 1.70, 1.70, 1.69 | 15 to 17 MiB | 189, 252, 237 MiB |
 
 The cost moves to the purge, which zeroes whatever is free and not yet overwritten, for all shards. A cluster that purges after every expiry gains little.
 

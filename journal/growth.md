@@ -84,3 +84,4 @@ Three things had relied on a fixed list, and were found by reading:
 
 **What failed.** Two paths of one file are detected by reading each new label back. At first any mismatch refused the start, and two seeds rotted a label in that
 millisecond. Only another intact label counts now. The first test of reads during a drain passed without the fix: whole-chunk reads still find the freed bytes, and only range reads notice a move.
+A drain that came with its destination in one reload started first, found no space and paused for 5 s; only the duration of a test showed it.
