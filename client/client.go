@@ -80,7 +80,9 @@ func (c *Client) getMapWithBucket(ctx context.Context, bucket string) (*clusterm
 }
 
 func (c *Client) refreshMap(ctx context.Context) (*clustermap.Map, error) {
+	startedAt := c.scheduler.Now()
 	clusterMap, err := c.maps.RefreshMap(ctx)
+	c.router.RecordStall(c.scheduler.Now() - startedAt)
 	return clusterMap, convertError(err)
 }
 

@@ -82,6 +82,21 @@ The independent check saw `DeleteBucket` stall for 2.4 s. With bucket operations
 In 440 runs no bucket operation then took over 1.3 s. Hedging the change itself was rejected: a duplicate of a refused change could apply seconds later.
 The probe costs each bucket operation and map refresh one more round trip, and turns an unknown outcome during an outage of the control group into a refusal.
 
+A put that first had to refresh the map then still took up to 1.78 s: one timeout for the control leader, and one for its shard's. After a slow refresh the
+router now pings first. That left no stall above 1.4 s in 1,200 pauses of two nodes, where there had been 8.
+
+On 12 node processes (24 shards, files in RAM, idle priority on a busy machine), two clients created and deleted buckets while S3 puts raced with them. Each run paused
+two nodes ten times. The versions alternated, and the new one preceded the change of the last paragraph.
+
+| | Before (42e0ff8) | After |
+|---|---|---|
+| Racing puts that got 503, of 1,040 to 1,470 | 71, 92, 113 | 0, 0, 0 |
+| Longest `DeleteBucket` (s) | 2.42, 2.46, 2.31 | 1.64, **3.10**, 1.17 |
+| Longest `Upload` (s) | 1.04, 1.85, 1.09 | 1.59, 1.89, 1.22 |
+
+A simulation competed for the same cores during the first two pairs. The cause of the 3.10 s is not known: it did not return in 30 more pauses
+(1.29 s; `Upload` 1.14 s), nor in the simulation.
+
 `Upload` did not reproduce its 2.2 s: the longest of those runs was 1.31 s, and 1.45 s in 200 more with splits, half of them on small disks.
 
 Nor did the recovery of 16.7 s. After two of eight nearly full nodes lost their capacity disks (225 MiB stored), the simulation took 0.4 to 1.0 s. With

@@ -102,7 +102,7 @@ func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request 
 				c.leaderAddress.Store(nil)
 			}
 		}
-		if isDirect || leader == previous {
+		if !hasFailed && (isDirect || leader == previous) {
 			sched.Sleep(c.scheduler, max(minBackoff, min((c.scheduler.Now()-startedAt)/8, maxBackoff)))
 		}
 	}

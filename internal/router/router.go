@@ -170,6 +170,16 @@ func (r *request) convertResult(attempt result, err error) (*wire.Reader, error)
 	return nil, nil
 }
 
+// RecordStall is told how long a call to another service took. After one that may have waited for a
+// silent node, requests need a ping as they do after a node has become suspect.
+func (r *Router) RecordStall(duration time.Duration) {
+	if duration >= rpc.SilenceTimeout/2 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.requiresPingUntil = r.scheduler.Now() + pingPeriod
+	}
+}
+
 // WaitForPing reports whether node has just answered, or does within leaderPingTimeout.
 func (r *Router) WaitForPing(node *clustermap.Node) bool {
 	probe := request{router: r, requiresPing: true}

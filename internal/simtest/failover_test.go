@@ -382,3 +382,27 @@ func TestAnyTwoSilentNodesAreInvisible(t *testing.T) {
 		})
 	}
 }
+
+// The writer's map lacks the bucket, so its put waits for the control group before it meets the shard's leader.
+func TestPutAfterASlowRefreshAvoidsSilentNodes(t *testing.T) {
+	runFailover(t, 12, func(r *trial) {
+		key := "slide/0"
+		for index := 0; r.findPlacement(tile.NewRoutingKey(scratchBucket, key))[0] != r.Machines[7]; index++ {
+			key = fmt.Sprintf("slide-%d/0", index)
+		}
+		writer := r.Dial(r.Main, "writer:1")
+		r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+		victims := []*simcluster.Machine{r.Machines[0], r.Machines[7]}
+		for _, victim := range victims {
+			victim.Process.Pause()
+		}
+		r.Require(r.requirePrompt("Put", func() error {
+			_, err := writer.Put(background, scratchBucket, r.newTile(key, 100))
+			return err
+		}))
+		for _, victim := range victims {
+			victim.Process.Resume()
+		}
+		r.Require(r.emptyScratchBucket())
+	})
+}
