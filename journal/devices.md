@@ -84,3 +84,33 @@ charges a cached read like any other, so no throttled figure gains from it.
 
 Costs: a copy into the page cache, which is 7 to 8% of the CPU at the peak while the virtual machine's pages are new. And a scrub
 would have verified the cache instead of the disk, as it already did for chunks that had been read. It now reads directly.
+
+## Contiguous buffers
+
+**Problem.** Staged batches and direct seals were said to be bound by the disk. That was true of the disk as they used it.
+
+An idle 32-core virtual machine with one virtio disk. `fio` with 12 jobs, 576 MiB in all, and `fdatasync` after each write; two runs, in GB/s:
+
+| | First write | Overwrite |
+|---|---|---|
+| Direct, 256 KiB | 1.45, 1.29 | 2.11, 1.68 |
+| Direct, 1 MiB | 1.90, 1.49 | 2.10, 1.82 |
+| Direct, 4 MiB | 1.61, 1.46 | 2.03, 1.70 |
+| Direct, 1 MiB, after `fallocate` | 1.89, 1.46 | |
+| Direct, 1 MiB, 3 jobs | 1.66, 1.43 | 1.58, 1.95 |
+| Direct, 1 MiB, 36 jobs | 1.47, 1.55 | 1.87, 1.88 |
+| Direct, 1 MiB, no sync | | 2.19, 1.92 |
+| Buffered, 1 MiB | 2.32, 1.96 | 3.08, 2.59 |
+
+By `/sys/block/vda/stat`, staged batches wrote 1.9 to 2.4 GB/s with 20 to 30 requests in flight, and direct seals 1.5 to 1.9 GB/s with 40 to 60. Size, depth,
+syncs and `fallocate` have no headroom. The surprise was that buffered writes are faster. The likely cause is that the page cache has large folios, while a direct write from
+the Go heap is one segment for each 4 KiB. So the journal's frames got huge pages. One binary with a switch, alternately:
+
+| | Small pages | Huge pages |
+|---|---|---|
+| `put --mode batch --duration 2500ms`, journal frames | 82,500, 62,500, 72,700 tiles/s | 94,000, 92,000, 93,400 |
+| The disk in those runs | 2.21, 1.57, 1.81 GB/s | 2.57, 2.48, 2.37 |
+| `put --mode upload --duration 3s`, chunk buffers (not kept) | 180,000, 187,000, 186,000 | 178,000, 203,000, 193,000 |
+
+Only parity chunks are written directly, so direct seals gain no more than the noise. In these runs every frame had huge pages. A journal now keeps
+at most four such buffers, and allocates them only once it has a backlog, because a fault of a huge page can wait for the kernel to compact memory.

@@ -54,6 +54,9 @@ A slide of 200,000 tiles written in 3.3 s was split when its upload was over. A 
 A tile that the parent seals during the copy stays staged in the child, and is sealed twice. Copying relocations too would double the
 records for each write, and the pacer would have to halve the write rate again. The parent postpones its seals instead (compaction-policy.md).
 
+That left the seals that were already running, so `TestSplitBySizeLendsSegments` failed for 1 of 100 seeds with 262,144 compacted bytes. With 1 MiB chunks
+one split left 3 MB dead. The copy now waits up to 2 s for them, and none of 300 seeds fails. At saturation the whole copy, wait included, takes 1.1 to 1.3 s.
+
 ## Disks on real processes
 
 Adding, draining (with a crash), removing and replacing a disk worked at once. Two things around them did not.

@@ -102,6 +102,5 @@ Before the overload windows, `peak --mode upload --rate 605000` reached 459,000 
 
 ## Left
 
-- Every replica looks up each key before it writes it. A map of the staged entries would save the lookups of a seal.
 - The chunk store copies each chunk into an aligned buffer (about 1% of the CPU at the peak).
-- `whole-peak.md` continues from here.
+- `whole-peak.md`, `hot-shard.md` and `overload.md` continue from here.
