@@ -141,6 +141,8 @@ func (t *table) replayRecord(reader *wire.Reader, freedSizes map[int]int64) {
 		t.residue.addUnits(unit, reader.Int(unitCount-unit))
 	case recordTail:
 		t.firstTailSequence = uint32(reader.Int(math.MaxUint32))
+		// The slot with that sequence may be freed, and a later slot must not get a lower one.
+		t.lastSequence = max(t.lastSequence, t.firstTailSequence)
 	case recordScrub:
 		t.scrub = scrubPosition{startedAt: int64(reader.Uvarint()), unit: reader.Int(unitCount)}
 	default:

@@ -79,3 +79,21 @@ func TestFormatOfAUsedBlockDeviceLeavesItsDataToAnErase(t *testing.T) {
 		n.requireErased(0, 1, 2)
 	})
 }
+
+// A checkpoint has no record of the sequences of freed slots, which may include the first with a tail.
+func TestEraseCoversTailsAfterSequencesRestart(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.useBlockDevices()
+		n.start()
+		n.writeRange(0, 10)
+		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+		n.writeRange(10, 11)
+		n.store.getDisks()[0].log.needsCheckpoint = true
+		n.requireError(n.client.Free(testAddress, makeIDs(0, 11)), nil)
+		n.restart()
+		n.sleep(2 * discardDelay)
+		n.requireError(n.write(11, 3*device.BlockSize-HeaderSize, device.CauseSeal), nil)
+		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+		n.requireErased(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	})
+}
