@@ -16,16 +16,6 @@ import (
 	"stripeseal/internal/wire"
 )
 
-const (
-	// targetEntriesInFlight is how many small entries may be unapplied. Later operations share an entry.
-	targetEntriesInFlight = 4
-	// While those are late, further entries follow at half the usual time of one, up to maxEntriesInFlight.
-	// A write would otherwise wait for the end of one stall, and then for its own commit.
-	maxEntriesInFlight = 32
-	// entryTargetSize is the size from which an entry takes no more operations and does not wait.
-	entryTargetSize = 512 << 10
-)
-
 var (
 	errStaleFence   = protocol.NewError(protocol.StatusStaleFence, "fence is stale")
 	errFenceExpired = protocol.NewError(protocol.StatusFenceExpired, "fence is older than the remembered history")
@@ -77,12 +67,6 @@ type keyChange struct {
 	requestHash uint64
 }
 
-type proposedEntry struct {
-	index       uint64
-	proposedAt  time.Duration
-	submissions []*submission
-}
-
 // proposer orders the operations of one term. It fences and deduplicates writes, merges operations
 // into log entries, and reports their results.
 //
@@ -97,8 +81,8 @@ type proposer struct {
 	sequence atomic.Uint64
 	// appliedSequence is that of the last write that is in the index.
 	appliedSequence atomic.Uint64
-	// stagedCount counts the tiles in the payloads of accepted writes.
-	stagedCount atomic.Int64
+	// stagedPutCount counts the tiles in the payloads of all writes that were accepted so far.
+	stagedPutCount atomic.Int64
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -177,7 +161,7 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
 		}
 		p.pending[checked.id] = submitted
-		p.stagedCount.Add(int64(len(submitted.payload)))
+		p.stagedPutCount.Add(int64(len(submitted.payload)))
 	}
 	p.queue = append(p.queue, submitted)
 	p.proposeQueue()
@@ -240,68 +224,6 @@ func (p *proposer) restrictRange(restriction *tile.Range) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.restriction = restriction
-}
-
-// proposeQueue turns queued submissions into log entries, as far as the window allows.
-func (p *proposer) proposeQueue() {
-	for len(p.queue) > 0 {
-		count, isFull := countNextEntry(p.queue)
-		if !isFull && !p.admitsSmallEntry() {
-			return
-		}
-		submissions := slices.Clone(p.queue[:count])
-		p.queue = slices.Delete(p.queue, 0, count)
-		err := p.propose(submissions)
-		if err == nil {
-			continue
-		}
-		// Deletes and relocations must get through when there is no room for payloads.
-		for _, refused := range submissions {
-			if refused.payloadSize > 0 || count == 1 || p.propose([]*submission{refused}) != nil {
-				p.finish(refused, writeResult{}, err)
-			}
-		}
-	}
-}
-
-func (p *proposer) admitsSmallEntry() bool {
-	count := len(p.inFlight)
-	return count < targetEntriesInFlight || count < maxEntriesInFlight && p.machine.service.Scheduler.Now()-p.inFlight[count-1].proposedAt > p.entryTime/2
-}
-
-// countNextEntry returns how many submissions share the next entry, and whether it is full.
-func countNextEntry(queue []*submission) (count int, isFull bool) {
-	size := 0
-	for index, next := range queue {
-		size += len(next.encoded) + next.payloadSize
-		if index > 0 && (size > entryTargetSize || next.usesReserve != queue[0].usesReserve) {
-			return index, true
-		}
-	}
-	return len(queue), size >= entryTargetSize
-}
-
-func (p *proposer) propose(submissions []*submission) error {
-	commandSize, partCount := 24, 0
-	for _, included := range submissions {
-		commandSize, partCount = commandSize+len(included.encoded), partCount+len(included.payload)
-	}
-	proposal := replication.Proposal{
-		Command:     appendCommandHeader(make([]byte, 0, commandSize), p.getFence()),
-		Payload:     make([][]byte, 0, partCount),
-		UsesReserve: submissions[0].usesReserve,
-	}
-	for _, included := range submissions {
-		proposal.Command = append(proposal.Command, included.encoded...)
-		proposal.Payload = append(proposal.Payload, included.payload...)
-	}
-	index, err := p.machine.replica.Propose(p.term, proposal)
-	if err != nil {
-		return err
-	}
-	p.inFlight = append(p.inFlight, proposedEntry{index: index, proposedAt: p.machine.service.Scheduler.Now(), submissions: submissions})
-	p.cache.add(index, proposal.Payload)
-	return nil
 }
 
 // complete reports the results of an applied entry, if this proposer made it.

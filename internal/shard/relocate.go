@@ -166,7 +166,7 @@ func (l *leader) commitStripe(written *writtenStripe, cause device.Cause) error 
 	added := []segmentRecord{written.record}
 	var err error
 	for rest, count := written.tiles, relocateSliceCount; len(rest) > 0; {
-		tiles, stagedCount := rest[:min(count, len(rest))], l.proposer.stagedCount.Load()
+		tiles, putCount := rest[:min(count, len(rest))], l.proposer.stagedPutCount.Load()
 		relocation := &relocateOperation{cause: cause, target: written.Layout.ID, added: added, moves: make([]move, len(tiles))}
 		for index, moved := range tiles {
 			relocation.moves[index] = move{key: moved.key, source: moved.source, offset: moved.targetOffset}
@@ -177,7 +177,7 @@ func (l *leader) commitStripe(written *writtenStripe, cause device.Cause) error 
 		added, rest = nil, rest[len(tiles):]
 		if cause == device.CauseSeal {
 			// A slice takes as long to commit as a put, so a smaller one than the puts meanwhile falls behind.
-			count = min(max(int(l.proposer.stagedCount.Load()-stagedCount), relocateSliceCount), maxRelocateSliceCount)
+			count = min(max(int(l.proposer.stagedPutCount.Load()-putCount), relocateSliceCount), maxRelocateSliceCount)
 		}
 	}
 	l.finishStripe(written, added == nil || errors.Is(err, errInterrupted))
