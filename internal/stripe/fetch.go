@@ -17,12 +17,6 @@ import (
 )
 
 const (
-	// forcedHedgeRound hedge delays after its start, a read is hedged even without credit.
-	forcedHedgeRound     = 8
-	scanHedgeFactor      = 3
-	backgroundHedgeDelay = 5 * time.Second
-	// transferTimePerByte extends the hedge delay of a long range, at 50 MB/s.
-	transferTimePerByte = 20 * time.Nanosecond
 	// minDecodeWeight for each input makes the decode limits bound the number of decodes too.
 	minDecodeWeight         = 16 << 10
 	clientDecodeTimeout     = 5 * time.Second
@@ -105,17 +99,6 @@ func (f *fetch) isComplete(progress fetchProgress) bool {
 	return progress.readTargetCount == len(f.targets) || progress.readCount >= f.layout.DataCount
 }
 
-func (f *fetch) getHedgeDelay() time.Duration {
-	if f.priority == chunkstore.PriorityBackground {
-		return backgroundHedgeDelay
-	}
-	delay := f.store.health.getHedgeDelay() + time.Duration(f.length)*transferTimePerByte
-	if f.priority == chunkstore.PriorityScan {
-		delay *= scanHedgeFactor
-	}
-	return delay
-}
-
 // sourceRank orders the chunks that a fetch can read, best first.
 type sourceRank int
 
@@ -136,75 +119,6 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 	return sourceUp
 }
 
-func (f *fetch) isRelayed(position int) bool {
-	return f.route != nil && slices.Contains(f.route.positions, position)
-}
-
-// readTargets returns true once other chunks should be read, or false once the targets are read or
-// have been refused.
-func (f *fetch) readTargets() (needsSources bool) {
-	startedAt, worstRank := f.store.Scheduler.Now(), sourceUp
-	for _, position := range f.targets {
-		rank := f.getSourceRank(position)
-		worstRank = max(worstRank, rank)
-		// A silent node is still asked, because its response is what clears the mark.
-		if rank != sourceDown {
-			f.startRead(position)
-		}
-	}
-	if worstRank != sourceUp || f.isExhaustive {
-		return true
-	}
-	delay := f.getHedgeDelay()
-	if f.priority == chunkstore.PriorityBackground {
-		return !f.waitForTargets(delay)
-	}
-	for !f.waitForTargets(min(delay, probeHedgeDelay)) {
-		progress := f.getProgress()
-		isBusy := errors.Is(progress.lastErr, chunkstore.ErrBusy)
-		if progress.failedCount > 0 && !isBusy {
-			return true
-		}
-		// If all disks are saturated, the delay grows meanwhile, so that no decode adds to their queues.
-		elapsed := f.store.Scheduler.Now() - startedAt
-		delay = f.getHedgeDelay()
-		if !isBusy && f.countSilent(f.targets) > 0 || elapsed >= forcedHedgeRound*delay ||
-			(isBusy || elapsed >= delay) && f.store.health.readHedges.takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt) {
-			f.store.hedgeCount.Add(1)
-			f.recordOverdueReads(startedAt)
-			return true
-		}
-		if isBusy {
-			break
-		}
-	}
-	return false
-}
-
-// waitForTargets reports whether the targets are read. It returns early if a read fails.
-func (f *fetch) waitForTargets(timeout time.Duration) bool {
-	for {
-		isNotified := f.signal.Wait(context.Background(), timeout)
-		if progress := f.getProgress(); f.isComplete(progress) || progress.failedCount > 0 || !isNotified {
-			return f.isComplete(progress)
-		}
-	}
-}
-
-// countSilent counts the positions whose read is pending on a node that ignores probes. Such a
-// read will fail, so its hedge needs no credit.
-func (f *fetch) countSilent(positions []int) (count int) {
-	for _, position := range positions {
-		f.mutex.Lock()
-		isPending := f.isStarted[position] && f.ranges[position] == nil && f.failures[position] == nil && !f.isRelayed(position)
-		f.mutex.Unlock()
-		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.measureSilence(node) >= probeHedgeDelay {
-			count++
-		}
-	}
-	return count
-}
-
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its
 // segment has probably just been freed, so a client does not wait for a slow disk or a silent node.
 func (f *fetch) isImpossible(progress fetchProgress, isHedged bool) bool {
@@ -216,28 +130,6 @@ func (f *fetch) isImpossible(progress fetchProgress, isHedged bool) bool {
 		failedCount, failedTargetCount = failedCount+f.countSilent(listPositions(f.layout)), failedTargetCount+f.countSilent(f.targets)
 	}
 	return failedCount > f.layout.ParityCount && failedTargetCount > 0
-}
-
-func listPositions(layout *segment.Layout) []int {
-	positions := make([]int, layout.GetWidth())
-	for position := range positions {
-		positions[position] = position
-	}
-	return positions
-}
-
-// recordOverdueReads marks the nodes of the started reads that have not responded since sentAt.
-func (f *fetch) recordOverdueReads(sentAt time.Duration) {
-	for position, isStarted := range f.isStarted {
-		if isStarted && f.priority == chunkstore.PriorityInteractive {
-			f.mutex.Lock()
-			isRead := f.ranges[position] != nil
-			f.mutex.Unlock()
-			if !isRead {
-				f.store.health.recordOverdueRead(f.layout.Chunks[position].Node, sentAt)
-			}
-		}
-	}
 }
 
 // readSources reads other chunks until the fetch is complete or impossible. It keeps DataCount

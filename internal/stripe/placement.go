@@ -143,3 +143,11 @@ func (p *placement) assignNodes(positions []int) []chunkWrite {
 	}
 	return writes
 }
+
+func listPositions(layout *segment.Layout) []int {
+	positions := make([]int, layout.GetWidth())
+	for position := range positions {
+		positions[position] = position
+	}
+	return positions
+}

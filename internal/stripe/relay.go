@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -79,4 +80,8 @@ func (f *fetch) findRoute(timeout time.Duration) *relayRoute {
 			return nil
 		}
 	}
+}
+
+func (f *fetch) isRelayed(position int) bool {
+	return f.route != nil && slices.Contains(f.route.positions, position)
 }
