@@ -168,11 +168,12 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 	mutations, size := c.prepareMutations(batch, part.entries)
 	var response protocol.WriteResponse
 	err := c.writeShard(ctx, router.Write{
-		Shard:   part.shard,
-		Method:  batch.method,
-		Bucket:  batch.bucket,
-		Timeout: c.timeout + time.Duration(size)*timeoutPerByte,
-		Size:    size, MutationCount: len(mutations),
+		Shard:         part.shard,
+		Method:        batch.method,
+		Bucket:        batch.bucket,
+		Timeout:       c.timeout + time.Duration(size)*timeoutPerByte,
+		Size:          size,
+		MutationCount: len(mutations),
 		Encode: func(id protocol.RequestID, fence protocol.Fence) [][]byte {
 			request := protocol.WriteRequest{ID: id, Fence: fence, Bucket: batch.bucket, Mutations: mutations}
 			return request.Encode()

@@ -2,6 +2,13 @@ package chunkstore
 
 import "stripeseal/internal/device"
 
+const (
+	// reserveDivisor gives the share of a disk's slots that seals leave free.
+	reserveDivisor = 20
+	// FullPercent is the Status.FillPercent from which seals are refused.
+	FullPercent = 100 - 100/reserveDivisor
+)
+
 // ReserveLevel is how much of a disk's last free slots a write may use.
 type ReserveLevel int
 
@@ -33,6 +40,6 @@ func (l ReserveLevel) admits(availableCount, totalCount int) bool {
 	if l == ReserveAll {
 		return true
 	}
-	divisor := 20 << l
+	divisor := reserveDivisor << l
 	return availableCount*divisor >= totalCount+divisor
 }

@@ -52,7 +52,6 @@ func (s DiskStatus) String() string {
 type Status struct {
 	StorageEpoch uint64
 	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none.
-	// Seals are refused from 95.
 	FillPercent int
 	// IsRebuilding means that a disk is in the state DiskRebuilding.
 	IsRebuilding bool

@@ -41,7 +41,7 @@ func (r *replica) findBlockedEntry() uint64 {
 				}
 			}
 		}
-		if fullCount > clustermap.VoterCount/2 {
+		if fullCount >= clustermap.QuorumSize {
 			return entry.GetIndex()
 		}
 	}

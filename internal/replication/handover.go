@@ -38,6 +38,6 @@ func (h *Host) HandOver(timeout time.Duration) (leaderCount int) {
 func (r *replica) hasSuccessor() bool {
 	table := r.table.Load()
 	liveVoters := slices.DeleteFunc(slices.Clone(r.leader.followers), func(f *follower) bool { return !f.isVoter || !table.isLive(f.memberIndex) })
-	return len(liveVoters) > clustermap.VoterCount/2 &&
+	return len(liveVoters) >= clustermap.QuorumSize &&
 		slices.ContainsFunc(liveVoters, func(f *follower) bool { return !f.peer.declinesLeadership.Load() })
 }

@@ -22,7 +22,7 @@ const fullNodeLockTimeout = 250 * time.Millisecond
 // were full, and the stripe needs some of them. The caller calls release when it has tried them.
 func (s *store) planPlacement(layout *segment.Layout, cause device.Cause) (others, wereFull *placement, release func()) {
 	plan := func() {
-		others = s.newPlacement(layout, listPositions(layout), cause, getRackLimit(s.getMap().Nodes, fullPercent))
+		others = s.newPlacement(layout, listPositions(layout), cause, getRackLimit(s.getMap().Nodes, chunkstore.FullPercent))
 		wereFull = others.separateFullNodes(layout.GetWidth())
 	}
 	// Stripes that competed for a node's last slot would keep it marked as full.

@@ -33,7 +33,7 @@ func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 
 // fitGeometry returns the widest geometry for the nodes up to worstRank.
 func (s *store) fitGeometry(nodes []clustermap.Node, cause device.Cause, worstRank writeRank) (segment.Geometry, bool) {
-	return segment.ChooseGeometry(countMembers(nodes), countDestinations(nodes, getRackLimit(nodes, fullPercent), func(node *clustermap.Node) bool {
+	return segment.ChooseGeometry(countMembers(nodes), countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), func(node *clustermap.Node) bool {
 		return s.health.getWriteRank(node, cause) <= worstRank
 	}))
 }

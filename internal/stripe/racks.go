@@ -14,8 +14,6 @@ import (
 
 const (
 	noRackLimit = math.MaxInt
-	// fullPercent is the fill level from which a node refuses seals.
-	fullPercent = 95
 	// nearlyFullPercent is the fill level from which a prediction counts a node as full.
 	nearlyFullPercent = 90
 )
