@@ -196,12 +196,12 @@ func (o *orphanSweeper) freeDuplicates(disk *capacityDisk, entry slot) {
 		if _, _, err := disk.readVerified(entry, classBackground, device.CauseScrub); err != nil {
 			return
 		}
-		// A drain may have moved the verified copy to the other disk.
-		s.moveLock.Acquire(context.Background(), 1, sched.Forever)
+		// A drain may have moved the verified copy to the other disk, or another sweep kept that one.
+		s.moveLock.Acquire(context.Background(), moveWeight, sched.Forever)
 		if disk.hasSlot(entry) {
 			_ = other.freeCopy(entry.getID()) // the next full sweep tries again
 		}
-		s.moveLock.Release(1)
+		s.moveLock.Release(moveWeight)
 	}
 }
 

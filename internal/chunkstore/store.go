@@ -21,7 +21,7 @@ type Store struct {
 	disks      atomic.Pointer[[]*capacityDisk]
 	changeLock *sched.Semaphore
 	orphans    *orphanSweeper
-	// moveLock is held alone by a move, and shared by frees.
+	// moveLock is held alone by a move or the free of a duplicate, and shared by other frees.
 	moveLock *sched.Semaphore
 	// moveCount increases before the free of a copy whose chunk stays on another disk.
 	moveCount atomic.Uint64
