@@ -42,6 +42,10 @@ func (w *World) After(delay time.Duration, callback func()) { w.addTimer(delay, 
 // t.Fatal from any task.
 func (w *World) Run(timeout time.Duration, main func(process *Process)) error {
 	defer func() {
+		// A task that panics may leave a mutex locked, which would block the deferred calls of the others.
+		if value := recover(); value != nil {
+			panic(value)
+		}
 		w.current = nil
 		for _, process := range w.processes {
 			process.Kill()

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,4 +55,21 @@ func TestRunReportsDeadlock(t *testing.T) {
 	if NewWorld(1).Run(time.Hour, func(process *Process) { sched.Sleep(process, sched.Forever) }) == nil {
 		t.Error("Run returned no error")
 	}
+}
+
+func TestPanicUnwindsNoOtherTask(t *testing.T) {
+	isUnwound := false
+	defer func() {
+		if value := recover(); !strings.HasPrefix(fmt.Sprint(value), "planted") || isUnwound {
+			t.Errorf("Run panicked with %v and isUnwound is %v, expected the task's panic and false", value, isUnwound)
+		}
+	}()
+	runWorld(t, NewWorld(1), func(process *Process) {
+		process.Go(func() {
+			defer func() { isUnwound = true }()
+			sched.Sleep(process, time.Minute)
+		})
+		sched.Sleep(process, time.Second)
+		panic("planted")
+	})
 }
