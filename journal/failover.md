@@ -128,6 +128,11 @@ its vote is durable, and for twice that sync's time afterwards.
 
 That the overloaded host had this cause is an inference: its sync times were not recorded.
 
+A new leader could also hand over within a tick of its first apply, to a follower whose SSD was as slow as its own. Only active
+followers were marked as slow, and a leader has none before its first proposal. Now any acknowledgement that takes over 200 ms
+marks its follower for 2 s. At 400 ms, the first time with a serving leader was 3.25 to 3.3 s in 39 of 40 seeds and 5.65 s in one;
+it is now 3.25 to 3.3 s in all. An idle shard can still hand over once the mark has expired.
+
 ## Decode storms
 
 The slowest reads on 600 machines (3.5 to 4.3 s) were blamed on dead nodes. The clients' timelines say otherwise:

@@ -280,10 +280,11 @@ func (r *replica) recordAcknowledgement(f *follower, index uint64) {
 	}
 	f.isProbing = false
 	if f.sampleIndex != 0 && index >= f.sampleIndex {
-		f.latency.addSample(r.host.scheduler.Now() - f.sampleTime)
+		sample := r.host.scheduler.Now() - f.sampleTime
+		f.latency.addSample(sample)
 		f.sampleIndex = 0
-		// Every entry would be hedged.
-		if f.isActive && f.latency.mean > r.getHedgeDelay() {
+		// Every entry would be hedged. A new leader has no active follower yet, and must not hand over to a slow one.
+		if f.isActive && f.latency.mean > r.getHedgeDelay() || !f.isActive && sample > maxHedgeDelay {
 			f.slowTick = tick + slowFollowerTicks
 		}
 	}
