@@ -1,0 +1,68 @@
+# S3 GETs without a waiting goroutine
+
+## Problem
+
+After [cached-reads.md](cached-reads.md), S3 GETs reached 3.8 to 4.3 times SeaweedFS, and the target is 5. A GET cost about 150 us of node CPU.
+It made 2.9 sends, 3.5 receives, 1.2 polls and 0.8 context switches. The kernel had 45% of the profile and Go's scheduler 14%. The rest
+was flat: a single map lookup took 1 to 2 us, since nearly every first touch of memory misses the processor's caches.
+
+## Method
+
+That of cached-reads.md: a closed-loop driver with 512 connections. "Quiet" is a 32-core virtual machine that ran nothing else, but whose host had other
+tenants; two of the experiments there were mostly lost to them. "Busy" is 8 shared cores, RAM-backed, where only CPU time is compared. CPU time is
+in us, for all nodes and each request.
+
+## Design
+
+While fasthttp waits for a connection's next request, the connection parses a GetObject itself, with fasthttp's parser and the ordinary steps of
+`request`, and calls `Client.StartGet`. The goroutine that reads the leader's response verifies it in its read buffer and writes the HTTP response.
+
+- It never blocks. What the socket does not take is queued, and a goroutine sends it under the usual timeout. A retry also gets a goroutine.
+- Request and response objects come from a pool for one step, so they are warm. fasthttp keeps 48 KiB of buffers for each connection.
+- The connection stays inside one `RawConn.Read`, so no read only returns `EAGAIN`. TLS works as in [rpc-transport.md](rpc-transport.md#tls).
+- Everything else goes to fasthttp unchanged: a connection's first request, partial or pipelined heads, HEAD, and revalidations.
+
+## What each change gains
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| The path above | GET CPU, busy, two threads, two clusters each | 149, 155, 148, 147 | 128, 132, 150, 143 |
+| | Receives for each GET | 3.5 | 2.2 |
+| A put's `getsockopt` is a raw system call | Sleeps of the runtime's monitor thread for each PUT, busy | 1.2, 1.1 | 0.5, 0.5 |
+| | Context switches for each PUT | 3.4, 3.2 | 2.4, 2.3 |
+
+The CPU time of a PUT did not resolve the second change. Two more were not measured alone. A confirmed group of small responses is written without a
+goroutine. The thread rule discounts the wakeups of the threads that it would give up, and waits for 0.4 s without any device write instead of 1 s
+without a journal write.
+
+All four on the quiet machine, alternately. The later commit also has other work on the write path, and six threads instead of five.
+
+| Requests a second | ff05a66 | f2e571b |
+|---|---|---|
+| GET, 512 connections | 105,700, 110,000, 103,400 | 126,200, 121,400, 111,600 |
+| CPU | 142, 150, 152 | 125, 137, 148 |
+| GET, 128 connections | 59,300, 66,400, 56,600 | 76,700, 67,600, 58,700 |
+| GET, 32 connections | 33,200, 31,100, 26,900 | 35,900, 33,600, 28,800 |
+| GET, one connection: p50 in ms | 0.59, 0.61, 0.55 | 0.53, 0.54, 0.55 |
+| PUT, 512 connections | 25,100, 36,800, 36,100 | 39,400, 40,600, 40,300 |
+
+The first PUT run also paid for the machine's first touch of its memory. We had expected 25% from the new path alone.
+
+## Where the time goes
+
+One quiet run with two threads, at 126,000 a second. Of a mean latency of 4.1 ms, 2.3 ms were between the gateway's read and its write, and 1.5 ms of
+those were the confirmation: the rest of the running round, and then the read's own. A round took 0.7 ms and served 8.6 reads. No node was above 1.3 of its 2 threads.
+Nodes and driver used 22 of the 32 cores, while 16 threads waited in the kernel's run queues on average.
+
+So there is no single bottleneck. A GET waits for six wakeups in series, and each is slow. Batching cannot remove many sends either: a gateway has 43
+requests in flight to 11 leaders.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| Polling the network every 150, 300 or 500 us, and holding frames until then. Each thread sleeps between polls without releasing its processor. | Quiet, two runs: 101,000 and 105,000, 92,000 and 86,000, 75,000 and 79,000, against 98,000 and 103,000. CPU fell by 7 to 12%, and five threads then cost little more than two. At 32 connections, 100 us lost a quarter. On saturated cores it halved the p99. |
+| One thread | The same rate as two in three runs, for 22% less CPU, with the busiest node saturated. One background job would stall all reads. |
+| `SCHED_BATCH` | No difference in four pairs; in two more, on a contended host, it was worse. |
+| Growing a new goroutine's stack in one step | 0.7% of the profile |
+| Huge pages for the heap | PUT 43,700 against 40,300 in one run. Not kept: a first touch then zeroes 2 MiB, perhaps under a lock. |
