@@ -76,6 +76,7 @@ The independent check saw `DeleteBucket` stall for 2.4 s. With bucket operations
 | Each change waited for its publication to a silent node | At most 200 ms, and 50 ms for closing a bucket |
 | The client called the node that had served it last | It first probes that node, and five others after 100 ms. The probe reads from the control group. |
 | A node called the control leader, a relay called it again, and then came a silent member | Each pings first. Heartbeats do not, while the leader answers. |
+| A node that was cut off just after the client's probe retried the change for 3 s (found later, by a shifted seed) | It starts no attempt after 250 ms, and the client probes again |
 | The fence of each shard | It pings first |
 | A cut-off leader refreshed its map for the fence (4.4 s, once the others were gone) | It returns when leadership ends |
 

@@ -14,6 +14,10 @@ import (
 	"stripeseal/internal/sched"
 )
 
+// bucketRetryTime is the time after which a change of a bucket gets no new attempt. This node may be
+// cut off, and the client repeats the change through one that reaches the leader.
+const bucketRetryTime = 250 * time.Millisecond
+
 // leaderClient finds and calls the leader of the control group.
 type leaderClient struct {
 	scheduler sched.Scheduler
@@ -64,11 +68,15 @@ func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request 
 	request.Format, request.ClusterID, request.KnownVersion = formatVersion, known.ClusterID, known.Version
 	startedAt := c.scheduler.Now()
 	deadline := startedAt + timeout
+	retryDeadline := deadline
+	if request.Bucket != nil {
+		retryDeadline = startedAt + bucketRetryTime
+	}
 	status, reason := protocol.StatusUnavailable, "no leader is elected"
 	leader, attempt := c.getLeaderAddress(), c.scheduler.Random()
 	// Nobody waits for a heartbeat, and pings would double the leader's load.
 	isTrusted := request.Heartbeat != nil && c.isLeaderConfirmed.Load()
-	for hasFailed := false; c.scheduler.Now() < deadline && ctx.Err() == nil; isTrusted = false {
+	for hasFailed := false; c.scheduler.Now() < retryDeadline && ctx.Err() == nil; isTrusted = false {
 		address := leader
 		isDirect := leader != "" && !hasFailed && (isTrusted || c.isResponsive(known, leader))
 		if request.UnreachableAddress, hasFailed = "", false; !isDirect {

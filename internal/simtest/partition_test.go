@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
 )
 
@@ -40,6 +42,25 @@ func TestCutOffLeaderDoesNotHoldALargeRead(t *testing.T) {
 		}
 		r.Require(r.requirePrompt("GetBatch", func() error {
 			_, err := r.observer.getTiles(background, r.keys...)
+			return err
+		}))
+		r.Network.Heal()
+	})
+}
+
+// The node is cut off between a client's probe and its change. The client can then try another node.
+func TestCutOffNodeReturnsABucketChangePromptly(t *testing.T) {
+	runScenario(t, simcluster.Options{}, func(r *trial) {
+		victim := r.Machines[6]
+		_, err := victim.Node.Agent.RefreshMap(background)
+		r.Require(err)
+		r.isolateMachines(victim)
+		r.Require(r.requirePrompt("the change", func() error {
+			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: scratchBucket}
+			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, victim.Address, protocol.MethodChangeBucket, 5*time.Second, request)
+			if err == nil && response.Status != protocol.StatusInterrupted {
+				return fmt.Errorf("status %d, expected an interruption", response.Status)
+			}
 			return err
 		}))
 		r.Network.Heal()
