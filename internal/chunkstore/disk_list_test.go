@@ -38,14 +38,14 @@ func TestChunksAreReadableDuringDiskChanges(t *testing.T) {
 				})
 			}
 			for range 20 {
-				n.drainingDisk = n.hdds[n.world.Rand.IntN(2)]
+				n.drainingDisk = n.capacityDisks[n.world.Rand.IntN(2)]
 				n.reload()
 				n.sleep(time.Duration(n.world.Rand.IntN(5000)) * time.Microsecond)
 			}
 			if n.store.GetStatus().StorageEpoch != epoch {
 				t.Fatalf("seed %d: a drain has changed the storage epoch", seed)
 			}
-			n.hdds, n.drainingDisk = append(n.hdds, device.NewMemoryDisk()), n.hdds[0]
+			n.capacityDisks, n.drainingDisk = append(n.capacityDisks, device.NewMemoryDisk()), n.capacityDisks[0]
 			for n.reload(); !n.store.GetStatus().Disks[0].IsDrained(); {
 				n.sleep(time.Millisecond)
 			}
@@ -57,7 +57,7 @@ func TestChunksAreReadableDuringDiskChanges(t *testing.T) {
 				t.Fatalf("seed %d: the SSD has the files %v and error %v, expected two for each of two disks", seed, names, err)
 			}
 			n.crash()
-			n.hdds = n.hdds[1:]
+			n.capacityDisks = n.capacityDisks[1:]
 			n.start()
 			n.requireMissingCount(makeIDs(0, chunkCount), 0)
 			n.requireNoLeak()
@@ -69,15 +69,15 @@ func TestRefusedDiskChangeHasNoEffect(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.start()
 		n.crash()
-		foreign := n.hdds[0]
-		n.hdds, n.config.NodeID = []*device.MemoryDisk{device.NewMemoryDisk(), device.NewMemoryDisk()}, 8
+		foreign := n.capacityDisks[0]
+		n.capacityDisks, n.config.NodeID = []*device.MemoryDisk{device.NewMemoryDisk(), device.NewMemoryDisk()}, 8
 		n.start()
 		n.writeRange(0, 10)
 		before, blank := n.store.GetStatus(), device.NewMemoryDisk()
 		newConfig := func(path string, disk *device.MemoryDisk, size int64, mayFormat bool) DiskConfig {
 			return DiskConfig{Disk: disk.Attach(n.process), FileName: testFileName, Path: path, Size: size, MayFormat: mayFormat}
 		}
-		n.drainingDisk = n.hdds[0]
+		n.drainingDisk = n.capacityDisks[0]
 		listed, aliased := append(n.listDiskConfigs(true), newConfig("blank", blank, n.diskSize, true)), device.NewMemoryDisk()
 		listed = slices.Clip(listed)
 		for _, test := range []struct {
@@ -88,7 +88,7 @@ func TestRefusedDiskChangeHasNoEffect(t *testing.T) {
 			{append(listed, newConfig("new", device.NewMemoryDisk(), n.diskSize, false)), "new: formatting is not allowed"},
 			{append(listed, newConfig("new", device.NewMemoryDisk(), testChunkSize, true)), "cannot hold two chunks"},
 			{append(listed, newConfig("new", foreign, n.diskSize, true)), "belongs to node 7"},
-			{append(listed, newConfig("new", n.hdds[1].Clone(), n.diskSize, true)), "1 has the same ID"},
+			{append(listed, newConfig("new", n.capacityDisks[1].Clone(), n.diskSize, true)), "1 has the same ID"},
 			{append(listed[:2:2], newConfig("a", aliased, n.diskSize, true), newConfig("b", aliased, n.diskSize, true)), "leads to the same file"},
 		} {
 			if err := n.store.SetDisks(test.configs); err == nil || !strings.Contains(err.Error(), test.expectedError) {
@@ -106,11 +106,11 @@ func TestRefusedDiskChangeHasNoEffect(t *testing.T) {
 func TestDiskReturnsWithItsChunks(t *testing.T) {
 	for name, takeOut := range map[string]func(n *testNode){
 		"failed": func(n *testNode) {
-			n.hdds[0].InjectError(device.OperationSync, io.ErrUnexpectedEOF)
+			n.capacityDisks[0].InjectError(device.OperationSync, io.ErrUnexpectedEOF)
 			n.writeRange(20, 24)
 			// A disk that still fails does not prevent other changes.
 			n.reload()
-			n.hdds[0].ClearFaults()
+			n.capacityDisks[0].ClearFaults()
 		},
 		"offline": func(n *testNode) {
 			configs := n.listDiskConfigs(true)
@@ -124,8 +124,8 @@ func TestDiskReturnsWithItsChunks(t *testing.T) {
 			n.writeRange(0, 20)
 			takeOut(n)
 			n.requireMissingCount(makeIDs(0, 24), 10)
-			epoch, counters := n.store.GetStatus().StorageEpoch, n.hdds[0].GetCounters()
-			if n.sleep(time.Hour); n.hdds[0].GetCounters() != counters {
+			epoch, counters := n.store.GetStatus().StorageEpoch, n.capacityDisks[0].GetCounters()
+			if n.sleep(time.Hour); n.capacityDisks[0].GetCounters() != counters {
 				t.Errorf("the %s disk is still used", name)
 			}
 			if n.reload(); n.store.GetStatus().StorageEpoch == epoch {
@@ -142,10 +142,10 @@ func TestReplacedDiskIsFormattedOnlyIfAllowed(t *testing.T) {
 	runSimulation(t, 3, 2, func(n *testNode) {
 		n.start()
 		n.writeRange(0, 20)
-		n.hdds[0] = device.NewMemoryDisk()
+		n.capacityDisks[0] = device.NewMemoryDisk()
 		n.requireError(n.store.SetDisks(n.listDiskConfigs(false)), nil)
-		if disk := n.store.GetStatus().Disks[0]; !strings.Contains(disk.Error, "formatting is not allowed") || n.hdds[0].GetAllocatedSize() != 0 {
-			t.Fatalf("the new disk is %v with %d bytes, expected it to be untouched", disk, n.hdds[0].GetAllocatedSize())
+		if disk := n.store.GetStatus().Disks[0]; !strings.Contains(disk.Error, "formatting is not allowed") || n.capacityDisks[0].GetAllocatedSize() != 0 {
+			t.Fatalf("the new disk is %v with %d bytes, expected it to be untouched", disk, n.capacityDisks[0].GetAllocatedSize())
 		}
 		n.reload()
 		n.requireMissingCount(makeIDs(0, 20), 10)
@@ -159,9 +159,9 @@ func TestReplacedDiskIsFormattedOnlyIfAllowed(t *testing.T) {
 func TestBitRotAfterAFormatFailsOnlyThatDisk(t *testing.T) {
 	runSimulation(t, 4, 2, func(n *testNode) {
 		n.start()
-		n.hdds[0] = device.NewMemoryDisk()
+		n.capacityDisks[0] = device.NewMemoryDisk()
 		configs := n.listDiskConfigs(true)
-		configs[0].Disk = n.hdds[0].AttachObserved(n.process, func(device.Operation) { n.hdds[0].CorruptBytes(testFileName, 0, 1) })
+		configs[0].Disk = n.capacityDisks[0].AttachObserved(n.process, func(device.Operation) { n.capacityDisks[0].CorruptBytes(testFileName, 0, 1) })
 		n.requireError(n.store.SetDisks(configs), nil)
 		if disks := n.store.GetStatus().Disks; disks[0].Error != ErrNoLabel.Error() || disks[1].State != DiskOK {
 			t.Fatalf("the disks are %v, expected the first to lack its label", disks)

@@ -14,7 +14,7 @@ func TestDiskIsAddedDrainedAndRemoved(t *testing.T) {
 			n.start()
 			n.writeRange(0, chunkCount)
 			drainingIndex := int(seed % 2)
-			n.hdds, n.drainingDisk = append(n.hdds, device.NewMemoryDisk()), n.hdds[drainingIndex]
+			n.capacityDisks, n.drainingDisk = append(n.capacityDisks, device.NewMemoryDisk()), n.capacityDisks[drainingIndex]
 			for number := range freedCount {
 				if number%3 == 0 {
 					n.restart()
@@ -30,7 +30,7 @@ func TestDiskIsAddedDrainedAndRemoved(t *testing.T) {
 			}
 			n.requireNoLeak()
 			n.crash()
-			n.hdds = []*device.MemoryDisk{n.hdds[1-drainingIndex], n.hdds[2]}
+			n.capacityDisks = []*device.MemoryDisk{n.capacityDisks[1-drainingIndex], n.capacityDisks[2]}
 			n.start()
 			n.requireMissingCount(makeIDs(0, freedCount), freedCount)
 			for number := freedCount; number < chunkCount+5; number++ {

@@ -32,11 +32,11 @@ type testNode struct {
 	network *simnet.Network
 	client  Client
 
-	config   Config
-	diskSize int64
-	ssd      *device.MemoryDisk
-	hdds     []*device.MemoryDisk
-	// drainingDisk is one of hdds, or nil.
+	config        Config
+	diskSize      int64
+	ssd           *device.MemoryDisk
+	capacityDisks []*device.MemoryDisk
+	// drainingDisk is one of capacityDisks, or nil.
 	drainingDisk *device.MemoryDisk
 
 	process *sim.Process
@@ -55,7 +55,7 @@ func runSimulation(t *testing.T, seed uint64, diskCount int, test func(n *testNo
 			OnFailure:   func(err error) { t.Errorf("OnFailure(%v)", err) },
 		}
 		for range diskCount {
-			n.hdds = append(n.hdds, device.NewMemoryDisk())
+			n.capacityDisks = append(n.capacityDisks, device.NewMemoryDisk())
 		}
 		test(n)
 	})
@@ -76,9 +76,9 @@ func (n *testNode) open(mayFormat bool) (err error) {
 }
 
 func (n *testNode) listDiskConfigs(mayFormat bool) (configs []DiskConfig) {
-	for index, hdd := range n.hdds {
+	for index, drive := range n.capacityDisks {
 		configs = append(configs, DiskConfig{
-			Disk: hdd.Attach(n.process), FileName: testFileName, Path: strconv.Itoa(index), Size: n.diskSize, MayFormat: mayFormat, IsDraining: hdd == n.drainingDisk,
+			Disk: drive.Attach(n.process), FileName: testFileName, Path: strconv.Itoa(index), Size: n.diskSize, MayFormat: mayFormat, IsDraining: drive == n.drainingDisk,
 		})
 	}
 	return configs
@@ -86,8 +86,8 @@ func (n *testNode) listDiskConfigs(mayFormat bool) (configs []DiskConfig) {
 
 // useBlockDevices must precede the first start.
 func (n *testNode) useBlockDevices() {
-	for _, hdd := range n.hdds {
-		hdd.AddBlockDevice(testFileName, n.diskSize)
+	for _, drive := range n.capacityDisks {
+		drive.AddBlockDevice(testFileName, n.diskSize)
 	}
 }
 
@@ -99,8 +99,8 @@ func (n *testNode) start() {
 func (n *testNode) crash() {
 	n.process.Kill()
 	n.ssd.Crash(n.world.Rand)
-	for _, hdd := range n.hdds {
-		hdd.Crash(n.world.Rand)
+	for _, drive := range n.capacityDisks {
+		drive.Crash(n.world.Rand)
 	}
 }
 
@@ -179,7 +179,7 @@ func (n *testNode) requireNoLeak() {
 	n.t.Helper()
 	n.sleep(2 * discardDelay)
 	for index, status := range n.store.GetStatus().Disks {
-		if allocated := n.hdds[index].GetAllocatedSize(); allocated != labelSize+status.StoredBytes {
+		if allocated := n.capacityDisks[index].GetAllocatedSize(); allocated != labelSize+status.StoredBytes {
 			n.t.Fatalf("disk %d has %d allocated bytes, expected %d", index, allocated, labelSize+status.StoredBytes)
 		}
 	}

@@ -20,11 +20,11 @@ func TestSecondCopyFromAFailedDiskIsFreed(t *testing.T) {
 	runSimulation(t, 1, 2, func(n *testNode) {
 		n.start()
 		n.writeRange(0, 2)
-		n.hdds[0].InjectError(device.OperationSync, io.ErrUnexpectedEOF)
+		n.capacityDisks[0].InjectError(device.OperationSync, io.ErrUnexpectedEOF)
 		n.writeRange(2, 4)
 		// The failed disk has stored the chunk after all.
-		n.hdds[0].ClearFaults()
-		file, err := n.hdds[0].Attach(n.main).Open(testFileName)
+		n.capacityDisks[0].ClearFaults()
+		file, err := n.capacityDisks[0].Attach(n.main).Open(testFileName)
 		n.requireError(err, nil)
 		n.requireError(file.Sync(), nil)
 		n.restart()

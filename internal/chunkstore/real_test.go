@@ -23,10 +23,10 @@ type nullServer struct{ rpc.Server }
 
 func (nullServer) Handle(rpc.Method, rpc.Handler) {}
 
-func openReal(tb testing.TB, ssd, hdd device.Disk, maxChunkSize int) *Store {
+func openReal(tb testing.TB, ssd, drive device.Disk, maxChunkSize int) *Store {
 	store, err := Open(Config{
 		Scheduler: sched.Real{}, Logger: slog.New(slog.DiscardHandler), NodeID: 1, MetadataDisk: ssd, MaxChunkSize: maxChunkSize,
-		Disks:  []DiskConfig{{Disk: hdd, FileName: testFileName, Size: 16 << 30, MayFormat: true}},
+		Disks:  []DiskConfig{{Disk: drive, FileName: testFileName, Size: 16 << 30, MayFormat: true}},
 		Server: nullServer{}, OnFailure: func(error) {},
 		FindOrphans: func(clustermap.ShardID, clustermap.NodeID, []ChunkID) ([]int, []int, error) { return nil, nil, nil },
 	})
@@ -55,16 +55,16 @@ func writeChunks(tb testing.TB, store *Store, count, parallelCount int) {
 }
 
 func TestSparseFileIsRebuiltWithoutReadingHoles(t *testing.T) {
-	hdd := openDirectory(t)
-	store := openReal(t, openDirectory(t), hdd, testChunkSize)
+	drive := openDirectory(t)
+	store := openReal(t, openDirectory(t), drive, testChunkSize)
 	writeChunks(t, store, 40, 4)
 	if err := errors.Join(store.freeChunks(makeIDs(0, 30)), store.eraseFreed()); err != nil {
 		t.Fatal(err)
 	}
 	startedAt := time.Now()
-	rebuilt := openReal(t, openDirectory(t), hdd, testChunkSize)
+	rebuilt := openReal(t, openDirectory(t), drive, testChunkSize)
 	t.Logf("the rebuild took %v", time.Since(startedAt))
-	missing, read := rebuilt.findMissing(makeIDs(0, 40)), hdd.GetCounters().Read[device.CauseMetadata]
+	missing, read := rebuilt.findMissing(makeIDs(0, 40)), drive.GetCounters().Read[device.CauseMetadata]
 	if len(missing) != 30 || read > 100*device.BlockSize {
 		t.Fatalf("%d chunks are missing after reading %d bytes, expected 30 after a few headers", len(missing), read)
 	}

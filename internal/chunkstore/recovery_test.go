@@ -9,7 +9,7 @@ import (
 )
 
 func (n *testNode) openChunkFile() device.File {
-	file, err := n.hdds[0].Attach(n.main).Open(testFileName)
+	file, err := n.capacityDisks[0].Attach(n.main).Open(testFileName)
 	n.requireError(err, nil)
 	return file
 }
@@ -25,7 +25,7 @@ func TestRestartReadsOnlyASpotCheck(t *testing.T) {
 		}
 		n.restart()
 		n.requireMissingCount(makeIDs(0, chunkCount), 0)
-		if read := n.hdds[0].GetCounters().Read[device.CauseMetadata]; read > testChunkSize+20*device.BlockSize {
+		if read := n.capacityDisks[0].GetCounters().Read[device.CauseMetadata]; read > testChunkSize+20*device.BlockSize {
 			t.Fatalf("restart read %d bytes, expected one chunk and a few headers", read)
 		}
 	})
@@ -38,22 +38,24 @@ func TestUnusableTableIsRebuilt(t *testing.T) {
 	}{
 		"wiped":   {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) { n.ssd = device.NewMemoryDisk() }},
 		"old SSD": {damage: func(n *testNode, oldSSD, _ *device.MemoryDisk, _ string) { n.ssd = oldSSD }},
-		"old HDD": {damage: func(n *testNode, _, oldHDD *device.MemoryDisk, _ string) { n.hdds[0] = oldHDD }, missingCount: 20},
+		"old HDD": {damage: func(n *testNode, _, oldHDD *device.MemoryDisk, _ string) { n.capacityDisks[0] = oldHDD }, missingCount: 20},
 		"log": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) {
 			n.ssd.CorruptBytes(name+".log", 3*device.BlockSize+10, 1)
 		}},
 		"stray data": {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) {
 			label := &n.store.getDisks()[0].label
-			n.hdds[0].CorruptBytes(testFileName, label.getOffset(label.UnitCount-2), 1)
+			n.capacityDisks[0].CorruptBytes(testFileName, label.getOffset(label.UnitCount-2), 1)
 		}},
 		"checkpoint": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) { n.ssd.CorruptBytes(name+".checkpoint", 8, 1) }},
-		"label":      {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) { n.hdds[0].CorruptBytes(testFileName, 0, 64) }, missingCount: 40},
+		"label": {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) {
+			n.capacityDisks[0].CorruptBytes(testFileName, 0, 64)
+		}, missingCount: 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 2, 1, func(n *testNode) {
 				n.start()
 				n.writeRange(0, 20)
-				oldSSD, oldHDD := n.ssd.Clone(), n.hdds[0].Clone()
+				oldSSD, oldHDD := n.ssd.Clone(), n.capacityDisks[0].Clone()
 				n.writeRange(20, 40)
 				n.crash()
 				test.damage(n, oldSSD, oldHDD, n.store.getDisks()[0].log.name)
@@ -84,10 +86,10 @@ func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
 		_, err := n.client.Write(testAddress, makeID(1), [][]byte{data}, wire.Checksum(data), device.CauseSeal)
 		n.requireError(err, nil)
 		n.writeRange(2, 3)
-		n.hdds[0].CorruptBytes(testFileName, n.findOffset(1), 1)
+		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(1), 1)
 		n.ssd = device.NewMemoryDisk()
 		n.restart()
-		if read := n.hdds[0].GetCounters().Read[device.CauseMetadata]; read > 30*device.BlockSize {
+		if read := n.capacityDisks[0].GetCounters().Read[device.CauseMetadata]; read > 30*device.BlockSize {
 			t.Fatalf("the rebuild read %d bytes", read)
 		}
 		_, headers, err := ListHeaders(n.openChunkFile())
@@ -102,7 +104,7 @@ func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
 func TestForeignAndNewerDisksAreRefused(t *testing.T) {
 	runSimulation(t, 4, 1, func(n *testNode) {
 		n.requireError(n.open(false), nil)
-		if status := n.store.GetStatus(); status.FillPercent != 100 || n.hdds[0].GetAllocatedSize() > 0 {
+		if status := n.store.GetStatus(); status.FillPercent != 100 || n.capacityDisks[0].GetAllocatedSize() > 0 {
 			t.Fatalf("status is %+v, expected an unformatted disk out of service", status)
 		}
 		n.restart()
@@ -110,7 +112,7 @@ func TestForeignAndNewerDisksAreRefused(t *testing.T) {
 		n.config.NodeID++
 		n.requireError(n.open(true), ErrIncompatible)
 		n.config.NodeID--
-		file, err := n.hdds[0].Attach(n.world.NewProcess()).Open(testFileName)
+		file, err := n.capacityDisks[0].Attach(n.world.NewProcess()).Open(testFileName)
 		n.requireError(err, nil)
 		block := device.AllocateBuffer(labelSize)
 		n.requireError(file.ReadAt(block, 0, device.CauseMetadata), nil)

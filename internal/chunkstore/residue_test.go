@@ -10,8 +10,8 @@ import (
 func (n *testNode) requireErased(numbers ...int) {
 	n.t.Helper()
 	for _, number := range numbers {
-		for _, hdd := range n.hdds {
-			if len(hdd.FindBytes(getMarker(number))) > 0 {
+		for _, drive := range n.capacityDisks {
+			if len(drive.FindBytes(getMarker(number))) > 0 {
 				n.t.Fatalf("erased chunk %d is still on a disk", number)
 			}
 		}
@@ -31,7 +31,7 @@ func TestBlockDeviceIsZeroedOnlyByAnErase(t *testing.T) {
 		"lost table": func(n *testNode) { n.crash(); n.ssd = device.NewMemoryDisk(); n.start() },
 	} {
 		runSimulation(t, 1, 1, func(n *testNode) {
-			hdd := n.hdds[0]
+			drive := n.capacityDisks[0]
 			n.useBlockDevices()
 			n.start()
 			n.writeRange(0, chunkCount)
@@ -41,7 +41,7 @@ func TestBlockDeviceIsZeroedOnlyByAnErase(t *testing.T) {
 			for number := chunkCount; number < 2*chunkCount; number++ {
 				n.requireError(n.write(number, shortLength, device.CauseSeal), nil)
 			}
-			if zeroed := hdd.GetCounters().Written[device.CauseDiscard]; zeroed != chunkCount*device.BlockSize {
+			if zeroed := drive.GetCounters().Written[device.CauseDiscard]; zeroed != chunkCount*device.BlockSize {
 				t.Fatalf("%d bytes were zeroed, expected one block for each of %d chunks", zeroed, chunkCount)
 			}
 			interrupt(n)
@@ -54,9 +54,9 @@ func TestBlockDeviceIsZeroedOnlyByAnErase(t *testing.T) {
 			}
 			n.writeRange(1000, 1001)
 			n.restart()
-			before := hdd.GetCounters().Written[device.CauseDiscard]
+			before := drive.GetCounters().Written[device.CauseDiscard]
 			n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
-			if zeroed := hdd.GetCounters().Written[device.CauseDiscard] - before; zeroed > 0 {
+			if zeroed := drive.GetCounters().Written[device.CauseDiscard] - before; zeroed > 0 {
 				t.Errorf("%s: a second erase has zeroed %d bytes", name, zeroed)
 			}
 		})
@@ -68,10 +68,10 @@ func TestFormatOfAUsedBlockDeviceLeavesItsDataToAnErase(t *testing.T) {
 		n.useBlockDevices()
 		n.start()
 		n.writeRange(0, 3)
-		n.hdds[0].CorruptBytes(testFileName, 0, 1)
+		n.capacityDisks[0].CorruptBytes(testFileName, 0, 1)
 		n.restart()
 		n.requireMissingCount(makeIDs(0, 3), 3)
-		if zeroed := n.hdds[0].GetCounters().Written[device.CauseDiscard]; zeroed > 0 {
+		if zeroed := n.capacityDisks[0].GetCounters().Written[device.CauseDiscard]; zeroed > 0 {
 			t.Errorf("the format has zeroed %d bytes", zeroed)
 		}
 		n.restart()

@@ -17,7 +17,7 @@ const largeLength = defaultMaxChunkSize - HeaderSize
 
 func startThrottled(n *testNode) {
 	n.diskSize, n.config.MaxChunkSize = 1<<30, defaultMaxChunkSize
-	n.hdds[0].SetThrottle(device.ThrottleHDD)
+	n.capacityDisks[0].SetThrottle(device.ThrottleHDD)
 	n.start()
 	for number := range 8 {
 		n.requireError(n.write(number, largeLength, device.CauseSeal), nil)
@@ -59,7 +59,7 @@ func measureMix(t *testing.T, readsPerSecond float64, isPacingDisabled bool) (p9
 		}
 		slices.Sort(latencies)
 		p99 = latencies[len(latencies)*99/100]
-		backgroundMBPerSecond = float64(n.hdds[0].GetCounters().Read[device.CauseRepair]) / 1e6 / duration.Seconds()
+		backgroundMBPerSecond = float64(n.capacityDisks[0].GetCounters().Read[device.CauseRepair]) / 1e6 / duration.Seconds()
 	})
 	t.Logf("%v reads/s, IsPacingDisabled %v: p99 %v, background %.1f MB/s", readsPerSecond, isPacingDisabled, p99, backgroundMBPerSecond)
 	return p99, backgroundMBPerSecond

@@ -18,7 +18,7 @@ func TestWriteIsCheckedAndIdempotent(t *testing.T) {
 		n.start()
 		n.writeRange(0, 1)
 		n.writeRange(0, 1)
-		if written := n.hdds[0].GetCounters().Written[device.CauseSeal] + n.hdds[1].GetCounters().Written[device.CauseSeal]; written != testChunkSize {
+		if written := n.capacityDisks[0].GetCounters().Written[device.CauseSeal] + n.capacityDisks[1].GetCounters().Written[device.CauseSeal]; written != testChunkSize {
 			t.Fatalf("wrote %d bytes, expected %d", written, testChunkSize)
 		}
 		data, err := n.client.Read(testAddress, Extent{Chunk: makeID(0), Offset: 5, Length: 6000}, PriorityInteractive, device.CauseRead)
@@ -70,7 +70,7 @@ func TestNoSpaceIsNotAFailure(t *testing.T) {
 		runSimulation(t, 3, 1, func(n *testNode) {
 			n.start()
 			n.writeRange(0, 3)
-			epoch, disk := n.store.GetStatus().StorageEpoch, n.hdds[0]
+			epoch, disk := n.store.GetStatus().StorageEpoch, n.capacityDisks[0]
 			if isSSD {
 				disk = n.ssd
 			}
@@ -95,7 +95,7 @@ func TestFreedSlotIsReusedWithoutOldBytes(t *testing.T) {
 		offset := n.findOffset(1)
 		n.requireError(n.client.Free(testAddress, makeIDs(1, 2)), nil)
 		n.requireError(n.write(3, fullLength-device.BlockSize-100, device.CauseSeal), nil)
-		if n.findOffset(3) != offset || len(n.hdds[0].FindBytes(getMarker(1))) > 0 {
+		if n.findOffset(3) != offset || len(n.capacityDisks[0].FindBytes(getMarker(1))) > 0 {
 			t.Fatal("the slot was not reused, or it keeps old bytes")
 		}
 	})
@@ -108,7 +108,7 @@ func TestDeviceErrorsFailOnlyThatDisk(t *testing.T) {
 			n.config.OnEpochChange = func() { changeCount++ }
 			n.start()
 			n.writeRange(0, 20)
-			n.hdds[0].InjectError(operation, io.ErrUnexpectedEOF)
+			n.capacityDisks[0].InjectError(operation, io.ErrUnexpectedEOF)
 			for number := range 20 {
 				_, _ = n.client.ReadVerified(testAddress, makeID(number), PriorityScan, device.CauseRead)
 			}
@@ -117,7 +117,7 @@ func TestDeviceErrorsFailOnlyThatDisk(t *testing.T) {
 				t.Fatalf("disks are %+v after %d epoch changes, expected one failed disk and one change", disks, changeCount)
 			}
 			n.requireMissingCount(makeIDs(0, 30), 10)
-			n.hdds[0].ClearFaults()
+			n.capacityDisks[0].ClearFaults()
 			n.restart()
 			n.requireMissingCount(makeIDs(0, 30), 0)
 		})
@@ -143,13 +143,13 @@ func TestScrubDropsCorruptChunkAndResumes(t *testing.T) {
 		n.diskSize, n.config.ScrubPeriod = 256<<20, time.Hour
 		n.start()
 		n.writeRange(0, chunkCount)
-		n.hdds[0].CorruptBytes(testFileName, n.findOffset(900)+5000, 1)
+		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(900)+5000, 1)
 		n.sleep(time.Hour + 70*time.Second)
 		n.restart()
 		epoch := n.store.GetStatus().StorageEpoch
 		n.sleep(30 * time.Minute)
 		n.requireMissingCount(makeIDs(0, chunkCount), 1)
-		if read := n.hdds[0].GetCounters().Read[device.CauseScrub] / testChunkSize; read < chunkCount || read > chunkCount*11/10 {
+		if read := n.capacityDisks[0].GetCounters().Read[device.CauseScrub] / testChunkSize; read < chunkCount || read > chunkCount*11/10 {
 			t.Fatalf("scrub read %d chunks, expected one pass over %d", read, chunkCount)
 		}
 		if n.store.GetStatus().StorageEpoch == epoch {
