@@ -95,9 +95,14 @@ func (c *connection) startGet(input []byte) bool {
 		return false
 	}
 	c.responseMutex.Lock()
+	err := r.runStep(&scratch.exchange, (*request).admit)
+	if err == nil && r.operation.subresource != "" {
+		c.responseMutex.Unlock()
+		return false
+	}
 	c.socket.stopBlocking()
 	_ = c.SetReadDeadline(time.Now().Add(idleTimeout)) // The next read reports a closed socket.
-	if err := r.runStep(&scratch.exchange, (*request).admit); err != nil {
+	if err != nil {
 		c.finishGet(&client.Result{Err: err})
 	} else {
 		r.server.store.StartGet(r.bucket, r.key, c.handleTile)
