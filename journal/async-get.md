@@ -57,12 +57,23 @@ Nodes and driver used 22 of the 32 cores, while 16 threads waited in the kernel'
 So there is no single bottleneck. A GET waits for six wakeups in series, and each is slow. Batching cannot remove many sends either: a gateway has 43
 requests in flight to 11 leaders.
 
+Two experiments bound what is left, against 139,000 to 144,000 with two fixed threads. Without any confirmation, which is not linearizable, the cluster served
+178,000, 174,000 and 181,000. With the driver limited to 12 threads, it served 153,000, 154,000 and 167,000.
+
+**Not explained:** two fixed threads gave those 139,000 to 144,000 at 113 us, while the default gives 110,000 to 126,000 at 125 to 149 us, as in cached-reads.md. They were
+never run alternately. The fixed runs had 140,000 tiles instead of 160,000 to 200,000, and were later passes over them; their first pass gave 123,000. On 16 busy cores, a trace
+showed every node at two threads from 0.2 s on. Seals that continue after the puts would keep six threads; that was not tested.
+
 ## What failed
 
 | Attempt | Result |
 |---|---|
 | Polling the network every 150, 300 or 500 us, and holding frames until then. Each thread sleeps between polls without releasing its processor. | Quiet, two runs: 101,000 and 105,000, 92,000 and 86,000, 75,000 and 79,000, against 98,000 and 103,000. CPU fell by 7 to 12%, and five threads then cost little more than two. At 32 connections, 100 us lost a quarter. On saturated cores it halved the p99. |
+| The same with no sleep, so that no thread needs a wakeup | 133,000, 132,000, 131,000 against 139,000, 144,000, 144,000, which is also the reference of the next three rows |
+| A further confirmation round once the running one is 250 us old | 144,000, 133,000, 133,000. Rounds halved in size and took longer. |
+| At least 1 ms between rounds | 128,000, 132,000, 143,000, for no clear saving of CPU |
+| No frame ever waits for others | 147,000, 137,000, 148,000. Within the noise, and puts depend on that batching. |
 | One thread | The same rate as two in three runs, for 22% less CPU, with the busiest node saturated. One background job would stall all reads. |
-| `SCHED_BATCH` | No difference in four pairs; in two more, on a contended host, it was worse. |
+| `SCHED_BATCH` | No clear difference in four pairs; in two more, on a contended host, it was worse. |
 | Growing a new goroutine's stack in one step | 0.7% of the profile |
 | Huge pages for the heap | PUT 43,700 against 40,300 in one run. Not kept: a first touch then zeroes 2 MiB, perhaps under a lock. |

@@ -97,6 +97,8 @@ series. The worst gap that could be closed was [TLS](rpc-transport.md#tls).
 
 ## Not built
 
+The work continues in [async-get.md](async-get.md).
+
 - **An event loop** for the gateway and the RPC readers. It would avoid the wakeups at any thread count, with writes too, but needs a second HTTP path and
   connections apart from replication's.
 - **Pacing confirmation rounds.** A node cannot tell many callers from a few fast ones, whose rate a delay would cut.

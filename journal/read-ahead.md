@@ -88,3 +88,23 @@ Viewport p99 in ms and bytes for each byte served, after row-major / key-order a
 
 A small segment holds less than a row of a slide, so no order helps it. A degraded read keeps its window and reads
 it from 8 chunks, because seeks are scarcer than bytes while a node is down.
+
+## Popular tiles beyond the cache
+
+`bench get --mode batch --size 1GiB` has six slides of 180 MB, and a leader's default tile cache has 192 MiB. In 78% of the placements two slides share a leader. That node
+then used 4 cores, against 1 for a node with one slide, and the cluster served 680,000 to 700,000 tiles a second instead of about 900,000. The machine's other caches stay empty.
+
+The model here is that leader: two slides, each read once in order, and then batches of 11 tiles by Zipf's law. The figures are from the third round of 300,000 tiles.
+
+| Each row adds one change | Chunk reads for each tile | Bytes for each byte served |
+|---|---|---|
+| Before | 0.131 | 0.33 |
+| A use of read-ahead counts only within 1,024 misses | 0.121 | 0.24 |
+| A miss without read-ahead caches only its own bytes, from 1 KiB up | 0.118 | 0.22 |
+| Only a miss within 64 misses counts as a follower | 0.095 | 0.10 |
+
+Chance followers had kept turning read-ahead on. With all three, the viewport workloads above change by at most 5% in seeks and 6% in bytes, and their viewport p99 by -25 to +18 ms.
+On real nodes, bytes for each byte served fell from 0.28 to 0.11 (one run each, on 8 busy cores). **Throughput did not change measurably**: 439,000, 512,000 and 528,000 before, and 409,000,
+509,000 and 535,000 after, on a quiet machine whose caches also held other tiles. A tenth of that leader's tiles still miss, at about 95 us each on the leader.
+
+Not built: moving a leadership when a cache overflows, and reads at followers. A sustained load of this size splits its shards after 4 to 8 s.
