@@ -131,7 +131,9 @@ func TestCrashesKeepAcknowledgedOperations(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	if first, second := runCrashes(t, 101, true), runCrashes(t, 101, true); first != second {
-		t.Fatalf("trace hashes are %x and %x, expected equal values", first, second)
+	for _, isBlockDevice := range []bool{false, true} {
+		if first, second := runCrashes(t, 101, isBlockDevice), runCrashes(t, 101, isBlockDevice); first != second {
+			t.Errorf("with isBlockDevice %v, the trace hashes are %x and %x, expected equal values", isBlockDevice, first, second)
+		}
 	}
 }

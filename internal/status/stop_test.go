@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -79,6 +80,27 @@ func TestRackLossIsSurvivedOnlyByAllData(t *testing.T) {
 		change(current, reports)
 		if actual := newView(current, testMapVersion, reports).summarize(nil, time.Time{}).SurvivesRackLoss; actual != (name == "none") {
 			t.Errorf("after the change %q, SurvivesRackLoss is %v", name, actual)
+		}
+	}
+}
+
+func TestSelectNodes(t *testing.T) {
+	type ids = []clustermap.NodeID
+	current, _ := buildRackCluster()
+	current.GetNode(22).State = clustermap.NodeRemoved
+	for _, test := range []struct {
+		ids, expected ids
+		racks         []string
+		expectedError string
+	}{
+		{ids: ids{1, 1}, expected: ids{1}},
+		{ids: ids{8, 2}, racks: []string{"0"}, expected: ids{1, 2, 8, 15}},
+		{ids: ids{1, 29}, expectedError: "no node with ID 29"},
+		{ids: ids{1}, racks: []string{"0", "7"}, expectedError: `no node in rack "7"`},
+	} {
+		selected, err := selectNodes(current, test.ids, test.racks)
+		if !slices.Equal(selected, test.expected) || (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("%+v gave %v with error %v", test, selected, err)
 		}
 	}
 }

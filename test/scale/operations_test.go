@@ -123,6 +123,13 @@ func TestDisksAreChangedUnderLoad(t *testing.T) {
 	d.startNode(0)
 	d.waitUntilHealthy()
 
+	// Replace b, remove c and add a disk while the node is stopped.
+	d.restartNode(0, func() {
+		d.require(os.Remove(b.Path))
+		d.configs[0].CapacityDisks = []node.DiskFileConfig{b, d.newDisk(0, "d")}
+	})
+	d.waitUntilHealthy()
+
 	// Replace the SSD of another node, and then a whole machine. No stripe can be sealed while the
 	// slot tables are rebuilt, so staging must take the puts.
 	d.restartNode(1, func() { d.require(os.RemoveAll(d.configs[1].Directory)) })
@@ -150,10 +157,10 @@ func TestLossOfARackIsSurvived(t *testing.T) {
 		for index := range rackSize {
 			d.killNode(rack*rackSize + index)
 		}
-		stopLoad()
 		d.waitForStatus("health degraded", func(current *status.Status) bool {
 			return current.Health == status.HealthDegraded && current.ControlLeader != 0 && current.Nodes[rack*rackSize].State == clustermap.NodeDown
 		})
+		stopLoad() // putBatches allows one caller at a time.
 		d.putBatches(20, 100, d.client.Upload)
 		stopLoad = d.startLoad()
 		d.verifyAllTiles()
