@@ -1,0 +1,80 @@
+package rpc
+
+import (
+	"time"
+)
+
+// This file detects a silent peer, and times calls out.
+
+const (
+	// pingDelay is how long a call waits without traffic from the peer before a ping is sent.
+	pingDelay = 100 * time.Millisecond
+	// A connection without a waiting call is checked only when it is used: by a ping after
+	// lazyPingDelay without traffic from the peer, which then has lazyPingTimeout to answer.
+	lazyPingDelay   = 2 * time.Second
+	lazyPingTimeout = 2 * SilenceTimeout
+)
+
+// recordUse closes the connection if the answer to a ping is overdue. It requires c.mutex.
+func (c *outgoingConnection) recordUse(now time.Duration) {
+	c.usedAt = now
+	if c.pingedAt > c.getHeardAt() && now-c.pingedAt >= lazyPingTimeout && len(c.calls) == 0 {
+		c.closeLocked(errPeerSilent)
+	}
+}
+
+// startPing reports whether the caller must send a ping, because none is outstanding. It requires
+// c.mutex.
+func (c *outgoingConnection) startPing(now time.Duration) bool {
+	if c.socket == nil || c.pingedAt > c.getHeardAt() {
+		return false
+	}
+	c.pingedAt = now
+	return true
+}
+
+func (c *outgoingConnection) getHeardAt() time.Duration { return time.Duration(c.heardAt.Load()) }
+
+func (c *outgoingConnection) recordRead(bool) { c.heardAt.Store(int64(getMonotonicTime())) }
+
+func (c *outgoingConnection) sendPing() { c.writer.writeFrame(frameHeader{kind: framePing}, nil, 0) }
+
+// sweepCalls applies timeouts and SilenceTimeout, and reports whether calls remain.
+func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if heardAt := c.getHeardAt(); heardAt > c.silenceCheckedAt {
+		c.silence, c.silenceCheckedAt = 0, heardAt
+	}
+	// A late sweep means that this process was paused or starved, which is not the peer's silence.
+	if !c.isStalledLocally() {
+		c.silence += min(max(now-c.silenceCheckedAt, 0), 2*sweepInterval)
+	}
+	c.silenceCheckedAt = now
+	hadCalls := len(c.calls) > 0
+	if hadCalls && c.silence >= SilenceTimeout {
+		c.closeLocked(errPeerSilent)
+	}
+	hasTimedOut := false
+	for callID, call := range c.calls {
+		if now-call.startedAt >= call.timeout {
+			hasTimedOut = true
+			delete(c.calls, callID)
+			go call.finish(nil, ErrTimeout)
+		}
+	}
+	needsPing = hadCalls && (c.silence >= pingDelay || hasTimedOut) && c.startPing(now)
+	c.isSwept = len(c.calls) > 0
+	return c.isSwept, needsPing
+}
+
+// isStalledLocally reports whether a silent connection waits for its own reader or writer. Timers,
+// and so the sweeps, overtake the run queue of an overloaded process. It requires c.mutex.
+func (c *outgoingConnection) isStalledLocally() bool {
+	previousCount := c.sweptBatchCount
+	if c.sweptBatchCount = c.writer.batchCount.Load(); c.socket == nil || c.silence < pingDelay {
+		return false
+	}
+	isReadable, isWritable := c.socket.getReadiness()
+	return isReadable || isWritable && c.sweptBatchCount == previousCount && c.writer.queuedSize.Load() > 0
+}
