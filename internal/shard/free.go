@@ -104,7 +104,7 @@ func (l *leader) scheduleFree(clusterMap *clustermap.Map) {
 			if id := record.layout.ID; l.segments[id] == nil {
 				delete(l.freeing.freedAt, id)
 				delete(l.repairing.presence, id)
-			} else if lender == 0 {
+			} else if lender == 0 && l.freeing.jobs.lastError == nil {
 				l.freeing.freedAt[id] = l.now()
 			}
 		}

@@ -223,15 +223,15 @@ func (l *leader) purgeSegments(target purgeTarget) error {
 	return l.waitForFree(evacuated)
 }
 
-// waitForFree waits until each segment is removed, or freed on all nodes that are up.
+// waitForFree waits until each segment is removed, or freed on all nodes that are up. An earlier
+// attempt does not count, because the nodes that it missed may be back.
 func (l *leader) waitForFree(ids []chunkstore.SegmentID) error {
-	deadline := l.now() + purgeFreeTimeout
+	startedAt := l.now()
 	err := l.waitUntil(func() bool {
 		ids = slices.DeleteFunc(ids, func(id chunkstore.SegmentID) bool {
-			_, isFreed := l.freeing.freedAt[id]
-			return isFreed || l.segments[id] == nil
+			return l.freeing.freedAt[id] > startedAt || l.segments[id] == nil
 		})
-		return len(ids) == 0 || l.now() > deadline
+		return len(ids) == 0 || l.now() > startedAt+purgeFreeTimeout
 	})
 	if err == nil && len(ids) > 0 {
 		return fmt.Errorf("%d rewritten segments are still in use after %v", len(ids), purgeFreeTimeout)

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
@@ -122,6 +124,58 @@ func (m *model) deleteSample(prefix string, n int) (contents [][]byte) {
 	}
 	m.deleteKeys(keys)
 	return contents
+}
+
+// hasIndexValue reports whether a value in the first machine's index contains text.
+func (m *model) hasIndexValue(text string) bool {
+	iterator, err := m.Machines[0].Store.Clone().Attach(m.Main).NewIterator(kv.Span{Start: []byte("s"), End: []byte("t")})
+	m.Require(err)
+	defer func() { m.Require(iterator.Close()) }()
+	for isValid := iterator.SeekGE([]byte("s")); isValid; isValid = iterator.Next() {
+		if bytes.Contains(iterator.Value(), []byte(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+// A segment's record has its first and last key.
+func TestPurgeWaitsForTheRecordOfAFreedSegment(t *testing.T) {
+	setOverloaded := func(m *model, isOverloaded bool) {
+		for _, machine := range m.Machines {
+			machine.Store.SetOverloaded(isOverloaded)
+		}
+	}
+	for name, deleteStudy := range map[string]func(m *model, keys []string){
+		"after a refused removal": func(m *model, keys []string) {
+			m.deleteKeys(keys)
+			setOverloaded(m, true)
+			m.Sleep(100 * time.Millisecond)
+			setOverloaded(m, false)
+		},
+		"after a node has returned": func(m *model, keys []string) {
+			m.Machines[3].Kill()
+			m.deleteKeys(keys)
+			m.Sleep(900 * time.Millisecond)
+			m.Machines[3].Start()
+			m.Sleep(500 * time.Millisecond)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runModel(t, simcluster.Options{ShardCount: 1}, func(m *model) {
+				m.put(m.newSlide("study", 400)...)
+				m.Sleep(time.Second)
+				deleteStudy(m, m.listKeys("study"))
+				if !m.hasIndexValue("study") {
+					m.Fatalf("no segment record is left before the purge")
+				}
+				result, err := m.client.Purge(background, simcluster.Bucket, "study")
+				if m.Require(err); m.hasIndexValue("study") || len(result.PendingNodes) > 0 {
+					m.Fatalf("a key is left, or nodes %v are pending", result.PendingNodes)
+				}
+			})
+		})
+	}
 }
 
 func TestPurgeErasesDeletedTiles(t *testing.T) {
