@@ -158,7 +158,7 @@ func (s *Service) runScheduler() {
 	}
 	for {
 		s.mapChanged.Wait(background, scheduleInterval)
-		s.deletePacer.samplePuts(s.Scheduler.Now())
+		s.deletePacer.sampleWrites(s.GetDiskTraffic().SealBytes, s.Scheduler.Now())
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
 			s.updateBudget(clusterMap, leaders)
