@@ -39,8 +39,8 @@ type payloadState struct {
 	// not. It is valid while isLoaded.
 	retained map[uint64]PayloadRef
 	isLoaded bool
-	// candidates are released if they are not retained once their index is applied. The payload of
-	// a truncated entry cannot go earlier, because a later leader may append the entry again.
+	// candidates are released if they are not retained once their index or a later term is applied. The
+	// payload of a truncated entry cannot go earlier, because a later leader may append the entry again.
 	candidates []journal.PayloadID
 	releases   []pendingRelease
 	// hasLostCopy is set from finding a corrupt copy until a leader's next audit.
@@ -98,10 +98,11 @@ func (r *replica) queueRelease(id journal.PayloadID) {
 
 func (r *replica) collectCandidates() {
 	r.payloads.candidates = slices.DeleteFunc(r.payloads.candidates, func(id journal.PayloadID) bool {
-		if id.Index <= r.applyingIndex && r.payloads.retained[id.Index].Term != id.Term {
+		isDecided := id.Index <= r.applyingIndex || id.Term < r.applied.term
+		if isDecided && r.payloads.retained[id.Index].Term != id.Term {
 			r.queueRelease(id)
 		}
-		return id.Index <= r.applyingIndex
+		return isDecided
 	})
 }
 
