@@ -67,6 +67,15 @@ func (t tileRef) beginDelete() (previous tileState, isBegun bool) {
 	return previous, t.slide.states[t.index].CompareAndSwap(uint32(previous), uint32(previous|deleteSent|inFlight))
 }
 
+// beginFirstDelete also fails if another request has deleted the tile since it was selected.
+func (t tileRef) beginFirstDelete() (previous tileState, isBegun bool) {
+	if previous, isBegun = t.beginDelete(); isBegun && previous&deleteAcked != 0 {
+		t.storeState(previous)
+		return previous, false
+	}
+	return previous, isBegun
+}
+
 // acknowledge ends the mutation in flight as successful.
 func (t tileRef) acknowledge() {
 	state := t.loadState() &^ inFlight

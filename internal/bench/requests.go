@@ -163,7 +163,7 @@ func isTransient(err error) bool {
 }
 
 func (r *Runner) deleteTiles(ctx context.Context, w *worker) (result outcome) {
-	if r.beginMutations(w, tileRef.beginDelete); len(w.tiles) == 0 {
+	if r.beginMutations(w, tileRef.beginFirstDelete); len(w.tiles) == 0 {
 		return result
 	}
 	r.target.DeleteTiles(ctx, w.keys, w.errors)
