@@ -4,7 +4,32 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
+
+// reservedBlockSize is the number of TCP ports that one UDP socket reserves.
+const reservedBlockSize = 8
+
+// reservations keeps the sockets of reservePorts open until the process ends.
+var reservations sync.Map
+
+// reservePorts keeps concurrent calls of FindFreePorts, also those of other processes, from choosing
+// ports that a node has not bound yet. It binds the UDP port at the start of each block.
+func reservePorts(firstPort, count int) bool {
+	var sockets []net.PacketConn
+	for port := firstPort - firstPort%reservedBlockSize; port < firstPort+count; port += reservedBlockSize {
+		socket, err := net.ListenPacket("udp", formatAddress(port))
+		if err != nil {
+			for _, bound := range sockets {
+				bound.Close()
+			}
+			return false
+		}
+		sockets = append(sockets, socket)
+	}
+	reservations.Store(firstPort, sockets)
+	return true
+}
 
 func checkPorts(firstPort, count int) error {
 	for port := firstPort; port < firstPort+count; port++ {
@@ -22,7 +47,7 @@ func checkPorts(firstPort, count int) error {
 func FindFreePorts(count int) (int, error) {
 	const firstPort, endPort, attemptCount = 10000, 20000, 100
 	for range attemptCount {
-		if port := firstPort + rand.IntN(endPort-firstPort-count); checkPorts(port, count) == nil {
+		if port := firstPort + rand.IntN(endPort-firstPort-count); checkPorts(port, count) == nil && reservePorts(port, count) {
 			return port, nil
 		}
 	}
