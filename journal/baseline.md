@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit 8700b237521fc1c4d3a9a5ff848543d6cce3dc57: the first that takes in a slide, seals it,
+The baseline is commit 8700b237521fc1c4d3a9a5ff848543d6cce3dc57: the first that takes in a slide, seals it,
 serves it back after power loss and after two nodes are destroyed, and runs the peak mix. Later
 versions are measured against it.
 

@@ -58,3 +58,13 @@ At 9c79e5b no put failed at the loss of two nodes, but all puts stalled for 3.8 
 15,915. Every put to a slide that was not yet in the catalog sent its own request to the catalog's leader, so one 2-core
 machine got the whole cluster's 30,000 puts a second, and the slower it answered the more arrived. Concurrent puts now share one request.
 The next run (877b10d) had a put p99 of 68 ms in its first second, and dropped nothing.
+
+## 600 machines again: the network's share
+
+A put's p99 was unchanged (147 ms) after all the work on one machine, so each client also timed TCP handshakes with closed ports, which involve no node process: p99 7 to 38 ms, for one round
+trip. A trace on 24 machines agreed. Of a mean put of 18 ms, 6 ms were the client's round trip and 8 ms the commit, and no stage inside the leader was above 2 ms.
+
+Seals still triple the tail, because all scanners start together. Pacing a seal by its shard's fill time, and not by the node's number of stripes, would spread them. It was not built: a slow seal
+delays handovers and splits, and the tail between seals already misses the target.
+
+The 343 refusals came from the adaptive write window, which took the first seconds' delays for overload.

@@ -103,5 +103,33 @@ because a saturated machine always has late round trips and would repair four ti
 
 ## A wave on 24 nodes
 
-All the work above used 12 nodes. With 24 on the same machine (877b10d), a wave gave 79, 74 and 116 ms, and 305, 127 and 108 ms without pacing.
-The nodes used only 15 cores, and put p50 doubled to 7 to 10 ms. The shared disk's syncs are a suspect; nothing was traced.
+All the work above used 12 nodes. With 24 on the same machine (877b10d), a wave gave 79, 74 and 116 ms, although the nodes used only 15 cores. We suspected
+the shared disk. It adds 1 to 2 ms to every commit, but the tail had seven other causes. The same nine-point trace found them, grouped by leader and by quarter of a second.
+
+Only the first and the last change were timed by themselves. For the others the evidence is their own span in the trace.
+
+| What a slow put waited for | Change | Evidence |
+|---|---|---|
+| A Go processor. 24 nodes got two each, as does a 2-core machine, and an index compaction and a seal took both. | At least six threads | 22.8 and 71.2 ms with nothing else changed. With a slow wave on a busy machine, 795 ms with two and 12 with six (one run each). |
+| The proposer's window of four entries: first the end of a stall, then its own commit | Further entries at half the usual commit time | That wait fell from 3 to 32 ms to 1 to 7 ms in the slowest 2% |
+| The apply of a wave's 1,024 deletes in its own shard, 7 to 30 ms. The prefetch only warmed a cache of 3 MiB. | The apply takes the records that the request has read | Apply under 2 ms in the slowest 2% of nearly every second |
+| The disk, exactly 2 s after the first compaction. All chunks of the freed segments were punched at once, at 0.6 ms each. | A random delay of 1 to 3 s | A commit of 46 to 58 ms in that second in three of six runs before, and in none of six after |
+| Index compactions, which equally loaded nodes start together | They work a quarter of the time unless level 0 is deep or a purge waits | No gain was isolated |
+| The load generator's collections, 10 to 20 ms every 3 s | 2 GiB of headroom | This corrects the measurement, and is no gain of the product |
+| The wave itself, at 25,000 to 35,000 deletes a second on five replicas | [Paced](../docs/compaction.md#pacing) while clients put | A wave that the generator held to 7,000 a second had the lowest p99 of five variants on most of the machines that ran it |
+
+The pacer first looked only at the node's own puts, which gave 24.4, 21.5 and 14.5 ms. Letting any seal turn it on gave 20.5, 21.8, 51.2 and 16.4 ms on a busier host, so that gain is not shown.
+It stays because a leader without puts still loads its followers. A pause before the proposal was rejected, because it ages the fence. So was a longer limit than 125 ms, which would shrink the sender's window and cause refusals.
+
+### What failed
+
+- **A 100 µs kernel time slice** (`sched_setattr`). It looked like a gain on a busy machine (15.7 against 39.7 ms), and gave 38 and 60 against 23 and 71 ms on a quiet one. It mostly moved the wait to the load generator.
+- **One scheduling group for all nodes, or a higher priority for the generator.** Neither was clear of the noise.
+- **Six threads on 2-core machines** did nothing for the tail there in one run, which is the network's.
+
+### What is left
+
+The host. Ten 8-core machines ran the same six-node cluster at the same time: one gave 8 to 14 ms with six threads, and the worst 90 to 311 ms.
+
+Without cgo, as in the release archive, Pebble allocates a new memtable on the Go heap. On those machines that stalled all applies of a node for 60 to 220 ms at some of its first flushes; later memtables are recycled.
+A follower's large batch can also hold up a leader's commit on the same node for 8 to 18 ms, because Pebble publishes batches in order. Neither was changed.
