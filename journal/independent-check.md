@@ -1,31 +1,31 @@
 # Independent check
 
 Three checkers were written outside the repository, each by someone who had not written the product and without the
-code of `internal/faulttest`. The third ran on `97342a2`: 41 million key operations and 297 faults, with no wrong answer, lost
+code of `internal/faulttest`. The third ran on `7353989`: 40 million key operations and 287 faults, with no wrong answer, lost
 write or crash. On earlier commits it found two ways in which a purge kept a deleted tile's key.
 
 ## Promises and results
 
 The list is from the requirements and the user docs.
 
-| Promise | Result on `97342a2` |
+| Promise | Result on `7353989` |
 |---|---|
 | An acknowledged write survives two machines failing, also during a seal, compaction or split | Held. Each run ends with SIGKILL of all, two nodes wiped, and a listing and read of every key. |
 | Each key is linearizable; a deleted tile never returns; no "not found" for a tile that exists | Held, also for racing first puts and for cached GETs on 48 connections |
 | A read returns the exact bytes, size and metadata of one write | Held, also for ranges, conditional GETs, pipelined and slow readers, `StartGet` and `WithBuffer` |
-| A refused write or failed condition has no effect; conditional writes are atomic; a batch keeps one key's order | Held, with 259,000 refused writes and 176,000 failed conditions |
-| A write with an unknown outcome never replaces a later one | Held, with 252,000 of them |
+| A refused write or failed condition has no effect; conditional writes are atomic; a batch keeps one key's order | Held, with 277,000 refused writes and 172,000 failed conditions |
+| A write with an unknown outcome never replaces a later one | Held, with 275,000 of them |
 | A listing is ordered and complete; a prefix delete removes all earlier tiles under the prefix and no other | Held |
-| An empty or old disk catches up with no operator step | Held; `health` was `ok` within 9.4 s, and within 14.3 s after a cold start |
+| An empty or old disk catches up with no operator step | Held; `health` was `ok` within 9.2 s, and within 11 s after a cold start |
 | Disks are added, drained, removed and replaced while the node serves | Held, also with a crash during the drain, and with two nodes killed after the removal |
 | What `check-stop` allows keeps every tile readable and writable | Held for 5 triples and 5 racks of four on 28 nodes. On 7 and 12 nodes it refused every triple, and every pair while a node was down. |
 | With three or more nodes down, requests fail clearly, and everything returns with the nodes | Held |
 | Overload gives a clear refusal | Held: every error during a burst was `ErrOverloaded` or 503, none an unknown outcome |
-| A purge erases contents and keys, and no live tile | Held in 14 scans, and in 40 more of purges alone. Three kept a key that is a shard boundary: finding 2. |
+| A purge erases contents and keys, and no live tile | Held in 13 scans. One kept a key that is a shard boundary: finding 2. |
 | `live_bytes` and `tile_count` are exact | Equal to the final read in every run |
-| Capacity bytes stay within 2.0x | 1.54 to 1.87 for each sealed byte, by the nodes' counters, without repair |
-| Wholly dead segments are reclaimed at once | `dead_bytes` was 0 within 1.7 s of deleting everything |
-| With two nodes down, no error from a live gateway and no stall above 1.5 s | **Missed:** 6 errors (finding 3). The longest stall was 1.41 s, and 2.4 s in an earlier run of 28 nodes. |
+| Capacity bytes stay within 2.0x | 1.54 to 1.88 for each sealed byte, by the nodes' counters, without repair |
+| Wholly dead segments are reclaimed at once | `dead_bytes` was 0 within 2.2 s of deleting everything |
+| With two nodes down, no error from a live gateway and no stall above 1.5 s | **Missed:** one error (finding 3), and stalls of 1.52 s (tar upload) and 1.69 s (`GetBatch`). An earlier run of 28 nodes had one of 2.4 s. |
 
 Not checked in this round: partitions, packet loss, clocks, flipped bits, full disks, raw devices, throttled disks, TLS,
 credentials, tokens, bucket deletion, lifecycle rules, listings with a delimiter, node drains, upgrades, the time bound for
@@ -57,17 +57,19 @@ Clusters have `--volatile-writes --shards 6 --cache-size 16MiB --repair-delay 8s
 
 | Nodes | Files | Faults | Calls | Key operations | Shards at the end | Violations | Errors | Longest stall |
 |---|---|---|---|---|---|---|---|---|
-| 12, 128 KiB chunks | Disk | 98 | 2,724,016 | 20,320,386 | 111 | 0 | 5 | 1.31 s |
-| 28 in 7 racks, 128 KiB chunks | RAM | 104 | 1,648,344 | 11,855,529 | 95 | 0 | 1 | 1.40 s |
-| 7, 512 KiB chunks | RAM | 95 | 1,238,906 | 9,303,831 | 95 | 0 | 0 | 1.41 s |
+| 12, 128 KiB chunks | Disk | 100 | 2,593,255 | 18,712,452 | 105 | 0 | 1 | 1.52 s |
+| 28 in 7 racks, 128 KiB chunks | RAM | 100 | 1,651,517 | 11,606,605 | 108 | 0 | 0 | 1.37 s |
+| 7, 512 KiB chunks | RAM | 87 | 1,259,976 | 9,217,927 | 90 | 0 | 0 | 1.69 s |
 
 Errors and stalls leave out short timeouts, failed gateways, overload, and outages of more nodes than the cluster survives. A request took up to 6.2 s
-under overload, and up to 9.1 s in those outages. Earlier runs from `0ac9728` on had about 50 million more key operations and no wrong answer;
+under overload, and up to 8.0 s in those outages.
+
+The same three runs on `97342a2` had 41 million key operations, 297 faults, no violation, 6 errors and a longest stall of 1.41 s. Shorter runs from `0ac9728` on had about 50 million more key operations and no wrong answer;
 one had nodes built with `-race`, which reported nothing. Those with more load on the same cores also had a few `ErrOverloaded` refusals outside the bursts.
 
 ### Each check can fail
 
-- One wrong answer of seven kinds was planted in each of 26,677 copies of real histories, such as a stale read, a refused write
+- One wrong answer of seven kinds was planted in each of 24,885 copies of real histories, such as a stale read, a refused write
   that took effect, or a late abandoned put. The checker rejected all.
 - Runs that falsify a body, a range, metadata, a GET's condition, a listing's order, the live bytes or the answer of `check-stop`, or that skip the purge or the last delete, reported each.
 - Five [planted bugs](../test/mutations) were built into the product, and each was found in one run with 15 to 20 s of faults: `stale-insert`,
@@ -76,19 +78,21 @@ one had nodes built with `-race`, which reported nothing. Those with more load o
 ## Findings
 
 1. **Fixed in `b79b21b`: a purge could keep a deleted key in a segment's record,** which holds the first and last key. A removal of the
-   record that had failed with "replication queue is full" counted as done. At least 5 of 98 purges under load showed it, and none of 54
+   record that had failed with "replication queue is full" counted as done. At least 5 of 98 purges under load showed it, and none of 67
    after the fix. No content was kept. The first sighting was in one file, and suggested a table that Pebble had not removed. No later one
    supported that guess. Compression can hide a key from a byte search, so the scan now decodes the tables.
 2. **Documented, not fixed: a split inside a directory makes one tile's whole key a shard boundary,** and a purge does not erase it. The docs had
    admitted only the directory's name. The scan now counts such keys apart.
-3. **Open: an S3 put can get 503 `SlowDown`, "too many attempts were refused",** after 0.1 to 0.8 s. These are all 6 errors above, among about 300,000 single
-   S3 writes to contended keys. Five were in the steps around a purge, and one was with no fault. They have no effect. `guarantees.md` names only
-   leader changes and bucket deletion as causes. Contention on the key is likely, but was not traced, and [that guess was wrong once](abandoned-writes.md#a-wrong-attribution).
-4. **A purge is slow on starved cores:** up to 19 s in the runs above, and 144 s once with `-race`.
+3. **Open: an S3 put can get 503 `SlowDown`, "too many attempts were refused",** after 0.1 to 0.8 s. These are all 7 errors of the two commits, among about 600,000 single
+   S3 writes, most of them to contended keys. Six were in the steps around a purge, and one was with no fault. They have no effect.
+   Contention on the key is likely, but was not traced, and [that guess was wrong once](abandoned-writes.md#a-wrong-attribution).
+4. **A purge is slow on starved cores:** up to 35 s in the runs above, and 144 s once with `-race`.
+5. **Not found by this check:** until `166430d`, a purge could leave the payload of a truncated log entry in an idle shard. The check's
+   markers are never written during a change of leader.
 
 ## Changed fault tests
 
-Each change to an existing test from `42e0ff8` to `97342a2` was read.
+Each change to an existing test from `42e0ff8` to `7353989` was read.
 
 - **Weaker, and restored in `710ec25`:** `TestLossOfARackIsSurvived` stopped its load before the failover; `TestSeedReplaysExactly` replayed only block devices;
   the cases of a repeated and an unknown ID in `check-stop` were gone; `TestDisksAreChangedUnderLoad` no longer changed a disk by a restart.
