@@ -66,3 +66,9 @@ after the nodes have returned unaided and served from them.
 
 It ran at 145ac54 and replaced a 16-minute run in the docs. That one, at a load average of 80 to 200, had no
 violation but 164 failed operations with at most two nodes down, and stalls of up to 5.7 s.
+
+## Ports that were in use
+
+Tests failed twice with "address already in use". After the first, `FindFreePorts` began to reserve its range, which did not prevent the second.
+The check for a free port listened on it, and a child process that another test was starting held that socket between fork and exec.
+With `true` started in a loop, 306 of 2,000 checks of 16 ports failed. The check now binds without listening, under `syscall.ForkLock`: 0 of 20,000.

@@ -1,8 +1,6 @@
 package faulttest
 
 import (
-	"fmt"
-	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,28 +23,9 @@ func checkReport(t *testing.T, report *Report, err error) {
 	}
 }
 
-// startCluster listens on the port before and the port after the cluster's range. Otherwise a
-// concurrent test could find a range free that overlaps the ports of stopped nodes.
-func startCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
-	portCount := 2*options.NodeCount + 2
-	firstPort, err := localcluster.FindFreePorts(portCount)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, port := range []int{firstPort, firstPort + portCount - 1} {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { listener.Close() })
-	}
-	options.BasePort = firstPort + 1
-	return clustertest.Start(t, options)
-}
-
 func TestRunFaults(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, GetClusterOptions(t.TempDir(), 8))
+	cluster := clustertest.Start(t, GetClusterOptions(t.TempDir(), 8))
 	faultNames := []string{"kill_two", "pause_two", "kill_all", "destroy_both", "restore_both", "corrupt_chunks"}
 	report, err := RunFaults(t.Context(), cluster, faultNames, Options{RecordDirectory: t.TempDir(), Seed: 1, Progress: t.Output()})
 	checkReport(t, report, err)
@@ -59,7 +38,7 @@ func TestRunFaults(t *testing.T) {
 
 func TestCheckRecordFindsLostWrite(t *testing.T) {
 	t.Parallel()
-	target := getTarget(startCluster(t, GetClusterOptions(t.TempDir(), 5)))
+	target := getTarget(clustertest.Start(t, GetClusterOptions(t.TempDir(), 5)))
 	options := Options{RecordDirectory: t.TempDir(), Seed: 1, Duration: 2 * time.Second, Progress: t.Output()}
 	report, err := RunLoad(t.Context(), target, options)
 	checkReport(t, report, err)
@@ -96,7 +75,7 @@ func runScenario(t *testing.T, adjustOptions func(*localcluster.Options), steps 
 	if adjustOptions != nil {
 		adjustOptions(&options)
 	}
-	i, err := newInjector(t.Context(), startCluster(t, options), Options{RecordDirectory: filepath.Join(t.TempDir(), "record"), Seed: 1, Progress: t.Output()})
+	i, err := newInjector(t.Context(), clustertest.Start(t, options), Options{RecordDirectory: filepath.Join(t.TempDir(), "record"), Seed: 1, Progress: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}

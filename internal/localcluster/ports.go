@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 )
 
 // reservedBlockSize is the number of TCP ports that one UDP socket reserves.
@@ -31,13 +32,27 @@ func reservePorts(firstPort, count int) bool {
 	return true
 }
 
+// probePort binds a loopback TCP port without listening, so that a concurrent bind of it succeeds.
+// ForkLock keeps a starting child process from inheriting the socket.
+func probePort(port int) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = syscall.Close(socket) }()
+	if err := syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
+}
+
 func checkPorts(firstPort, count int) error {
 	for port := firstPort; port < firstPort+count; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err != nil {
-			return fmt.Errorf("ports %d to %d, which follow from --base-port, must be free: %w", firstPort, firstPort+count-1, err)
+		if err := probePort(port); err != nil {
+			return fmt.Errorf("ports %d to %d, which follow from --base-port, must be free: bind %s: %w", firstPort, firstPort+count-1, formatAddress(port), err)
 		}
-		listener.Close()
 	}
 	return nil
 }
