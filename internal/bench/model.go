@@ -60,20 +60,20 @@ func (t tileRef) beginPut() (previous tileState, isBegun bool) {
 
 // beginDelete marks a delete as sent. It fails during another mutation.
 func (t tileRef) beginDelete() (previous tileState, isBegun bool) {
-	previous = t.loadState()
-	if previous&inFlight != 0 {
-		return previous, false
-	}
-	return previous, t.slide.states[t.index].CompareAndSwap(uint32(previous), uint32(previous|deleteSent|inFlight))
+	return t.beginDeleteUnless(inFlight)
 }
 
 // beginFirstDelete also fails if another request has deleted the tile since it was selected.
 func (t tileRef) beginFirstDelete() (previous tileState, isBegun bool) {
-	if previous, isBegun = t.beginDelete(); isBegun && previous&deleteAcked != 0 {
-		t.storeState(previous)
+	return t.beginDeleteUnless(inFlight | deleteAcked)
+}
+
+func (t tileRef) beginDeleteUnless(blockingFlags tileState) (previous tileState, isBegun bool) {
+	previous = t.loadState()
+	if previous&blockingFlags != 0 {
 		return previous, false
 	}
-	return previous, isBegun
+	return previous, t.slide.states[t.index].CompareAndSwap(uint32(previous), uint32(previous|deleteSent|inFlight))
 }
 
 // acknowledge ends the mutation in flight as successful.

@@ -20,7 +20,7 @@ const (
 	// mapRefreshDelay is how long a request fails before it suspects the map.
 	mapRefreshDelay = 300 * time.Millisecond
 	// denialQuorum is the number of nodes that must reject a credential. Fewer may have an old map.
-	denialQuorum = clustermap.VoterCount/2 + 1
+	denialQuorum = clustermap.QuorumSize
 )
 
 // request is the retry state of one call or write.
@@ -46,7 +46,7 @@ type request struct {
 	lastFailure protocol.Header
 	// isLate means that the last attempt timed out on a node that answers pings.
 	isLate bool
-	// wasInterrupted means that an attempt of a call may have run.
+	// wasInterrupted means that an attempt of the call or write may have run.
 	wasInterrupted bool
 }
 
@@ -116,7 +116,7 @@ func (r *request) checkTimeout() error {
 	if isOverloaded {
 		status = protocol.StatusOverloaded
 	}
-	if count := r.countUnreachable(clusterMap, now); isLeaderless && count > clustermap.VoterCount/2 {
+	if count := r.countUnreachable(clusterMap, now); isLeaderless && count >= clustermap.QuorumSize {
 		r.shard.outageUntil, cause = now+outageLinger, fmt.Sprintf("%d of its %d nodes are unreachable", count, clustermap.VoterCount)
 	}
 	return protocol.NewError(status, "shard %d did not serve the request within %v: %s", r.shardID, min(elapsed.Round(100*time.Millisecond), r.timeout), cause)

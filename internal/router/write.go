@@ -97,7 +97,7 @@ type writeState struct {
 
 func (w *writeState) run() (*wire.Reader, error) {
 	var body [][]byte
-	hasJustFetched, wasInterrupted := false, false
+	hasJustFetched := false
 	for {
 		node, err := w.waitForNode()
 		if err != nil {
@@ -138,8 +138,8 @@ func (w *writeState) run() (*wire.Reader, error) {
 		case result.Status == protocol.StatusOK:
 			return result.reader, nil
 		case result.Status == protocol.StatusInterrupted:
-			if w.isAmbiguous = true; !wasInterrupted {
-				wasInterrupted, w.startedAt = true, sentAt
+			if w.isAmbiguous = true; !w.wasInterrupted {
+				w.wasInterrupted, w.startedAt = true, sentAt
 			}
 		case result.Status == protocol.StatusOverloaded:
 			w.delay += time.Duration(w.write.Size) * resendTimePerByte

@@ -69,12 +69,12 @@ func (b *nodeBudget) finishJob(cost int64) {
 }
 
 // updateBudget gives this node's leaders their share of the cluster's budget, by shard count.
-func (s *Service) updateBudget(clusterMap *clustermap.Map, leaders []*leader) {
+func (s *Service) updateBudget(clusterMap *clustermap.Map, leaders []*leader, traffic compaction.DiskTraffic) {
 	b := &s.budget
 	computeShare := func(localBytes int64) int64 {
 		return localBytes * int64(len(clusterMap.Nodes)) / int64(max(len(clusterMap.Shards), 1)) * int64(len(leaders))
 	}
-	traffic, logicalWritten := s.GetDiskTraffic(), s.sumLogicalWritten()
+	logicalWritten := s.sumLogicalWritten()
 	traffic.RestagedBytes, traffic.PutBytes = b.restagedBytes.Load(), logicalWritten
 	allowance, isChanged := b.cluster.Update(traffic, s.measureSegments, clusterMap.Settings.ReclaimTime, s.Scheduler.Now())
 	if isChanged {

@@ -158,10 +158,11 @@ func (s *Service) runScheduler() {
 	}
 	for {
 		s.mapChanged.Wait(background, scheduleInterval)
-		s.deletePacer.sampleWrites(s.GetDiskTraffic().SealBytes, s.Scheduler.Now())
+		traffic := s.GetDiskTraffic()
+		s.deletePacer.sampleWrites(traffic.SealBytes, s.Scheduler.Now())
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
-			s.updateBudget(clusterMap, leaders)
+			s.updateBudget(clusterMap, leaders, traffic)
 		}
 		for _, current := range leaders {
 			current.scheduleJobs()
