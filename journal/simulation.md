@@ -122,6 +122,13 @@ The real-process purge test failed once under load. A delete schedules the remov
 A purge removed it at once, and the scheduled removal then wrote the name to the catalog's journal again. The test had always searched
 the devices within those 5 s; it now waits them out.
 
+### A truncated entry that survived a purge
+
+In seed 66347 a replica kept the payload of a truncated log entry, which was never acknowledged. A payload was released when the log
+reached its index, which an idle shard's log never did. Since 166430d it is released once a later term is applied.
+
+The first test for the segment record that kept two keys (independent-check.md, finding 1) counted segments, and passed without the fix.
+
 ### A fence that looked new
 
 Seed 7586 at 877b10d had an unknown outcome after a pause of 65 s. We blamed a paused node and the length of the result log. A trace
