@@ -62,7 +62,7 @@ func (c *Client) StartGet(bucket, key string, handler func(*Result)) {
 		read.retryInTask(c, handler)
 		return
 	}
-	c.router.StartCall(read.shard, protocol.MethodRead, c.timeout, func(reader *wire.Reader, err error) {
+	c.router.StartCall(nil, read.shard, protocol.MethodRead, c.timeout, func(reader *wire.Reader, err error) {
 		if read.acceptResponse(reader, err) {
 			handler(&read.result)
 		} else {
@@ -120,13 +120,11 @@ func (r *singleRead) retryInTask(c *Client, handler func(*Result)) {
 
 // sendRead returns one result for each key of request.
 func (c *Client) sendRead(ctx context.Context, shard clustermap.ShardID, request *protocol.ReadRequest) ([]protocol.ReadResult, error) {
-	if len(request.Keys) > 1 {
-		leave, err := c.router.EnterReadWindow(ctx, shard, len(request.Keys), c.timeout/2)
-		if err != nil {
-			return nil, convertError(err)
-		}
-		defer leave()
+	leave, err := c.router.EnterReadWindow(ctx, shard, len(request.Keys), c.timeout/2)
+	if err != nil {
+		return nil, convertError(err)
 	}
+	defer leave()
 	reader, err := c.router.Call(ctx, shard, protocol.MethodRead, c.timeout, request.Encode()...)
 	return decodeReads(shard, request, reader, err)
 }
@@ -159,6 +157,13 @@ func (c *Client) readBatch(ctx context.Context, batch protocol.ReadRequest) []Re
 				requests = append(requests, shardBatch{whole.shard, part})
 			}
 		}
+		if len(requests) > 1 && len(entries) <= maxScatteredKeyCount*len(requests) {
+			var unfinished []shardBatch
+			for part := range slices.Chunk(requests, maxScatteredRequestCount) {
+				unfinished = append(unfinished, c.readScattered(ctx, batch, part, results)...)
+			}
+			requests = unfinished
+		}
 		sched.RunLimited(c.scheduler, len(requests), maxParallelRequests, func(index int) {
 			c.readShard(ctx, batch, requests[index], results)
 		})
@@ -171,27 +176,13 @@ func (c *Client) readBatch(ctx context.Context, batch protocol.ReadRequest) []Re
 func (c *Client) readShard(ctx context.Context, batch protocol.ReadRequest, pending shardBatch, results []Result) {
 	progressAt, backoff := c.scheduler.Now(), time.Millisecond
 	for {
-		request := protocol.ReadRequest{Bucket: batch.Bucket, IsInfoOnly: batch.IsInfoOnly, Keys: make([]string, len(pending.entries))}
-		for index, entry := range pending.entries {
-			request.Keys[index] = batch.Keys[entry.index]
-		}
+		request := selectKeys(batch, pending.entries)
 		reads, err := c.sendRead(ctx, pending.shard, &request)
 		if err != nil {
 			failEntries(pending.entries, results, err)
 			return
 		}
-		// Deferred keys go first, so that unreadable tiles cannot fill every response.
-		var deferred, failed []batchEntry
-		for index, entry := range pending.entries {
-			read := &reads[index]
-			switch isFinal := convertReadResult(read, batch.IsInfoOnly, &results[entry.index]); {
-			case read.Outcome == protocol.OutcomeDeferred:
-				deferred = append(deferred, entry)
-			case !isFinal:
-				failed = append(failed, entry)
-			}
-		}
-		pending.entries = append(deferred, failed...) //nolint:gocritic // deferred is not used again.
+		pending.entries = acceptReads(reads, batch.IsInfoOnly, pending.entries, results)
 		switch {
 		case len(pending.entries) == 0:
 			return
@@ -204,6 +195,31 @@ func (c *Client) readShard(ctx context.Context, batch protocol.ReadRequest, pend
 			backoff = min(2*backoff, 4*retryInterval)
 		}
 	}
+}
+
+func selectKeys(batch protocol.ReadRequest, entries []batchEntry) protocol.ReadRequest {
+	keys := make([]string, len(entries))
+	for index, entry := range entries {
+		keys[index] = batch.Keys[entry.index]
+	}
+	batch.Keys = keys
+	return batch
+}
+
+// acceptReads sets the results of entries, and returns those that need another attempt. Deferred keys
+// go first, so that unreadable tiles cannot fill every response.
+func acceptReads(reads []protocol.ReadResult, isInfoOnly bool, entries []batchEntry, results []Result) []batchEntry {
+	var deferred, failed []batchEntry
+	for index, entry := range entries {
+		read := &reads[index]
+		switch isFinal := convertReadResult(read, isInfoOnly, &results[entry.index]); {
+		case read.Outcome == protocol.OutcomeDeferred:
+			deferred = append(deferred, entry)
+		case !isFinal:
+			failed = append(failed, entry)
+		}
+	}
+	return append(deferred, failed...)
 }
 
 // convertReadResult fills result, and reports whether a retry cannot change it.

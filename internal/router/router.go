@@ -109,8 +109,8 @@ func (r *Router) CallAfterPing(ctx context.Context, shard clustermap.ShardID, me
 }
 
 // StartCall is Call without a waiting task, unless it must retry. It never blocks. It calls handler
-// once, under the rules of an rpc.ResponseHandler.
-func (r *Router) StartCall(shard clustermap.ShardID, method rpc.Method, timeout time.Duration, handler func(*wire.Reader, error), body ...[]byte) {
+// once, under the rules of an rpc.ResponseHandler. group may be nil.
+func (r *Router) StartCall(group *rpc.CallGroup, shard clustermap.ShardID, method rpc.Method, timeout time.Duration, handler func(*wire.Reader, error), body ...[]byte) {
 	call := &startedCall{request: r.newRequest(context.Background(), shard, timeout), method: method, body: prependShardID(shard, body), handler: handler}
 	if call.node = call.chooseNode(r.maps.GetMap()); call.node == nil {
 		r.scheduler.Go(call.retry)
@@ -118,7 +118,7 @@ func (r *Router) StartCall(shard clustermap.ShardID, method rpc.Method, timeout 
 	}
 	call.hasStarted = true
 	sentMethod, sentBody := call.wrapIfRelayed(method, call.body)
-	r.transport.StartCall(call.node.Address, sentMethod, timeout, call.handleResponse, sentBody...)
+	r.transport.StartCall(group, call.node.Address, sentMethod, timeout, call.handleResponse, sentBody...)
 }
 
 // startedCall is a call whose first attempt, to node, has no task.

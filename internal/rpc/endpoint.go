@@ -174,15 +174,15 @@ func (e *Endpoint) Call(ctx context.Context, address string, method Method, time
 }
 
 // StartCall implements Transport.
-func (e *Endpoint) StartCall(address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte) {
+func (e *Endpoint) StartCall(group *CallGroup, address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte) {
 	header, err := newRequestHeader(method, body)
 	switch {
 	case err != nil:
 	case e.isOwnAddress(address):
-		e.loopback.startCall(header, timeout, handler, body)
+		e.loopback.startCall(group, header, timeout, handler, body)
 	default:
 		err = e.useConnection(address, method, func(connection *outgoingConnection) error {
-			return connection.startCall(header, timeout, handler, body)
+			return connection.startCall(group, header, timeout, handler, body)
 		})
 	}
 	if err != nil {

@@ -71,7 +71,7 @@ func addBlockingHandler(t *testing.T, node *Endpoint) *atomic.Int64 {
 // startCallAndWait is Call by means of StartCall. A second call of the handler panics.
 func startCallAndWait(caller *Endpoint, address string, method Method, timeout time.Duration, body ...[]byte) (response []byte, err error) {
 	done := make(chan struct{})
-	caller.StartCall(address, method, timeout, func(received []byte, failure error) {
+	caller.StartCall(nil, address, method, timeout, func(received []byte, failure error) {
 		response, err = bytes.Clone(received), failure
 		close(done)
 	}, body...)

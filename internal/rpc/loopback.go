@@ -52,12 +52,17 @@ func appendParts(buffer []byte, parts [][]byte) []byte {
 
 // startedLoopbackCall ends with its reply or its timer, whichever is first.
 type startedLoopbackCall struct {
-	handler ResponseHandler
-	timer   *time.Timer
+	handler   ResponseHandler
+	timer     *time.Timer
+	isGrouped bool
 }
 
 func (c *startedLoopbackCall) queueReply(header frameHeader, body [][]byte) {
-	if c.timer.Stop() {
+	switch {
+	case !c.timer.Stop():
+	case c.isGrouped:
+		c.handler(convertReply(header.kind, bytes.Join(body, nil)))
+	default:
 		response := appendParts(getPooledBuffer(header.size)[:0], body)
 		c.handler(convertReply(header.kind, response))
 		putPooledBuffer(response)
@@ -66,8 +71,8 @@ func (c *startedLoopbackCall) queueReply(header frameHeader, body [][]byte) {
 
 func (c *startedLoopbackCall) flushReplies(bool) {}
 
-func (l *loopback) startCall(header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) {
-	l.startJob(header, body, &startedLoopbackCall{handler, time.AfterFunc(timeout, func() { handler(nil, ErrTimeout) })})
+func (l *loopback) startCall(group *CallGroup, header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) {
+	l.startJob(header, body, &startedLoopbackCall{handler, time.AfterFunc(timeout, func() { handler(nil, ErrTimeout) }), group != nil})
 }
 
 func (l *loopback) call(ctx context.Context, header frameHeader, timeout time.Duration, body [][]byte) ([]byte, error) {

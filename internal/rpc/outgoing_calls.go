@@ -24,17 +24,21 @@ type pendingCall struct {
 	// buffers is nil unless the response's memory will be reused.
 	buffers *ResponseBuffers
 	// handler is nil if a task waits for done.
-	handler  ResponseHandler
-	done     chan struct{}
-	response []byte
-	err      error
+	handler ResponseHandler
+	// isBorrowed means that the response is valid only until handler returns.
+	isBorrowed bool
+	done       chan struct{}
+	response   []byte
+	err        error
 }
 
 // finish calls the handler, if there is one, so it must not be called with a mutex held.
 func (c *pendingCall) finish(response []byte, err error) {
-	if handler := c.handler; handler != nil {
+	if handler, buffers := c.handler, c.buffers; handler != nil {
 		c.release()
 		handler(response, err)
+		// Not earlier: the group's caller may have given up, and release its buffers at any time.
+		buffers.add(response)
 		return
 	}
 	c.response, c.err = response, err
@@ -42,7 +46,7 @@ func (c *pendingCall) finish(response []byte, err error) {
 }
 
 func (c *pendingCall) release() {
-	c.buffers, c.handler, c.response, c.err = nil, nil, nil, nil
+	*c = pendingCall{done: c.done}
 	pendingCalls.Put(c)
 }
 
@@ -50,7 +54,7 @@ func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeo
 	call := pendingCalls.Get().(*pendingCall)
 	defer call.release()
 	call.timeout, call.buffers = timeout, findResponseBuffers(ctx, header.method)
-	if err := c.sendRequest(call, &header, body); err != nil {
+	if err := c.sendRequest(nil, call, &header, body); err != nil {
 		return nil, err
 	}
 	if cancelled := ctx.Done(); cancelled == nil {
@@ -70,20 +74,26 @@ func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeo
 }
 
 // startCall calls handler unless it returns an error.
-func (c *outgoingConnection) startCall(header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) error {
+func (c *outgoingConnection) startCall(group *CallGroup, header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) error {
 	call := pendingCalls.Get().(*pendingCall)
-	call.timeout, call.handler = timeout, handler
-	err := c.sendRequest(call, &header, body)
+	if call.timeout, call.handler, call.isBorrowed = timeout, handler, group == nil; group != nil {
+		call.buffers = group.buffers
+	}
+	err := c.sendRequest(group, call, &header, body)
 	if err != nil {
 		call.release()
 	}
 	return err
 }
 
-func (c *outgoingConnection) sendRequest(call *pendingCall, header *frameHeader, body [][]byte) error {
+func (c *outgoingConnection) sendRequest(group *CallGroup, call *pendingCall, header *frameHeader, body [][]byte) error {
 	call.startedAt = getMonotonicTime()
 	callCount, err := c.addCall(call, header)
-	if err == nil {
+	switch {
+	case err != nil:
+	case group != nil:
+		group.queueFrame(&c.writer, *header, body)
+	default:
 		c.writer.writeFrame(*header, body, callCount)
 	}
 	return err
@@ -137,7 +147,7 @@ func (c *outgoingConnection) admitFrame(header frameHeader) (bool, error) {
 func (c *outgoingConnection) getBodyBuffer(header frameHeader) []byte {
 	c.mutex.Lock()
 	call := c.calls[header.callID]
-	isPooled := call != nil && (call.buffers != nil || call.handler != nil)
+	isPooled := call != nil && (call.buffers != nil || call.isBorrowed)
 	c.mutex.Unlock()
 	if !isPooled {
 		return nil
@@ -158,7 +168,7 @@ func (c *outgoingConnection) inspectFrame(header frameHeader, body []byte) {
 		return
 	case call.buffers != nil:
 		body = append(getPooledBuffer(len(body))[:0], body...)
-	case call.handler == nil:
+	case !call.isBorrowed:
 		body = bytes.Clone(body)
 	}
 	call.finish(convertReply(header.kind, body))
@@ -167,7 +177,7 @@ func (c *outgoingConnection) inspectFrame(header frameHeader, body []byte) {
 func (c *outgoingConnection) receiveFrame(header frameHeader, body []byte) {
 	switch call := c.takeAnsweredCall(header); {
 	case call == nil:
-	case call.handler == nil:
+	case !call.isBorrowed:
 		call.finish(convertReply(header.kind, body))
 	case len(body) > readBufferSize:
 		// The handler takes time in proportion to the body, and other responses wait behind it.

@@ -76,6 +76,8 @@ func (b *ResponseBuffers) add(response []byte) {
 
 // Release invalidates all responses so far. No call that uses b may be running.
 func (b *ResponseBuffers) Release() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	for _, buffer := range b.buffers {
 		putPooledBuffer(buffer)
 	}

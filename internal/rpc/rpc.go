@@ -81,7 +81,7 @@ type Responder interface {
 type MessageHandler func(request Request)
 
 // ResponseHandler receives what Transport.Call would return, usually in the task that reads the
-// connection. It must not block, and response is valid only until it returns.
+// connection. It must not block. Outside a CallGroup, response is valid only until it returns.
 type ResponseHandler func(response []byte, err error)
 
 // Server dispatches incoming traffic. Handlers may be added at any time; a call to a method
@@ -99,8 +99,8 @@ type Transport interface {
 	// Call returns the response, which belongs to the caller, or to the ResponseBuffers of ctx.
 	Call(ctx context.Context, address string, method Method, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// StartCall is Call without a waiting task. It never blocks, and calls handler once, possibly
-	// before it returns.
-	StartCall(address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte)
+	// before it returns. Unless group is nil, the request may wait for its Flush.
+	StartCall(group *CallGroup, address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte)
 	// Send queues a one-way message and never blocks. It returns false if the message was dropped
 	// at once because the queue is full or the peer is known to be unreachable. Messages may also
 	// be lost later, and may be duplicated or reordered across reconnections.

@@ -121,13 +121,14 @@ func (e *Endpoint) Call(ctx context.Context, address string, method rpc.Method, 
 	return pending.response, pending.err
 }
 
-// StartCall implements rpc.Transport. It overwrites the response once handler has returned.
-func (e *Endpoint) StartCall(address string, method rpc.Method, timeout time.Duration, handler rpc.ResponseHandler, body ...[]byte) {
+// StartCall implements rpc.Transport. It overwrites the response once that is invalid.
+func (e *Endpoint) StartCall(group *rpc.CallGroup, address string, method rpc.Method, timeout time.Duration, handler rpc.ResponseHandler, body ...[]byte) {
 	e.process.Go(func() {
 		response, err := e.Call(context.Background(), address, method, timeout, body...)
 		response = bytes.Clone(response)
-		handler(response, err)
-		clear(response)
+		if handler(response, err); group == nil {
+			clear(response)
+		}
 	})
 }
 
