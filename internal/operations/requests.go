@@ -71,7 +71,7 @@ func (s countingServer) Handle(method rpc.Method, handler rpc.Handler) {
 // HandleInline implements rpc.Server.
 func (s countingServer) HandleInline(method rpc.Method, handler rpc.InlineHandler) {
 	counts := s.findCounts(method)
-	s.Server.HandleInline(method, func(request rpc.Request, responder rpc.Responder) bool {
+	s.Server.HandleInline(method, func(request rpc.Request, responder rpc.Responder) rpc.Starter {
 		return handler(request, &countingResponder{responder, counts})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/rpc"
 )
 
 var (
@@ -122,8 +123,8 @@ type Replica interface {
 	// after this call is linearizable if the check succeeds. All groups of a node share rounds.
 	ConfirmLeadership(term uint64) Confirmation
 	// NotifyConfirmation is ConfirmLeadership without a waiting task. It notifies listener from
-	// another task, which holds no mutex.
-	NotifyConfirmation(term uint64, listener ConfirmationListener)
+	// another task, which holds no mutex. The check may wait until the result is started.
+	NotifyConfirmation(term uint64, listener ConfirmationListener) rpc.Starter
 	// ReadPayload returns length bytes at offset of a retained payload, whose CRC32C must be
 	// checksum. It tries the local journal and then the other replicas, and has a corrupt copy
 	// replaced. The result must not be modified.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
 
@@ -76,17 +77,20 @@ func (r *replica) ConfirmLeadership(term uint64) Confirmation {
 	if term == 0 || r.leadingTerm.Load() != term {
 		return failedConfirmation{ErrNotLeader}
 	}
+	defer r.host.confirmer.Start()
 	return r.queueCheck(term, nil)
 }
 
-func (r *replica) NotifyConfirmation(term uint64, listener ConfirmationListener) {
+func (r *replica) NotifyConfirmation(term uint64, listener ConfirmationListener) rpc.Starter {
 	r.queueCheck(term, listener)
+	return &r.host.confirmer
 }
 
 // queueCheck joins the check of the next round. listener may be nil.
 func (r *replica) queueCheck(term uint64, listener ConfirmationListener) *confirmation {
 	c := &r.host.confirmer
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	check := r.queuedConfirmation
 	if check == nil || check.term != term {
 		check = &confirmation{replica: r, term: term}
@@ -95,13 +99,18 @@ func (r *replica) queueCheck(term uint64, listener ConfirmationListener) *confir
 	if listener != nil {
 		check.listeners = append(check.listeners, listener)
 	}
+	return check
+}
+
+// Start implements rpc.Starter. If a round is running, its end starts the next one.
+func (c *confirmer) Start() {
+	c.mutex.Lock()
 	isIdle := c.current == nil
 	c.startRoundIfIdle()
 	c.mutex.Unlock()
 	if isIdle {
-		r.host.flushPeers()
+		c.host.flushPeers()
 	}
-	return check
 }
 
 func (c *confirmer) startRoundIfIdle() {

@@ -125,11 +125,16 @@ type job struct {
 	caller  replier
 }
 
-// startJob offers next to its InlineHandler, and otherwise runs it in a worker.
-func (d *dispatcher) startJob(next job) {
-	if next.inline == nil || !next.inline(next.request, new(next)) {
+// startJob offers next to its InlineHandler, and otherwise runs it in a worker. The caller must
+// start a result that is not nil.
+func (d *dispatcher) startJob(next job) (starter Starter) {
+	if next.inline != nil {
+		starter = next.inline(next.request, new(next))
+	}
+	if starter == nil {
 		d.workers.startJob(next)
 	}
+	return starter
 }
 
 func (j *job) run() {

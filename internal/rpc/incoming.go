@@ -31,6 +31,8 @@ type incomingConnection struct {
 	// The reader owns the remaining fields. admitted is the request whose body is arriving.
 	admitted admission
 	pongedAt time.Duration
+	// starter is nil, or that of the last inline call in the current read.
+	starter Starter
 }
 
 func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection, error) {
@@ -86,6 +88,7 @@ func (c *incomingConnection) serve() {
 	c.writer.onError = c.close
 	c.writer.start(c.socket)
 	c.close(c.socket.readFrames(&frameParser{receiver: c}))
+	c.replaceStarter(nil)
 	if c.admitted.handler != nil {
 		c.admitted.release()
 	}
@@ -141,12 +144,22 @@ func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
 		c.endpoint.getMessageHandler(header.method)(request)
 		return
 	}
-	c.endpoint.startJob(job{c.admitted, request, header.callID, c})
+	if starter := c.endpoint.startJob(job{c.admitted, request, header.callID, c}); starter != nil {
+		c.replaceStarter(starter)
+	}
 	c.admitted = admission{}
+}
+
+func (c *incomingConnection) replaceStarter(next Starter) {
+	if c.starter != nil && c.starter != next {
+		c.starter.Start()
+	}
+	c.starter = next
 }
 
 // recordRead sends pongs while a backlog arrives, because the dialer's ping is queued behind it.
 func (c *incomingConnection) recordRead(isPartial bool) {
+	c.replaceStarter(nil)
 	if isPartial && getMonotonicTime()-c.pongedAt >= pingDelay {
 		c.sendPong()
 	}

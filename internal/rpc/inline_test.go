@@ -2,24 +2,103 @@ package rpc
 
 import (
 	"bytes"
+	"runtime"
+	"slices"
+	"strconv"
 	"sync"
 	"testing"
 )
 
-func TestInlineHandlerAnswersLaterOrDeclines(t *testing.T) {
-	server, caller := startNode(t, Config{}), startNode(t, Config{})
-	server.HandleInline(methodEcho, func(request Request, responder Responder) bool {
-		if string(request.Body) == "declined" {
-			return false
-		}
+// groupedEcho answers its calls once it is started, each with the number of those calls.
+type groupedEcho struct {
+	mutex      sync.Mutex
+	responders []Responder
+}
+
+func (g *groupedEcho) acceptCall(request Request, responder Responder) Starter {
+	if string(request.Body) == "declined" {
+		return nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.responders = append(g.responders, responder)
+	return g
+}
+
+func (g *groupedEcho) Start() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	response := [][]byte{[]byte(strconv.Itoa(len(g.responders)))}
+	for _, responder := range g.responders {
 		go func() {
-			responder.QueueResponse([][]byte{[]byte("inline "), request.Body})
+			responder.QueueResponse(response)
 			responder.Flush()
 		}()
-		return true
-	})
+	}
+	g.responders = nil
+}
+
+func TestGroupedCallsShareOneStart(t *testing.T) {
+	const callCount = 10
+	server, caller := startNode(t, Config{}), startNode(t, Config{})
+	server.HandleInline(methodEcho, new(groupedEcho).acceptCall)
+	// A connection that is still opening would send a part of the group.
+	if _, err := caller.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout); err != nil {
+		t.Fatal(err)
+	}
+	connection, err := caller.selectConnection(server.GetAddress(), methodEcho)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for isWriting := true; isWriting; runtime.Gosched() {
+		connection.writer.mutex.Lock()
+		isWriting = connection.writer.isWriting
+		connection.writer.mutex.Unlock()
+	}
+	group, responses := NewCallGroup(t.Context(), methodEcho), make(chan []byte, callCount)
+	for range callCount {
+		caller.StartCall(group, server.GetAddress(), methodEcho, testTimeout, func(response []byte, _ error) { responses <- response })
+	}
+	group.Flush()
+	for range callCount {
+		if response := <-responses; string(response) != strconv.Itoa(callCount) {
+			t.Errorf("a call was started as one of %q, expected %d", response, callCount)
+		}
+	}
+}
+
+func TestGroupedResponsesOutliveTheirHandlers(t *testing.T) {
+	server, caller := startNode(t, Config{}), startNode(t, Config{})
+	var buffers ResponseBuffers
+	for round := range 12 {
+		ctx, endpoint := t.Context(), []*Endpoint{caller, server}[round%2]
+		if round%3 > 0 {
+			ctx = WithResponseBuffers(ctx, methodEcho, &buffers)
+		}
+		var requests, responses [18][]byte
+		var pending sync.WaitGroup
+		group := NewCallGroup(ctx, methodEcho)
+		for index := range requests {
+			requests[index] = bytes.Repeat([]byte{byte(round), byte(index)}, 1<<index)
+			pending.Add(1)
+			endpoint.StartCall(group, server.GetAddress(), methodEcho, testTimeout, func(response []byte, _ error) {
+				responses[index] = response
+				pending.Done()
+			}, requests[index])
+		}
+		group.Flush()
+		if pending.Wait(); !slices.EqualFunc(requests[:], responses[:], bytes.Equal) {
+			t.Fatalf("a response of round %d differs from its request", round)
+		}
+		buffers.Release()
+	}
+}
+
+func TestInlineHandlerAnswersLaterOrDeclines(t *testing.T) {
+	server, caller := startNode(t, Config{}), startNode(t, Config{})
+	server.HandleInline(methodEcho, new(groupedEcho).acceptCall)
 	for _, endpoint := range []*Endpoint{caller, server} {
-		for request, expected := range map[string]string{"declined": "declined", "accepted": "inline accepted"} {
+		for request, expected := range map[string]string{"declined": "declined", "accepted": "1"} {
 			if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout, []byte(request)); err != nil || string(response) != expected {
 				t.Errorf("%q returned %q and %v, expected %q", request, response, err, expected)
 			}

@@ -40,7 +40,9 @@ func (l *loopback) startJob(header frameHeader, body [][]byte, caller replier) {
 		caller.queueReply(frameHeader{kind: refusal}, nil)
 		return
 	}
-	l.dispatcher.startJob(job{admission: admitted, request: request, caller: caller})
+	if starter := l.dispatcher.startJob(job{admission: admitted, request: request, caller: caller}); starter != nil {
+		starter.Start()
+	}
 }
 
 func appendParts(buffer []byte, parts [][]byte) []byte {

@@ -66,8 +66,14 @@ type Request struct {
 type Handler func(request Request) ([][]byte, error)
 
 // InlineHandler is offered each call before the method's Handler, in the task that reads the
-// connection, and must not block. It returns true if it will answer through responder, now or later.
-type InlineHandler func(request Request, responder Responder) bool
+// connection, and must not block. It returns nil unless it will answer through responder, now or later.
+type InlineHandler func(request Request, responder Responder) Starter
+
+// Starter is work that the calls which have arrived together can share. It must be comparable.
+type Starter interface {
+	// Start is called after the last of those calls, and must not block.
+	Start()
+}
 
 // Responder answers one call. Its methods are called once each, in order, and never block.
 type Responder interface {

@@ -52,17 +52,17 @@ type inlineRead struct {
 //
 // It looks the tiles up before it starts the confirmation. If that succeeds, no later term had a
 // leader at the time of the lookup either.
-func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) bool {
+func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.Starter {
 	reader := wire.NewReader(incoming.Body)
 	machine := s.getStateMachine(clustermap.ShardID(reader.Uvarint()))
 	bucket, isInfoOnly, count := protocol.DecodeReadStart(reader)
 	clusterMap := s.Maps.GetMap()
 	if count == 0 || count > maxInlineReadCount || machine == nil || clusterMap == nil {
-		return false
+		return nil
 	}
 	current := machine.leader.Load()
 	if current == nil {
-		return false
+		return nil
 	}
 	sender := caller{clusterMap: clusterMap, accessKey: incoming.AccessKey, keys: machine.getRange()}
 	scratch := inlineScratches.Get().(*inlineScratch)
@@ -74,13 +74,13 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) bool
 		key = reader.Key(key)
 		read.key = tile.NewRoutingKey(bucket, key)
 		if read.entry = current.entries.findEntry(read.key); read.entry == nil || sender.checkAccess(clustermap.VerbRead, bucket, key, read.key) != nil {
-			return false
+			return nil
 		}
 		totalBytes += read.entry.info.Size
 	}
 	response := protocol.ReadResponse{IsInfoOnly: isInfoOnly, Results: scratch.results[:count]}
 	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || !current.findCachedContents(scratch, count)) {
-		return false
+		return nil
 	}
 	for index := range reads {
 		response.Results[index].Info = reads[index].entry.info
@@ -88,8 +88,7 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) bool
 	}
 	waiting := &inlineRead{Responder: responder, leader: current, keys: sender.keys}
 	waiting.parts = response.AppendParts(waiting.partArray[:1], waiting.infoArray[:0])
-	current.replica.NotifyConfirmation(current.term, waiting)
-	return true
+	return current.replica.NotifyConfirmation(current.term, waiting)
 }
 
 // findCachedContents sets the Data of count results. It fails unless all is cached and the mutex is free.

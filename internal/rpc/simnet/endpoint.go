@@ -146,9 +146,13 @@ func (e *Endpoint) deliverRequest(peer *Endpoint, address string, method rpc.Met
 		respond(nil, rpc.ErrDenied)
 	default:
 		peer.process.Go(func() {
-			if inline := peer.inlineHandlers[method]; inline == nil || !inline(request, &inlineResponder{respond: respond}) {
-				respond(peer.runHandler(method, request))
+			if inline := peer.inlineHandlers[method]; inline != nil {
+				if starter := inline(request, &inlineResponder{respond: respond}); starter != nil {
+					starter.Start()
+					return
+				}
 			}
+			respond(peer.runHandler(method, request))
 		})
 	}
 }
