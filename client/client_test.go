@@ -36,12 +36,16 @@ func expectSuccess(t *testing.T, results []Result) {
 	}
 }
 
+func listKeys(tiles []Tile) (keys []string) {
+	for _, listed := range tiles {
+		keys = append(keys, listed.Key)
+	}
+	return keys
+}
+
 func expectContents(t *testing.T, client *Client, tiles []Tile) {
 	t.Helper()
-	var keys []string
-	for _, expected := range tiles {
-		keys = append(keys, expected.Key)
-	}
+	keys := listKeys(tiles)
 	for index, result := range client.GetBatch(t.Context(), testBucket, keys) {
 		if data := tiles[index].Data; result.Err != nil || !bytes.Equal(result.Data, data) || result.Info.MD5 != md5.Sum(data) || result.Info.Key != keys[index] {
 			t.Errorf("key %q has %d bytes, Info %v and error %v", keys[index], len(result.Data), result.Info, result.Err)
@@ -219,13 +223,15 @@ func TestDeletePrefixAndPurge(t *testing.T) {
 	})
 }
 
-func TestDialOverTCP(t *testing.T) {
+// dialFakeCluster uses TCP. It first checks that a wrong secret is denied.
+func dialFakeCluster(t *testing.T) (*fakeCluster, *Client) {
+	t.Helper()
 	node, err := rpc.NewEndpoint(rpc.Config{ListenAddress: "127.0.0.1:0", NodeSecret: "node", LookupSecret: func(string) (string, bool) { return "secret", true }})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer node.Close()
-	newFakeCluster(t, node, node.GetAddress())
+	t.Cleanup(func() { node.Close() })
+	cluster := newFakeCluster(t, node, node.GetAddress())
 	config := Config{Addresses: []string{node.GetAddress()}, AccessKey: "key", SecretKey: "wrong"}
 	expectError(t, getError(Dial(t.Context(), config)), ErrDenied)
 	config.SecretKey = "secret"
@@ -233,7 +239,12 @@ func TestDialOverTCP(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
+	t.Cleanup(func() { client.Close() })
+	return cluster, client
+}
+
+func TestDialOverTCP(t *testing.T) {
+	_, client := dialFakeCluster(t)
 	var group sync.WaitGroup
 	for index := range 8 {
 		group.Go(func() {

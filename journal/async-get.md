@@ -77,3 +77,15 @@ showed every node at two threads from 0.2 s on. Seals that continue after the pu
 | `SCHED_BATCH` | No clear difference in four pairs; in two more, on a contended host, it was worse. |
 | Growing a new goroutine's stack in one step | 0.7% of the profile |
 | Huge pages for the heap | PUT 43,700 against 40,300 in one run. Not kept: a first touch then zeroes 2 MiB, perhaps under a lock. |
+| The same, also collapsed by `MADV_COLLAPSE` until the GETs began | Busy, four simultaneous pairs: GET CPU 258, 233, 286, 242 against 240, 213, 265, 201. The program's text already has huge pages. |
+| Switching among thread counts, pinned cores, kernel time slices and deferred frames in one running cluster | Lost to the host, which withheld up to 70% of the CPU time: the same variant gave 9,000 and 79,000. It did show that nodes are at two threads in 78% of a first 1.3 s, start included, so late seals do not explain the gap above. |
+
+## Not built
+
+| Design | Why |
+|---|---|
+| Pools for a GET's 1.8 KB in about 20 allocations | All allocation is under 5% of the profile, and the objects with a clear owner are 40% of its bytes. |
+| The gateway confirms the leader, from election counters in the responses of its other calls | It would remove the round from the serial path. But it is free only if a gateway calls each follower about once a millisecond, which holds for a dozen saturated nodes and for no large cluster. Otherwise it needs more messages than the leader's shared round. |
+| Confirmations answered on the connection that asked | It saves only their bare TCP acknowledgements. All such acknowledgements are 3% of the profile. |
+| Unix sockets between nodes | Only nodes that share a machine would gain. |
+| Leader leases | They would give the 26% measured above, and with it the target. A paused virtual machine's clock can stop, so a read could then be stale. |

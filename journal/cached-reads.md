@@ -95,6 +95,20 @@ One run on the 8 shared cores, with a load average above 100. Tiles a second, fo
 The S3 listing is limited by the generator's XML parser, at 12 us for each key against the nodes' 4. One caller waits for four to six wakeups in
 series. The worst gap that could be closed was [TLS](rpc-transport.md#tls).
 
+## Batches across many slides
+
+A batch of 64 random tiles from 44 slides cost 2.4 times as much for each tile as one from six. Each shard's request had a goroutine, whose stack
+had to grow, and usually a system call. `bench get --mode batch --size 1GiB --slide-tiles 4096`, RAM-backed, on a host that withheld up to
+half of the CPU time. Alternating runs differed by a factor of two there, so the two versions ran at the same time, on 8 cores each, and then swapped cores.
+
+| Change | Callers | Before, tiles/s | After |
+|---|---|---|---|
+| One goroutine starts all requests, and those to one node leave in one write | 64 | 47,100, 70,900, 68,700 | 71,500, 102,700, 92,200 |
+| The requests of one socket read join one confirmation round | 1 | 4,430, 4,140, 5,480 | 5,310, 5,110, 6,160 |
+| | 64 | 77,800, 109,000, 67,900 | 57,900, 96,000, 91,700 |
+
+Under load a round is always running, so the second change gains nothing there. A request for several shards was not needed, and would have changed the protocol.
+
 ## Not built
 
 The work continues in [async-get.md](async-get.md).
@@ -104,4 +118,4 @@ The work continues in [async-get.md](async-get.md).
 - **Pacing confirmation rounds.** A node cannot tell many callers from a few fast ones, whose rate a delay would cut.
 - **Cheaper cache misses.** In `bench peak --mode upload` at 100,000 tiles a second, index lookups of reads took 8% of the nodes' time, the chunk
   read 4%, and zeroing 1.5%. No candidate promised more than 4%. Disks read 0.89 bytes for each byte served.
-- Filling a new shard's caches at a split, and one request for all shards of a node.
+- Filling a new shard's caches at a split.
