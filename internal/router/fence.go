@@ -25,6 +25,9 @@ type Caller interface {
 	GetLastContact() time.Duration
 	// Confirm returns nil only if the caller was waiting at some moment after since.
 	Confirm(since, timeout time.Duration) error
+	// HasFewRoundTripsLeft reports whether the caller's request has used half of its round trips. All its
+	// writes share them, such as those to the parent and to the child of a split.
+	HasFewRoundTripsLeft() bool
 }
 
 type callerKey struct{}

@@ -18,6 +18,8 @@ type testCaller struct {
 
 func (c *testCaller) GetLastContact() time.Duration { return c.lastContact }
 
+func (c *testCaller) HasFewRoundTripsLeft() bool { return false }
+
 func (c *testCaller) Confirm(since, _ time.Duration) error {
 	if since >= c.lastContact && !c.isWaiting() {
 		return errors.New("the caller has left")

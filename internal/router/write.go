@@ -23,9 +23,6 @@ const (
 	maxLargeWriteFenceAge = time.Second
 	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
 	resendTimePerByte = 10 * time.Nanosecond
-	// A gateway has six round trips to its Caller for one write. After urgentRoundTripCount, it sends
-	// each rejected fence again, which needs none: the second rejection reserves the write's key.
-	urgentRoundTripCount = 3
 )
 
 // ErrUnknownOutcome means that a write may have been applied, or may still be. Its fence keeps it
@@ -87,8 +84,7 @@ type writeState struct {
 	// rejectionCount counts the refusals that rule out another attempt with fence.
 	rejectionCount int
 	// caller is nil if the write's caller is in this process.
-	caller         Caller
-	roundTripCount int
+	caller Caller
 	// minFence is the fence that the last refusal gave.
 	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
@@ -171,7 +167,8 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 	// The caller has confirmed the current fence. It is kept even for a new leader, whose rejection
 	// brings the write closer to a reservation.
 	earliest, maxRejectionCount := w.router.scheduler.Now()-maxFenceAge, 0
-	if w.roundTripCount >= urgentRoundTripCount {
+	if w.rejectionCount > 0 && w.caller.HasFewRoundTripsLeft() {
+		// A rejected fence is sent again, which needs no round trip: the second rejection reserves the key.
 		maxRejectionCount = 1
 	}
 	if w.fence.Term != 0 && w.fence.requestedAt >= earliest && w.rejectionCount <= maxRejectionCount {
@@ -182,9 +179,6 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 
 func (w *writeState) confirmCaller(since time.Duration) error {
 	if w.caller != nil {
-		if since >= w.caller.GetLastContact() {
-			w.roundTripCount++
-		}
 		if err := w.caller.Confirm(since, max(w.getRemainingTime(), w.timeout/2)); err != nil {
 			return protocol.NewError(protocol.StatusOverloaded, "the write is abandoned: %v", err)
 		}

@@ -78,6 +78,18 @@ func (c *callerStream) Confirm(since, timeout time.Duration) error {
 	}
 }
 
+// HasFewRoundTripsLeft implements router.Caller.
+func (c *callerStream) HasFewRoundTripsLeft() bool {
+	c.probeMutex.Lock()
+	defer c.probeMutex.Unlock()
+	return c.areProbesSlow()
+}
+
+// areProbesSlow requires probeMutex.
+func (c *callerStream) areProbesSlow() bool {
+	return !c.allowsInterimResponses && c.probeOffset >= slowProbeOffset
+}
+
 // sendProbe returns once the socket has sent data after since.
 func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) error {
 	c.probeMutex.Lock()
@@ -90,7 +102,7 @@ func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) error 
 			return err
 		}
 		segmentCount := probeSegmentCount
-		if !c.allowsInterimResponses && c.probeOffset >= slowProbeOffset {
+		if c.areProbesSlow() {
 			segmentCount = 1
 		}
 		for range segmentCount {

@@ -75,6 +75,7 @@ func TestProbesStopBeforeAnInterimResponse(t *testing.T) {
 	probeCount := 0
 	for probeCount < 100 && accepted.Confirm(sched.Real{}.Now(), time.Minute) == nil {
 		probeCount++
+		checkEqual(t, "HasFewRoundTripsLeft", accepted.HasFewRoundTripsLeft(), probeCount >= 3)
 	}
 	checkEqual(t, "probe count", probeCount, 6)
 }

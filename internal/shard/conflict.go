@@ -14,6 +14,17 @@ func isOverwrite(mutations []protocol.Mutation) bool {
 	})
 }
 
+// resolveOrReserve answers a write of one key whose fence is stale, or else prepares its next attempt.
+func (l *leader) resolveOrReserve(sender caller, mutation *protocol.Mutation, refused *guard) (writeResult, error) {
+	outcome, isResolved := l.resolveConflict(sender, mutation, refused)
+	if !isResolved {
+		l.proposer.reservations.reserve(l.service.Scheduler, refused, l.proposer.countRefusals(refused))
+		return writeResult{}, errStaleFence
+	}
+	l.proposer.reservations.release(refused)
+	return writeResult{modifiedAt: l.service.Scheduler.WallTime().UnixMilli(), outcomes: []protocol.Outcome{outcome}}, nil
+}
+
 // resolveConflict answers a write of one key that has had a final refusal for its stale fence, if
 // the write can be ordered where it has no effect. Many writers of one key then finish in a few
 // rounds, instead of one for each round.
@@ -60,12 +71,12 @@ func (p *proposer) waitUntilSuperseded(refused *guard) bool {
 	return false
 }
 
-// wasRefusedBefore reports whether this leader has refused an earlier attempt of a refused write.
-func (p *proposer) wasRefusedBefore(refused *guard) bool {
+// countRefusals returns the number of attempts of a write that this leader has refused.
+func (p *proposer) countRefusals(refused *guard) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	record, _ := p.refusals.find(refused.id)
-	return record.attemptCount > 1
+	return record.attemptCount
 }
 
 // recentWrites is a ring of the latest applied writes of one key. A contended key is frequent in it.

@@ -23,16 +23,15 @@ var background = context.Background()
 // leader is the state of one term of leadership. All of it can be rebuilt by a successor.
 type leader struct {
 	*stateMachine
-	term         uint64
-	stopped      sched.Event
-	proposer     proposer
-	reservations reservations
-	cache        payloadCache
-	entries      *entryCache
-	prefetched   prefetchedCells
-	catalog      catalogRegistry
-	deletions    deletionLog
-	load         loadTracker
+	term       uint64
+	stopped    sched.Event
+	proposer   proposer
+	cache      payloadCache
+	entries    *entryCache
+	prefetched prefetchedCells
+	catalog    catalogRegistry
+	deletions  deletionLog
+	load       loadTracker
 	// minMapVersion is that of the earlier terms. See bucket_fence.go.
 	minMapVersion uint64
 

@@ -51,9 +51,12 @@ func (p *proposer) isBelowFloor(checked *guard) bool {
 
 // fenceLocality returns once each put to locality with an earlier fence is applied or never will be.
 func (p *proposer) fenceLocality(locality tile.RoutingKey) {
-	p.raiseFloor(locality, p.advanceFence())
+	scheduler := p.machine.service.Scheduler
+	var floor uint64
+	p.reservations.runWhenFree(scheduler, contender{prefix: locality, deadline: scheduler.Now() + admissionTimeout}, func() { floor = p.advanceFence() })
+	p.raiseFloor(locality, floor)
 	for _, earlier := range p.listUnfinished() {
-		earlier.done.Wait(background, p.machine.service.Scheduler, sched.Forever)
+		earlier.done.Wait(background, scheduler, sched.Forever)
 	}
 }
 

@@ -31,6 +31,8 @@ type submission struct {
 	usesReserve bool
 	// guard is nil for an operation of the leader itself.
 	guard *guard
+	// deadline ends the waits of a write for the staging window and for reservations.
+	deadline time.Duration
 	// keys is the records that an operation without a guard changes for another shard.
 	keys []tile.RoutingKey
 
@@ -83,6 +85,7 @@ type proposer struct {
 	appliedSequence atomic.Uint64
 	// stagedPutCount counts the tiles in the payloads of all writes that were accepted so far.
 	stagedPutCount atomic.Int64
+	reservations   reservations
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -111,6 +114,8 @@ func newProposer(machine *stateMachine, term uint64, cache *payloadCache) propos
 		floors:   history[uint64, uint64]{duration: changeDuration},
 		results:  history[protocol.RequestID, writeResult]{duration: resultDuration},
 		refusals: history[protocol.RequestID, refusal]{duration: changeDuration},
+
+		reservations: reservations{byKey: map[tile.RoutingKey]*reservation{}},
 	}
 }
 
@@ -154,9 +159,12 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 			write.isInsert = false
 			submitted.encode()
 		}
-		checked.sequence = p.sequence.Add(1)
+		now := p.machine.service.Scheduler.Now()
+		if p.reservations.runIfFree(checked.newContender(submitted.deadline), now, func() { checked.sequence = p.advanceFence() }) != nil {
+			return nil, errReserved
+		}
 		accepted := keyChange{sequence: checked.sequence, requestHash: hashRequestID(checked.id)}
-		position, now := p.getFence(), p.machine.service.Scheduler.Now()
+		position := p.getFence()
 		for _, key := range checked.keys {
 			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
 		}

@@ -129,7 +129,6 @@ func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixReques
 		return nil, err
 	}
 	scan := newTileScan(request.Bucket, request.Selection)
-	l.reservations.waitForPrefix(l.service.Scheduler, scan.base+tile.RoutingKey(request.LocalityPrefix))
 	// A late put is newer than ModifiedBefore. Only this shard's first slice needs to fence it.
 	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
 		l.proposer.fenceLocality(scan.base + tile.RoutingKey(request.LocalityPrefix))

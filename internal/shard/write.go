@@ -38,17 +38,14 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 	if err != nil {
 		result, err = l.proposer.refuse(checked, err)
 	}
-	// After a handover that fails, the write returns with the same fence.
-	if len(checked.keys) == 1 && !errors.Is(err, replication.ErrNotLeader) {
-		l.reservations.release(checked)
-	}
-	if errors.Is(err, errStaleFence) && len(checked.keys) == 1 {
-		if outcome, isResolved := l.resolveConflict(sender, &request.Mutations[0], checked); isResolved {
-			return &protocol.WriteResponse{ModifiedAt: l.service.Scheduler.WallTime().UnixMilli(), Outcomes: []protocol.Outcome{outcome}}, nil
-		}
-		if l.proposer.wasRefusedBefore(checked) {
-			l.reservations.waitForKeys(l.service.Scheduler, checked, true)
-		}
+	switch {
+	case len(checked.keys) != 1:
+	case errors.Is(err, replication.ErrNotLeader):
+		// After a handover that fails, the write returns with the same fence and needs its reservation.
+	case errors.Is(err, errStaleFence):
+		result, err = l.resolveOrReserve(sender, &request.Mutations[0], checked)
+	default:
+		l.proposer.reservations.release(checked)
 	}
 	l.paceDeletes(result.deletedCount)
 	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
@@ -59,7 +56,7 @@ func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, ma
 		return writeResult{}, err
 	}
 	l.splitting.pacer.waitForTurn(l.service.Scheduler, checked.keys)
-	l.reservations.waitForKeys(l.service.Scheduler, checked, false)
+	l.proposer.reservations.beginAttempt(l.service.Scheduler, checked)
 	var putKeys []tile.RoutingKey
 	for index, key := range checked.keys {
 		l.load.record(key, writeLoad, l.service.Scheduler.Random)
@@ -136,7 +133,11 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 	}
 	for {
 		write.modifiedAt = l.service.Scheduler.WallTime().UnixMilli()
-		result, isDuplicate, err = l.submitInWindow(write, &submission{payload: payload, guard: checked}, deadline)
+		result, isDuplicate, err = l.submitInWindow(write, &submission{payload: payload, guard: checked, deadline: deadline})
+		if errors.Is(err, errReserved) {
+			l.proposer.reservations.runWhenFree(l.service.Scheduler, checked.newContender(deadline), func() {})
+			continue
+		}
 		if !errors.Is(err, replication.ErrOverloaded) && !errors.Is(err, replication.ErrStagingFull) {
 			return result, isDuplicate, err
 		}
@@ -154,9 +155,9 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 
 // submitInWindow is proposer.submit once the payload fits the node's staging window. Excess load
 // waits here in arrival order. In the journals' queues it would make healthy replicas look slow.
-func (l *leader) submitInWindow(write *writeOperation, submitted *submission, deadline time.Duration) (result writeResult, isDuplicate bool, err error) {
+func (l *leader) submitInWindow(write *writeOperation, submitted *submission) (result writeResult, isDuplicate bool, err error) {
 	if size := int64(wire.SumLengths(submitted.payload)); size > 0 {
-		if l.service.stagingWindow.Acquire(background, size, deadline-l.now()) {
+		if l.service.stagingWindow.Acquire(background, size, submitted.deadline-l.now()) {
 			defer l.service.stagingWindow.Release(size)
 		} else if isKnown, _ := l.proposer.precheck(submitted.guard); !isKnown {
 			return writeResult{}, false, replication.ErrOverloaded

@@ -15,6 +15,9 @@ import (
 	"stripeseal/internal/simcluster"
 )
 
+// A gateway has probeCount round trips for a request of one tile, and the first ones are fast.
+const fastProbeCount, probeCount, slowProbeTime = 3, 6, 40 * time.Millisecond
+
 // remoteCaller is a router.Caller whose FIN is lost: only a round trip shows that it has left.
 type remoteCaller struct {
 	scheduler      sched.Scheduler
@@ -25,6 +28,8 @@ type remoteCaller struct {
 }
 
 func (c *remoteCaller) GetLastContact() time.Duration { return c.lastContact }
+
+func (c *remoteCaller) HasFewRoundTripsLeft() bool { return c.roundTripCount >= fastProbeCount }
 
 func (c *remoteCaller) Confirm(since, _ time.Duration) error {
 	switch {
@@ -39,7 +44,6 @@ func (c *remoteCaller) Confirm(since, _ time.Duration) error {
 	return nil
 }
 
-// A gateway has three fast round trips, and three slow ones, for a request before it needs an interim response.
 func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 	const writerCount, maxRoundTripCount = 50, 3
 	runScenario(t, simcluster.Options{ShardCount: 20}, func(r *trial) {
@@ -111,12 +115,11 @@ func (r *trial) putThroughGateway(gateway *client.Client, bucket string, source 
 type gatewayCaller struct{ remoteCaller }
 
 func (c *gatewayCaller) Confirm(since, timeout time.Duration) error {
-	const fastProbeCount, probeCount = 3, 6
 	if c.roundTripCount == probeCount && since >= c.lastContact {
 		return errors.New("too many attempts were refused")
 	}
 	if c.roundTripCount == fastProbeCount {
-		c.roundTripTime = 40 * time.Millisecond
+		c.roundTripTime = max(c.roundTripTime, slowProbeTime)
 	}
 	return c.remoteCaller.Confirm(since, timeout)
 }
