@@ -100,7 +100,7 @@ func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCoun
 	}
 	if len(previous) > 0 && isBalanced(samples, previous...) {
 		if t.agreedCount++; t.agreedCount >= slideWindowCount || !isInSlide(previous[0]) {
-			return previous
+			return shortenSplitKeys(samples, previous)
 		}
 		t.candidates = previous
 		return nil
@@ -136,9 +136,36 @@ func isBalanced(samples []tile.RoutingKey, keys ...tile.RoutingKey) bool {
 	return true
 }
 
-// findMiddleKey returns a key near the middle of the index: the start of a locality if one is near.
+// shortenSplitKeys returns boundaries for keys, which must satisfy isBalanced. Each may move an eighth
+// of one part's share of the samples to the next part.
+func shortenSplitKeys(samples, keys []tile.RoutingKey) []tile.RoutingKey {
+	boundaries, toleratedCount := make([]tile.RoutingKey, len(keys)), len(samples)/(8*(len(keys)+1))
+	for index, key := range keys {
+		lowerCount, _ := slices.BinarySearch(samples, key)
+		boundaries[index] = findSeparator(samples[lowerCount-1-toleratedCount], key)
+	}
+	return boundaries
+}
+
+// findSeparator returns a shortest string above low and not above high, or high if there is none.
+// No purge erases a shard boundary, so it must hold as little of a tile's key as possible.
+func findSeparator(low, high tile.RoutingKey) tile.RoutingKey {
+	for length := 1; length < len(high); length++ {
+		if high[:length] > low {
+			return high[:length]
+		}
+	}
+	if last := len(high) - 1; last >= 0 && high[last] > 0 {
+		if lowered := high[:last] + tile.RoutingKey([]byte{high[last] - 1}); lowered > low {
+			return lowered
+		}
+	}
+	return high
+}
+
+// findMiddleKey returns a boundary with 40 to 60% of the index below it: between localities if possible.
 func (l *leader) findMiddleKey(tileCount int64) (tile.RoutingKey, error) {
-	var middle, locality tile.RoutingKey
+	var low, middle, locality tile.RoutingKey
 	var position int64
 	isFound := false
 	err := l.visitKeySlices(l.getRange(), func(keys []tile.RoutingKey) error {
@@ -151,12 +178,14 @@ func (l *leader) findMiddleKey(tileCount int64) (tile.RoutingKey, error) {
 			if position == tileCount/2 {
 				middle = key
 			}
-			if 5*position > 2*tileCount && locality != previous {
+			if 5*position <= 2*tileCount {
+				low = key
+			} else if locality != previous {
 				middle, isFound = locality, true
 			}
 			isFound = isFound || 5*position > 3*tileCount
 		}
 		return nil
 	})
-	return middle, err
+	return findSeparator(low, middle), err
 }

@@ -43,6 +43,26 @@ func TestSplitKeysFollowTheWrites(t *testing.T) {
 		if partCount := 1 + len(splitKeys); partCount != test.expectedPartCount {
 			t.Errorf("%s: %d parts, expected %d", test.name, partCount, test.expectedPartCount)
 		}
+		for index, key := range splitKeys {
+			if _, name := key.Split(); len(name) > len(test.getKey(0))-len(".jpeg") || index > 0 && key <= splitKeys[index-1] {
+				t.Errorf("%s: boundary %d is %q, expected ascending prefixes of keys", test.name, index, name)
+			}
+		}
+	}
+}
+
+func TestFindSeparator(t *testing.T) {
+	for _, test := range []struct{ low, high, expected tile.RoutingKey }{
+		{"tiles/1234", "tiles/1789", "tiles/17"},
+		{"tiles/1", "tiles/1789", "tiles/17"},
+		{"tiles/1", "tiles/7", "tiles/6"},
+		{"tiles/19", "tiles/2", "tiles/2"},
+		{"tiles/1", "tiles/1\x00", "tiles/1\x00"},
+		{"tiles/1", "", ""},
+	} {
+		if separator := findSeparator(test.low, test.high); separator != test.expected {
+			t.Errorf("separator of %q and %q is %q, expected %q", test.low, test.high, separator, test.expected)
+		}
 	}
 }
 

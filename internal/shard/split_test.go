@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
+	"stripeseal/internal/tile"
 )
 
 func (m *model) newFlatTiles(count int) []client.Tile {
@@ -57,6 +59,29 @@ func TestSplitBySizeLendsSegments(t *testing.T) {
 		if current := m.waitUntilReclaimed(time.Minute); current.SegmentCount > 0 {
 			m.Fatalf("%d segments remain", current.SegmentCount)
 		}
+		m.verify()
+	})
+}
+
+func TestShardBoundariesHoldNoKey(t *testing.T) {
+	configure := func(config *node.Config) { config.SplitTileCount = 200 }
+	runModel(t, simcluster.Options{ShardCount: 1, Configure: configure}, func(m *model) {
+		for range 10 {
+			tiles := m.newFlatTiles(50)
+			for range 50 {
+				tiles = append(tiles, m.newTile(fmt.Sprintf("%016x/tile", m.random.Uint64()), 200))
+			}
+			m.put(tiles...)
+		}
+		m.waitForShardCount(7)
+		for _, shard := range m.Machines[0].Node.Agent.GetMap().Shards {
+			rest := strings.TrimPrefix(string(shard.Range.Start), string(tile.NewRoutingKey(simcluster.Bucket, "tiles/")))
+			if rest = strings.TrimPrefix(rest, string(tile.NewCatalogKey(simcluster.Bucket, ""))); len(rest) > 3 {
+				m.Fatalf("shard %d starts at %q, expected at most 3 bytes of a hash, a tile's name or a slide's name", shard.ID, shard.Range.Start)
+			}
+		}
+		m.verify()
+		m.deletePrefix("")
 		m.verify()
 	})
 }
