@@ -157,7 +157,7 @@ func (e *extraction) storeBatch() error {
 	}
 	e.upload.Go(func() error {
 		defer memory.Release(size)
-		return e.storeTiles(batch)
+		return e.request.server.runRecovering(func() error { return e.storeTiles(batch) })
 	})
 	return nil
 }

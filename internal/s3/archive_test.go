@@ -45,3 +45,16 @@ func TestArchiveIsReadWhileABatchIsStored(t *testing.T) {
 		t.Errorf("response is %s %s, expected 500 after 32 tiles", response.outcome, response.body)
 	}
 }
+
+type panickingStore struct{ *fakeStore }
+
+func (panickingStore) Upload(context.Context, string, []client.Tile) []client.Result {
+	panic("planted")
+}
+
+func TestPanicInABackgroundBatchFailsOnlyItsRequest(t *testing.T) {
+	store := panickingStore{newFakeStore()}
+	gateway := startGateway(t, Config{Client: store, Maps: store})
+	gateway.checkRequest("500 InternalError", scopedKey, "PUT", "/tiles/own/?extract=tar", buildArchive(t, tar.Header{Name: "a", Size: 1}))
+	gateway.checkRequest("200", scopedKey, "PUT", "/tiles/own/a", "a")
+}

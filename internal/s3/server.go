@@ -189,20 +189,30 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 	_ = exchange.SetWriteDeadline(time.Now().Add(s.config.Timeout)) // The write reports a closed socket.
 }
 
-// runStep runs step, and writes its error as the response. A panic fails only this request.
-func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) error) (err error) {
+var errPanicked = errors.New("the gateway failed; see its log")
+
+// runRecovering returns the error of task, or errPanicked. A panic then fails only one request.
+func (s *Server) runRecovering(task func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			r.server.config.Logger.Error("S3 request panicked", "cause", cause, "stack", string(debug.Stack()))
-			exchange.SetConnectionClose()
-			err = errors.New("the gateway failed; see its log")
-		}
-		if err != nil {
-			writeError(exchange, err)
+			s.config.Logger.Error("S3 request panicked", "cause", cause, "stack", string(debug.Stack()))
+			err = errPanicked
 		}
 	}()
+	return task()
+}
+
+// runStep runs step, and writes its error as the response.
+func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) error) error {
 	r.exchange = exchange
-	return step(r)
+	err := r.server.runRecovering(func() error { return step(r) })
+	if errors.Is(err, errPanicked) {
+		exchange.SetConnectionClose()
+	}
+	if err != nil {
+		writeError(exchange, err)
+	}
+	return err
 }
 
 // prepare does everything that needs only the headers, and sets r.operation.
