@@ -18,6 +18,12 @@ import (
 // cut off, and the client repeats the change through one that reaches the leader.
 const bucketRetryTime = 250 * time.Millisecond
 
+const (
+	minCallBackoff, maxCallBackoff = 10 * time.Millisecond, 250 * time.Millisecond
+	// The backoff is the call's elapsed time divided by one of these, after a failed attempt or ping.
+	attemptBackoffDivisor, pingBackoffDivisor = 8, 32
+)
+
 // leaderClient finds and calls the leader of the control group.
 type leaderClient struct {
 	scheduler sched.Scheduler
@@ -64,55 +70,117 @@ func (c *leaderClient) chooseAddress(known *clustermap.Map, attempt uint64) stri
 // call retries until the leader answers or timeout elapses. Its error has StatusInvalid,
 // StatusUnavailable if the request had no effect, or StatusInterrupted if it may have had one.
 func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
-	const minBackoff, maxBackoff = 10 * time.Millisecond, 250 * time.Millisecond
 	request.Format, request.ClusterID, request.KnownVersion = formatVersion, known.ClusterID, known.Version
-	startedAt := c.scheduler.Now()
-	deadline := startedAt + timeout
-	retryDeadline := deadline
+	state := leaderCall{
+		leaderClient: c, known: known, request: request, startedAt: c.scheduler.Now(), timeout: timeout,
+		leader: c.getLeaderAddress(), relayNumber: c.scheduler.Random(),
+		status: protocol.StatusUnavailable, reason: "no leader is elected",
+	}
+	retryTime := timeout
 	if request.Bucket != nil {
-		retryDeadline = startedAt + bucketRetryTime
+		retryTime = bucketRetryTime
 	}
-	status, reason := protocol.StatusUnavailable, "no leader is elected"
-	leader, attempt := c.getLeaderAddress(), c.scheduler.Random()
 	// Nobody waits for a heartbeat, and pings would double the leader's load.
-	isTrusted := request.Heartbeat != nil && c.isLeaderConfirmed.Load()
-	for hasFailed := false; c.scheduler.Now() < retryDeadline && ctx.Err() == nil; isTrusted = false {
-		address := leader
-		isDirect := leader != "" && !hasFailed && (isTrusted || c.isResponsive(known, leader))
-		if request.UnreachableAddress, hasFailed = "", false; !isDirect {
-			attempt++
-			address, request.UnreachableAddress = c.chooseAddress(known, attempt), leader
-			if address == leader || !c.isResponsive(known, address) {
-				reason = address + " does not answer"
-				sched.Sleep(c.scheduler, max(minBackoff, min((c.scheduler.Now()-startedAt)/32, maxBackoff)))
-				continue
-			}
-		}
-		response, err := rpc.CallJSON[leaderResponse](ctx, c.transport, address, methodCallLeader, max(deadline-c.scheduler.Now(), minBackoff), request)
-		c.isLeaderConfirmed.Store(isDirect && err == nil && response.Status == protocol.StatusOK)
-		switch {
-		case err != nil:
-			reason, hasFailed = address+": "+err.Error(), isDirect
-			if protocol.ClassifyCallError(err) == protocol.StatusInterrupted {
-				status = protocol.StatusInterrupted
-			}
-		case response.Status == protocol.StatusOK:
-			c.leaderAddress.Store(new(cmp.Or(response.LeaderAddress, address)))
-			return response, nil
-		case response.Status == protocol.StatusInvalid:
-			return response, protocol.NewError(response.Status, "%s", response.Message)
-		case response.Status == protocol.StatusInterrupted:
-			status = response.Status
-		}
-		previous := leader
-		if reason = cmp.Or(response.Message, reason); err == nil && (isDirect || response.LeaderAddress != "") {
-			if leader = response.LeaderAddress; address == c.getLeaderAddress() {
-				c.leaderAddress.Store(nil)
-			}
-		}
-		if !hasFailed && (isDirect || leader == previous) {
-			sched.Sleep(c.scheduler, max(minBackoff, min((c.scheduler.Now()-startedAt)/8, maxBackoff)))
+	skipsPing := request.Heartbeat != nil && c.isLeaderConfirmed.Load()
+	for ; state.answer == nil && state.getElapsedTime() < retryTime && ctx.Err() == nil; skipsPing = false {
+		if state.leader != "" && !state.needsRelay && (skipsPing || c.isResponsive(known, state.leader)) {
+			state.callDirectly(ctx)
+		} else {
+			state.callThroughRelay(ctx)
 		}
 	}
-	return leaderResponse{}, protocol.NewError(status, "the control group is unavailable: %s", reason)
+	switch answer := state.answer; {
+	case answer == nil:
+		return leaderResponse{}, protocol.NewError(state.status, "the control group is unavailable: %s", state.reason)
+	case answer.Status == protocol.StatusInvalid:
+		return *answer, protocol.NewError(answer.Status, "%s", answer.Message)
+	default:
+		return *answer, nil
+	}
+}
+
+// leaderCall is the retry state of one leaderClient.call.
+type leaderCall struct {
+	*leaderClient
+	known              *clustermap.Map
+	request            leaderRequest
+	startedAt, timeout time.Duration
+
+	// leader is the address of the presumed leader, or empty.
+	leader string
+	// needsRelay means that the last attempt was direct and had no response.
+	needsRelay  bool
+	relayNumber uint64
+	// answer is the response that ends the call. Until then, status and reason describe the failures.
+	answer *leaderResponse
+	status protocol.Status
+	reason string
+}
+
+func (c *leaderCall) getElapsedTime() time.Duration { return c.scheduler.Now() - c.startedAt }
+
+// backOff sleeps for a fraction of the elapsed time.
+func (c *leaderCall) backOff(divisor time.Duration) {
+	sched.Sleep(c.scheduler, max(minCallBackoff, min(c.getElapsedTime()/divisor, maxCallBackoff)))
+}
+
+func (c *leaderCall) callDirectly(ctx context.Context) {
+	c.request.UnreachableAddress = ""
+	response, err := c.sendRequest(ctx, c.leader, true)
+	if c.needsRelay = err != nil; err == nil && c.answer == nil {
+		c.followRedirect(c.leader, response.LeaderAddress)
+		c.backOff(attemptBackoffDivisor)
+	}
+}
+
+// callThroughRelay sends the request to another node, which forwards it or names the leader.
+func (c *leaderCall) callThroughRelay(ctx context.Context) {
+	c.relayNumber++
+	c.request.UnreachableAddress, c.needsRelay = c.leader, false
+	address := c.chooseAddress(c.known, c.relayNumber)
+	if address == c.leader || !c.isResponsive(c.known, address) {
+		c.reason = address + " does not answer"
+		c.backOff(pingBackoffDivisor)
+		return
+	}
+	response, err := c.sendRequest(ctx, address, false)
+	if c.answer != nil {
+		return
+	}
+	previous := c.leader
+	if err == nil && response.LeaderAddress != "" {
+		c.followRedirect(address, response.LeaderAddress)
+	}
+	if c.leader == previous {
+		c.backOff(attemptBackoffDivisor)
+	}
+}
+
+// sendRequest makes one attempt, and records its answer or its failure.
+func (c *leaderCall) sendRequest(ctx context.Context, address string, isDirect bool) (leaderResponse, error) {
+	response, err := rpc.CallJSON[leaderResponse](ctx, c.transport, address, methodCallLeader, max(c.timeout-c.getElapsedTime(), minCallBackoff), c.request)
+	c.isLeaderConfirmed.Store(isDirect && err == nil && response.Status == protocol.StatusOK)
+	switch {
+	case err != nil:
+		c.reason = address + ": " + err.Error()
+		if protocol.ClassifyCallError(err) == protocol.StatusInterrupted {
+			c.status = protocol.StatusInterrupted
+		}
+	case response.Status == protocol.StatusOK:
+		c.leaderAddress.Store(new(cmp.Or(response.LeaderAddress, address)))
+		c.answer = &response
+	case response.Status == protocol.StatusInvalid:
+		c.answer = &response
+	case response.Status == protocol.StatusInterrupted:
+		c.status = response.Status
+	}
+	c.reason = cmp.Or(response.Message, c.reason)
+	return response, err
+}
+
+// followRedirect takes the leader that the node at address has named, which may be none.
+func (c *leaderCall) followRedirect(address, leader string) {
+	if c.leader = leader; address == c.getLeaderAddress() {
+		c.leaderAddress.Store(nil)
+	}
 }
