@@ -81,3 +81,35 @@ first hands over. A write also dropped its confirmed fence whenever the cache ha
 
 Chosen: a write keeps its fence until that is refused, and a leader counts the refusal of an earlier term's fence. After three probes, the gateway sends
 each refused fence once more, which reserves the key without a probe. A new leader then costs one probe, and 750 of 750 seeds pass. The changes were measured only together.
+
+## Reservations that did not hold
+
+The [independent check](independent-check.md) still had 7 such 503s in 600,000 writes, six of them around a purge. We logged each refusal
+with its reason on five nodes, with 40 S3 callers and 8 or more Go callers on 12 keys. Contention, starved cores, prefix deletes and purges of 6 shards
+gave no 503 in 101,000 writes, and at most four refusals of one write. With 60 shards, a 4 MiB memtable and splits, purges gave it at once. The same
+run without purges had none, and no overload in its refusals.
+
+During such a purge the index is overloaded for some 100 ms at a time. Replication then refuses a write that the proposer has accepted, and the leader accepts it again every 5 ms.
+Each acceptance makes the key's fences stale. Nothing commits, so no other write is superseded. And a write looked for reservations only when it
+arrived, so the holder lost every round. The same gap let a direct seal, a prefix delete, or a waiter that had just woken pass a holder.
+
+`TestGatewayPutWinsAContendedKey` shows what the changes gain:
+
+| Change | Without it |
+|---|---|
+| A write takes its sequence under the same mutex as its check for reservations | 503 during an overload of 900 ms, instead of 3 probes |
+| A reservation lasts while its holder waits for admission | 5 probes instead of 3 |
+| It doubles with further refusals, to 400 ms. It starts short because an abandoned holder blocks its key for that long. | 503 with a round trip of 250 ms |
+| The connection counts the probes, because a split starts a new write | Not measured alone, and not seen on processes. The old code gives 503 after four probes at the parent. |
+
+Alternating runs of 70 s, with the cluster, the load and 8 busy loops on two cores, and files in RAM:
+
+| Version | S3 writes | 503s | Holders that lost their key | Most refusals of one write | p99 of S3 writes; of batches (s) |
+|---|---|---|---|---|---|
+| Before | 8,765, 11,108, 12,110 | 7, 5, 1 | 209, 103, 48 | 11 | 1.06, 1.10, 1.00; 2.1, 2.2, 2.4 |
+| After | 10,429, 10,750, 11,163 | 0 | 0 | 4 | 1.15, 1.12, 0.99; 2.1, 2.5, 2.1 |
+
+A prefix delete now takes its floor under that mutex too. In one run each, 33 holders lost to a floor before, and none after. The simulation cannot
+show that race, because no task blocks inside it.
+
+Still open: in those two runs, 25 of 39 and 24 of 42 prefix deletes of the hot keys timed out. One changed key refuses a whole slice, which reserves nothing.
