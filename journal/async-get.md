@@ -60,9 +60,20 @@ requests in flight to 11 leaders.
 Two experiments bound what is left, against 139,000 to 144,000 with two fixed threads. Without any confirmation, which is not linearizable, the cluster served
 178,000, 174,000 and 181,000. With the driver limited to 12 threads, it served 153,000, 154,000 and 167,000.
 
-**Not explained:** two fixed threads gave those 139,000 to 144,000 at 113 us, while the default gives 110,000 to 126,000 at 125 to 149 us, as in cached-reads.md. They were
-never run alternately. The fixed runs had 140,000 tiles instead of 160,000 to 200,000, and were later passes over them; their first pass gave 123,000. On 16 busy cores, a trace
-showed every node at two threads from 0.2 s on. Seals that continue after the puts would keep six threads; that was not tested.
+Those 139,000 to 144,000 suggested that two fixed threads beat the default. That was the machine's drift. One binary that switched its mode in a running
+cluster gave these, for 1.3 s each, in three clusters on a nearly idle machine:
+
+| Mode | Thousand GETs a second | CPU |
+|---|---|---|
+| Default, first and last | 119, 124, 128; 123, 132, 126 | 137, 133, 129; 136, 128, 137 |
+| Two fixed threads, twice | 108, 131, 115; 116, 123, 119 | 146, 123, 137; 139, 130, 133 |
+| The same, pinned to two cores | 109, 124, 129 | 130, 115, 113 |
+| The same with a kernel time slice of 0.1 ms; of 20 ms | 108, 125, 127; 109, 122, 122 | 145, 127, 127; 143, 129, 130 |
+| The same, with every frame deferred; with none | 112, 121, 119; 107, 124, 123 | 139, 130, 135; 145, 131, 131 |
+| The same without confirmations | 134, 154, 131 | 112, 105, 114 |
+| One thread | 73, 90, 81 | 137, 117, 123 |
+
+With two threads or more, nodes and driver use 22 to 25 cores in every mode, so only CPU time counts. SeaweedFS served 28,000, and five times that needs about a fifth less node CPU.
 
 ## What failed
 
@@ -78,7 +89,6 @@ showed every node at two threads from 0.2 s on. Seals that continue after the pu
 | Growing a new goroutine's stack in one step | 0.7% of the profile |
 | Huge pages for the heap | PUT 43,700 against 40,300 in one run. Not kept: a first touch then zeroes 2 MiB, perhaps under a lock. |
 | The same, also collapsed by `MADV_COLLAPSE` until the GETs began | Busy, four simultaneous pairs: GET CPU 258, 233, 286, 242 against 240, 213, 265, 201. The program's text already has huge pages. |
-| Switching among thread counts, pinned cores, kernel time slices and deferred frames in one running cluster | Lost to the host, which withheld up to 70% of the CPU time: the same variant gave 9,000 and 79,000. It did show that nodes are at two threads in 78% of a first 1.3 s, start included, so late seals do not explain the gap above. |
 
 ## Not built
 
@@ -88,4 +98,4 @@ showed every node at two threads from 0.2 s on. Seals that continue after the pu
 | The gateway confirms the leader, from election counters in the responses of its other calls | It would remove the round from the serial path. But it is free only if a gateway calls each follower about once a millisecond, which holds for a dozen saturated nodes and for no large cluster. Otherwise it needs more messages than the leader's shared round. |
 | Confirmations answered on the connection that asked | It saves only their bare TCP acknowledgements. All such acknowledgements are 3% of the profile. |
 | Unix sockets between nodes | Only nodes that share a machine would gain. |
-| Leader leases | They would give the 26% measured above, and with it the target. A paused virtual machine's clock can stop, so a read could then be stale. |
+| Leader leases | They would give the 18 to 26% measured above, and with it about the target. A paused virtual machine's clock can stop, so a read could then be stale. |
