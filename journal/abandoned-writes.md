@@ -112,4 +112,5 @@ Alternating runs of 70 s, with the cluster, the load and 8 busy loops on two cor
 A prefix delete now takes its floor under that mutex too. In one run each, 33 holders lost to a floor before, and none after. The simulation cannot
 show that race, because no task blocks inside it.
 
-Still open: in those two runs, 25 of 39 and 24 of 42 prefix deletes of the hot keys timed out. One changed key refuses a whole slice, which reserves nothing.
+In those two runs, 25 of 39 and 24 of 42 prefix deletes of the hot keys timed out, because one changed key refuses a whole slice. A slice now reserves
+its prefix. Reserving only its keys would not do, since the next scan finds new ones. `TestPrefixDeleteWinsContendedKeys` fails without it.

@@ -47,6 +47,8 @@ type guard struct {
 	fence  protocol.Fence
 	bucket string
 	keys   []tile.RoutingKey
+	// deletedPrefix is empty, unless the write is a slice of a prefix delete.
+	deletedPrefix tile.RoutingKey
 	// putLocalities is the localities of the write's puts.
 	putLocalities []*registration
 	// isOverwrite means that the write's effect does not depend on the current tiles.
@@ -114,8 +116,6 @@ func newProposer(machine *stateMachine, term uint64, cache *payloadCache) propos
 		floors:   history[uint64, uint64]{duration: changeDuration},
 		results:  history[protocol.RequestID, writeResult]{duration: resultDuration},
 		refusals: history[protocol.RequestID, refusal]{duration: changeDuration},
-
-		reservations: reservations{byKey: map[tile.RoutingKey]*reservation{}},
 	}
 }
 
@@ -160,7 +160,7 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 			submitted.encode()
 		}
 		now := p.machine.service.Scheduler.Now()
-		if p.reservations.runIfFree(checked.newContender(submitted.deadline), now, func() { checked.sequence = p.advanceFence() }) != nil {
+		if p.reservations.runIfFree(checked, now, submitted.deadline, func() { checked.sequence = p.advanceFence() }) != nil {
 			return nil, errReserved
 		}
 		accepted := keyChange{sequence: checked.sequence, requestHash: hashRequestID(checked.id)}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -24,12 +23,25 @@ const (
 // errReserved means that a write must wait for a reservation, and be submitted again.
 var errReserved = errors.New("another write has reserved a key")
 
-// reservation gives a write that keeps losing its key to other writes the time for one more attempt.
-// It affects only the order of writes, and no answer depends on it.
+// reservation gives a write that keeps losing its key, or a prefix delete its keys, to other writes the
+// time for one more attempt. It affects only the order of writes, and no answer depends on it.
 type reservation struct {
 	holder    protocol.RequestID
+	key       tile.RoutingKey
+	isPrefix  bool
 	expiresAt time.Duration
 	released  sched.Event
+}
+
+func (r *reservation) covers(key tile.RoutingKey) bool {
+	return key == r.key || r.isPrefix && strings.HasPrefix(string(key), string(r.key))
+}
+
+func (r *reservation) blocks(request *guard) bool {
+	if prefix := request.deletedPrefix; prefix != "" {
+		return r.holder != request.id && (r.covers(prefix) || strings.HasPrefix(string(r.key), string(prefix)))
+	}
+	return r.holder != request.id && slices.ContainsFunc(request.keys, r.covers)
 }
 
 // reservations holds at most one reservation for each running or recently refused write.
@@ -38,33 +50,17 @@ type reservation struct {
 // reservations. So it either waits for a holder, or precedes the fence that the holder is sent.
 type reservations struct {
 	mutex sync.Mutex
-	byKey map[tile.RoutingKey]*reservation
+	held  []*reservation
 }
 
-// contender is a request that yields to the reservations of other requests, until deadline.
-type contender struct {
-	id   protocol.RequestID
-	keys []tile.RoutingKey
-	// prefix, unless empty, replaces keys with all keys that start with it.
-	prefix   tile.RoutingKey
-	deadline time.Duration
-}
-
-func (g *guard) newContender(deadline time.Duration) contender {
-	return contender{id: g.id, keys: g.keys, deadline: deadline}
-}
-
-// runIfFree calls action with the mutex held, or else returns a reservation that request must wait for.
-func (r *reservations) runIfFree(request contender, now time.Duration, action func()) *reservation {
+// runIfFree calls action with the mutex held, or else returns a reservation that request must wait
+// for. It yields to none from deadline on.
+func (r *reservations) runIfFree(request *guard, now, deadline time.Duration, action func()) *reservation {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	maps.DeleteFunc(r.byKey, func(_ tile.RoutingKey, held *reservation) bool { return held.expiresAt <= now })
-	if request.prefix != "" {
-		isOutside := func(key tile.RoutingKey) bool { return !strings.HasPrefix(string(key), string(request.prefix)) }
-		request.keys = slices.DeleteFunc(slices.Sorted(maps.Keys(r.byKey)), isOutside)
-	}
-	for _, key := range request.keys {
-		if held := r.byKey[key]; held != nil && held.holder != request.id && now < request.deadline {
+	r.held = slices.DeleteFunc(r.held, func(held *reservation) bool { return held.expiresAt <= now })
+	for _, held := range r.held {
+		if now < deadline && held.blocks(request) {
 			return held
 		}
 	}
@@ -73,36 +69,40 @@ func (r *reservations) runIfFree(request contender, now time.Duration, action fu
 }
 
 // runWhenFree repeats runIfFree until it has called action.
-func (r *reservations) runWhenFree(scheduler sched.Scheduler, request contender, action func()) {
+func (r *reservations) runWhenFree(scheduler sched.Scheduler, request *guard, deadline time.Duration, action func()) {
 	for {
 		now := scheduler.Now()
-		other := r.runIfFree(request, now, action)
+		other := r.runIfFree(request, now, deadline, action)
 		if other == nil {
 			return
 		}
-		other.released.Wait(background, scheduler, min(other.expiresAt, request.deadline)-now)
+		other.released.Wait(background, scheduler, min(other.expiresAt, deadline)-now)
 	}
 }
 
 // beginAttempt waits for the reservations of other writes, because a refusal would return a fence
 // that they are about to make stale. It extends the write's own reservation over its wait for admission.
 func (r *reservations) beginAttempt(scheduler sched.Scheduler, checked *guard) {
-	r.runWhenFree(scheduler, checked.newContender(scheduler.Now()+admissionTimeout), func() {
-		if own := r.findOwn(checked); own != nil {
-			own.expiresAt = scheduler.Now() + admissionTimeout
+	r.runWhenFree(scheduler, checked, scheduler.Now()+admissionTimeout, func() {
+		if index := r.findOwn(checked); index >= 0 {
+			r.held[index].expiresAt = scheduler.Now() + admissionTimeout
 		}
 	})
 }
 
-// reserve makes or renews the reservation of a write of one key, if refusalCount is enough for one.
+// reserve makes or renews the reservation of a prefix delete or a write of one key, if refusalCount is enough.
 func (r *reservations) reserve(scheduler sched.Scheduler, refused *guard, refusalCount int) {
 	if refusalCount < refusalsBeforeReservation {
 		return
 	}
+	added := &reservation{holder: refused.id, key: refused.deletedPrefix, isPrefix: refused.deletedPrefix != ""}
+	if !added.isPrefix {
+		added.key = refused.keys[0]
+	}
 	duration := minReservationDuration << min(refusalCount-refusalsBeforeReservation, maxReservationDoublings)
-	r.runWhenFree(scheduler, refused.newContender(scheduler.Now()+admissionTimeout), func() {
-		if r.removeOwn(refused); r.byKey[refused.keys[0]] == nil {
-			r.byKey[refused.keys[0]] = &reservation{holder: refused.id, expiresAt: scheduler.Now() + duration}
+	r.runWhenFree(scheduler, refused, scheduler.Now()+admissionTimeout, func() {
+		if r.removeOwn(refused); !slices.ContainsFunc(r.held, func(held *reservation) bool { return held.blocks(refused) }) {
+			added.expiresAt, r.held = scheduler.Now()+duration, append(r.held, added)
 		}
 	})
 }
@@ -114,18 +114,15 @@ func (r *reservations) release(checked *guard) {
 	r.removeOwn(checked)
 }
 
-// findOwn returns the reservation of a write, or nil. It requires the mutex.
-func (r *reservations) findOwn(checked *guard) *reservation {
-	if held := r.byKey[checked.keys[0]]; held != nil && held.holder == checked.id {
-		return held
-	}
-	return nil
+// findOwn returns the index of a write's reservation, or -1. It requires the mutex.
+func (r *reservations) findOwn(checked *guard) int {
+	return slices.IndexFunc(r.held, func(held *reservation) bool { return held.holder == checked.id })
 }
 
 // removeOwn requires the mutex.
 func (r *reservations) removeOwn(checked *guard) {
-	if own := r.findOwn(checked); own != nil {
-		delete(r.byKey, checked.keys[0])
-		own.released.Set()
+	if index := r.findOwn(checked); index >= 0 {
+		r.held[index].released.Set()
+		r.held = slices.Delete(r.held, index, index+1)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"strings"
 
 	"stripeseal/internal/clustermap"
@@ -113,9 +114,16 @@ func (l *leader) deletePrefix(sender caller, request *protocol.DeletePrefixReque
 	checked := &guard{id: request.ID, fence: request.Fence}
 	response, err := l.deleteSlice(sender, request, checked)
 	if err == nil {
+		l.proposer.reservations.release(checked)
+		l.paceDeletes(response.DeletedCount)
 		return response, nil
 	}
 	result, err := l.proposer.refuse(checked, err)
+	if errors.Is(err, errStaleFence) {
+		l.proposer.reservations.reserve(l.service.Scheduler, checked, l.proposer.countRefusals(checked))
+	} else {
+		l.proposer.reservations.release(checked)
+	}
 	return describeEarlierDelete(request, result), err
 }
 
@@ -129,9 +137,12 @@ func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixReques
 		return nil, err
 	}
 	scan := newTileScan(request.Bucket, request.Selection)
+	// One of the two prefixes starts with the other.
+	checked.deletedPrefix = scan.base + tile.RoutingKey(max(request.Prefix, request.LocalityPrefix))
+	l.proposer.reservations.beginAttempt(l.service.Scheduler, checked)
 	// A late put is newer than ModifiedBefore. Only this shard's first slice needs to fence it.
 	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
-		l.proposer.fenceLocality(scan.base + tile.RoutingKey(request.LocalityPrefix))
+		l.proposer.fenceLocality(request.ID, scan.base+tile.RoutingKey(request.LocalityPrefix))
 	}
 	write := &writeOperation{id: request.ID, bucket: request.Bucket, modifiedBefore: request.ModifiedBefore}
 	response := &protocol.DeletePrefixResponse{}
@@ -159,7 +170,6 @@ func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixReques
 	if isDuplicate {
 		return describeEarlierDelete(request, result), err
 	}
-	l.paceDeletes(result.deletedCount)
 	response.DeletedCount = result.deletedCount
 	return response, err
 }

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -81,4 +82,41 @@ func TestGatewayPutsSurviveAnOverloadedIndex(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestPrefixDeleteWinsContendedKeys(t *testing.T) {
+	for _, prefix := range []string{"ho", "hot/", "hot/k"} {
+		t.Run(prefix, func(t *testing.T) {
+			runScenario(t, simcluster.Options{}, func(r *trial) {
+				deleter, rival := r.dialWriter("writer:1"), r.Dial(r.Main, "writer:2")
+				isStopped := false
+				tasks := []func(){func() {
+					for range 5 {
+						_, err := deleter.Put(background, scratchBucket, r.newTile("hot/kept", 100))
+						r.Require(err)
+						r.Require(r.requirePrompt("DeletePrefix", func() error {
+							_, err := deleter.DeletePrefix(background, scratchBucket, prefix, time.Time{})
+							return err
+						}))
+						if _, err := deleter.Head(background, scratchBucket, "hot/kept"); !errors.Is(err, client.ErrNotFound) {
+							r.Fatalf("Head after the delete of %q has error %v, expected ErrNotFound", prefix, err)
+						}
+					}
+					isStopped = true
+				}}
+				for index := range 100 {
+					tasks = append(tasks, func() {
+						for source := r.newTile(fmt.Sprint("hot/k", index), 100); !isStopped; r.Sleep(time.Duration(r.Main.Random()%3000) * time.Microsecond) {
+							r.Require(r.requirePrompt("Put", func() error {
+								_, err := rival.Put(background, scratchBucket, source)
+								return err
+							}))
+						}
+					})
+				}
+				r.runParallel(tasks...)
+				r.Require(r.emptyScratchBucket())
+			})
+		})
+	}
 }
