@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +27,7 @@ const (
 )
 
 // entryTable is a node's set-associative table of index entries that were recently read or staged.
+// A key has two sets. With one, a table that is two thirds full would miss a quarter of a cyclic scan.
 type entryTable struct {
 	sets        []entrySet
 	lastOwnerID atomic.Uint64
@@ -51,9 +53,11 @@ func newEntryTable(size int64) *entryTable {
 	return &entryTable{sets: make([]entrySet, max(size/typicalEntrySize/entryWayCount, 1))}
 }
 
-func (t *entryTable) getSet(key tile.RoutingKey) (set *entrySet, tag uint32) {
+func (t *entryTable) getSets(key tile.RoutingKey) (sets [2]*entrySet, tag uint32) {
 	hash := xxh3.HashString(string(key))
-	return &t.sets[hash%uint64(len(t.sets))], uint32(hash>>32) &^ referencedBit
+	first, _ := bits.Mul64(hash, uint64(len(t.sets)))
+	second, _ := bits.Mul64(hash<<32, uint64(len(t.sets)))
+	return [2]*entrySet{&t.sets[first], &t.sets[second]}, uint32(hash>>32^hash) &^ referencedBit
 }
 
 // findWay returns the entry of key, or nil. A set has at most one for each owner.
@@ -66,6 +70,15 @@ func (s *entrySet) findWay(tag uint32, ownerID uint64, key tile.RoutingKey) (int
 		}
 	}
 	return 0, nil
+}
+
+func (s *entrySet) countEmptyWays() (count int) {
+	for way := range s.entries {
+		if s.entries[way].Load() == nil {
+			count++
+		}
+	}
+	return count
 }
 
 // chooseVictim returns an empty way, or else the next one that is not referenced. It requires the mutex.
@@ -102,15 +115,16 @@ func (t *entryTable) newCache() *entryCache {
 
 // findEntry returns nil if key is not cached. The result must not be modified.
 func (c *entryCache) findEntry(key tile.RoutingKey) *indexEntry {
-	set, tag := c.table.getSet(key)
-	way, cached := set.findWay(tag, c.ownerID, key)
-	if cached == nil {
-		return nil
+	sets, tag := c.table.getSets(key)
+	for _, set := range sets {
+		if way, cached := set.findWay(tag, c.ownerID, key); cached != nil {
+			if set.tags[way].Load()&referencedBit == 0 {
+				set.tags[way].Or(referencedBit)
+			}
+			return &cached.entry
+		}
 	}
-	if set.tags[way].Load()&referencedBit == 0 {
-		set.tags[way].Or(referencedBit)
-	}
-	return &cached.entry
+	return nil
 }
 
 // getVersion returns the argument of addEntries. It must be called before the index is opened.
@@ -133,7 +147,11 @@ func (c *entryCache) storeEntry(added *cachedEntry) {
 		return
 	}
 	added.ownerID = c.ownerID
-	set, tag := c.table.getSet(added.key)
+	sets, tag := c.table.getSets(added.key)
+	set := sets[0]
+	if emptyCount := set.countEmptyWays(); emptyCount <= 1 && sets[1].countEmptyWays() > emptyCount {
+		set = sets[1]
+	}
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if _, cached := set.findWay(tag, c.ownerID, added.key); cached == nil {
@@ -144,10 +162,15 @@ func (c *entryCache) storeEntry(added *cachedEntry) {
 }
 
 // removeEntry reports whether key was cached. Only storeEntry could add it concurrently.
-func (c *entryCache) removeEntry(key tile.RoutingKey) bool {
-	set, tag := c.table.getSet(key)
-	way, cached := set.findWay(tag, c.ownerID, key)
-	return cached != nil && set.entries[way].CompareAndSwap(cached, nil)
+// Concurrent lookups may have added it to both of its sets.
+func (c *entryCache) removeEntry(key tile.RoutingKey) (wasCached bool) {
+	sets, tag := c.table.getSets(key)
+	for _, set := range sets {
+		if way, cached := set.findWay(tag, c.ownerID, key); cached != nil && set.entries[way].CompareAndSwap(cached, nil) {
+			wasCached = true
+		}
+	}
+	return wasCached
 }
 
 // commitChange calls commit, which writes cells to the index. It then caches the tiles that were

@@ -94,3 +94,31 @@ func TestEntryCacheKeepsReferencedEntry(t *testing.T) {
 		addTestEntry(cache, 0, tile.RoutingKey(strconv.Itoa(index)))
 	}
 }
+
+func TestEntryCacheHoldsTwoThirdsOfItsCapacityAndRemovesEveryCopy(t *testing.T) {
+	const keyCount = defaultEntryCacheSize / typicalEntrySize * 2 / 3
+	cache := newEntryTable(defaultEntryCacheSize).newCache()
+	deletes := make([]cell, keyCount)
+	countCached := func() (count int) {
+		for index := range deletes {
+			if cache.findEntry(deletes[index].key) != nil {
+				count++
+			}
+		}
+		return count
+	}
+	for index := range deletes {
+		deletes[index] = cell{key: tile.RoutingKey(strconv.Itoa(index)), isChanged: true}
+		addTestEntry(cache, 0, deletes[index].key)
+	}
+	if count := countCached(); count < keyCount*98/100 {
+		t.Errorf("%d of %d entries are cached, expected 98%%", count, keyCount)
+	}
+	// A second lookup adds many keys to their other set.
+	for index := range deletes {
+		addTestEntry(cache, 0, deletes[index].key)
+	}
+	if err := cache.commitChange(deletes, func() error { return nil }); err != nil || countCached() != 0 {
+		t.Errorf("%d deleted entries are cached, and the error is %v", countCached(), err)
+	}
+}
