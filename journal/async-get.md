@@ -89,6 +89,7 @@ With two threads or more, nodes and driver use 22 to 25 cores in every mode, so 
 | Growing a new goroutine's stack in one step | 0.7% of the profile |
 | Huge pages for the heap | PUT 43,700 against 40,300 in one run. Not kept: a first touch then zeroes 2 MiB, perhaps under a lock. |
 | The same, also collapsed by `MADV_COLLAPSE` until the GETs began | Busy, four simultaneous pairs: GET CPU 258, 233, 286, 242 against 240, 213, 265, 201. The program's text already has huge pages. |
+| All messages of two nodes on one connection, so that answers carry the TCP acknowledgements (0.65 bare ones for each GET) | On a contended host, GET CPU 143, 142, 132 against 142, 139, 134. With the next round's requests in the same write as the responses: 138, 138, 125. Too little for a second kind of liveness check. |
 
 ## Not built
 
@@ -96,6 +97,5 @@ With two threads or more, nodes and driver use 22 to 25 cores in every mode, so 
 |---|---|
 | Pools for a GET's 1.8 KB in about 20 allocations | All allocation is under 5% of the profile, and the objects with a clear owner are 40% of its bytes. |
 | The gateway confirms the leader, from election counters in the responses of its other calls | It would remove the round from the serial path. But it is free only if a gateway calls each follower about once a millisecond, which holds for a dozen saturated nodes and for no large cluster. Otherwise it needs more messages than the leader's shared round. |
-| Confirmations answered on the connection that asked | It saves only their bare TCP acknowledgements. All such acknowledgements are 3% of the profile. |
 | Unix sockets between nodes | Only nodes that share a machine would gain. |
 | Leader leases | They would give the 18 to 26% measured above, and with it about the target. A paused virtual machine's clock can stop, so a read could then be stale. |

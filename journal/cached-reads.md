@@ -95,6 +95,12 @@ One run on the 8 shared cores, with a load average above 100. Tiles a second, fo
 The S3 listing is limited by the generator's XML parser, at 12 us for each key against the nodes' 4. One caller waits for four to six wakeups in
 series. The worst gap that could be closed was [TLS](rpc-transport.md#tls).
 
+## Conflicts in the entry cache
+
+About 6% of the GETs left the inline path, and we blamed the tile cache. Counters showed that most were entry misses on the one node with the most slides. A driver that
+reads its tiles in turn misses every entry of a set that has more than four. A key now has two sets. That took a cluster's entry misses in 4 s
+from 28,400, 26,400 and 26,200 to 422 (one run). The rate did not resolve it: 79,000, 94,000 and 79,000 before, and 81,000, 85,000 and 96,000 after, on a contended host.
+
 ## Batches across many slides
 
 A batch of 64 random tiles from 44 slides cost 2.4 times as much for each tile as one from six. Each shard's request had a goroutine, whose stack
