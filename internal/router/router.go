@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -45,6 +46,10 @@ type Router struct {
 	scheduler sched.Scheduler
 	transport rpc.Transport
 	maps      clustermap.Source
+
+	uploadWindow *sched.Window
+	// uploadBacklog is the bytes that wait for uploadWindow.
+	uploadBacklog atomic.Int64
 
 	mutex             sync.Mutex
 	shards            map[clustermap.ShardID]*shardState
@@ -87,6 +92,8 @@ func New(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Sou
 		shards:    map[clustermap.ShardID]*shardState{},
 		nodes:     map[clustermap.NodeID]*nodeState{},
 		windows:   map[windowKey]*sched.Window{},
+
+		uploadWindow: sched.NewWindow(scheduler, uploadWindowLimits),
 	}
 }
 

@@ -79,10 +79,13 @@ func runCluster(t *testing.T, seed uint64, test func(c *testCluster)) {
 	for node := clustermap.NodeID(1); node <= 6; node++ {
 		c.currentMap.Nodes = append(c.currentMap.Nodes, clustermap.Node{ID: node, Address: formatAddress(node), State: clustermap.NodeUp})
 		c.processes[node] = world.NewProcess()
-		c.network.Attach(c.processes[node], formatAddress(node), "").Handle(protocol.MethodWrite, func(request rpc.Request) ([][]byte, error) {
-			header := c.serveWrite(node, request.Body)
-			return [][]byte{header.Append(nil)}, nil
-		})
+		endpoint := c.network.Attach(c.processes[node], formatAddress(node), "")
+		for _, method := range []rpc.Method{protocol.MethodWrite, protocol.MethodWriteDirect} {
+			endpoint.Handle(method, func(request rpc.Request) ([][]byte, error) {
+				header := c.serveWrite(node, request.Body)
+				return [][]byte{header.Append(nil)}, nil
+			})
+		}
 	}
 	err := world.Run(time.Minute, func(process *sim.Process) {
 		c.process, c.router = process, New(process, c.network.Attach(process, "client", "key"), c)

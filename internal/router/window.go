@@ -68,7 +68,22 @@ func (r *Router) EnterReadWindow(ctx context.Context, shard clustermap.ShardID, 
 	return share.Leave, err
 }
 
-func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, timeout time.Duration) (sched.WindowShare, error) {
+// windowShare is a request's part of one or more windows.
+type windowShare struct {
+	shard sched.WindowShare
+	// uploadEnded is nil unless the request is in the uploadWindow too.
+	uploadEnded sched.Signal
+}
+
+// Leave returns the share. It never blocks.
+func (s windowShare) Leave() {
+	s.shard.Leave()
+	if s.uploadEnded != nil {
+		s.uploadEnded.Notify()
+	}
+}
+
+func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, timeout time.Duration) (windowShare, error) {
 	r.mutex.Lock()
 	window := r.windows[key]
 	if window == nil {
@@ -76,9 +91,19 @@ func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, t
 		r.windows[key] = window
 	}
 	r.mutex.Unlock()
+	deadline := r.scheduler.Now() + timeout
 	share, isAdmitted := window.Enter(ctx, weight, timeout)
 	if !isAdmitted {
-		return share, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier requests to shard %d did not complete within %v", key.shard, timeout))
+		return windowShare{}, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier requests to shard %d did not complete within %v", key.shard, timeout))
 	}
-	return share, nil
+	if key.kind != directWindow {
+		return windowShare{shard: share}, nil
+	}
+	// The shard's window comes first, so that the backlog of one shard does not hold up the others.
+	uploadEnded, err := r.enterUploadWindow(ctx, key.shard, weight, deadline-r.scheduler.Now())
+	if err != nil {
+		share.Leave()
+		return windowShare{}, err
+	}
+	return windowShare{share, uploadEnded}, nil
 }

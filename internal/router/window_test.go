@@ -53,12 +53,7 @@ func TestOverloadOfASlowLeaderHasNoUnknownOutcome(t *testing.T) {
 	const serviceTime, size, writeCount = 200 * time.Millisecond, 200 << 10, 150
 	for _, write := range []Write{{Size: size, MutationCount: 1}, {MutationCount: size / mutationWeight}} {
 		runCluster(t, 1, func(c *testCluster) {
-			turn := sched.NewSemaphore(c.process, 1)
-			c.onWrite = func() {
-				turn.Acquire(t.Context(), 1, sched.Forever)
-				defer turn.Release(1)
-				sched.Sleep(c.process, serviceTime)
-			}
+			c.serveInTurn(serviceTime)
 			write.Shard, write.Method, write.Timeout, write.Encode = 1, protocol.MethodWrite, DefaultTimeout, encodeDelete
 			servedCount := 0
 			sched.RunParallel(c.process, writeCount, func(index int) {

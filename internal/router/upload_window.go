@@ -1,0 +1,56 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+)
+
+// The upload window bounds a sender's direct writes to all shards together. Each slide has another
+// shard, so a backlog would otherwise fill the windows of all shards (journal/overload.md).
+var uploadWindowLimits = sched.WindowLimits{MinSize: 2 * directWindowSize, MaxSize: 32 * directWindowSize, TargetTime: time.Second}
+
+const (
+	// A direct write's own timeout allows for a slow network, and is many seconds. It waits for only
+	// uploadBacklogTimeout if more than maxUploadBacklog bytes are waiting.
+	maxUploadBacklog     = 512 << 20
+	uploadBacklogTimeout = DefaultTimeout / 2
+	// A write leaves the window once its shard has had no leader for leaderlessTimeout, so that it does not
+	// hold up other shards. That is longer than a failover, or an overload would admit ever more writes.
+	leaderlessTimeout   = 2 * time.Second
+	leaderCheckInterval = 250 * time.Millisecond
+)
+
+// enterUploadWindow waits until a direct write of size bytes may be sent. The caller notifies ended
+// once the write has ended. The error is that of ctx or a *protocol.Error.
+func (r *Router) enterUploadWindow(ctx context.Context, shard clustermap.ShardID, size int64, timeout time.Duration) (ended sched.Signal, err error) {
+	if r.uploadBacklog.Add(size) > maxUploadBacklog {
+		timeout = min(timeout, uploadBacklogTimeout)
+	}
+	share, isAdmitted := r.uploadWindow.Enter(ctx, size, timeout)
+	if backlog := r.uploadBacklog.Add(-size); !isAdmitted {
+		return nil, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier uploads did not complete in time, and %d more bytes are waiting", backlog))
+	}
+	ended = r.scheduler.NewSignal()
+	r.scheduler.Go(func() {
+		defer share.Leave()
+		var leaderlessTime time.Duration
+		for leaderlessTime < leaderlessTimeout && !ended.Wait(context.Background(), leaderCheckInterval) {
+			if leaderlessTime += leaderCheckInterval; r.hasConfirmedLeader(shard) {
+				leaderlessTime = 0
+			}
+		}
+	})
+	return ended, nil
+}
+
+func (r *Router) hasConfirmedLeader(shard clustermap.ShardID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := r.shards[shard]
+	return state != nil && state.isLeaderConfirmed
+}

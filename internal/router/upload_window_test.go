@@ -1,0 +1,85 @@
+package router
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+)
+
+// sendUpload sends the largest direct write to a new shard on node.
+func (c *testCluster) sendUpload(ctx context.Context, node clustermap.NodeID) error {
+	shard := clustermap.ShardID(len(c.currentMap.Shards) + 1)
+	c.currentMap = &clustermap.Map{Nodes: c.currentMap.Nodes, Shards: append(c.currentMap.Shards, clustermap.Shard{ID: shard, Nodes: []clustermap.NodeID{node}})}
+	c.cachedMap = c.currentMap
+	_, err := c.router.Write(ctx, Write{Shard: shard, Method: protocol.MethodWriteDirect, Timeout: 40 * time.Second, Size: protocol.MaxDirectWriteBytes, Encode: encodeDelete})
+	return err
+}
+
+// serveInTurn makes the leader serve one write at a time. It returns the most writes that the leader has held.
+func (c *testCluster) serveInTurn(serviceTime time.Duration) (maxHeldCount *int) {
+	turn, heldCount, maxHeldCount := sched.NewSemaphore(c.process, 1), 0, new(0)
+	c.onWrite = func() {
+		heldCount++
+		*maxHeldCount = max(*maxHeldCount, heldCount)
+		turn.Acquire(context.Background(), 1, sched.Forever)
+		defer turn.Release(1)
+		sched.Sleep(c.process, serviceTime)
+		heldCount--
+	}
+	return maxHeldCount
+}
+
+func TestExcessUploadsToManyShardsAreRefusedUnsent(t *testing.T) {
+	const serviceTime, uploadCount = 100 * time.Millisecond, 300
+	runCluster(t, 1, func(c *testCluster) {
+		maxHeldCount, servedCount := c.serveInTurn(serviceTime), 0
+		sched.RunParallel(c.process, uploadCount, func(index int) {
+			sched.Sleep(c.process, time.Duration(index)*serviceTime/2)
+			startedAt := c.process.Now()
+			if err := c.sendUpload(t.Context(), c.leader); err == nil {
+				servedCount++
+			} else if describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
+				t.Errorf("upload %d: error is %v, expected a refusal for overload", index, err)
+			}
+			if elapsed := c.process.Now() - startedAt; elapsed > DefaultTimeout {
+				t.Errorf("upload %d took %v", index, elapsed)
+			}
+		})
+		if servedCount < uploadCount/2 || servedCount != len(c.writes) {
+			t.Errorf("%d uploads succeeded of %d that the leader got, expected all and at least %d", servedCount, len(c.writes), uploadCount/2)
+		}
+		if limit := int(2 * uploadWindowLimits.TargetTime / serviceTime); *maxHeldCount > limit {
+			t.Errorf("the leader held %d uploads, expected at most %d", *maxHeldCount, limit)
+		}
+	})
+}
+
+func TestSmallUploadBacklogWaitsForASlowCluster(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.serveInTurn(time.Second)
+		sched.RunParallel(c.process, int(uploadWindowLimits.MinSize+maxUploadBacklog)/protocol.MaxDirectWriteBytes, func(index int) {
+			if err := c.sendUpload(t.Context(), c.leader); err != nil {
+				t.Errorf("upload %d: %v", index, err)
+			}
+		})
+	})
+}
+
+func TestShardsWithoutALeaderDoNotHoldTheUploadWindow(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.hasHints = false
+		for range uploadWindowLimits.MinSize / protocol.MaxDirectWriteBytes {
+			c.process.Go(func() { _ = c.sendUpload(t.Context(), c.leader+1) })
+		}
+		sched.Sleep(c.process, time.Millisecond)
+		startedAt := c.process.Now()
+		err := c.sendUpload(t.Context(), c.leader)
+		if elapsed := c.process.Now() - startedAt; err != nil || elapsed > leaderlessTimeout+leaderCheckInterval {
+			t.Errorf("an upload to a shard with a leader took %v, and its error is %v", elapsed, err)
+		}
+	})
+}
