@@ -165,7 +165,8 @@ func newMutation(kind protocol.MutationKind, source *Tile, maxTileSize int) (pro
 
 // sendMutations sends one request. Unless it fails as a whole, it sets the results of its entries.
 func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part shardBatch) error {
-	mutations, size := c.prepareMutations(batch, part.entries)
+	mutations, size := batch.selectMutations(part.entries)
+	hasChecksums := false
 	var response protocol.WriteResponse
 	err := c.writeShard(ctx, router.Write{
 		Shard:         part.shard,
@@ -175,6 +176,11 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 		Size:          size,
 		MutationCount: len(mutations),
 		Encode: func(id protocol.RequestID, fence protocol.Fence) [][]byte {
+			// A request that is refused unsent must not take processor time from those in flight.
+			if !hasChecksums {
+				c.computeChecksums(batch, mutations, part.entries, size)
+				hasChecksums = true
+			}
 			request := protocol.WriteRequest{ID: id, Fence: fence, Bucket: batch.bucket, Mutations: mutations}
 			return request.Encode()
 		},
@@ -198,19 +204,23 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 	return nil
 }
 
-// prepareMutations returns the mutations of entries with their checksums, and their total size.
-func (c *Client) prepareMutations(batch *mutationBatch, entries []batchEntry) ([]protocol.Mutation, int) {
+// selectMutations returns a copy of the mutations of entries, and their total size.
+func (b *mutationBatch) selectMutations(entries []batchEntry) ([]protocol.Mutation, int) {
 	mutations, size := make([]protocol.Mutation, len(entries)), 0
 	for index, entry := range entries {
-		mutations[index] = batch.mutations[entry.index]
+		mutations[index] = b.mutations[entry.index]
 		size += len(mutations[index].Data)
 	}
+	return mutations, size
+}
+
+// computeChecksums is batch.setChecksums in parallel tasks, for mutations of size bytes.
+func (c *Client) computeChecksums(batch *mutationBatch, mutations []protocol.Mutation, entries []batchEntry, size int) {
 	taskCount := min(size/checksumTaskBytes+1, maxChecksumTaskCount)
 	sched.RunParallel(c.scheduler, taskCount, func(task int) {
 		start, end := task*len(entries)/taskCount, (task+1)*len(entries)/taskCount
 		batch.setChecksums(mutations[start:end], entries[start:end])
 	})
-	return mutations, size
 }
 
 // setChecksums sets the checksum and the MD5 of each put. mutations and entries correspond.
