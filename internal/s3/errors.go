@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -15,8 +16,7 @@ import (
 
 // apiError is an S3 error response.
 type apiError struct {
-	XMLName xml.Name `xml:"Error"`
-	Status  int      `xml:"-"`
+	Status  int
 	Code    string
 	Message string
 }
@@ -96,6 +96,10 @@ func writeError(exchange *fasthttp.RequestCtx, err error) {
 	if exchange.IsHead() {
 		return
 	}
-	// An apiError has only string fields, so encoding cannot fail.
-	_ = writeXML(exchange, response)
+	// writeXML would add a sixth to the cost of a refusal. Writes to a bytes.Buffer cannot fail.
+	body := bytes.NewBuffer(make([]byte, 0, 128+len(response.Message)))
+	body.WriteString(xml.Header + "<Error><Code>" + response.Code + "</Code><Message>")
+	_ = xml.EscapeText(body, []byte(response.Message))
+	body.WriteString("</Message></Error>")
+	setXMLBody(exchange, body.Bytes())
 }

@@ -94,6 +94,7 @@ type Server struct {
 	http         *fasthttp.Server
 	extraHandler fasthttp.RequestHandler
 	memory       *semaphore.Weighted
+	puts         putLimiter
 	credentials  credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
@@ -244,7 +245,7 @@ func (r *request) admit() error {
 	}
 	r.applyCORS(r.Method, "")
 	for _, step := range [...]func(*request) error{
-		(*request).authenticate, (*request).checkHeaders, (*request).route, (*request).authorize, (*request).prepareBody,
+		(*request).checkPutLimit, (*request).authenticate, (*request).checkHeaders, (*request).route, (*request).authorize, (*request).prepareBody,
 	} {
 		if err := step(r); err != nil {
 			return err

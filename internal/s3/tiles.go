@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"stripeseal/client"
+	"stripeseal/internal/sched"
 )
 
 // getTile serves GetObject and HeadObject.
@@ -93,6 +94,9 @@ func (r *request) putTile() (err error) {
 	if r.body.algorithm != nil {
 		tile.Attributes.ChecksumAlgorithm, tile.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
 	}
+	startedAt := sched.Real{}.Now()
+	r.server.puts.startPut()
+	defer func() { r.server.puts.finishPut(startedAt, sched.Real{}.Now(), err == nil) }()
 	if _, err = r.server.store.Put(r.connection.ctx, r.bucket, tile); err != nil {
 		return err
 	}

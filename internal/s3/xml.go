@@ -15,9 +15,13 @@ func writeXML(exchange *fasthttp.RequestCtx, document any) error {
 	if err := xml.NewEncoder(body).Encode(document); err != nil {
 		return err
 	}
-	exchange.SetContentType("application/xml")
-	exchange.Response.SetBodyRaw(body.Bytes())
+	setXMLBody(exchange, body.Bytes())
 	return nil
+}
+
+func setXMLBody(exchange *fasthttp.RequestCtx, body []byte) {
+	exchange.SetContentType("application/xml")
+	exchange.Response.SetBodyRaw(body)
 }
 
 func parseXML(body []byte, document any) error {

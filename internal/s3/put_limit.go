@@ -1,0 +1,85 @@
+package s3
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// The limit falls once most puts have exceeded targetPutTime in slowIntervalCount consecutive
+	// intervals. The backlog of a failover ends sooner.
+	targetPutTime     = 500 * time.Millisecond
+	putLimitInterval  = 500 * time.Millisecond
+	slowIntervalCount = 4
+	minPutLimit       = 256
+	// A refused body of up to maxDiscardedSize costs less to read than a new connection.
+	maxDiscardedSize = 256 << 10
+)
+
+var errTooManyPuts = newError(http.StatusServiceUnavailable, "SlowDown", "the cluster is overloaded, and the gateway has too many puts in flight")
+
+// putLimiter limits a gateway's puts in flight while the cluster is overloaded. A put that waits until
+// the router refuses it costs the node about as much as one that is served. See journal/overload.md.
+type putLimiter struct {
+	mutex         sync.Mutex
+	inFlightCount int
+	// limit is 0 while there is none.
+	limit int
+
+	intervalStart time.Duration
+	// Failed puts are not counted, so that an unavailable shard does not limit the others.
+	successCount, slowCount int
+	consecutiveSlowCount    int
+}
+
+func (l *putLimiter) isFull() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.limit > 0 && l.inFlightCount >= l.limit
+}
+
+// startPut follows the receipt of the body, so that slow callers do not count.
+func (l *putLimiter) startPut() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.inFlightCount++
+}
+
+func (l *putLimiter) finishPut(startedAt, now time.Duration, isSuccess bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.inFlightCount--; !isSuccess {
+		return
+	}
+	if l.successCount++; now-startedAt > targetPutTime {
+		l.slowCount++
+	}
+	elapsed := now - l.intervalStart
+	if elapsed < putLimitInterval {
+		return
+	}
+	if 2*l.slowCount <= l.successCount {
+		l.consecutiveSlowCount = 0
+		if l.limit += l.limit / 8; l.limit > defaultMaxConnections {
+			l.limit = 0
+		}
+	} else if l.consecutiveSlowCount++; l.consecutiveSlowCount >= slowIntervalCount {
+		// This many would complete within the target time.
+		l.limit = max(int(time.Duration(l.successCount)*targetPutTime/elapsed), minPutLimit)
+	}
+	l.intervalStart, l.successCount, l.slowCount = now, 0, 0
+}
+
+// checkPutLimit precedes authentication, which would be a fifth of the cost of a refusal.
+func (r *request) checkPutLimit() error {
+	if r.Method != http.MethodPut || r.key == "" || !r.server.puts.isFull() {
+		return nil
+	}
+	if size := r.exchange.Request.Header.ContentLength(); size > 0 && size <= maxDiscardedSize && !r.Headers.Has("expect") {
+		_, err := io.Copy(io.Discard, r.exchange.RequestBodyStream())
+		r.connection.hasUnreadBody.Store(err != nil)
+	}
+	return errTooManyPuts
+}
