@@ -85,6 +85,8 @@ func NewS3(config S3Config) (*S3, error) {
 			MaxConns: maxConnections, MaxConnWaitTimeout: s3Timeout, ReadTimeout: s3Timeout, WriteTimeout: s3Timeout,
 			ReadBufferSize: 32 << 10, WriteBufferSize: 32 << 10, MaxIdemponentCallAttempts: 1,
 			NoDefaultUserAgentHeader: true, DisablePathNormalizing: true,
+			// As in net/http. The default would keep using every connection that a burst has opened.
+			ConnPoolStrategy: fasthttp.LIFO,
 		}})
 	}
 	return s, nil
