@@ -10,7 +10,7 @@ import (
 // An insert is a write none of whose keys exists at its position in the log, so that no replica
 // needs a lookup to apply it. The leader proves that in two steps (journal/hot-shard.md):
 //
-//  1. The request's own task finds none of the keys in the index, in parallel with other requests.
+//  1. The request's own task finds none of the keys in a keyFilter or the index, in parallel with other requests.
 //  2. The proposer finds that no write which that lookup may have missed has any of the keys. Outside
 //     an import, only the writes that it has accepted create tiles.
 
@@ -21,6 +21,9 @@ func (l *leader) checkInsert(write *writeOperation, checked *guard) {
 		return
 	}
 	checked.lookupSequence = l.proposer.appliedSequence.Load()
+	if write.isInsert = l.areKeysNew(checked); write.isInsert {
+		return
+	}
 	exists := false
 	err := l.readIndex(allKeys, func(index *indexReader) {
 		exists = slices.ContainsFunc(checked.keys, func(key tile.RoutingKey) bool {

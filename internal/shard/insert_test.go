@@ -60,3 +60,24 @@ func TestSealKeepsChangedAndLargeAttributes(t *testing.T) {
 		}
 	})
 }
+
+// Each term builds its key filter from a scan of the earlier tiles, and from the puts that overlap or follow the scan.
+func TestKeyFilterHasEveryTileOfItsSlide(t *testing.T) {
+	runModel(t, simcluster.Options{ShardCount: 1}, func(m *model) {
+		const termCount, keyCount, writerCount = 2, 300, 8
+		for term := range termCount {
+			m.restartAll()
+			sched.RunLimited(m.Main, keyCount, writerCount, func(index int) {
+				m.put(m.newTile(fmt.Sprint("slide/", term, "_", index), 100))
+			})
+			for _, key := range m.listKeys("slide/") {
+				created := m.newTile(key, 100)
+				created.Condition.IfAbsent = true
+				if _, err := m.client.Put(background, simcluster.Bucket, created); !errors.Is(err, client.ErrConditionFailed) {
+					m.Fatalf("second creation of %s: error is %v, expected a failed condition", key, err)
+				}
+			}
+		}
+		m.verify()
+	})
+}

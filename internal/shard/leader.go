@@ -29,6 +29,7 @@ type leader struct {
 	cache      payloadCache
 	entries    *entryCache
 	prefetched prefetchedCells
+	keyFilters keyFilters
 	catalog    catalogRegistry
 	deletions  deletionLog
 	load       loadTracker
@@ -111,6 +112,7 @@ func (l *leader) finishApply(releasedPayloads []uint64, shrunkLocalities []tile.
 	if len(releasedPayloads) > 0 {
 		l.cache.remove(releasedPayloads)
 	}
+	l.keyFilters.addCells(cells)
 	l.catalog.noteShrunk(shrunkLocalities, l.now())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -140,6 +142,7 @@ func (l *leader) scheduleJobs() {
 	l.scheduleRepair(clusterMap)
 	l.scheduleCompaction(clusterMap)
 	l.scheduleCatalogCleanup()
+	l.keyFilters.removeIdle(l.now())
 	l.scheduleSplit(clusterMap)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -51,6 +52,10 @@ type registration struct {
 	// attempt is the request in flight that adds the record, or nil. Concurrent puts share it, and
 	// would otherwise flood the catalog's leader.
 	attempt *pendingCall
+
+	// These decide when the locality gets a keyFilter.
+	unfilteredWriteCount atomic.Int64
+	isTooLargeToScan     atomic.Bool
 }
 
 // pin returns the registration of a locality. The caller holds the mutex.

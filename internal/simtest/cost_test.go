@@ -104,6 +104,20 @@ func TestNewTileCostsOneLookupUntilItIsSealed(t *testing.T) {
 	})
 }
 
+func TestLaterTilesOfASlideCostNoLookup(t *testing.T) {
+	const tileCount = 500
+	visitCount := 0
+	runScenario(t, newCountingOptions(&visitCount), func(r *trial) {
+		visitCount = 0
+		for index := range tileCount {
+			r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprint("slide/", index), 400)))
+		}
+		if visitCount > tileCount/2 {
+			r.Fatalf("5 replicas visited %d index entries for %d single puts", visitCount, tileCount)
+		}
+	})
+}
+
 func TestRestartDoesNotReadTheIndex(t *testing.T) {
 	const tileCount = 5000
 	visitCount := 0
