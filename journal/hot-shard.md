@@ -45,6 +45,6 @@ At 180,000 tiles a second the apply is 80 to 88% busy, at 4.5 µs for each tile.
 |---|---|
 | Decoding and sorting the next group during a commit | At most a fifth of the apply. `Apply` would have to return before its batch is visible. |
 | Parallel commits of one group | A crash could keep a part of it. |
-| A Bloom filter of each new slide's keys | It saves the leader's last lookup, a quarter of its CPU, but none of the serial part. |
+| A Bloom filter of each new slide's keys | It saves the leader's last lookup, a quarter of its CPU, but none of the serial part. Built later for single puts (`write-path.md`). |
 | Huge pages for the memtable (`glibc.malloc.hugetlb=1`) | Tried, shared: 93,000 and 97,000 against 94,000 and 99,000. |
 | Spreading a slide by a hash of its coordinates | Its listings, prefix deletes and segments would span shards, for a rate that is 190 times a scanner's. |

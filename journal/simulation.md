@@ -173,3 +173,8 @@ Requiring `ErrFull` of the simulation's last put would have been wrong: with few
 `TestSharedSegmentsAreReclaimed` splits 10,000 tiles of one directory into eight shards on 12 nodes, and deletes three quarters. With T = 20 s no dead
 byte was left after 7.7 to 13.2 s (six runs on a busy machine, files in RAM), at an amplification of 1.58. The rest left the files 1.9 s after its delete.
 The test first compared `used_bytes`, which counts the gaps between chunks, and timed out with nothing dead. It now asks the file system.
+
+### Event coverage of the default run
+
+Seeds 1 to 48 had to reach every event. After a change of the router none of them dropped a corrupt payload, although 20 of 300 seeds did, against 16 before.
+Any change that redraws the schedules has that result about one time in twenty. The run now adds seeds until it has every event, and fails at 300.

@@ -23,12 +23,14 @@ import (
 const (
 	defaultSeedCount = 48
 	// Any range of completeSeedCount seeds reaches every expected event: the rarest occurs in about one seed of 16.
-	completeSeedCount = 300
+	completeSeedCount  = 300
+	extensionSeedCount = 16
 	// hangTimeout is the wall time after which a seed counts as deadlocked.
 	hangTimeout = 10 * time.Minute
 )
 
-// expectedEvents must each occur in seeds 1 to defaultSeedCount, and in any range of completeSeedCount.
+// expectedEvents must each occur in any range of completeSeedCount. A shorter range that has seeds 1 to
+// defaultSeedCount is extended until they have, because any change of the product redraws all schedules.
 var expectedEvents = []string{
 	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge",
 	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
@@ -141,7 +143,7 @@ func TestRandomFaults(t *testing.T) {
 	var failedSeeds []uint64
 	total, seedCounts, operationCount, startedAt := coverage{}, coverage{}, 0, time.Now()
 	seedCount := int(last - first + 1)
-	sched.RunLimited(sched.Real{}, seedCount, runtime.GOMAXPROCS(0), func(index int) {
+	runAndCount := func(index int) {
 		seed, result := first+uint64(index), &trial{}
 		hasPassed := runSubtest(t, fmt.Sprint("seed-", seed), func(t *testing.T) { result = runSeed(t, seed) })
 		mutex.Lock()
@@ -155,7 +157,15 @@ func TestRandomFaults(t *testing.T) {
 			total[name] += count
 			seedCounts[name] += min(count, 1)
 		}
-	})
+	}
+	sched.RunLimited(sched.Real{}, seedCount, runtime.GOMAXPROCS(0), runAndCount)
+	isComplete := seedCount >= completeSeedCount || first == 1 && seedCount >= defaultSeedCount
+	isMissing := func(name string) bool { return total[name] == 0 }
+	for isComplete && seedCount < completeSeedCount && !t.Failed() && slices.ContainsFunc(expectedEvents, isMissing) {
+		addedCount := min(extensionSeedCount, completeSeedCount-seedCount)
+		sched.RunLimited(sched.Real{}, addedCount, runtime.GOMAXPROCS(0), func(index int) { runAndCount(seedCount + index) })
+		seedCount, last = seedCount+addedCount, last+uint64(addedCount)
+	}
 	slices.Sort(failedSeeds)
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%9d in %5d seeds: %s", total[name], seedCounts[name], name)
@@ -163,9 +173,8 @@ func TestRandomFaults(t *testing.T) {
 	fmt.Printf("seeds %d-%d: %d failed %v; %d operations, %d faults, %d splits, %d snapshots, %d rollbacks detected; %v\n",
 		first, last, len(failedSeeds), failedSeeds, operationCount, total["injected a fault"], total["shard has split"],
 		total["installed a snapshot"], total["detected a rollback"], time.Since(startedAt).Round(time.Second))
-	isComplete := seedCount >= completeSeedCount || first == 1 && seedCount >= defaultSeedCount
 	for _, name := range expectedEvents {
-		if total[name] == 0 && isComplete && !t.Failed() {
+		if isMissing(name) && isComplete && !t.Failed() {
 			t.Errorf("no seed has reached the event %q", name)
 		}
 	}
