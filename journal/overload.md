@@ -30,7 +30,7 @@ therefore hold up its other puts to the same shard.
 
 ## Result
 
-The method is in docs/performance.md. Unknown outcomes at three times the capacity, in alternating runs:
+Four generators offered the load for 5 s. Unknown outcomes at three times the capacity, in alternating runs:
 
 | | Before | After (2f0bfa6) |
 |---|---|---|
@@ -39,4 +39,55 @@ The method is in docs/performance.md. Unknown outcomes at three times the capaci
 | S3 | 233, 0, 0 | 0, 0, 0 |
 | Longest single call | 7.8, 7.9, 7.7 s | 3.3, 3.3, 3.3 s |
 
-Direct seals keep their fixed window. They had no error before or after.
+Direct seals keep their fixed window for each shard.
+
+## Steady state
+
+Those runs hid two collapses, because the generators' limit of requests in flight dropped the excess of uploads and S3. `test/measure/overload.sh` has no such drop, and
+docs/performance.md has its method. At twice the capacity, alternately:
+
+| | Before (bc562f1) | After |
+|---|---|---|
+| Uploads: share of the capacity, % | 51, 33, 56 | 96, 106, 93 |
+| Tiles with an error | 77,214, 202,565, 27,408 | 0, 0, 0 |
+| Capacity amplification | 1.79, 2.13, 2.03 | 1.26, 1.26, 1.27 |
+| Largest node, MiB | 1,621, 1,787, 1,947 | 1,023, 833, 864 |
+| S3: share of the capacity, % | 54, 38, 81 | 97, 76, 69 |
+| Errors | 18,350, 15,930, 5,181 | 971, 76, 0 |
+| Dropped by the generators | 66,643, 85,018, 8,546 | 0, 0, 0 |
+
+One closed loop of uploads gave only 22,000 tiles/s, probably because this virtual machine returns free pages to its host. For the runs above, a file in RAM
+held 26 GB, and shrank as the cluster grew.
+
+### Uploads
+
+The window was 64 MiB for each shard, and each slide has another shard. A backlog therefore put up to 6 GiB in flight from each sender. New pages took 37% of the nodes' CPU
+against 5% in a closed loop, partly for received bodies. Requests between nodes timed out, and the amplification rose.
+
+| Step, one run each on a host with steal | Share, % | Errors |
+|---|---|---|
+| One window for all shards, from 256 MiB, which a write leaves after 0.5 s without a leader | 34 | 11,327 |
+| From 128 MiB, and after 2 s (chosen) | 112 | 0 |
+
+A write must leave the window at some time, or unavailable shards would stop uploads to all others. But starved leaders also look absent for 0.5 s, and each
+release probably deepened the overload. Both rows compute checksums only after admission, which was not measured alone. The body pool needed no change.
+
+A write waits 2.5 s for this window if over 512 MiB are waiting, and otherwise half of its timeout, so an importer on a slow network is not refused.
+
+### S3
+
+A put waited seconds for its refusal, after it had been authenticated, read and hashed. Each held a connection with its buffers and stack.
+
+| Step, one run each on a host with steal | Share, % | Errors |
+|---|---|---|
+| Before | 59 | 14,060 |
+| The gateway limits its puts in flight, refuses before authentication, and writes errors without `xml.Encoder` | 68 | 234 |
+| The generator also reuses its most recent connection | 115 | 0 |
+
+The last row is a change of the generator, so a part of the gain is not the product's. It had used in turn every connection that the first seconds opened, and probes of those idle
+callers took 7% of the CPU. A client with such a pool still causes that.
+
+### Left
+
+- The gateway's limit starts after 2 s of slow puts, so that a failover causes no refusal. The remaining unknown outcomes probably date from those seconds.
+- The upload window bounds one sender. Against very many, a node has only the RPC layer's limit of 512 MiB. That was not measured.

@@ -100,6 +100,27 @@ Before the overload windows, `peak --mode upload --rate 605000` reached 459,000 
 | `fallocate` or `O_DSYNC` for the journal (microbenchmark, busy machine) | 20 to 65% more syncs for one writer, none for 12. Not built. |
 | 12 threads for each node instead of 5 | 42,400 PUT/s against 43,200. |
 
+## The CPU time of an S3 PUT
+
+On a host with steal, runs of one binary differed by over 30%. So two clusters ran **at the same time** on the same 8 cores, in RAM, each with 512 connections of the
+reference driver for 6 to 8 s. A pair shares its noise, and a difference of up to 3% proves nothing. The disk and 32 cores were not measured.
+
+| Change | Node CPU for each PUT in µs, without/with | Verdict |
+|---|---|---|
+| No lookup in the leader at all (incorrect, an upper bound) | 436/411, 425/391, 442/414 | |
+| A Bloom filter of each slide that is being written (`key_filter.go`) | 502/456, 459/434, 470/440, 421/400, 444/408, 365/343, 393/380 | Kept: 3 to 9% less |
+| Profile-guided optimization | 436/428, 424/415 | Not kept: 2% at most, for a first build of 71 s |
+| Bodies that are not zeroed, and no iterator for an apply of only inserts (together) | 352/358, 392/397, 326/318, 313/324 | No gain |
+| The journal's writer delivers completions itself, one hand-off fewer | 321/330, 412/402, 394/377, 534/541 | No gain |
+| 2 entries in flight instead of 4 | 443/430, 378/353, 388/421, 382/387 | No gain |
+| 8 I/O vectors on the stack of `SendParts` instead of 32 | 442/427, 404/413, 412/401 | No gain |
+| `GOGC=50` instead of the headroom, to touch fewer pages | 419/489, 351/405, 348/406 | Worse |
+
+The lookup cost so much because a single put opened an iterator and its tables for one key. A filter starts after 64 writes to a slide, with a scan of at most 65,536 keys, and
+the leader's apply adds the later ones. It takes 256 KiB until 10 s after the last put, and a leader has at most 16. A false positive costs only the lookup.
+
+The rest is flat: system calls 29%, the Go scheduler 11%, allocation 9%, copies 6% and MD5 3.5%. The RPC writer starts a goroutine for each busy flush, whose stack grows: 1%.
+
 ## Left
 
 - The chunk store copies each chunk into an aligned buffer (about 1% of the CPU at the peak).
