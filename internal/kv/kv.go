@@ -44,7 +44,7 @@ type Batch interface {
 	Set(key, value []byte)
 	Delete(key []byte)
 	DeleteSpan(span Span)
-	// Commit makes the changes visible and releases the batch.
+	// Commit makes the changes visible and releases the batch. Commits that change the same key must not overlap.
 	Commit() error
 }
 

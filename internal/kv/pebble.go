@@ -60,6 +60,8 @@ type Pebble struct {
 
 	snapshotMutex sync.Mutex
 	snapshots     map[*pebbleSnapshot]struct{}
+
+	retiredSnapshots retiredSnapshots
 }
 
 // OpenPebble opens or creates the store in the subdirectory name. It also owns the file name +
@@ -240,5 +242,6 @@ func (p *Pebble) Close() error {
 		return context.Cause(p.lifetime)
 	}
 	<-p.monitorDone
+	p.retiredSnapshots.closeAll()
 	return errors.Join(p.database.Close(), p.engineOptions.Lock.Close())
 }

@@ -95,32 +95,8 @@ func (b *pebbleBatch) Commit() error {
 	if b.store.lifetime.Err() != nil {
 		return context.Cause(b.store.lifetime)
 	}
+	// Pebble can flush a batch before it makes that visible. Without a snapshot, the flush would drop the
+	// values that the batch replaces, and a reader would find older ones. See journal/pebble.md.
+	defer b.store.retiredSnapshots.add(b.store.NewSnapshot())
 	return b.store.classifyError(b.batch.Commit(pebble.NoSync))
-}
-
-// NewSnapshot implements Store.
-func (p *Pebble) NewSnapshot() Snapshot {
-	p.snapshotMutex.Lock()
-	defer p.snapshotMutex.Unlock()
-	snapshot := &pebbleSnapshot{store: p, snapshot: p.database.NewSnapshot(), closed: make(chan struct{})}
-	p.snapshots[snapshot] = struct{}{}
-	return snapshot
-}
-
-type pebbleSnapshot struct {
-	store    *Pebble
-	snapshot *pebble.Snapshot
-	closed   chan struct{}
-}
-
-func (s *pebbleSnapshot) NewIterator(span Span) (Iterator, error) {
-	return s.store.openIterator(s.snapshot, span)
-}
-
-func (s *pebbleSnapshot) Close() error {
-	s.store.snapshotMutex.Lock()
-	defer s.store.snapshotMutex.Unlock()
-	delete(s.store.snapshots, s)
-	defer close(s.closed)
-	return s.snapshot.Close()
 }

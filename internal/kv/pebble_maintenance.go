@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"path/filepath"
 	"slices"
 	"time"
@@ -29,15 +28,7 @@ func (p *Pebble) Compact(span Span) error {
 	}
 	p.compactions.pacer.waiterCount.Add(1)
 	defer p.compactions.pacer.waiterCount.Add(-1)
-	p.snapshotMutex.Lock()
-	snapshots := slices.Collect(maps.Keys(p.snapshots))
-	p.snapshotMutex.Unlock()
-	for _, snapshot := range snapshots {
-		select {
-		case <-snapshot.closed:
-		case <-p.lifetime.Done():
-		}
-	}
+	p.waitForSnapshots()
 	return p.runUntilFailure(func() error {
 		err := p.rewriteSpan(span)
 		if err == nil {
