@@ -114,3 +114,6 @@ show that race, because no task blocks inside it.
 
 In those two runs, 25 of 39 and 24 of 42 prefix deletes of the hot keys timed out, because one changed key refuses a whole slice. A slice now reserves
 its prefix. Reserving only its keys would not do, since the next scan finds new ones. `TestPrefixDeleteWinsContendedKeys` fails without it.
+
+A review found that two slices with reserved, disjoint prefixes of one slide waited a second for each other, because each took its floor only once
+the whole slide had no reservation. A floor stops only puts, so it now waits only for reserved keys.

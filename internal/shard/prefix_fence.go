@@ -50,10 +50,14 @@ func (p *proposer) isBelowFloor(checked *guard) bool {
 }
 
 // fenceLocality returns once each put to locality with an earlier fence is applied or never will be.
-func (p *proposer) fenceLocality(id protocol.RequestID, locality tile.RoutingKey) {
+func (p *proposer) fenceLocality(locality tile.RoutingKey) {
 	scheduler := p.machine.service.Scheduler
+	// A floor stops only puts. Two prefix deletes in one locality would otherwise wait for each other.
+	isBlocking := func(held *reservation) bool {
+		return !held.isPrefix && strings.HasPrefix(string(held.key), string(locality))
+	}
 	var floor uint64
-	p.reservations.runWhenFree(scheduler, &guard{id: id, deletedPrefix: locality}, scheduler.Now()+admissionTimeout, func() { floor = p.advanceFence() })
+	p.reservations.runWhenFree(scheduler, isBlocking, scheduler.Now()+admissionTimeout, func() { floor = p.advanceFence() })
 	p.raiseFloor(locality, floor)
 	for _, earlier := range p.listUnfinished() {
 		earlier.done.Wait(background, scheduler, sched.Forever)

@@ -160,7 +160,7 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 			submitted.encode()
 		}
 		now := p.machine.service.Scheduler.Now()
-		if p.reservations.runIfFree(checked, now, submitted.deadline, func() { checked.sequence = p.advanceFence() }) != nil {
+		if released, _ := p.reservations.runIfFree(checked.isBlockedBy, now, submitted.deadline, func() { checked.sequence = p.advanceFence() }); released != nil {
 			return nil, errReserved
 		}
 		accepted := keyChange{sequence: checked.sequence, requestHash: hashRequestID(checked.id)}

@@ -37,11 +37,11 @@ func (r *reservation) covers(key tile.RoutingKey) bool {
 	return key == r.key || r.isPrefix && strings.HasPrefix(string(key), string(r.key))
 }
 
-func (r *reservation) blocks(request *guard) bool {
-	if prefix := request.deletedPrefix; prefix != "" {
-		return r.holder != request.id && (r.covers(prefix) || strings.HasPrefix(string(r.key), string(prefix)))
+func (g *guard) isBlockedBy(held *reservation) bool {
+	if prefix := g.deletedPrefix; prefix != "" {
+		return held.holder != g.id && (held.covers(prefix) || strings.HasPrefix(string(held.key), string(prefix)))
 	}
-	return r.holder != request.id && slices.ContainsFunc(request.keys, r.covers)
+	return held.holder != g.id && slices.ContainsFunc(g.keys, held.covers)
 }
 
 // reservations holds at most one reservation for each running or recently refused write.
@@ -53,37 +53,37 @@ type reservations struct {
 	held  []*reservation
 }
 
-// runIfFree calls action with the mutex held, or else returns a reservation that request must wait
-// for. It yields to none from deadline on.
-func (r *reservations) runIfFree(request *guard, now, deadline time.Duration, action func()) *reservation {
+// runIfFree calls action with the mutex held, or else returns the release and the expiry of a
+// reservation that satisfies isBlocking. It yields to none from deadline on.
+func (r *reservations) runIfFree(isBlocking func(*reservation) bool, now, deadline time.Duration, action func()) (released *sched.Event, expiresAt time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.held = slices.DeleteFunc(r.held, func(held *reservation) bool { return held.expiresAt <= now })
 	for _, held := range r.held {
-		if now < deadline && held.blocks(request) {
-			return held
+		if now < deadline && isBlocking(held) {
+			return &held.released, held.expiresAt
 		}
 	}
 	action()
-	return nil
+	return nil, 0
 }
 
 // runWhenFree repeats runIfFree until it has called action.
-func (r *reservations) runWhenFree(scheduler sched.Scheduler, request *guard, deadline time.Duration, action func()) {
+func (r *reservations) runWhenFree(scheduler sched.Scheduler, isBlocking func(*reservation) bool, deadline time.Duration, action func()) {
 	for {
 		now := scheduler.Now()
-		other := r.runIfFree(request, now, deadline, action)
-		if other == nil {
+		released, expiresAt := r.runIfFree(isBlocking, now, deadline, action)
+		if released == nil {
 			return
 		}
-		other.released.Wait(background, scheduler, min(other.expiresAt, deadline)-now)
+		released.Wait(background, scheduler, min(expiresAt, deadline)-now)
 	}
 }
 
 // beginAttempt waits for the reservations of other writes, because a refusal would return a fence
 // that they are about to make stale. It extends the write's own reservation over its wait for admission.
 func (r *reservations) beginAttempt(scheduler sched.Scheduler, checked *guard) {
-	r.runWhenFree(scheduler, checked, scheduler.Now()+admissionTimeout, func() {
+	r.runWhenFree(scheduler, checked.isBlockedBy, scheduler.Now()+admissionTimeout, func() {
 		if index := r.findOwn(checked); index >= 0 {
 			r.held[index].expiresAt = scheduler.Now() + admissionTimeout
 		}
@@ -100,8 +100,8 @@ func (r *reservations) reserve(scheduler sched.Scheduler, refused *guard, refusa
 		added.key = refused.keys[0]
 	}
 	duration := minReservationDuration << min(refusalCount-refusalsBeforeReservation, maxReservationDoublings)
-	r.runWhenFree(scheduler, refused, scheduler.Now()+admissionTimeout, func() {
-		if r.removeOwn(refused); !slices.ContainsFunc(r.held, func(held *reservation) bool { return held.blocks(refused) }) {
+	r.runWhenFree(scheduler, refused.isBlockedBy, scheduler.Now()+admissionTimeout, func() {
+		if r.removeOwn(refused); !slices.ContainsFunc(r.held, refused.isBlockedBy) {
 			added.expiresAt, r.held = scheduler.Now()+duration, append(r.held, added)
 		}
 	})

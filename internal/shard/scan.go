@@ -142,7 +142,7 @@ func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixReques
 	l.proposer.reservations.beginAttempt(l.service.Scheduler, checked)
 	// A late put is newer than ModifiedBefore. Only this shard's first slice needs to fence it.
 	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
-		l.proposer.fenceLocality(request.ID, scan.base+tile.RoutingKey(request.LocalityPrefix))
+		l.proposer.fenceLocality(scan.base + tile.RoutingKey(request.LocalityPrefix))
 	}
 	write := &writeOperation{id: request.ID, bucket: request.Bucket, modifiedBefore: request.ModifiedBefore}
 	response := &protocol.DeletePrefixResponse{}

@@ -135,7 +135,7 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 		write.modifiedAt = l.service.Scheduler.WallTime().UnixMilli()
 		result, isDuplicate, err = l.submitInWindow(write, &submission{payload: payload, guard: checked, deadline: deadline})
 		if errors.Is(err, errReserved) {
-			l.proposer.reservations.runWhenFree(l.service.Scheduler, checked, deadline, func() {})
+			l.proposer.reservations.runWhenFree(l.service.Scheduler, checked.isBlockedBy, deadline, func() {})
 			continue
 		}
 		if !errors.Is(err, replication.ErrOverloaded) && !errors.Is(err, replication.ErrStagingFull) {
