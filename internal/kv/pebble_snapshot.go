@@ -44,7 +44,7 @@ func (p *Pebble) waitForSnapshots() {
 	p.snapshotMutex.Lock()
 	snapshots := slices.Collect(maps.Keys(p.snapshots))
 	p.snapshotMutex.Unlock()
-	p.retiredSnapshots.closeAll()
+	go p.retiredSnapshots.closeAll() // It may never return after a failure.
 	for _, snapshot := range snapshots {
 		select {
 		case <-snapshot.closed:
