@@ -14,6 +14,8 @@ const (
 	putLimitInterval  = 500 * time.Millisecond
 	slowIntervalCount = 4
 	minPutLimit       = 256
+	// Only puts raise the limit, so it ends after putLimitIdleTimeout without any.
+	putLimitIdleTimeout = 2 * time.Second
 	// A refused body of up to maxDiscardedSize costs less to read than a new connection.
 	maxDiscardedSize = 256 << 10
 )
@@ -23,8 +25,9 @@ var errTooManyPuts = newError(http.StatusServiceUnavailable, "SlowDown", "the cl
 // putLimiter limits a gateway's puts in flight while the cluster is overloaded. A put that waits until
 // the router refuses it costs the node about as much as one that is served. See journal/overload.md.
 type putLimiter struct {
-	mutex         sync.Mutex
-	inFlightCount int
+	mutex          sync.Mutex
+	inFlightCount  int
+	lastFinishedAt time.Duration
 	// limit is 0 while there is none.
 	limit int
 
@@ -41,15 +44,19 @@ func (l *putLimiter) isFull() bool {
 }
 
 // startPut follows the receipt of the body, so that slow callers do not count.
-func (l *putLimiter) startPut() {
+func (l *putLimiter) startPut(now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.inFlightCount == 0 && now-l.lastFinishedAt > putLimitIdleTimeout {
+		l.limit, l.consecutiveSlowCount = 0, 0
+	}
 	l.inFlightCount++
 }
 
 func (l *putLimiter) finishPut(startedAt, now time.Duration, isSuccess bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.lastFinishedAt = now
 	if l.inFlightCount--; !isSuccess {
 		return
 	}

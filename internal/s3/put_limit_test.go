@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"stripeseal/internal/sched"
 )
 
 func TestPutLimitFollowsTheLatency(t *testing.T) {
@@ -27,10 +29,26 @@ func TestPutLimitFollowsTheLatency(t *testing.T) {
 	} {
 		for end := now + phase.duration; now < end; {
 			now += time.Second / putsPerSecond
-			limiter.startPut()
+			limiter.startPut(now - phase.latency)
 			limiter.finishPut(now-phase.latency, now, phase.isSuccess)
 		}
 		checkEqual(t, "limit after "+phase.name, limiter.limit, phase.expectedLimit)
+	}
+}
+
+func TestPutLimitEndsOnceTheGatewayIsIdle(t *testing.T) {
+	for _, idleTime := range []time.Duration{0, time.Minute} {
+		var limiter putLimiter
+		var now time.Duration
+		for range slowIntervalCount {
+			limiter.startPut(now)
+			limiter.finishPut(now, now+2*targetPutTime, true)
+			now += 2 * targetPutTime
+		}
+		for range minPutLimit {
+			limiter.startPut(now + idleTime)
+		}
+		checkEqual(t, fmt.Sprint("isFull in a burst after ", idleTime), limiter.isFull(), idleTime == 0)
 	}
 }
 
@@ -38,9 +56,9 @@ func TestPutBeyondTheLimitIsRefusedAndKeepsItsConnection(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	limiter := &gateway.server.puts
 	limiter.mutex.Lock()
-	limiter.limit = 1
+	limiter.limit, limiter.lastFinishedAt = 1, sched.Forever
 	limiter.mutex.Unlock()
-	limiter.startPut()
+	limiter.startPut(0)
 
 	socket, body := gateway.dial(), strings.Repeat("a", 2*maxHeaderSize)
 	length := fmt.Sprint("content-length: ", len(body))
@@ -50,7 +68,7 @@ func TestPutBeyondTheLimitIsRefusedAndKeepsItsConnection(t *testing.T) {
 	waiting := gateway.formatHead(adminKey, "PUT", "/tiles/key", length, "expect: 100-continue")
 	checkEqual(t, "put that withholds its body", gateway.sendText(waiting).outcome, "503 SlowDown")
 
-	limiter.finishPut(0, 0, false)
+	limiter.finishPut(0, sched.Forever, false)
 	for range 2 {
 		checkEqual(t, "put within the limit", gateway.sendOn(socket, put).outcome, "200")
 	}

@@ -95,7 +95,7 @@ func (r *request) putTile() (err error) {
 		tile.Attributes.ChecksumAlgorithm, tile.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
 	}
 	startedAt := sched.Real{}.Now()
-	r.server.puts.startPut()
+	r.server.puts.startPut(startedAt)
 	defer func() { r.server.puts.finishPut(startedAt, sched.Real{}.Now(), err == nil) }()
 	if _, err = r.server.store.Put(r.connection.ctx, r.bucket, tile); err != nil {
 		return err
