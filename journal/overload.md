@@ -91,3 +91,11 @@ callers took 7% of the CPU. A client with such a pool still causes that.
 
 - The gateway's limit starts after 2 s of slow puts, so that a failover causes no refusal. The remaining unknown outcomes probably date from those seconds.
 - The upload window bounds one sender. Against very many, a node has only the RPC layer's limit of 512 MiB. That was not measured.
+
+## Refusals without an overload
+
+A review found two, and each now has a test. Neither fix was measured on processes.
+
+- A small direct write waited for the upload window for half of its own timeout, about 3 s, behind up to seven batches of 32 MiB. An import
+  would therefore fail on a link below about 40 MB/s. It now waits for 30 s, unless the backlog is over 512 MiB.
+- Only puts raised a gateway's limit, so the limit outlived any idle time, and refused part of the next burst. It now ends after 2 s without a put.

@@ -15,8 +15,9 @@ import (
 var uploadWindowLimits = sched.WindowLimits{MinSize: 2 * directWindowSize, MaxSize: 32 * directWindowSize, TargetTime: time.Second}
 
 const (
-	// A direct write's own timeout allows for a slow network, and is many seconds. It waits for only
-	// uploadBacklogTimeout if more than maxUploadBacklog bytes are waiting.
+	// uploadWaitTimeout allows for the earlier writes on a slow network, which the timeout of a small write
+	// does not. A write waits for only uploadBacklogTimeout if more than maxUploadBacklog bytes are waiting.
+	uploadWaitTimeout    = 30 * time.Second
 	maxUploadBacklog     = 512 << 20
 	uploadBacklogTimeout = DefaultTimeout / 2
 	// A write leaves the window once its shard has had no leader for leaderlessTimeout, so that it does not
@@ -30,6 +31,8 @@ const (
 func (r *Router) enterUploadWindow(ctx context.Context, shard clustermap.ShardID, size int64, timeout time.Duration) (ended sched.Signal, err error) {
 	if r.uploadBacklog.Add(size) > maxUploadBacklog {
 		timeout = min(timeout, uploadBacklogTimeout)
+	} else {
+		timeout = max(timeout, uploadWaitTimeout)
 	}
 	share, isAdmitted := r.uploadWindow.Enter(ctx, size, timeout)
 	if backlog := r.uploadBacklog.Add(-size); !isAdmitted {

@@ -83,3 +83,17 @@ func TestShardsWithoutALeaderDoNotHoldTheUploadWindow(t *testing.T) {
 		}
 	})
 }
+
+// An import on a slow link has eight batches in flight, of which the last of a slide is small.
+func TestSmallUploadWaitsBehindLargeOnes(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		c.onWrite = func() { sched.Sleep(c.process, max(10*time.Second-c.process.Now(), 0)) }
+		for range 7 {
+			c.process.Go(func() { _ = c.sendUpload(t.Context(), c.leader) })
+		}
+		sched.Sleep(c.process, time.Millisecond)
+		if _, err := c.router.Write(t.Context(), Write{Shard: 1, Method: protocol.MethodWriteDirect, Timeout: DefaultTimeout, Size: 1 << 20, Encode: encodeDelete}); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -63,6 +63,8 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 			return nil, err
 		}
 		defer share.Leave()
+		// A longer wait for the upload window still leaves half of the timeout.
+		state.startedAt = max(state.startedAt, r.scheduler.Now()-write.Timeout/2)
 	}
 	reader, err := state.run()
 	switch {
