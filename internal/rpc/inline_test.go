@@ -42,9 +42,11 @@ func TestGroupedCallsShareOneStart(t *testing.T) {
 	const callCount = 10
 	server, caller := startNode(t, Config{}), startNode(t, Config{})
 	server.HandleInline(methodEcho, new(groupedEcho).acceptCall)
-	// A connection that is still opening would send a part of the group.
-	if _, err := caller.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout); err != nil {
-		t.Fatal(err)
+	// This also opens the connection, which would otherwise send a part of the group.
+	for _, endpoint := range []*Endpoint{caller, server} {
+		if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout); err != nil || string(response) != "1" {
+			t.Fatalf("a single call was started as one of %q, and its error is %v", response, err)
+		}
 	}
 	connection, err := caller.selectConnection(server.GetAddress(), methodEcho)
 	if err != nil {
@@ -96,9 +98,18 @@ func TestGroupedResponsesOutliveTheirHandlers(t *testing.T) {
 
 func TestInlineHandlerAnswersLaterOrDeclines(t *testing.T) {
 	server, caller := startNode(t, Config{}), startNode(t, Config{})
-	server.HandleInline(methodEcho, new(groupedEcho).acceptCall)
+	server.HandleInline(methodEcho, func(request Request, responder Responder) Starter {
+		if string(request.Body) == "declined" {
+			return nil
+		}
+		go func() {
+			responder.QueueResponse([][]byte{[]byte("inline "), request.Body})
+			responder.Flush()
+		}()
+		return new(groupedEcho)
+	})
 	for _, endpoint := range []*Endpoint{caller, server} {
-		for request, expected := range map[string]string{"declined": "declined", "accepted": "1"} {
+		for request, expected := range map[string]string{"declined": "declined", "accepted": "inline accepted"} {
 			if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout, []byte(request)); err != nil || string(response) != expected {
 				t.Errorf("%q returned %q and %v, expected %q", request, response, err, expected)
 			}

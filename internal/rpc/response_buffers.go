@@ -74,7 +74,7 @@ func (b *ResponseBuffers) add(response []byte) {
 	b.buffers = append(b.buffers, response)
 }
 
-// Release invalidates all responses so far. No call that uses b may be running.
+// Release invalidates all responses so far. No caller may still wait for a call that uses b.
 func (b *ResponseBuffers) Release() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
