@@ -75,6 +75,8 @@ cluster gave these, for 1.3 s each, in three clusters on a nearly idle machine:
 
 With two threads or more, nodes and driver use 22 to 25 cores in every mode, so only CPU time counts. SeaweedFS served 28,000, and five times that needs about a fifth less node CPU.
 
+A series at d8f8558 gave 4.7, 5.7 and 5.5 times SeaweedFS. In its last two rounds SeaweedFS had slowed from 27,500 to 17,200 and 21,700, on a machine that was not idle, so it does not show the target met.
+
 ## What failed
 
 | Attempt | Result |

@@ -113,6 +113,9 @@ half of the CPU time. Alternating runs differed by a factor of two there, so the
 | The requests of one socket read join one confirmation round | 1 | 4,430, 4,140, 5,480 | 5,310, 5,110, 6,160 |
 | | 64 | 77,800, 109,000, 67,900 | 57,900, 96,000, 91,700 |
 
+On 32 cores, alternately, all changes from 63bd43a to 8460fde took it from 289,000, 343,000 and 345,000 tiles a second to 583,000, 738,000 and 727,000.
+Batches from six slides gained nothing that could be resolved.
+
 Under load a round is always running, so the second change gains nothing there. A request for several shards was not needed, and would have changed the protocol.
 
 ## Not built

@@ -1,12 +1,41 @@
 # Independent check
 
-Three checkers were written outside the repository, each by someone who had not written the product and without the
-code of `internal/faulttest`. The third ran on `7353989`: 40 million key operations and 287 faults, with no wrong answer, lost
-write or crash. On earlier commits it found two ways in which a purge kept a deleted tile's key.
+Four checkers were written outside the repository, each by a model that had not written the product and without the
+code of `internal/faulttest`. Each listed the promises afresh. The fourth found a stale read, and after its fix ran on `8460fde`:
+54 million key operations and 175 faults, with no violation.
 
-## Promises and results
+## The fourth round
 
-The list is from the requirements and the user docs.
+Go and S3 callers ran while nodes were killed, paused, deposed, wiped, rolled back, repaired, purged and overloaded. Clusters were RAM-backed, with
+`--volatile-writes --shards 4 --chunk-size 128KiB --cache-size 16MiB`, a 4 MiB memtable and `split_tile_count = 3000`. Each ran for 14 minutes on 10 cores.
+
+| Promise | 12 nodes | 7 nodes |
+|---|---|---|
+| Key operations; faults | 26,160,486; 101 | 27,747,607; 74 |
+| Durability, linearizability, deletes, exact bytes, refusals, unknown outcomes, conditions, batch order, listings, prefix deletes | Held | Held |
+| Results in a `Buffer` stay intact, also after a cancelled batch | Held | Held |
+| Purge scans; keys kept as shard boundaries | 12; 0 | 10; 0 |
+| Longest recovery | 6.1 s | 9.1 s |
+| `live_bytes`, the reclaim bound, documented errors | Held | Held |
+| Capacity bytes for each sealed byte, in the worst of five turnovers without faults | 1.94 | 1.80 |
+| The same under faults and abandoned uploads; for each logical byte | 1.98; 1.00 | **2.17**; 1.35 |
+| Errors with at most two nodes down | 0 | 0 |
+| Stalls above 1.5 s, of about 3 million calls; the longest, a tar upload | **3**; 2.64 s | **3**; 2.01 s |
+
+Not checked: partitions, corruption, full or throttled disks, TLS, credentials, ranges, copies, lifecycle rules, drains and upgrades.
+
+Each run plants about 900 wrong answers of nine kinds, and rejects all. Five of the [planted bugs](../test/mutations) were built and caught.
+
+- **Fixed in `d8f8558`:** [a stale read](pebble.md#a-flush-before-the-publication), seen once in 40 million key operations. Three earlier rounds had missed it, so a clean run proves little about so rare a fault.
+- **Fixed in `772962e`:** a prefix delete of contended keys timed out.
+- **Open:** with three clusters on 8 cores, uploads stalled for up to 8.5 s, and a sealed byte cost up to 2.39. Neither was traced.
+
+A second reader checked the changed tests. One had lost its check of a retained request body, which `8460fde` restored. The simulation's
+[event coverage](simulation.md#event-coverage-of-the-default-run) now allows 300 seeds instead of 48; that was accepted, because no seed or event is dropped.
+
+## The third round
+
+It ran on `7353989`: 40 million key operations and 287 faults, with no wrong answer. The stale read above was already possible then.
 
 | Promise | Result on `7353989` |
 |---|---|
@@ -31,7 +60,7 @@ Not checked in this round: partitions, packet loss, clocks, flipped bits, full d
 credentials, tokens, bucket deletion, lifecycle rules, listings with a delimiter, node drains, upgrades, the time bound for
 partly dead segments, amplification by the kernel's count, restart time at scale, and the performance targets.
 
-## Method
+### Method
 
 One process runs about 90 callers, and never forks. They use three Go clients, and S3 on bare keep-alive sockets.
 
@@ -75,22 +104,22 @@ one had nodes built with `-race`, which reported nothing. Those with more load o
 - Five [planted bugs](../test/mutations) were built into the product, and each was found in one run with 15 to 20 s of faults: `stale-insert`,
   `stale-prefetch`, `unconditional-relocation`, `no-fence` and `skipped-journal-sync`.
 
-## Findings
+### Findings
 
 1. **Fixed in `b79b21b`: a purge could keep a deleted key in a segment's record,** which holds the first and last key. A removal of the
    record that had failed with "replication queue is full" counted as done. At least 5 of 98 purges under load showed it, and none of 67
    after the fix. No content was kept. The first sighting was in one file, and suggested a table that Pebble had not removed. No later one
    supported that guess. Compression can hide a key from a byte search, so the scan now decodes the tables.
-2. **Documented, not fixed: a split inside a directory makes one tile's whole key a shard boundary,** and a purge does not erase it. The docs had
+2. **Mostly fixed in `75d4d1a`, by shortest separators: a split inside a directory makes one tile's whole key a shard boundary,** and a purge does not erase it. The docs had
    admitted only the directory's name. The scan now counts such keys apart.
-3. **Open: an S3 put can get 503 `SlowDown`, "too many attempts were refused",** after 0.1 to 0.8 s. These are all 7 errors of the two commits, among about 600,000 single
+3. **Fixed in `29bd324`: an S3 put can get 503 `SlowDown`, "too many attempts were refused",** after 0.1 to 0.8 s. These are all 7 errors of the two commits, among about 600,000 single
    S3 writes, most of them to contended keys. Six were in the steps around a purge, and one was with no fault. They have no effect.
-   Contention on the key is likely, but was not traced, and [that guess was wrong once](abandoned-writes.md#a-wrong-attribution).
+   [Reservations did not hold](abandoned-writes.md#reservations-that-did-not-hold).
 4. **A purge is slow on starved cores:** up to 35 s in the runs above, and 144 s once with `-race`.
 5. **Not found by this check:** until `166430d`, a purge could leave the payload of a truncated log entry in an idle shard. The check's
    markers are never written during a change of leader.
 
-## Changed fault tests
+### Changed fault tests
 
 Each change to an existing test from `42e0ff8` to `7353989` was read.
 

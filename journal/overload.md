@@ -94,7 +94,7 @@ callers took 7% of the CPU. A client with such a pool still causes that.
 
 ## Refusals without an overload
 
-A review found two, and each now has a test. Neither fix was measured on processes.
+A review found two, and each now has a test. docs/performance.md has the runs after both fixes, in which memory was not touched beforehand.
 
 - A small direct write waited for the upload window for half of its own timeout, about 3 s, behind up to seven batches of 32 MiB. An import
   would therefore fail on a link below about 40 MB/s. It now waits for 30 s, unless the backlog is over 512 MiB.

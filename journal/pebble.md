@@ -99,3 +99,25 @@ the problem, arrive one to a run, and each put or delete would rewrite 600 B or 
 
 Index batches built by the leader would save the followers' lookups, 2 to 5% of the CPU, but no bytes, and would make the log larger. They were not built either:
 an entry instead tells the followers which keys are new.
+
+## A flush before the publication
+
+The [independent check](independent-check.md) found one stale read in 40 million key operations: a `Head` returned the version before an acknowledged put.
+
+Pebble 2.1.7 releases a batch's memtable before it publishes the batch's sequence number. If the committing thread is descheduled there for as long as a flush takes, the flush
+drops the replaced value, and the new one is not yet visible. A new iterator or snapshot then finds the value in an older table, or none. The simulation has another store, and could not show it.
+
+| Option | Verdict |
+|---|---|
+| A flush waits for the running commits | Deadlock: a stalled commit waits for a flush. |
+| A reader waits for commits that overlap a flush | Reads would stop on a full SSD. |
+| Each commit holds a snapshot, so that a flush keeps the replaced values | Chosen. It requires that commits of one key do not overlap, as those of a replica do not. |
+
+Closing the oldest snapshot waits for a write of the manifest, so they are closed in the background, every 100 ms. Their cost was not measured alone.
+
+| Evidence | Without the snapshot | With it |
+|---|---|---|
+| `TestFlushHidesNoCommittedValue`, which runs on one CPU | Fails 10 of 10 times | Passes |
+| The checker for 45 s, on nodes that flush every 150 ms and sleep 15 ms before one publication in eight | 23 violated keys, 2 of them deleted tiles that were read | 0 in 2.6 million key operations |
+
+The first version of the test had one writer on 32 CPUs, and passed without the fix.
