@@ -72,7 +72,8 @@ against 5% in a closed loop, partly for received bodies. Requests between nodes 
 A write must leave the window at some time, or unavailable shards would stop uploads to all others. But starved leaders also look absent for 0.5 s, and each
 release probably deepened the overload. Both rows compute checksums only after admission, which was not measured alone. The body pool needed no change.
 
-A write waits 2.5 s for this window if over 512 MiB are waiting, and otherwise half of its timeout, so an importer on a slow network is not refused.
+A write waits 2.5 s for this window if over 512 MiB are waiting, and [otherwise longer](#refusals-without-an-overload). A threshold of 2 GiB would admit more concurrent uploads
+on a slow link, but under overload they then took longer than the 5 s that `TestExcessUploadsToManyShardsAreRefusedUnsent` allows. It was not kept.
 
 ### S3
 

@@ -127,6 +127,9 @@ It stays because a leader without puts still loads its followers. A pause before
 - **One scheduling group for all nodes, or a higher priority for the generator.** Neither was clear of the noise.
 - **Six threads on 2-core machines** did nothing for the tail there in one run, which is the network's.
 
+At 8460fde on the disk, the worst 5 s had 18.7, 31.6 and 21.0 ms, with 2, 26 and 3 s withheld by the host. The last shows that a quiet host is not enough.
+Three runs before those had a whole-run p99 of 11.9, 14.1 and 17.9 ms and worst seconds of 118, 18 and 32 ms; their worst 5 s were not recorded.
+
 ### What is left
 
 The host. Ten 8-core machines ran the same six-node cluster at the same time: one gave 8 to 14 ms with six threads, and the worst 90 to 311 ms.
