@@ -89,6 +89,8 @@ type Settings struct {
 	RepairDelay time.Duration `json:"repair_delay"`
 	// ReclaimTime is the time T of the reclaim bound.
 	ReclaimTime time.Duration `json:"reclaim_time"`
+	// Level is the feature level in force; see GetLevel.
+	Level Level `json:"level,omitempty"`
 }
 
 // GetMaxTileSize returns the limit of a tile's content. It fits the narrowest stripe.

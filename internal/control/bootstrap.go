@@ -156,6 +156,7 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 		return nil, err
 	}
 	initial := (&state{Map: clustermap.Map{ClusterID: options.ClusterID, Settings: options.Settings}}).newDelta()
+	initial.Settings.Level = cmp.Or(initial.Settings.Level, clustermap.LatestLevel)
 	for index, member := range members {
 		if member.NodeID != 0 {
 			return nil, fmt.Errorf("node %s already belongs to cluster %s", member.Address, member.ClusterID)

@@ -1,0 +1,20 @@
+package clustermap
+
+// Level is a feature level: the set of stored formats and messages that nodes may write. The level
+// in force only rises, and only once every node supports the new one.
+type Level uint32
+
+const (
+	// Level1 is the formats of the first release.
+	Level1 Level = 1
+	// Level2 adds the formats that docs/formats.md lists for it.
+	Level2 Level = 2
+	// LatestLevel is the highest level that this program supports, and the level of a new cluster.
+	LatestLevel = Level2
+)
+
+// GetLevel returns the feature level in force. A map of the first release has no level field.
+func (s Settings) GetLevel() Level { return max(s.Level, Level1) }
+
+// HasLevel reports whether the formats of level may be written. It is false for a nil map.
+func (m *Map) HasLevel(level Level) bool { return m != nil && m.Settings.GetLevel() >= level }
