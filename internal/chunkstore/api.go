@@ -102,7 +102,8 @@ type Client interface {
 	// Read returns a range without verifying it.
 	Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error)
 	// ReadVerified returns a chunk's whole data. If its header or checksum does not match, the
-	// node drops the chunk, changes its storage epoch and returns ErrMissing.
+	// node counts the chunk as missing, changes its storage epoch and returns ErrMissing. Read still
+	// serves it until it is freed.
 	ReadVerified(address string, id ChunkID, priority Priority, cause device.Cause) ([]byte, error)
 	// Free durably removes the chunks that exist. Their slots are discarded within a few seconds.
 	Free(address string, ids []ChunkID) error

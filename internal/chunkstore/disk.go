@@ -38,8 +38,10 @@ type capacityDisk struct {
 	writes []*diskWrite
 	// changeCount counts the table's changes that must be durable; committedCount of them are.
 	changeCount, committedCount int64
-	corruptChunkCount           int64
-	scrubbedBytes               int64
+	// damaged has the stored chunks whose last verification has failed.
+	damaged           map[ChunkID]struct{}
+	corruptChunkCount int64
+	scrubbedBytes     int64
 }
 
 // commit makes the changes so far durable. Concurrent callers share a frame.

@@ -17,6 +17,7 @@ const (
 
 // freeEntry needs the mutex.
 func (d *capacityDisk) freeEntry(entry *slot) {
+	delete(d.damaged, entry.getID())
 	d.table.free(entry)
 	d.changeCount++
 	d.discardSignal.Notify()

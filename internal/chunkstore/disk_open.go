@@ -22,7 +22,11 @@ type diskOpening struct {
 	// table is nil if it must be rebuilt, for rebuildReason.
 	table         *table
 	rebuildReason error
-	err           error
+	// suspects are the chunks of table that may be torn or damaged.
+	suspects []ChunkID
+	// isLabelRecovered means that the disk's label is damaged and must be written again.
+	isLabelRecovered bool
+	err              error
 }
 
 // openDisks formats a disk only if no other is refused. After an error it closes all of them.
@@ -58,6 +62,11 @@ func (o *diskOpening) inspectDisk() (err error) {
 	if d.file, err = d.config.Disk.Open(d.config.FileName); err == nil {
 		d.label, err = ReadLabel(d.file)
 	}
+	if errors.Is(err, ErrNoLabel) && !d.needsNewFile() {
+		if original, hasChunks, recoveryErr := d.recoverLabel(d.planLabel(d.file.Size())); hasChunks || recoveryErr != nil {
+			d.label, o.isLabelRecovered, err = original, hasChunks, recoveryErr
+		}
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel):
 		if !d.config.MayFormat {
@@ -78,17 +87,24 @@ func (o *diskOpening) inspectDisk() (err error) {
 		return err
 	}
 	d.log = newTableLog(config.MetadataDisk, &d.label)
-	loaded, err := d.loadTable()
+	loaded, suspects, err := d.loadTable()
 	if errors.Is(err, ErrIncompatible) {
 		return err
 	}
 	if o.rebuildReason = err; err == nil {
-		o.table = loaded
+		o.table, o.suspects = loaded, suspects
 	}
 	return nil
 }
 
 func (d *capacityDisk) needsNewFile() bool { return d.file == nil || d.file.Size() <= labelSize }
+
+// planLabel returns the label of a disk of size bytes, without a DiskID.
+func (d *capacityDisk) planLabel(size int64) Label {
+	config := &d.store.config
+	unitSize := device.RoundUp(config.MaxChunkSize / unitsPerChunk)
+	return Label{ClusterID: config.ClusterID, NodeID: config.NodeID, UnitSize: unitSize, UnitCount: int(min((size-labelSize)/int64(unitSize), maxUnitCount))}
+}
 
 // planFormat chooses the label of a disk that has none.
 func (o *diskOpening) planFormat() error {
@@ -97,11 +113,8 @@ func (o *diskOpening) planFormat() error {
 	if o.formatSize = d.config.Size; !d.needsNewFile() {
 		o.formatSize = d.file.Size() / device.BlockSize * device.BlockSize
 	}
-	unitSize := device.RoundUp(config.MaxChunkSize / unitsPerChunk)
-	d.label = Label{
-		ClusterID: config.ClusterID, NodeID: config.NodeID, DiskID: config.Scheduler.Random(),
-		UnitSize: unitSize, UnitCount: int(min((o.formatSize-labelSize)/int64(unitSize), maxUnitCount)),
-	}
+	d.label = d.planLabel(o.formatSize)
+	d.label.DiskID = config.Scheduler.Random()
 	if d.label.UnitCount < 2*d.label.countUnits(int64(config.MaxChunkSize)) {
 		return fmt.Errorf("%w: its size of %d bytes cannot hold two chunks of %d bytes", ErrIncompatible, o.formatSize, config.MaxChunkSize)
 	}
@@ -125,6 +138,8 @@ func (o *diskOpening) claimTable() error {
 func (o *diskOpening) formatDisk() (err error) {
 	d := o.disk
 	switch {
+	case o.isLabelRecovered:
+		d.store.config.Logger.Warn("rewriting a damaged label", "file", d.config.Path)
 	case o.formatSize == 0:
 		return nil
 	case d.needsNewFile():
@@ -141,7 +156,7 @@ func (o *diskOpening) formatDisk() (err error) {
 	return errors.Join(d.file.WriteAt(encodeLabel(d.label), 0, device.CauseMetadata), d.file.Sync())
 }
 
-// discardIfUsed empties a disk whose first block is not blank, such as one with a damaged label. A
+// discardIfUsed empties a disk without chunks whose first block is not blank. A
 // block device keeps the data as residue.
 func (o *diskOpening) discardIfUsed() error {
 	file, block := o.disk.file, make([]byte, labelSize)
@@ -197,5 +212,5 @@ func (o *diskOpening) startDisk() {
 		d.fail(err)
 		return
 	}
-	d.startService(o.table, o.formatSize > 0 || o.rebuildReason != nil)
+	d.startService(o.table, o.formatSize > 0 || o.rebuildReason != nil, append(o.suspects, d.loadDamaged()...))
 }

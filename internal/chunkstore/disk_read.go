@@ -42,7 +42,7 @@ func (d *capacityDisk) readRange(entry slot, offset, length int, class ioClass, 
 	return data, err
 }
 
-// readVerified returns a chunk's header and data, and drops the chunk if it is damaged.
+// readVerified returns a chunk's header and data, and records whether the chunk is damaged.
 func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Cause) (Header, []byte, error) {
 	offset, size := d.label.getOffset(int(entry.unit)), HeaderSize+int(entry.length)
 	stored, err := d.readAt(offset, size, class, cause)
@@ -57,27 +57,9 @@ func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Caus
 		return Header{}, nil, err
 	}
 	header, isIntact := d.label.decodeChunk(stored, int(entry.unit), entry.getID())
+	d.recordVerification(entry, isIntact)
 	if !isIntact {
-		d.dropChunk(entry)
 		return Header{}, nil, ErrMissing
 	}
 	return header, stored[HeaderSize:], nil
-}
-
-// dropChunk frees a damaged chunk, unless it was freed while it was read.
-func (d *capacityDisk) dropChunk(damaged slot) {
-	d.mutex.Lock()
-	entry := d.table.findStored(damaged.getID())
-	isDropped := entry != nil && entry.sequence == damaged.sequence
-	if isDropped {
-		d.freeEntry(entry)
-		d.corruptChunkCount++
-	}
-	d.mutex.Unlock()
-	if isDropped {
-		d.store.config.Logger.Error("dropped a corrupt chunk", "file", d.config.Path,
-			"offset", d.label.getOffset(int(damaged.unit)), "chunk", damaged.getID())
-		d.store.changeEpoch()
-		_ = d.commit() // after an error the record stays pending
-	}
 }

@@ -15,7 +15,7 @@ var errOutOfService = errors.New("capacity disk is out of service")
 func (s *Store) newDisk(config DiskConfig) *capacityDisk {
 	scheduler := s.config.Scheduler
 	return &capacityDisk{
-		store: s, config: config, state: DiskRebuilding, isDraining: config.IsDraining,
+		store: s, config: config, state: DiskRebuilding, isDraining: config.IsDraining, damaged: map[ChunkID]struct{}{},
 		discardSignal: scheduler.NewSignal(), drainSignal: scheduler.NewSignal(),
 		commitLock: sched.NewSemaphore(scheduler, 1), discardLock: sched.NewSemaphore(scheduler, 1),
 	}
@@ -27,10 +27,12 @@ func (d *capacityDisk) getState() DiskState {
 	return d.state
 }
 
-// startService puts the disk in service. A new table replaces the stored one.
-func (d *capacityDisk) startService(current *table, isNew bool) {
+// startService puts the disk in service. A new table replaces the stored one. The chunks of
+// suspects count as damaged until they are verified.
+func (d *capacityDisk) startService(current *table, isNew bool, suspects []ChunkID) {
 	scheduler := d.store.config.Scheduler
 	d.mutex.Lock()
+	suspects = d.markSuspects(current, suspects)
 	d.table, d.io = current, newDiskScheduler(scheduler, d.file)
 	if isNew {
 		d.log.needsCheckpoint = true
@@ -51,7 +53,15 @@ func (d *capacityDisk) startService(current *table, isNew bool) {
 	d.store.changeEpoch()
 	d.store.orphans.requestFullSweep()
 	scheduler.Go(d.runDiscards)
-	scheduler.Go(d.runScrub)
+	scheduler.Go(func() {
+		if len(suspects) > 0 {
+			d.saveDamaged()
+		}
+		for _, id := range suspects {
+			d.scrubChunk(id)
+		}
+		d.runScrub()
+	})
 	scheduler.Go(d.runDrain)
 }
 

@@ -16,6 +16,8 @@ const (
 	labelSize     = device.BlockSize
 	checksumSize  = 4
 	maxUnitCount  = 1 << 31
+	// headerDiskIDOffset is the position of the disk ID in a chunk header.
+	headerDiskIDOffset = 40
 )
 
 var (
@@ -131,7 +133,11 @@ func (l *Label) encodeHeader(buffer []byte, unit int, header Header) {
 
 // decodeHeader returns false unless buffer starts with a header that was written for unit.
 func (l *Label) decodeHeader(buffer []byte, unit int) (Header, bool) {
-	if len(buffer) < HeaderSize || buffer[0] != formatVersion || !hasValidChecksum(buffer[:HeaderSize]) {
+	if len(buffer) < HeaderSize {
+		return Header{}, false
+	}
+	buffer, isValid := l.correctHeader(buffer)
+	if !isValid || buffer[0] != formatVersion {
 		return Header{}, false
 	}
 	reader := wire.NewReader(buffer[4:HeaderSize])

@@ -44,6 +44,9 @@ type Config struct {
 	// OnEpochChange is called, without a lock, after each change of the storage epoch that
 	// follows Open. It must not block.
 	OnEpochChange func()
+	// CheckErasable, if not nil, returns an error while the node has other state that an erase does
+	// not reach. It may block.
+	CheckErasable func() error
 	// OnFailure is called if MetadataDisk fails.
 	OnFailure func(err error)
 }

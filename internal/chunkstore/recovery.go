@@ -28,36 +28,44 @@ func (d *capacityDisk) newTable() *table {
 }
 
 // loadTable returns the stored table, after it has resolved the writes that a crash interrupted.
-func (d *capacityDisk) loadTable() (*table, error) {
+// Its suspects may be torn, or else acknowledged and then damaged, which only their shard can tell.
+func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error) {
 	batches, err := d.log.load()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	loaded := d.newTable()
+	loaded = d.newTable()
 	if err := loaded.replay(batches); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for entry := range loaded.index.iterate(slotWriting) {
-		switch isIntact, err := d.verifySlot(entry); {
-		case err != nil:
-			return nil, err
-		case isIntact:
-			loaded.completeWrite(entry)
-		default:
+		hasHeader, isIntact, err := d.verifySlot(entry)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !hasHeader {
 			loaded.free(entry)
+			continue
+		}
+		loaded.completeWrite(entry)
+		if !isIntact {
+			suspects = append(suspects, entry.getID())
 		}
 	}
 	if err := d.checkStoredSlots(loaded); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return loaded, d.checkCleanUnits(loaded)
+	return loaded, suspects, d.checkCleanUnits(loaded)
 }
 
-func (d *capacityDisk) verifySlot(entry *slot) (isIntact bool, err error) {
+func (d *capacityDisk) verifySlot(entry *slot) (hasHeader, isIntact bool, err error) {
 	stored := make([]byte, HeaderSize+entry.length)
-	err = d.file.ReadAt(stored, d.label.getOffset(int(entry.unit)), device.CauseMetadata)
+	if err := d.file.ReadAt(stored, d.label.getOffset(int(entry.unit)), device.CauseMetadata); err != nil {
+		return false, false, err
+	}
+	header, isValid := d.label.decodeHeader(stored, int(entry.unit))
 	_, isIntact = d.label.decodeChunk(stored, int(entry.unit), entry.getID())
-	return isIntact && err == nil, err
+	return isValid && header.ID == entry.getID(), isIntact, nil
 }
 
 // checkStoredSlots detects a disk that lacks chunks of the table, as an old copy of it does.
@@ -135,7 +143,7 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 			slotErr = errors.Join(slotErr, d.discardTail(unit, getStoredSize(header.Length)))
 		}
 		if duplicate := rebuilt.index.find(header.ID); duplicate != nil {
-			isIntact, err := d.verifySlot(duplicate)
+			_, isIntact, err := d.verifySlot(duplicate)
 			slotErr = errors.Join(slotErr, err)
 			if isIntact {
 				rebuilt.addFreed(rebuilt.getExtent(&entry))

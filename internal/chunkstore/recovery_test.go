@@ -49,7 +49,7 @@ func TestUnusableTableIsRebuilt(t *testing.T) {
 		"checkpoint": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) { n.ssd.CorruptBytes(name+".checkpoint", 8, 1) }},
 		"label": {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) {
 			n.capacityDisks[0].CorruptBytes(testFileName, 0, 64)
-		}, missingCount: 40},
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 2, 1, func(n *testNode) {
@@ -86,7 +86,7 @@ func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
 		_, err := n.client.Write(testAddress, makeID(1), [][]byte{data}, wire.Checksum(data), device.CauseSeal)
 		n.requireError(err, nil)
 		n.writeRange(2, 3)
-		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(1), 1)
+		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(1), 2) // one byte would be corrected
 		n.ssd = device.NewMemoryDisk()
 		n.restart()
 		if read := n.capacityDisks[0].GetCounters().Read[device.CauseMetadata]; read > 30*device.BlockSize {

@@ -68,7 +68,10 @@ func TestFormatOfAUsedBlockDeviceLeavesItsDataToAnErase(t *testing.T) {
 		n.useBlockDevices()
 		n.start()
 		n.writeRange(0, 3)
-		n.capacityDisks[0].CorruptBytes(testFileName, 0, 1)
+		// Without any header, the data is that of another program.
+		for _, offset := range []int64{0, n.findOffset(0), n.findOffset(1), n.findOffset(2)} {
+			n.capacityDisks[0].CorruptBytes(testFileName, offset, HeaderSize)
+		}
 		n.restart()
 		n.requireMissingCount(makeIDs(0, 3), 3)
 		if zeroed := n.capacityDisks[0].GetCounters().Written[device.CauseDiscard]; zeroed > 0 {

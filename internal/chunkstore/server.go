@@ -134,7 +134,12 @@ func (s *Store) handleErase(reader *wire.Reader) ([]byte, error) {
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	if !s.orphans.sweepShard(shard) {
+	if s.config.CheckErasable != nil {
+		if err := s.config.CheckErasable(); err != nil {
+			return nil, err
+		}
+	}
+	if !s.orphans.sweepShard(shard) || !s.orphans.sweepDamaged() {
 		return nil, fmt.Errorf("the leader of shard %d did not list its orphan chunks", shard)
 	}
 	return nil, s.eraseFreed()

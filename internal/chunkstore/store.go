@@ -128,6 +128,9 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, write write
 		if err == nil && (stored.Checksum != checksum || stored.Length != len(data)) {
 			return fmt.Errorf("chunk %v is already stored with different data", id)
 		}
+		if disk.isDamaged(id) {
+			err = disk.freeChunks([]ChunkID{id}) // data replaces it
+		}
 		if holder, _ := s.findChunk(id); holder != nil {
 			return err
 		}
@@ -238,7 +241,7 @@ func (s *Store) visitDisks(visit func(disk *capacityDisk) error) error {
 
 func (s *Store) findMissing(ids []ChunkID) (missing []int) {
 	for index, id := range ids {
-		if disk, _ := s.findChunk(id); disk == nil {
+		if s.findIntactChunk(id) == nil {
 			missing = append(missing, index)
 		}
 	}

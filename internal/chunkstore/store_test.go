@@ -137,7 +137,7 @@ func TestMetadataErrorCallsOnFailure(t *testing.T) {
 	})
 }
 
-func TestScrubDropsCorruptChunkAndResumes(t *testing.T) {
+func TestScrubFindsCorruptChunkAndResumes(t *testing.T) {
 	runSimulation(t, 7, 1, func(n *testNode) {
 		const chunkCount = 1000
 		n.diskSize, n.config.ScrubPeriod = 256<<20, time.Hour

@@ -273,7 +273,7 @@ func TestBitRotNeverReachesAReader(t *testing.T) {
 			}
 		}
 		r.readAll()
-		r.waitForEvent("dropped a corrupt chunk")
+		r.waitForEvent("found a corrupt chunk")
 		r.WaitUntilHealthy()
 
 		staged := r.newTile("staged/0", 3000)

@@ -35,7 +35,7 @@ var expectedEvents = []string{
 	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge",
 	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
-	"detected a rollback", "detected a corrupt SSD", "dropped a corrupt chunk", "dropped a corrupt payload",
+	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "drained a node", "added a node", "removed a node", "verified a purge",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
