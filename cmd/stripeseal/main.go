@@ -23,6 +23,7 @@ type commandLine struct {
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`
+	Upgrade    upgradeCommand    `cmd:"" help:"Complete a rolling upgrade."`
 	Init       initCommand       `cmd:"" help:"Create a deployed cluster and its certificates."`
 	JoinToken  joinTokenCommand  `cmd:"" help:"Print a token that adds a machine or renews its certificate."`
 	Join       joinCommand       `cmd:"" help:"Write this machine's configuration and certificate from a join token."`

@@ -35,7 +35,7 @@ type AgentConfig struct {
 	Store     kv.Store
 	Server    rpc.Server
 	Transport rpc.Transport
-	// OnFailure receives an error of the SSD, ErrRemoved or replication.ErrRolledBack.
+	// OnFailure receives an error of the SSD, ErrRemoved, ErrUnsupportedLevel or replication.ErrRolledBack.
 	OnFailure func(error)
 }
 
@@ -48,11 +48,12 @@ type Source interface {
 
 // Agent is a node's clustermap.Source and its connection to the control group.
 type Agent struct {
-	config   AgentConfig
-	identity Identity
-	client   leaderClient
-	cache    mapCache
-	state    atomic.Pointer[state]
+	config     AgentConfig
+	identity   Identity
+	membership *Membership
+	client     leaderClient
+	cache      mapCache
+	state      atomic.Pointer[state]
 	// group is the node's replica of the control group, or nil.
 	group           atomic.Pointer[group]
 	heartbeatSignal sched.Signal
@@ -71,9 +72,10 @@ type refresh struct {
 }
 
 // NewAgent loads the cached map of a node that has joined, and serves it.
-func NewAgent(config AgentConfig, identity Identity) (*Agent, error) {
+func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
+	identity := membership.GetIdentity()
 	agent := &Agent{
-		config: config, identity: identity,
+		config: config, identity: identity, membership: membership,
 		client:          leaderClient{scheduler: config.Scheduler, transport: config.Transport, seeds: config.Seeds},
 		cache:           mapCache{disk: config.Disk},
 		heartbeatSignal: config.Scheduler.NewSignal(),
@@ -171,6 +173,9 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 }
 
 func (a *Agent) install(changes *delta) error {
+	if err := a.acceptLevel(changes); err != nil {
+		return err
+	}
 	a.mutex.Lock()
 	current, source := a.state.Load(), a.source
 	next, err := current.apply(changes)

@@ -75,6 +75,7 @@ func Bootstrap(ctx context.Context, scheduler sched.Scheduler, transport rpc.Tra
 		ChunkSize:   cmp.Or(options.Settings.ChunkSize, DefaultSettings.ChunkSize),
 		RepairDelay: cmp.Or(options.Settings.RepairDelay, DefaultSettings.RepairDelay),
 		ReclaimTime: cmp.Or(options.Settings.ReclaimTime, DefaultSettings.ReclaimTime),
+		Level:       options.Settings.Level,
 	}
 	if err := ValidateLayout(len(options.Addresses), options.ShardCount, options.Settings); err != nil {
 		return nil, err
@@ -155,8 +156,8 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 	if err := validateCredential(options.AccessKey, credential); err != nil {
 		return nil, err
 	}
+	options.Settings.Level = chooseInitialLevel(options.Settings.Level, members)
 	initial := (&state{Map: clustermap.Map{ClusterID: options.ClusterID, Settings: options.Settings}}).newDelta()
-	initial.Settings.Level = cmp.Or(initial.Settings.Level, clustermap.LatestLevel)
 	for index, member := range members {
 		if member.NodeID != 0 {
 			return nil, fmt.Errorf("node %s already belongs to cluster %s", member.Address, member.ClusterID)

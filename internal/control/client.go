@@ -70,7 +70,8 @@ func (c *leaderClient) chooseAddress(known *clustermap.Map, attempt uint64) stri
 // call retries until the leader answers or timeout elapses. Its error has StatusInvalid,
 // StatusUnavailable if the request had no effect, or StatusInterrupted if it may have had one.
 func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
-	request.Format, request.ClusterID, request.KnownVersion = formatVersion, known.ClusterID, known.Version
+	request.Format, request.MaxLevel = requestFormat, clustermap.LatestLevel
+	request.ClusterID, request.KnownVersion = known.ClusterID, known.Version
 	state := leaderCall{
 		leaderClient: c, known: known, request: request, startedAt: c.scheduler.Now(), timeout: timeout,
 		leader: c.getLeaderAddress(), relayNumber: c.scheduler.Random(),

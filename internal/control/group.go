@@ -34,7 +34,7 @@ var StateSpan = kv.Span{Start: []byte{keyOwner}, End: []byte{keyOwner + 1}}
 
 // command is one log entry.
 type command struct {
-	Format int `json:"format"`
+	Format clustermap.Level `json:"format"`
 	// Term and Sequence identify the entry to the leader that waits for it.
 	Term      uint64             `json:"term"`
 	Sequence  uint64             `json:"sequence"`
@@ -93,7 +93,7 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored := delta{Format: formatVersion}
+	stored := delta{Format: clustermap.Level1}
 	var requestIDs []protocol.RequestID
 	var counters []CounterRecord
 	for isValid := iterator.SeekGE(StateSpan.Start); isValid && err == nil; isValid = iterator.Next() {
@@ -160,7 +160,7 @@ func (g *group) applyCommand(applied *command, batch kv.Batch) error {
 	}
 	if changes := applied.Delta; next != g.state {
 		g.state = next
-		store(kindHeader, 0, delta{Format: formatVersion, ClusterID: next.ClusterID, Version: next.Version, Settings: next.Settings})
+		store(kindHeader, 0, delta{Format: changes.Format, ClusterID: next.ClusterID, Version: next.Version, Settings: next.Settings})
 		for _, record := range changes.Nodes {
 			store(kindNode, uint32(record.ID), record)
 		}

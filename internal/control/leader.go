@@ -109,7 +109,7 @@ func (l *leader) commit(plan func(current *state) (command, error)) error {
 		return err
 	}
 	pending := &proposal{sequence: l.getProposal().sequence + 1}
-	entry.Format, entry.Term, entry.Sequence = formatVersion, l.term, pending.sequence
+	entry.Format, entry.Term, entry.Sequence = l.group.getState().Settings.GetLevel(), l.term, pending.sequence
 	encoded, err := json.Marshal(entry)
 	if err != nil {
 		return err
@@ -170,14 +170,18 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	var response leaderResponse
 	var err error
 	switch {
+	case request.Heartbeat != nil && getSupportedLevel(request.MaxLevel) < l.group.getState().Settings.GetLevel():
+		// The sender does not count as up, and the delta of the response gives it a version error.
 	case request.Heartbeat != nil:
 		l.recordHeartbeat(request.Heartbeat, request.KnownVersion)
 	case request.Join != nil:
-		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return l.planJoin(current, request.Join) })
+		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return l.planJoin(current, request.Join, request.MaxLevel) })
 	case request.Bucket != nil:
 		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), func(current *state) (*delta, error) {
 			return planBucketChange(current, request.Bucket, l.config.Scheduler.WallTime())
 		})
+	case request.Admin != nil && request.Admin.Action == FinalizeUpgrade:
+		err = l.finalizeUpgrade(request.Admin.ID, request.Admin.Level)
 	case request.Admin != nil:
 		err = l.commitChange(request.Admin.ID, sched.Forever, func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) })
 	case request.Split != nil:
@@ -203,7 +207,10 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	return response
 }
 
-func (l *leader) planJoin(current *state, request *joinRequest) (*delta, error) {
+func (l *leader) planJoin(current *state, request *joinRequest, maxLevel clustermap.Level) (*delta, error) {
+	if err := checkJoiningLevel(current, maxLevel); err != nil {
+		return nil, err
+	}
 	changes, err := planJoin(current, request)
 	if err != nil {
 		return nil, err

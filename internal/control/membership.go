@@ -27,7 +27,8 @@ var ErrCorrupt = errors.New("SSD metadata is incomplete")
 // Identity is the content of the SSD's identity file. ClusterID and NodeID are zero until the
 // node has joined.
 type Identity struct {
-	Format      int               `json:"format"`
+	// Format is the pinned feature level: a program that does not support it refuses the SSD.
+	Format      clustermap.Level  `json:"format"`
 	ClusterID   string            `json:"cluster_id"`
 	NodeID      clustermap.NodeID `json:"node_id"`
 	Incarnation uint64            `json:"incarnation"`
@@ -46,6 +47,8 @@ type membershipResponse struct {
 	Location
 	HasInitial bool   `json:"has_initial"`
 	Initial    *delta `json:"initial,omitempty"`
+	// MaxLevel is the highest feature level of the node; see getSupportedLevel.
+	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 }
 
 // Membership is a node's identity in a cluster.
@@ -72,6 +75,7 @@ func Join(config AgentConfig) (*Membership, error) {
 		config.Logger.Info("this node is empty; it waits for `stripeseal init` or for a seed that belongs to a cluster")
 	}
 	rpc.HandleJSON(config.Server, methodGetMembership, membership.handleGetMembership)
+	rpc.HandleJSON(config.Server, methodCheckLevel, membership.handleLevelRequest)
 	rpc.HandleJSON(config.Server, methodBootstrap, func(_ string, initial *delta) (struct{}, error) {
 		return struct{}{}, membership.acceptInitialMap(initial)
 	})
@@ -106,7 +110,7 @@ func (m *Membership) loadIdentity() error {
 		if _, err := m.config.Disk.ReadFile(baseFileName); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%w: %s is missing", ErrCorrupt, identityFileName)
 		}
-		return m.saveIdentity(Identity{Format: formatVersion, Incarnation: m.config.Scheduler.Random() | 1})
+		return m.saveIdentity(Identity{Format: clustermap.Level1, Incarnation: m.config.Scheduler.Random() | 1})
 	}
 	if err == nil {
 		err = errors.Join(json.Unmarshal(content, &m.identity), checkFormat(m.identity.Format))
@@ -171,7 +175,7 @@ func (d *delta) hasIncarnation(incarnation uint64) bool {
 }
 
 func (m *Membership) handleGetMembership(_ string, request membershipRequest) (membershipResponse, error) {
-	response := membershipResponse{Identity: m.GetIdentity(), Location: m.config.Location}
+	response := membershipResponse{Identity: m.GetIdentity(), Location: m.config.Location, MaxLevel: clustermap.LatestLevel}
 	if response.NodeID == 0 {
 		return response, nil
 	}
@@ -214,6 +218,7 @@ func (m *Membership) acceptMap(admitted *state, isInitial bool) error {
 	}
 	if err == nil {
 		identity.ClusterID, identity.NodeID, identity.NeedsBootstrap = admitted.ClusterID, record.ID, isInitial
+		identity.Format = admitted.Settings.GetLevel()
 		err = m.saveIdentity(identity)
 	}
 	if err != nil {

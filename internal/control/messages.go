@@ -20,6 +20,7 @@ const (
 	methodBootstrap      rpc.Method = 99               // delta, the node's map version
 	methodAdminister                = 100 | rpc.Public // AdminRequest, AdminResponse
 	methodRecordCounters            = 101 | rpc.Public // countersRequest, []CounterRecord
+	methodCheckLevel     rpc.Method = 111              // levelRequest, no response
 )
 
 const (
@@ -57,7 +58,7 @@ type joinRequest struct {
 
 // leaderRequest has at most one operation. Without any, it is a linearizable read of the map.
 type leaderRequest struct {
-	Format       int                     `json:"format"`
+	Format       clustermap.Level        `json:"format"`
 	ClusterID    string                  `json:"cluster_id"`
 	KnownVersion uint64                  `json:"known_version"`
 	Heartbeat    *heartbeat              `json:"heartbeat,omitempty"`
@@ -66,6 +67,8 @@ type leaderRequest struct {
 	Admin        *AdminRequest           `json:"admin,omitempty"`
 	Split        *splitRequest           `json:"split,omitempty"`
 	Counters     []NodeCounters          `json:"counters,omitempty"`
+	// MaxLevel is the highest feature level of the sender; see getSupportedLevel.
+	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 	// UnreachableAddress asks a follower to relay the request if its leader has this address.
 	UnreachableAddress string `json:"unreachable_address,omitempty"`
 }
@@ -92,9 +95,10 @@ const (
 	CreateCredential AdminAction = "create_credential"
 	RevokeCredential AdminAction = "revoke_credential"
 	ListCredentials  AdminAction = "list_credentials"
+	FinalizeUpgrade  AdminAction = "finalize_upgrade"
 )
 
-// AdminRequest changes a node or a credential. It needs a cluster-wide admin credential.
+// AdminRequest changes a node, a credential or the feature level. It needs a cluster-wide admin credential.
 type AdminRequest struct {
 	// ID is set by Administer, and deduplicates its attempts.
 	ID         protocol.RequestID    `json:"id"`
@@ -102,6 +106,7 @@ type AdminRequest struct {
 	Node       clustermap.NodeID     `json:"node,omitempty"`
 	AccessKey  string                `json:"access_key,omitempty"`
 	Credential clustermap.Credential `json:"credential,omitzero"`
+	Level      clustermap.Level      `json:"level,omitempty"`
 }
 
 // AdminResponse has the credentials after the request, without their secret keys.

@@ -3,7 +3,7 @@
 //
 // The map is a set of records, each stamped with the version in which it last changed. A Delta
 // is the records that changed after some version. It is the one format of log entries, of updates
-// to nodes and of the files on the SSD: JSON whose first field is "format".
+// to nodes and of the files on the SSD: JSON whose first field, "format", is the feature level.
 //
 // The leader serializes all changes. It computes each Delta with a pure function of the current
 // State, so replicas only store records and do not depend on the placement algorithm.
@@ -18,16 +18,7 @@ import (
 	"stripeseal/internal/clustermap"
 )
 
-const formatVersion = 1
-
 var errDeltaGap = errors.New("delta starts after the current map version")
-
-func checkFormat(format int) error {
-	if format != formatVersion {
-		return fmt.Errorf("control format version %d is not supported; this program supports version %d", format, formatVersion)
-	}
-	return nil
-}
 
 type nodeRecord struct {
 	clustermap.Node
@@ -53,7 +44,7 @@ type accessRecord struct {
 
 // delta brings any state with a version from From onward to Version. Records are in ID order.
 type delta struct {
-	Format    int                 `json:"format"`
+	Format    clustermap.Level    `json:"format"`
 	ClusterID string              `json:"cluster_id"`
 	From      uint64              `json:"from"`
 	Version   uint64              `json:"version"`
@@ -61,9 +52,13 @@ type delta struct {
 	Nodes     []nodeRecord        `json:"nodes,omitempty"`
 	Shards    []shardRecord       `json:"shards,omitempty"`
 	Access    *accessRecord       `json:"access,omitempty"`
+	// raisesLevel marks a planned change of Settings.Level, which has no record.
+	raisesLevel bool
 }
 
-func (d *delta) isEmpty() bool { return len(d.Nodes) == 0 && len(d.Shards) == 0 && d.Access == nil }
+func (d *delta) isEmpty() bool {
+	return len(d.Nodes) == 0 && len(d.Shards) == 0 && d.Access == nil && !d.raisesLevel
+}
 
 func (d *delta) setNode(record nodeRecord) {
 	record.Version, record.HealthVersion = d.Version, d.Version
@@ -91,7 +86,7 @@ type state struct {
 
 // newDelta returns an empty change from s to the next version.
 func (s *state) newDelta() *delta {
-	return &delta{Format: formatVersion, ClusterID: s.ClusterID, From: s.Version, Version: s.Version + 1, Settings: s.Settings}
+	return &delta{Format: s.Settings.GetLevel(), ClusterID: s.ClusterID, From: s.Version, Version: s.Version + 1, Settings: s.Settings}
 }
 
 // getDelta returns the changes after version from, or nil if there are none.

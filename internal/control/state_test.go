@@ -57,8 +57,8 @@ func TestDeltaFromAnyVersionGivesTheSameState(t *testing.T) {
 		t.Errorf("a delta with a gap gave %v", err)
 	}
 	foreign, newer := *expected.getDelta(1), *expected.getDelta(1)
-	foreign.ClusterID, newer.Format = "other", formatVersion+1
-	for message, changes := range map[string]*delta{"cluster other": &foreign, "version 2 is not supported": &newer} {
+	foreign.ClusterID, newer.Format = "other", clustermap.LatestLevel+1
+	for message, changes := range map[string]*delta{"cluster other": &foreign, "level 3 is required": &newer} {
 		if _, err := history[0].apply(changes); err == nil || !strings.Contains(err.Error(), message) {
 			t.Errorf("error is %v, expected %q", err, message)
 		}

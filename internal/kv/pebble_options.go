@@ -28,6 +28,10 @@ const (
 	tableBytesPerFilterByte = 32
 )
 
+// pebbleFormat is pinned, because Pebble raises the format of a store when it opens it, and an
+// earlier release could then not read it. A later format needs a new feature level.
+const pebbleFormat = pebble.FormatValueSeparation
+
 // PebbleOptions is the argument of OpenPebble. Zero values mean the defaults.
 type PebbleOptions struct {
 	// CacheSize is the cache for data, index and filter blocks. Pebble charges memtables to the
@@ -63,7 +67,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		Comparer:                    &comparer,
 		Logger:                      engineLogger{store: p},
 		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatNewest,
+		FormatMajorVersion:          pebbleFormat,
 		Cache:                       p.cache,
 		MemTableSize:                uint64(p.options.MemTableSize),
 		MemTableStopWritesThreshold: stallMemTableCount,

@@ -107,7 +107,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{Identity: membership.GetIdentity(), config: config, mapChanged: config.Scheduler.NewSignal()}
-	if node.Agent, err = control.NewAgent(agentConfig, node.Identity); err != nil {
+	if node.Agent, err = control.NewAgent(agentConfig, membership); err != nil {
 		return nil, err
 	}
 	if config.OnJoined != nil {

@@ -2,8 +2,10 @@ package node
 
 import (
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/status"
+	"stripeseal/internal/version"
 )
 
 // NotifyMapChanged implements control.Source.
@@ -28,6 +30,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	disks, usage := n.GetDiskStatuses(), n.Host.GetJournalUsage()
 	report := &status.NodeReport{
 		NodeCounters: control.NodeCounters{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation, Devices: n.GetDeviceCounters()},
+		Program:      status.Program{Version: version.GetVersion(), MaxLevel: clustermap.LatestLevel},
 		ClusterID:    n.Identity.ClusterID, StorageEpoch: n.Chunks.GetStatus().StorageEpoch, MapVersion: publicMap.Version, NodesVersion: nodesVersion,
 		Control: n.Agent.GetControlReport(), Shards: n.Shards.GetReports(request.Stopped...), Groups: n.application.getGroupReports(),
 		DeviceInfos:      n.config.drives.getInfos(),

@@ -347,13 +347,13 @@ func TestTLSMismatchIsNotSent(t *testing.T) {
 	expectCallError(t, startNode(t, Config{TLS: newTLSConfig(t)}), secure.GetAddress(), methodEcho, ErrNotSent)
 }
 
-func TestNewerVersionIsRefused(t *testing.T) {
+func TestEarlierVersionIsRefused(t *testing.T) {
 	stream, err := net.Dial("tcp", startNode(t, Config{}).GetAddress())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer stream.Close()
-	hello := append(appendNonce(append([]byte{protocolVersion + 1}, protocolMagic...)), 0)
+	hello := append(appendNonce(append([]byte{protocolVersion - 1}, protocolMagic...)), 0)
 	challenge, err := exchangeMessages(stream, hello, 1+nonceSize)
 	if err != nil || challenge[0] != protocolVersion {
 		t.Fatalf("challenge is %x, with error %v", challenge, err)

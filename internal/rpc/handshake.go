@@ -15,13 +15,14 @@ import (
 
 // A connection starts with four messages, after the TLS handshake if there is one:
 //
-//	dialer    version (1), "SSRP", nonce (32), length (1) and access key, which is empty for a node
-//	acceptor  version (1), nonce (32); it closes the connection if the versions differ
+//	dialer    its highest version (1), "SSRP", nonce (32), length (1) and access key, which is empty for a node
+//	acceptor  the connection's version (1), at most the dialer's, and nonce (32)
 //	dialer    proof (32)
 //	acceptor  isAccepted (1), proof (32)
 //
 // A proof is the HMAC-SHA256, under the shared secret, of the sender's role, the first two
 // messages and the TLS exporter value. The acceptor reveals its proof only to a valid dialer.
+// The acceptor of feature level 1 closes the connection unless the dialer's version is 1.
 const (
 	protocolVersion    = 1
 	protocolMagic      = "SSRP"
@@ -112,9 +113,9 @@ func authenticateAsAcceptor(stream net.Conn, listSecrets func(accessKey string) 
 		return "", "", errors.New("peer does not speak this protocol")
 	}
 	challenge := appendNonce([]byte{protocolVersion})
-	if hello[0] != protocolVersion {
+	if hello[0] < protocolVersion {
 		_, err := stream.Write(challenge)
-		return "", "", errors.Join(fmt.Errorf("peer speaks protocol version %d, expected %d", hello[0], protocolVersion), err)
+		return "", "", errors.Join(fmt.Errorf("peer speaks protocol version %d, expected at least %d", hello[0], protocolVersion), err)
 	}
 	keyBytes, err := readExactly(stream, int(hello[helloSize-1]))
 	if err != nil {

@@ -41,6 +41,7 @@ type ReportRequest struct {
 // NodeReport is a node's state at the time of the request.
 type NodeReport struct {
 	control.NodeCounters
+	Program
 	ClusterID    string `json:"cluster_id"`
 	StorageEpoch uint64 `json:"storage_epoch"`
 	MapVersion   uint64 `json:"map_version"`

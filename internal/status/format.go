@@ -84,7 +84,8 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	fmt.Fprintf(table, "Tiles:\t%s in %v, of which %v staged\n", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
 	fmt.Fprintf(table, "Segments:\t%d in %v, of which %d degraded\n", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
 	s.printTraffic(table)
-	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tNOTES")
+	fmt.Fprintf(table, "Feature level:\t%s\n", s.FormatLevel())
+	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tVERSION\tNOTES")
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		var usedBytes, sizeBytes int64
@@ -93,8 +94,8 @@ func (s *Status) PrintSummary(output io.Writer) error {
 				usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
 			}
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Rack, "-"), node.State, node.LeaderCount, node.ReplicaCount,
-			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes), s.FormatNotes(node))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Rack, "-"), node.State, node.LeaderCount, node.ReplicaCount,
+			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes), cmp.Or(node.Version, "-"), s.FormatNotes(node))
 	}
 	return table.Flush()
 }

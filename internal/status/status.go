@@ -55,6 +55,8 @@ type Status struct {
 	ClusterID  string              `json:"cluster_id"`
 	MapVersion uint64              `json:"map_version"`
 	Settings   clustermap.Settings `json:"settings"`
+	// FeatureLevel is the level in force.
+	FeatureLevel clustermap.Level `json:"feature_level"`
 	// ControlLeader is 0 while the control group is unavailable.
 	ControlLeader       clustermap.NodeID `json:"control_leader"`
 	ShardCount          int               `json:"shard_count"`
@@ -113,6 +115,7 @@ func (s *Status) RestoreCounters(earlier Status) {
 // Node is the status of one node.
 type Node struct {
 	clustermap.Node
+	Program
 	// IsReachable reports that the node answered this status request.
 	IsReachable  bool `json:"is_reachable"`
 	LeaderCount  int  `json:"leader_count"`

@@ -33,6 +33,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary := newStatus()
 	summary.CountersTime = now.UTC()
 	summary.ClusterID, summary.MapVersion, summary.Settings = v.clusterMap.ClusterID, v.clusterMap.Version, v.clusterMap.Settings
+	summary.FeatureLevel = summary.Settings.GetLevel()
 	summary.ControlLeader, summary.ShardCount = v.controlLeader, len(v.clusterMap.Shards)
 	for index, node := range v.clusterMap.Nodes {
 		var record control.CounterRecord
@@ -68,6 +69,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 	if report != nil {
 		record, infos = record.Merge(report.NodeCounters, now), report.DeviceInfos
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
+		node.Program = report.getProgram()
 	}
 	for index, counters := range record.GetTotals() {
 		drive := Device{Kind: DeviceCapacity, BytesWritten: BytesByCause{}, BytesRead: BytesByCause{}}
