@@ -1,6 +1,10 @@
 package chunkstore
 
-import "stripeseal/internal/device"
+import (
+	"encoding/binary"
+
+	"stripeseal/internal/device"
+)
 
 // findDataUnit returns the first unit at or after unit that is not a hole, or UnitCount.
 func findDataUnit(file device.File, label *Label, unit int) (int, error) {
@@ -12,6 +16,9 @@ func readHeader(file device.File, label *Label, unit int) (header Header, isVali
 	buffer := make([]byte, HeaderSize)
 	if err := file.ReadAt(buffer, label.getOffset(unit), device.CauseMetadata); err != nil {
 		return Header{}, false, err
+	}
+	if buffer[0] > formatVersion && hasValidChecksum(buffer) && binary.LittleEndian.Uint64(buffer[headerDiskIDOffset:]) == label.DiskID {
+		return Header{}, false, newVersionError("a chunk header", buffer[0])
 	}
 	header, isValid = label.decodeHeader(buffer, unit)
 	return header, isValid, nil

@@ -115,7 +115,7 @@ func decodeSmallFile(stored []byte) ([]byte, error) {
 		return nil, ErrChecksum
 	}
 	if stored[0] != smallFileVersion {
-		return nil, fmt.Errorf("format version is %d, but only version %d is supported", stored[0], smallFileVersion)
+		return nil, fmt.Errorf("%w: format version is %d, but only version %d is supported", ErrNewerFormat, stored[0], smallFileVersion)
 	}
 	return stored[smallFileHeaderSize:end], nil
 }

@@ -28,7 +28,9 @@ type MemoryDisk struct {
 type memoryContent struct {
 	size          int64
 	isBlockDevice bool
-	blocks        map[int64]*block
+	// isUnreadable makes reads fail with EIO.
+	isUnreadable bool
+	blocks       map[int64]*block
 	// unsynced lists the changes since the last sync, oldest first.
 	unsynced    []blockChange
 	syncedCount int
@@ -141,6 +143,13 @@ func (d *MemoryDisk) CorruptBytes(name string, offset, length int64) bool {
 		content.blocks[index] = corrupted
 	}
 	return true
+}
+
+// MakeUnreadable makes every read of a file fail with EIO, until the file is replaced.
+func (d *MemoryDisk) MakeUnreadable(name string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.files[name].isUnreadable = true
 }
 
 // CorruptRandomByte inverts one byte of an allocated block, if there is one. Half of the calls

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"stripeseal/internal/sched"
@@ -129,6 +130,9 @@ func (f *memoryFile) runLocked(operation func() error) error {
 func (f *memoryFile) readAt(buffer []byte, offset int64, _ bool) error {
 	f.backend.simulateLatency(memoryTransferTime)
 	return f.runLocked(func() error {
+		if f.content.isUnreadable {
+			return syscall.EIO
+		}
 		for len(buffer) > 0 {
 			length := min(len(buffer), int(BlockSize-offset%BlockSize))
 			if stored := f.content.blocks[offset/BlockSize]; stored != nil {

@@ -107,8 +107,8 @@ type Journal interface {
 	// ReadPayload returns length bytes from offset, or the rest if length is -1, without
 	// verifying them. The result must not be modified.
 	ReadPayload(id PayloadID, offset, length int, cause device.Cause) ([]byte, error)
-	// VerifyPayload reads a payload from the device. If its checksum does not match, it releases
-	// the payload and returns ErrCorrupt.
+	// VerifyPayload reads a payload from the device. If its checksum does not match, it sets aside
+	// and releases the payload, and returns ErrCorrupt.
 	VerifyPayload(id PayloadID) error
 	// ReleasePayload frees a payload, if it is held.
 	ReleasePayload(id PayloadID)

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math"
 
 	"stripeseal/internal/clustermap"
@@ -65,6 +67,20 @@ func decodeFrameHeader(content []byte, journalID uint64) (frameHeader, bool) {
 		header.firstSequence < math.MaxInt64
 }
 
+// hasNewerFrame reports whether content has an intact frame header of this journal with a later
+// version. Every version has the journal ID and the header's checksum at the same offsets.
+func hasNewerFrame(content []byte, journalID uint64) bool {
+	const journalIDOffset, checksumOffset = 2, frameHeaderSize - checksumSize
+	for offset := 0; offset+frameHeaderSize <= len(content); offset += device.BlockSize {
+		header := content[offset:]
+		if header[0] > formatVersion && binary.LittleEndian.Uint64(header[journalIDOffset:]) == journalID &&
+			binary.LittleEndian.Uint32(header[checksumOffset:]) == wire.Checksum(header[:checksumOffset]) {
+			return true
+		}
+	}
+	return false
+}
+
 // frameBuilder assembles one frame.
 type frameBuilder struct {
 	frameHeader
@@ -124,11 +140,13 @@ type scannedFrame struct {
 	hasValidMetadata bool
 	logs             [][]byte
 	// payloads holds those that match their checksum.
-	payloads            []*storedPayload
-	corruptPayloadCount int
+	payloads        []*storedPayload
+	corruptPayloads []corruptPayload
+	// isUndecodable means that the metadata matches its checksum, but has an unknown layout.
+	isUndecodable bool
 }
 
-func (f *scannedFrame) isIntact() bool { return f.hasValidMetadata && f.corruptPayloadCount == 0 }
+func (f *scannedFrame) isIntact() bool { return f.hasValidMetadata && len(f.corruptPayloads) == 0 }
 
 // scanFrames returns the frames of the highest generation in the content of an extent.
 func scanFrames(content []byte, journalID uint64) []*scannedFrame {
@@ -171,11 +189,12 @@ func (f *scannedFrame) decodeBody(body []byte) {
 		if wire.Checksum(body[position:][:payload.size]) == payload.checksum {
 			payloads = append(payloads, payload)
 		} else {
-			f.corruptPayloadCount++
+			f.corruptPayloads = append(f.corruptPayloads, corruptPayload{id: payload.id, content: bytes.Clone(body[position:][:payload.size])})
 		}
 		position += payload.size
 	}
-	if reader.Err() == nil {
+	f.isUndecodable = reader.Err() != nil
+	if !f.isUndecodable {
 		f.hasValidMetadata, f.logs, f.payloads = true, logs, payloads
 	}
 }

@@ -51,7 +51,7 @@ func ListFrames(scheduler sched.Scheduler, disk device.Disk) ([]FrameInfo, error
 				PaddingSize: frame.getSize() - int64(frame.getUnpaddedSize()), IsMove: frame.isMove,
 				FirstSequence: frame.firstSequence, RecordCount: frame.recordCount,
 				IsLogReleased:    frame.getEndSequence() <= content.logStart,
-				HasValidMetadata: frame.hasValidMetadata, CorruptPayloadCount: frame.corruptPayloadCount,
+				HasValidMetadata: frame.hasValidMetadata, CorruptPayloadCount: len(frame.corruptPayloads),
 			}
 			for _, payload := range frame.payloads {
 				info.Payloads = append(info.Payloads, payload.id)

@@ -41,10 +41,12 @@ func writeManifest(file device.File, content manifest) error {
 
 // readManifest returns the first intact copy, which is the newest, or ErrCorrupt.
 func readManifest(file device.File) (manifest, error) {
+	var readErr error
 	block := make([]byte, manifestSize)
 	for index := range min(manifestCopyCount, file.Size()/device.BlockSize) {
 		if err := file.ReadAt(block, index*device.BlockSize, device.CauseJournal); err != nil {
-			return manifest{}, err
+			readErr = err
+			continue
 		}
 		reader := wire.NewReader(block)
 		version := reader.Byte()
@@ -53,9 +55,12 @@ func readManifest(file device.File) (manifest, error) {
 			continue
 		}
 		if version != formatVersion {
-			return manifest{}, fmt.Errorf("journal format version is %d, but only version %d is supported", version, formatVersion)
+			return manifest{}, fmt.Errorf("%w: journal format version is %d, but only version %d is supported", device.ErrNewerFormat, version, formatVersion)
 		}
 		return content, nil
+	}
+	if readErr != nil {
+		return manifest{}, readErr
 	}
 	return manifest{}, fmt.Errorf("%w: %s has no intact copy", ErrCorrupt, manifestName)
 }

@@ -101,13 +101,16 @@ func (m *mover) copyLog(source *extent, logStart Sequence) error {
 	return nil
 }
 
-// copyPayload releases a corrupt payload instead of copying it.
+// copyPayload sets aside a corrupt payload instead of copying it.
 func (m *mover) copyPayload(source *extent, payload *storedPayload, offset int64) error {
 	content := make([]byte, payload.size)
 	if err := source.file.ReadAt(content, offset, device.CauseJournalMove); err != nil {
 		return err
 	}
 	if wire.Checksum(content) != payload.checksum {
+		if err := setAside(m.journal.config.Disk, corruptPayload{id: payload.id, content: content}); err != nil {
+			return err
+		}
 		m.journal.runLocked(func() { m.journal.releasePayload(payload) })
 		return nil
 	}

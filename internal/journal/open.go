@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,8 +22,8 @@ type scannedExtent struct {
 }
 
 // Open recovers the journal on config.Disk, or creates one. Before it returns, it calls replay
-// for each unreleased record in order; replay may retain log. A torn last frame and corrupt
-// payloads are dropped. Damage to any other unreleased record gives ErrCorrupt.
+// for each unreleased record in order; replay may retain log. A torn last frame is dropped, and
+// corrupt payloads are set aside. Damage to any other unreleased record gives ErrCorrupt.
 func Open(config Config, replay func(sequence Sequence, log []byte) error) (Journal, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
@@ -79,6 +80,9 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 		if _, isFound := logs[sequence]; !isFound {
 			return fmt.Errorf("%w: record %d is damaged or missing, but records up to %d were synced", ErrCorrupt, sequence, j.durableSequence)
 		}
+	}
+	if err := j.setAsideScanned(scanned); err != nil {
+		return err
 	}
 	if err := j.persistRecovery(isTorn); err != nil {
 		return err
@@ -145,6 +149,9 @@ func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error)
 	if e.frames = scanFrames(content, journalID); len(e.frames) > 0 {
 		last := e.frames[len(e.frames)-1]
 		e.generation, e.isMove, e.writeOffset = last.generation, last.isMove, last.offset+last.getSize()
+	}
+	if hasNewerFrame(content, journalID) || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
+		return fmt.Errorf("%w: %s has a frame of an unknown format", device.ErrNewerFormat, e.name)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -153,6 +154,12 @@ func (j *extentJournal) VerifyPayload(id PayloadID) error {
 	}
 	content, err := j.readPinned(&state, 0, -1, device.CauseScrub)
 	if err != nil || wire.Checksum(content) == state.checksum {
+		return err
+	}
+	if err := setAside(j.config.Disk, corruptPayload{id: id, content: content}); err != nil {
+		if !errors.Is(err, device.ErrNoSpace) {
+			j.reportFailure(err)
+		}
 		return err
 	}
 	j.runLocked(func() { j.releasePayload(payload) })

@@ -95,7 +95,11 @@ func (p *Pebble) openDatabase() (err error) {
 	if p.engineOptions.Lock, err = pebble.LockDirectory(p.path, p.fileSystem); err != nil {
 		return fmt.Errorf("directory is locked by another store: %w", err)
 	}
-	if p.database, err = pebble.Open(p.path, p.engineOptions); err == nil {
+	p.database, err = pebble.Open(p.path, p.engineOptions)
+	if err != nil && !isNewerFormat(err) && p.removeOptionsFiles() {
+		p.database, err = pebble.Open(p.path, p.engineOptions)
+	}
+	if err == nil {
 		if err = p.verifyFlushCount(); err != nil {
 			_ = p.database.Close()
 		}
@@ -106,11 +110,27 @@ func (p *Pebble) openDatabase() (err error) {
 	_ = p.engineOptions.Lock.Close()
 	// Pebble does not mark all damage, so whatever the device or a newer version does not explain is damage.
 	var pathError *fs.PathError
-	isDeviceError := errors.As(err, &pathError) && !errors.Is(err, fs.ErrNotExist)
-	if isDeviceError || strings.Contains(err.Error(), "format major version") || strings.Contains(err.Error(), "format version is") {
+	switch {
+	case errors.As(err, &pathError) && !errors.Is(err, fs.ErrNotExist), errors.Is(err, device.ErrNewerFormat):
 		return err
+	case isNewerFormat(err):
+		return fmt.Errorf("%w: %w", device.ErrNewerFormat, err)
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
+}
+
+func isNewerFormat(err error) bool { return strings.Contains(err.Error(), "format major version") }
+
+// removeOptionsFiles reports whether it has removed any. Pebble refuses to open with a damaged one,
+// but takes nothing from it, and writes a new one.
+func (p *Pebble) removeOptionsFiles() (isAnyRemoved bool) {
+	names, _ := p.fileSystem.List(p.path) // after an error there is nothing to remove
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") && p.fileSystem.Remove(filepath.Join(p.path, name)) == nil {
+			isAnyRemoved = true
+		}
+	}
+	return isAnyRemoved
 }
 
 func (p *Pebble) verifyFlushCount() error {
@@ -123,7 +143,8 @@ func (p *Pebble) verifyFlushCount() error {
 		return err
 	}
 	content, err := p.directory.ReadFile(p.name + flushCountSuffix)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// A lost count only detects less, and the next Flush replaces it.
+	if errors.Is(err, device.ErrNewerFormat) {
 		return err
 	}
 	if expected := decodeFlushCount(content); p.flushCount < expected {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"stripeseal/internal/device"
 )
 
 // The defaults of PebbleOptions.
@@ -120,6 +122,12 @@ func (l engineLogger) Errorf(format string, arguments ...any) {
 // Fatalf must not return. The goroutine is parked while the owner of the store shuts down.
 func (l engineLogger) Fatalf(format string, arguments ...any) {
 	l.store.isWedged.Store(true)
-	l.store.recordFailure(fmt.Errorf("index failed: "+format, arguments...))
+	failure := fmt.Errorf("index failed: "+format, arguments...)
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError && device.IsIOError(cause) {
+			failure = fmt.Errorf("index failed: %w", cause)
+		}
+	}
+	l.store.recordFailure(failure)
 	select {}
 }

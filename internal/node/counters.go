@@ -63,8 +63,8 @@ func readCounters(ssd device.Disk) (counterFile, error) {
 
 func readCounterFile(ssd device.Disk, name string) (stored counterFile, err error) {
 	content, err := ssd.ReadFile(name)
-	// The control group also has the counters, so a damaged file does not justify a wipe.
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, device.ErrChecksum) {
+	// The control group also has the counters, so a damaged file is simply replaced.
+	if errors.Is(err, fs.ErrNotExist) || device.IsFileDamaged(err) {
 		return stored, nil
 	}
 	if err == nil {

@@ -4,13 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
+	"stripeseal/internal/device"
 	"stripeseal/internal/wire"
 )
 
 const (
 	bootFileName = "replication-boots"
 	maxBootCount = 1024
+	// lostBootsEpoch is the epoch of a first mark without a bootID, which stands for all boots of a
+	// history that was lost.
+	lostBootsEpoch = 1 << 32
 )
 
 // mark is a point in the history of a node's SSD. The zero mark precedes all others.
@@ -35,7 +40,7 @@ type bootHistory []mark
 
 // recordBoot durably adds this boot to the history.
 func recordBoot(config *Config, recoveredSequence uint64) (bootHistory, error) {
-	history, err := loadBootHistory(config)
+	history, err := loadBootHistory(config, recoveredSequence)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", bootFileName, err)
 	}
@@ -51,11 +56,16 @@ func recordBoot(config *Config, recoveredSequence uint64) (bootHistory, error) {
 	return history, config.Disk.WriteFile(bootFileName, content)
 }
 
-func loadBootHistory(config *Config) (history bootHistory, err error) {
+func loadBootHistory(config *Config, recoveredSequence uint64) (history bootHistory, err error) {
 	content, err := config.Disk.ReadFile(bootFileName)
-	if errors.Is(err, fs.ErrNotExist) {
+	isMissing := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case isMissing && recoveredSequence == 0:
 		return nil, nil
-	} else if err != nil {
+	case isMissing || device.IsFileDamaged(err):
+		config.Logger.Warn("replacing a damaged file", "file", bootFileName, "error", err)
+		return bootHistory{{incarnation: config.Incarnation, epoch: lostBootsEpoch, sequence: recoveredSequence}}, nil
+	case err != nil:
 		return nil, err
 	}
 	reader, err := newVersionedReader(content)
@@ -73,6 +83,9 @@ func (h bootHistory) getCurrent() mark { return h[len(h)-1] }
 // contains reports whether the SSD has everything that it had at the recorded mark.
 // currentSequence is the sequence that the current boot has reached.
 func (h bootHistory) contains(recorded mark, currentSequence uint64) bool {
+	if h[0].bootID == 0 && !slices.ContainsFunc(h, func(boot mark) bool { return boot.bootID == recorded.bootID }) {
+		return recorded.sequence <= h[0].sequence
+	}
 	if recorded.epoch < h[0].epoch {
 		return true
 	}

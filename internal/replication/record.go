@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
 	"stripeseal/internal/wire"
 )
@@ -86,7 +87,7 @@ type recovery struct {
 func (r *recovery) replayRecord(sequence journal.Sequence, content []byte) error {
 	reader, err := newVersionedReader(content)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: journal record %d: %w", device.ErrNewerFormat, sequence, err)
 	}
 	switch reader.Byte() {
 	case recordLog:
@@ -103,7 +104,7 @@ func (r *recovery) replayRecord(sequence journal.Sequence, content []byte) error
 		reader.Fail()
 	}
 	if reader.Err() != nil {
-		return fmt.Errorf("%w: record %d is malformed", journal.ErrCorrupt, sequence)
+		return fmt.Errorf("%w: journal record %d is intact, but of an unknown kind or layout", device.ErrNewerFormat, sequence)
 	}
 	return nil
 }

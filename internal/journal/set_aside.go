@@ -1,0 +1,51 @@
+package journal
+
+import (
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/device"
+)
+
+// SetAsidePrefix starts the name of a file with the bytes of a corrupt payload, most of whose tiles
+// are usually intact. The owner of the journal removes it once the payload has been restored.
+const SetAsidePrefix = "set-aside-payload-"
+
+// maxSetAsideCount bounds those files. More damage counts as corruption of the whole journal.
+const maxSetAsideCount = 256
+
+// corruptPayload is a payload that fails its checksum.
+type corruptPayload struct {
+	id      PayloadID
+	content []byte
+}
+
+// setAside durably saves a corrupt payload, before its extent can be reused.
+func setAside(disk device.Disk, payload corruptPayload) error {
+	name := fmt.Sprintf("%s%d-%d-%d", SetAsidePrefix, payload.id.Shard, payload.id.Term, payload.id.Index)
+	names, err := disk.List(SetAsidePrefix)
+	if err != nil || slices.Contains(names, name) {
+		return err
+	}
+	if len(names) >= maxSetAsideCount {
+		return fmt.Errorf("%w: more than %d payloads are damaged", ErrCorrupt, maxSetAsideCount)
+	}
+	return disk.WriteFile(name, payload.content)
+}
+
+// setAsideScanned saves the corrupt payloads of which the journal has no intact copy.
+func (j *extentJournal) setAsideScanned(scanned []*scannedExtent) error {
+	for _, e := range scanned {
+		for _, frame := range e.frames {
+			for _, payload := range frame.corruptPayloads {
+				if j.HasPayload(payload.id) {
+					continue
+				}
+				if err := setAside(j.config.Disk, payload); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
