@@ -10,11 +10,18 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
+
+	"stripeseal/internal/sched"
 )
 
 // MaxPartCount is the limit of SendParts.
 const MaxPartCount = 1024
+
+// progressSize is the bytes in one direction that count as progress, which a trickle is not.
+const progressSize = 32 << 10
 
 // Conn is a TCP connection whose Read and Write use this package's system calls. Deadlines apply as
 // usual. It allows one Read and one Write at a time.
@@ -34,6 +41,9 @@ type transfer struct {
 	size     int
 	err      error
 	deadline lazyDeadline
+	// recentSize is the bytes transferred since progressAt.
+	recentSize int
+	progressAt atomic.Int64
 }
 
 // NewConn wraps tcp.
@@ -48,6 +58,12 @@ func NewConn(tcp *net.TCPConn) (*Conn, error) {
 
 // Control calls use with the socket's descriptor.
 func (c *Conn) Control(use func(descriptor uintptr)) error { return c.raw.Control(use) }
+
+// GetLastProgress returns when, by sched.Real, the connection last completed a further 32 KiB in
+// either direction. It may be called during a Read or a Write.
+func (c *Conn) GetLastProgress() time.Duration {
+	return time.Duration(max(c.read.progressAt.Load(), c.write.progressAt.Load()))
+}
 
 // CloseWrite shuts down the sending direction.
 func (c *Conn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
@@ -114,6 +130,11 @@ func (c *Conn) attemptWrite(descriptor uintptr) bool {
 
 // recordAttempt returns false if the caller must wait until the socket is ready.
 func (t *transfer) recordAttempt(size int, errno syscall.Errno) bool {
+	t.recentSize += size
+	if t.recentSize >= progressSize {
+		t.recentSize = 0
+		t.progressAt.Store(int64(sched.Real{}.Now()))
+	}
 	if t.size += size; errno != 0 && errno != syscall.EAGAIN && errno != syscall.EINTR {
 		t.err = errno
 	}

@@ -85,7 +85,7 @@ func (r *request) authenticate() (err error) {
 	}
 	// A presigner moves x-amz headers into the query, where the signature covers them.
 	for _, parameter := range r.Query {
-		if !isHeaderParameter(parameter.Name) {
+		if !isHeaderParameter(parameter.Name) || r.isPlaceholderChecksum(parameter) {
 			continue
 		}
 		if name := strings.ToLower(parameter.Name); !r.Headers.Has(name) {
@@ -93,6 +93,16 @@ func (r *request) authenticate() (err error) {
 		}
 	}
 	return nil
+}
+
+// restrictCaching keeps the response to a token or a presigned URL out of every cache, whatever the
+// tile's own headers are. A max-age would not do: a browser ignores it when the user goes back to a
+// page, and it outlasts a revocation.
+func (r *request) restrictCaching() {
+	if r.Query.Has(TokenParameter) || sigv4.IsPresigned(r.Query) {
+		r.setHeader("Cache-Control", "private, no-store")
+		r.exchange.Response.Header.Del("Expires")
+	}
 }
 
 // explainMissingSignature returns err, unless the request is signed in a way that is not supported.
@@ -104,6 +114,12 @@ func (r *request) explainMissingSignature(err error) error {
 		return newNotImplemented("an upload by a browser form")
 	}
 	return err
+}
+
+// isPlaceholderChecksum reports the CRC32 of no content, which the JavaScript SDK puts into a
+// presigned URL because it does not know the body.
+func (r *request) isPlaceholderChecksum(parameter sigv4.Field) bool {
+	return parameter == sigv4.Field{Name: "x-amz-checksum-crc32", Value: "AAAAAA=="} && r.Query.Has("x-amz-sdk-checksum-algorithm")
 }
 
 func isHeaderParameter(name string) bool {

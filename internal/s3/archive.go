@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,6 +41,7 @@ type extraction struct {
 	request    *request
 	attributes client.Attributes
 
+	fileCount int
 	batch     []client.Tile
 	batchSize int
 	// upload is the previous batch, which owns the fields after it until it ends.
@@ -68,7 +70,7 @@ func (r *request) extractArchive() error {
 		return err
 	}
 	state := &extraction{request: r, attributes: attributes}
-	err = state.storeEntries(tar.NewReader(stream))
+	err = state.storeEntries(stream)
 	if err = cmp.Or(state.upload.Wait(), err); err != nil {
 		return state.describeFailure(err)
 	}
@@ -83,21 +85,61 @@ func (r *request) extractArchive() error {
 func (r *request) openArchive() (io.Reader, error) {
 	if !r.hasDigest() {
 		stream := cmp.Or(r.exchange.RequestBodyStream(), io.Reader(http.NoBody))
-		return stream, r.connection.reserveMemory(archiveBatchSize+r.getTileLimit(), reserveTimeout)
+		return stream, r.connection.reserveRequestMemory(archiveBatchSize + r.getTileLimit())
 	}
 	body, err := r.readBody()
 	if err != nil {
 		return nil, err
 	}
-	return bytes.NewReader(body), r.connection.reserveMemory(int64(len(body)), reserveTimeout)
+	return bytes.NewReader(body), r.connection.reserveRequestMemory(int64(len(body)))
 }
 
-func (e *extraction) storeEntries(archive *tar.Reader) error {
+var errNoEndMarker = errors.New("the tar stream is empty or truncated: it ends before its end marker of two zero blocks")
+
+// archiveStream fails at the end of its input. tar.Reader would take that for the end marker if
+// it falls between two entries.
+type archiveStream struct{ input io.Reader }
+
+func (s archiveStream) Read(buffer []byte) (int, error) {
+	size, err := s.input.Read(buffer)
+	if errors.Is(err, io.EOF) && size > 0 {
+		return size, nil
+	}
+	if errors.Is(err, io.EOF) {
+		return 0, errNoEndMarker
+	}
+	return size, err
+}
+
+// paddingChecker accepts only zeros. A second archive after the end marker would otherwise be dropped.
+type paddingChecker struct{}
+
+func (paddingChecker) Write(buffer []byte) (int, error) {
+	if len(bytes.TrimLeft(buffer, "\x00")) > 0 {
+		return 0, errors.New("the tar stream has data after its end marker")
+	}
+	return len(buffer), nil
+}
+
+// finishArchive stores the last batch. rest is the stream after the end marker.
+func (e *extraction) finishArchive(rest io.Reader) error {
+	if _, err := io.Copy(paddingChecker{}, rest); err != nil {
+		return convertReadError(err, "InvalidArchive")
+	}
+	e.request.connection.hasUnreadBody.Store(false)
+	if e.fileCount == 0 {
+		return newBadRequest("InvalidArchive", "the archive has no regular file")
+	}
+	return e.storeBatch()
+}
+
+func (e *extraction) storeEntries(stream io.Reader) error {
+	archive := tar.NewReader(archiveStream{stream})
 	for {
 		e.request.extendReadDeadline(0)
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
-			return e.storeBatch()
+			return e.finishArchive(stream)
 		}
 		if err != nil {
 			return convertReadError(err, "InvalidArchive")
@@ -124,6 +166,8 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 		return newNotImplemented("the entry %.200q is not a regular file; its type %q", name, header.Typeflag)
 	case path.IsAbs(name) || name == "." || strings.HasPrefix(name+"/", "../"):
 		return newBadRequest("InvalidArchive", "the entry %.200q is not a relative path inside the archive", name)
+	case !utf8.ValidString(name):
+		return newBadRequest("InvalidArchive", "the name of the entry %.200q is not valid UTF-8", name)
 	case header.Size > limit:
 		return newBadRequest("EntityTooLarge", "the entry %.200q has %d bytes; the limit is %d", name, header.Size, limit)
 	}
@@ -140,24 +184,27 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	tile.Attributes.ContentType = mime.TypeByExtension(path.Ext(name))
 	e.batchSize += len(tile.Key) + len(tile.Data) + entryOverhead
 	e.batch = append(e.batch, tile)
+	e.fileCount++
 	return nil
 }
 
 // storeBatch starts to store the batch once the previous one is stored. The next one is read
 // meanwhile, unless other requests need that memory.
 func (e *extraction) storeBatch() error {
+	defer e.request.connection.markActive()
 	if err := e.upload.Wait(); err != nil {
 		return err
 	}
 	// The client may retain the batch, so the next one is a new slice.
-	batch, size, memory := e.batch, int64(e.batchSize), e.request.server.memory
+	batch, size := e.batch, int64(e.batchSize)
+	server, current := e.request.server, e.request.connection
 	e.batch, e.batchSize = nil, 0
-	if !memory.TryAcquire(size) {
+	if !server.memory.acquire(current, size, server.config.MemoryLimit, 0) {
 		return e.storeTiles(batch)
 	}
 	e.upload.Go(func() error {
-		defer memory.Release(size)
-		return e.request.server.runRecovering(func() error { return e.storeTiles(batch) })
+		defer server.memory.release(current, size)
+		return server.runRecovering(func() error { return e.storeTiles(batch) })
 	})
 	return nil
 }

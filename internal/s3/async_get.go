@@ -51,8 +51,10 @@ func (s *exchangeScratch) parseGet(input []byte) bool {
 
 // Read returns only bytes that the HTTP server must handle.
 func (c *connection) Read(buffer []byte) (size int, err error) {
+	c.waitCount.Add(1)
+	defer c.waitCount.Add(-1)
 	if !c.isIdle {
-		return c.Conn.Read(buffer)
+		return c.readRequest(buffer)
 	}
 	watchError := c.socket.Watch(func() bool {
 		for {
@@ -71,6 +73,17 @@ func (c *connection) Read(buffer []byte) (size int, err error) {
 	}
 	if watchError != nil {
 		return 0, watchError
+	}
+	return size, err
+}
+
+// readRequest ends a connection that has sent nothing without an error response. A pooled
+// connection would take that for the response to its first request.
+func (c *connection) readRequest(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	c.hasInput = c.hasInput || size > 0
+	if err != nil && !c.hasInput {
+		return 0, io.EOF
 	}
 	return size, err
 }
@@ -95,9 +108,10 @@ func (c *connection) startGet(input []byte) bool {
 		return false
 	}
 	c.responseMutex.Lock()
+	c.waitCount.Add(-1) // This cancels the count of Read until endResponse.
 	err := r.runStep(&scratch.exchange, (*request).admit)
 	if err == nil && r.operation.subresource != "" {
-		c.responseMutex.Unlock()
+		c.endResponse(nil)
 		return false
 	}
 	c.socket.stopBlocking()
@@ -137,14 +151,19 @@ func (c *connection) finishGet(result *client.Result) {
 }
 
 func (c *connection) finishSlowResponse(queued []byte, err error) {
+	c.markActive()
+	c.waitCount.Add(1)
 	err = errors.Join(err, c.SetWriteDeadline(time.Now().Add(c.request.server.config.Timeout)), c.socket.sendQueued(queued))
-	if c.endResponse(err); err != nil {
+	c.waitCount.Add(-1)
+	c.endResponse(err)
+	if err != nil {
 		_ = c.socket.Close() // This ends Read.
 	}
 }
 
 func (c *connection) endResponse(err error) {
 	c.releaseMemory()
+	c.waitCount.Add(1)
 	c.responseError = err
 	c.responseMutex.Unlock()
 }

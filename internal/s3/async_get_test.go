@@ -127,9 +127,7 @@ func (g *testGateway) stallAsyncGet(t *testing.T, socket net.Conn) (count int) {
 	for isStalled := false; !isStalled; count++ {
 		g.sendStartedGet(t, socket, "/tiles/large")
 		time.Sleep(100 * time.Millisecond)
-		if isStalled = !g.server.memory.TryAcquire(defaultMemoryLimit); !isStalled {
-			g.server.memory.Release(defaultMemoryLimit)
-		}
+		isStalled = g.server.memory.getUsedSize() > 0
 	}
 	return count
 }
@@ -147,7 +145,7 @@ func TestSlowReaderOfAsyncGet(t *testing.T) {
 
 		gateway.stallAsyncGet(t, socket)
 		waitUntil(t, "the timeout has closed the connection", func() bool { return gateway.server.http.GetOpenConnectionsCount() == 0 })
-		checkEqual(t, "whether all memory is free", gateway.server.memory.TryAcquire(defaultMemoryLimit), true)
+		checkEqual(t, "whether all memory is free", gateway.server.memory.getUsedSize() == 0, true)
 	}
 }
 

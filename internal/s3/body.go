@@ -173,7 +173,7 @@ func (r *request) readEncodedBody() ([]byte, error) {
 	if limit == 0 {
 		return nil, nil
 	}
-	if err := r.connection.reserveMemory(limit, reserveTimeout); err != nil {
+	if err := r.connection.reserveRequestMemory(limit); err != nil {
 		return nil, err
 	}
 	if limit > unreservedSize {

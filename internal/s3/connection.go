@@ -17,11 +17,7 @@ import (
 	"stripeseal/internal/sigv4"
 )
 
-const (
-	lingerTimeout = 2 * time.Second
-	// A body of up to unreservedSize bytes is bounded by Config.MaxConnections alone.
-	unreservedSize = 64 << 10
-)
+const lingerTimeout = 2 * time.Second
 
 // listener attaches a connection's state to every accepted socket.
 type listener struct {
@@ -48,25 +44,28 @@ func (l *listener) Accept() (net.Conn, error) {
 	result.readContext = client.WithBuffer(context.Background(), &result.readBuffer)
 	result.request = request{server: l.server, connection: result}
 	result.handleTile = result.finishGet
+	result.queueEntry = l.server.admissionQueue.add(result, l.server.config.MaxConnections)
 	return result, nil
 }
 
 // connection is the state that the sequential requests of one socket reuse.
 type connection struct {
 	callerStream
+	connectionUsage
 	// readContext is for a tile that is needed only until the response has been sent.
 	readContext context.Context
 	readBuffer  client.Buffer
 	// ctx is passed to the other client calls. It stops a write whose caller has closed the socket.
-	ctx          context.Context
-	verifier     sigv4.Verifier
-	request      request
-	reservedSize int64
+	ctx      context.Context
+	verifier sigv4.Verifier
+	request  request
 	// hasUnreadBody is atomic because a shutdown closes idle connections from another goroutine.
 	hasUnreadBody atomic.Bool
 
 	// isIdle means that the HTTP server has answered a request, and has no byte of the next.
 	isIdle bool
+	// hasInput means that the HTTP server has received a byte.
+	hasInput bool
 	// handleTile is finishGet, allocated once.
 	handleTile func(*client.Result)
 	// responseMutex is held from startGet until endResponse. Meanwhile request belongs to finishGet.
@@ -77,6 +76,7 @@ type connection struct {
 // Close first discards the rest of a refused body. Closing with unread data sends a reset, and
 // a caller that is still sending would report that instead of the error response.
 func (c *connection) Close() error {
+	c.waitCount.Add(1)
 	_ = c.waitForResponse() // A shutdown takes the connection for idle after startGet.
 	if c.hasUnreadBody.Load() && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
@@ -85,21 +85,10 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-// reserveMemory counts size bytes against Config.MemoryLimit until the response has been sent.
-// It waits for at most timeout.
-func (c *connection) reserveMemory(size int64, timeout time.Duration) error {
-	if size <= unreservedSize {
-		return nil
-	}
-	if memory := c.request.server.memory; !memory.TryAcquire(size) {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		defer cancel()
-		if memory.Acquire(ctx, size) != nil {
-			return errMemoryExhausted
-		}
-	}
-	c.reservedSize += size
-	return nil
+func (c *connection) Write(buffer []byte) (int, error) {
+	c.waitCount.Add(1)
+	defer c.waitCount.Add(-1)
+	return c.callerStream.Write(buffer)
 }
 
 func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
@@ -109,11 +98,7 @@ func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	}
 	current.readBuffer.Release()
 	current.releaseMemory()
-}
-
-func (c *connection) releaseMemory() {
-	if c.reservedSize > 0 {
-		c.request.server.memory.Release(c.reservedSize)
-		c.reservedSize = 0
+	if state == fasthttp.StateClosed {
+		current.releaseConnection()
 	}
 }

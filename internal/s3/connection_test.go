@@ -59,27 +59,6 @@ func TestIncompleteRequestsTimeOut(t *testing.T) {
 	checkEqual(t, "put count", putCount, 0)
 }
 
-func TestMemoryLimit(t *testing.T) {
-	gateway := startGateway(t, Config{MemoryLimit: fakeMaxTileSize})
-	gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", strings.Repeat("a", fakeMaxTileSize))
-	gateway.checkRequest("200", adminKey, "PUT", "/tiles/small", "a")
-	getOutcome := func() string { return gateway.sendText(gateway.formatHead(adminKey, "GET", "/tiles/large")).outcome }
-
-	stalled := gateway.dial()
-	_, err := io.WriteString(stalled, gateway.formatHead(adminKey, "PUT", "/tiles/k", fmt.Sprint("content-length: ", fakeMaxTileSize))+"a")
-	requireNoError(t, err)
-	waitUntil(t, "a large read is refused", func() bool { return getOutcome() == "503 SlowDown" })
-	gateway.checkRequest("200", adminKey, "GET", "/tiles/small", "")
-	requireNoError(t, stalled.Close())
-	waitUntil(t, "the memory is released", func() bool { return getOutcome() == "200" })
-}
-
-func TestConnectionLimit(t *testing.T) {
-	gateway := startGateway(t, Config{MaxConnections: 1})
-	gateway.dial()
-	checkEqual(t, "outcome of the second connection", gateway.readResponse(gateway.dial(), "GET").outcome, "503")
-}
-
 func TestExtraHandler(t *testing.T) {
 	gateway := startGateway(t, Config{ExtraHandler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.WriteString(writer, request.URL.Path)

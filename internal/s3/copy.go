@@ -92,7 +92,7 @@ func (r *request) loadSource(source copySource, needsData bool) (data []byte, in
 	if source.algorithm != nil {
 		info.Attributes.ChecksumAlgorithm, info.Attributes.Checksum = source.algorithm.name, source.algorithm.compute(data)
 	}
-	return data, info, r.connection.reserveMemory(int64(len(data)), 0)
+	return data, info, r.connection.reserveTileMemory(int64(len(data)))
 }
 
 func (r *request) copyData(source copySource, target client.Tile, isReplace bool) (client.Info, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/xml"
 	"strconv"
+	"unicode/utf8"
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
@@ -80,8 +81,6 @@ func (r *request) listTiles() error {
 	response.Prefix, response.Delimiter = response.encodeKey(options.Prefix), response.encodeOptionalKey(options.Delimiter)
 	response.addPage(page, !isVersion2 || r.Query.Get("fetch-owner") == "true")
 	if !isVersion2 {
-		// Clients do not percent-decode this element in version 1.
-		response.Prefix = newKeyText(options.Prefix)
 		response.Marker, response.NextMarker = new(response.encodeKey(options.StartAfter)), response.encodeOptionalKey(page.NextStartAfter)
 		return writeXML(r.exchange, response)
 	}
@@ -121,6 +120,9 @@ func (l *listResponse) addPage(page client.ListPage, hasOwner bool) {
 // parseListOptions returns a Limit of zero for max-keys=0.
 func parseListOptions(query sigv4.Fields, isVersion2 bool) (options client.ListOptions, err error) {
 	options = client.ListOptions{Prefix: query.Get("prefix"), Delimiter: query.Get("delimiter"), StartAfter: query.Get("marker")}
+	if !utf8.ValidString(options.Prefix) || !utf8.ValidString(options.Delimiter) {
+		return options, newBadRequest("InvalidArgument", "prefix and delimiter must be valid UTF-8")
+	}
 	if options.Limit, err = parseCount(query, "max-keys", maxListCount); err != nil || !isVersion2 {
 		return options, err
 	}

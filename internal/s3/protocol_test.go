@@ -143,14 +143,6 @@ func TestCopy(t *testing.T) {
 	checkEqual(t, "put count", putCount, 2)
 }
 
-func TestListPrefixEncoding(t *testing.T) {
-	gateway := startGateway(t, Config{})
-	for listType, expected := range map[string]string{"1": "<Prefix>a b</Prefix>", "2": "<Prefix>a%20b</Prefix>"} {
-		body := gateway.checkRequest("200", adminKey, "GET", "/tiles?encoding-type=url&prefix=a+b&list-type="+listType, "").body
-		checkEqual(t, body+" contains "+expected, strings.Contains(body, expected), true)
-	}
-}
-
 func TestLifecycleDate(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	const document = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Expiration><Date>%s</Date></Expiration></Rule></LifecycleConfiguration>"

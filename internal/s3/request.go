@@ -68,6 +68,7 @@ func (r *request) parseLines(text string) (err error) {
 		r.Headers = append(r.Headers, header)
 	}
 	path, query, _ := strings.Cut(target, "?")
+	path = removeOrigin(path, r.Headers.Get("host"))
 	if len(r.Headers) > maxFieldCount || strings.Count(query, "&") >= maxFieldCount {
 		return newBadRequest("InvalidRequest", "the request has more than %d headers or query parameters", maxFieldCount)
 	}
@@ -82,6 +83,20 @@ func (r *request) parseLines(text string) (err error) {
 		r.bucket, r.key, _ = strings.Cut(r.key, "/")
 	}
 	return checkKey(r.key)
+}
+
+// removeOrigin returns the path of an absolute-form target. The signature covers only host, so a
+// target with another authority is returned unchanged.
+func removeOrigin(target, host string) string {
+	if strings.HasPrefix(target, "/") {
+		return target
+	}
+	scheme, rest, _ := strings.Cut(target, "://")
+	authority, path, _ := strings.Cut(rest, "/")
+	if (scheme == "http" || scheme == "https") && strings.EqualFold(authority, host) {
+		return "/" + path
+	}
+	return target
 }
 
 func appendQuery(fields sigv4.Fields, query string) (sigv4.Fields, error) {

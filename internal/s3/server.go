@@ -23,7 +23,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"github.com/valyala/fasthttp/fasthttpadaptor"
-	"golang.org/x/sync/semaphore"
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
@@ -78,9 +77,11 @@ type Config struct {
 	// ExtraHandler serves GET and HEAD under ExtraPathPrefix. It sees the full path, and the
 	// gateway does not authenticate its requests.
 	ExtraHandler http.Handler
-	// MaxConnections limits the open connections; further ones get 503. The default is 4096.
+	// MaxConnections limits the connections that have had an authenticated request, and separately
+	// the others. The default is 4096.
 	MaxConnections int
-	// MemoryLimit limits the total size of large bodies in flight. The default is 512 MiB.
+	// MemoryLimit limits the total size of large uploads in flight. Reads and smaller bodies may
+	// exceed it by a quarter. The default is 512 MiB.
 	MemoryLimit int64
 	// Timeout limits the time to receive a request or send a response. A large request body gets
 	// additional time. The default is 30 seconds.
@@ -89,13 +90,15 @@ type Config struct {
 
 // Server is an S3 gateway.
 type Server struct {
-	config       Config
-	store        Store
-	http         *fasthttp.Server
-	extraHandler fasthttp.RequestHandler
-	memory       *semaphore.Weighted
-	puts         putLimiter
-	credentials  credentialSource
+	config         Config
+	store          Store
+	http           *fasthttp.Server
+	extraHandler   fasthttp.RequestHandler
+	memory         resourcePool
+	connections    resourcePool
+	admissionQueue admissionQueue
+	puts           putLimiter
+	credentials    credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
 	// attached is set once store and credentials may be used.
@@ -108,6 +111,8 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, defaultMemoryLimit)
 	config.Domains = slices.Concat(config.Domains, []string{"localhost"})
 	if config.TLS != nil {
 		config.TLS = config.TLS.Clone()
@@ -119,7 +124,6 @@ func NewServer(config Config) *Server {
 	server := &Server{
 		config:       config,
 		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),
-		memory:       semaphore.NewWeighted(cmp.Or(config.MemoryLimit, defaultMemoryLimit)),
 	}
 	if config.Client != nil {
 		server.Attach(config.Client, config.Maps)
@@ -130,7 +134,6 @@ func NewServer(config Config) *Server {
 		ErrorHandler:  handleProtocolError,
 		ConnState:     handleStateChange,
 		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-		Concurrency:   cmp.Or(config.MaxConnections, defaultMaxConnections),
 		ReadTimeout:   config.Timeout,
 		WriteTimeout:  config.Timeout,
 		IdleTimeout:   idleTimeout,
@@ -183,6 +186,9 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 	}
 	current.recordOutcome(err)
 	current.isPrepared = false
+	if err == nil && current.connection.isAdmitted {
+		current.connection.markActive()
+	}
 	if s.isShuttingDown.Load() {
 		exchange.SetConnectionClose()
 	}
@@ -213,6 +219,7 @@ func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) err
 	if err != nil {
 		writeError(exchange, err)
 	}
+	r.restrictCaching()
 	return err
 }
 
@@ -245,7 +252,8 @@ func (r *request) admit() error {
 	}
 	r.applyCORS(r.Method, "")
 	for _, step := range [...]func(*request) error{
-		(*request).checkPutLimit, (*request).authenticate, (*request).checkHeaders, (*request).route, (*request).authorize, (*request).prepareBody,
+		(*request).checkPutLimit, (*request).authenticate, (*request).admitConnection,
+		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).prepareBody,
 	} {
 		if err := step(r); err != nil {
 			return err

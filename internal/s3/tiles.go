@@ -27,8 +27,7 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 		r.exchange.SetStatusCode(http.StatusNotModified)
 		return nil
 	}
-	// The data is loaded already, so waiting for memory would not bound it.
-	if err := r.connection.reserveMemory(int64(len(data)), 0); err != nil {
+	if err := r.connection.reserveTileMemory(int64(len(data))); err != nil {
 		return err
 	}
 

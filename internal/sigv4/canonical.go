@@ -10,6 +10,7 @@ import (
 	"hash"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // The values of x-amz-content-sha256, other than the hexadecimal SHA-256 of the body.
@@ -114,8 +115,9 @@ func appendCanonicalQuery(buffer []byte, query Fields) []byte {
 	return buffer
 }
 
-// appendCanonicalValues appends the values of the header name, with runs of spaces collapsed.
-func appendCanonicalValues(buffer []byte, headers Fields, name string) []byte {
+// appendCanonicalValues appends the values of the header name, with runs of white space
+// collapsed, or only runs of spaces if keepsTabs is set.
+func appendCanonicalValues(buffer []byte, headers Fields, name string, keepsTabs bool) []byte {
 	separator := ""
 	for _, header := range headers {
 		if header.Name != name {
@@ -123,7 +125,9 @@ func appendCanonicalValues(buffer []byte, headers Fields, name string) []byte {
 		}
 		value := header.Value
 		if strings.Contains(value, "  ") || strings.Contains(value, "\t") {
-			value = strings.Join(strings.Fields(value), " ")
+			value = strings.Join(strings.FieldsFunc(value, func(character rune) bool {
+				return character == ' ' || !keepsTabs && unicode.IsSpace(character)
+			}), " ")
 		}
 		buffer = appendStrings(buffer, separator, value)
 		separator = ","
@@ -140,6 +144,9 @@ func appendStrings(buffer []byte, parts ...string) []byte {
 
 // calculator computes signatures without allocating. It caches the latest signing key.
 type calculator struct {
+	// keepsTabs selects the canonical header values of the Go SDK. Other SDKs replace a tab by a space.
+	keepsTabs bool
+
 	secretKey string
 	scope     string
 	mac       hash.Hash
@@ -176,7 +183,7 @@ func (c *calculator) signRequest(request *Request, signedHeaders, payloadHash, t
 	buffer = append(AppendEscapedPath(buffer, request.Path), '\n')
 	buffer = append(appendCanonicalQuery(buffer, request.Query), '\n')
 	for name := range strings.SplitSeq(signedHeaders, ";") {
-		buffer = append(appendCanonicalValues(appendStrings(buffer, name, ":"), request.Headers, name), '\n')
+		buffer = append(appendCanonicalValues(appendStrings(buffer, name, ":"), request.Headers, name, c.keepsTabs), '\n')
 	}
 	c.buffer = appendStrings(buffer, "\n", signedHeaders, "\n", payloadHash)
 	return c.signDigest(algorithm, timestamp, "", sha256.Sum256(c.buffer))

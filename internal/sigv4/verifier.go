@@ -25,8 +25,14 @@ func (v *Verifier) Verify(request *Request, authorization *Authorization, secret
 		}
 	}
 	v.calculator.selectKey(secretKey, authorization.scope)
-	expected := v.calculator.signRequest(request, authorization.signedHeaders, authorization.PayloadHash, authorization.timestamp)
-	return checkSignature(expected, authorization.signature)
+	for _, keepsTabs := range [...]bool{false, true} {
+		v.calculator.keepsTabs = keepsTabs
+		expected := v.calculator.signRequest(request, authorization.signedHeaders, authorization.PayloadHash, authorization.timestamp)
+		if checkSignature(expected, authorization.signature) == nil {
+			return nil
+		}
+	}
+	return ErrMismatch
 }
 
 func containsName(signedHeaders, name string) bool {

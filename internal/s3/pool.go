@@ -1,0 +1,127 @@
+package s3
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/sched"
+)
+
+const (
+	// A holder that has waited stallTimeout for its caller, without progress, loses what it holds
+	// to a request that needs it. See journal/stalled-callers.md.
+	stallTimeout     = time.Second
+	poolPollInterval = 20 * time.Millisecond
+)
+
+// holder is a connection, as a pool sees it.
+type holder interface {
+	// getStallTime returns how long the caller has made no progress, or 0 while the gateway works.
+	getStallTime(now time.Duration) time.Duration
+	// evict closes the connection without blocking.
+	evict()
+}
+
+// resourcePool accounts for a resource that connections hold: memory, or their own number.
+type resourcePool struct {
+	mutex    sync.Mutex
+	usedSize int64
+	holders  map[holder]int64
+	// nextScanAt limits the cost of searches that find no stalled holder.
+	nextScanAt time.Duration
+}
+
+// acquire adds size to what owner holds, if the total stays within limit. It evicts stalled holders
+// as needed, and waits for at most timeout.
+func (p *resourcePool) acquire(owner holder, size, limit int64, timeout time.Duration) bool {
+	start := sched.Real{}.Now()
+	for now := start; !p.tryAcquire(owner, size, limit, now); now = (sched.Real{}).Now() {
+		if now-start >= timeout {
+			return false
+		}
+		time.Sleep(poolPollInterval)
+	}
+	return true
+}
+
+func (p *resourcePool) tryAcquire(owner holder, size, limit int64, now time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.usedSize+size > limit && now >= p.nextScanAt {
+		p.evictStalled(owner, limit-size, now)
+	}
+	if p.usedSize+size > limit {
+		return false
+	}
+	if p.holders == nil {
+		p.holders = make(map[holder]int64)
+	}
+	p.holders[owner] += size
+	p.usedSize += size
+	return true
+}
+
+// evictStalled evicts holders other than owner, longest stall first, until usedSize is at most targetSize.
+func (p *resourcePool) evictStalled(owner holder, targetSize int64, now time.Duration) {
+	type candidate struct {
+		holder
+		stallTime time.Duration
+	}
+	var candidates []candidate
+	for other := range p.holders {
+		if stallTime := other.getStallTime(now); other != owner && stallTime >= stallTimeout {
+			candidates = append(candidates, candidate{other, stallTime})
+		}
+	}
+	for p.usedSize > targetSize {
+		if len(candidates) == 0 {
+			p.nextScanAt = now + poolPollInterval/2
+			return
+		}
+		longest := slices.MaxFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.stallTime, b.stallTime) })
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other == longest })
+		longest.evict()
+		p.usedSize -= p.holders[longest.holder]
+		delete(p.holders, longest.holder)
+	}
+}
+
+// release returns up to size of what owner holds, which is nothing after its eviction.
+func (p *resourcePool) release(owner holder, size int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	heldSize := p.holders[owner]
+	p.usedSize -= min(size, heldSize)
+	if size >= heldSize {
+		delete(p.holders, owner)
+	} else {
+		p.holders[owner] = heldSize - size
+	}
+}
+
+// admissionQueue has the connections without an authenticated request, oldest first. It never refuses
+// a new one, so silent callers cannot exclude others or the probes.
+type admissionQueue struct {
+	mutex   sync.Mutex
+	holders list.List
+}
+
+// add evicts the oldest connection if there are limit of them. It returns the argument for remove.
+func (q *admissionQueue) add(owner holder, limit int) *list.Element {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.holders.Len() >= limit {
+		q.holders.Remove(q.holders.Front()).(holder).evict()
+	}
+	return q.holders.PushBack(owner)
+}
+
+// remove does nothing if entry has been removed or evicted.
+func (q *admissionQueue) remove(entry *list.Element) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.holders.Remove(entry)
+}
