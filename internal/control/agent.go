@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -30,11 +28,15 @@ type AgentConfig struct {
 	ClusterID string
 	Location  Location
 	// Seeds are addresses of other nodes. There must be at least one.
-	Seeds     []string
-	Disk      device.Disk
-	Store     kv.Store
-	Server    rpc.Server
-	Transport rpc.Transport
+	Seeds  []string
+	Disk   device.Disk
+	Store  kv.Store
+	Server rpc.Server
+	// ClientServer takes the handlers that authorize clients. They must not run before ConfirmMap returns.
+	ClientServer rpc.Server
+	// CheckFounder returns an error if the node must not become a founder of a new cluster.
+	CheckFounder func() error
+	Transport    rpc.Transport
 	// OnFailure receives an error of the SSD, ErrRemoved, ErrUnsupportedLevel or replication.ErrRolledBack.
 	OnFailure func(error)
 }
@@ -58,6 +60,10 @@ type Agent struct {
 	group           atomic.Pointer[group]
 	heartbeatSignal sched.Signal
 	saveSignal      sched.Signal
+	// installLock orders the changes of state, and cacheLock guards cache.
+	installLock, cacheLock *sched.Semaphore
+	// isProvisional means that state may be older than a map that the node has used.
+	isProvisional atomic.Bool
 
 	mutex  sync.Mutex
 	source Source
@@ -71,7 +77,8 @@ type refresh struct {
 	err  *protocol.Error
 }
 
-// NewAgent loads the cached map of a node that has joined, and serves it.
+// NewAgent loads the cached map of a node that has joined, and serves it. If the cache is damaged,
+// it may block until the control group answers.
 func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 	identity := membership.GetIdentity()
 	agent := &Agent{
@@ -80,19 +87,38 @@ func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 		cache:           mapCache{disk: config.Disk},
 		heartbeatSignal: config.Scheduler.NewSignal(),
 		saveSignal:      config.Scheduler.NewSignal(),
+		installLock:     sched.NewSemaphore(config.Scheduler, 1),
+		cacheLock:       sched.NewSemaphore(config.Scheduler, 1),
 	}
-	cached, err := agent.cache.load()
-	if err != nil {
+	if err := agent.loadMap(); err != nil {
 		return nil, err
 	}
-	if cached.GetNode(identity.NodeID).State == clustermap.NodeRemoved {
-		return nil, ErrRemoved
-	}
-	agent.state.Store(cached)
 	agent.client.pinger = router.New(config.Scheduler, config.Transport, agent)
 	agent.addHandlers()
 	config.Scheduler.Go(agent.runCacheWriter)
 	return agent, nil
+}
+
+func (a *Agent) loadMap() error {
+	cached, err := a.cache.load()
+	if err == nil {
+		a.state.Store(cached)
+		return a.checkOwnRecord(cached)
+	}
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	a.config.Logger.Warn("the cached cluster map is damaged", "error", err)
+	recovered, isProvisional, err := a.recoverMap()
+	if err != nil {
+		return err
+	}
+	a.state.Store(recovered)
+	a.isProvisional.Store(isProvisional)
+	if isProvisional {
+		return nil
+	}
+	return a.replaceCache()
 }
 
 // Start begins the heartbeats, once the node serves.
@@ -170,51 +196,6 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 		}
 	}
 	return response, failure
-}
-
-func (a *Agent) install(changes *delta) error {
-	if err := a.acceptLevel(changes); err != nil {
-		return err
-	}
-	a.mutex.Lock()
-	current, source := a.state.Load(), a.source
-	next, err := current.apply(changes)
-	if err != nil || next == current {
-		a.mutex.Unlock()
-		return err
-	}
-	node := next.GetNode(a.identity.NodeID)
-	if node.Incarnation != a.identity.Incarnation {
-		a.mutex.Unlock()
-		err := fmt.Errorf("%w: the SSD has incarnation %d, but the cluster map has %d", replication.ErrRolledBack, a.identity.Incarnation, node.Incarnation)
-		a.config.OnFailure(err)
-		return err
-	}
-	a.state.Store(next)
-	a.mutex.Unlock()
-	if node.State == clustermap.NodeRemoved {
-		a.config.OnFailure(ErrRemoved)
-		return nil
-	}
-	a.saveSignal.Notify()
-	if source != nil {
-		source.NotifyMapChanged()
-	}
-	return nil
-}
-
-func (a *Agent) runCacheWriter() {
-	const minSaveInterval = 500 * time.Millisecond
-	for {
-		a.saveSignal.Wait(context.Background(), sched.Forever)
-		if err := a.cache.save(a.state.Load()); errors.Is(err, device.ErrNoSpace) {
-			a.saveSignal.Notify()
-		} else if err != nil {
-			a.config.OnFailure(fmt.Errorf("cache the cluster map: %w", err))
-			return
-		}
-		sched.Sleep(a.config.Scheduler, minSaveInterval)
-	}
 }
 
 func (a *Agent) runHeartbeats(source Source) {

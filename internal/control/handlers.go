@@ -17,6 +17,7 @@ func (a *Agent) addHandlers() {
 	server := a.config.Server
 	rpc.HandleJSON(server, methodCallLeader, a.handleLeaderRequest)
 	rpc.HandleJSON(server, methodPushDelta, a.handlePush)
+	server = a.config.ClientServer
 	rpc.HandleJSON(server, methodAdminister, a.handleAdminRequest)
 	rpc.HandleJSON(server, methodRecordCounters, a.handleCounters)
 	rpc.HandleJSON(server, protocol.MethodGetMap, a.handleGetMap)

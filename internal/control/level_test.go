@@ -64,7 +64,8 @@ func TestAgentPinsANewLevelAndStopsAtAnUnsupportedOne(t *testing.T) {
 	config := AgentConfig{Scheduler: sched.Real{}, Logger: slog.New(slog.DiscardHandler), Disk: device.NewMemoryDisk().Attach(sched.Real{}), OnFailure: func(err error) { failure = err }}
 	identity := Identity{Format: clustermap.Level1, ClusterID: current.ClusterID, NodeID: 1, Incarnation: current.Nodes[0].Incarnation}
 	membership := &Membership{config: config, lock: sched.NewSemaphore(config.Scheduler, 1), identity: identity}
-	agent := &Agent{config: config, identity: identity, membership: membership, saveSignal: config.Scheduler.NewSignal()}
+	agent := &Agent{config: config, identity: identity, membership: membership, saveSignal: config.Scheduler.NewSignal(), cache: mapCache{disk: config.Disk}}
+	agent.installLock, agent.cacheLock = sched.NewSemaphore(config.Scheduler, 1), sched.NewSemaphore(config.Scheduler, 1)
 	agent.state.Store(current)
 
 	changes, err := planLevelChange(current, current, clustermap.Level2)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
@@ -21,8 +22,8 @@ const (
 	joinRetryInterval  = 500 * time.Millisecond
 )
 
-// ErrCorrupt means that a file of this package is missing from the SSD.
-var ErrCorrupt = errors.New("SSD metadata is incomplete")
+// ErrCorrupt means that a file of this package is missing from the SSD or damaged.
+var ErrCorrupt = errors.New("SSD metadata is damaged")
 
 // Identity is the content of the SSD's identity file. ClusterID and NodeID are zero until the
 // node has joined.
@@ -103,16 +104,15 @@ func (m *Membership) GetIdentity() Identity {
 	return m.identity
 }
 
+func (m *Membership) newIdentity() Identity {
+	return Identity{Format: clustermap.Level1, Incarnation: m.config.Scheduler.Random() | 1}
+}
+
 func (m *Membership) loadIdentity() error {
 	content, err := m.config.Disk.ReadFile(identityFileName)
-	if errors.Is(err, fs.ErrNotExist) {
-		// A new incarnation must never see the replicas of an earlier one.
-		if _, err := m.config.Disk.ReadFile(baseFileName); !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %s is missing", ErrCorrupt, identityFileName)
-		}
-		return m.saveIdentity(Identity{Format: clustermap.Level1, Incarnation: m.config.Scheduler.Random() | 1})
-	}
-	if err == nil {
+	if errors.Is(err, fs.ErrNotExist) || device.IsFileDamaged(err) {
+		err = m.restoreIdentity(err)
+	} else if err == nil {
 		err = errors.Join(json.Unmarshal(content, &m.identity), checkFormat(m.identity.Format))
 	}
 	if err != nil {
@@ -180,6 +180,9 @@ func (m *Membership) handleGetMembership(_ string, request membershipRequest) (m
 		return response, nil
 	}
 	initial, _, err := readDelta(m.config.Disk, initialMapFileName)
+	if errors.Is(err, ErrCorrupt) {
+		return response, nil // Other founders have it, and only an unfinished Bootstrap needs it.
+	}
 	response.HasInitial = initial != nil && initial.ClusterID == response.ClusterID
 	if response.HasInitial && (request.IncludesInitial || initial.hasIncarnation(request.Incarnation)) {
 		response.Initial = initial
@@ -210,6 +213,9 @@ func (m *Membership) acceptMap(admitted *state, isInitial bool) error {
 		return fmt.Errorf("the map does not contain incarnation %d at %s", identity.Incarnation, m.config.Location.Address)
 	}
 	err := m.checkCluster(admitted.ClusterID)
+	if err == nil && isInitial {
+		err = m.config.CheckFounder()
+	}
 	if err == nil && isInitial {
 		err = m.writeJSON(initialMapFileName, admitted.getDelta(0))
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -106,7 +107,7 @@ func TestPlaintextOffLoopbackNeedsTheTestSetting(t *testing.T) {
 	}
 }
 
-func TestWipeRemovesOnlyTheStateOfALockedDirectory(t *testing.T) {
+func TestLockedDirectorySetsAsideABoundedNumberOfStates(t *testing.T) {
 	path := t.TempDir()
 	directory, err := lockDirectory(path)
 	if err != nil {
@@ -123,12 +124,22 @@ func TestWipeRemovesOnlyTheStateOfALockedDirectory(t *testing.T) {
 	}
 	for _, err := range []error{directory.prepareState(), os.WriteFile(stateFile, nil, 0o600), os.WriteFile(otherFile, nil, 0o600), directory.prepareState()} {
 		if err != nil || !exists(stateFile) {
-			t.Fatalf("a start without a requested wipe failed or removed the state: %v", err)
+			t.Fatalf("a start without a request failed or removed the state: %v", err)
 		}
 	}
-	for _, err := range []error{directory.requestWipe(), directory.prepareState()} {
-		if err != nil || exists(stateFile) || exists(directory.getPath(wipeMarkerName)) || !exists(otherFile) {
-			t.Fatalf("the wipe failed or removed the wrong files: %v", err)
+	for count := 1; count <= maxSetAsideCount+1; count++ {
+		err := errors.Join(os.WriteFile(stateFile, nil, 0o600), directory.requestSetAside(), directory.prepareState())
+		paths, _ := directory.List()
+		if count > maxSetAsideCount {
+			if err == nil || !strings.Contains(err.Error(), "replace the SSD") || !exists(stateFile) {
+				t.Fatalf("past the limit the error is %v, expected a refusal that keeps the state", err)
+			}
+		} else if err != nil || exists(stateFile) || len(paths) != count || !exists(filepath.Join(paths[count-1], "identity")) {
+			t.Fatalf("the error is %v and the set-aside states are %v, expected %d", err, paths, count)
 		}
+	}
+	err = errors.Join(directory.Remove(directory.getPath(setAsidePrefix+"2")), directory.prepareState())
+	if err != nil || exists(stateFile) || !exists(otherFile) {
+		t.Fatalf("a start after a removal failed or moved the wrong files: %v", err)
 	}
 }

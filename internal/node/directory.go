@@ -6,14 +6,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"syscall"
 )
 
-// A node's directory holds the subdirectory stateDirectoryName, which is all of its SSD state, and
-// the file wipeMarkerName while that state awaits its removal. The node touches nothing else in it.
+// A node's directory holds the subdirectory stateDirectoryName, which is all of its SSD state, the
+// file setAsideMarkerName while that state waits to be set aside, and the earlier states, numbered
+// after setAsidePrefix. The node touches nothing else in it.
 const (
 	stateDirectoryName = "state"
-	wipeMarkerName     = "wipe-requested"
+	setAsideMarkerName = "wipe-requested"
+	setAsidePrefix     = "set-aside-"
+	// maxSetAsideCount bounds the earlier states. A node that would need more does not start.
+	maxSetAsideCount = 4
 )
 
 // GetStateDirectory returns the path of the SSD state in a node's directory.
@@ -39,25 +45,59 @@ func lockDirectory(path string) (lockedDirectory, error) {
 
 func (d lockedDirectory) getPath(name string) string { return filepath.Join(d.file.Name(), name) }
 
-// requestWipe durably marks the SSD state for removal at the next start.
-func (d lockedDirectory) requestWipe() error {
-	if err := os.WriteFile(d.getPath(wipeMarkerName), nil, 0o600); err != nil {
+// requestSetAside durably marks the SSD state, which the next start then sets aside.
+func (d lockedDirectory) requestSetAside() error {
+	if err := os.WriteFile(d.getPath(setAsideMarkerName), nil, 0o600); err != nil {
 		return err
 	}
 	return d.file.Sync()
 }
 
-// prepareState completes a requested wipe, and creates the state directory if it is missing.
+// prepareState completes a requestSetAside, and creates the state directory if it is missing.
 func (d lockedDirectory) prepareState() error {
-	if _, err := os.Stat(d.getPath(wipeMarkerName)); err == nil {
-		if err := errors.Join(os.RemoveAll(d.getPath(stateDirectoryName)), d.file.Sync()); err != nil {
-			return fmt.Errorf("wipe the SSD state: %w", err)
+	if _, err := os.Stat(d.getPath(setAsideMarkerName)); err == nil {
+		if err := d.setAsideState(); err != nil {
+			return fmt.Errorf("set the SSD state aside: %w", err)
 		}
-		if err := os.Remove(d.getPath(wipeMarkerName)); err != nil {
+		if err := os.Remove(d.getPath(setAsideMarkerName)); err != nil {
 			return err
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(os.MkdirAll(d.getPath(stateDirectoryName), 0o700), d.file.Sync())
+	return errors.Join(d.file.Sync(), os.MkdirAll(d.getPath(stateDirectoryName), 0o700), d.file.Sync())
+}
+
+func (d lockedDirectory) setAsideState() error {
+	if _, err := os.Stat(d.getPath(stateDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	paths, err := d.List()
+	if err != nil {
+		return err
+	}
+	for number := 1; number <= maxSetAsideCount; number++ {
+		if path := d.getPath(setAsidePrefix + strconv.Itoa(number)); !slices.Contains(paths, path) {
+			return errors.Join(os.Rename(d.getPath(stateDirectoryName), path), d.file.Sync())
+		}
+	}
+	return fmt.Errorf("%d earlier states may still be needed; replace the SSD of %s, and keep it until health is ok", len(paths), d.file.Name())
+}
+
+// List implements SetAsideStates. The names are paths.
+func (d lockedDirectory) List() (paths []string, err error) {
+	for number := 1; number <= maxSetAsideCount; number++ {
+		path := d.getPath(setAsidePrefix + strconv.Itoa(number))
+		if _, err := os.Lstat(path); err == nil {
+			paths = append(paths, path)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return paths, nil
+}
+
+// Remove implements SetAsideStates.
+func (d lockedDirectory) Remove(path string) error {
+	return errors.Join(os.RemoveAll(path), d.file.Sync())
 }

@@ -3,7 +3,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
-	"stripeseal/internal/journal"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
@@ -36,11 +34,12 @@ type Config struct {
 	// Seeds are addresses through which an empty node joins. There must be at least one.
 	Seeds []string
 
-	SSD           device.Disk
-	Store         kv.Store
-	CapacityDisks []CapacityDisk
-	Server        rpc.Server
-	Transport     rpc.Transport
+	SSD            device.Disk
+	Store          kv.Store
+	SetAsideStates SetAsideStates
+	CapacityDisks  []CapacityDisk
+	Server         rpc.Server
+	Transport      rpc.Transport
 
 	JournalCapacity   int64
 	JournalExtentSize int64
@@ -57,22 +56,12 @@ type Config struct {
 
 	// OnJoined, if not nil, receives the node's map source before the node serves.
 	OnJoined func(maps clustermap.Source)
-	// OnFailure must end the process. If RequiresWipe(err), the next start needs an empty SSD and
-	// an empty Store. The same holds for an error of Start.
+	// OnFailure must end the process. If RequiresSetAside(err), the next start needs an empty SSD and
+	// an empty Store, with these in SetAsideStates. The same holds for an error of Start.
 	OnFailure func(err error)
 
 	// drives, if not nil, has the drives of earlier starts.
 	drives *driveList
-}
-
-// RequiresWipe reports whether err means that the SSD is corrupt or an old copy.
-func RequiresWipe(err error) bool {
-	for _, cause := range []error{replication.ErrRolledBack, journal.ErrCorrupt, kv.ErrCorrupt, device.ErrChecksum, control.ErrCorrupt} {
-		if errors.Is(err, cause) {
-			return true
-		}
-	}
-	return false
 }
 
 // Node is a running node. It has no shutdown path.
@@ -89,6 +78,9 @@ type Node struct {
 	application *application
 	mapChanged  sched.Signal
 	counters    *counterWriter
+	setAside    *setAsideCollector
+	// clientServer has the handlers that need a confirmed map.
+	clientServer *rpc.DeferredServer
 }
 
 // Start returns once the node serves. An empty node blocks until control.Bootstrap includes it or
@@ -98,33 +90,46 @@ func Start(config Config) (*Node, error) {
 		config.drives = newDriveList(config.SSD, status.DeviceInfo{})
 	}
 	config.drives.setCapacityDisks(config.CapacityDisks)
+	clientServer := &rpc.DeferredServer{}
 	agentConfig := control.AgentConfig{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
+		ClientServer: clientServer, CheckFounder: func() error { return checkFounder(config.SetAsideStates) },
 	}
 	membership, err := control.Join(agentConfig)
 	if err != nil {
 		return nil, err
 	}
-	node := &Node{Identity: membership.GetIdentity(), config: config, mapChanged: config.Scheduler.NewSignal()}
+	node := &Node{Identity: membership.GetIdentity(), config: config, mapChanged: config.Scheduler.NewSignal(), clientServer: clientServer}
 	if node.Agent, err = control.NewAgent(agentConfig, membership); err != nil {
 		return nil, err
 	}
-	if config.OnJoined != nil {
-		config.OnJoined(node.Agent)
-	}
+	node.setAside = newSetAsideCollector(&node.config, node.Agent)
 	if err := node.openStorage(); err != nil {
 		return nil, err
 	}
 	if err := membership.FinishBootstrap(node.Host.Bootstrap); err != nil {
 		return nil, err
 	}
+	if err := node.Agent.ConfirmMap(); err != nil {
+		return nil, err
+	}
+	if config.OnJoined != nil {
+		config.OnJoined(node.Agent)
+	}
+	clientServer.Register(config.Server)
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent)
 	node.counters = startCounterWriter(&node.config)
 	rpc.HandleJSON(config.Server, status.MethodGetReport, node.handleGetReport)
 	node.Agent.Start(node)
 	config.Scheduler.Go(node.runLifecycle)
 	config.Scheduler.Go(node.runMapWatcher)
+	config.Scheduler.Go(node.setAside.run)
+	config.Scheduler.Go(func() {
+		if err := node.Agent.SaveBackup(); err != nil {
+			config.OnFailure(fmt.Errorf("save the identity in the index: %w", err))
+		}
+	})
 	config.Logger.Info("node is serving", "id", node.Identity.NodeID, "address", config.Location.Address)
 	return node, nil
 }
@@ -151,7 +156,7 @@ func (n *Node) openStorage() (err error) {
 	chunkstore.ServeRelay(config.Server, config.Transport)
 	var openedChunks atomic.Pointer[chunkstore.Store]
 	n.Shards = shard.NewService(shard.Config{
-		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: config.Server,
+		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: n.clientServer,
 		Router:           router.New(config.Scheduler, config.Transport, n.Agent),
 		Transport:        config.Transport,
 		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
@@ -163,8 +168,8 @@ func (n *Node) openStorage() (err error) {
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
-		IsPacingDisabled: config.IsPacingDisabled,
-		ScrubPeriod:      config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable,
+		ScrubPeriod: config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}

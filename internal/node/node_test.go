@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/journal"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
@@ -127,16 +128,16 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 }
 
-func TestOldAndCorruptSSDsAreWiped(t *testing.T) {
+func TestOldAndCorruptSSDsAreSetAside(t *testing.T) {
 	runSimulation(t, 1, 6, func(c *simcluster.Cluster) {
 		connected, tiles := c.Initialize(), buildTiles("slide", 100)
 		putTiles(c, connected, tiles)
 		target := c.Machines[1]
 		target.Kill()
 		oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
-		target.SSD.CorruptBytes("identity", 10, 1)
+		target.SSD.CorruptBytes("journal.manifest", 0, 2*device.BlockSize)
 		target.Start()
-		if c.WaitUntilHealthy(); !errors.Is(target.Failure, device.ErrChecksum) {
+		if c.WaitUntilHealthy(); !errors.Is(target.Failure, journal.ErrCorrupt) {
 			t.Errorf("the failure of a corrupt SSD is %v", target.Failure)
 		}
 		target.Kill()

@@ -10,11 +10,14 @@ import (
 	_ "net/http/pprof" // registers its handlers on http.DefaultServeMux
 	"os"
 	"os/signal"
+	"strconv"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/device"
 	"stripeseal/internal/operations"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/s3"
@@ -22,12 +25,18 @@ import (
 	"stripeseal/internal/shard"
 )
 
+// ioErrorCountVariable passes process.ioErrorCount to the next start, since the SSD may store nothing.
+const ioErrorCountVariable = "STRIPESEAL_IO_ERROR_COUNT"
+
 // process is the part of a node that uses the operating system.
 type process struct {
 	configPath string
 	config     FileConfig
 	logger     *slog.Logger
 	failures   chan error
+	directory  lockedDirectory
+	// ioErrorCount is the number of earlier starts that an I/O error has ended.
+	ioErrorCount int
 	// written is notified after each write to a drive.
 	written sched.Signal
 	maps    atomic.Pointer[clustermap.Source]
@@ -38,8 +47,8 @@ type process struct {
 }
 
 // Run runs a node until it fails, or until ctx is done and other nodes have taken over its work. The
-// caller must then exit. If the SSD is corrupt or an old copy, Run executes the program again under
-// the same process ID, and that start wipes the SSD.
+// caller must then exit. After an I/O error of the SSD, Run executes the program again under the same
+// process ID. It also does so if the SSD is corrupt or an old copy, and that start sets the state aside.
 // SIGHUP reloads the certificates, the node secrets and the capacity disks.
 func Run(ctx context.Context, configPath string) error {
 	reloadSignals := make(chan os.Signal, 1)
@@ -60,14 +69,15 @@ func Run(ctx context.Context, configPath string) error {
 	if err != nil {
 		return err
 	}
-	directory, err := lockDirectory(config.Directory)
-	if err != nil {
-		return err
+	if p.directory, err = lockDirectory(config.Directory); err != nil {
+		return p.adviseReplacement(err)
 	}
-	defer directory.file.Close()
-	if err := directory.prepareState(); err != nil {
-		return err
+	defer p.directory.file.Close()
+	if err := p.directory.prepareState(); err != nil {
+		return p.adviseReplacement(err)
 	}
+	p.ioErrorCount, _ = strconv.Atoi(os.Getenv(ioErrorCountVariable)) // 0 if it is not set
+	startedAt := time.Now()
 	tuneRuntime(config)
 	go func() { p.reportFailure(p.serve(reloadSignals)) }()
 	select {
@@ -83,14 +93,37 @@ func Run(ctx context.Context, configPath string) error {
 	if errors.Is(err, control.ErrRemoved) && p.node.Load() != nil {
 		p.stopGateway()
 	}
-	if !RequiresWipe(err) {
+	if time.Since(startedAt) > ioErrorResetTime {
+		p.ioErrorCount = 0
+	}
+	if err := p.prepareRestart(err); err != nil {
 		return err
 	}
-	p.logger.Error("the SSD state is unusable; wiping it and joining as an empty node", "error", err)
-	if err := directory.requestWipe(); err != nil {
-		return fmt.Errorf("mark the SSD for wiping: %w", err)
-	}
 	return fmt.Errorf("restart %s: %w", executable, syscall.Exec(executable, os.Args, os.Environ()))
+}
+
+// prepareRestart returns an error unless another start can overcome failure.
+func (p *process) prepareRestart(failure error) error {
+	switch {
+	case RequiresSetAside(failure):
+		p.logger.Error("the SSD state is unusable; setting it aside and joining as an empty node", "error", failure)
+		if err := p.directory.requestSetAside(); err != nil {
+			return p.adviseReplacement(fmt.Errorf("set the SSD state aside: %w", err))
+		}
+		return os.Unsetenv(ioErrorCountVariable)
+	case device.IsIOError(failure):
+		p.logger.Error("starting again on the same state", "error", p.adviseReplacement(failure))
+		return os.Setenv(ioErrorCountVariable, strconv.Itoa(p.ioErrorCount+1))
+	}
+	return p.adviseReplacement(failure)
+}
+
+// adviseReplacement names the SSD if err is an I/O error, or the read-only mount that follows one.
+func (p *process) adviseReplacement(err error) error {
+	if !device.IsIOError(err) && !errors.Is(err, syscall.EROFS) {
+		return err
+	}
+	return fmt.Errorf("%w; if this persists, replace the SSD of %s, and keep it until health is ok", err, p.config.Directory)
 }
 
 // reportFailure keeps the first error and never blocks.
@@ -133,7 +166,10 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
 		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), EntryCacheSize: int64(p.config.CacheSize / 16),
 		IsPacingDisabled: p.config.IsPacingDisabled, SplitTileCount: p.config.SplitTileCount,
-		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure,
+		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory,
+	}
+	if err := CheckIOErrors(config.Scheduler, endpoint, config.Seeds, p.ioErrorCount); err != nil {
+		return err
 	}
 	if err := p.openDevices(GetStateDirectory(p.config.Directory), &config); err != nil {
 		return err

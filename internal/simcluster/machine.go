@@ -29,12 +29,17 @@ type Machine struct {
 	Node *node.Node
 	// Failure is the last error that stopped the node.
 	Failure error
+	// SetAside has the earlier states of the SSD.
+	SetAside SetAsideStates
 
-	cluster *Cluster
+	ioErrorCount int
+	cluster      *Cluster
 }
 
 // WipeSSD replaces the SSD with an empty one.
-func (m *Machine) WipeSSD() { m.SSD, m.Store = device.NewMemoryDisk(), kv.NewMemory() }
+func (m *Machine) WipeSSD() {
+	m.SSD, m.Store, m.SetAside, m.ioErrorCount = device.NewMemoryDisk(), kv.NewMemory(), SetAsideStates{}, 0
+}
 
 // WipeCapacityDisks replaces the capacity disks with empty ones.
 func (m *Machine) WipeCapacityDisks() {
@@ -71,8 +76,12 @@ func (m *Machine) Start() {
 			}
 			config.Logger.Error("node failed", "error", err)
 			m.Kill()
-			if c.options.Observer.ObserveFailure(m, err); node.RequiresWipe(err) {
-				m.WipeSSD()
+			c.options.Observer.ObserveFailure(m, err)
+			if node.RequiresSetAside(err) {
+				m.setAsideState()
+				m.Start()
+			} else if device.IsIOError(err) {
+				m.ioErrorCount++
 				m.Start()
 			}
 		})
@@ -81,8 +90,11 @@ func (m *Machine) Start() {
 		c.options.Configure(&config)
 	}
 	process.Go(func() {
-		var err error
-		if m.Node, err = node.Start(config); err != nil {
+		err := node.CheckIOErrors(process, config.Transport, config.Seeds, m.ioErrorCount)
+		if err == nil {
+			m.Node, err = node.Start(config)
+		}
+		if err != nil {
 			config.OnFailure(err)
 		}
 	})
@@ -100,7 +112,7 @@ func (m *Machine) buildConfig() node.Config {
 	config := node.Config{
 		Scheduler: m.Process, Logger: c.NewLogger(m.Address), Location: control.Location{Address: m.Address}, Seeds: c.GetAddresses(),
 		SSD: m.attachDisk(m.SSD, StepSSDWrite, StepSSDSync), Store: observedStore{m.Store.Attach(m.Process), m},
-		Server: endpoint, Transport: observedTransport{endpoint, m},
+		SetAsideStates: m.SetAside, Server: endpoint, Transport: observedTransport{endpoint, m},
 		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20,
 	}
 	config.CapacityDisks = m.AttachCapacityDisks()

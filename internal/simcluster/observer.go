@@ -39,7 +39,7 @@ type Observer interface {
 	ObserveStep(step Step)
 	// ObserveLog receives each log record, at every level.
 	ObserveLog(record slog.Record)
-	// ObserveFailure is called after err has stopped a node, and before its SSD is wiped.
+	// ObserveFailure is called after err has stopped a node, and before its state is set aside.
 	ObserveFailure(machine *Machine, err error)
 }
 

@@ -129,16 +129,16 @@ func (r *trial) ObserveFailure(machine *simcluster.Machine, err error) {
 	case state.mayBeRemoved && (errors.Is(err, control.ErrRemoved) || errors.Is(err, chunkstore.ErrIncompatible)):
 		machine.Destroy()
 		machine.Start()
-	case !node.RequiresWipe(err):
+	case !node.RequiresSetAside(err):
 		r.Fatalf("%s has stopped without a device error: %v", machine.Address, err)
 	case !state.mayWipeSSD:
-		r.Fatalf("%s has wiped an intact SSD: %v", machine.Address, err)
+		r.Fatalf("%s has set aside an intact SSD: %v", machine.Address, err)
 	case errors.Is(err, replication.ErrRolledBack):
 		r.coverage["detected a rollback"]++
 	default:
 		r.coverage["detected a corrupt SSD"]++
 	}
-	if node.RequiresWipe(err) {
+	if node.RequiresSetAside(err) {
 		state.mayWipeSSD = false
 	}
 }

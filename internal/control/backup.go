@@ -1,0 +1,84 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"stripeseal/internal/journal"
+	"stripeseal/internal/kv"
+)
+
+// backupSpan has one key, its Start.
+var backupSpan = kv.Span{Start: []byte{'i'}, End: []byte{'i', 0}}
+
+// backup is a node's identity and its map at its last start. It is in the index, so that an intact
+// index is usable whichever small files are damaged.
+type backup struct {
+	Identity Identity `json:"identity"`
+	Map      *delta   `json:"map"`
+}
+
+// readBackup returns the zero backup if the store has none.
+func readBackup(store kv.Reader) (stored backup, err error) {
+	iterator, err := store.NewIterator(backupSpan)
+	if err != nil {
+		return stored, err
+	}
+	if value, isFound := iterator.Find(backupSpan.Start); isFound {
+		err = errors.Join(json.Unmarshal(value, &stored), checkFormat(stored.Identity.Format))
+	}
+	return stored, errors.Join(err, iterator.Close())
+}
+
+// SaveBackup must follow FinishBootstrap and ConfirmMap. Only the first backup needs a flush of its own.
+func (a *Agent) SaveBackup() error {
+	store := a.config.Store
+	previous, err := readBackup(store)
+	if err != nil {
+		return err
+	}
+	value, err := json.Marshal(backup{Identity: a.membership.GetIdentity(), Map: a.state.Load().getDelta(0)})
+	if err != nil {
+		return err
+	}
+	batch := store.NewBatch()
+	batch.Set(backupSpan.Start, value)
+	if err := batch.Commit(); err != nil || previous.Map != nil {
+		return err
+	}
+	return store.Flush()
+}
+
+// restoreIdentity replaces an identity file that is missing or damaged, as cause says. It creates a
+// new incarnation only on an SSD without replicas.
+func (m *Membership) restoreIdentity(cause error) error {
+	stored, err := readBackup(m.config.Store)
+	if err != nil {
+		return err
+	}
+	identity := stored.Identity
+	cached, err := (&mapCache{disk: m.config.Disk}).load()
+	if err != nil && !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	if err == nil {
+		// A cached map always has the incarnation of its own SSD.
+		if record := cached.findNodeByAddress(m.config.Location.Address); identity.NodeID == 0 && record != nil {
+			identity = Identity{ClusterID: cached.ClusterID, NodeID: record.ID, Incarnation: record.Incarnation}
+		}
+		identity.Format = max(identity.Format, cached.Settings.GetLevel())
+	}
+	if identity.NodeID != 0 {
+		m.config.Logger.Warn("replacing a damaged file", "file", identityFileName, "error", cause)
+		return m.saveIdentity(identity)
+	}
+	hasJournal, err := journal.Exists(m.config.Disk)
+	if err != nil {
+		return err
+	}
+	if hasJournal || cached != nil {
+		return fmt.Errorf("%w: %s has no intact copy: %s", ErrCorrupt, identityFileName, cause.Error())
+	}
+	return m.saveIdentity(m.newIdentity())
+}

@@ -1,0 +1,12 @@
+package replication
+
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+)
+
+// HasReplica reports whether Open will start a replica of shard from store.
+func HasReplica(store kv.Reader, shard clustermap.ShardID) (bool, error) {
+	stored, err := readDescriptor(store, shard)
+	return stored.id != 0 && stored.state != stateRemoved, err
+}
