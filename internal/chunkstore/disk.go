@@ -29,7 +29,10 @@ type capacityDisk struct {
 	state   DiskState
 	failure error
 	// useCount is the number of calls of useFiles in progress.
-	useCount   int
+	useCount int
+	// watchdog is set before state becomes DiskOK.
+	watchdog   *device.Watchdog
+	isHung     bool
 	isDraining bool
 	// drainError is the reason why the drain is paused, or nil.
 	drainError error
@@ -84,7 +87,7 @@ func (d *capacityDisk) writeChanges() error {
 func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.state == DiskOK {
+	if d.isServing() {
 		if entry := d.table.findStored(id); entry != nil {
 			return *entry, true
 		}

@@ -61,7 +61,7 @@ func (s *Store) SetDisks(configs []DiskConfig) error {
 		}
 	}
 	for _, disk := range removed {
-		if status := disk.getStatus(); status.State != DiskFailed && !status.IsDrained() {
+		if status := disk.getStatus(); !status.IsOutOfService() && !status.IsDrained() {
 			return fmt.Errorf("%s is in service with %d chunks; drain it, or set it offline, before its removal", status.Path, status.ChunkCount)
 		}
 	}
@@ -101,6 +101,10 @@ func (s *Store) SetDisks(configs []DiskConfig) error {
 // prepareToReopen reports whether the disk is out of service and closed. It first fails a disk that
 // is no longer at its path, because the next start would not find its chunks.
 func (d *capacityDisk) prepareToReopen(config DiskConfig) bool {
+	if d.getStatus().State == DiskHung {
+		// checkPath would block.
+		return false
+	}
 	if d.getState() != DiskFailed {
 		err := d.checkPath(config)
 		if err == nil {

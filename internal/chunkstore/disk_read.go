@@ -17,20 +17,28 @@ func (d *capacityDisk) readAt(offset int64, length int, class ioClass, cause dev
 		data, err = d.io.read(offset, length, class, cause)
 		return err
 	})
+	if err = d.checkReadError(offset, err); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// checkReadError returns nil, ErrBusy or ErrMissing. Repeated device errors fail the disk.
+func (d *capacityDisk) checkReadError(offset int64, err error) error {
 	switch {
 	case err == nil:
 		d.readErrorCount.Store(0)
-		return data, nil
+		return nil
 	case errors.Is(err, ErrBusy):
-		return nil, err
+		return err
 	case errors.Is(err, errOutOfService):
-		return nil, ErrMissing
+		return ErrMissing
 	}
 	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.Path, "offset", offset, "error", err)
 	if d.readErrorCount.Add(1) >= maxReadErrorCount {
 		d.fail(fmt.Errorf("%d consecutive reads failed: %w", maxReadErrorCount, err))
 	}
-	return nil, ErrMissing
+	return ErrMissing
 }
 
 // readRange reads part of a chunk's data. It returns ErrMissing if the chunk is freed meanwhile.

@@ -33,7 +33,7 @@ func (d *capacityDisk) startService(current *table, isNew bool, suspects []Chunk
 	scheduler := d.store.config.Scheduler
 	d.mutex.Lock()
 	suspects = d.markSuspects(current, suspects)
-	d.table, d.io = current, newDiskScheduler(scheduler, d.file)
+	d.table, d.io, d.watchdog = current, newDiskScheduler(scheduler, d.file), d.startWatchdog()
 	if isNew {
 		d.log.needsCheckpoint = true
 		d.changeCount++

@@ -34,7 +34,7 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *dis
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// A disk that has just returned to service can hold the chunk already.
-	if d.state != DiskOK || d.isDraining || d.table.index.find(header.ID) != nil {
+	if !d.isServing() || d.isDraining || d.table.index.find(header.ID) != nil {
 		return nil, false
 	}
 	allocated, isFound := d.table.beginWrite(header.ID, header.Length, cause)

@@ -16,8 +16,8 @@ const tailBatchSize = 256
 // the disks in service.
 func (s *Store) eraseFreed() error {
 	return s.visitDisks(func(disk *capacityDisk) error {
-		switch disk.getState() {
-		case DiskRebuilding:
+		switch disk.getStatus().State {
+		case DiskRebuilding, DiskHung:
 			return ErrBusy
 		case DiskOK:
 			return disk.eraseFreed()

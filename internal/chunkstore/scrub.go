@@ -80,6 +80,9 @@ func (d *capacityDisk) listSlots(firstUnit, endUnit int) (entries []slot, stored
 }
 
 func (d *capacityDisk) scrubChunk(id ChunkID) {
+	for d.getStatus().State == DiskHung {
+		sched.Sleep(d.store.config.Scheduler, time.Second)
+	}
 	for entry, isFound := d.findSlot(id); isFound; entry, isFound = d.findSlot(id) {
 		if _, data, err := d.readVerified(entry, classBackground, device.CauseScrub); !errors.Is(err, ErrBusy) {
 			d.mutex.Lock()

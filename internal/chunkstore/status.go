@@ -1,6 +1,10 @@
 package chunkstore
 
-import "fmt"
+import (
+	"fmt"
+
+	"stripeseal/internal/device"
+)
 
 // DiskState tells whether a capacity disk is in service.
 type DiskState string
@@ -12,13 +16,15 @@ const (
 	DiskRebuilding DiskState = "rebuilding"
 	// DiskFailed is a disk that is out of service until SetDisks opens it again.
 	DiskFailed DiskState = "failed"
+	// DiskHung is a disk that is out of service until its overdue I/O completes.
+	DiskHung DiskState = "hung"
 )
 
 // DiskStatus describes one capacity disk. The counters start at zero in each process.
 type DiskStatus struct {
 	Path  string
 	State DiskState
-	// Error is the reason for DiskFailed.
+	// Error is the reason for DiskFailed or DiskHung.
 	Error      string
 	IsDraining bool
 	// DrainError is the reason why a drain is paused.
@@ -35,10 +41,13 @@ type DiskStatus struct {
 // IsDrained reports whether the disk holds no chunk and takes none.
 func (s DiskStatus) IsDrained() bool { return s.State == DiskOK && s.IsDraining && s.ChunkCount == 0 }
 
+// IsOutOfService reports whether the disk has failed or is hung.
+func (s DiskStatus) IsOutOfService() bool { return s.State == DiskFailed || s.State == DiskHung }
+
 // String describes the disk to an operator.
 func (s DiskStatus) String() string {
 	switch {
-	case s.State == DiskFailed:
+	case s.IsOutOfService():
 		return "out of service: " + s.Error
 	case s.State == DiskRebuilding:
 		return "rebuilding its slot table"
@@ -88,7 +97,10 @@ func (d *capacityDisk) getStatus() DiskStatus {
 	if d.isDraining && d.drainError != nil {
 		status.DrainError = d.drainError.Error()
 	}
-	if d.state == DiskOK {
+	if d.state == DiskOK && d.isHung {
+		status.State, status.Error = DiskHung, device.ErrHung.Error()
+	}
+	if d.isServing() {
 		slotSize := int64(d.store.config.MaxChunkSize)
 		status.CapacityBytes = int64(d.table.totalSlotCount) * slotSize
 		status.AvailableBytes = int64(min(d.table.countAvailableSlots(), d.table.totalSlotCount)) * slotSize

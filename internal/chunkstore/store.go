@@ -169,7 +169,7 @@ func (s *Store) rankDisks(length int) []*capacityDisk {
 	var disks []*capacityDisk
 	for _, disk := range s.getDisks() {
 		disk.mutex.Lock()
-		if table := disk.table; disk.state == DiskOK && !disk.isDraining {
+		if table := disk.table; disk.isServing() && !disk.isDraining {
 			current := rank{writeCount: len(disk.writes), usedPermille: 1000 - 1000*table.countAvailableSlots()/table.totalSlotCount}
 			if table.findReusable(length) < 0 {
 				current.newSlotCount = 1

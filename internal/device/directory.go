@@ -27,8 +27,9 @@ type Options struct {
 	// IsExclusive refuses to open a block device that is mounted, or opened with this option elsewhere.
 	IsExclusive     bool
 	InitialCounters Counters
-	// OnWrite, if not nil, is called after each increase of Counters.Written. It must not block.
-	OnWrite func()
+	// OnWrite and OnRead, if not nil, are called after each increase of Counters.Written and
+	// Counters.Read. They must not block.
+	OnWrite, OnRead func()
 }
 
 // Directory is a Disk on the local file system. A write has reached the device when it returns, so
@@ -44,7 +45,7 @@ func OpenDirectory(path string, options Options) (*Directory, error) {
 		return nil, err
 	}
 	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, isExclusive: options.IsExclusive, writeCaches: map[string]*writeCache{}}
-	directory := &Directory{files: files, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle, onWrite: options.OnWrite}, scheduler: sched.Real{}, backend: files}}
+	directory := &Directory{files: files, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle, onWrite: options.OnWrite, onRead: options.OnRead}, scheduler: sched.Real{}, backend: files}}
 	directory.setCounters(options.InitialCounters)
 	return directory, nil
 }

@@ -27,8 +27,10 @@ type meter struct {
 	read    [CauseCount]atomic.Int64
 	errors  [operationCount]atomic.Pointer[error]
 	delay   atomic.Int64
-	// onWrite may be nil.
-	onWrite func()
+	isHung  atomic.Bool
+	pending pendingOperations
+	// onWrite and onRead may be nil.
+	onWrite, onRead func()
 
 	throttle   Throttle
 	mutex      sync.Mutex
@@ -53,12 +55,16 @@ func (m *meter) InjectError(operation Operation, err error) { m.errors[operation
 // InjectDelay adds delay to every later operation. Zero removes the fault.
 func (m *meter) InjectDelay(delay time.Duration) { m.delay.Store(int64(delay)) }
 
-// ClearFaults removes all injected errors and the injected delay.
+// InjectHang blocks every later operation, until it is called with false.
+func (m *meter) InjectHang(isHung bool) { m.isHung.Store(isHung) }
+
+// ClearFaults removes all injected errors, the injected delay and the injected hang.
 func (m *meter) ClearFaults() {
 	for operation := range operationCount {
 		m.InjectError(operation, nil)
 	}
 	m.InjectDelay(0)
+	m.InjectHang(false)
 }
 
 // GetCounters implements Disk.
@@ -81,6 +87,11 @@ func (m *meter) setCounters(counters Counters) {
 // admit calls perform unless an error is injected, counts the blocks that it transferred, and
 // returns no earlier than the throttled device would.
 func (m *meter) admit(scheduler sched.Scheduler, io request, perform func() error) error {
+	const hangPollInterval = 50 * time.Millisecond
+	defer m.pending.begin().Add(-1)
+	for m.isHung.Load() {
+		sched.Sleep(scheduler, hangPollInterval)
+	}
 	if delay := m.delay.Load(); delay > 0 {
 		sched.Sleep(scheduler, time.Duration(delay))
 	}
@@ -100,6 +111,9 @@ func (m *meter) admit(scheduler sched.Scheduler, io request, perform func() erro
 	}
 	if io.operation == OperationRead {
 		m.read[io.cause].Add(io.length)
+		if m.onRead != nil && io.length > 0 {
+			m.onRead()
+		}
 	} else {
 		m.written[io.cause].Add(io.length)
 		if m.onWrite != nil && io.length > 0 {

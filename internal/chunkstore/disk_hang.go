@@ -1,0 +1,51 @@
+package chunkstore
+
+import (
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+// A hung disk keeps its files and its slot table, so it returns without a recovery. Meanwhile its
+// chunks count as missing and it takes none, but frees still reach its table.
+
+// isServing reports whether the disk's chunks can be read. It needs the mutex.
+func (d *capacityDisk) isServing() bool { return d.state == DiskOK && !d.isHung }
+
+func (d *capacityDisk) startWatchdog() *device.Watchdog {
+	return device.StartWatchdog(device.WatchdogConfig{
+		Scheduler: d.store.config.Scheduler, File: d.file, OnChange: d.setHung, Stopped: &d.stopped,
+		RunProbe: func(probe func() error) error { return d.checkReadError(0, d.useFiles(probe)) },
+	})
+}
+
+func (d *capacityDisk) setHung(isHung bool) {
+	d.mutex.Lock()
+	d.isHung = isHung
+	d.mutex.Unlock()
+	d.store.changeEpoch()
+	if isHung {
+		d.store.config.Logger.Error("capacity disk is hung", "file", d.config.Path, "error", device.ErrHung)
+		return
+	}
+	d.store.config.Logger.Info("capacity disk has resumed", "file", d.config.Path)
+	d.store.orphans.requestFullSweep()
+	d.drainSignal.Notify()
+}
+
+// FindUnresponsiveDisks returns the paths of the disks in service that do not complete a probe
+// within timeout. They may be hung, although device.HangTimeout has not passed.
+func (s *Store) FindUnresponsiveDisks(timeout time.Duration) (paths []string) {
+	disks := s.getDisks()
+	isUnresponsive := make([]bool, len(disks))
+	sched.RunParallel(s.config.Scheduler, len(disks), func(index int) {
+		isUnresponsive[index] = disks[index].getStatus().State == DiskOK && !disks[index].watchdog.Verify(timeout)
+	})
+	for index, disk := range disks {
+		if isUnresponsive[index] {
+			paths = append(paths, disk.config.Path)
+		}
+	}
+	return paths
+}
