@@ -86,6 +86,8 @@ type Usage struct {
 	Queued int64
 	// SinceLogRelease is the size of the extents that unreleased log bytes pin.
 	SinceLogRelease int64
+	// ExtentSize is the step in which Used and SinceLogRelease change.
+	ExtentSize int64
 }
 
 // Journal is safe for concurrent use. Only ReadPayload, VerifyPayload and Erase block.

@@ -133,7 +133,7 @@ func (j *extentJournal) GetUsage() Usage {
 	defer j.mutex.Unlock()
 	usage := Usage{
 		Capacity: j.capacity, Used: j.usedSize + j.queuedSize, LivePayloads: j.livePayloadSize,
-		Queued: j.queuedSize, SinceLogRelease: j.logPinnedSize,
+		Queued: j.queuedSize, SinceLogRelease: j.logPinnedSize, ExtentSize: j.config.ExtentSize,
 	}
 	if j.isWriterOutOfSpace {
 		usage.Capacity = min(j.capacity, max(j.usedSize, j.config.ExtentSize))

@@ -104,9 +104,11 @@ type Status struct {
 	// MinPayloadCopies is the least number of reachable voters that hold any retained payload,
 	// capped at clustermap.PayloadCopyCount. It is 0 until the holders have been queried.
 	MinPayloadCopies int
-	// IsStagingUnderPressure reports that live payloads fill over half of the journal of a voter
-	// that stores this group's payloads, so that the shard should seal early.
+	// IsStagingUnderPressure reports that payloads fill or pin too much of the journal of a voter,
+	// so that the shard should seal early.
 	IsStagingUnderPressure bool
+	// Refusal is the reason why a proposal with a payload would be refused now, or nil.
+	Refusal error
 }
 
 // Replica is one member of a group. It is safe for concurrent use. Only ReadPayload, Erase and

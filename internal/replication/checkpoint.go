@@ -56,6 +56,7 @@ func (h *Host) Checkpoint() error {
 // the records before that. It is called with structureLock held.
 func (h *Host) writeCheckpoint() error {
 	h.checkpointCount.Add(1)
+	h.checkpointTick.Store(h.tick.Load())
 	h.logSizeSinceCheckpoint.Store(0)
 	firstSequence := h.saveMarks(lazySyncDelay)
 	replicas := h.replicas.list()

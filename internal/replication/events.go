@@ -43,7 +43,7 @@ func (h *Host) flushPeers() {
 
 func (h *Host) handleBatch(request rpc.Request) {
 	reader, err := newReaderOfVersion(request.Body, batchVersion)
-	if err == nil && h.failure.Load() == nil {
+	if err == nil && h.isConnected() {
 		err = h.processBatch(reader)
 		h.flushPeers()
 		h.confirmer.notifyConfirmed()

@@ -84,6 +84,8 @@ type Host struct {
 	declineLeadershipTick atomic.Int64
 	// slowSSDTick is the tick until which all leaders on this node count the SSD as slow.
 	slowSSDTick atomic.Int64
+	// isSuspended is set by SetSuspended.
+	isSuspended atomic.Bool
 	// isStopping is set by HandOver.
 	isStopping atomic.Bool
 	// timerDeadline is when the timer task wakes next.
@@ -100,6 +102,8 @@ type Host struct {
 	logSizeSinceCheckpoint atomic.Int64
 	// checkpointCount counts the checkpoints that have started.
 	checkpointCount atomic.Int64
+	// checkpointTick is when the last one started.
+	checkpointTick atomic.Int64
 
 	durableMutex    sync.Mutex
 	durableReplicas []*replica
@@ -247,6 +251,13 @@ func (h *Host) closeIfEmpty(key replicaKey) (isEmpty bool) {
 
 // NotifyMapChanged makes the leaders reconcile their groups with Config.Maps without delay.
 func (h *Host) NotifyMapChanged() { h.pollSignal.Notify() }
+
+// SetSuspended stops or resumes all Raft traffic of the node. To its groups, a suspended node is
+// cut off: they elect other leaders, and do not count its copies.
+func (h *Host) SetSuspended(isSuspended bool) { h.isSuspended.Store(isSuspended) }
+
+// isConnected reports whether the node sends and receives batches.
+func (h *Host) isConnected() bool { return h.failure.Load() == nil && !h.isSuspended.Load() }
 
 // GetJournalUsage returns the usage of the node's journal.
 func (h *Host) GetJournalUsage() journal.Usage { return h.journal.GetUsage() }

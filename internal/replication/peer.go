@@ -277,7 +277,7 @@ func (p *peer) sendBatch() {
 			sent.heartbeat.recipientMark = p.marks[len(p.marks)-1]
 		}
 	}
-	if address := p.getAddress(); address != "" && p != h.self && h.failure.Load() == nil {
+	if address := p.getAddress(); address != "" && p != h.self && h.isConnected() {
 		body := append(append(make([][]byte, 0, 1+len(p.payloads)), sent.encode()), p.payloads...)
 		p.isSendFailing.Store(!h.config.Transport.Send(address, methodBatch, body...))
 	}

@@ -325,7 +325,7 @@ func (r *replica) GetStatus() Status {
 		return status
 	}
 	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.audit.minCopies
-	status.IsStagingUnderPressure = r.host.getSpace().isUnderPressure()
+	status.IsStagingUnderPressure, status.Refusal = r.host.getSpace().isUnderPressure(), r.findRefusal()
 	table := r.table.Load()
 	for _, id := range table.listIDs(isVoter) {
 		status.Voters = append(status.Voters, replicaID(id).getNode())

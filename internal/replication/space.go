@@ -12,6 +12,9 @@ const (
 	logLimit      = 15 // entries without a payload, while a checkpoint can free space
 )
 
+// idleCheckpointTicks is the least time between two checkpoints without a new record.
+const idleCheckpointTicks = 20
+
 // journalSpace is a journal.Usage packed into one word: the capacity and the used size in units of
 // spaceUnit, and a bit for pressure.
 type journalSpace uint64
@@ -25,11 +28,24 @@ const (
 func packSpace(usage journal.Usage) journalSpace {
 	getUnits := func(size int64) journalSpace { return journalSpace(min(size/spaceUnit, spaceFieldMask)) }
 	space := getUnits(usage.Capacity)<<(spaceFieldBits+1) | getUnits(usage.Used)<<1
-	if usage.LivePayloads > usage.Capacity/16*pressureLimit {
+	if needsSeals(usage) {
 		space |= 1
 	}
 	return space
 }
+
+// needsSeals is true if live payloads fill half of the journal, or if the extents that they pin would
+// refuse a proposal even after a checkpoint. Partly live extents can pin more than twice their live
+// size without being worth a move. See journal/refused-writes.md.
+func needsSeals(usage journal.Usage) bool {
+	pinnedSize := usage.Used - usage.Queued - usage.SinceLogRelease
+	largestPayloadSize := min(MaxPayloadSize, usage.Capacity/12)
+	return usage.LivePayloads > usage.Capacity/16*pressureLimit ||
+		pinnedSize+getRetainedLogSize(usage)+largestPayloadSize > usage.Capacity/16*clientLimit
+}
+
+// getRetainedLogSize returns the most that the log pins without making a checkpoint due for space.
+func getRetainedLogSize(usage journal.Usage) int64 { return max(usage.ExtentSize, usage.Capacity/16) }
 
 func (s journalSpace) isUnderPressure() bool { return s&1 != 0 }
 
@@ -54,8 +70,12 @@ func (h *Host) refreshUsage() journal.Usage {
 // is scarce, it is enough that the log pins more than the extent that is being written.
 func (h *Host) isCheckpointDue(usage journal.Usage) bool {
 	logSize := h.logSizeSinceCheckpoint.Load()
-	if logSize == 0 || usage.SinceLogRelease <= max(h.config.JournalExtentSize, usage.Capacity/16) {
+	if usage.SinceLogRelease <= getRetainedLogSize(usage) {
 		return logSize >= h.config.CheckpointLogSize
+	}
+	if logSize == 0 {
+		// The records of the last checkpoint can span extents, and refused puts add no record.
+		return usage.Used > usage.Capacity*5/8 && h.tick.Load()-h.checkpointTick.Load() >= idleCheckpointTicks
 	}
 	return logSize >= h.config.CheckpointLogSize || usage.SinceLogRelease > usage.Capacity*3/8 || usage.Used > usage.Capacity*5/8
 }

@@ -1,0 +1,32 @@
+package replication
+
+import "fmt"
+
+var (
+	errIndexStalled     = fmt.Errorf("%w: the leader's index takes no writes, because its SSD is full or too slow", ErrOverloaded)
+	errLeaderJournal    = fmt.Errorf("%w: the leader's journal has no room", ErrStagingFull)
+	errFollowerJournals = fmt.Errorf("%w: fewer than %d followers have room in their journals", ErrStagingFull, activeFollowerCount)
+)
+
+// findRefusal returns the lasting reason for which admitProposal refuses even the smallest payload, or nil.
+func (r *replica) findRefusal() error {
+	table, liveCount, fullCount := r.table.Load(), 0, 0
+	for _, f := range r.leader.followers {
+		if f.isLearner() || !table.isLive(f.memberIndex) {
+			continue
+		}
+		liveCount++
+		if !f.peer.getSpace().hasRoom(1, clientLimit) {
+			fullCount++
+		}
+	}
+	switch {
+	case r.host.config.Store.IsOverloaded():
+		return errIndexStalled
+	case !r.host.getSpace().hasRoom(1, clientLimit):
+		return errLeaderJournal
+	case fullCount > 0 && liveCount-fullCount < activeFollowerCount:
+		return errFollowerJournals
+	}
+	return nil
+}
