@@ -113,7 +113,7 @@ func (l *leader) scheduleFree(clusterMap *clustermap.Map) {
 }
 
 // freeSegments frees the chunks of dead segments. It keeps a segment's record for another attempt
-// while one of its nodes is expected back.
+// while one of its nodes is expected back, but without its keys.
 func (l *leader) freeSegments(records []segmentRecord, clusterMap *clustermap.Map) error {
 	layouts := make([]*segment.Layout, len(records))
 	for index, record := range records {
@@ -122,9 +122,17 @@ func (l *leader) freeSegments(records []segmentRecord, clusterMap *clustermap.Ma
 	}
 	pending := slices.DeleteFunc(l.freeChunks(listChunks(layouts...)), func(id clustermap.NodeID) bool { return isGone(clusterMap.GetNode(id)) })
 	removal := &removeSegmentsOperation{}
-	for _, layout := range layouts {
-		if !slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return slices.Contains(pending, chunk.Node) }) {
-			removal.ids = append(removal.ids, layout.ID)
+	var kept []segmentRecord
+	for _, record := range records {
+		if slices.ContainsFunc(record.layout.Chunks, func(chunk segment.Chunk) bool { return slices.Contains(pending, chunk.Node) }) {
+			kept = append(kept, record)
+		} else {
+			removal.ids = append(removal.ids, record.layout.ID)
+		}
+	}
+	if redaction := planRedaction(kept); len(redaction.added) > 0 {
+		if err := l.proposer.commit(redaction); err != nil {
+			return err
 		}
 	}
 	if len(removal.ids) == 0 {

@@ -223,7 +223,22 @@ func (l *leader) purgeSegments(target purgeTarget) error {
 	return l.waitForFree(evacuated)
 }
 
-// waitForFree waits until each segment is removed, or freed on all nodes that are up. An earlier
+// redactedKey replaces the first and last key in the record of a dead segment.
+var redactedKey = tile.NewRoutingKey("", "")
+
+// planRedaction returns the operation that removes the keys from the records of dead segments. A
+// relocation without moves replaces the records that it adds, in every release.
+func planRedaction(records []segmentRecord) *relocateOperation {
+	redaction := &relocateOperation{cause: device.CausePurge}
+	for _, record := range records {
+		if record.firstKey != redactedKey {
+			redaction.added = append(redaction.added, segmentRecord{layout: record.layout, firstKey: redactedKey, lastKey: redactedKey})
+		}
+	}
+	return redaction
+}
+
+// waitForFree waits until each segment is removed, or redacted and freed on all nodes that are up. An earlier
 // attempt does not count, because the nodes that it missed may be back.
 func (l *leader) waitForFree(ids []chunkstore.SegmentID) error {
 	startedAt := l.now()

@@ -128,11 +128,21 @@ func (m *model) deleteSample(prefix string, n int) (contents [][]byte) {
 
 // hasIndexValue reports whether a value in the first machine's index contains text.
 func (m *model) hasIndexValue(text string) bool {
+	return m.hasShardRecord(func(_, value []byte) bool { return bytes.Contains(value, []byte(text)) })
+}
+
+// hasSegmentRecord reports whether the first machine's index has the record of a segment.
+func (m *model) hasSegmentRecord() bool {
+	const kindOffset, segmentRecordKind = 5, 'g'
+	return m.hasShardRecord(func(key, _ []byte) bool { return key[kindOffset] == segmentRecordKind })
+}
+
+func (m *model) hasShardRecord(matches func(key, value []byte) bool) bool {
 	iterator, err := m.Machines[0].Store.Clone().Attach(m.Main).NewIterator(kv.Span{Start: []byte("s"), End: []byte("t")})
 	m.Require(err)
 	defer func() { m.Require(iterator.Close()) }()
 	for isValid := iterator.SeekGE([]byte("s")); isValid; isValid = iterator.Next() {
-		if bytes.Contains(iterator.Value(), []byte(text)) {
+		if matches(iterator.Key(), iterator.Value()) {
 			return true
 		}
 	}
@@ -166,7 +176,7 @@ func TestPurgeWaitsForTheRecordOfAFreedSegment(t *testing.T) {
 				m.put(m.newSlide("study", 400)...)
 				m.Sleep(time.Second)
 				deleteStudy(m, m.listKeys("study"))
-				if !m.hasIndexValue("study") {
+				if !m.hasSegmentRecord() {
 					m.Fatalf("no segment record is left before the purge")
 				}
 				result, err := m.client.Purge(background, simcluster.Bucket, "study")
