@@ -17,6 +17,9 @@ const (
 	// minCounterGrowth. The threshold keeps that commit from causing the next one.
 	counterInterval  = 10 * time.Second
 	minCounterGrowth = 1 << 20
+	// The silence of a node that is down is committed in silenceStepCount steps, of at most maxSilenceStep.
+	silenceStepCount = 8
+	maxSilenceStep   = 15 * time.Second
 )
 
 // session is what the leader knows about one node.
@@ -41,7 +44,11 @@ func (l *leader) newSession(current *state) session {
 // getSession requires l.mutex.
 func (l *leader) getSession(current *state, id clustermap.NodeID) *session {
 	for len(l.sessions) < int(id) {
-		l.sessions = append(l.sessions, l.newSession(current))
+		added := l.newSession(current)
+		if index := len(l.sessions); index < len(current.nodeRecords) && current.nodeRecords[index].State == clustermap.NodeDown {
+			added.silentSince -= current.nodeRecords[index].Silence
+		}
+		l.sessions = append(l.sessions, added)
 	}
 	return &l.sessions[id-1]
 }
@@ -121,16 +128,29 @@ func (l *leader) planNodeStates(current *state, stall time.Duration) *delta {
 			l.config.Logger.Info("node state changed", "id", node.ID, "address", node.Address, "from", record.State, "to", node.State)
 		}
 		isFillChanged := node.FillPercent != record.FillPercent
-		record.FillPercent = node.FillPercent
+		silence := planSilence(record.Silence, node.State, now-observed.silentSince, current.Settings)
+		isSilenceChanged := silence != record.Silence
+		record.FillPercent, record.Silence = node.FillPercent, silence
 		if node != record.Node {
 			record.Node = node
 			changes.setNode(record)
-		} else if isFillChanged {
+		} else if isFillChanged || isSilenceChanged {
 			record.Version = changes.Version
 			changes.Nodes = append(changes.Nodes, record)
 		}
 	}
 	return changes
+}
+
+// planSilence returns the next nodeRecord.Silence of a node that has been silent for observed.
+func planSilence(recorded time.Duration, state clustermap.NodeState, observed time.Duration, settings clustermap.Settings) time.Duration {
+	if state != clustermap.NodeDown {
+		return 0
+	}
+	if observed-recorded < min(settings.RepairDelay/silenceStepCount, maxSilenceStep) {
+		return recorded
+	}
+	return observed
 }
 
 func (l *leader) getRecentReports() map[clustermap.ShardID]GroupReport {

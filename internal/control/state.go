@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"stripeseal/internal/clustermap"
 )
@@ -23,10 +24,13 @@ var errDeltaGap = errors.New("delta starts after the current map version")
 type nodeRecord struct {
 	clustermap.Node
 	Version uint64 `json:"version"`
-	// HealthVersion is the last Version that changed more than FillPercent.
+	// HealthVersion is the last Version that changed more than FillPercent and Silence.
 	HealthVersion uint64 `json:"health_version"`
 	// RingPosition orders the nodes on the placement ring, which wraps around at 2^64.
 	RingPosition uint64 `json:"ring_position"`
+	// Silence is how long leaders have seen a node that is down stay silent, in steps. A new leader
+	// continues from it, so that its predecessors' time counts toward Settings.RepairDelay.
+	Silence time.Duration `json:"silence,omitempty"`
 }
 
 type shardRecord struct {
