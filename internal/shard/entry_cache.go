@@ -47,6 +47,8 @@ type cachedEntry struct {
 	ownerID uint64
 	key     tile.RoutingKey
 	entry   indexEntry
+	// checksum is that of entry when it was cached.
+	checksum uint32
 }
 
 func newEntryTable(size int64) *entryTable {
@@ -113,11 +115,15 @@ func (t *entryTable) newCache() *entryCache {
 	return &entryCache{table: t, ownerID: t.lastOwnerID.Add(1)}
 }
 
-// findEntry returns nil if key is not cached. The result must not be modified.
+// findEntry returns nil if key is not cached, or if its entry is damaged. The result must not be modified.
 func (c *entryCache) findEntry(key tile.RoutingKey) *indexEntry {
 	sets, tag := c.table.getSets(key)
 	for _, set := range sets {
 		if way, cached := set.findWay(tag, c.ownerID, key); cached != nil {
+			if cached.entry.computeChecksum() != cached.checksum {
+				set.entries[way].CompareAndSwap(cached, nil)
+				continue
+			}
 			if set.tags[way].Load()&referencedBit == 0 {
 				set.tags[way].Or(referencedBit)
 			}
@@ -146,7 +152,7 @@ func (c *entryCache) storeEntry(added *cachedEntry) {
 	if len(added.key)+len(added.entry.info.Attributes) > maxEntryVariableSize {
 		return
 	}
-	added.ownerID = c.ownerID
+	added.ownerID, added.checksum = c.ownerID, added.entry.computeChecksum()
 	sets, tag := c.table.getSets(added.key)
 	set := sets[0]
 	if emptyCount := set.countEmptyWays(); emptyCount <= 1 && sets[1].countEmptyWays() > emptyCount {

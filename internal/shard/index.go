@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/kv"
@@ -118,6 +120,14 @@ type indexEntry struct {
 
 func (e *indexEntry) append(buffer []byte) []byte {
 	return e.info.Append(e.location.append(append(buffer, formatVersion)))
+}
+
+// computeChecksum detects damage to a copy of the entry in memory. It is never stored.
+func (e *indexEntry) computeChecksum() uint32 {
+	var buffer [128]byte
+	fixed := indexEntry{location: e.location, info: e.info}
+	fixed.info.Attributes = nil
+	return uint32(xxh3.HashSeed(e.info.Attributes, xxh3.Hash(fixed.append(buffer[:0]))))
 }
 
 // decodeIndexEntry returns an entry that does not alias value.

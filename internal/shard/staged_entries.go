@@ -11,7 +11,7 @@ import (
 // maxStagedAttributesSize limits the attributes of a tile in stagedEntries.
 const maxStagedAttributesSize = 128
 
-// stagedEntries repeats the index entries of one payload's tiles in memory, at about 45 bytes each,
+// stagedEntries repeats the index entries of one payload's tiles in memory, at about 50 bytes each,
 // so that a seal needs no lookups (journal/hot-shard.md). Only Apply changes it, with the mutex held.
 type stagedEntries struct {
 	// tiles is in the order of offsets.
@@ -25,6 +25,8 @@ type stagedTile struct {
 	infoStart int32
 	// keyIndex is the position of the tile's key in the payload record.
 	keyIndex int32
+	// checksum is indexEntry.computeChecksum.
+	checksum uint32
 	isLive   bool
 }
 
@@ -34,7 +36,9 @@ func (p *stagedPayload) addEntry(entry *indexEntry, keyIndex int) {
 		p.entries = nil
 	}
 	if e := p.entries; e != nil {
-		e.tiles = append(e.tiles, stagedTile{offset: int32(entry.location.offset), infoStart: int32(len(e.infos)), keyIndex: int32(keyIndex), isLive: true})
+		e.tiles = append(e.tiles, stagedTile{
+			offset: int32(entry.location.offset), infoStart: int32(len(e.infos)), keyIndex: int32(keyIndex), checksum: entry.computeChecksum(), isLive: true,
+		})
 		e.infos = entry.info.Append(e.infos)
 	}
 }
@@ -42,6 +46,8 @@ func (p *stagedPayload) addEntry(entry *indexEntry, keyIndex int) {
 func (p *stagedPayload) removeEntry(offset int) {
 	if removed := p.findTile(offset); removed != nil {
 		removed.isLive = false
+	} else {
+		p.entries = nil // Only damaged entries can lack a live tile.
 	}
 }
 
@@ -59,12 +65,13 @@ func (p *stagedPayload) findTile(offset int) *stagedTile {
 	return &p.entries.tiles[position]
 }
 
-// getEntry returns an entry whose attributes must not be modified.
-func (p *stagedPayload) getEntry(staged *stagedTile) indexEntry {
-	return indexEntry{
+// getEntry returns an entry whose attributes must not be modified, or false if it is damaged.
+func (p *stagedPayload) getEntry(staged *stagedTile) (entry indexEntry, isIntact bool) {
+	entry = indexEntry{
 		location: location{payloadIndex: p.ref.Index, offset: int(staged.offset)},
 		info:     tile.ReadInfo(wire.NewReader(p.entries.infos[staged.infoStart:])),
 	}
+	return entry, entry.computeChecksum() == staged.checksum
 }
 
 // findStagedEntry returns the index entry that has the location source, if that is in memory. The
@@ -72,14 +79,14 @@ func (p *stagedPayload) getEntry(staged *stagedTile) indexEntry {
 func (m *stateMachine) findStagedEntry(source location) (indexEntry, bool) {
 	if payload := m.payloads[source.payloadIndex]; payload != nil {
 		if staged := payload.findTile(source.offset); staged != nil {
-			return payload.getEntry(staged), true
+			return payload.getEntry(staged)
 		}
 	}
 	return indexEntry{}, false
 }
 
 // appendTilesFromMemory appends the live tiles of a payload whose record has keys. It reports false
-// if only the index has them.
+// if only the index has them intact.
 func (m *stateMachine) appendTilesFromMemory(tiles []*liveTile, payloadIndex uint64, keys []tile.RoutingKey) ([]*liveTile, bool) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
@@ -89,9 +96,14 @@ func (m *stateMachine) appendTilesFromMemory(tiles []*liveTile, payloadIndex uin
 	} else if payload.entries == nil {
 		return tiles, false
 	}
+	previousCount := len(tiles)
 	for position := range payload.entries.tiles {
 		if staged := &payload.entries.tiles[position]; staged.isLive {
-			tiles = append(tiles, newLiveTile(keys[staged.keyIndex], payload.getEntry(staged)))
+			entry, isIntact := payload.getEntry(staged)
+			if !isIntact {
+				return tiles[:previousCount], false
+			}
+			tiles = append(tiles, newLiveTile(keys[staged.keyIndex], entry))
 		}
 	}
 	return tiles, true
