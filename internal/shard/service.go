@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/kv"
@@ -45,6 +46,7 @@ type Config struct {
 	Transport rpc.Transport
 	Router    *router.Router
 	Stripes   stripe.Store
+	Clock     *clock.Clock
 	Chunks    chunkstore.Client
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic

@@ -59,6 +59,8 @@ type NodeReport struct {
 	DeviceInfos          []DeviceInfo `json:"device_infos"`
 	JournalUsedBytes     int64        `json:"journal_used_bytes"`
 	JournalCapacityBytes int64        `json:"journal_capacity_bytes"`
+	// ClockError is clock.Reading.LocalError.
+	ClockError time.Duration `json:"clock_error,omitempty"`
 }
 
 type collector struct {

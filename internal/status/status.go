@@ -126,6 +126,8 @@ type Node struct {
 	IsDrained            bool  `json:"is_drained"`
 	JournalUsedBytes     int64 `json:"journal_used_bytes"`
 	JournalCapacityBytes int64 `json:"journal_capacity_bytes"`
+	// ClockErrorSeconds is how far the node's clock is ahead of the cluster time, or behind if negative. It is 0 within half a second.
+	ClockErrorSeconds float64 `json:"clock_error_seconds,omitempty"`
 	// Devices has the SSD first, and then the capacity disks.
 	Devices []Device `json:"devices"`
 }

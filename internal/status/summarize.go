@@ -69,6 +69,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 	if report != nil {
 		record, infos = record.Merge(report.NodeCounters, now), report.DeviceInfos
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
+		node.ClockErrorSeconds = report.ClockError.Seconds()
 		node.Program = report.getProgram()
 	}
 	for index, counters := range record.GetTotals() {

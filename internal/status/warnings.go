@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"math"
 
 	"stripeseal/internal/compaction"
 )
@@ -28,5 +29,26 @@ func (s *Status) addWarnings() {
 	}
 	if failedCount > 0 {
 		s.addWarning("capacity disks out of service: %d", failedCount)
+	}
+	s.addClockWarnings()
+}
+
+func (s *Status) addClockWarnings() {
+	wrongCount := 0
+	for _, node := range s.Nodes {
+		if node.ClockErrorSeconds == 0 {
+			continue
+		}
+		wrongCount++
+		direction := "ahead of"
+		if node.ClockErrorSeconds < 0 {
+			direction = "behind"
+		}
+		if wrongCount <= maxProblemCount {
+			s.addWarning("the clock of node %d (%s) is %.1f s %s the cluster time; check its time synchronization", node.ID, node.Address, math.Abs(node.ClockErrorSeconds), direction)
+		}
+	}
+	if wrongCount > maxProblemCount {
+		s.addWarning("the clocks of %d more nodes are wrong", wrongCount-maxProblemCount)
 	}
 }

@@ -1,0 +1,140 @@
+// Package clock keeps the cluster time: the calendar time on which several machines agree, so that
+// no two wrong clocks can expire a tile early. A node samples the wall clocks of its peers, and
+// extrapolates with its monotonic clock. See journal/cluster-time.md.
+package clock
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+const (
+	roundInterval = 5 * time.Second
+	// retryInterval is the pause after a round that has failed, while a caller waits.
+	retryInterval = 50 * time.Millisecond
+)
+
+// ErrNoAgreement means that too few nodes have reported their clocks.
+var ErrNoAgreement = errors.New("fewer than 3 nodes have reported their clocks")
+
+// Config is the dependencies of a Clock.
+type Config struct {
+	Scheduler sched.Scheduler
+	Transport rpc.Transport
+	NodeID    clustermap.NodeID
+	Maps      clustermap.Source
+}
+
+// Clock is one node's estimate of the cluster time. It is safe for concurrent use.
+type Clock struct {
+	config Config
+	// current is nil before the first successful round.
+	current     atomic.Pointer[estimate]
+	roundSignal sched.Signal
+
+	mutex sync.Mutex
+	// nextEstimate is set and replaced when current changes.
+	nextEstimate *sched.Event
+}
+
+// estimate is the result of one round.
+type estimate struct {
+	bounds
+	// startedAt is the monotonic time at which the round began.
+	startedAt time.Duration
+}
+
+// Reading is the cluster time at one moment. Its bounds hold while at most two clocks are wrong.
+type Reading struct {
+	// Timestamp is the time to store. It is at most Tolerance before the true time. It is from the
+	// local clock if that is right, so that it orders like the other times of this machine.
+	Timestamp time.Time
+	// Elapsed is at least Tolerance before the true time. So the difference of a later Elapsed and a
+	// Timestamp never exceeds the time that has passed.
+	Elapsed time.Time
+	// LocalError is how far the local clock is ahead, or behind if negative. It is 0 within Tolerance.
+	LocalError time.Duration
+}
+
+// Start returns a Clock that samples its peers in the background. They must call Serve.
+func Start(config Config) *Clock {
+	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), nextEstimate: &sched.Event{}}
+	config.Scheduler.Go(c.runRounds)
+	return c
+}
+
+// Read returns the cluster time without blocking, or false if no round has succeeded yet.
+func (c *Clock) Read() (Reading, bool) {
+	current := c.current.Load()
+	if current == nil {
+		return Reading{}, false
+	}
+	return c.readEstimate(current), true
+}
+
+// ReadSince returns the cluster time by a round that began at the monotonic time since or later. It
+// waits up to timeout for one. A machine that was suspended needs this, because its monotonic clock stood still.
+func (c *Clock) ReadSince(since, timeout time.Duration) (Reading, error) {
+	if current := c.current.Load(); current != nil && current.startedAt >= since {
+		return c.readEstimate(current), nil
+	}
+	scheduler := c.config.Scheduler
+	for deadline := scheduler.Now() + timeout; ; {
+		c.mutex.Lock()
+		current, next := c.current.Load(), c.nextEstimate
+		c.mutex.Unlock()
+		if current != nil && current.startedAt >= since {
+			return c.readEstimate(current), nil
+		}
+		if scheduler.Now() >= deadline {
+			return Reading{}, ErrNoAgreement
+		}
+		c.RequestRound()
+		next.Wait(context.Background(), scheduler, min(retryInterval, deadline-scheduler.Now()))
+	}
+}
+
+// RequestRound makes the next round start without a pause. It never blocks.
+func (c *Clock) RequestRound() { c.roundSignal.Notify() }
+
+func (c *Clock) readEstimate(current *estimate) Reading {
+	local, now := c.config.Scheduler.WallTime(), c.config.Scheduler.Now()
+	earliest, latest := convertToTime(current.earliest, now), convertToTime(current.latest, now)
+	reading := Reading{Timestamp: latest, Elapsed: earliest.Add(-Tolerance)}
+	if local.Sub(latest).Abs() <= Tolerance {
+		reading.Timestamp = local
+	} else if local.After(latest) {
+		reading.LocalError = local.Sub(latest)
+	} else if local.Before(reading.Elapsed) {
+		reading.LocalError = local.Sub(earliest)
+	}
+	return reading
+}
+
+func (c *Clock) runRounds() {
+	scheduler := c.config.Scheduler
+	for {
+		startedAt := scheduler.Now()
+		if samples := collectSamples(c.config); samples != nil {
+			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt})
+		} else {
+			sched.Sleep(scheduler, retryInterval)
+		}
+		c.roundSignal.Wait(context.Background(), roundInterval)
+	}
+}
+
+func (c *Clock) publishEstimate(next *estimate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current.Store(next)
+	c.nextEstimate.Set()
+	c.nextEstimate = &sched.Event{}
+}
