@@ -1,7 +1,6 @@
 package compaction
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -16,6 +15,8 @@ const (
 	// margin for the error of the estimate, which is largest if few stripes are stored.
 	clusterPercent = 186
 	overduePercent = 195
+	// Abandoned chunks are recent until seals of abandonedDivisor times their size have followed, or one turnover.
+	abandonedDivisor = 16
 	// The load has stopped if a sample takes stoppedFactor times the mean, which covers about
 	// meanSampleCount samples.
 	stoppedFactor   = 8
@@ -46,12 +47,21 @@ type Allowance struct {
 	Bytes, OverdueBytes int64
 	// IsLoadStopped reports that seals have ceased, so that the turnover would never end.
 	IsLoadStopped bool
+	// UncommittedBytes is the limit of the stripes that are being sealed, all of which a failure can
+	// waste. It applies only if HasAbandonedChunks, so that a new cluster needs no credit to start.
+	UncommittedBytes   int64
+	HasAbandonedChunks bool
 }
 
-// Adjust returns the allowance with adjust applied to both limits.
+// Adjust returns the allowance with adjust applied to all limits.
 func (a Allowance) Adjust(adjust func(size int64) int64) Allowance {
-	a.Bytes, a.OverdueBytes = adjust(a.Bytes), adjust(a.OverdueBytes)
+	a.Bytes, a.OverdueBytes, a.UncommittedBytes = adjust(a.Bytes), adjust(a.OverdueBytes), adjust(a.UncommittedBytes)
 	return a
+}
+
+// AdmitsSeals reports whether seals of logicalBytes may be in flight.
+func (a Allowance) AdmitsSeals(logicalBytes int64) bool {
+	return !a.HasAbandonedChunks || computeEarned(logicalBytes) <= a.UncommittedBytes
 }
 
 // ClusterBudget estimates one node's part of the whole cluster's write budget. It needs no messages,
@@ -71,11 +81,16 @@ type ClusterBudget struct {
 	// loadSeenAt is the time of the last sample that was due to clients.
 	loadSeenAt time.Duration
 	isStarted  bool
+	// recentAbandonedBytes decreases with later seals. See abandonedDivisor.
+	recentAbandonedBytes int64
 }
 
 // Update accounts for traffic. isChanged reports that the encoding should be stored again.
 func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() SegmentTotals, reclaimTime, now time.Duration) (allowance Allowance, isChanged bool) {
-	b.loadSeenAt = cmp.Or(b.loadSeenAt, now)
+	if b.loadSeenAt == 0 {
+		// A restart loses the count of abandoned chunks, and may itself have abandoned some.
+		b.loadSeenAt, b.recentAbandonedBytes = now, traffic.StoredBytes/abandonedDivisor
+	}
 	stopTime := max(reclaimTime/4, stoppedFactor*b.meanSampleTime)
 	if now-b.loadSeenAt < stopTime {
 		b.recorded.PutBytes = traffic.PutBytes
@@ -84,7 +99,7 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 		b.start(traffic, measureSegments)
 	}
 	if !b.isStarted {
-		return Allowance{IsLoadStopped: now-b.loadSeenAt >= stopTime}, false
+		return Allowance{IsLoadStopped: now-b.loadSeenAt >= stopTime, HasAbandonedChunks: traffic.AbandonedBytes > 0}, false
 	}
 	// An abandoned chunk earns nothing. Its cause is unknown, so that of a compaction is charged twice.
 	abandonedBytes := traffic.AbandonedBytes - b.recorded.AbandonedBytes
@@ -93,7 +108,11 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 		if totals := measureSegments(); totals.StoredBytes > 0 {
 			b.recordSeal(sealBytes, traffic.StoredBytes, totals)
 			b.recorded.SealBytes, isChanged = traffic.SealBytes, true
+			b.recentAbandonedBytes = max(b.recentAbandonedBytes-sealBytes/abandonedDivisor, 0)
 		}
+	}
+	if abandonedBytes > 0 {
+		b.recentAbandonedBytes = min(b.recentAbandonedBytes+abandonedBytes, max(traffic.StoredBytes/abandonedDivisor, abandonedBytes))
 	}
 	// Seals of restaged survivors do not restart a load that has stopped.
 	if isChanged && (now-b.loadSeenAt < stopTime || traffic.PutBytes != b.recorded.PutBytes) {
@@ -107,7 +126,10 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 	getLimit := func(percent int64) int64 {
 		return b.ledger.getWindowBudget(b.liveBytes) + b.ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
 	}
-	allowance = Allowance{Bytes: getLimit(clusterPercent), OverdueBytes: getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime}
+	allowance = Allowance{
+		Bytes: getLimit(clusterPercent), OverdueBytes: getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime,
+		UncommittedBytes: getLimit(budgetPercent), HasAbandonedChunks: b.recentAbandonedBytes > 0,
+	}
 	return allowance, isChanged || spentBytes > 0
 }
 

@@ -24,8 +24,61 @@ type refusal struct {
 	attemptCount  int
 }
 
+// lockForGuard locks the mutex, unless it returns an error. If checked, which may be nil, has a fence
+// of an earlier term, it first reads the result log. The apply needs the mutex meanwhile.
+func (p *proposer) lockForGuard(checked *guard) error {
+	for {
+		p.mutex.Lock()
+		if p.isStopped {
+			p.mutex.Unlock()
+			return replication.ErrNotLeader
+		}
+		if checked == nil || checked.fence.Term >= p.term || p.earlierResults != nil || !p.results.covers(checked.fence) {
+			return nil
+		}
+		if p.resultsLoad == nil {
+			p.resultsLoad = &pendingCall{}
+			p.machine.service.Scheduler.Go(p.loadEarlierResults)
+		}
+		load := p.resultsLoad
+		p.mutex.Unlock()
+		if err := load.waitForResult(p.machine.service.Scheduler); err != nil {
+			return protocol.NewError(protocol.StatusInterrupted, "read the result log: %v", err)
+		}
+	}
+}
+
+func (p *proposer) loadEarlierResults() {
+	loaded, err := p.machine.readResults()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.earlierResults = loaded
+	p.resultsLoad.finish(err)
+	p.resultsLoad = nil
+}
+
+// waitForAttempt returns the result of an earlier attempt of the write, if one is accepted or applied.
+// A retry then needs no staging window and writes no stripe.
+func (p *proposer) waitForAttempt(checked *guard) (result writeResult, isKnown bool, err error) {
+	for {
+		if err := p.lockForGuard(checked); err != nil {
+			return writeResult{}, false, err
+		}
+		earlier, err := p.findAttempt(checked)
+		p.mutex.Unlock()
+		if earlier == nil {
+			return writeResult{}, false, err
+		}
+		earlier.done.Wait(background, p.machine.service.Scheduler, sched.Forever)
+		// Any other error means that the attempt had no effect.
+		if earlier.err == nil || errors.Is(earlier.err, errInterrupted) {
+			return earlier.result, true, earlier.err
+		}
+	}
+}
+
 // findAttempt returns the attempt of a write that is accepted or applied, if there is one. It
-// requires the mutex.
+// requires lockForGuard.
 func (p *proposer) findAttempt(checked *guard) (*submission, error) {
 	if earlier := p.pending[checked.id]; earlier != nil {
 		return earlier, nil
@@ -51,14 +104,9 @@ func (p *proposer) findAttempt(checked *guard) (*submission, error) {
 	return nil, nil
 }
 
-// findEarlierResult looks for a write of an earlier term in the result log. It requires the mutex.
+// findEarlierResult looks for a write of an earlier term in the result log. It requires lockForGuard.
 func (p *proposer) findEarlierResult(checked *guard) (result writeResult, isApplied, isRemembered bool, err error) {
 	if p.results.covers(checked.fence) {
-		if p.earlierResults == nil {
-			if p.earlierResults, err = p.machine.readResults(); err != nil {
-				return writeResult{}, false, false, err
-			}
-		}
 		result, isApplied = p.earlierResults.results[hashRequestID(checked.id)]
 		isRemembered = isApplied || !checked.fence.IsBefore(p.earlierResults.floor)
 	}
@@ -102,11 +150,10 @@ func (p *proposer) refuse(checked *guard, cause error) (writeResult, error) {
 
 // recordRefusal has no effect if it returns another attempt or an error.
 func (p *proposer) recordRefusal(checked *guard) (*submission, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isStopped {
-		return nil, replication.ErrNotLeader
+	if err := p.lockForGuard(checked); err != nil {
+		return nil, err
 	}
+	defer p.mutex.Unlock()
 	earlier, err := p.findAttempt(checked)
 	if earlier != nil || err != nil {
 		return earlier, err

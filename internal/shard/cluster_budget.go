@@ -39,6 +39,8 @@ type nodeBudget struct {
 	available    compaction.Allowance
 	runningBytes int64
 	roundAt      time.Duration
+	// sealingBytes is the contents of the stripes that reserveSeal has admitted.
+	sealingBytes int64
 }
 
 func (b *nodeBudget) getAvailable() compaction.Allowance {

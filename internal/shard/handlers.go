@@ -99,7 +99,11 @@ func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve fu
 		request := Request(new(T))
 		var response encodable
 		var err error = errMalformedRequest
-		if request.Decode(reader); reader.Err() == nil {
+		request.Decode(reader)
+		switch {
+		case method&rpc.Public != 0 && machine.isImporting():
+			err = errWrongShard
+		case reader.Err() == nil:
 			response, err = serve(current, sender, request)
 		}
 		if errors.Is(err, errWrongShard) {
@@ -118,6 +122,9 @@ func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve fu
 		return handler(clustermap.ShardID(reader.Uvarint()), incoming.AccessKey, reader), nil
 	})
 }
+
+// isImporting reports that the shard is a child whose index is incomplete, so that it must serve no client.
+func (m *stateMachine) isImporting() bool { return m.lineage.Load().phase == phaseImporting }
 
 func encodeResponse(header protocol.Header, response encodable) [][]byte {
 	encodedHeader := header.Append(make([]byte, 0, 16+len(header.Message)))

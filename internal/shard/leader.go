@@ -30,6 +30,7 @@ type leader struct {
 	entries    *entryCache
 	prefetched prefetchedCells
 	keyFilters keyFilters
+	uploads    uploadLocks
 	catalog    catalogRegistry
 	deletions  deletionLog
 	load       loadTracker

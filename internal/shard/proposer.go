@@ -105,6 +105,7 @@ type proposer struct {
 	// results has the applied writes of this term. earlierResults is nil unless a fence has needed it.
 	results        history[protocol.RequestID, writeResult]
 	earlierResults *storedResults
+	resultsLoad    *pendingCall // the running read of earlierResults, or nil
 	refusals       history[protocol.RequestID, refusal]
 	recentWrites   recentWrites
 }
@@ -143,11 +144,10 @@ func (p *proposer) commit(submitted operation) error {
 }
 
 func (p *proposer) accept(submitted *submission) (*submission, error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isStopped {
-		return nil, replication.ErrNotLeader
+	if err := p.lockForGuard(submitted.guard); err != nil {
+		return nil, err
 	}
+	defer p.mutex.Unlock()
 	if err := p.checkRange(submitted.keys); err != nil {
 		return nil, err
 	}
@@ -178,11 +178,10 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 
 // precheck reports whether an attempt of the write is known, or why submit would reject it.
 func (p *proposer) precheck(checked *guard) (isKnown bool, err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isStopped {
-		return false, replication.ErrNotLeader
+	if err := p.lockForGuard(checked); err != nil {
+		return false, err
 	}
+	defer p.mutex.Unlock()
 	earlier, err := p.checkGuard(checked)
 	return earlier != nil, err
 }

@@ -61,7 +61,7 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.
 		return nil
 	}
 	current := machine.leader.Load()
-	if current == nil {
+	if current == nil || machine.isImporting() {
 		return nil
 	}
 	sender := caller{clusterMap: clusterMap, accessKey: incoming.AccessKey, keys: machine.getRange()}

@@ -106,7 +106,10 @@ func (l *leader) scheduleSplit(clusterMap *clustermap.Map) {
 		tileCount := l.totals.tileCount
 		work = func() error {
 			middleKey, err := l.findMiddleKey(tileCount)
-			return errors.Join(err, l.reserveChildren(middleKey))
+			if err != nil {
+				return err
+			}
+			return l.reserveChildren(middleKey)
 		}
 	default:
 		return

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -163,16 +164,15 @@ func findSeparator(low, high tile.RoutingKey) tile.RoutingKey {
 	return high
 }
 
+// errMiddleKeyFound ends the scan of findMiddleKey.
+var errMiddleKeyFound = errors.New("middle key is found")
+
 // findMiddleKey returns a boundary with 40 to 60% of the index below it: between localities if possible.
 func (l *leader) findMiddleKey(tileCount int64) (tile.RoutingKey, error) {
 	var low, middle, locality tile.RoutingKey
 	var position int64
-	isFound := false
 	err := l.visitKeySlices(l.getRange(), func(keys []tile.RoutingKey) error {
 		for _, key := range keys {
-			if isFound {
-				break
-			}
 			previous := locality
 			position, locality = position+1, key.GetLocality()
 			if position == tileCount/2 {
@@ -181,11 +181,17 @@ func (l *leader) findMiddleKey(tileCount int64) (tile.RoutingKey, error) {
 			if 5*position <= 2*tileCount {
 				low = key
 			} else if locality != previous {
-				middle, isFound = locality, true
+				middle = locality
+				return errMiddleKeyFound
 			}
-			isFound = isFound || 5*position > 3*tileCount
+			if 5*position > 3*tileCount {
+				return errMiddleKeyFound
+			}
 		}
 		return nil
 	})
+	if errors.Is(err, errMiddleKeyFound) {
+		err = nil
+	}
 	return findSeparator(low, middle), err
 }

@@ -21,6 +21,9 @@ const (
 // write serves protocol.MethodWrite.
 func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable, error) {
 	return l.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
+		if result, isKnown, err := l.proposer.waitForAttempt(checked); isKnown || err != nil {
+			return result, err
+		}
 		result, _, err := l.submitWrite(write, checked)
 		return result, err
 	})
@@ -125,10 +128,7 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 	deadline := l.now() + admissionTimeout
 	if len(payload) > 0 {
 		if err := l.waitForStagingRoom(deadline); err != nil {
-			// The earlier attempt of a retried write may be what has filled staging.
-			if isKnown, _ := l.proposer.precheck(checked); !isKnown {
-				return writeResult{}, false, err
-			}
+			return writeResult{}, false, err
 		}
 	}
 	for {
@@ -157,11 +157,10 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 // waits here in arrival order. In the journals' queues it would make healthy replicas look slow.
 func (l *leader) submitInWindow(write *writeOperation, submitted *submission) (result writeResult, isDuplicate bool, err error) {
 	if size := int64(wire.SumLengths(submitted.payload)); size > 0 {
-		if l.service.stagingWindow.Acquire(background, size, submitted.deadline-l.now()) {
-			defer l.service.stagingWindow.Release(size)
-		} else if isKnown, _ := l.proposer.precheck(submitted.guard); !isKnown {
+		if !l.service.stagingWindow.Acquire(background, size, submitted.deadline-l.now()) {
 			return writeResult{}, false, replication.ErrOverloaded
 		}
+		defer l.service.stagingWindow.Release(size)
 	}
 	return l.proposer.submit(write, submitted)
 }

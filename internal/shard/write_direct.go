@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
@@ -30,16 +31,19 @@ func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (enc
 
 // sealWrite commits a write whose puts go straight into stripes. What fills no stripe is staged.
 func (l *leader) sealWrite(write *writeOperation, checked *guard) (writeResult, error) {
-	isKnown, err := l.proposer.precheck(checked)
-	if err != nil {
+	defer l.uploads.lockKeys(l.service.Scheduler, checked.keys)()
+	if result, isKnown, err := l.proposer.waitForAttempt(checked); isKnown || err != nil {
+		return result, err
+	}
+	if _, err := l.proposer.precheck(checked); err != nil {
 		return writeResult{}, err
 	}
-	var stripes []*writtenStripe
-	if !isKnown {
-		stripes, err = runWhileLeading(l, func() ([]*writtenStripe, error) { return l.writeDirectStripes(write, checked.keys) })
-		if err != nil {
-			return writeResult{}, err
-		}
+	if err := dropFailedPuts(&l.proposer, write, checked); err != nil {
+		return writeResult{}, err
+	}
+	stripes, err := runWhileLeading(l, func() ([]*writtenStripe, error) { return l.writeDirectStripes(write, checked.keys) })
+	if err != nil {
+		return writeResult{}, err
 	}
 	result, isDuplicate, err := l.submitWrite(write, checked)
 	for _, written := range stripes {
@@ -61,7 +65,19 @@ func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKe
 			tiles = append(tiles, &liveTile{key: key, size: len(data), data: data})
 		}
 	}
-	stripes, _, err := l.writeStripes(tiles, device.CauseSeal, stripe.Immediate)
+	var stripes []*writtenStripe
+	release, err := l.service.budget.reserveSeal(int64(sumSizes(tiles)))
+	if err == nil {
+		stripes, _, err = l.writeStripes(tiles, device.CauseSeal, stripe.Immediate)
+		release()
+	}
+	if l.stopped.IsSet() {
+		// Their nodes would find these orphans only later, and so would the write budget.
+		for _, written := range stripes {
+			l.finishStripe(written, false)
+		}
+		return nil, replication.ErrNotLeader
+	}
 	write.placements = make([]placement, len(keys))
 	for _, written := range stripes {
 		write.segments = append(write.segments, written.record)
