@@ -35,9 +35,13 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	return executable, nil
 })
 
-// GetExecutable returns the path of the stripeseal binary, which it builds on the first call.
+// GetExecutable returns the path of the stripeseal binary: STRIPESEAL_TEST_EXECUTABLE if that is set,
+// or else one that it builds on the first call.
 func GetExecutable(t testing.TB) string {
 	t.Helper()
+	if executable := os.Getenv("STRIPESEAL_TEST_EXECUTABLE"); executable != "" {
+		return executable
+	}
 	executable, err := buildExecutable()
 	if err != nil {
 		t.Fatal(err)
