@@ -53,7 +53,7 @@ func TestChoose(t *testing.T) {
 	} {
 		clusterBytes := test.budgetBytes + test.clusterExcessBytes
 		indexes, cause := Choose(test.candidates, Conditions{
-			BudgetBytes: test.budgetBytes, Cluster: Allowance{clusterBytes, clusterBytes + test.overdueExcessBytes, test.isLoadStopped},
+			BudgetBytes: test.budgetBytes, Cluster: Allowance{Bytes: clusterBytes, OverdueBytes: clusterBytes + test.overdueExcessBytes, IsLoadStopped: test.isLoadStopped},
 			StripeCapacity: 1000, MinStripeBytes: 100, ReclaimTime: 10 * minute, FillPercent: test.fillPercent,
 		})
 		if !slices.Equal(indexes, test.expected) || (cause == device.CausePressure) != test.isPressure {
