@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,10 +38,11 @@ func (f runFlags) getOptions() faulttest.Options {
 
 type runCommand struct {
 	runFlags
-	Executable string   `required:"" type:"existingfile" placeholder:"FILE" help:"The stripeseal binary."`
-	Nodes      int      `default:"12" help:"Number of nodes, at least 8."`
-	BasePort   int      `placeholder:"PORT" help:"First port of the nodes. The default is a free range."`
-	Faults     []string `placeholder:"NAME" help:"Faults to inject, each at least once. The default is all."`
+	Executable         string   `required:"" type:"existingfile" placeholder:"FILE" help:"The stripeseal binary."`
+	PreviousExecutable string   `type:"existingfile" placeholder:"FILE" help:"The binary of the previous release. The cluster starts with it, and is upgraded, rolled back and finalized between the faults."`
+	Nodes              int      `default:"12" help:"Number of nodes, at least 8."`
+	BasePort           int      `placeholder:"PORT" help:"First port of the nodes. The default is a free range."`
+	Faults             []string `placeholder:"NAME" help:"Faults to inject, each at least once. The default is all."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -51,16 +53,26 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--dir %s must not exist", c.Directory)
 	}
 	options := faulttest.GetClusterOptions(c.Directory, c.Nodes)
-	options.Executable, options.BasePort = c.Executable, c.BasePort
+	options.Executable, options.BasePort = cmp.Or(c.PreviousExecutable, c.Executable), c.BasePort
 	cluster, err := localcluster.Up(ctx, options)
 	if err != nil {
 		return err
 	}
+	fmt.Fprintf(os.Stderr, "The node logs are in %s.\n", filepath.Dir(cluster.Nodes[0].LogFile))
+	return errors.Join(printReport(c.injectFaults(ctx, cluster)), cluster.Down())
+}
+
+func (c *runCommand) injectFaults(ctx context.Context, cluster *localcluster.Cluster) (*faulttest.Report, error) {
+	if c.PreviousExecutable != "" {
+		if len(c.Faults) == 0 {
+			c.Faults = faulttest.ListMixedFaultNames()
+		}
+		return faulttest.RunUpgrade(ctx, cluster, c.Executable, c.Faults, c.getOptions())
+	}
 	if len(c.Faults) == 0 {
 		c.Faults = faulttest.ListFaultNames()
 	}
-	fmt.Fprintf(os.Stderr, "The node logs are in %s.\n", filepath.Dir(cluster.Nodes[0].LogFile))
-	return errors.Join(printReport(faulttest.RunFaults(ctx, cluster, c.Faults, c.getOptions())), cluster.Down())
+	return faulttest.RunFaults(ctx, cluster, c.Faults, c.getOptions())
 }
 
 type loadCommand struct {

@@ -29,12 +29,19 @@ type injector struct {
 	fault history.Fault
 	// isDown marks the nodes that the injector has stopped or paused.
 	isDown []bool
+	// executables has the binary with which each node starts.
+	executables []string
 }
 
 // RunFaults runs the workload on cluster, injects the named faults, and checks the record. It
 // shuffles the faults, injects each once, and repeats that until options.Duration has passed. A
 // fault starts only when health is ok. The cluster must have a CapacityDirectory and at least 8 nodes.
 func RunFaults(ctx context.Context, cluster *localcluster.Cluster, faultNames []string, options Options) (*Report, error) {
+	return runInjector(ctx, cluster, faultNames, options, func(i *injector) { i.injectFaults(faultNames, options.Duration, func() {}) })
+}
+
+// runInjector calls inject while the workload runs, and checks the record.
+func runInjector(ctx context.Context, cluster *localcluster.Cluster, faultNames []string, options Options, inject func(*injector)) (*Report, error) {
 	for _, name := range faultNames {
 		if faultsByName[name] == nil {
 			return nil, fmt.Errorf("unknown fault %q, expected one of %s", name, strings.Join(ListFaultNames(), ", "))
@@ -45,20 +52,27 @@ func RunFaults(ctx context.Context, cluster *localcluster.Cluster, faultNames []
 		return nil, err
 	}
 	stopWorkload := i.startWorkload()
-	for round := 0; i.err == nil && (round == 0 || i.recorder.getTime() < options.Duration); round++ {
-		for _, index := range i.random.Perm(len(faultNames)) {
-			if i.err == nil && (round == 0 || i.recorder.getTime() < options.Duration) {
-				i.wait(500*time.Millisecond, 2*time.Second)
-				i.name = faultNames[index]
-				faultsByName[i.name](i)
-			}
-		}
-	}
+	inject(i)
 	stopWorkload()
 	if i.err != nil {
 		i.recorder.addFailure(fmt.Errorf("%s of nodes %v: %w", i.name, i.fault.Nodes, i.err))
 	}
 	return i.finish()
+}
+
+// injectFaults injects each fault at least once, and calls afterFault after each.
+func (i *injector) injectFaults(faultNames []string, duration time.Duration, afterFault func()) {
+	end := i.recorder.getTime() + duration
+	for round := 0; i.err == nil && (round == 0 || i.recorder.getTime() < end); round++ {
+		for _, index := range i.random.Perm(len(faultNames)) {
+			if i.err == nil && (round == 0 || i.recorder.getTime() < end) {
+				i.wait(500*time.Millisecond, 2*time.Second)
+				i.name = faultNames[index]
+				faultsByName[i.name](i)
+				afterFault()
+			}
+		}
+	}
 }
 
 // ListFaultNames returns the names that RunFaults accepts.
@@ -77,7 +91,10 @@ func newInjector(ctx context.Context, cluster *localcluster.Cluster, options Opt
 	if err != nil {
 		return nil, err
 	}
-	return &injector{session: s, ctx: ctx, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)), isDown: make([]bool, len(cluster.Nodes))}, nil
+	return &injector{
+		session: s, ctx: ctx, cluster: cluster, random: rand.New(rand.NewPCG(options.Seed, 0)), isDown: make([]bool, len(cluster.Nodes)),
+		executables: slices.Repeat([]string{cluster.Options.Executable}, len(cluster.Nodes)),
+	}, nil
 }
 
 // chooseNodes returns the indexes of count nodes that are up. Two times in three they are close on
@@ -175,6 +192,7 @@ func (i *injector) terminateNode(index int) {
 func (i *injector) startNodes(nodes []int) {
 	i.forEachNode(nodes, func(index int) error {
 		i.isDown[index] = false
+		i.cluster.Options.Executable = i.executables[index]
 		return i.cluster.StartNode(index)
 	})
 }

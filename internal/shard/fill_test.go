@@ -132,9 +132,9 @@ func (s *filledShard) locateTile(ordinal int) (slide, index int) {
 func (s *filledShard) applyOperations(operations []operation, payloadSizes []int) error {
 	entry := replication.Entry{Index: s.totals.position.Index + 1}
 	entry.Payload = replication.PayloadRef{Term: 1, Index: entry.Index}
-	entry.Command = appendCommandHeader(nil, protocol.Fence{Term: 1, Index: entry.Index})
+	entry.Command = appendCommandHeader(nil, framedCommandVersion, protocol.Fence{Term: 1, Index: entry.Index})
 	for index, applied := range operations {
-		entry.Command = applied.append(binary.AppendUvarint(entry.Command, uint64(payloadSizes[index])))
+		entry.Command = appendOperation(entry.Command, applied.append(binary.AppendUvarint(nil, uint64(payloadSizes[index]))))
 		entry.Payload.Size += payloadSizes[index]
 	}
 	return s.Apply([]replication.Entry{entry}, s.service.Store.NewBatch())

@@ -38,9 +38,9 @@ func listSampleOperations() []operation {
 }
 
 func encodeCommand(decoded command) []byte {
-	encoded := appendCommandHeader(nil, decoded.position)
+	encoded := appendCommandHeader(nil, decoded.version, decoded.position)
 	for index, included := range decoded.operations {
-		encoded = included.append(wire.AppendUvarint(encoded, decoded.payloadSizes[index]))
+		encoded = appendOperation(encoded, included.append(wire.AppendUvarint(nil, decoded.payloadSizes[index])))
 	}
 	return encoded
 }
@@ -48,11 +48,13 @@ func encodeCommand(decoded command) []byte {
 // FuzzDecodeCommand requires that a log entry is refused, or has an encoding that decodes to itself.
 func FuzzDecodeCommand(f *testing.F) {
 	for _, sample := range listSampleOperations() {
-		encoded := encodeCommand(command{operations: []operation{sample}, payloadSizes: []int{0}})
-		if _, err := decodeCommand(encoded); err != nil {
-			f.Fatalf("decode %T: %v", sample, err)
+		for _, version := range []byte{unframedCommandVersion, framedCommandVersion} {
+			encoded := encodeCommand(command{version: version, operations: []operation{sample}, payloadSizes: []int{0}})
+			if _, err := decodeCommand(encoded); err != nil {
+				f.Fatalf("decode %T: %v", sample, err)
+			}
+			f.Add(encoded)
 		}
-		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		decoded, err := decodeCommand(input)

@@ -9,9 +9,6 @@ import (
 	"stripeseal/internal/wire"
 )
 
-// A log entry's command is the format version, the leader's position, and operations. Each
-// operation is its kind, the size of its part of the entry's payload, and its fields.
-
 // operation is one deterministic change to a shard's state.
 type operation interface {
 	// append appends the operation's kind and fields.
@@ -34,29 +31,6 @@ const (
 	mapVersionKind
 	insertKind
 )
-
-// command is a decoded log entry.
-type command struct {
-	position     protocol.Fence
-	operations   []operation
-	payloadSizes []int
-}
-
-func appendCommandHeader(buffer []byte, position protocol.Fence) []byte {
-	return position.Append(append(buffer, formatVersion))
-}
-
-func decodeCommand(encoded []byte) (command, error) {
-	var result command
-	err := decodeVersioned("log entry", encoded, func(reader *wire.Reader) {
-		result.position = protocol.ReadFence(reader)
-		for reader.Len() > 0 {
-			result.payloadSizes = append(result.payloadSizes, int(reader.Uvarint()))
-			result.operations = append(result.operations, readOperation(reader))
-		}
-	})
-	return result, err
-}
 
 func readOperation(reader *wire.Reader) operation {
 	switch kind := reader.Byte(); kind {

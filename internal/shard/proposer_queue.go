@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -67,15 +68,15 @@ func countNextEntry(queue []*submission) (count int, isFull bool) {
 func (p *proposer) propose(submissions []*submission) error {
 	commandSize, partCount := 24, 0
 	for _, included := range submissions {
-		commandSize, partCount = commandSize+len(included.encoded), partCount+len(included.payload)
+		commandSize, partCount = commandSize+binary.MaxVarintLen32+len(included.encoded), partCount+len(included.payload)
 	}
 	proposal := replication.Proposal{
-		Command:     appendCommandHeader(make([]byte, 0, commandSize), p.getFence()),
+		Command:     appendCommandHeader(make([]byte, 0, commandSize), chooseCommandVersion(p.machine.service.Maps.GetMap()), p.getFence()),
 		Payload:     make([][]byte, 0, partCount),
 		UsesReserve: submissions[0].usesReserve,
 	}
 	for _, included := range submissions {
-		proposal.Command = append(proposal.Command, included.encoded...)
+		proposal.Command = appendOperation(proposal.Command, included.encoded)
 		proposal.Payload = append(proposal.Payload, included.payload...)
 	}
 	index, err := p.machine.replica.Propose(p.term, proposal)

@@ -37,6 +37,7 @@ var expectedEvents = []string{
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "drained a node", "added a node", "removed a node", "verified a purge",
+	"finalized an upgrade", "refused a finalization",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 
@@ -53,7 +54,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		CapacityDiskCount: choose(random, 1, 1, 2, 3), IsThrottled: random.IntN(3) == 0,
 		Settings: clustermap.Settings{
 			ChunkSize: choose(random, 16<<10, 16<<10, 32<<10, 128<<10), RepairDelay: choose(random, 200*time.Millisecond, time.Second, 4*time.Second),
-			ReclaimTime: choose(random, time.Second, 5*time.Second),
+			ReclaimTime: choose(random, time.Second, 5*time.Second), Level: getInitialLevel(seed),
 		},
 	}
 	if random.IntN(16) == 0 {
@@ -95,6 +96,9 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		r.logEvent("%s", description)
 		r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
 		load := r.startWorkload()
+		if options.Settings.Level < clustermap.LatestLevel {
+			r.startFinalization()
+		}
 		r.Sleep(r.drawDuration(3 * time.Second))
 		for range 1 + r.random.IntN(3) {
 			r.runRound(faults, load.callers)

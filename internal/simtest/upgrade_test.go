@@ -1,0 +1,73 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/simcluster"
+)
+
+// upgradeSeedPeriod makes every third seed start at feature level 1.
+const upgradeSeedPeriod = 3
+
+func getInitialLevel(seed uint64) clustermap.Level {
+	if seed%upgradeSeedPeriod == 0 {
+		return clustermap.Level1
+	}
+	return clustermap.LatestLevel
+}
+
+func (r *trial) finalizeUpgrade() error {
+	_, err := r.Administer(control.AdminRequest{Action: control.FinalizeUpgrade, Level: clustermap.LatestLevel})
+	return err
+}
+
+// startFinalization raises the level at a random time, and repeats the request while faults prevent it.
+func (r *trial) startFinalization() {
+	r.Main.Go(func() {
+		r.Sleep(r.drawDuration(20 * time.Second))
+		for r.finalizeUpgrade() != nil {
+			r.coverage["refused a finalization"]++
+			r.Sleep(r.drawDuration(2 * time.Second))
+		}
+		r.logEvent("finalized the upgrade")
+		r.coverage["finalized an upgrade"]++
+	})
+}
+
+// TestFinalizationRacesWithAnEmptyNode replaces a node's SSD at each stage of the finalization.
+func TestFinalizationRacesWithAnEmptyNode(t *testing.T) {
+	refusalCount := 0
+	for seed := range uint64(24) {
+		runTrial(t, simcluster.Options{Seed: seed, IsThrottled: true, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
+			if level := r.GetStatus().FeatureLevel; level != clustermap.Level1 {
+				r.Fatalf("feature level is %d, expected 1", level)
+			}
+			r.runParallel(func() {
+				r.Sleep(time.Duration(seed) * 200 * time.Microsecond)
+				replaced := choose(r.random, r.Machines...)
+				replaced.Kill()
+				replaced.WipeSSD()
+				replaced.Start()
+			}, func() {
+				for ; r.finalizeUpgrade() != nil; r.Sleep(100 * time.Millisecond) {
+					refusalCount++
+				}
+			})
+			r.WaitUntilHealthy()
+			r.killAll()
+			startIfStopped(r.Machines...)
+			r.WaitUntilHealthy()
+			for _, machine := range r.Machines {
+				if format := machine.Node.Identity.Format; format != clustermap.LatestLevel || !machine.Node.Agent.GetMap().HasLevel(format) {
+					r.Fatalf("%s has pinned level %d, and its map has %d", machine.Address, format, machine.Node.Agent.GetMap().Settings.Level)
+				}
+			}
+		})
+	}
+	if refusalCount == 0 {
+		t.Error("no finalization has met the empty node")
+	}
+}
