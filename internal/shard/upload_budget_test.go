@@ -23,10 +23,6 @@ func (m *model) sampleWear() wearSample {
 	return wearSample{written.GetTotal() - written["repair"], current.LogicalBytesSealed}
 }
 
-func (s wearSample) getAmplificationSince(earlier wearSample) float64 {
-	return float64(s.capacityBytes-earlier.capacityBytes) / float64(s.sealedBytes-earlier.sealedBytes)
-}
-
 func (m *model) upload(tiles []client.Tile) {
 	m.T.Helper()
 	m.recordPuts(tiles, m.client.Upload(background, simcluster.Bucket, tiles))
