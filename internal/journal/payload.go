@@ -153,6 +153,9 @@ func (j *extentJournal) VerifyPayload(id PayloadID) error {
 		return ErrPayloadMissing
 	}
 	content, err := j.readPinned(&state, 0, -1, device.CauseScrub)
+	if device.IsIOError(err) {
+		j.reportFailure(err) // Otherwise an unreadable copy would count as one of three.
+	}
 	if err != nil || wire.Checksum(content) == state.checksum {
 		return err
 	}

@@ -174,7 +174,7 @@ func (h *Host) handleReadPayload(key replicaKey, reader *wire.Reader) ([]byte, e
 
 func (h *Host) readLocalPayload(read payloadRead) ([]byte, error) {
 	content, err := h.journal.ReadPayload(read.id, read.offset, read.length, read.cause)
-	if err == nil && wire.Checksum(content) != read.checksum {
+	if device.IsIOError(err) || err == nil && wire.Checksum(content) != read.checksum {
 		h.verifyPayload(read.id)
 		return nil, ErrPayloadUnavailable
 	}

@@ -56,9 +56,11 @@ type NodeReport struct {
 	// Groups is the membership of every group that the node leads, the children of unfinished splits included.
 	Groups []control.GroupReport `json:"groups,omitempty"`
 	// DeviceInfos is indexed like NodeCounters.Devices.
-	DeviceInfos          []DeviceInfo `json:"device_infos"`
-	JournalUsedBytes     int64        `json:"journal_used_bytes"`
-	JournalCapacityBytes int64        `json:"journal_capacity_bytes"`
+	DeviceInfos []DeviceInfo `json:"device_infos"`
+	// SetAside is described at Node.
+	SetAside             []string `json:"set_aside,omitempty"`
+	JournalUsedBytes     int64    `json:"journal_used_bytes"`
+	JournalCapacityBytes int64    `json:"journal_capacity_bytes"`
 	// ClockError is clock.Reading.LocalError.
 	ClockError time.Duration `json:"clock_error,omitempty"`
 }

@@ -128,6 +128,8 @@ type Node struct {
 	JournalCapacityBytes int64 `json:"journal_capacity_bytes"`
 	// ClockErrorSeconds is how far the node's clock is ahead of the cluster time, or behind if negative. It is 0 within half a second.
 	ClockErrorSeconds float64 `json:"clock_error_seconds,omitempty"`
+	// SetAside names the damaged or old SSD state that the node keeps until redundancy is full.
+	SetAside []string `json:"set_aside,omitempty"`
 	// Devices has the SSD first, and then the capacity disks.
 	Devices []Device `json:"devices"`
 }

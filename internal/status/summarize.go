@@ -70,6 +70,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		record, infos = record.Merge(report.NodeCounters, now), report.DeviceInfos
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
 		node.ClockErrorSeconds = report.ClockError.Seconds()
+		node.SetAside = report.SetAside
 		node.Program = report.getProgram()
 	}
 	for index, counters := range record.GetTotals() {

@@ -14,6 +14,9 @@ func (s *Status) addWarning(format string, arguments ...any) {
 func (s *Status) addWarnings() {
 	var usedBytes, sizeBytes, failedCount int64
 	for _, node := range s.Nodes {
+		if count := len(node.SetAside); count > 0 {
+			s.addWarning("node %d (%s) keeps damaged or old state until every group has full redundancy: %s (%d in all)", node.ID, node.Address, node.SetAside[0], count)
+		}
 		for _, drive := range node.Devices {
 			usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
 			if drive.Failure != "" {
