@@ -58,6 +58,8 @@ type Node struct {
 	// FillPercent is the allocated share of the node's capacity disks, in coarse steps. It is 100
 	// if the node has no working capacity disk.
 	FillPercent int `json:"fill_percent,omitempty"`
+	// CapacityBytes is the size of the capacity disks that take chunks. A node of feature level 1 reports none.
+	CapacityBytes int64 `json:"capacity_bytes,omitempty"`
 	// IsRebuilding marks a node that is rebuilding a slot table. It may have more space afterwards.
 	IsRebuilding bool `json:"is_rebuilding,omitempty"`
 }

@@ -37,10 +37,11 @@ const (
 
 // NodeReport is what a node sends in each heartbeat.
 type NodeReport struct {
-	StorageEpoch uint64        `json:"storage_epoch"`
-	FillPercent  int           `json:"fill_percent"`
-	IsRebuilding bool          `json:"is_rebuilding,omitempty"`
-	Groups       []GroupReport `json:"groups,omitempty"`
+	StorageEpoch  uint64        `json:"storage_epoch"`
+	FillPercent   int           `json:"fill_percent"`
+	CapacityBytes int64         `json:"capacity_bytes,omitempty"`
+	IsRebuilding  bool          `json:"is_rebuilding,omitempty"`
+	Groups        []GroupReport `json:"groups,omitempty"`
 }
 
 type heartbeat struct {

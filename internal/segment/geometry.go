@@ -28,7 +28,8 @@ func (g Geometry) isValid() bool {
 // take a chunk. It narrows only once the spare nodes are used up, and returns false below 3+2.
 func ChooseGeometry(nodeCount, healthyCount int) (Geometry, bool) {
 	parityCount := minParityCount
-	if nodeCount >= maxDataCount+maxParityCount+spareNodeCount && healthyCount >= minDataCount+maxParityCount {
+	// 3+3 would write more than 2.0x.
+	if nodeCount >= maxDataCount+maxParityCount+spareNodeCount && healthyCount > 2*maxParityCount {
 		parityCount = maxParityCount
 	}
 	dataCount := min(max(nodeCount-spareNodeCount-parityCount, minDataCount), maxDataCount, healthyCount-parityCount)

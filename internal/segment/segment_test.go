@@ -119,7 +119,8 @@ func TestChooseGeometry(t *testing.T) {
 	}{
 		{5, 5, Geometry{3, 2}}, {5, 4, Geometry{}}, {7, 7, Geometry{3, 2}}, {12, 12, Geometry{8, 2}},
 		{12, 10, Geometry{8, 2}}, {12, 9, Geometry{7, 2}}, {20, 20, Geometry{16, 2}}, {21, 19, Geometry{16, 3}},
-		{600, 600, Geometry{16, 3}}, {24, 18, Geometry{15, 3}}, {24, 5, Geometry{3, 2}}, {24, 4, Geometry{}},
+		{600, 600, Geometry{16, 3}}, {24, 18, Geometry{15, 3}}, {24, 7, Geometry{4, 3}}, {24, 6, Geometry{4, 2}},
+		{24, 5, Geometry{3, 2}}, {24, 4, Geometry{}},
 	} {
 		actual, isPossible := ChooseGeometry(test.nodeCount, test.healthyCount)
 		if actual != test.expected || isPossible != (test.expected != Geometry{}) {

@@ -98,19 +98,13 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 	return victims, cause
 }
 
-// getFillPercent returns the mean of the nodes. The map lags, so a refused seal counts as full. The
+// getFillPercent returns that of the whole cluster. The map lags, so a refused seal counts as full. The
 // caller holds the mutex.
 func (l *leader) getFillPercent(clusterMap *clustermap.Map) int {
 	if errors.Is(l.sealing.getLastError(), chunkstore.ErrFull) {
 		return 100
 	}
-	total, count := 0, 0
-	for _, node := range clusterMap.Nodes {
-		if node.State == clustermap.NodeUp && !node.IsDraining {
-			total, count = total+node.FillPercent, count+1
-		}
-	}
-	return total / max(count, 1)
+	return clustermap.GetFillPercent(clusterMap.Nodes)
 }
 
 // rewriteSegments relocates all live tiles of reserved segments, which leaves them wholly dead.

@@ -36,6 +36,8 @@ type nodeHealth struct {
 	// full and its return changes the storage epoch. It stays above 0 until a later write succeeds.
 	fullUntil [chunkstore.ReserveLevelCount]time.Duration
 	fullEpoch uint64
+	// fullFillPercent is the node's FillPercent in the map at its last refusal.
+	fullFillPercent int
 }
 
 // writeRank orders the destinations of a chunk, best first.
@@ -88,7 +90,7 @@ func (h *health) recordResult(id clustermap.NodeID, err error) {
 
 func (h *health) recordFull(full *clustermap.Node, cause device.Cause) {
 	h.updateNode(full.ID, func(node *nodeHealth, now time.Duration) {
-		node.fullEpoch = full.StorageEpoch
+		node.fullEpoch, node.fullFillPercent = full.StorageEpoch, full.FillPercent
 		for level := range chunkstore.GetReserveLevel(cause) + 1 {
 			node.fullUntil[level] = now + avoidanceTime
 		}
@@ -106,8 +108,11 @@ func (h *health) recordRoom(target *clustermap.Node, cause device.Cause) {
 	})
 }
 
-func (h *health) wasFull(id clustermap.NodeID, cause device.Cause) bool {
-	return h.getNode(id).fullUntil[chunkstore.GetReserveLevel(cause)] > 0
+// wasFull reports whether node has refused a chunk as full, and has since neither stored one nor
+// reported more free space.
+func (h *health) wasFull(node *clustermap.Node, cause device.Cause) bool {
+	observed := h.getNode(node.ID)
+	return observed.fullUntil[chunkstore.GetReserveLevel(cause)] > 0 && node.FillPercent >= observed.fullFillPercent
 }
 
 func (h *health) recordSlowWrite(id clustermap.NodeID) {
@@ -123,6 +128,7 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 	observed, now := h.getNode(node.ID), h.scheduler.Now()
 	switch {
 	case node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= 100,
+		node.FillPercent >= chunkstore.FullPercent && chunkstore.GetReserveLevel(cause) == chunkstore.ReserveNone,
 		node.StorageEpoch == observed.fullEpoch && now < observed.fullUntil[chunkstore.GetReserveLevel(cause)]:
 		return rankIneligible
 	case now < observed.failingUntil:

@@ -3,7 +3,6 @@ package stripe
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -31,11 +30,25 @@ func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 	return segment.Geometry{}, ErrTooFewNodes
 }
 
-// fitGeometry returns the widest geometry for the nodes up to worstRank.
+// fitGeometry returns the geometry for the nodes up to worstRank. A stripe is wasted if a node that it
+// cannot do without is full, so its width counts on nearly full nodes only as a last resort.
 func (s *store) fitGeometry(nodes []clustermap.Node, cause device.Cause, worstRank writeRank) (segment.Geometry, bool) {
-	return segment.ChooseGeometry(countMembers(nodes), countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), func(node *clustermap.Node) bool {
-		return s.health.getWriteRank(node, cause) <= worstRank
-	}))
+	memberCount, rackLimit := countMembers(nodes), getRackLimit(nodes, chunkstore.FullPercent)
+	isEligible := func(node *clustermap.Node) bool { return s.health.getWriteRank(node, cause) <= worstRank }
+	fillLimits := []int{nearlyFullPercent, 100}
+	if clustermap.GetFillPercent(nodes) >= nearlyFullClusterPercent {
+		fillLimits = fillLimits[1:]
+	}
+	for _, fillLimit := range fillLimits {
+		hasRoom := func(node *clustermap.Node) bool {
+			return node.FillPercent < fillLimit && isEligible(node) && !s.health.wasFull(node, cause)
+		}
+		if widest, isPossible := segment.ChooseGeometry(memberCount, countDestinations(nodes, rackLimit, hasRoom)); isPossible {
+			return newFreeSpace(nodes, hasRoom).narrowGeometry(memberCount, widest), true
+		}
+	}
+	// Only a write shows which of the nodes that were full have room again.
+	return segment.ChooseGeometry(memberCount, min(countDestinations(nodes, rackLimit, isEligible), clustermap.VoterCount))
 }
 
 // anyPosition marks a destination that holds no chunk of the segment.
@@ -46,8 +59,10 @@ type destination struct {
 	rank writeRank
 	// wasFull means that the node has refused a chunk as full, and has stored none since.
 	wasFull bool
-	// sortKey is exponentially distributed, at a rate that grows with the node's free space.
+	// sortKey is random, and lower for a node with more free bytes; see computeSortKey.
 	sortKey float64
+	// rackQuota is the number of chunks beyond which other racks are preferred to the node's.
+	rackQuota int
 	// position is the only one that the node may take, or anyPosition.
 	position int
 }
@@ -64,6 +79,7 @@ type placement struct {
 func (s *store) newPlacement(layout *segment.Layout, positions []int, cause device.Cause, rackLimit int) *placement {
 	result := &placement{racks: newRackCounter(rackLimit)}
 	nodes := s.getMap().Nodes
+	shares := newNodeShares(nodes, layout.Geometry, func(node *clustermap.Node) bool { return s.health.getWriteRank(node, cause) != rankIneligible })
 	for index := range nodes {
 		node := &nodes[index]
 		position := slices.IndexFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID })
@@ -75,10 +91,10 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 		if rank == rankIneligible || position != anyPosition && cause == device.CauseRebalance {
 			continue
 		}
-		uniform := float64(s.Scheduler.Random()>>11+1) / (1 << 53)
-		freePercent := float64(100 - node.FillPercent)
+		uniform := (float64(s.Scheduler.Random()>>12) + 0.5) / (1 << 52)
 		result.destinations = append(result.destinations, destination{
-			node: node, rank: rank, wasFull: s.health.wasFull(node.ID, cause), sortKey: -math.Log(uniform) / (freePercent * freePercent), position: position,
+			node: node, rank: rank, wasFull: s.health.wasFull(node, cause), position: position,
+			sortKey: computeSortKey(shares.getProbability(node), uniform), rackQuota: shares.getRackQuota(node),
 		})
 	}
 	return result
@@ -106,19 +122,20 @@ func (p *placement) hasHealthyNode(position int) bool {
 }
 
 // findBest returns the index of the best destination for position within the rack limit, or -1: the
-// healthiest, then the one whose rack has the fewest chunks, then a weighted random one. It requires
+// healthiest, then the one whose rack is least over its quota, then a weighted random one. It requires
 // the mutex.
 func (p *placement) findBest(position int) int {
 	p.racks.mutex.Lock()
 	defer p.racks.mutex.Unlock()
-	bestIndex, bestCount := -1, 0
+	bestIndex, bestExcess := -1, 0
 	for index, entry := range p.destinations {
 		count := p.racks.counts[entry.node.Rack]
 		if entry.position != anyPosition && entry.position != position || count >= p.racks.limit {
 			continue
 		}
-		if best := &p.destinations[max(bestIndex, 0)]; bestIndex < 0 || cmp.Or(cmp.Compare(entry.rank, best.rank), count-bestCount, cmp.Compare(entry.sortKey, best.sortKey)) < 0 {
-			bestIndex, bestCount = index, count
+		excess := max(count+1-entry.rackQuota, 0)
+		if best := &p.destinations[max(bestIndex, 0)]; bestIndex < 0 || cmp.Or(cmp.Compare(entry.rank, best.rank), excess-bestExcess, cmp.Compare(entry.sortKey, best.sortKey)) < 0 {
+			bestIndex, bestExcess = index, excess
 		}
 	}
 	return bestIndex

@@ -16,6 +16,8 @@ const (
 	noRackLimit = math.MaxInt
 	// nearlyFullPercent is the fill level from which a prediction counts a node as full.
 	nearlyFullPercent = 90
+	// From nearlyFullClusterPercent, most nodes of an even cluster are about to be nearly full.
+	nearlyFullClusterPercent = 85
 )
 
 // rackCounter counts the chunks of a stripe in each rack.
@@ -87,10 +89,12 @@ func getRackLimit(nodes []clustermap.Node, maxFillPercent int) int {
 // PredictMargin returns the fewest parity chunks that a stripe has left without the stopped nodes, if
 // it is written before the map changes. It is negative if such a stripe could be unreadable.
 func PredictMargin(nodes []clustermap.Node, isStopped func(node *clustermap.Node) bool) int {
-	roomCount := countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool {
+	hasRoom := func(node *clustermap.Node) bool {
 		return node.State == clustermap.NodeUp && !node.IsDraining && node.FillPercent < nearlyFullPercent
-	})
+	}
 	// The narrowest stripe has the fewest parity chunks.
-	geometry, _ := segment.ChooseGeometry(countMembers(nodes), max(roomCount, clustermap.VoterCount))
+	memberCount := countMembers(nodes)
+	widest, _ := segment.ChooseGeometry(memberCount, max(countDestinations(nodes, noRackLimit, hasRoom), clustermap.VoterCount))
+	geometry := newFreeSpace(nodes, hasRoom).narrowGeometry(memberCount, widest)
 	return geometry.ParityCount - countDestinations(nodes, getRackLimit(nodes, nearlyFullPercent), isStopped)
 }
