@@ -31,7 +31,9 @@ type DiskStatus struct {
 	DrainError    string
 	CapacityBytes int64
 	// AvailableBytes is the space for chunks of the largest size, the reserve included.
-	AvailableBytes    int64
+	AvailableBytes int64
+	// TakesSeals means that more than the reserve is available.
+	TakesSeals        bool
 	StoredBytes       int64
 	ChunkCount        int
 	CorruptChunkCount int64
@@ -60,8 +62,11 @@ func (s DiskStatus) String() string {
 // Status describes a node's chunk store.
 type Status struct {
 	StorageEpoch uint64
-	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none.
+	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none. It
+	// is at least FullPercent exactly if no disk takes a seal.
 	FillPercent int
+	// CapacityBytes is the size of those disks.
+	CapacityBytes int64
 	// IsRebuilding means that a disk is in the state DiskRebuilding.
 	IsRebuilding bool
 	// Disks is in the order of the last SetDisks.
@@ -71,18 +76,25 @@ type Status struct {
 // GetStatus returns the current status. It does not block.
 func (s *Store) GetStatus() Status {
 	status := Status{StorageEpoch: s.epoch.Load(), FillPercent: 100}
-	var capacityBytes, availableBytes int64
+	var availableBytes int64
+	takesSeals := false
 	for _, disk := range s.getDisks() {
 		diskStatus := disk.getStatus()
 		status.Disks = append(status.Disks, diskStatus)
 		status.IsRebuilding = status.IsRebuilding || diskStatus.State == DiskRebuilding
 		if !diskStatus.IsDraining {
-			capacityBytes += diskStatus.CapacityBytes
+			takesSeals = takesSeals || diskStatus.TakesSeals
+			status.CapacityBytes += diskStatus.CapacityBytes
 			availableBytes += diskStatus.AvailableBytes
 		}
 	}
-	if capacityBytes > 0 {
-		status.FillPercent = int(100 * (capacityBytes - availableBytes) / capacityBytes)
+	if status.CapacityBytes > 0 {
+		status.FillPercent = int(100 * (status.CapacityBytes - availableBytes) / status.CapacityBytes)
+	}
+	if takesSeals {
+		status.FillPercent = min(status.FillPercent, FullPercent-1)
+	} else {
+		status.FillPercent = max(status.FillPercent, FullPercent)
 	}
 	return status
 }
@@ -104,6 +116,7 @@ func (d *capacityDisk) getStatus() DiskStatus {
 		slotSize := int64(d.store.config.MaxChunkSize)
 		status.CapacityBytes = int64(d.table.totalSlotCount) * slotSize
 		status.AvailableBytes = int64(min(d.table.countAvailableSlots(), d.table.totalSlotCount)) * slotSize
+		status.TakesSeals = ReserveNone.admits(d.table.countAvailableSlots(), d.table.totalSlotCount)
 		status.StoredBytes, status.ChunkCount = d.table.storedBytes, d.table.index.count
 	}
 	return status

@@ -109,10 +109,11 @@ func (h *health) recordRoom(target *clustermap.Node, cause device.Cause) {
 }
 
 // wasFull reports whether node has refused a chunk as full, and has since neither stored one nor
-// reported more free space.
+// reported more free space. Below nearlyFullPercent the cause was not the space that it reports.
 func (h *health) wasFull(node *clustermap.Node, cause device.Cause) bool {
 	observed := h.getNode(node.ID)
-	return observed.fullUntil[chunkstore.GetReserveLevel(cause)] > 0 && node.FillPercent >= observed.fullFillPercent
+	hasMoreSpace := observed.fullFillPercent >= nearlyFullPercent && node.FillPercent < observed.fullFillPercent
+	return observed.fullUntil[chunkstore.GetReserveLevel(cause)] > 0 && !hasMoreSpace
 }
 
 func (h *health) recordSlowWrite(id clustermap.NodeID) {
