@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,8 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -21,13 +22,15 @@ var errFileAndDirectory = errors.New("a path is both a file and a directory")
 
 type exporter struct {
 	tracker
-	store  Store
-	source Location
-	root   *os.Root
+	store         Store
+	source        Location
+	root          *os.Root
+	manifestMutex sync.Mutex
 }
 
 // Export copies the tiles below source to outputDirectory, which it creates if needed, and replaces
 // existing files. It never writes outside outputDirectory, or through a link at a file's own name.
+// What a file cannot hold of its tile goes into the manifest of its directory, for Import.
 // A nil error does not imply that Summary.FailureCount is zero.
 func Export(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
 	options := client.ListOptions{Prefix: source.Prefix}
@@ -49,11 +52,11 @@ func Export(ctx context.Context, store Store, source Location, outputDirectory s
 
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(batchConcurrency)
-	var ancestors keyStack
+	var namer fileNamer
 	for err == nil {
 		e.addProgress(len(page.Tiles), 0, 0)
-		for _, keys := range e.splitPage(page.Tiles, &ancestors) {
-			downloads.Go(func() error { return e.downloadBatch(ctx, keys) })
+		for _, batch := range e.splitPage(page.Tiles, &namer) {
+			downloads.Go(func() error { return e.downloadBatch(ctx, batch) })
 		}
 		if options.StartAfter = page.NextStartAfter; options.StartAfter == "" {
 			break
@@ -69,69 +72,36 @@ func Export(ctx context.Context, store Store, source Location, outputDirectory s
 	return e.summary, err
 }
 
-// splitPage reports the keys that cannot be files, and divides the others into batches.
-func (e *exporter) splitPage(tiles []client.Info, ancestors *keyStack) (batches [][]string) {
+// download is the keys of one read, and the file of each.
+type download struct {
+	keys  []string
+	files []exportedFile
+}
+
+// splitPage divides a page of the listing into downloads.
+func (e *exporter) splitPage(tiles []client.Info, namer *fileNamer) (batches []download) {
 	byteCount := maxBatchByteCount
 	for _, listed := range tiles {
-		name := strings.TrimPrefix(listed.Key, e.source.Prefix)
-		err := checkName(name)
-		if err == nil {
-			err = ancestors.pushName(name)
-		}
-		if err != nil {
-			e.addFailure(listed.Key, err)
-			continue
-		}
 		if byteCount >= maxBatchByteCount {
-			batches, byteCount = append(batches, nil), 0
+			batches, byteCount = append(batches, download{}), 0
 		}
-		batches[len(batches)-1] = append(batches[len(batches)-1], listed.Key)
+		batch := &batches[len(batches)-1]
+		batch.keys = append(batch.keys, listed.Key)
+		batch.files = append(batch.files, namer.assignFile(strings.TrimPrefix(listed.Key, e.source.Prefix)))
 		byteCount += listed.Size
 	}
 	return batches
 }
 
-func checkName(name string) error {
-	components := strings.Split(name, "/")
-	switch {
-	case name == "" || strings.HasSuffix(name, "/"):
-		return errors.New("the key ends with a slash, so it names no file")
-	case strings.HasPrefix(name, "/"):
-		return errors.New("the key is an absolute path")
-	case slices.Contains(components, ".."):
-		return errors.New(`the key has a ".." component`)
-	case slices.Contains(components, ".") || slices.Contains(components, ""):
-		return errors.New(`the key has an empty or "." component`)
-	case strings.Contains(name, "\x00"):
-		return errors.New("the key has a NUL byte")
-	}
-	return nil
-}
-
-// keyStack holds the accepted names that are prefixes of the latest name of a listing in byte order.
-type keyStack []string
-
-// pushName fails for a name below an earlier file, so the file wins whichever is written first.
-func (s *keyStack) pushName(name string) error {
-	*s = slices.DeleteFunc(*s, func(earlier string) bool { return !strings.HasPrefix(name, earlier) })
-	for _, earlier := range *s {
-		if strings.HasPrefix(name[len(earlier):], "/") {
-			return fmt.Errorf("%w: %q is a file", errFileAndDirectory, earlier)
-		}
-	}
-	*s = append(*s, name)
-	return nil
-}
-
-func (e *exporter) downloadBatch(ctx context.Context, keys []string) error {
+func (e *exporter) downloadBatch(ctx context.Context, batch download) error {
 	var buffer client.Buffer
 	defer buffer.Release()
-	results := e.store.GetBatch(client.WithBuffer(ctx, &buffer), e.source.Bucket, keys)
+	results := e.store.GetBatch(client.WithBuffer(ctx, &buffer), e.source.Bucket, batch.keys)
 	var storeError error
 	// Consecutive keys share a directory, which is resolved once.
-	for start, end := 0, 1; end <= len(keys); end++ {
-		if end == len(keys) || path.Dir(keys[end]) != path.Dir(keys[start]) {
-			if err := e.writeFiles(keys[start:end], results[start:end]); err != nil {
+	for start, end := 0, 1; end <= len(results); end++ {
+		if end == len(results) || batch.files[end].directory != batch.files[start].directory {
+			if err := e.writeFiles(download{batch.keys[start:end], batch.files[start:end]}, results[start:end]); err != nil {
 				storeError = err
 			}
 			start = end
@@ -141,32 +111,44 @@ func (e *exporter) downloadBatch(ctx context.Context, keys []string) error {
 }
 
 // writeFiles writes tiles of one directory, and returns the last error that must end the export.
-func (e *exporter) writeFiles(keys []string, results []client.Result) (storeError error) {
-	directoryName := path.Dir(strings.TrimPrefix(keys[0], e.source.Prefix))
-	directory, directoryError := e.openDirectory(directoryName)
+func (e *exporter) writeFiles(batch download, results []client.Result) (storeError error) {
+	directory, directoryError := e.openDirectory(path.Clean(batch.files[0].directory))
 	if directoryError == nil {
 		defer directory.Close()
 	}
-	var copiedCount int
-	var copiedBytes int64
-	for index, key := range keys {
-		err := results[index].Err
-		if isFatal(err) {
-			storeError = fmt.Errorf("read %q: %w", key, err)
+	var writtenKeys []string
+	var records []manifestRecord
+	var writtenBytes int64
+	for index, key := range batch.keys {
+		result := &results[index]
+		if isFatal(result.Err) {
+			storeError = fmt.Errorf("read %q: %w", key, result.Err)
 			continue
 		}
+		err := cmp.Or(result.Err, directoryError)
 		if err == nil {
-			if err = directoryError; err == nil {
-				err = writeFile(directory, path.Base(key), results[index].Data)
-			}
+			err = writeFile(directory, batch.files[index].name, result.Data)
 		}
 		if err != nil {
 			e.addFailure(key, err)
 			continue
 		}
-		copiedCount, copiedBytes = copiedCount+1, copiedBytes+int64(len(results[index].Data))
+		writtenKeys = append(writtenKeys, key)
+		records = append(records, newManifestRecord(batch.files[index], &result.Info))
+		writtenBytes += int64(len(result.Data))
 	}
-	e.addProgress(0, copiedCount, copiedBytes)
+	if len(records) == 0 {
+		return storeError
+	}
+	e.manifestMutex.Lock()
+	defer e.manifestMutex.Unlock()
+	if err := appendManifest(directory, records); err != nil {
+		for _, key := range writtenKeys {
+			e.addFailure(key, fmt.Errorf("write %s: %w", manifestName, err))
+		}
+		return storeError
+	}
+	e.addProgress(0, len(writtenKeys), writtenBytes)
 	return storeError
 }
 
@@ -218,7 +200,7 @@ func replaceFile(directory *os.Root, name string, content []byte) error {
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("the destination is a symbolic link or a special file (mode %v)", info.Mode())
 	}
-	temporaryName := ".stripeseal-" + rand.Text()
+	temporaryName := reservedPrefix + rand.Text()
 	if err := writeFile(directory, temporaryName, content); err != nil {
 		return err
 	}

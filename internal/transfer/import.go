@@ -32,6 +32,15 @@ var contentTypes = map[string]string{
 type sourceFile struct {
 	path, key string
 	size      int
+	// record is nil if no manifest describes the file.
+	record *manifestRecord
+}
+
+func (f *sourceFile) getAttributes(content []byte) client.Attributes {
+	if f.record == nil {
+		return client.Attributes{ContentType: getContentType(f.key)}
+	}
+	return f.record.getAttributes(content)
 }
 
 type importer struct {
@@ -75,6 +84,12 @@ func Import(ctx context.Context, store Store, inputDirectory string, destination
 }
 
 func (i *importer) addEntries(ctx context.Context, directory, prefix string, entries []fs.DirEntry) {
+	var records map[string]*manifestRecord
+	var manifestError error
+	if index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == manifestName }); index >= 0 {
+		entries = slices.Delete(entries, index, index+1)
+		records, manifestError = readManifest(filepath.Join(directory, manifestName))
+	}
 	for chunk := range slices.Chunk(entries, maxBatchFileCount) {
 		infos, errs := make([]fs.FileInfo, len(chunk)), make([]error, len(chunk))
 		runConcurrently(len(chunk), func(index int) { infos[index], errs[index] = chunk[index].Info() })
@@ -83,8 +98,11 @@ func (i *importer) addEntries(ctx context.Context, directory, prefix string, ent
 				return
 			}
 			entryPath, err := filepath.Join(directory, entry.Name()), errs[index]
+			if manifestError != nil && !entry.IsDir() {
+				err = fmt.Errorf("read %s: %w", manifestName, manifestError)
+			}
 			if err == nil {
-				err = i.addEntry(ctx, entryPath, prefix+entry.Name(), infos[index])
+				err = i.addEntry(ctx, entryPath, prefix, infos[index], records[entry.Name()])
 			}
 			if err != nil {
 				i.addProgress(1, 0, 0)
@@ -94,7 +112,8 @@ func (i *importer) addEntries(ctx context.Context, directory, prefix string, ent
 	}
 }
 
-func (i *importer) addEntry(ctx context.Context, entryPath, key string, info fs.FileInfo) error {
+func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info fs.FileInfo, record *manifestRecord) error {
+	key := prefix + info.Name()
 	switch {
 	case info.IsDir():
 		entries, err := os.ReadDir(entryPath)
@@ -104,6 +123,13 @@ func (i *importer) addEntry(ctx context.Context, entryPath, key string, info fs.
 		return fmt.Errorf("not a regular file (mode %v)", info.Mode())
 	case info.Size() > int64(i.store.GetMaxTileSize()):
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", client.ErrTooLarge, info.Size(), i.store.GetMaxTileSize())
+	case record != nil && record.Key != nil:
+		key = prefix + *record.Key
+	case strings.HasPrefix(info.Name(), escapedPrefix):
+		return fmt.Errorf("%s has no key for this file", manifestName)
+	}
+	if key == "" && info.Size() == 0 {
+		return nil // The root of a bucket has no directory marker.
 	}
 	// A slide that is large enough for its own stripe ends its batch. Smaller ones are merged, so
 	// that each shard gets a few large requests.
@@ -116,7 +142,7 @@ func (i *importer) addEntry(ctx context.Context, entryPath, key string, info fs.
 		i.slideByteCount = 0
 	}
 	i.slideByteCount += int(info.Size())
-	i.batch = append(i.batch, sourceFile{path: entryPath, key: key, size: int(info.Size())})
+	i.batch = append(i.batch, sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record})
 	i.batchByteCount += int(info.Size())
 	return nil
 }
@@ -141,10 +167,12 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 	buffer, tiles, errs := *pooled, make([]client.Tile, len(files)), make([]error, len(files))
 	for index, file := range files {
 		tiles[index] = client.Tile{Key: file.key, Data: buffer[: file.size : file.size+1]}
-		tiles[index].Attributes.ContentType = getContentType(file.key)
 		buffer = buffer[file.size+1:]
 	}
-	runConcurrently(len(files), func(index int) { errs[index] = readFile(files[index].path, tiles[index].Data) })
+	runConcurrently(len(files), func(index int) {
+		errs[index] = readFile(files[index].path, tiles[index].Data)
+		tiles[index].Attributes = files[index].getAttributes(tiles[index].Data)
+	})
 	readCount := 0
 	for index, err := range errs {
 		if err != nil {
@@ -194,10 +222,14 @@ func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []
 	return wasRepeated, nil
 }
 
+func openSource(filePath string) (*os.File, error) {
+	// O_NONBLOCK saves os.OpenFile's fcntl calls, and prevents blocking on a file that became a FIFO.
+	return os.OpenFile(filePath, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+}
+
 // readFile fills content, which has capacity for one more byte, from a file of exactly its length.
 func readFile(filePath string, content []byte) error {
-	// O_NONBLOCK saves os.OpenFile's fcntl calls, and prevents blocking on a file that became a FIFO.
-	file, err := os.OpenFile(filePath, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	file, err := openSource(filePath)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,174 @@
+package transfer
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"reflect"
+	"strings"
+	"syscall"
+	"unicode/utf8"
+
+	"stripeseal/client"
+)
+
+const (
+	// manifestName is the file that describes the other files of its directory, one JSON record on
+	// each line. A file's last record applies. See docs/formats.md.
+	manifestName    = reservedPrefix + "manifest"
+	manifestVersion = 1
+)
+
+// manifestRecord is what a file cannot hold of its tile.
+type manifestRecord struct {
+	Version int    `json:"version"`
+	File    string `json:"file"`
+	// Key is set for an escaped file. It is relative to the directory, and empty for its marker.
+	Key *string `json:"key,omitempty"`
+
+	ContentType        string            `json:"content_type,omitempty"`
+	ContentEncoding    string            `json:"content_encoding,omitempty"`
+	ContentDisposition string            `json:"content_disposition,omitempty"`
+	ContentLanguage    string            `json:"content_language,omitempty"`
+	CacheControl       string            `json:"cache_control,omitempty"`
+	Expires            string            `json:"expires,omitempty"`
+	Metadata           map[string]string `json:"metadata,omitempty"`
+	ChecksumAlgorithm  string            `json:"checksum_algorithm,omitempty"`
+	Checksum           []byte            `json:"checksum,omitempty"`
+	// MD5 identifies the content that Checksum belongs to.
+	MD5 string `json:"md5,omitempty"`
+}
+
+func newManifestRecord(file exportedFile, info *client.Info) manifestRecord {
+	source := &info.Attributes
+	record := manifestRecord{
+		Version: manifestVersion, File: file.name, Key: file.relativeKey,
+		ContentType: source.ContentType, ContentEncoding: source.ContentEncoding, ContentDisposition: source.ContentDisposition,
+		ContentLanguage: source.ContentLanguage, CacheControl: source.CacheControl, Expires: source.Expires,
+		Metadata: source.Metadata, ChecksumAlgorithm: source.ChecksumAlgorithm, Checksum: source.Checksum,
+	}
+	if len(source.Checksum) > 0 {
+		record.MD5 = hex.EncodeToString(info.MD5[:])
+	}
+	return record
+}
+
+// isImplied reports whether an import gives the same tile without the record.
+func (r manifestRecord) isImplied() bool {
+	return reflect.DeepEqual(r, manifestRecord{Version: manifestVersion, File: r.File, ContentType: getContentType(r.File)})
+}
+
+// getAttributes omits the checksum if the file, which has content, was edited after the export.
+func (r manifestRecord) getAttributes(content []byte) client.Attributes {
+	if r.MD5 != "" && r.MD5 != fmt.Sprintf("%x", md5.Sum(content)) {
+		r.ChecksumAlgorithm, r.Checksum = "", nil
+	}
+	return client.Attributes{
+		ContentType: r.ContentType, ContentEncoding: r.ContentEncoding, ContentDisposition: r.ContentDisposition,
+		ContentLanguage: r.ContentLanguage, CacheControl: r.CacheControl, Expires: r.Expires,
+		Metadata: r.Metadata, ChecksumAlgorithm: r.ChecksumAlgorithm, Checksum: r.Checksum,
+	}
+}
+
+// mapTexts returns a copy of the record with convert applied to each text.
+func (r manifestRecord) mapTexts(convert func(string) string) manifestRecord {
+	for _, text := range []*string{
+		&r.File, &r.ContentType, &r.ContentEncoding, &r.ContentDisposition, &r.ContentLanguage, &r.CacheControl, &r.Expires, &r.ChecksumAlgorithm,
+	} {
+		*text = convert(*text)
+	}
+	if r.Key != nil {
+		r.Key = new(convert(*r.Key))
+	}
+	if r.Metadata != nil {
+		converted := make(map[string]string, len(r.Metadata))
+		for name, value := range r.Metadata {
+			converted[convert(name)] = convert(value)
+		}
+		r.Metadata = converted
+	}
+	return r
+}
+
+// escapeText percent-encodes what JSON would replace: a header value need not be valid UTF-8.
+func escapeText(text string) string {
+	if utf8.ValidString(text) {
+		return strings.ReplaceAll(text, "%", "%25")
+	}
+	return url.PathEscape(text)
+}
+
+// appendManifest adds records to the manifest of directory. Implied records are written only to an
+// existing manifest, where they replace those of an earlier export. Calls must not overlap.
+func appendManifest(directory *os.Root, records []manifestRecord) error {
+	flags, previousSize := os.O_WRONLY|os.O_APPEND|syscall.O_NONBLOCK, int64(0)
+	info, err := directory.Lstat(manifestName)
+	isNew := errors.Is(err, os.ErrNotExist)
+	switch {
+	case isNew:
+		flags |= os.O_CREATE | os.O_EXCL
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink > 1:
+		return errors.New("it is a link or a special file")
+	default:
+		previousSize = info.Size()
+	}
+	var lines bytes.Buffer
+	encoder := json.NewEncoder(&lines)
+	for _, record := range records {
+		if isNew && record.isImplied() {
+			continue
+		}
+		if err := encoder.Encode(record.mapTexts(escapeText)); err != nil {
+			return err
+		}
+	}
+	if lines.Len() == 0 {
+		return nil
+	}
+	file, err := directory.OpenFile(manifestName, flags, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(lines.Bytes())
+	if err != nil {
+		_ = file.Truncate(previousSize) // An import refuses a partial record if this fails too.
+	}
+	return errors.Join(err, file.Close())
+}
+
+// readManifest returns the records of the manifest at manifestPath by file name.
+func readManifest(manifestPath string) (map[string]*manifestRecord, error) {
+	file, err := openSource(manifestPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	records, decoder := map[string]*manifestRecord{}, json.NewDecoder(file)
+	for number := 1; ; number++ {
+		var record manifestRecord
+		err := decoder.Decode(&record)
+		if errors.Is(err, io.EOF) {
+			return records, nil
+		}
+		if err == nil && record.Version != manifestVersion {
+			err = fmt.Errorf("version %d is not supported", record.Version)
+		}
+		record = record.mapTexts(func(text string) string {
+			unescaped, escapeError := url.PathUnescape(text)
+			err = errors.Join(err, escapeError)
+			return unescaped
+		})
+		if err != nil {
+			return nil, fmt.Errorf("record %d: %w", number, err)
+		}
+		records[record.File] = &record
+	}
+}

@@ -1,0 +1,97 @@
+package transfer
+
+import (
+	"crypto/md5"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"stripeseal/client"
+)
+
+func exportStore(t *testing.T, store *memoryStore, prefix, directory string) {
+	t.Helper()
+	failures := map[string]string{}
+	_, err := Export(t.Context(), store, Location{Bucket: "bucket", Prefix: prefix}, directory, recordFailures(failures))
+	requireNoError(t, err)
+	checkFailures(t, failures, nil)
+}
+
+func importTree(t *testing.T, directory, prefix string, expectedFailures map[string]string) map[string]client.Tile {
+	t.Helper()
+	store, failures := newMemoryStore(nil), map[string]string{}
+	_, err := Import(t.Context(), store, directory, Location{Bucket: "bucket", Prefix: prefix}, recordFailures(failures))
+	requireNoError(t, err)
+	checkFailures(t, failures, expectedFailures)
+	return store.tiles
+}
+
+func checkTiles(t *testing.T, actual, expected map[string]client.Tile) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Errorf("tiles are\n%+v, expected\n%+v", actual, expected)
+	}
+}
+
+func TestExportThenImportGivesTheSameTiles(t *testing.T) {
+	attributeChoices := []client.Attributes{{}, {ContentType: "image/jpeg"}, {
+		ContentType: "application/json", ContentEncoding: "gzip", ContentDisposition: "attachment; filename=caf\xe9+%41", ContentLanguage: "de",
+		CacheControl: "max-age=5", Expires: "0", ChecksumAlgorithm: "CRC32", Checksum: []byte{1, 2, 3, 4},
+		Metadata: map[string]string{"stain": "100% HER2\n", "latin\xe9": "\xff", "empty": ""},
+	}}
+	keys := []string{
+		"", "/", "/absolute", "../outside", "a/../../outside", "./a", "a//b", "a/.", "nul\x00", "plain.jpeg", "100%.jpeg", "line\nbreak",
+		"z.zarr/", "z.zarr/0/", "z.zarr/0/c", "both", "both-1", "both/", "both/child", "both/deep/child", "z.zarr/0/c/0",
+		strings.Repeat("é", 128), strings.Repeat("x", 256) + "/y", manifestName, "a/" + manifestName + "/b", escapedPrefix + "0",
+	}
+	parent := t.TempDir()
+	directory := filepath.Join(parent, "output")
+	// Each round exports other attributes over the files of the previous one.
+	for round := range attributeChoices {
+		store := newMemoryStore(nil)
+		for index, key := range keys {
+			store.tiles["s/"+key] = client.Tile{Key: "s/" + key, Data: []byte(key), Attributes: attributeChoices[(index+round)%len(attributeChoices)]}
+		}
+		exportStore(t, store, "s/", directory)
+		checkTiles(t, importTree(t, directory, "s/", nil), store.tiles)
+
+		maps.DeleteFunc(store.tiles, func(key string, _ client.Tile) bool { return !strings.HasPrefix(key, "s/z.zarr/") })
+		checkTiles(t, importTree(t, filepath.Join(directory, "z.zarr"), "s/z.zarr/", nil), store.tiles)
+	}
+	if entries, err := os.ReadDir(parent); err != nil || len(entries) != 1 {
+		t.Errorf("the parent of the output directory has %v, error %v", entries, err)
+	}
+}
+
+func TestImportDropsTheChecksumOfAnEditedFile(t *testing.T) {
+	store, directory := newMemoryStore(nil), t.TempDir()
+	digest := md5.Sum([]byte("old"))
+	store.tiles["a"] = client.Tile{Key: "a", Data: []byte("old"), Attributes: client.Attributes{ContentLanguage: "de", ChecksumAlgorithm: "MD5", Checksum: digest[:]}}
+	exportStore(t, store, "", directory)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "a"), []byte("new"), 0o644))
+	checkTiles(t, importTree(t, directory, "", nil), map[string]client.Tile{"a": {Key: "a", Data: []byte("new"), Attributes: client.Attributes{ContentLanguage: "de"}}})
+}
+
+func TestImportRefusesFilesThatWouldBecomeOtherTiles(t *testing.T) {
+	directory := createTree(t, map[string]string{
+		"torn/a": "x", "torn/" + manifestName: `{"version":1,"fi`, "newer/a": "x", "newer/" + manifestName: `{"version":2}`,
+		escapedPrefix + "0": "x", "kept": "x",
+	})
+	tiles := importTree(t, directory, "", map[string]string{
+		filepath.Join(directory, "torn/a"): "record 1", filepath.Join(directory, "newer/a"): "version 2",
+		filepath.Join(directory, escapedPrefix+"0"): "no key",
+	})
+	checkTiles(t, tiles, map[string]client.Tile{"kept": {Key: "kept", Data: []byte("x")}})
+}
+
+func TestExportDoesNotAppendThroughALinkedManifest(t *testing.T) {
+	parent := createTree(t, map[string]string{"outside": "old", "output/a": "old"})
+	requireNoError(t, os.Link(filepath.Join(parent, "outside"), filepath.Join(parent, "output", manifestName)))
+	failures := map[string]string{}
+	_, err := Export(t.Context(), newMemoryStore(map[string]string{"a": "new"}), Location{Bucket: "bucket"}, filepath.Join(parent, "output"), recordFailures(failures))
+	requireNoError(t, err)
+	checkFailures(t, failures, map[string]string{"a": "link"})
+}

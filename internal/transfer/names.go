@@ -1,0 +1,53 @@
+package transfer
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// reservedPrefix starts the names of the files that an export adds.
+	reservedPrefix = ".stripeseal-"
+	// escapedPrefix starts the name of a file whose key is not a usable path. The manifest has the key.
+	escapedPrefix     = reservedPrefix + "tile-"
+	maxFileNameLength = 255
+)
+
+// exportedFile is where a tile is written.
+type exportedFile struct {
+	// directory is relative to the output directory. It is empty or ends with a slash.
+	directory, name string
+	// relativeKey is the key after directory, if name is escaped.
+	relativeKey *string
+}
+
+func isUsableName(name string) bool {
+	return name != "" && name != "." && name != ".." && len(name) <= maxFileNameLength &&
+		!strings.Contains(name, "\x00") && !strings.HasPrefix(name, reservedPrefix)
+}
+
+// fileNamer assigns files to the keys of a listing in byte order.
+type fileNamer struct {
+	// files is the keys that became files under their own names, and are prefixes of the latest key.
+	files []string
+}
+
+// assignFile escapes key from its first component that is unusable, or is already a file's name.
+func (n *fileNamer) assignFile(key string) exportedFile {
+	n.files = slices.DeleteFunc(n.files, func(earlier string) bool { return !strings.HasPrefix(key, earlier) })
+	for start := 0; ; {
+		name, _, isDirectory := strings.Cut(key[start:], "/")
+		end := start + len(name)
+		if !isUsableName(name) || slices.Contains(n.files, key[:end]) {
+			digest := sha256.Sum256([]byte(key[start:]))
+			return exportedFile{directory: key[:start], name: fmt.Sprintf("%s%x", escapedPrefix, digest[:16]), relativeKey: new(key[start:])}
+		}
+		if !isDirectory {
+			n.files = append(n.files, key)
+			return exportedFile{directory: key[:start], name: name}
+		}
+		start = end + 1
+	}
+}
