@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
@@ -110,6 +111,11 @@ func (c *Client) checkBucketEmpty(ctx context.Context, name string) error {
 
 // SetBucketLifecycle replaces the bucket's lifecycle rules.
 func (c *Client) SetBucketLifecycle(ctx context.Context, name string, rules []LifecycleRule) error {
+	for _, rule := range rules {
+		if !utf8.ValidString(rule.Prefix) {
+			return fmt.Errorf("%w: the prefix %q is not valid UTF-8", ErrInvalid, rule.Prefix)
+		}
+	}
 	return c.changeBucket(ctx, protocol.BucketRequest{Action: protocol.BucketSetLifecycle, Name: name, Lifecycle: rules})
 }
 

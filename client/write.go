@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"stripeseal/internal/md5batch"
 	"stripeseal/internal/protocol"
@@ -153,6 +154,9 @@ func newMutation(kind protocol.MutationKind, source *Tile, maxTileSize int) (pro
 		return mutation, fmt.Errorf("%w: %w: it has %d bytes, and the limit is %d", ErrInvalid, ErrTooLarge, len(source.Data), maxTileSize)
 	case len(mutation.Info.Attributes) > tile.MaxAttributesSize:
 		return mutation, fmt.Errorf("%w: attributes have %d bytes, and the limit is %d", ErrInvalid, len(mutation.Info.Attributes), tile.MaxAttributesSize)
+	// An earlier release stored such keys, so they can still be read and deleted.
+	case kind == protocol.MutationPut && !utf8.ValidString(source.Key):
+		return mutation, fmt.Errorf("%w: the key is not valid UTF-8", ErrInvalid)
 	case condition.IfAbsent && condition.IfMD5 != nil:
 		return mutation, fmt.Errorf("%w: a Condition has both IfAbsent and IfMD5", ErrInvalid)
 	case condition.IfAbsent:

@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/tile"
 )
 
 type credentialCommand struct {
@@ -27,7 +28,7 @@ type credentialCreateCommand struct {
 	connectionFlags
 	Verbs  []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, delete, admin, monitor."`
 	Bucket string            `help:"Limit the credential to one bucket."`
-	Prefix string            `help:"Limit the credential to the keys with this prefix."`
+	Prefix string            `help:"Limit the credential to some keys. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
 }
 
 func (c *credentialCreateCommand) Run(ctx context.Context) error {
@@ -38,6 +39,15 @@ func (c *credentialCreateCommand) Run(ctx context.Context) error {
 	}
 	fmt.Print(formatKeys(accessKey, secretKey))
 	return nil
+}
+
+// formatScope returns the keys and the key prefixes that a credential's prefix selects.
+func formatScope(prefix string) string {
+	names, prefixes := tile.Scope(prefix).Expand()
+	for _, directory := range prefixes {
+		names = append(names, directory+"*")
+	}
+	return strings.Join(names, " ")
 }
 
 type credentialListCommand struct{ connectionFlags }
@@ -55,7 +65,7 @@ func (c *credentialListCommand) Run(ctx context.Context) error {
 		for _, verb := range credential.Verbs {
 			verbs = append(verbs, string(verb))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", accessKey, strings.Join(verbs, ","), cmp.Or(credential.Bucket, "*"), credential.Prefix+"*")
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", accessKey, strings.Join(verbs, ","), cmp.Or(credential.Bucket, "*"), formatScope(credential.Prefix))
 	}
 	return table.Flush()
 }

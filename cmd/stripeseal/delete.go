@@ -1,35 +1,24 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
+	"golang.org/x/term"
+
 	"stripeseal/client"
+	"stripeseal/internal/bytesize"
 )
-
-// prefixFlags selects the tiles of a bucket by key prefix.
-type prefixFlags struct {
-	connectionFlags
-	Bucket string `required:"" help:"Name of the bucket."`
-	Prefix string `help:"Selects every key that starts with it. End it with a slash to select one directory."`
-	IsAll  bool   `name:"all" help:"Select the whole bucket."`
-}
-
-// dialForPrefix is dial, unless an empty shell variable would select the whole bucket.
-func (f *prefixFlags) dialForPrefix(ctx context.Context) (*client.Client, error) {
-	switch {
-	case f.Prefix == "" && !f.IsAll:
-		return nil, errors.New("--prefix is empty; pass --all to select the whole bucket")
-	case f.Prefix != "" && f.IsAll:
-		return nil, errors.New("--prefix and --all cannot be used together")
-	}
-	return f.dial(ctx)
-}
 
 type deleteCommand struct {
 	prefixFlags
+	IsDryRun    bool `name:"dry-run" help:"Print the keys that would be deleted, and delete nothing."`
+	IsConfirmed bool `name:"yes" help:"Do not ask before --all deletes the bucket's tiles."`
 }
 
 func (c *deleteCommand) Run(ctx context.Context) error {
@@ -38,10 +27,91 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	deletedCount, err := connection.DeletePrefix(ctx, c.Bucket, c.Prefix, time.Time{})
+	if c.IsDryRun {
+		return c.printSelection(ctx, connection)
+	}
+	if c.IsAll && !c.IsConfirmed {
+		if err := c.askConfirmation(ctx); err != nil {
+			return err
+		}
+	}
+	deletedCount, err := c.deleteSelection(ctx, connection)
 	if err != nil {
 		return fmt.Errorf("delete the prefix %q in the bucket %q, after at least %d tiles: %w", c.Prefix, c.Bucket, deletedCount, err)
 	}
 	fmt.Printf("deleted %d tiles with the prefix %q from the bucket %q\n", deletedCount, c.Prefix, c.Bucket)
+	if deletedCount == 0 {
+		return c.checkPartialMatch(ctx, connection)
+	}
+	return nil
+}
+
+func (c *deleteCommand) printSelection(ctx context.Context, connection *client.Client) error {
+	output := bufio.NewWriter(os.Stdout)
+	var tileCount, totalSize int
+	err := c.visitTiles(ctx, connection, func(info client.Info) bool {
+		fmt.Fprintf(output, "%q\n", info.Key)
+		tileCount++
+		totalSize += info.Size
+		return true
+	})
+	if err == nil {
+		fmt.Fprintf(output, "dry run: would delete %d tiles (%v) from the bucket %q\n", tileCount, bytesize.Size(totalSize), c.Bucket)
+	}
+	return errors.Join(err, output.Flush())
+}
+
+// askConfirmation returns nil if the user types the name of the bucket.
+func (c *deleteCommand) askConfirmation(ctx context.Context) error {
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return fmt.Errorf("--all deletes every tile of the bucket %q; without a terminal, confirm that with --yes", c.Bucket)
+	}
+	fmt.Fprintf(os.Stderr, "This deletes every tile of the bucket %q for good. Type its name to confirm: ", c.Bucket)
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answers <- strings.TrimSpace(line)
+	}()
+	select {
+	case answer := <-answers:
+		if answer == c.Bucket {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("not confirmed; nothing was deleted")
+}
+
+func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.Client) (deletedCount int, err error) {
+	keys, prefixes := c.expandSelection()
+	for _, key := range keys {
+		// Head only counts the tile. The delete does not depend on it, because it needs the verb read.
+		_, headError := connection.Head(ctx, c.Bucket, key)
+		if err := connection.Delete(ctx, c.Bucket, key); err != nil {
+			return deletedCount, err
+		}
+		if headError == nil {
+			deletedCount++
+		}
+	}
+	for _, prefix := range prefixes {
+		count, err := connection.DeletePrefix(ctx, c.Bucket, prefix, time.Time{})
+		deletedCount += count
+		if err != nil {
+			return deletedCount, err
+		}
+	}
+	return deletedCount, nil
+}
+
+// checkPartialMatch fails if --prefix is only a part of names, so that a script that means those notices.
+func (c *deleteCommand) checkPartialMatch(ctx context.Context, connection *client.Client) error {
+	if keys, _ := c.expandSelection(); len(keys) == 0 {
+		return nil
+	}
+	page, err := connection.List(ctx, c.Bucket, client.ListOptions{Prefix: c.Prefix, Limit: 1})
+	if err == nil && len(page.Tiles) > 0 {
+		return fmt.Errorf("no tile or directory is named %q; --partial selects longer names too, such as %q", c.Prefix, page.Tiles[0].Key)
+	}
 	return nil
 }

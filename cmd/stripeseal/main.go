@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 )
@@ -19,7 +20,7 @@ type commandLine struct {
 	Wear       wearCommand       `cmd:"" help:"Show the bytes written to and read from each drive."`
 	Import     importCommand     `cmd:"" help:"Copy a directory tree into a bucket."`
 	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
-	Delete     deleteCommand     `cmd:"" help:"Delete every tile with a key prefix."`
+	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`
@@ -43,5 +44,11 @@ func main() {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	// The parser replaces invalid bytes, so the command would act on another key or path.
+	for _, argument := range os.Args[1:] {
+		if !utf8.ValidString(argument) {
+			command.Fatalf("the argument %q is not valid UTF-8", argument)
+		}
+	}
 	command.FatalIfErrorf(command.Run())
 }

@@ -11,7 +11,7 @@ type tokenCommand struct {
 	connectionFlags `embed:""`
 
 	Bucket   string        `arg:"" help:"Bucket that the token can read."`
-	Prefix   string        `arg:"" help:"Key prefix that the token can read."`
+	Prefix   string        `arg:"" help:"What the token can read. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
 	Lifetime time.Duration `default:"1h" help:"Time until the token expires."`
 }
 

@@ -2,8 +2,9 @@ package clustermap
 
 import (
 	"slices"
-	"strings"
 	"time"
+
+	"stripeseal/internal/tile"
 )
 
 // Bucket is a namespace of tiles. Routing keys contain its name.
@@ -47,12 +48,17 @@ type Credential struct {
 	Verbs     []Verb `json:"verbs"`
 	// Bucket limits the credential to one bucket, unless it is empty.
 	Bucket string `json:"bucket,omitempty"`
-	// Prefix limits the credential to the keys that start with it.
+	// Prefix limits the credential to the keys that it selects as a tile.Scope.
 	Prefix string `json:"prefix,omitempty"`
 }
 
-// Allows reports whether the scope includes verb on key, or on a listing or delete of that prefix.
+// Allows reports whether the scope includes verb on key.
 // Cluster-wide operations pass an empty bucket and key.
 func (c *Credential) Allows(verb Verb, bucket, key string) bool {
-	return slices.Contains(c.Verbs, verb) && (c.Bucket == "" || c.Bucket == bucket) && strings.HasPrefix(key, c.Prefix)
+	return slices.Contains(c.Verbs, verb) && (c.Bucket == "" || c.Bucket == bucket) && tile.Scope(c.Prefix).Contains(key)
+}
+
+// AllowsPrefix reports whether the scope includes verb on every key that starts with prefix.
+func (c *Credential) AllowsPrefix(verb Verb, bucket, prefix string) bool {
+	return c.Allows(verb, bucket, prefix) && tile.Scope(c.Prefix).ContainsPrefix(prefix)
 }

@@ -61,8 +61,8 @@ func (r *request) listTiles() error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkScope(clustermap.VerbList, r.bucket, options.Prefix); err != nil {
-		return err
+	if !r.scope.AllowsPrefix(clustermap.VerbList, r.bucket, options.Prefix) {
+		return errOutOfScope
 	}
 	response := &listResponse{Name: r.bucket, MaxKeys: options.Limit, EncodingType: r.Query.Get("encoding-type")}
 	if response.EncodingType != "" && response.EncodingType != "url" {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
 
@@ -21,7 +22,8 @@ const (
 	tokenKeyPrefix = "stripeseal token:"
 )
 
-// Token permits GetObject and HeadObject under a prefix, as far as its credential does.
+// Token permits GetObject and HeadObject on the keys that Prefix selects as a tile.Scope, as far
+// as its credential does.
 //
 // Its text is the unpadded base64url encoding of a version byte, the expiry in Unix seconds as a
 // uvarint, the length-prefixed access key, bucket and prefix, and an HMAC-SHA256 of these bytes.
@@ -73,7 +75,7 @@ func (r *request) authenticateToken(text string) error {
 		return newTokenError("has an invalid signature")
 	case time.Now().After(token.ExpiresAt):
 		return newTokenError("has expired")
-	case !r.isRead() || r.key == "" || r.bucket != token.Bucket || !strings.HasPrefix(r.key, token.Prefix):
+	case !r.isRead() || r.key == "" || r.bucket != token.Bucket || !tile.Scope(token.Prefix).Contains(r.key):
 		return newTokenError("permits only reads of the tiles under its prefix")
 	}
 	for _, parameter := range r.Query {

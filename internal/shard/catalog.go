@@ -39,8 +39,8 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (e
 	}
 	startKey := tile.NewCatalogKey(request.Bucket, start)
 	// A prefix delete walks the catalog too.
-	if sender.checkAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, startKey) != nil {
-		if err := sender.checkAccess(clustermap.VerbList, request.Bucket, request.Prefix, startKey); err != nil {
+	if sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, startKey) != nil {
+		if err := sender.checkPrefixAccess(clustermap.VerbList, request.Bucket, request.Prefix, startKey); err != nil {
 			return nil, err
 		}
 	}

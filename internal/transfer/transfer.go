@@ -9,7 +9,6 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"stripeseal/client"
 	"stripeseal/internal/sched"
@@ -46,9 +45,6 @@ func (l *Location) UnmarshalText(text []byte) error {
 	l.Bucket, l.Prefix, _ = strings.Cut(string(text), "/")
 	if l.Bucket == "" || strings.Contains(l.Bucket, ":") {
 		return fmt.Errorf("location %q is invalid; expected BUCKET or BUCKET/PREFIX", text)
-	}
-	if !utf8.Valid(text) {
-		return fmt.Errorf("location %q is not valid UTF-8", text)
 	}
 	if l.Prefix != "" && !strings.HasSuffix(l.Prefix, "/") {
 		l.Prefix += "/"

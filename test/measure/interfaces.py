@@ -104,7 +104,7 @@ def measure_requests(arguments, size_name):
                 data_flags = "" if workload == "put" else f"--seed {seed} --preloaded --cold --distribution uniform"
                 rates.append(run_bench(f"{workload} {CLIENTS[client]} --duration {arguments.duration} {data_flags}"))
             print_row(size_name, client, *rates)
-            run_command(f"{STRIPESEAL} delete {cluster_flag} --bucket bench --all")
+            run_command(f"{STRIPESEAL} delete {cluster_flag} --bucket bench --all --yes")
 
 
 def write_tree(root, file_size, file_count, get_path):
@@ -147,7 +147,7 @@ def measure_tree(arguments, name, cluster_flag, cluster, directory):
         measure_rate("rclone", "rclone copy sample :s3:trees/rclone", sample_count),
         measure_rate("rclone", "rclone copy :s3:trees/rclone copy", sample_count, "diff -r sample copy"),
         measure_rate("rclone", "rclone delete :s3:trees/rclone", sample_count))
-    run_command(f"{STRIPESEAL} delete {cluster_flag} --bucket trees --all")
+    run_command(f"{STRIPESEAL} delete {cluster_flag} --bucket trees --all --yes")
 
 
 def main():
