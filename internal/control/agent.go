@@ -64,6 +64,7 @@ type Agent struct {
 	installLock, cacheLock *sched.Semaphore
 	// isProvisional means that state may be older than a map that the node has used.
 	isProvisional atomic.Bool
+	isSuspended   atomic.Bool
 
 	mutex  sync.Mutex
 	source Source
@@ -133,6 +134,12 @@ func (a *Agent) Start(source Source) {
 // SendHeartbeat makes the next heartbeat leave at once. It does not block.
 func (a *Agent) SendHeartbeat() { a.heartbeatSignal.Notify() }
 
+// SetSuspended stops or resumes the heartbeats. Without them the node becomes down, and then lost.
+func (a *Agent) SetSuspended(isSuspended bool) {
+	a.isSuspended.Store(isSuspended)
+	a.heartbeatSignal.Notify()
+}
+
 // GetMap implements clustermap.Source.
 func (a *Agent) GetMap() *clustermap.Map { return &a.state.Load().Map }
 
@@ -201,6 +208,9 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 func (a *Agent) runHeartbeats(source Source) {
 	isConnected := true
 	for {
+		for a.isSuspended.Load() {
+			a.heartbeatSignal.Wait(context.Background(), sched.Forever)
+		}
 		sent := &heartbeat{
 			Location:     a.config.Location,
 			NodeCounters: NodeCounters{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation, Devices: source.GetDeviceCounters()},

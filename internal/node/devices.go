@@ -74,7 +74,10 @@ func (p *process) openCapacityDirectory(config DiskFileConfig, previous device.D
 	var opened *device.Directory
 	_, err := os.Stat(filepath.Dir(config.Path))
 	if err == nil || config.MayFormat && !config.IsOffline {
-		opened, err = device.OpenDirectory(filepath.Dir(config.Path), p.getDeviceOptions(device.ThrottleHDD, counters))
+		options := p.getDeviceOptions(device.ThrottleHDD, counters)
+		// Reads count against a hard disk's rating, so they must outlast a crash like writes.
+		options.OnRead = options.OnWrite
+		opened, err = device.OpenDirectory(filepath.Dir(config.Path), options)
 	}
 	if _, isOpen := previous.(*device.Directory); isOpen {
 		return previous // Its file may be in use, and keeps counting there.

@@ -78,6 +78,7 @@ type Node struct {
 	application *application
 	mapChanged  sched.Signal
 	counters    *counterWriter
+	ssdWatchdog *device.Watchdog
 	setAside    *setAsideCollector
 	// clientServer has the handlers that need a confirmed map.
 	clientServer *rpc.DeferredServer
@@ -106,6 +107,9 @@ func Start(config Config) (*Node, error) {
 	}
 	node.setAside = newSetAsideCollector(&node.config, node.Agent)
 	if err := node.openStorage(); err != nil {
+		return nil, err
+	}
+	if err := node.watchSSD(); err != nil {
 		return nil, err
 	}
 	if err := membership.FinishBootstrap(node.Host.Bootstrap); err != nil {

@@ -37,7 +37,7 @@ type process struct {
 	directory  lockedDirectory
 	// ioErrorCount is the number of earlier starts that an I/O error has ended.
 	ioErrorCount int
-	// written is notified after each write to a drive.
+	// written is notified after each write to a drive, and each read of a capacity disk.
 	written sched.Signal
 	maps    atomic.Pointer[clustermap.Source]
 	// service and gateway are set before node.
@@ -173,6 +173,9 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	}
 	if err := p.openDevices(GetStateDirectory(p.config.Directory), &config); err != nil {
 		return err
+	}
+	if p.config.IsVolatile {
+		startHangSignals(&config)
 	}
 	attachGateway, err := p.startGateway(tlsConfigs)
 	if err != nil {

@@ -39,6 +39,11 @@ func (w metricWriter) writeCounter(name, help string, value int64, labels ...str
 	w.writeSample(prometheus.CounterValue, name, help, float64(value), labels)
 }
 
+func (w metricWriter) writeDeviceState(index int, isOutOfService, isHung bool) {
+	w.writeFlag("disk_failed", "Whether a drive is out of service.", isOutOfService, "device", getDeviceName(index))
+	w.writeFlag("disk_hung", "Whether a drive is out of service because its I/O does not complete.", isHung, "device", getDeviceName(index))
+}
+
 // collectorFunc is an unchecked prometheus.Collector, which runs only during a scrape.
 type collectorFunc func(metricWriter)
 
@@ -74,9 +79,12 @@ func (s *Service) collectNodeMetrics(output metricWriter) {
 	usage := node.GetJournalUsage()
 	output.writeGauge("journal_used_bytes", "Space in use in the journal.", float64(usage.Used))
 	output.writeGauge("journal_capacity_bytes", "Limit of the journal.", float64(usage.Capacity))
+	output.writeFlag("refusing_writes", "Whether the shards that this node leads keep refusing writes.", node.GetRefusal() != "")
+	isSSDHung := node.IsSSDHung()
+	output.writeDeviceState(0, isSSDHung, isSSDHung)
 	for index, disk := range node.GetDiskStatuses() {
 		labels := []string{"device", getDeviceName(index)}
-		output.writeFlag("disk_failed", "Whether a capacity disk is out of service.", disk.State == chunkstore.DiskFailed, labels...)
+		output.writeDeviceState(index, disk.IsOutOfService(), disk.State == chunkstore.DiskHung)
 		output.writeGauge("disk_capacity_bytes", "Usable size of a capacity disk.", float64(disk.CapacityBytes), labels...)
 		output.writeGauge("disk_available_bytes", "Free space on a capacity disk.", float64(disk.AvailableBytes), labels...)
 		output.writeCounter("disk_corrupt_chunks_total", "Chunks that failed their checksum.", disk.CorruptChunkCount, labels...)

@@ -51,6 +51,9 @@ type Node struct {
 	// GetDiskStatuses returns the capacity disks by their index in GetDeviceCounters.
 	GetDiskStatuses func() map[int]chunkstore.DiskStatus
 	GetJournalUsage func() journal.Usage
+	IsSSDHung       func() bool
+	// GetRefusal is (*shard.Service).GetRefusal.
+	GetRefusal func() string
 	// VisitS3RequestCounts is (*s3.Server).VisitRequestCounts.
 	VisitS3RequestCounts func(visit func(method, outcome string, count int64))
 }
@@ -130,7 +133,7 @@ func writeProbeResult(writer http.ResponseWriter, isOK bool) {
 // every gateway when one shard is unavailable.
 func (s *Service) isReady() bool {
 	node := s.node.Load()
-	return node != nil && !s.isStopping.Load() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
+	return node != nil && !s.isStopping.Load() && !node.IsSSDHung() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
 }
 
 // pingPeers reports whether any of a random sample of the other nodes answers.

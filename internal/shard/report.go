@@ -5,6 +5,7 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
+	"stripeseal/internal/tile"
 )
 
 // Report is a leader's summary of its shard. Byte counts are of tile contents unless noted.
@@ -26,6 +27,11 @@ type Report struct {
 	Placement *PlacementReport `json:"placement,omitempty"`
 	// IsFull reports that puts are refused, because the capacity disks take no further stripe.
 	IsFull bool `json:"is_full,omitempty"`
+
+	// Range is nil in the report of an earlier release. While IsHandingOff, the counts below include
+	// tiles outside it, which a split has given to other shards.
+	Range        *tile.Range `json:"range,omitempty"`
+	IsHandingOff bool        `json:"is_handing_off,omitempty"`
 
 	// LogicalBytesWritten is the total of all applied puts.
 	LogicalBytesWritten int64 `json:"logical_bytes_written"`
@@ -83,6 +89,8 @@ func (l *leader) buildReport(clusterMap *clustermap.Map, analyzer *placementAnal
 		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
 		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - clustermap.QuorumSize,
 		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8},
+		Range:                 new(l.getRange()),
+		IsHandingOff:          l.lineage.Load().phase == phaseHandingOff,
 		IsFull:                l.isFull(),
 		LogicalBytesWritten:   l.totals.logicalWritten,
 		LogicalBytesSealed:    l.totals.logicalSealed,

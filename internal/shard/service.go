@@ -82,6 +82,7 @@ type Service struct {
 	mapChanged  sched.Signal
 	budget      nodeBudget
 	jobFailures jobFailureLog
+	refusals    refusalMonitor
 	handlers    map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex
@@ -102,6 +103,7 @@ func NewService(config Config) *Service {
 		stagingWindow:    sched.NewSemaphore(config.Scheduler, stagingWindow),
 		mapChanged:       config.Scheduler.NewSignal(),
 		jobFailures:      jobFailureLog{jobs: map[string]jobFailures{}},
+		refusals:         refusalMonitor{logger: config.Logger},
 		machines:         map[clustermap.ShardID]*stateMachine{},
 	}
 	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
@@ -169,5 +171,6 @@ func (s *Service) runScheduler() {
 		for _, current := range leaders {
 			current.scheduleJobs()
 		}
+		s.refusals.observeState(findRefusal(leaders), s.Scheduler.Now())
 	}
 }
