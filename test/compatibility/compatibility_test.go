@@ -19,7 +19,7 @@ import (
 	"stripeseal/internal/status"
 )
 
-var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new .tar.gz file")
+var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new file, whose name ends with "+splitSuffix)
 
 const (
 	bucket    = "slides"
@@ -69,14 +69,15 @@ func runTar(t *testing.T, arguments ...string) {
 	}
 }
 
-// TestWriteArchive stores sealed, staged, overwritten and deleted tiles. The purge flushes the
-// index, and the later changes are only in the journal.
+// TestWriteArchive stores a divided slide, and sealed, staged, overwritten and deleted tiles. The purge
+// flushes the index, and the later changes are only in the journal.
 func TestWriteArchive(t *testing.T) {
 	if *newArchive == "" {
 		t.Skip("needs -write-archive")
 	}
-	cluster := clustertest.Start(t, localcluster.Options{BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 16 << 20})
+	cluster := clustertest.Start(t, localcluster.Options{Executable: getSplittingExecutable(t), BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 16 << 20})
 	connected, ctx := dial(t, cluster), t.Context()
+	writeSplitSlide(t, cluster, connected)
 	require(t, connected.CreateBucket(ctx, bucket))
 	tiles := make([]client.Tile, tileCount)
 	for index := range tiles {
@@ -126,18 +127,38 @@ func verifyTiles(t *testing.T, connected *client.Client) {
 	}
 }
 
-func TestReleasedFormatsOpen(t *testing.T) {
-	archives, err := filepath.Glob("testdata/*.tar.gz")
-	if require(t, err); len(archives) == 0 {
-		t.Fatal("testdata has no archive")
+func listArchives(t *testing.T, suffix string) []string {
+	archives, err := filepath.Glob("testdata/*" + suffix)
+	require(t, err)
+	if len(archives) == 0 {
+		t.Fatalf("testdata has no file that ends with %s", suffix)
 	}
-	for _, archive := range archives {
+	return archives
+}
+
+func extractArchive(t *testing.T, archive string) (directory string) {
+	directory = t.TempDir()
+	runTar(t, "-xzf", archive, "--no-same-owner", "-C", directory)
+	return directory
+}
+
+func startArchive(t *testing.T, archive string) *localcluster.Cluster {
+	cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: extractArchive(t, archive), Executable: clustertest.GetExecutable(t)})
+	require(t, err)
+	t.Cleanup(func() { require(t, cluster.Down()) })
+	return cluster
+}
+
+func finalizeUpgrade(t *testing.T, cluster *localcluster.Cluster) {
+	if output, err := exec.Command(clustertest.GetExecutable(t), "upgrade", "finalize", "--dir", cluster.Options.Directory).CombinedOutput(); err != nil {
+		t.Fatalf("upgrade finalize: %v\n%s", err, output)
+	}
+}
+
+func TestReleasedFormatsOpen(t *testing.T) {
+	for _, archive := range listArchives(t, ".tar.gz") {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			directory := t.TempDir()
-			runTar(t, "-xzf", archive, "--no-same-owner", "-C", directory)
-			cluster, err := localcluster.Up(t.Context(), localcluster.Options{Directory: directory, Executable: clustertest.GetExecutable(t)})
-			require(t, err)
-			defer func() { require(t, cluster.Down()) }()
+			cluster := startArchive(t, archive)
 			if current := clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute); current.SegmentCount == 0 || current.StagedBytes == 0 || current.CapacityBytesWritten["repair"] > 0 {
 				t.Fatalf("cluster has %d segments, %d staged bytes and %d bytes of repair", current.SegmentCount, current.StagedBytes, current.CapacityBytesWritten["repair"])
 			}
@@ -148,6 +169,7 @@ func TestReleasedFormatsOpen(t *testing.T) {
 				}
 			}
 			verifyTiles(t, dial(t, cluster))
+			finalizeUpgrade(t, cluster)
 			require(t, errors.Join(cluster.KillNode(0), cluster.KillNode(3)))
 			verifyTiles(t, dial(t, cluster))
 		})
