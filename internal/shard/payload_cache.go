@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"stripeseal/internal/wire"
 )
 
 // payloadCache keeps the payloads that a leader has proposed until they are released, so that
@@ -45,15 +47,17 @@ func (c *payloadCache) add(index uint64, parts [][]byte) {
 	}
 }
 
-// find returns the content of the tile at a staged location, or nil.
-func (c *payloadCache) find(staged location) []byte {
+// find returns the content of the tile at a staged location. It returns nil if that is not cached,
+// or has been damaged in memory.
+func (c *payloadCache) find(staged location, checksum uint32) []byte {
 	c.mutex.RLock()
 	cached := c.payloads[staged.payloadIndex]
 	c.mutex.RUnlock()
-	if position, isFound := slices.BinarySearch(cached.offsets, staged.offset); isFound && position < len(cached.parts) {
-		return cached.parts[position]
+	position, isFound := slices.BinarySearch(cached.offsets, staged.offset)
+	if !isFound || position >= len(cached.parts) || wire.Checksum(cached.parts[position]) != checksum {
+		return nil
 	}
-	return nil
+	return cached.parts[position]
 }
 
 func (c *payloadCache) remove(indexes []uint64) {

@@ -160,6 +160,11 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 	var stagedReads []stagedRead
 	var sealedReads []stripe.TileRead
 	var sealedResults []*protocol.ReadResult
+	for _, read := range reads {
+		if read.location.isStaged() {
+			read.result.Data = l.cache.find(read.location, read.result.Info.Checksum)
+		}
+	}
 	l.mutex.RLock()
 	for index, read := range reads {
 		if read.location.isSealed() {
@@ -170,7 +175,7 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 				sealedReads = append(sealedReads, read.entry.getTileRead(holder))
 				sealedResults = append(sealedResults, read.result)
 			}
-		} else if read.result.Data = l.cache.find(read.location); read.result.Data == nil {
+		} else if read.result.Data == nil {
 			if holder := l.payloads[read.location.payloadIndex]; holder != nil {
 				stagedReads = append(stagedReads, stagedRead{tileRead: read, ref: holder.ref})
 			}

@@ -99,7 +99,7 @@ func (l *leader) findCachedContents(scratch *inlineScratch, count int) bool {
 	reads, results, sealedReads, isCached := scratch.reads[:count], scratch.results[:count], scratch.sealedReads[:0], true
 	for index := range reads {
 		if entry := reads[index].entry; entry.location.isStaged() {
-			results[index].Data = l.cache.find(entry.location)
+			results[index].Data = l.cache.find(entry.location, entry.info.Checksum)
 			isCached = isCached && results[index].Data != nil
 		} else if holder := l.segments[entry.location.segment]; holder != nil {
 			sealedReads = append(sealedReads, entry.getTileRead(holder))

@@ -66,8 +66,7 @@ func (l *leader) readStagedTiles(tiles []*liveTile, cause device.Cause) ([]*live
 	var localRefs, remoteRefs []replication.PayloadRef
 	uncached := map[uint64][]*liveTile{}
 	for _, staged := range tiles {
-		// A payload in memory may have been damaged since it was verified.
-		if data := l.cache.find(staged.source); data != nil && wire.Checksum(data) == staged.checksum {
+		if data := l.cache.find(staged.source, staged.checksum); data != nil {
 			staged.data = data
 			continue
 		}

@@ -62,7 +62,7 @@ func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKe
 		stagedBytes += len(data)
 		if _, isRepeated := mutationIndexes[key]; len(data) > 0 && !isRepeated {
 			mutationIndexes[key] = index
-			tiles = append(tiles, &liveTile{key: key, size: len(data), data: data})
+			tiles = append(tiles, &liveTile{key: key, size: len(data), checksum: write.mutations[index].Info.Checksum, data: data})
 		}
 	}
 	var stripes []*writtenStripe
