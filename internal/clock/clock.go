@@ -70,11 +70,12 @@ func Start(config Config) *Clock {
 	return c
 }
 
-// Read returns the cluster time without blocking, or false if no round has succeeded yet.
+// Read returns the cluster time without blocking. Before the first successful round it returns false,
+// and only a Timestamp from the local clock.
 func (c *Clock) Read() (Reading, bool) {
 	current := c.current.Load()
 	if current == nil {
-		return Reading{}, false
+		return Reading{Timestamp: c.config.Scheduler.WallTime()}, false
 	}
 	return c.readEstimate(current), true
 }
@@ -108,11 +109,12 @@ func (c *Clock) readEstimate(current *estimate) Reading {
 	local, now := c.config.Scheduler.WallTime(), c.config.Scheduler.Now()
 	earliest, latest := convertToTime(current.earliest, now), convertToTime(current.latest, now)
 	reading := Reading{Timestamp: latest, Elapsed: earliest.Add(-Tolerance)}
-	if local.Sub(latest).Abs() <= Tolerance {
+	switch {
+	case local.Sub(latest).Abs() <= Tolerance:
 		reading.Timestamp = local
-	} else if local.After(latest) {
+	case local.After(latest):
 		reading.LocalError = local.Sub(latest)
-	} else if local.Before(reading.Elapsed) {
+	case local.Before(reading.Elapsed):
 		reading.LocalError = local.Sub(earliest)
 	}
 	return reading

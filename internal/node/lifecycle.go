@@ -6,48 +6,53 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/sched"
 )
 
-// getExpiryCutoff returns the time before which the tiles of a rule have expired, if any have.
-func getExpiryCutoff(rule clustermap.LifecycleRule, now time.Time) (cutoff time.Time, isDue bool) {
-	switch {
-	case !rule.IsEnabled:
-		return time.Time{}, false
-	case !rule.Date.IsZero():
-		return now, !now.Before(rule.Date)
-	}
-	return now.Add(-rule.Age), rule.Age > 0
-}
+const (
+	// A round starts after 1/60 of the reclaim time, and rounds take at most 1/5 of all time.
+	roundsPerReclaimTime = 60
+	lifecycleIdleFactor  = 4
+	// lifecyclePollInterval is how soon a new control leader starts its first round.
+	lifecyclePollInterval = time.Second
+	clusterTimeTimeout    = 2 * time.Second
+)
 
 // runLifecycle applies the lifecycle rules while this node leads the control group. A round is
 // idempotent, so it may overlap with that of a deposed leader.
 func (n *Node) runLifecycle() {
-	// A round starts after 1/60 of the reclaim time, and rounds take at most 1/5 of all time.
-	const roundsPerReclaimTime, idleFactor = 60, 4
 	scheduler := n.config.Scheduler
-	var duration time.Duration
-	for {
-		sched.Sleep(scheduler, max(n.Agent.GetMap().Settings.ReclaimTime/roundsPerReclaimTime, idleFactor*duration, time.Second))
+	for pause := lifecyclePollInterval; ; {
+		sched.Sleep(scheduler, pause)
+		if n.Agent.GetControlReport() == nil {
+			pause = lifecyclePollInterval
+			continue
+		}
 		startedAt := scheduler.Now()
 		for _, bucket := range slices.Sorted(maps.Keys(n.Agent.GetMap().Buckets)) {
-			n.expireTiles(bucket)
+			n.expireTiles(bucket, startedAt)
 		}
-		duration = scheduler.Now() - startedAt
+		duration := scheduler.Now() - startedAt
+		pause = max(n.Agent.GetMap().Settings.ReclaimTime/roundsPerReclaimTime, lifecycleIdleFactor*duration, lifecyclePollInterval)
 	}
 }
 
-func (n *Node) expireTiles(bucket string) {
+// expireTiles applies the rules of bucket, by clocks that were read after the monotonic time roundStart.
+func (n *Node) expireTiles(bucket string, roundStart time.Duration) {
 	ctx := context.Background()
 	for index := 0; index < len(n.Agent.GetMap().Buckets[bucket].Lifecycle) && n.Agent.GetControlReport() != nil; index++ {
+		now, err := n.Clock.ReadSince(roundStart, clusterTimeTimeout)
+		if err != nil {
+			n.config.Logger.Warn("lifecycle rules are postponed", "bucket", bucket, "error", err)
+			return
+		}
 		// A rule that was removed before this point must not delete anything.
 		current, err := n.Agent.RefreshMap(ctx)
 		if err != nil || index >= len(current.Buckets[bucket].Lifecycle) {
 			return
 		}
 		rule := current.Buckets[bucket].Lifecycle[index]
-		cutoff, isDue := getExpiryCutoff(rule, n.config.Scheduler.WallTime())
+		cutoff, isDue := rule.GetCutoff(now.Elapsed)
 		if !isDue {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/control"
@@ -71,6 +72,7 @@ type Node struct {
 	Host     *replication.Host
 	Chunks   *chunkstore.Store
 	Shards   *shard.Service
+	Clock    *clock.Clock
 	// Client has all permissions.
 	Client *client.Client
 
@@ -97,6 +99,7 @@ func Start(config Config) (*Node, error) {
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
 		ClientServer: clientServer, CheckFounder: func() error { return checkFounder(config.SetAsideStates) },
 	}
+	clock.Serve(config.Server, config.Scheduler)
 	membership, err := control.Join(agentConfig)
 	if err != nil {
 		return nil, err
@@ -118,6 +121,7 @@ func Start(config Config) (*Node, error) {
 	if err := node.Agent.ConfirmMap(); err != nil {
 		return nil, err
 	}
+	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
 	if config.OnJoined != nil {
 		config.OnJoined(node.Agent)
 	}
@@ -163,6 +167,7 @@ func (n *Node) openStorage() (err error) {
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: n.clientServer,
 		Router:           router.New(config.Scheduler, config.Transport, n.Agent),
 		Transport:        config.Transport,
+		Clock:            n.Clock,
 		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
 		IsPacingDisabled: config.IsPacingDisabled,
 		GetDiskTraffic:   func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },

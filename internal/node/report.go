@@ -46,6 +46,8 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	if report.Control != nil && len(request.Stopped) > 0 {
 		report.PlannedVoterCount = new(n.Agent.CountPlannedVoters(request.Stopped))
 	}
+	now, _ := n.Clock.Read()
+	report.ClockError = now.LocalError
 	if request.IncludesMap {
 		report.Map = publicMap
 	}

@@ -22,7 +22,9 @@ func (l *leader) resolveOrReserve(sender caller, mutation *protocol.Mutation, re
 		return writeResult{}, errStaleFence
 	}
 	l.proposer.reservations.release(refused)
-	return writeResult{modifiedAt: l.service.Scheduler.WallTime().UnixMilli(), outcomes: []protocol.Outcome{outcome}}, nil
+	// This time is not stored, so any estimate will do.
+	now, _ := l.service.Clock.Read()
+	return writeResult{modifiedAt: now.Timestamp.UnixMilli(), outcomes: []protocol.Outcome{outcome}}, nil
 }
 
 // resolveConflict answers a write of one key that has had a final refusal for its stale fence, if

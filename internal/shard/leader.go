@@ -24,6 +24,7 @@ var background = context.Background()
 type leader struct {
 	*stateMachine
 	term       uint64
+	startedAt  time.Duration
 	stopped    sched.Event
 	proposer   proposer
 	cache      payloadCache
@@ -74,6 +75,7 @@ func newLeader(machine *stateMachine, term uint64) *leader {
 	l.catalog.cursors = map[clustermap.ShardID]deletionCursor{}
 	l.minMapVersion = machine.totals.minMapVersion
 	l.load.limit, l.load.windowStart = machine.service.SplitLoad, l.now()
+	l.startedAt = l.now()
 	machine.service.NotifyMapChanged()
 	return l
 }

@@ -136,6 +136,13 @@ func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixReques
 	if err := sender.checkAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
 		return nil, err
 	}
+	if isUnverifiedExpiry(sender, request) {
+		now, err := l.readClusterTime()
+		if err != nil {
+			return nil, err
+		}
+		request.ModifiedBefore = limitExpiry(request, sender.clusterMap.Buckets[request.Bucket].Lifecycle, now)
+	}
 	scan := newTileScan(request.Bucket, request.Selection)
 	// One of the two prefixes starts with the other.
 	checked.deletedPrefix = scan.base + tile.RoutingKey(max(request.Prefix, request.LocalityPrefix))

@@ -12,7 +12,7 @@ type Info struct {
 	// Checksum is the CRC32C of the content. The writer computes it and the reader verifies it.
 	Checksum uint32
 	MD5      [md5.Size]byte
-	// ModifiedAt is in Unix milliseconds, from the shard leader's clock.
+	// ModifiedAt is in Unix milliseconds, from the cluster time (package clock).
 	ModifiedAt int64
 	// Attributes is the encoded content headers and user metadata. Shards do not parse it.
 	Attributes []byte
