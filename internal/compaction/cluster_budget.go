@@ -17,6 +17,9 @@ const (
 	overduePercent = 195
 	// Abandoned chunks are recent until seals of abandonedDivisor times their size have followed, or one turnover.
 	abandonedDivisor = 16
+	// While the budget lasts, seals are not limited for abandoned chunks of up to 1/toleratedDivisor of the
+	// stored bytes, such as a few hedges.
+	toleratedDivisor = 50
 	// The load has stopped if a sample takes stoppedFactor times the mean, which covers about
 	// meanSampleCount samples.
 	stoppedFactor   = 8
@@ -128,8 +131,9 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 	}
 	allowance = Allowance{
 		Bytes: getLimit(clusterPercent), OverdueBytes: getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime,
-		UncommittedBytes: getLimit(budgetPercent), HasAbandonedChunks: b.recentAbandonedBytes > 0,
+		UncommittedBytes: getLimit(budgetPercent),
 	}
+	allowance.HasAbandonedChunks = b.recentAbandonedBytes > traffic.StoredBytes/toleratedDivisor || b.recentAbandonedBytes > 0 && allowance.UncommittedBytes < 0
 	return allowance, isChanged || spentBytes > 0
 }
 

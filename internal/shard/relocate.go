@@ -114,6 +114,10 @@ type writtenStripe struct {
 }
 
 func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause device.Cause, urgency stripe.Urgency) (*writtenStripe, error) {
+	// A leader that resumes after a pause could not commit the stripe.
+	if err := l.replica.ConfirmLeadership(l.term).Wait(); err != nil {
+		return nil, err
+	}
 	record := segmentRecord{firstKey: tiles[0].key, lastKey: tiles[0].key}
 	members := make([]segment.Tile, len(tiles))
 	for index, member := range tiles {

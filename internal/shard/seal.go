@@ -95,7 +95,7 @@ func (l *leader) scheduleSeal() {
 	}
 	unclaimedBytes := l.stagedBytes - s.claims.sumBytes()
 	if s.threshold == 0 || !s.isDue(unclaimedBytes, l.stagedCount-s.claims.sumCounts()) || unclaimedBytes <= s.retryBytes ||
-		!l.canStart(&s.planning, 1) || !l.canStart(&s.jobs, maxSealJobs) {
+		!l.canStart(&s.planning, 1) || !l.canStart(&s.jobs, s.getJobLimit(&l.service.budget, l.stagedBytes, l.stagedCount)) {
 		return
 	}
 	var payloadIndexes []uint64
@@ -143,7 +143,10 @@ func (l *leader) planSeals(payloadIndexes []uint64, unclaimedBytes int) error {
 	if errors.Is(s.jobs.lastError, chunkstore.ErrFull) && !slices.ContainsFunc(l.service.Maps.GetMap().Nodes, isNearlyFull) {
 		s.jobs.lastError = nil
 	}
-	s.claims = append(s.claims, added...)
+	if s.getJobLimit(&l.service.budget, l.stagedBytes, l.stagedCount) == 1 {
+		stripes = stripes[:min(len(stripes), 1)]
+	}
+	s.claims = append(s.claims, added[:len(stripes)]...)
 	for index, tiles := range stripes {
 		l.startJob(&s.jobs, "seal", func() error {
 			return l.runWithoutHandover(func() error { return l.sealTiles(tiles, limits) })

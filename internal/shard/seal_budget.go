@@ -3,7 +3,8 @@ package shard
 import "errors"
 
 // A stripe is wasted if its leader, one of its nodes or its fence fails before it is committed. The
-// write budget therefore limits the direct seals in flight. See journal/abandoned-stripes.md.
+// write budget therefore limits the stripes in flight. Beyond that limit, uploads are staged, and a
+// shard seals one stripe at a time. See journal/abandoned-stripes.md.
 
 var errBudgetSpent = errors.New("abandoned stripes have spent the write budget")
 
@@ -20,4 +21,14 @@ func (b *nodeBudget) reserveSeal(size int64) (release func(), err error) {
 		defer b.mutex.Unlock()
 		b.sealingBytes -= size
 	}, nil
+}
+
+// getJobLimit returns the number of stripes that a shard may seal at a time. The write budget does
+// not limit a shard whose staging fills up, because that would refuse puts.
+func (s *sealState) getJobLimit(budget *nodeBudget, stagedBytes, stagedCount int) int {
+	hasBacklog := s.isUnderPressure || stagedBytes > maxStagedBytes/2 || stagedCount > maxStagedCount/2
+	if hasBacklog || budget.getAvailable().AdmitsSeals(maxSealJobs*int64(s.stripeCapacity)) {
+		return maxSealJobs
+	}
+	return 1
 }

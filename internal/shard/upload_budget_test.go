@@ -1,13 +1,16 @@
 package shard_test
 
 import (
+	"context"
 	"crypto/md5"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
@@ -21,6 +24,10 @@ func (m *model) sampleWear() wearSample {
 	current := m.WaitUntilHealthy()
 	written := current.CapacityBytesWritten
 	return wearSample{written.GetTotal() - written["repair"], current.LogicalBytesSealed}
+}
+
+func (s wearSample) getAmplificationSince(earlier wearSample) float64 {
+	return float64(s.capacityBytes-earlier.capacityBytes) / float64(s.sealedBytes-earlier.sealedBytes)
 }
 
 func (m *model) upload(tiles []client.Tile) {
@@ -100,4 +107,97 @@ func TestConcurrentUploadsOfOneSlideAreSealedOnce(t *testing.T) {
 			m.Fatalf("%d of %d tiles are stored, at %.2fx", len(m.tiles), len(tiles), current.CapacityAmplification)
 		}
 	})
+}
+
+// uploadFault runs one upload, and disturbs it.
+type uploadFault func(m *model, tiles []client.Tile)
+
+// duringUpload starts a fault of a random machine while the upload's stripes are written, and ends it 3 s later.
+func duringUpload(start, end func(*simcluster.Machine)) uploadFault {
+	return func(m *model, tiles []client.Tile) {
+		machine, delay := m.Machines[m.random.IntN(len(m.Machines))], time.Duration(m.random.IntN(150))*time.Millisecond
+		tasks := []func(){
+			func() { m.upload(tiles) },
+			func() {
+				m.Sleep(delay)
+				start(machine)
+				m.Sleep(3 * time.Second)
+				end(machine)
+				m.Sleep(3 * time.Second)
+			},
+		}
+		sched.RunParallel(m.Main, len(tasks), func(index int) { tasks[index]() })
+	}
+}
+
+// abandonUpload gives up on an upload, and repeats it at once.
+func abandonUpload(m *model, tiles []client.Tile) {
+	ctx, cancel := context.WithCancel(background)
+	m.Main.Go(func() {
+		m.Sleep(time.Duration(m.random.IntN(150)) * time.Millisecond)
+		cancel()
+	})
+	m.client.Upload(ctx, simcluster.Bucket, tiles)
+	m.upload(tiles)
+	m.Sleep(time.Second)
+}
+
+// overwriteDuringUpload makes the upload's fence stale while its stripes are written.
+func overwriteDuringUpload(m *model, tiles []client.Tile) {
+	tasks := []func(){
+		func() { m.upload(tiles) },
+		func() {
+			m.Sleep(time.Duration(m.random.IntN(150)) * time.Millisecond)
+			m.put(tiles[0])
+		},
+	}
+	sched.RunParallel(m.Main, len(tasks), func(index int) { tasks[index]() })
+	m.Sleep(time.Second)
+}
+
+func TestDisturbedUploadsStayWithinTheWriteBudget(t *testing.T) {
+	const slideCount, turnoverCount, tileCount = 16, 3, 1000
+	faults := map[string]uploadFault{
+		"paused":      duringUpload(func(machine *simcluster.Machine) { machine.Process.Pause() }, func(machine *simcluster.Machine) { machine.Process.Resume() }),
+		"killed":      duringUpload((*simcluster.Machine).KillProcess, (*simcluster.Machine).Start),
+		"abandoned":   abandonUpload,
+		"overwritten": overwriteDuringUpload,
+	}
+	if testing.Short() {
+		t.Skip("it uploads several gigabytes")
+	}
+	for name, disturbUpload := range faults {
+		for _, test := range []struct {
+			nodeCount        int
+			hasRandomDeletes bool
+		}{{5, false}, {6, false}, {5, true}, {12, true}} {
+			t.Run(fmt.Sprintf("%s/%d-nodes/random-deletes-%v", name, test.nodeCount, test.hasRandomDeletes), func(t *testing.T) {
+				options := simcluster.Options{
+					Seed: 1, NodeCount: test.nodeCount, ShardCount: 5, IsThrottled: true,
+					Settings: clustermap.Settings{ChunkSize: 256 << 10, RepairDelay: time.Minute},
+				}
+				runModel(t, options, func(m *model) {
+					var earlier wearSample
+					for turnover := range turnoverCount {
+						for slide := range slideCount {
+							if test.hasRandomDeletes {
+								m.deleteKeys(m.chooseKeys(float64(min(turnover, 1)) / slideCount))
+							} else {
+								m.deletePrefix(fmt.Sprintf("slide-%d-%d/", turnover-1, slide))
+							}
+							disturbUpload(m, m.newSlide(fmt.Sprintf("slide-%d-%d", turnover, slide), tileCount))
+						}
+						latest := m.sampleWear()
+						amplification := latest.getAmplificationSince(earlier)
+						t.Logf("turnover %d: %.2fx", turnover, amplification)
+						if amplification > maxAmplification {
+							t.Errorf("turnover %d cost %.2fx, expected at most %.1fx", turnover, amplification, maxAmplification)
+						}
+						earlier = latest
+					}
+					m.verify()
+				})
+			})
+		}
+	}
 }

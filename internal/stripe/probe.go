@@ -1,13 +1,18 @@
 package stripe
 
 import (
+	"fmt"
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
 )
 
-// probeHedgeDelay without an answer to a probe tells a silent node from one with busy disks.
-const probeHedgeDelay = 100 * time.Millisecond
+const (
+	// probeHedgeDelay without an answer to a probe tells a silent node from one with busy disks.
+	probeHedgeDelay     = 100 * time.Millisecond
+	firstProbePollDelay = 250 * time.Microsecond
+)
 
 // measureSilence returns how long node has not answered a probe or any other request. It starts a
 // probe unless one is running or recent, and never blocks.
@@ -35,6 +40,29 @@ func (s *store) measureSilence(node *clustermap.Node) (silence time.Duration) {
 		})
 	}
 	return silence
+}
+
+// probeQuietNodes requires a recent answer from the destinations of a stripe that has no spare node.
+// One silent node would waste all its other chunks.
+func (s *store) probeQuietNodes(writes []chunkWrite) error {
+	startedAt := s.Scheduler.Now()
+	for delay := firstProbePollDelay; ; delay = min(2*delay, writeCheckInterval) {
+		isPending := false
+		for _, write := range writes {
+			observed := s.health.getNode(write.node.ID)
+			if startedAt-max(observed.respondedAt, observed.reachedAt) < probeHedgeDelay {
+				continue
+			}
+			isPending = true
+			if s.measureSilence(write.node) >= maxWriteSilence || observed.failingUntil-avoidanceTime > startedAt {
+				return fmt.Errorf("%w: probe node %d: %w", ErrTooFewNodes, write.node.ID, errNodeSilent)
+			}
+		}
+		if !isPending {
+			return nil
+		}
+		sched.Sleep(s.Scheduler, delay)
+	}
 }
 
 // probeNode sends a request that needs no disk.

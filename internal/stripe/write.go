@@ -55,6 +55,11 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	if err := s.probeFailingNodes(writes, cause, urgency); err != nil {
 		return Written{}, err
 	}
+	if urgency == Immediate && !placement.hasHealthyNode(anyPosition) {
+		if err := s.probeQuietNodes(writes); err != nil {
+			return Written{}, err
+		}
+	}
 	buffer, _ := s.parityBuffers.Get().(*[]byte)
 	if buffer == nil || len(*buffer) < bufferSize {
 		buffer = new(make([]byte, bufferSize))
