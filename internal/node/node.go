@@ -108,6 +108,7 @@ func Start(config Config) (*Node, error) {
 	if node.Agent, err = control.NewAgent(agentConfig, membership); err != nil {
 		return nil, err
 	}
+	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
 	node.setAside = newSetAsideCollector(&node.config, node.Agent)
 	if err := node.openStorage(); err != nil {
 		return nil, err
@@ -121,7 +122,6 @@ func Start(config Config) (*Node, error) {
 	if err := node.Agent.ConfirmMap(); err != nil {
 		return nil, err
 	}
-	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
 	if config.OnJoined != nil {
 		config.OnJoined(node.Agent)
 	}
