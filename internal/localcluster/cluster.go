@@ -211,6 +211,7 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 		MemTableSize:     bytesize.Size(min(max(1<<30/nodeCount>>20, 4), 32) << 20),
 		HeapHeadroom:     bytesize.Size(min(max(3<<30/nodeCount>>20, 16), 256) << 20),
 		CPUCount:         getCPUCount(nodeCount),
+		SplitTileCount:   options.SplitTileCount,
 		IsThrottled:      options.IsThrottled,
 		IsVolatile:       options.IsVolatile,
 		IsPacingDisabled: options.IsPacingDisabled,

@@ -40,6 +40,8 @@ type Options struct {
 	ReclaimTime       time.Duration `json:"reclaim_time"`
 	// ShutdownDelay is the nodes' shutdown_delay. It is 0 by default, because there is no load balancer.
 	ShutdownDelay time.Duration `json:"shutdown_delay,omitempty"`
+	// SplitTileCount is the nodes' split_tile_count. Only tests set it.
+	SplitTileCount int64 `json:"split_tile_count,omitempty"`
 	// IsProfiled serves pprof on a third port of each node.
 	IsProfiled bool `json:"is_profiled"`
 	// UsesTLS gives the nodes a certificate from an authority in the cluster's directory.

@@ -75,7 +75,7 @@ func TestWriteArchive(t *testing.T) {
 	if *newArchive == "" {
 		t.Skip("needs -write-archive")
 	}
-	cluster := clustertest.Start(t, localcluster.Options{Executable: getSplittingExecutable(t), BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 16 << 20})
+	cluster := clustertest.Start(t, localcluster.Options{SplitTileCount: splitTileCount, BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 16 << 20})
 	connected, ctx := dial(t, cluster), t.Context()
 	writeSplitSlide(t, cluster, connected)
 	require(t, connected.CreateBucket(ctx, bucket))

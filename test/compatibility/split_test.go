@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -31,14 +30,6 @@ const (
 func getSplitTile(index int) client.Tile {
 	key := fmt.Sprintf("large_files/12/%04d_0.jpeg", index)
 	return client.Tile{Key: key, Data: bytes.Repeat([]byte(key), 10+index%20)}
-}
-
-// getSplittingExecutable returns a script that runs a node with a low split_tile_count.
-func getSplittingExecutable(t *testing.T) string {
-	path := filepath.Join(t.TempDir(), "stripeseal")
-	script := fmt.Sprintf("#!/bin/sh\nsed -i '1i split_tile_count = %d' \"$3\"\nexec '%s' \"$@\"\n", splitTileCount, clustertest.GetExecutable(t))
-	require(t, os.WriteFile(path, []byte(script), 0o700))
-	return path
 }
 
 func waitForStatus(t *testing.T, cluster *localcluster.Cluster, description string, isExpected func(*status.Status) bool) {
