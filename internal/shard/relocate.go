@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"stripeseal/internal/segment"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
 )
 
 const (
@@ -47,6 +49,16 @@ func sumSizes(tiles []*liveTile) int {
 		total += counted.size
 	}
 	return total
+}
+
+// verifyTiles fails if the data of a tile has been damaged in memory since it was read.
+func verifyTiles(tiles []*liveTile) error {
+	for _, verified := range tiles {
+		if checksum := wire.Checksum(verified.data); checksum != verified.checksum {
+			return fmt.Errorf("a tile of %d bytes in memory has checksum %08x, expected %08x", verified.size, checksum, verified.checksum)
+		}
+	}
+	return nil
 }
 
 // stripeLimits is what the next stripe may look like.
@@ -130,6 +142,12 @@ func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause
 		l.closeWrite(id.WriteID)
 		return nil, err
 	}
+	// Damage at any time before the chunks were checksummed is still in memory, so this check is last.
+	if err := verifyTiles(tiles); err != nil {
+		l.abandonChunks(written.Layout)
+		l.closeWrite(id.WriteID)
+		return nil, err
+	}
 	for index, member := range members {
 		tiles[index].targetOffset = member.Offset
 	}
@@ -196,7 +214,11 @@ func (l *leader) restageTiles(tiles []*liveTile, cause device.Cause) error {
 		for offset := 0; len(tiles) > 0 && offset < restageSliceBytes && len(payload) < relocateSliceCount; tiles = tiles[1:] {
 			relocation.moves = append(relocation.moves, move{key: tiles[0].key, source: tiles[0].source, offset: offset})
 			// The copy keeps the payload cache from retaining the larger buffer that data is part of.
-			payload, offset = append(payload, slices.Clone(tiles[0].data)), offset+tiles[0].size
+			tiles[0].data = slices.Clone(tiles[0].data)
+			if err := verifyTiles(tiles[:1]); err != nil {
+				return err
+			}
+			payload, offset = append(payload, tiles[0].data), offset+tiles[0].size
 		}
 		if err := l.commitWithRetry(relocation, payload); err != nil {
 			return err
