@@ -44,6 +44,7 @@ var allFaults = []fault{
 	{"double loss", 2, (*round).destroyVoters},
 	{"rollback", 4, (*round).rollBackDisks},
 	{"bit rot", 5, (*round).corruptDisk},
+	{"damaged files", 2, (*round).damageReplaceableFiles},
 	{"drain", 1, (*round).drainNode},
 	{"graceful restart", 2, (*round).restartGracefully},
 	{"disk drain", 2, (*round).toggleDiskDrain},
