@@ -33,3 +33,14 @@ tile size, have higher limits than large uploads. That covers the second before 
 
 A credential that keeps 640 MiB of bodies moving at over 32 KiB/s each is an overload, and others get 503. A flood that opens 4,096 connections
 within another caller's handshake closes that caller's connection.
+
+## Measured
+
+One run each on a shared machine, 5 nodes on loopback with the default limits, with and without TLS. The table has the statuses of the liveness
+probe, and of a GET and a PUT of 100 KB and of 4 MiB, sent 0.3 s after the stall began.
+
+| Stall | Before | After |
+|---|---|---|
+| 128 PUTs of 4 MiB that send one byte | Probe 200, the others 503 | All 200; the slowest in 0.72 s |
+| 200 readers of 4 MiB that read nothing | Probe 200, the others 503 | All 200; 0.68 s |
+| 4,100 silent connections | All 503 or reset; under TLS no answer in 6 s | All 200; 0.14 s |

@@ -68,7 +68,7 @@ func (l *leader) scanKeys(sender caller, scan keyScan, visit func(index *indexRe
 // scan serves protocol.MethodScan.
 func (l *leader) scan(sender caller, request *protocol.ScanRequest) (encodable, error) {
 	for _, selection := range request.Selections {
-		if err := sender.checkAccess(clustermap.VerbList, request.Bucket, selection.Prefix, selection.GetStart(request.Bucket)); err != nil {
+		if err := sender.checkPrefixAccess(clustermap.VerbList, request.Bucket, selection.Prefix, selection.GetStart(request.Bucket)); err != nil {
 			return nil, err
 		}
 	}
@@ -133,7 +133,7 @@ func describeEarlierDelete(request *protocol.DeletePrefixRequest, result writeRe
 }
 
 func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixRequest, checked *guard) (*protocol.DeletePrefixResponse, error) {
-	if err := sender.checkAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
+	if err := sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
 		return nil, err
 	}
 	if isUnverifiedExpiry(sender, request) {

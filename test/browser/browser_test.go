@@ -155,16 +155,7 @@ func TestViewerOnAnotherOriginNeedsAValidToken(t *testing.T) {
 		token, err := exec.Command(clustertest.GetExecutable(t), "token", "--dir", cluster.Options.Directory, "--lifetime", test.lifetime, bucket, test.prefix).Output()
 		requireNoError(t, err)
 		slideURL := cluster.Nodes[1].S3Endpoint + "/slides/study-1/slide.dzi?" + strings.TrimSpace(string(token))
-		ctx, cancel := context.WithTimeout(t.Context(), browserTimeout)
-		browser := newBrowserCommand(ctx, t, "--window-size=1280,1000", viewer.URL+"/?slide="+url.QueryEscape(slideURL))
-		requireNoError(t, browser.Start())
-		outcome := "timeout"
-		select {
-		case outcome = <-outcomes:
-		case <-ctx.Done():
-		}
-		cancel()
-		_ = browser.Wait() // It reports the kill.
+		outcome := waitForOutcome(t, viewer.URL+"/?slide="+url.QueryEscape(slideURL), outcomes)
 		if !strings.Contains(outcome, test.expected) {
 			t.Errorf("a token for %s with lifetime %s gave %q, expected %q", test.prefix, test.lifetime, outcome, test.expected)
 		}
