@@ -31,14 +31,17 @@ func readBackup(store kv.Reader) (stored backup, err error) {
 	return stored, errors.Join(err, iterator.Close())
 }
 
-// SaveBackup must follow FinishBootstrap and ConfirmMap. Only the first backup needs a flush of its own.
+// SaveBackup precedes the creation of any replica. Only the first backup needs a flush of its own.
 func (a *Agent) SaveBackup() error {
 	store := a.config.Store
 	previous, err := readBackup(store)
 	if err != nil {
 		return err
 	}
-	value, err := json.Marshal(backup{Identity: a.membership.GetIdentity(), Map: a.state.Load().getDelta(0)})
+	identity := a.membership.GetIdentity()
+	// A founder that has lost its replicas must get them from their leaders, and never create them again.
+	identity.NeedsBootstrap = false
+	value, err := json.Marshal(backup{Identity: identity, Map: a.state.Load().getDelta(0)})
 	if err != nil {
 		return err
 	}

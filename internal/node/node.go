@@ -108,6 +108,9 @@ func Start(config Config) (*Node, error) {
 	if node.Agent, err = control.NewAgent(agentConfig, membership); err != nil {
 		return nil, err
 	}
+	if err := node.Agent.SaveBackup(); err != nil {
+		return nil, fmt.Errorf("save the identity in the index: %w", err)
+	}
 	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
 	node.setAside = newSetAsideCollector(&node.config, node.Agent)
 	if err := node.openStorage(); err != nil {
@@ -133,11 +136,6 @@ func Start(config Config) (*Node, error) {
 	config.Scheduler.Go(node.runLifecycle)
 	config.Scheduler.Go(node.runMapWatcher)
 	config.Scheduler.Go(node.setAside.run)
-	config.Scheduler.Go(func() {
-		if err := node.Agent.SaveBackup(); err != nil {
-			config.OnFailure(fmt.Errorf("save the identity in the index: %w", err))
-		}
-	})
 	config.Logger.Info("node is serving", "id", node.Identity.NodeID, "address", config.Location.Address)
 	return node, nil
 }
