@@ -16,8 +16,10 @@ import (
 // after setAsidePrefix. The node touches nothing else in it.
 const (
 	stateDirectoryName = "state"
-	setAsideMarkerName = "wipe-requested"
-	setAsidePrefix     = "set-aside-"
+	setAsideMarkerName = "set-aside-requested"
+	// wipeMarkerName is the marker of version 1, which erases the state when it finds one.
+	wipeMarkerName = "wipe-requested"
+	setAsidePrefix = "set-aside-"
 	// maxSetAsideCount bounds the earlier states. A node that would need more does not start.
 	maxSetAsideCount = 4
 )
@@ -55,15 +57,17 @@ func (d lockedDirectory) requestSetAside() error {
 
 // prepareState completes a requestSetAside, and creates the state directory if it is missing.
 func (d lockedDirectory) prepareState() error {
-	if _, err := os.Stat(d.getPath(setAsideMarkerName)); err == nil {
-		if err := d.setAsideState(); err != nil {
-			return fmt.Errorf("set the SSD state aside: %w", err)
-		}
-		if err := os.Remove(d.getPath(setAsideMarkerName)); err != nil {
+	for _, marker := range []string{setAsideMarkerName, wipeMarkerName} {
+		if _, err := os.Stat(d.getPath(marker)); err == nil {
+			if err := d.setAsideState(); err != nil {
+				return fmt.Errorf("set the SSD state aside: %w", err)
+			}
+			if err := os.Remove(d.getPath(marker)); err != nil {
+				return err
+			}
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
 	}
 	return errors.Join(d.file.Sync(), os.MkdirAll(d.getPath(stateDirectoryName), 0o700), d.file.Sync())
 }
