@@ -32,7 +32,7 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations:
-          summary: "Redundancy has been reduced for an hour."
+          summary: "Redundancy has been reduced, or writes refused, for an hour."
       - alert: StripesealNodeDown
         expr: up{job="stripeseal"} == 0
         for: 5m
@@ -78,6 +78,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Requests end as {{ $labels.outcome }}."
+      - alert: StripesealWritesRefused
+        expr: stripeseal_refusing_writes == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The shards that {{ $labels.instance }} leads refuse writes."
       - alert: StripesealAmplificationHigh
         expr: max by (job) (stripeseal_cluster_capacity_amplification) > 2
         for: 1h
@@ -94,7 +100,7 @@ groups:
         expr: max by (job, kind) (stripeseal_cluster_max_wear_ratio) > 0.8
         labels: {severity: warning}
         annotations:
-          summary: "A drive ({{ $labels.kind }}) has used {{ $value | humanizePercentage }} of its write rating."
+          summary: "A drive ({{ $labels.kind }}) has used {{ $value | humanizePercentage }} of its rating."
       - alert: StripesealCertificateExpiring
         expr: stripeseal_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -29,7 +29,7 @@ func (c *Cluster) GetStatusWithLastCounters(ctx context.Context) (*status.Status
 	switch {
 	case err != nil:
 		return nil, err
-	case current.HasAllShards():
+	case current.HasAllShards() && current.HasAllTotals():
 		last := *current
 		last.Nodes = nil
 		// A status is needed most when the file system is full.

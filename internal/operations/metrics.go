@@ -114,7 +114,10 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 		output.writeGauge("cluster_nodes", "Nodes by their state in the cluster map.", float64(count), "state", string(state))
 	}
 	for kind, written := range map[status.DeviceKind]status.BytesByCause{status.DeviceSSD: current.SSDBytesWritten, status.DeviceCapacity: current.CapacityBytesWritten} {
-		output.writeGauge("cluster_max_wear_ratio", "Largest used share of a drive's write rating.", summarizeDevices(current.Nodes, kind).MaxWearRatio, "kind", string(kind))
+		output.writeGauge("cluster_max_wear_ratio", "Largest used share of a drive's rating: writes for an SSD, reads plus writes for a capacity disk.", summarizeDevices(current.Nodes, kind).MaxWearRatio, "kind", string(kind))
+		if !current.HasDeviceTotals {
+			continue
+		}
 		for cause := range device.CauseCount {
 			output.writeCounter("cluster_written_bytes_total", "Bytes written to all drives of a kind.", written[cause.String()], "kind", string(kind), "cause", cause.String())
 		}
@@ -123,13 +126,16 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	output.writeGauge("cluster_capacity_bytes", "Usable size of the reachable capacity disks.", float64(capacity.SizeBytes))
 	output.writeGauge("cluster_capacity_used_bytes", "Space in use on the reachable capacity disks.", float64(capacity.UsedBytes))
 	// A partial sum would look like a counter reset.
-	if !current.HasAllShards() {
+	if !current.HasAmplification() {
 		return
 	}
 	output.writeCounter("cluster_logical_written_bytes_total", "Tile contents written.", current.LogicalBytesWritten)
 	output.writeCounter("cluster_logical_sealed_bytes_total", "Tile contents that have reached a segment.", current.LogicalBytesSealed)
 	output.writeGauge("cluster_capacity_amplification", "Capacity bytes written, without repair and rebalance, per logical byte sealed.", current.CapacityAmplification)
 	output.writeGauge("cluster_ssd_amplification", "SSD bytes written per logical byte written.", current.SSDAmplification)
+	if !current.HasTileTotals {
+		return
+	}
 	output.writeGauge("cluster_tiles", "Live tiles.", float64(current.TileCount))
 	output.writeGauge("cluster_live_bytes", "Contents of live tiles.", float64(current.LiveBytes))
 	output.writeGauge("cluster_staged_bytes", "Contents of tiles that are not sealed yet.", float64(current.StagedBytes))
@@ -144,7 +150,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 // deviceSummary describes the drives of one kind.
 type deviceSummary struct {
 	SizeBytes, UsedBytes int64
-	// MaxWearRatio is 0 if no drive has a write rating.
+	// MaxWearRatio is 0 if no drive has a rating.
 	MaxWearRatio float64
 	Written      status.BytesByCause
 }
@@ -161,7 +167,7 @@ func summarizeDevices(nodes []status.Node, kind status.DeviceKind) deviceSummary
 				summary.Written[cause] += count
 			}
 			if drive.EnduranceBytes > 0 {
-				summary.MaxWearRatio = max(summary.MaxWearRatio, float64(drive.BytesWritten.GetTotal())/float64(drive.EnduranceBytes))
+				summary.MaxWearRatio = max(summary.MaxWearRatio, float64(drive.GetRatedBytes())/float64(drive.EnduranceBytes))
 			}
 		}
 	}

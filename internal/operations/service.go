@@ -114,7 +114,7 @@ func cacheResult[T any](compute func() T) func() T {
 func (s *Service) collectStatus() *status.Status {
 	node := s.node.Load()
 	current := status.Collect(context.Background(), sched.Real{}, s.config.Transport, []string{node.Maps.GetMap().GetNode(node.ID).Address})
-	if current.HasAllShards() {
+	if current.HasAmplification() {
 		s.history.addSample(newSample(current, time.Now()))
 	}
 	return current

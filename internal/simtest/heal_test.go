@@ -35,7 +35,7 @@ func (n *round) healAll() {
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
 	n.WaitForStatus("health ok", 2*time.Minute, func(current *status.Status) bool {
-		return !n.reopenFailedDisks() && current.Health == status.HealthOK
+		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant)
 	})
 	if slices.ContainsFunc(n.Machines, func(machine *simcluster.Machine) bool { return n.getState(machine).hasLatentDamage }) {
 		n.waitForScrub()

@@ -55,6 +55,10 @@ type NodeReport struct {
 	PlannedVoterCount *int `json:"planned_voter_count,omitempty"`
 	// Groups is the membership of every group that the node leads, the children of unfinished splits included.
 	Groups []control.GroupReport `json:"groups,omitempty"`
+	// Refusal is shard.Service.GetRefusal.
+	Refusal string `json:"refusal,omitempty"`
+	// UnresponsiveDevices names the devices in service that have failed the probe of a CheckStop.
+	UnresponsiveDevices []string `json:"unresponsive_devices,omitempty"`
 	// DeviceInfos is indexed like NodeCounters.Devices.
 	DeviceInfos []DeviceInfo `json:"device_infos"`
 	// SetAside is described at Node.
@@ -63,6 +67,11 @@ type NodeReport struct {
 	JournalCapacityBytes int64    `json:"journal_capacity_bytes"`
 	// ClockError is clock.Reading.LocalError.
 	ClockError time.Duration `json:"clock_error,omitempty"`
+}
+
+// isInService reports whether the node has answered, and has a working SSD.
+func (r *NodeReport) isInService() bool {
+	return r != nil && (len(r.DeviceInfos) == 0 || r.DeviceInfos[0].Failure == "")
 }
 
 type collector struct {
@@ -106,7 +115,7 @@ func (c *collector) collectView(ctx context.Context, source *NodeReport) *view {
 		view := newView(source.Map, source.NodesVersion, c.getReports(ctx, source.Map))
 		newest := view.findNewerMap()
 		lagDeadline = min(lagDeadline, scheduler.Now()+lagTimeout)
-		isSettling := view.isSettling() || scheduler.Now() < lagDeadline && view.isOnlyLagging()
+		isSettling := view.isSettling() || c.stopped == nil && view.isFinishingSplit() || scheduler.Now() < lagDeadline && view.isOnlyLagging()
 		if (newest == nil && !isSettling) || scheduler.Now() >= c.deadline || ctx.Err() != nil {
 			return view
 		}
@@ -215,7 +224,7 @@ func (c *collector) recordCounters(ctx context.Context, observed *view) []contro
 		}
 	}
 	for _, id := range members {
-		if observed.nodes[id-1] != nil {
+		if observed.nodes[id-1].isInService() {
 			if records, err := control.RecordCounters(ctx, c.transport, observed.clusterMap.GetNode(id).Address, counters); err == nil {
 				return records
 			}

@@ -61,12 +61,21 @@ func (s *Status) printHealth(table io.Writer) bool {
 	return len(s.Nodes) > 0
 }
 
+// printRow writes one line of totals, unless they are not known.
+func printRow(table io.Writer, isKnown bool, label, format string, arguments ...any) {
+	value := "unknown"
+	if isKnown {
+		value = fmt.Sprintf(format, arguments...)
+	}
+	fmt.Fprintf(table, "%s:\t%s\n", label, value)
+}
+
 func (s *Status) printTraffic(table io.Writer) {
-	fmt.Fprintf(table, "Logical bytes written:\t%v, of which %v sealed\n", bytesize.Size(s.LogicalBytesWritten), bytesize.Size(s.LogicalBytesSealed))
-	fmt.Fprintf(table, "Capacity bytes written:\t%v\n", s.CapacityBytesWritten)
-	fmt.Fprintf(table, "SSD bytes written:\t%v\n", s.SSDBytesWritten)
+	printRow(table, s.HasLogicalTotals, "Logical bytes written", "%v, of which %v sealed", bytesize.Size(s.LogicalBytesWritten), bytesize.Size(s.LogicalBytesSealed))
+	printRow(table, s.HasDeviceTotals, "Capacity bytes written", "%v", s.CapacityBytesWritten)
+	printRow(table, s.HasDeviceTotals, "SSD bytes written", "%v", s.SSDBytesWritten)
 	fmt.Fprintf(table, "Amplification:\tcapacity disks %s, SSDs %s\n", FormatRatio(s.CapacityAmplification), FormatRatio(s.SSDAmplification))
-	fmt.Fprintf(table, "Dead bytes:\t%v (%s of sealed tiles)\n", bytesize.Size(s.DeadBytes), FormatPercent(s.DeadBytes, s.DeadBytes+s.LiveBytes-s.StagedBytes))
+	printRow(table, s.HasTileTotals, "Dead bytes", "%v (%s of sealed tiles)", bytesize.Size(s.DeadBytes), FormatPercent(s.DeadBytes, s.DeadBytes+s.LiveBytes-s.StagedBytes))
 }
 
 // PrintSummary writes the output of `stripeseal status`.
@@ -81,8 +90,8 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		rackNote = ", or any one rack"
 	}
 	fmt.Fprintf(table, "Survivable failures:\t%d%s\n", max(0, s.SurvivableFailures), rackNote)
-	fmt.Fprintf(table, "Tiles:\t%s in %v, of which %v staged\n", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
-	fmt.Fprintf(table, "Segments:\t%d in %v, of which %d degraded\n", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
+	printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
+	printRow(table, s.HasTileTotals, "Segments", "%d in %v, of which %d degraded", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
 	s.printTraffic(table)
 	fmt.Fprintf(table, "Feature level:\t%s\n", s.FormatLevel())
 	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tVERSION\tNOTES")
@@ -109,6 +118,9 @@ func (s *Status) FormatNotes(node *Node) string {
 	if node.ID == s.ControlLeader {
 		notes = append(notes, "control leader")
 	}
+	if node.Refusal != "" {
+		notes = append(notes, "refuses writes")
+	}
 	if node.IsRebuilding {
 		notes = append(notes, "rebuilding slot tables")
 	}
@@ -133,6 +145,8 @@ func (s *Status) FormatNotes(node *Node) string {
 func (d *Device) formatLife() string {
 	const daysPerYear = 365.25
 	switch {
+	case d.EnduranceBytes > 0 && d.GetRatedBytes() >= d.EnduranceBytes:
+		return "none"
 	case d.ProjectedLifeDays >= 1000*daysPerYear:
 		return "over 1000 years"
 	case d.ProjectedLifeDays >= daysPerYear:
@@ -150,10 +164,10 @@ func (s *Status) PrintWear(output io.Writer) error {
 		return table.Flush()
 	}
 	s.printTraffic(table)
-	fmt.Fprintf(table, "Reclaim backlog:\t%v\n", bytesize.Size(s.ReclaimBacklogBytes))
-	fmt.Fprintf(table, "Compaction budget left:\t%v\n", bytesize.Size(s.CompactionBudgetBytes))
-	fmt.Fprintf(table, "Capacity bytes read:\t%v\n", s.CapacityBytesRead)
-	fmt.Fprintf(table, "SSD bytes read:\t%v\n", s.SSDBytesRead)
+	printRow(table, s.HasTileTotals, "Reclaim backlog", "%v", bytesize.Size(s.ReclaimBacklogBytes))
+	printRow(table, s.HasTileTotals, "Compaction budget left", "%v", bytesize.Size(s.CompactionBudgetBytes))
+	printRow(table, s.HasDeviceTotals, "Capacity bytes read", "%v", s.CapacityBytesRead)
+	printRow(table, s.HasDeviceTotals, "SSD bytes read", "%v", s.SSDBytesRead)
 	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWRITTEN\tREAD\tPATH")
 	for _, node := range s.Nodes {
 		for index, drive := range node.Devices {
@@ -162,7 +176,7 @@ func (s *Status) PrintWear(output io.Writer) error {
 				name = fmt.Sprintf("%s %d", name, index-1)
 			}
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%v\t%v\t%s\n", node.ID, name,
-				FormatPercent(drive.BytesWritten.GetTotal(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead, drive.Path)
+				FormatPercent(drive.GetRatedBytes(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead, drive.Path)
 		}
 	}
 	return table.Flush()

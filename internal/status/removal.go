@@ -10,7 +10,7 @@ import (
 // control group to refuse.
 func (s *Status) CheckRemoval(id clustermap.NodeID) error {
 	node := s.getNode(id)
-	isRebuilt := node.State == clustermap.NodeLost && s.Health == HealthOK
+	isRebuilt := node.State == clustermap.NodeLost && s.IsFullyRedundant
 	switch {
 	case len(s.Nodes) == 0:
 		return fmt.Errorf("cannot check node %d: %s; try again", id, s.Problems[0])

@@ -13,9 +13,11 @@ import (
 type Health string
 
 const (
-	// HealthOK means that every shard and the control group have full redundancy.
+	// HealthOK means that every shard and the control group have full redundancy, and that no
+	// node keeps refusing writes.
 	HealthOK Health = "ok"
-	// HealthDegraded means that every shard serves, but redundancy is reduced or not yet verified.
+	// HealthDegraded means that every shard serves, but redundancy is reduced or not yet verified, or
+	// writes are refused.
 	HealthDegraded Health = "degraded"
 	// HealthUnavailable means that a shard has no leader with a quorum, or has unreadable data.
 	HealthUnavailable Health = "unavailable"
@@ -47,7 +49,7 @@ type Status struct {
 	Health Health `json:"health"`
 	// Problems lists the first reasons why Health is not HealthOK.
 	Problems []string `json:"problems"`
-	// Warnings lists what needs an operator but does not affect Health, such as full disks.
+	// Warnings lists what needs an operator but does not affect Health, such as nearly full disks.
 	Warnings []string `json:"warnings"`
 	// IsDenied reports that no node accepted the credential and at least one rejected it.
 	IsDenied bool `json:"-"`
@@ -66,9 +68,12 @@ type Status struct {
 	FullShardCount int `json:"full_shard_count"`
 	// SurvivableFailures is how many more nodes the worst-placed data can lose, or -1.
 	SurvivableFailures int `json:"survivable_failures"`
-	// SurvivesRackLoss means that the health is HealthOK, and that all data can instead lose any one rack.
+	// IsFullyRedundant means that the health is HealthOK, or is lowered only by refused writes.
+	IsFullyRedundant bool `json:"is_fully_redundant"`
+	// SurvivesRackLoss means IsFullyRedundant, and that all data can instead lose any one rack.
 	SurvivesRackLoss bool `json:"survives_rack_loss"`
 
+	KnownTotals
 	// CountersTime is when the counters were collected. It is absent if they are unknown, and 0.
 	CountersTime          time.Time `json:"counters_time,omitzero"`
 	LogicalBytesWritten   int64     `json:"logical_bytes_written"`
@@ -107,6 +112,7 @@ func (s *Status) IsServing() bool { return s.Health != HealthUnavailable && s.Co
 func (s *Status) RestoreCounters(earlier Status) {
 	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes
 	earlier.ControlLeader, earlier.SurvivableFailures, earlier.SurvivesRackLoss = s.ControlLeader, s.SurvivableFailures, s.SurvivesRackLoss
+	earlier.IsFullyRedundant = false
 	earlier.ServingShardCount, earlier.RedundantShardCount, earlier.FullShardCount = 0, 0, 0
 	*s = earlier
 	s.addWarning("the counters are those of %s", s.CountersTime.Format(time.RFC3339))
@@ -130,6 +136,8 @@ type Node struct {
 	ClockErrorSeconds float64 `json:"clock_error_seconds,omitempty"`
 	// SetAside names the damaged or old SSD state that the node keeps until redundancy is full.
 	SetAside []string `json:"set_aside,omitempty"`
+	// Refusal is the reason why the shards that the node leads keep refusing writes, or empty.
+	Refusal string `json:"refusal,omitempty"`
 	// Devices has the SSD first, and then the capacity disks.
 	Devices []Device `json:"devices"`
 }
@@ -148,7 +156,7 @@ type DeviceInfo struct {
 	Path      string `json:"path,omitempty"`
 	SizeBytes int64  `json:"size_bytes,omitempty"`
 	UsedBytes int64  `json:"used_bytes,omitempty"`
-	// EnduranceBytes is the configured write rating of the drive, or 0.
+	// EnduranceBytes is the configured rating of the drive, or 0. See Device.GetRatedBytes.
 	EnduranceBytes int64 `json:"endurance_bytes,omitempty"`
 	// Failure is the reason why the device is out of service, or empty.
 	Failure string `json:"failure,omitempty"`
@@ -164,7 +172,7 @@ type Device struct {
 	DeviceInfo
 	BytesWritten BytesByCause `json:"bytes_written"`
 	BytesRead    BytesByCause `json:"bytes_read"`
-	// ProjectedLifeDays is the time until BytesWritten reaches EnduranceBytes, at the mean write
-	// rate since the node joined. It is 0 without a rating or without writes.
+	// ProjectedLifeDays is the time until GetRatedBytes reaches EnduranceBytes, at the mean rate
+	// since the node joined. It is 0 without a rating, without traffic, or past the rating.
 	ProjectedLifeDays float64 `json:"projected_life_days,omitempty"`
 }

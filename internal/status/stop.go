@@ -78,12 +78,18 @@ func selectNodes(current *clustermap.Map, ids []clustermap.NodeID, racks []strin
 
 // checkStop returns the survivable failures without stopped, the nodes that the reports were asked about.
 func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, error) {
-	if summary.Health != HealthOK {
-		// Shards judge their stripes by the cluster map, which may not show a new failure yet.
+	// Shards judge their stripes by the cluster map, which may not show a new failure yet. A full
+	// cluster takes no write either way, and must still allow an upgrade.
+	if !summary.IsFullyRedundant || summary.Health != HealthOK && summary.FullShardCount == 0 {
 		return 0, summary.explainHealth()
 	}
+	for _, report := range v.nodes {
+		if report.isInService() && len(report.UnresponsiveDevices) > 0 && !slices.Contains(stopped, report.Node) {
+			return 0, fmt.Errorf("%w: %s of node %d does not respond", ErrNotHealthy, report.UnresponsiveDevices[0], report.Node)
+		}
+	}
 	holders := slices.DeleteFunc(slices.Clone(stopped), func(id clustermap.NodeID) bool {
-		return !summary.getNode(id).IsReachable || summary.getNode(id).IsDrained
+		return v.countReachable([]clustermap.NodeID{id}) == 0 || summary.getNode(id).IsDrained
 	})
 	// This bound holds for any placement.
 	worstMargin := summary.SurvivableFailures - len(holders)
@@ -133,7 +139,7 @@ func getGroupName(id clustermap.ShardID) string {
 	return fmt.Sprint("shard ", id)
 }
 
-// listVoters yields each group with the nodes that vote in it or are meant to. The health must be HealthOK.
+// listVoters yields each group with the nodes that vote in it or are meant to. The cluster must be fully redundant.
 func (v *view) listVoters() iter.Seq2[clustermap.ShardID, []clustermap.NodeID] {
 	return func(yield func(clustermap.ShardID, []clustermap.NodeID) bool) {
 		for _, group := range slices.Concat([]clustermap.Shard{v.clusterMap.Control}, v.clusterMap.Shards, v.clusterMap.PendingShards) {
@@ -152,7 +158,7 @@ func (v *view) listVoters() iter.Seq2[clustermap.ShardID, []clustermap.NodeID] {
 	}
 }
 
-// survivesRackLoss reports whether the present data can do without any one rack. The health must be HealthOK.
+// survivesRackLoss reports whether the present data can do without any one rack. The cluster must be fully redundant.
 func (v *view) survivesRackLoss() bool {
 	for _, group := range v.clusterMap.Shards {
 		if placement := v.shards[group.ID].Placement; placement == nil || placement.RackMargin < 0 {

@@ -6,7 +6,6 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
-	"stripeseal/internal/device"
 )
 
 const maxProblemCount = 10
@@ -51,15 +50,12 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	}
 	summary.checkPendingShards(v)
 	summary.checkNodes(v)
-	summary.SurvivesRackLoss = summary.Health == HealthOK && v.survivesRackLoss()
+	summary.IsFullyRedundant = summary.Health == HealthOK
+	summary.checkRefusals()
+	summary.SurvivesRackLoss = summary.IsFullyRedundant && v.survivesRackLoss()
 	summary.addWarnings()
-	if sealed := summary.LogicalBytesSealed; sealed > 0 {
-		written := summary.CapacityBytesWritten
-		summary.CapacityAmplification = float64(written.GetTotal()-written[device.CauseRepair.String()]-written[device.CauseRebalance.String()]) / float64(sealed)
-	}
-	if logical := summary.LogicalBytesWritten; logical > 0 {
-		summary.SSDAmplification = float64(summary.SSDBytesWritten.GetTotal()) / float64(logical)
-	}
+	summary.KnownTotals = v.findKnownTotals(records)
+	summary.computeAmplification()
 	return summary
 }
 
@@ -71,7 +67,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
 		node.ClockErrorSeconds = report.ClockError.Seconds()
 		node.SetAside = report.SetAside
-		node.Program = report.getProgram()
+		node.Program, node.Refusal = report.getProgram(), report.Refusal
 	}
 	for index, counters := range record.GetTotals() {
 		drive := Device{Kind: DeviceCapacity, BytesWritten: BytesByCause{}, BytesRead: BytesByCause{}}
@@ -86,9 +82,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		drive.BytesRead.add(counters.Read)
 		written.add(counters.Written)
 		read.add(counters.Read)
-		if total := drive.BytesWritten.GetTotal(); total > 0 && drive.EnduranceBytes > total {
-			drive.ProjectedLifeDays = now.Sub(record.Since).Hours() / 24 * float64(drive.EnduranceBytes-total) / float64(total)
-		}
+		drive.ProjectedLifeDays = drive.projectLifeDays(now.Sub(record.Since))
 		node.Devices = append(node.Devices, drive)
 	}
 	s.Nodes = append(s.Nodes, node)
@@ -194,9 +188,11 @@ func (s *Status) checkNodes(v *view) {
 		node, report := &s.Nodes[index], v.nodes[index]
 		problem := ""
 		switch {
-		case report == nil && (node.State == clustermap.NodeLost || node.State == clustermap.NodeRemoved):
+		case !report.isInService() && (node.State == clustermap.NodeLost || node.State == clustermap.NodeRemoved):
 		case report == nil:
 			problem = "does not answer"
+		case !report.isInService():
+			problem = "is out of service, because its SSD is " + report.DeviceInfos[0].Failure
 		case node.State != clustermap.NodeUp:
 			problem = "answers, but is " + string(node.State) + " in the cluster map"
 		case report.Incarnation != node.Incarnation || report.StorageEpoch != node.StorageEpoch:

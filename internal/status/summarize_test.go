@@ -56,8 +56,13 @@ func TestHealth(t *testing.T) {
 		"no shard leader":       {func(_ *clustermap.Map, r reports) { r[1].Shards = nil }, HealthUnavailable},
 		"leader without quorum": {func(_ *clustermap.Map, r reports) { r[2], r[3], r[4] = nil, nil, nil }, HealthUnavailable},
 		"unreadable segment":    {func(_ *clustermap.Map, r reports) { r[1].Shards[0].SurvivableFailures = -1 }, HealthUnavailable},
-		"deposed leader":        {func(_ *clustermap.Map, r reports) { r[2].Shards = []shard.Report{{Shard: 1, Term: 1}} }, HealthOK},
-		"later leader":          {func(_ *clustermap.Map, r reports) { r[0].Shards = []shard.Report{{Shard: 1, Term: 3}} }, HealthUnavailable},
+		"refused writes":        {func(_ *clustermap.Map, r reports) { r[1].Refusal = "no room" }, HealthDegraded},
+		"hung SSD":              {func(_ *clustermap.Map, r reports) { r[5].DeviceInfos[0].Failure = "hung" }, HealthDegraded},
+		"hung SSD replaced": {func(m *clustermap.Map, r reports) {
+			r[5].DeviceInfos[0].Failure, m.Nodes[5].State = "hung", clustermap.NodeLost
+		}, HealthOK},
+		"deposed leader": {func(_ *clustermap.Map, r reports) { r[2].Shards = []shard.Report{{Shard: 1, Term: 1}} }, HealthOK},
+		"later leader":   {func(_ *clustermap.Map, r reports) { r[0].Shards = []shard.Report{{Shard: 1, Term: 3}} }, HealthUnavailable},
 	} {
 		current, nodeReports := buildHealthyCluster()
 		test.change(current, nodeReports)
@@ -68,7 +73,7 @@ func TestHealth(t *testing.T) {
 	}
 }
 
-func TestFullDisksGiveWarningsAtHealthOK(t *testing.T) {
+func TestFullDisksDegradeHealth(t *testing.T) {
 	current, reports := buildHealthyCluster()
 	if warnings := newView(current, testMapVersion, reports).summarize(nil, time.Time{}).Warnings; len(warnings) > 0 {
 		t.Errorf("a healthy cluster has the warnings %q", warnings)
@@ -78,10 +83,10 @@ func TestFullDisksGiveWarningsAtHealthOK(t *testing.T) {
 	reports[1].DeviceInfos = []DeviceInfo{{}, {Failure: "I/O error"}}
 	summary := newView(current, testMapVersion, reports).summarize(nil, time.Time{})
 	var output strings.Builder
-	if err := summary.PrintSummary(&output); err != nil || summary.Health != HealthOK {
+	if err := summary.PrintSummary(&output); err != nil || summary.Health != HealthDegraded || !summary.IsFullyRedundant {
 		t.Fatalf("error is %v and health is %s", err, summary.Health)
 	}
-	for _, expected := range []string{"1 of 1 shards refuse writes", "96.0% full", "out of service: 1"} {
+	for _, expected := range []string{"1 of 1 shards refuse writes", "96.0% full", "node 2 () is out of service: I/O error"} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("output lacks %q:\n%s", expected, &output)
 		}

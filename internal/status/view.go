@@ -48,16 +48,16 @@ func newView(clusterMap *clustermap.Map, nodesVersion uint64, nodes []*NodeRepor
 func (v *view) countReachable(ids []clustermap.NodeID) int {
 	count := 0
 	for _, id := range ids {
-		if node := v.clusterMap.GetNode(id); node != nil && v.nodes[id-1] != nil && v.nodes[id-1].Incarnation == node.Incarnation {
+		if node := v.clusterMap.GetNode(id); node != nil && v.nodes[id-1].isInService() && v.nodes[id-1].Incarnation == node.Incarnation {
 			count++
 		}
 	}
 	return count
 }
 
-// findNewerMap returns a node whose map has a later change of a node, or nil.
+// findNewerMap returns a node whose map has a later change of a node or a later split, or nil.
 func (v *view) findNewerMap() *clustermap.Node {
-	var newest *clustermap.Node
+	newest := v.findSplitLeader()
 	version := v.nodesVersion
 	for index, report := range v.nodes {
 		if report != nil && report.NodesVersion > version {
@@ -87,7 +87,7 @@ func (v *view) isSettling() bool {
 // answers, none is down, and no chunk is known to be missing.
 func (v *view) isOnlyLagging() (isLagging bool) {
 	for index, node := range v.clusterMap.Nodes {
-		if node.State == clustermap.NodeDown || node.State == clustermap.NodeUp && v.nodes[index] == nil {
+		if node.State == clustermap.NodeDown || node.State == clustermap.NodeUp && !v.nodes[index].isInService() {
 			return false
 		}
 	}

@@ -12,27 +12,19 @@ func (s *Status) addWarning(format string, arguments ...any) {
 }
 
 func (s *Status) addWarnings() {
-	var usedBytes, sizeBytes, failedCount int64
+	var usedBytes, sizeBytes int64
 	for _, node := range s.Nodes {
 		if count := len(node.SetAside); count > 0 {
 			s.addWarning("node %d (%s) keeps damaged or old state until every group has full redundancy: %s (%d in all)", node.ID, node.Address, node.SetAside[0], count)
 		}
 		for _, drive := range node.Devices {
 			usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
-			if drive.Failure != "" {
-				failedCount++
-			}
 		}
-	}
-	if s.FullShardCount > 0 {
-		s.addWarning("%d of %d shards refuse writes, because the capacity disks or their file systems are full", s.FullShardCount, s.ShardCount)
 	}
 	if sizeBytes > 0 && 100*float64(usedBytes)/float64(sizeBytes) >= compaction.PressureFillPercent {
 		s.addWarning("the capacity disks are %s full; add capacity or delete tiles", FormatPercent(usedBytes, sizeBytes))
 	}
-	if failedCount > 0 {
-		s.addWarning("capacity disks out of service: %d", failedCount)
-	}
+	s.addDeviceWarnings()
 	s.addClockWarnings()
 }
 
@@ -53,5 +45,25 @@ func (s *Status) addClockWarnings() {
 	}
 	if wrongCount > maxProblemCount {
 		s.addWarning("the clocks of %d more nodes are wrong", wrongCount-maxProblemCount)
+	}
+}
+
+// addDeviceWarnings names the devices that are out of service. They lower the health only until
+// their data is rebuilt.
+func (s *Status) addDeviceWarnings() {
+	failedCount := 0
+	for _, node := range s.Nodes {
+		for _, drive := range node.Devices {
+			if drive.Failure == "" {
+				continue
+			}
+			failedCount++
+			if failedCount <= maxProblemCount {
+				s.addWarning("%s device %s of node %d (%s) is out of service: %s", drive.Kind, drive.Path, node.ID, node.Address, drive.Failure)
+			}
+		}
+	}
+	if failedCount > maxProblemCount {
+		s.addWarning("%d more devices are out of service", failedCount-maxProblemCount)
 	}
 }

@@ -1,0 +1,13 @@
+package status
+
+// checkRefusals lowers the health while writes are refused. It comes after the checks of redundancy.
+func (s *Status) checkRefusals() {
+	if s.FullShardCount > 0 {
+		s.lowerHealth(HealthDegraded, "%d of %d shards refuse writes, because the capacity disks or their file systems are full; add capacity or delete tiles", s.FullShardCount, s.ShardCount)
+	}
+	for index := range s.Nodes {
+		if node := &s.Nodes[index]; node.Refusal != "" {
+			s.lowerHealth(HealthDegraded, "node %d (%s) refuses writes: %s", node.ID, node.Address, node.Refusal)
+		}
+	}
+}
