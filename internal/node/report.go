@@ -4,6 +4,7 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/device"
 	"stripeseal/internal/status"
 	"stripeseal/internal/version"
 )
@@ -32,9 +33,18 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		NodeCounters: control.NodeCounters{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation, Devices: n.GetDeviceCounters()},
 		Program:      status.Program{Version: version.GetVersion(), MaxLevel: clustermap.LatestLevel},
 		ClusterID:    n.Identity.ClusterID, StorageEpoch: n.Chunks.GetStatus().StorageEpoch, MapVersion: publicMap.Version, NodesVersion: nodesVersion,
-		Control: n.Agent.GetControlReport(), Shards: n.Shards.GetReports(request.Stopped...), Groups: n.application.getGroupReports(),
 		DeviceInfos:      n.config.drives.getInfos(),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
+	}
+	if n.IsSSDHung() {
+		// The reports of the groups would wait for the SSD.
+		report.DeviceInfos[0].Failure = device.ErrHung.Error()
+	} else {
+		report.Control, report.Shards, report.Groups = n.Agent.GetControlReport(), n.Shards.GetReports(request.Stopped...), n.application.getGroupReports()
+		report.Refusal = n.Shards.GetRefusal()
+	}
+	if len(request.Stopped) > 0 {
+		report.UnresponsiveDevices = n.findUnresponsiveDevices()
 	}
 	for index, disk := range disks {
 		info := &report.DeviceInfos[index]
