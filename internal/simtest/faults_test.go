@@ -36,6 +36,7 @@ var allFaults = []fault{
 	{"lossy network", 3, (*round).degradeNetwork},
 	{"long delays", 1, (*round).delayMessagesForLong},
 	{"slow disk", 3, (*round).slowDisk},
+	{"hung disk", 2, (*round).hangDisk},
 	{"clock jump", 1, (*round).jumpClock},
 	{"failed sync", 2, (*round).failSyncs},
 	{"full file system", 2, (*round).fillFileSystem},

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,8 +27,13 @@ type refusalCheck struct {
 	refusedSince time.Duration
 }
 
+func (w *workload) startRefusalCheck() {
+	check := &refusalCheck{trial: w.trial}
+	w.startLoop(w.observer, time.Second, func(context.Context, *caller) { check.putAndCheck() })
+}
+
 // putAndCheck makes one put. A status counts only between two refused puts.
-func (c *refusalCheck) putAndCheck() error {
+func (c *refusalCheck) putAndCheck() {
 	isHealthOK := c.refusedSince > 0 && c.World.Now()-c.refusedSince > maxUnreportedRefusalTime && c.GetStatus().Health == status.HealthOK
 	err := c.observer.putTiles(background, c.newTile("probe/0", 300))
 	switch {
@@ -38,7 +44,6 @@ func (c *refusalCheck) putAndCheck() error {
 	case c.refusedSince == 0:
 		c.refusedSince = c.World.Now()
 	}
-	return err
 }
 
 // hangDisk lasts beyond device.HangTimeout in half of the calls.

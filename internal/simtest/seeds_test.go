@@ -36,7 +36,8 @@ var expectedEvents = []string{
 	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
-	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "drained a node", "added a node", "removed a node", "verified a purge",
+	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed", "writes are accepted again",
+	"drained a node", "added a node", "removed a node", "verified a purge",
 	"finalized an upgrade", "refused a finalization",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
@@ -96,6 +97,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		r.logEvent("%s", description)
 		r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
 		load := r.startWorkload()
+		load.startRefusalCheck()
 		if options.Settings.Level < clustermap.LatestLevel {
 			r.startFinalization()
 		}
