@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,4 +71,28 @@ func TestFinalizationRacesWithAnEmptyNode(t *testing.T) {
 	if refusalCount == 0 {
 		t.Error("no finalization has met the empty node")
 	}
+}
+
+// A node that had not pinned the level could be rolled back, and meet entries that it cannot read.
+func TestEveryNodePinsTheLevelBeforeAnyUsesIt(t *testing.T) {
+	const pinMessage = "pinned the feature level; this SSD can no longer be rolled back"
+	runTrial(t, simcluster.Options{Seed: 1, IsThrottled: true, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
+		stopped := r.Machines[len(r.Machines)-1]
+		stopped.Kill()
+		if err := r.finalizeUpgrade(); err == nil || r.coverage[pinMessage] > 0 {
+			r.Fatalf("without one node, finalization has error %v and %d nodes have pinned the level", err, r.coverage[pinMessage])
+		}
+		stopped.Start()
+		r.WaitUntilHealthy()
+		r.runParallel(func() { r.Require(r.finalizeUpgrade()) }, func() {
+			for !slices.ContainsFunc(r.Machines, func(machine *simcluster.Machine) bool {
+				return machine.Node.Agent.GetMap().HasLevel(clustermap.Level2)
+			}) {
+				r.Sleep(10 * time.Microsecond)
+			}
+			if count := r.coverage[pinMessage]; count != len(r.Machines) {
+				r.Fatalf("a node uses level 2, but only %d of %d have pinned it", count, len(r.Machines))
+			}
+		})
+	})
 }
