@@ -21,6 +21,7 @@ var (
 		protocol.StatusStaleFence: "stale_fence", protocol.StatusFenceExpired: "fence_expired", protocol.StatusInterrupted: "interrupted",
 		protocol.StatusOverloaded: "overloaded", protocol.StatusFull: "full", protocol.StatusUnavailable: "unavailable",
 		protocol.StatusInvalid: "invalid", protocol.StatusDenied: "denied", protocol.StatusCannotSeal: "cannot_seal",
+		protocol.StatusDelayed: "delayed",
 	}
 )
 

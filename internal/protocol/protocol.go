@@ -64,6 +64,9 @@ const (
 	// StatusCannotSeal means that too few nodes take the chunks of a MethodWriteDirect, or that its
 	// repeated keys have more than MaxWriteBytes. The sender stages the tiles with MethodWrite.
 	StatusCannotSeal
+	// StatusDelayed means that the write could replace one that started after its caller gave up. Only
+	// a write with a Timing gets it, and only the caller can repeat that.
+	StatusDelayed
 )
 
 // ClassifyCallError returns the status of a failed rpc call: StatusInterrupted if its handler may

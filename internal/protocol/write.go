@@ -87,6 +87,8 @@ type WriteRequest struct {
 	Fence     Fence
 	Bucket    string
 	Mutations []Mutation
+	// Timing is set by Decode. A router appends it to the encoded request.
+	Timing Timing
 }
 
 // Encode returns the request's slices, which alias the mutations' Data.
@@ -121,6 +123,7 @@ func (r *WriteRequest) Decode(reader *wire.Reader) {
 			mutation.Data = reader.Raw(mutation.Info.Size)
 		}
 	}
+	r.Timing = readTiming(reader)
 }
 
 // Outcome is the result for one key.
@@ -139,6 +142,7 @@ const (
 
 // WriteResponse is the result of a WriteRequest.
 type WriteResponse struct {
+	// ModifiedAt is the leader's monotonic time in nanoseconds if the request has no mutation.
 	ModifiedAt int64
 	// Outcomes has one element for each mutation, or none if all are OutcomeOK.
 	Outcomes []Outcome

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
@@ -54,6 +55,8 @@ type Entry struct {
 	Index   uint64
 	Command []byte
 	Payload PayloadRef
+	// ReceivedBy is a time at which this replica already had the entry.
+	ReceivedBy time.Duration
 }
 
 // StateMachine is the applied state of one replica. Its methods are called one at a time, with

@@ -112,6 +112,7 @@ func (r *replica) prepareEntries(queue []*raftpb.Message) (entries []Entry) {
 			r.applyingIndex = committed.GetIndex()
 			if isProposal(committed) {
 				entry := parseEntry(committed)
+				entry.ReceivedBy = r.receipts.getBound(committed.GetTerm(), r.host.scheduler.Now())
 				entries = append(entries, entry)
 				if entry.Payload.Size > 0 {
 					r.payloads.retained[entry.Index] = entry.Payload

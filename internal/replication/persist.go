@@ -70,6 +70,7 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 	entries := m.GetEntries()
 	hasVoteChanged := r.term != r.written.term || r.vote != r.written.vote
 	if len(entries) > 0 {
+		r.receipts.noteAppend(entries, r.host.scheduler.Now())
 		for _, removed := range r.log.appendEntries(entries) {
 			r.payloads.discardEntry(r.key.shard, removed)
 		}

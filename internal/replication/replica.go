@@ -59,6 +59,7 @@ type replica struct {
 	applied  entryID
 	// applyingIndex is the last entry that was given to the state machine.
 	applyingIndex uint64
+	receipts      receiptTimes
 	applyQueue    []*raftpb.Message
 	// applyQueueTick is when the first message of applyQueue was added.
 	applyQueueTick int64

@@ -13,6 +13,9 @@ const (
 	fenceSampleInterval = 500 * time.Millisecond
 	// A shard that does not answer PrefetchFence within prefetchTimeout is left to its write.
 	prefetchTimeout = 250 * time.Millisecond
+	// The rates of two monotonic clocks differ by at most one part in clockDriftDivisor.
+	clockDriftDivisor = 1000
+	maxClockAge       = 10 * time.Second
 )
 
 // Caller is the remote process on whose behalf a gateway writes. Its times are those of the
@@ -20,14 +23,44 @@ const (
 //
 // A request can be delayed for any time before it reaches the Router. A fence stops it from
 // replacing the caller's later writes only if the caller was still waiting when the fence arrived.
+// With any later fence, the write carries the last time at which its caller is known to have waited.
 type Caller interface {
 	// GetLastContact returns the time before which Confirm needs no round trip.
 	GetLastContact() time.Duration
-	// Confirm returns nil only if the caller was waiting at some moment after since.
-	Confirm(since, timeout time.Duration) error
-	// HasFewRoundTripsLeft reports whether the caller's request has used half of its round trips. All its
-	// writes share them, such as those to the parent and to the child of a split.
-	HasFewRoundTripsLeft() bool
+	// Confirm returns a time at which the caller's connection was open, or an error if it is closed. The
+	// time is after since, unless the request has used up its round trips.
+	Confirm(since, timeout time.Duration) (openAt time.Duration, err error)
+	GetTiming() CallerTiming
+}
+
+// CallerTiming is what a gateway knows about a request, whatever the state of its connection.
+type CallerTiming struct {
+	// The call began by StartedAt. After Deadline, the caller may have given up behind an open connection.
+	StartedAt, Deadline time.Duration
+	// SignatureAge is protocol.Timing.SignatureAge.
+	SignatureAge time.Duration
+}
+
+// leaderClock is a reading of the monotonic clock of a term's leader, taken between requestedAt and receivedAt.
+type leaderClock struct {
+	term                             uint64
+	reading, requestedAt, receivedAt time.Duration
+}
+
+// convertTime returns the bounds of a local time on the leader's clock.
+func (c leaderClock) convertTime(local time.Duration) (earliest, latest time.Duration) {
+	drift := (local - c.receivedAt).Abs() / clockDriftDivisor
+	return c.reading + local - c.receivedAt - drift, c.reading + local - c.requestedAt + drift
+}
+
+func (c leaderClock) isOld(now time.Duration) bool { return now-c.receivedAt > maxClockAge }
+
+// update keeps the recent reading with the shortest round trip.
+func (c *leaderClock) update(other leaderClock) {
+	isBetter := c.isOld(other.receivedAt) || other.receivedAt-other.requestedAt <= c.receivedAt-c.requestedAt
+	if other.term > c.term || other.term == c.term && isBetter {
+		*c = other
+	}
 }
 
 type callerKey struct{}
@@ -49,7 +82,7 @@ func (r *Router) PrefetchFence(ctx context.Context, shard clustermap.ShardID, bu
 	}
 }
 
-// encodeFenceRequest returns an empty write, which a leader answers with only its fence.
+// encodeFenceRequest returns an empty write, which a leader answers with its fence and its clock.
 func encodeFenceRequest(bucket string) [][]byte {
 	return (&protocol.WriteRequest{Bucket: bucket}).Encode()
 }

@@ -18,13 +18,13 @@ type testCaller struct {
 
 func (c *testCaller) GetLastContact() time.Duration { return c.lastContact }
 
-func (c *testCaller) HasFewRoundTripsLeft() bool { return false }
+func (c *testCaller) GetTiming() CallerTiming { return CallerTiming{Deadline: sched.Forever} }
 
-func (c *testCaller) Confirm(since, _ time.Duration) error {
+func (c *testCaller) Confirm(since, _ time.Duration) (time.Duration, error) {
 	if since >= c.lastContact && !c.isWaiting() {
-		return errors.New("the caller has left")
+		return 0, errors.New("the caller has left")
 	}
-	return nil
+	return since + 1, nil
 }
 
 func withCallerCheck(ctx context.Context, isWaiting func() bool) context.Context {

@@ -65,6 +65,7 @@ type shardState struct {
 	// isLeaderConfirmed is false if leader is only another node's hint.
 	isLeaderConfirmed bool
 	fences            fenceCache
+	clock             leaderClock
 	// relay is the follower that has last reached leader for this router, or 0.
 	relay       clustermap.NodeID
 	outageUntil time.Duration

@@ -21,6 +21,9 @@ const (
 	// maxLargeWriteFenceAge, because an empty write costs less than sending its body twice.
 	largeWriteSize        = 256 << 10
 	maxLargeWriteFenceAge = time.Second
+	// From its resendFenceCount-th fence on, a write with a Caller sends a rejected fence again. That needs
+	// no round trip to the caller, and the second rejection extends the reservation of the key.
+	resendFenceCount = 3
 	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
 	resendTimePerByte = 10 * time.Nanosecond
 )
@@ -57,6 +60,16 @@ type Write struct {
 func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
 	state.caller, _ = ctx.Value(callerKey{}).(Caller)
+	reader, err := r.writeInWindow(&state)
+	refusal, isRefusal := errors.AsType[*protocol.Error](err)
+	if isRefusal && refusal.Status == protocol.StatusDelayed && state.timing.HasOldSignature() {
+		sched.Sleep(r.scheduler, protocol.ResignInterval)
+	}
+	return reader, err
+}
+
+func (r *Router) writeInWindow(state *writeState) (*wire.Reader, error) {
+	ctx, write := state.ctx, state.write
 	if kind, weight := write.chooseWindow(); weight > 0 {
 		share, err := r.enterWindow(ctx, windowKey{write.Shard, kind}, weight, write.Timeout/2)
 		if err != nil {
@@ -85,8 +98,13 @@ type writeState struct {
 	fence fenceSample
 	// rejectionCount counts the refusals that rule out another attempt with fence.
 	rejectionCount int
+	fenceCount     int
 	// caller is nil if the write's caller is in this process.
 	caller Caller
+	// timing is sent with fence.
+	timing protocol.Timing
+	// clockTerm is the term of the leader whose clock this write has last read.
+	clockTerm uint64
 	// minFence is the fence that the last refusal gave.
 	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
@@ -114,11 +132,24 @@ func (w *writeState) run() (*wire.Reader, error) {
 		hasJustFetched = false
 		if chosen := w.chooseFence(&fences); !w.isAmbiguous && chosen.Fence != w.fence.Fence {
 			// The order matters: any write that the caller starts after giving up is after the fence.
-			if err := w.confirmCaller(chosen.receivedAt); err != nil {
+			waitingAt, err := w.confirmCaller(chosen.receivedAt)
+			if err != nil {
 				return nil, err
 			}
+			// A late write is judged by the leader's clock, so it takes a reading of its own.
+			isLate, clock := waitingAt <= chosen.receivedAt, w.getLeaderClock()
+			if w.caller != nil && (clock.term < chosen.Term || (isLate || clock.isOld(now)) && w.clockTerm < chosen.Term) {
+				if hasJustFetched, err = w.fetchFence(node); err != nil {
+					return nil, err
+				}
+				if hasJustFetched && w.clockTerm < chosen.Term {
+					w.increaseBackoff()
+				}
+				continue
+			}
 			w.fence, w.rejectionCount = chosen, 0
-			body = prependShardID(w.shardID, w.write.Encode(w.id, chosen.Fence))
+			w.fenceCount++
+			body = w.encodeBody(clock, waitingAt)
 		}
 		sentAt := w.router.scheduler.Now()
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
@@ -162,6 +193,15 @@ func (w *writeState) getCachedFences(node clustermap.NodeID) (fences fenceCache,
 	return w.shard.fences, (w.shard.leader == node || w.shard.relay == node) && w.shard.isLeaderConfirmed
 }
 
+func (w *writeState) getLeaderClock() leaderClock {
+	if w.caller == nil {
+		return leaderClock{}
+	}
+	w.router.mutex.Lock()
+	defer w.router.mutex.Unlock()
+	return w.shard.clock
+}
+
 func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 	if w.caller == nil {
 		return fences.getLatest()
@@ -169,8 +209,7 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 	// The caller has confirmed the current fence. It is kept even for a new leader, whose rejection
 	// brings the write closer to a reservation.
 	earliest, maxRejectionCount := w.router.scheduler.Now()-maxFenceAge, 0
-	if w.rejectionCount > 0 && w.caller.HasFewRoundTripsLeft() {
-		// A rejected fence is sent again, which needs no round trip: the second rejection reserves the key.
+	if w.fenceCount >= resendFenceCount {
 		maxRejectionCount = 1
 	}
 	if w.fence.Term != 0 && w.fence.requestedAt >= earliest && w.rejectionCount <= maxRejectionCount {
@@ -179,17 +218,37 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 	return fences.choose(w.minFence, earliest, w.caller.GetLastContact())
 }
 
-func (w *writeState) confirmCaller(since time.Duration) error {
-	if w.caller != nil {
-		if err := w.caller.Confirm(since, max(w.getRemainingTime(), w.timeout/2)); err != nil {
-			return protocol.NewError(protocol.StatusOverloaded, "the write is abandoned: %v", err)
-		}
+// confirmCaller returns a time at which the caller was waiting: one after since, if there is evidence of that.
+func (w *writeState) confirmCaller(since time.Duration) (waitingAt time.Duration, _ error) {
+	if w.caller == nil {
+		return sched.Forever, w.ctx.Err()
 	}
-	return w.ctx.Err()
+	deadline := w.caller.GetTiming().Deadline
+	openAt, err := w.caller.Confirm(min(since, deadline), max(w.getRemainingTime(), w.timeout/2))
+	if err != nil {
+		return 0, protocol.NewError(protocol.StatusOverloaded, "the write is abandoned: %v", err)
+	}
+	return min(openAt, deadline), w.ctx.Err()
+}
+
+// encodeBody returns the request for the current fence.
+func (w *writeState) encodeBody(clock leaderClock, waitingAt time.Duration) [][]byte {
+	body := prependShardID(w.shardID, w.write.Encode(w.id, w.fence.Fence))
+	if w.caller == nil {
+		return body
+	}
+	timing := w.caller.GetTiming()
+	w.timing = protocol.Timing{
+		Age: w.router.scheduler.Now() - timing.StartedAt, SignatureAge: timing.SignatureAge, IsLate: waitingAt <= w.fence.receivedAt,
+	}
+	_, w.timing.StartedAt = clock.convertTime(timing.StartedAt)
+	w.timing.Deadline, _ = clock.convertTime(waitingAt)
+	return append(body, w.timing.Append(make([]byte, 0, 40)))
 }
 
 // fetchFence sends an empty write, and reports whether node answered it as the leader.
 func (w *writeState) fetchFence(node *clustermap.Node) (bool, error) {
+	requestedAt := w.router.scheduler.Now()
 	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, encodeFenceRequest(w.write.Bucket)))
 	switch {
 	case err != nil:
@@ -202,6 +261,12 @@ func (w *writeState) fetchFence(node *clustermap.Node) (bool, error) {
 		w.increaseBackoff()
 		return false, nil
 	default:
+		var response protocol.WriteResponse
+		response.Decode(result.reader)
+		w.clockTerm = result.Fence.Term
+		w.router.mutex.Lock()
+		defer w.router.mutex.Unlock()
+		w.shard.clock.update(leaderClock{w.clockTerm, time.Duration(response.ModifiedAt), requestedAt, w.router.scheduler.Now()})
 		return true, nil
 	}
 }

@@ -52,7 +52,6 @@ type extraction struct {
 
 // extractArchive stores each regular file of a tar body under the request's key, which is a prefix.
 func (r *request) extractArchive() error {
-	r.connection.allowsInterimResponses = true
 	if r.Query.Get(extractParameter) != "tar" {
 		return newNotImplemented("%s with a value other than tar", extractParameter)
 	}

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,14 +22,14 @@ func TestConfirmFailsWhenFINIsLost(t *testing.T) {
 		requireNoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}))
 	}))
 	beforeClose := sched.Real{}.Now()
-	requireNoError(t, accepted.Confirm(beforeClose, time.Minute))
+	requireNoError(t, accepted.checkOpen(beforeClose))
 	// Closing with unread data would send a reset.
 	_, err := caller.Read(make([]byte, probeSegmentCount))
 	requireNoError(t, err)
 	requireNoError(t, caller.Close())
 
-	requireNoError(t, accepted.Confirm(beforeClose, time.Minute))
-	if err := accepted.Confirm(sched.Real{}.Now(), time.Minute); err == nil {
+	requireNoError(t, accepted.checkOpen(beforeClose))
+	if err := accepted.checkOpen(sched.Real{}.Now()); err == nil {
 		t.Error("Confirm succeeded for a time after the caller closed its socket")
 	}
 }

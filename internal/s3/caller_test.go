@@ -26,15 +26,20 @@ func connectCaller(t *testing.T, config Config) (caller *net.TCPConn, accepted *
 	return dialed.(*net.TCPConn), socket.(*connection)
 }
 
+func (c *connection) checkOpen(since time.Duration) error {
+	_, err := c.Confirm(since, time.Minute)
+	return err
+}
+
 // A paused gateway finds the request and the FIN both queued when it resumes.
 func TestConfirmSeesFINBehindUnreadData(t *testing.T) {
 	for _, config := range []Config{{}, {TLS: &tls.Config{}}} {
 		caller, accepted := connectCaller(t, config)
 		_, err := io.WriteString(caller, "unread data")
 		requireNoError(t, err)
-		requireNoError(t, accepted.Confirm(-1, time.Minute))
+		requireNoError(t, accepted.checkOpen(-1))
 		requireNoError(t, caller.Close())
-		waitUntil(t, "Confirm fails", func() bool { return accepted.Confirm(-1, time.Minute) != nil })
+		waitUntil(t, "Confirm fails", func() bool { return accepted.checkOpen(-1) != nil })
 	}
 }
 
@@ -54,30 +59,17 @@ func TestProbesLeaveValidResponses(t *testing.T) {
 		}
 	}()
 	for probeCount := range 30 {
-		accepted.allowsInterimResponses = true
-		for range probeCount {
-			requireNoError(t, accepted.Confirm(sched.Real{}.Now(), time.Minute))
+		for index := range probeCount {
+			since := sched.Real{}.Now()
+			openAt, err := accepted.Confirm(since, time.Minute)
+			requireNoError(t, err)
+			checkEqual(t, "is confirmed after since", openAt > since, index < len(statusLinePrefix)/probeSegmentCount)
 		}
 		size, err := accepted.Write([]byte(response))
 		requireNoError(t, err)
 		checkEqual(t, "written size", size, len(response))
-		interimCount, statusCode := 0, <-statusCodes
-		for ; statusCode == http.StatusContinue; statusCode = <-statusCodes {
-			interimCount++
-		}
-		checkEqual(t, "status code", statusCode, http.StatusNoContent)
-		checkEqual(t, "has an interim response", interimCount > 0, probeCount*probeSegmentCount > len(statusLinePrefix))
+		checkEqual(t, "status code", <-statusCodes, http.StatusNoContent)
 	}
-}
-
-func TestProbesStopBeforeAnInterimResponse(t *testing.T) {
-	_, accepted := connectCaller(t, Config{})
-	probeCount := 0
-	for probeCount < 100 && accepted.Confirm(sched.Real{}.Now(), time.Minute) == nil {
-		probeCount++
-		checkEqual(t, "HasFewRoundTripsLeft", accepted.HasFewRoundTripsLeft(), probeCount >= 3)
-	}
-	checkEqual(t, "probe count", probeCount, 6)
 }
 
 // A probe for the second request would otherwise follow a part of the first response.

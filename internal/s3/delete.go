@@ -73,7 +73,6 @@ func (r *request) deleteTiles() error {
 
 // deleteEntries returns the error of each entry. The unconditional entries form one batch.
 func (r *request) deleteEntries(entries []deleteEntry) []error {
-	r.connection.allowsInterimResponses = true
 	failures := make([]error, len(entries))
 	var keys []string
 	var indexes []int

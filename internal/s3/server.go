@@ -225,6 +225,7 @@ func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) err
 
 // prepare does everything that needs only the headers, and sets r.operation.
 func (r *request) prepare() error {
+	r.noteArrival()
 	r.connection.hasUnreadBody.Store(hasBody(&r.exchange.Request.Header))
 	r.exchange.Response.Header.DisableNormalizing()
 	if err := r.parse(); err != nil {
@@ -252,7 +253,8 @@ func (r *request) admit() error {
 	}
 	r.applyCORS(r.Method, "")
 	for _, step := range [...]func(*request) error{
-		(*request).checkPutLimit, (*request).authenticate, (*request).admitConnection,
+		(*request).checkPutLimit, (*request).authenticate, (*request).noteSignatureAge,
+		(*request).admitConnection,
 		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).prepareBody,
 	} {
 		if err := step(r); err != nil {

@@ -3,6 +3,7 @@ package s3
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/sched"
@@ -17,15 +18,45 @@ const (
 	writeQueueing
 )
 
-// callerSocket records when it last sent data, and can be written without blocking.
+// callerSocket records when it last sent and received data, and can be written without blocking.
 type callerSocket struct {
 	*rawsocket.Conn
-	lastWriteStart atomic.Int64
+	lastWriteStart, lastReadAt atomic.Int64
+	// establishedAt is when the kernel completed the TCP handshake. The first Read sets it.
+	establishedAt time.Duration
+	// firstUse registers the socket with processPauses, unless Close comes first.
+	firstUse     sync.Once
+	isRegistered atomic.Bool
 
 	// mutex is needed because the reader of a TLS session writes too.
 	mutex  sync.Mutex
 	mode   writeMode
 	queued []byte
+}
+
+func (s *callerSocket) Read(buffer []byte) (int, error) {
+	s.firstUse.Do(s.register)
+	size, err := s.Conn.Read(buffer)
+	if size > 0 {
+		s.lastReadAt.Store(int64(sched.Real{}.Now()))
+	}
+	return size, err
+}
+
+func (s *callerSocket) register() {
+	now := sched.Real{}.Now()
+	s.establishedAt = now
+	_ = s.Control(func(descriptor uintptr) { s.establishedAt -= getTimeSinceSend(int(descriptor)) }) // Fails only after Close.
+	processPauses.addSocket(s.establishedAt, now)
+	s.isRegistered.Store(true)
+}
+
+func (s *callerSocket) Close() error {
+	s.firstUse.Do(func() {})
+	if s.isRegistered.Swap(false) {
+		processPauses.removeSocket()
+	}
+	return s.Conn.Close()
 }
 
 func (s *callerSocket) Write(buffer []byte) (size int, err error) {

@@ -1,6 +1,10 @@
 package s3
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // tcpEstablished is TCPS_ESTABLISHED of netinet/tcp_fsm.h.
 const tcpEstablished = 4
@@ -16,3 +20,6 @@ func getSocketState(descriptor int) socketState {
 		return socketAcknowledged
 	}
 }
+
+// getTimeSinceSend returns 0, because macOS does not report it.
+func getTimeSinceSend(int) time.Duration { return 0 }

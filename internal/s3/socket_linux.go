@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,4 +20,13 @@ func getSocketState(descriptor int) socketState {
 	default:
 		return socketAcknowledged
 	}
+}
+
+// getTimeSinceSend returns the age of a connection that has sent nothing yet.
+func getTimeSinceSend(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_sent) * time.Millisecond
 }

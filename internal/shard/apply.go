@@ -68,6 +68,7 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 	if err := m.commitCells(cells.cells, batch); err != nil {
 		return err
 	}
+	m.logChanges(entries, commands, results)
 	released := applied.releasePayloads()
 	if current := m.leader.Load(); current != nil {
 		current.finishApply(released, applied.shrunkLocalities, cells.cells)

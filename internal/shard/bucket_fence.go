@@ -21,7 +21,7 @@ import (
 // map in which its shard is published.
 
 // maxClosedBucketWait is how long a put waits for the end of its bucket's deletion before it is
-// refused. Each refusal costs a gateway one of its few probes (router.Caller).
+// refused.
 const maxClosedBucketWait = 1500 * time.Millisecond
 
 // mapVersionOperation raises the least version of the map with which a leader may accept a put.

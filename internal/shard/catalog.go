@@ -45,7 +45,10 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (e
 		}
 	}
 	if request.IsForDelete {
-		l.deletions.add(tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxKeyLength)]))
+		key := tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxKeyLength)])
+		if err := l.logPrefixDelete(sender.clusterMap, key); err != nil {
+			return nil, err
+		}
 	}
 	response := &protocol.CatalogResponse{}
 	return response, l.readForCaller(sender, func() error {

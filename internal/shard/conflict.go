@@ -22,9 +22,14 @@ func (l *leader) resolveOrReserve(sender caller, mutation *protocol.Mutation, re
 		return writeResult{}, errStaleFence
 	}
 	l.proposer.reservations.release(refused)
+	return l.newResolvedResult(outcome), nil
+}
+
+// newResolvedResult returns the result of a write of one key that has no effect.
+func (l *leader) newResolvedResult(outcome protocol.Outcome) writeResult {
 	// This time is not stored, so any estimate will do.
 	now, _ := l.service.Clock.Read()
-	return writeResult{modifiedAt: now.Timestamp.UnixMilli(), outcomes: []protocol.Outcome{outcome}}, nil
+	return writeResult{modifiedAt: now.Timestamp.UnixMilli(), outcomes: []protocol.Outcome{outcome}}
 }
 
 // resolveConflict answers a write of one key that has had a final refusal for its stale fence, if
@@ -57,7 +62,8 @@ func (p *proposer) waitUntilSuperseded(refused *guard) bool {
 	p.mutex.Lock()
 	record, isRecorded := p.refusals.find(refused.id)
 	supersedes := func(other *guard) bool {
-		return isRecorded && other != nil && other.fence.Index >= record.firstSequence && other.isOverwrite && slices.Contains(other.keys, refused.keys[0])
+		return isRecorded && other != nil && !other.timing.MayBeAbandoned() &&
+			other.fence.Index >= record.firstSequence && other.isOverwrite && slices.Contains(other.keys, refused.keys[0])
 	}
 	isSuperseded := slices.ContainsFunc(p.recentWrites.guards[:], supersedes)
 	p.mutex.Unlock()

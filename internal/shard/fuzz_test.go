@@ -34,6 +34,7 @@ func listSampleOperations() []operation {
 			attempt: fence, sequence: 1, segments: []segmentRecord{record},
 			records: []importedRecord{{key: key, exists: true, entry: indexEntry{location: location{segment: id}, info: tile.Info{Size: 9000}}}},
 		},
+		&prefixDeleteOperation{key: tile.NewCatalogKey("bucket", "slide/")},
 	}
 }
 

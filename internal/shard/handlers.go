@@ -20,6 +20,8 @@ const (
 	methodGetLayouts    rpc.Method = 132
 	methodUnregister    rpc.Method = 133
 	methodShare         rpc.Method = 134
+	// methodFindPrefixDelete needs feature level 2.
+	methodFindPrefixDelete rpc.Method = 150
 	// methodRelayed is what a follower makes of a protocol.MethodRelay.
 	methodRelayed     rpc.Method = 158
 	methodRelayedBulk            = 159 | rpc.Bulk
@@ -79,6 +81,7 @@ func (s *Service) addHandlers() {
 	handle(s, methodGetLayouts, (*leader).getLayouts)
 	handle(s, methodUnregister, (*leader).serveUnregister)
 	handle(s, methodShare, (*leader).serveShare)
+	handle(s, methodFindPrefixDelete, (*leader).servePrefixQuery)
 	s.addRelayHandlers()
 }
 

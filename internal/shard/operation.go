@@ -30,6 +30,8 @@ const (
 	growLoansKind
 	mapVersionKind
 	insertKind
+	// prefixDeleteKind needs feature level 2.
+	prefixDeleteKind = 50
 )
 
 func readOperation(reader *wire.Reader) operation {
@@ -48,6 +50,8 @@ func readOperation(reader *wire.Reader) operation {
 		return readSplitOperation(reader)
 	case importKind:
 		return readImportOperation(reader)
+	case prefixDeleteKind:
+		return &prefixDeleteOperation{key: tile.RoutingKey(reader.Text())}
 	case mapVersionKind:
 		return &mapVersionOperation{version: reader.Uvarint()}
 	case inheritBudgetKind:

@@ -58,6 +58,13 @@ type guard struct {
 	lookupSequence, lastChangeSequence uint64
 	// sequence is that of the write's last acceptance.
 	sequence uint64
+	// timing is that of a gateway's write, which reached the leader at receivedAt. isSuperseded means
+	// that a concurrent overwrite of its only key has been applied. See delayed_write.go.
+	timing       protocol.Timing
+	receivedAt   time.Duration
+	isSuperseded bool
+	// fencedAfter is a time before the fence was given out, or 0.
+	fencedAfter time.Duration
 }
 
 func (s *submission) encode() {
@@ -69,6 +76,7 @@ type keyChange struct {
 	sequence uint64
 	// requestHash lets a request that replication has refused try again with the same fence.
 	requestHash uint64
+	acceptedAt  time.Duration
 }
 
 // proposer orders the operations of one term. It fences and deduplicates writes, merges operations
@@ -88,6 +96,10 @@ type proposer struct {
 	// stagedPutCount counts the tiles in the payloads of all writes that were accepted so far.
 	stagedPutCount atomic.Int64
 	reservations   reservations
+	oldSignatures  oldSignatures
+	// createdAt is before every fence of the term.
+	createdAt           time.Duration
+	hasDeferredHandover atomic.Bool
 
 	mutex     sync.Mutex
 	isStopped bool
@@ -113,6 +125,7 @@ type proposer struct {
 func newProposer(machine *stateMachine, term uint64, cache *payloadCache) proposer {
 	return proposer{
 		machine: machine, term: term, cache: cache, pending: map[protocol.RequestID]*submission{},
+		createdAt: machine.service.Scheduler.Now(), oldSignatures: oldSignatures{refused: history[uint64, changeOrigin]{duration: changeDuration}},
 		changes:  history[uint64, keyChange]{duration: changeDuration},
 		floors:   history[uint64, uint64]{duration: changeDuration},
 		results:  history[protocol.RequestID, writeResult]{duration: resultDuration},
@@ -163,7 +176,7 @@ func (p *proposer) accept(submitted *submission) (*submission, error) {
 		if released, _ := p.reservations.runIfFree(checked.isBlockedBy, now, submitted.deadline, func() { checked.sequence = p.advanceFence() }); released != nil {
 			return nil, errReserved
 		}
-		accepted := keyChange{sequence: checked.sequence, requestHash: hashRequestID(checked.id)}
+		accepted := keyChange{sequence: checked.sequence, requestHash: hashRequestID(checked.id), acceptedAt: now}
 		position := p.getFence()
 		for _, key := range checked.keys {
 			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
@@ -199,6 +212,9 @@ func (p *proposer) checkGuard(checked *guard) (*submission, error) {
 		last, _ := p.changes.find(xxh3.HashString(string(key)))
 		if last.sequence > checked.fence.Index && last.requestHash != requestHash {
 			return nil, errStaleFence
+		}
+		if last.sequence <= checked.fence.Index {
+			checked.fencedAfter = max(checked.fencedAfter, last.acceptedAt)
 		}
 		checked.lastChangeSequence = max(checked.lastChangeSequence, last.sequence)
 	}

@@ -113,7 +113,8 @@ type stateMachine struct {
 	lineage     atomic.Pointer[lineage]
 	replica     replication.Replica
 	// leader is nil unless the replica leads.
-	leader atomic.Pointer[leader]
+	leader    atomic.Pointer[leader]
+	changeLog changeLog
 
 	// mutex guards the fields below, and the leader's bookkeeping of background jobs.
 	mutex        sync.RWMutex
@@ -135,6 +136,7 @@ type stateMachine struct {
 func (m *stateMachine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.changeLog.reset(m.service.Scheduler.Now())
 	m.appliedIndex, m.totals = appliedIndex, totals{}
 	m.payloads, m.segments = map[uint64]*stagedPayload{}, map[chunkstore.SegmentID]*sealedSegment{}
 	m.stagedBytes, m.stagedCount, m.pinnedBytes = 0, 0, 0

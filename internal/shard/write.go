@@ -34,9 +34,9 @@ type committer func(*writeOperation, *guard) (writeResult, error)
 
 func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit committer) (encodable, error) {
 	if len(request.Mutations) == 0 {
-		return &protocol.WriteResponse{}, nil
+		return &protocol.WriteResponse{ModifiedAt: int64(l.now())}, nil
 	}
-	checked := &guard{id: request.ID, fence: request.Fence, bucket: request.Bucket}
+	checked := &guard{id: request.ID, fence: request.Fence, bucket: request.Bucket, timing: request.Timing, receivedAt: l.now()}
 	result, err := l.commitRequest(sender, request, maxBytes, checked, commit)
 	if err != nil {
 		result, err = l.proposer.refuse(checked, err)
@@ -47,6 +47,8 @@ func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBy
 		// After a handover that fails, the write returns with the same fence and needs its reservation.
 	case errors.Is(err, errStaleFence):
 		result, err = l.resolveOrReserve(sender, &request.Mutations[0], checked)
+	case errors.Is(err, errDelayed):
+		result, err = l.resolveDelayedWrite(sender, &request.Mutations[0], checked)
 	default:
 		l.proposer.reservations.release(checked)
 	}
@@ -73,6 +75,9 @@ func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, ma
 		}
 	}
 	checked.isOverwrite = isOverwrite(request.Mutations)
+	if err := l.checkDelayedWrite(sender, checked, putKeys); err != nil {
+		return writeResult{}, err
+	}
 	checked.putLocalities, err = l.pinLocalities(putKeys)
 	defer l.catalog.unpin(checked.putLocalities)
 	if err != nil {

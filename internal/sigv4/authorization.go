@@ -34,6 +34,8 @@ type Authorization struct {
 	// PayloadHash is what the signature says about the body: its hexadecimal SHA-256,
 	// UnsignedPayload, or a Streaming constant. The caller checks the body against it.
 	PayloadHash string
+	// SignedAt is zero for a presigned request, whose time says nothing about when it was sent.
+	SignedAt time.Time
 
 	isVersion2    bool
 	timestamp     string
@@ -81,6 +83,7 @@ func parseHeader(headers Fields, header string, now time.Time) (Authorization, e
 		}
 	}
 	signedAt, err := result.parseCredential(credential)
+	result.SignedAt = signedAt
 	if err == nil && now.Sub(signedAt).Abs() > MaxClockSkew {
 		err = newClockSkewError(signedAt, now)
 	}

@@ -15,33 +15,47 @@ import (
 	"stripeseal/internal/simcluster"
 )
 
-// A gateway has probeCount round trips for a request of one tile, and the first ones are fast.
-const fastProbeCount, probeCount, slowProbeTime = 3, 6, 40 * time.Millisecond
+const (
+	// A gateway has probeCount round trips for a request, which take slowProbeTime to a distant caller.
+	probeCount, slowProbeTime = 4, 40 * time.Millisecond
+	// A gateway takes a caller to wait for minCallerTimeout after the earliest possible arrival of its
+	// request. That is at least minWaitingTime after it has read the request.
+	minCallerTimeout, minWaitingTime = 100 * time.Millisecond, 60 * time.Millisecond
+)
 
 // remoteCaller is a router.Caller whose FIN is lost: only a round trip shows that it has left.
 type remoteCaller struct {
 	scheduler      sched.Scheduler
+	timing         router.CallerTiming
 	lastContact    time.Duration
 	hasLeft        bool
 	roundTripCount int
 	roundTripTime  time.Duration
+	// isBehindProxy means that round trips succeed after the caller has left.
+	isBehindProxy bool
+}
+
+// newRemoteCaller is the caller of a request that has just arrived on a new connection.
+func newRemoteCaller(scheduler sched.Scheduler, roundTripTime time.Duration) *remoteCaller {
+	timing := router.CallerTiming{StartedAt: scheduler.Now(), Deadline: scheduler.Now() + minWaitingTime}
+	return &remoteCaller{scheduler: scheduler, timing: timing, roundTripTime: roundTripTime}
 }
 
 func (c *remoteCaller) GetLastContact() time.Duration { return c.lastContact }
 
-func (c *remoteCaller) HasFewRoundTripsLeft() bool { return c.roundTripCount >= fastProbeCount }
+func (c *remoteCaller) GetTiming() router.CallerTiming { return c.timing }
 
-func (c *remoteCaller) Confirm(since, _ time.Duration) error {
+func (c *remoteCaller) Confirm(since, _ time.Duration) (time.Duration, error) {
 	switch {
-	case since < c.lastContact:
-	case c.hasLeft:
-		return errors.New("the caller has reset the connection")
+	case since < c.lastContact, c.roundTripCount == probeCount:
+	case c.hasLeft && !c.isBehindProxy:
+		return 0, errors.New("the caller has reset the connection")
 	default:
 		c.lastContact = c.scheduler.Now() + 1
-		sched.Sleep(c.scheduler, c.roundTripTime)
 		c.roundTripCount++
+		sched.Sleep(c.scheduler, c.roundTripTime)
 	}
-	return nil
+	return c.lastContact, nil
 }
 
 func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
@@ -50,7 +64,7 @@ func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 		// The calls are not recorded: the checker cannot search so many concurrent puts.
 		writer := r.observer.client
 		call := func(name string, write func(ctx context.Context) error) {
-			remote := &remoteCaller{scheduler: r.Main, roundTripTime: 5 * time.Millisecond}
+			remote := newRemoteCaller(r.Main, 5*time.Millisecond)
 			if err := write(router.WithCaller(background, remote)); err != nil || remote.roundTripCount > maxRoundTripCount {
 				r.T.Errorf("%s has error %v after %d round trips, expected success after at most %d", name, err, remote.roundTripCount, maxRoundTripCount)
 			}
@@ -107,21 +121,8 @@ func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 
 // putThroughGateway is a put on a new S3 connection, which has the probes of s3.callerStream.
 func (r *trial) putThroughGateway(gateway *client.Client, bucket string, source client.Tile) error {
-	remote := &gatewayCaller{remoteCaller{scheduler: r.Main, roundTripTime: time.Millisecond}}
-	_, err := gateway.Put(router.WithCaller(background, remote), bucket, source)
+	_, err := gateway.Put(router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), bucket, source)
 	return err
-}
-
-type gatewayCaller struct{ remoteCaller }
-
-func (c *gatewayCaller) Confirm(since, timeout time.Duration) error {
-	if c.roundTripCount == probeCount && since >= c.lastContact {
-		return errors.New("too many attempts were refused")
-	}
-	if c.roundTripCount == fastProbeCount {
-		c.roundTripTime = max(c.roundTripTime, slowProbeTime)
-	}
-	return c.remoteCaller.Confirm(since, timeout)
 }
 
 func TestGatewayPutWaitsWhileItsBucketIsClosed(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
 
@@ -24,7 +25,6 @@ func TestGatewayPutWinsAContendedKey(t *testing.T) {
 		{"the rival is in a direct seal when the key is reserved", 64, 0, remoteCaller{roundTripTime: slowProbeTime}, 3},
 		{"both wait for an overloaded index", 1, 900 * time.Millisecond, remoteCaller{roundTripTime: slowProbeTime}, 3},
 		{"a probe outlasts the first reservation", 1, 0, remoteCaller{roundTripTime: 250 * time.Millisecond}, 4},
-		{"the parent of a split has used four probes", 1, 0, remoteCaller{roundTripTime: slowProbeTime, roundTripCount: 4}, probeCount},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runScenario(t, simcluster.Options{}, func(r *trial) {
@@ -44,8 +44,9 @@ func TestGatewayPutWinsAContendedKey(t *testing.T) {
 					}
 				}, func() {
 					for range 3 {
-						remote := &gatewayCaller{test.caller}
-						remote.scheduler = r.Main
+						// With a deadline, the put is refused once the rival has started a later write.
+						remote := new(test.caller)
+						remote.scheduler, remote.timing = r.Main, router.CallerTiming{StartedAt: r.Main.Now(), Deadline: sched.Forever}
 						r.runParallel(func() { r.overloadIndexes(test.overloadTime) }, func() {
 							_, err = gateway.Put(router.WithCaller(background, remote), scratchBucket, source)
 						})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
@@ -211,7 +212,7 @@ func (w *workload) writeSlide(ctx context.Context, sender *caller, tiles []clien
 }
 
 // writeThroughPausedGateway pauses a process that holds a put, or delays its request. The put's caller gives up and
-// writes the key again through another client, before the process resumes.
+// writes the key again through another client, before the process resumes. A proxy hides that, unless the timeout is short.
 func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *caller) {
 	key := choose(w.random, w.hotKeys...)
 	if w.drawBool(0.3) {
@@ -219,7 +220,8 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	}
 	source := w.newHotTile(key)
 	w.notePuts(source)
-	remote, err := &remoteCaller{scheduler: gateway.process, lastContact: gateway.process.Now()}, fmt.Errorf("%w: %w", client.ErrUnknownOutcome, context.Canceled)
+	remote, err := newRemoteCaller(gateway.process, 0), fmt.Errorf("%w: %w", client.ErrUnknownOutcome, context.Canceled)
+	remote.lastContact = gateway.process.Now()
 	var finished sched.Event
 	calledAt := w.observer.beginCall()
 	w.Network.SetExtraLatency(gatewayAddress, choose(w.random, 0, w.drawDuration(500*time.Millisecond)))
@@ -229,8 +231,9 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	})
 	w.Sleep(time.Duration(w.random.Int64N(int64(time.Millisecond))) * time.Duration(w.random.IntN(3)))
 	gateway.process.Pause()
-	w.Sleep(w.drawDuration(500 * time.Millisecond))
-	remote.hasLeft = true
+	timeout := w.drawDuration(500 * time.Millisecond)
+	w.Sleep(timeout)
+	remote.hasLeft, remote.isBehindProxy = true, timeout >= minCallerTimeout
 	w.recordOperation(describeWrite(history.Put, "paused Put", source), calledAt, err)
 	switch w.random.IntN(3) {
 	case 0:
@@ -238,9 +241,17 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	case 1:
 		_ = w.observer.deleteTiles(ctx, key)
 	default:
+		remote.isBehindProxy = remote.isBehindProxy && w.logsPrefixDeletes()
 		_ = w.observer.deletePrefix(ctx, key[:strings.LastIndex(key, "/")+1])
 	}
 	gateway.process.Resume()
 	finished.Wait(background, w.Main, sched.Forever)
 	_ = w.observer.headTile(ctx, source.Key)
+}
+
+// logsPrefixDeletes reports whether every node has feature level 2, from which on prefix deletes are logged.
+func (w *workload) logsPrefixDeletes() bool {
+	return !slices.ContainsFunc(w.Machines, func(machine *simcluster.Machine) bool {
+		return machine.Node != nil && !machine.Node.Agent.GetMap().HasLevel(clustermap.Level2)
+	})
 }

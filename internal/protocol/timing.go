@@ -1,0 +1,62 @@
+package protocol
+
+import (
+	"time"
+
+	"stripeseal/internal/wire"
+)
+
+const (
+	// MaxFreshSignatureAge is the greatest Timing.SignatureAge of a request that has not waited, and
+	// whose signer's clock is right. X-Amz-Date is rounded down to a second.
+	MaxFreshSignatureAge = 1100 * time.Millisecond
+	// A Timing.SignatureAge above maxDelayedSignatureAge is attributed to the signer's clock.
+	maxDelayedSignatureAge = time.Minute
+	// ResignInterval is the least time between a write with an old signature and its StatusDelayed at
+	// the caller. The retry then has a later X-Amz-Date, which shows a slow clock for what it is.
+	ResignInterval = time.Second
+
+	timingVersion = 1
+)
+
+// Timing says when the remote caller of a write was waiting for it. A gateway appends it to a
+// WriteRequest, and a leader of feature level 1 ignores it. The zero value means a local caller.
+type Timing struct {
+	// Age is the time for which the gateway had held the caller's request when it encoded the write.
+	Age time.Duration
+	// SignatureAge is the gateway's wall time when it read the request, minus X-Amz-Date. It is 0 for a
+	// presigned request.
+	SignatureAge time.Duration
+	// The call began by StartedAt, and the caller was still waiting at Deadline. Both are on the monotonic
+	// clock of the leader of the fence's term. IsLate means that the fence may be from after Deadline.
+	StartedAt, Deadline time.Duration
+	IsLate              bool
+}
+
+// HasOldSignature reports whether the request may have waited before it reached the gateway.
+func (t Timing) HasOldSignature() bool {
+	return t.SignatureAge > MaxFreshSignatureAge && t.SignatureAge <= maxDelayedSignatureAge
+}
+
+// MayBeAbandoned reports whether the write's fence is no evidence that its caller was waiting.
+func (t Timing) MayBeAbandoned() bool { return t.IsLate || t.HasOldSignature() }
+
+// Append appends the encoding of the timing.
+func (t Timing) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
+	return wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
+}
+
+// readTiming reads what Timing.Append wrote. It returns the zero value at the end of the request.
+func readTiming(reader *wire.Reader) Timing {
+	if reader.Len() == 0 {
+		return Timing{}
+	}
+	if reader.Byte() != timingVersion {
+		reader.Fail()
+	}
+	return Timing{
+		Age: time.Duration(reader.Uvarint()), SignatureAge: time.Duration(reader.Uvarint()),
+		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(),
+	}
+}
