@@ -91,20 +91,19 @@ func (c *inspectDiskCommand) Run() error {
 		return err
 	}
 	defer file.Close()
-	label, headers, err := chunkstore.ListHeaders(file)
+	label, headers, err := chunkstore.ListChunks(file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Path, err)
 	}
 	table := newTable()
-	fmt.Fprintf(table, "Disk %016x of node %d in cluster %s: %d units of %v, %d chunks\n\n",
-		label.DiskID, label.NodeID, label.ClusterID, label.UnitCount, bytesize.Size(label.UnitSize), len(headers))
+	fmt.Fprintf(table, "Disk %016x of node %d in cluster %s: version %d, %v, %d chunks\n\n",
+		label.DiskID, label.NodeID, label.ClusterID, label.Version, bytesize.Size(label.UnitCount*label.UnitSize), len(headers))
 	fmt.Fprintln(table, "SEGMENT\tPOSITION\tOFFSET\tSIZE\tCHECKSUM")
 	corruptCount := 0
 	for _, header := range headers {
 		check := "not read"
 		if c.Verify {
-			data := make([]byte, header.Length)
-			isIntact := file.ReadAt(data, header.Offset+chunkstore.HeaderSize, device.CauseScrub) == nil && wire.Checksum(data) == header.Checksum
+			isIntact := header.IsIntact(file, &label)
 			if check = describeCheck(isIntact); !isIntact {
 				corruptCount++
 			}

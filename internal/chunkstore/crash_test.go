@@ -80,15 +80,27 @@ func (m *crashModel) checkAfterRestart(isWiped bool) {
 	m.uncertain, m.erased = nil, nil
 }
 
-func runCrashes(t *testing.T, seed uint64, isBlockDevice bool) (traceHash uint64) {
+// runCrashes raises the feature level during the round upgradeRound, of 10. With a negative one the
+// disks are new at level 2, and have only short runs free.
+func runCrashes(t *testing.T, seed uint64, isBlockDevice bool, upgradeRound int) (traceHash uint64) {
 	return runSimulation(t, seed, 1+int(seed%2), func(n *testNode) {
 		n.diskSize = 12 << 20
 		if isBlockDevice {
 			n.useBlockDevices()
 		}
+		if upgradeRound >= 0 {
+			n.level = clustermap.Level1
+		}
 		n.start()
+		if upgradeRound < 0 {
+			n.fragmentDisks()
+		}
 		model, random := &crashModel{testNode: n, stored: map[int]bool{}}, n.world.Rand
-		for range 10 {
+		for round := range 10 {
+			if round == upgradeRound {
+				n.level = clustermap.Level2
+				n.sleep(upgradeCheckInterval - 20*time.Millisecond)
+			}
 			isCrashed := false
 			sched.RunParallel(n.main, 5, func(index int) {
 				if index == 0 {
@@ -124,15 +136,17 @@ func TestCrashesKeepAcknowledgedOperations(t *testing.T) {
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 465, 789, 792} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
-			runCrashes(t, seed, false)
-			runCrashes(t, seed, true)
+			for _, upgradeRound := range []int{10, 4, -1} {
+				runCrashes(t, seed, false, upgradeRound)
+				runCrashes(t, seed, true, upgradeRound)
+			}
 		})
 	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for _, isBlockDevice := range []bool{false, true} {
-		if first, second := runCrashes(t, 101, isBlockDevice), runCrashes(t, 101, isBlockDevice); first != second {
+		if first, second := runCrashes(t, 101, isBlockDevice, 4), runCrashes(t, 101, isBlockDevice, 4); first != second {
 			t.Errorf("with isBlockDevice %v, the trace hashes are %x and %x, expected equal values", isBlockDevice, first, second)
 		}
 	}

@@ -58,7 +58,7 @@ func (d *capacityDisk) recordVerification(verified slot, isIntact bool) {
 		return
 	}
 	if !isIntact {
-		d.store.config.Logger.Error("found a corrupt chunk", "file", d.config.Path, "offset", d.label.getOffset(int(verified.unit)), "chunk", id)
+		d.store.config.Logger.Error("found a corrupt chunk", "file", d.config.Path, "offset", getBlockOffset(verified.block), "chunk", id)
 	}
 	d.store.changeEpoch()
 	d.saveDamaged()

@@ -20,6 +20,8 @@ type capacityDisk struct {
 	io     *diskScheduler
 	log    *tableLog
 
+	// formatLock is shared by writes, and held alone by an upgrade.
+	formatLock                 *sched.Semaphore
 	commitLock, discardLock    *sched.Semaphore
 	discardSignal, drainSignal sched.Signal
 	stopped, closed            sched.Event
@@ -93,6 +95,13 @@ func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
 		}
 	}
 	return slot{}, false
+}
+
+// getRuns returns the blocks of a result of findSlot, or nil if it is split and has been freed.
+func (d *capacityDisk) getRuns(entry slot) []blockRun {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.table.getRuns(&entry)
 }
 
 // hasSlot reports whether a result of findSlot is still current.

@@ -78,7 +78,7 @@ func (o *diskOpening) inspectDisk() (err error) {
 	case d.label.ClusterID != config.ClusterID || d.label.NodeID != config.NodeID:
 		return fmt.Errorf("%w: it belongs to node %d of cluster %q, not to node %d of cluster %q",
 			ErrIncompatible, d.label.NodeID, d.label.ClusterID, config.NodeID, config.ClusterID)
-	case config.MaxChunkSize > regionUnitCount*d.label.UnitSize || config.MaxChunkSize > d.label.UnitCount*d.label.UnitSize:
+	case config.MaxChunkSize > d.label.UnitCount*d.label.UnitSize:
 		return fmt.Errorf("%w: its %d units of %d bytes cannot hold chunks of %d bytes",
 			ErrIncompatible, d.label.UnitCount, d.label.UnitSize, config.MaxChunkSize)
 	}
@@ -103,7 +103,10 @@ func (d *capacityDisk) needsNewFile() bool { return d.file == nil || d.file.Size
 func (d *capacityDisk) planLabel(size int64) Label {
 	config := &d.store.config
 	unitSize := device.RoundUp(config.MaxChunkSize / unitsPerChunk)
-	return Label{ClusterID: config.ClusterID, NodeID: config.NodeID, UnitSize: unitSize, UnitCount: int(min((size-labelSize)/int64(unitSize), maxUnitCount))}
+	return Label{
+		Version: d.store.getWritableVersion(), ClusterID: config.ClusterID, NodeID: config.NodeID,
+		UnitSize: unitSize, UnitCount: int(min((size-labelSize)/int64(unitSize), maxUnitCount)),
+	}
 }
 
 // planFormat chooses the label of a disk that has none.
@@ -115,11 +118,12 @@ func (o *diskOpening) planFormat() error {
 	}
 	d.label = d.planLabel(o.formatSize)
 	d.label.DiskID = config.Scheduler.Random()
-	if d.label.UnitCount < 2*d.label.countUnits(int64(config.MaxChunkSize)) {
+	if d.label.UnitCount*d.label.UnitSize < 2*roundUpTo(config.MaxChunkSize, d.label.UnitSize) {
 		return fmt.Errorf("%w: its size of %d bytes cannot hold two chunks of %d bytes", ErrIncompatible, o.formatSize, config.MaxChunkSize)
 	}
-	d.log, o.table = newTableLog(config.MetadataDisk, &d.label), d.newTable()
-	o.table.scrub = scrubPosition{startedAt: config.Scheduler.WallTime().Unix(), unit: d.label.UnitCount}
+	d.log, o.table = newTableLog(config.MetadataDisk, &d.label), d.newTable(d.label.Version)
+	o.table.resetAllocator()
+	o.table.scrub = scrubPosition{startedAt: config.Scheduler.WallTime().Unix(), block: d.label.getBlockCount()}
 	return nil
 }
 
@@ -164,7 +168,7 @@ func (o *diskOpening) discardIfUsed() error {
 		return err
 	}
 	if o.table.isBlockDevice {
-		o.table.addResidue(0, o.disk.label.UnitCount)
+		o.table.addResidue(blockRun{count: o.disk.label.getBlockCount()})
 		return nil
 	}
 	return errors.Join(file.Discard(labelSize, o.formatSize-labelSize), file.Sync())

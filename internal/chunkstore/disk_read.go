@@ -43,31 +43,46 @@ func (d *capacityDisk) checkReadError(offset int64, err error) error {
 
 // readRange reads part of a chunk's data. It returns ErrMissing if the chunk is freed meanwhile.
 func (d *capacityDisk) readRange(entry slot, offset, length int, class ioClass, cause device.Cause) ([]byte, error) {
-	data, err := d.readAt(d.label.getOffset(int(entry.unit))+int64(HeaderSize+offset), length, class, cause)
+	var pieces [][]byte
+	var err error
+	for part := range iterateParts(d.getRuns(entry), int(entry.length)) {
+		start, end := max(offset, part.start), min(offset+length, part.start+part.length)
+		if start < end && err == nil {
+			var piece []byte
+			piece, err = d.readAt(getBlockOffset(part.block)+int64(HeaderSize+start-part.start), end-start, class, cause)
+			pieces = append(pieces, piece)
+		}
+	}
 	if !d.hasSlot(entry) {
 		return nil, ErrMissing
 	}
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	return joinPieces(pieces), nil
 }
 
 // readVerified returns a chunk's header and data, and records whether the chunk is damaged.
 func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Cause) (Header, []byte, error) {
-	offset, size := d.label.getOffset(int(entry.unit)), HeaderSize+int(entry.length)
-	stored, err := d.readAt(offset, size, class, cause)
+	runs := d.getRuns(entry)
+	if runs == nil {
+		return Header{}, nil, ErrMissing
+	}
+	read := func(offset int64, length int) ([]byte, error) { return d.readAt(offset, length, class, cause) }
+	stored, err := d.label.readSlot(&entry, runs, read)
 	if errors.Is(err, ErrMissing) {
 		// A read error is evidence against the chunk only if it repeats on a disk that works.
 		if _, err := d.readAt(0, labelSize, class, cause); err != nil {
 			return Header{}, nil, err
 		}
-		stored, err = d.readAt(offset, size, class, cause)
+		stored, err = d.label.readSlot(&entry, runs, read)
 	}
 	if errors.Is(err, ErrBusy) {
 		return Header{}, nil, err
 	}
-	header, isIntact := d.label.decodeChunk(stored, int(entry.unit), entry.getID())
-	d.recordVerification(entry, isIntact)
-	if !isIntact {
+	d.recordVerification(entry, stored.isIntact)
+	if !stored.isIntact {
 		return Header{}, nil, ErrMissing
 	}
-	return header, stored[HeaderSize:], nil
+	return stored.header, stored.data, nil
 }

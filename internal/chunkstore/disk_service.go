@@ -17,6 +17,7 @@ func (s *Store) newDisk(config DiskConfig) *capacityDisk {
 	return &capacityDisk{
 		store: s, config: config, state: DiskRebuilding, isDraining: config.IsDraining, damaged: map[ChunkID]struct{}{},
 		discardSignal: scheduler.NewSignal(), drainSignal: scheduler.NewSignal(),
+		formatLock: sched.NewSemaphore(scheduler, upgradeWeight),
 		commitLock: sched.NewSemaphore(scheduler, 1), discardLock: sched.NewSemaphore(scheduler, 1),
 	}
 }
@@ -63,6 +64,9 @@ func (d *capacityDisk) startService(current *table, isNew bool, suspects []Chunk
 		d.runScrub()
 	})
 	scheduler.Go(d.runDrain)
+	if current.version < blockVersion {
+		scheduler.Go(d.runUpgrade)
+	}
 }
 
 // fail takes a disk that may hold chunks out of service.

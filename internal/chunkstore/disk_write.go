@@ -1,18 +1,20 @@
 package chunkstore
 
 import (
+	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 )
 
+// maxDiscardAttemptCount bounds the discards of one write, whose space concurrent writes may take.
+const maxDiscardAttemptCount = 3
+
 // diskWrite is a chunk write in progress.
 type diskWrite struct {
-	// allocated is the slot and the size of its old data.
-	allocated freedExtent
+	allocated allocation
 	done      sched.Event
 	hasFailed bool
 }
@@ -29,17 +31,21 @@ func (d *capacityDisk) checkWriteError(err error) error {
 	return ErrFull
 }
 
-// beginWrite returns nil if no slot is ready. canRetry means that a discard may provide one.
-func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *diskWrite, canRetry bool) {
+// beginWrite returns nil if no slot is ready. canRetry means that a discard or a split may provide one.
+func (d *capacityDisk) beginWrite(header Header, cause device.Cause, maySplit bool) (write *diskWrite, canRetry bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// A disk that has just returned to service can hold the chunk already.
 	if !d.isServing() || d.isDraining || d.table.index.find(header.ID) != nil {
 		return nil, false
 	}
-	allocated, isFound := d.table.beginWrite(header.ID, header.Length, cause)
+	if !d.table.admits(cause) {
+		// Freed units can join clean ones to form a slot.
+		return nil, d.table.version == unitVersion && d.table.freedBlockCount > 0
+	}
+	allocated, isFound := d.table.beginWrite(header.ID, header.Length, maySplit)
 	if !isFound {
-		return nil, d.table.freedUnitCount > 0
+		return nil, !maySplit || d.table.freedBlockCount > 0
 	}
 	write = &diskWrite{allocated: allocated}
 	d.writes = append(d.writes, write)
@@ -49,19 +55,19 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause) (write *dis
 
 // writeChunk stores buffer, which has room for the header before the data.
 func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
-	write, canRetry := d.beginWrite(header, cause)
-	if canRetry {
-		if _, _, err := d.discardFreed(math.MaxInt); err == nil {
-			write, _ = d.beginWrite(header, cause)
-		}
+	d.formatLock.Acquire(context.Background(), 1, sched.Forever)
+	defer d.formatLock.Release(1)
+	write, canRetry := d.beginWrite(header, cause, false)
+	// After discardAll, no part of an earlier write of this chunk is left for a rebuild to confuse with a new one.
+	for attempt := 0; canRetry && attempt < maxDiscardAttemptCount && d.discardAll(false) == nil; attempt++ {
+		write, canRetry = d.beginWrite(header, cause, true)
 	}
 	if write == nil {
 		return ErrFull
 	}
 	err := d.commit()
 	if err == nil {
-		d.label.encodeHeader(buffer, write.allocated.unit, header)
-		err = d.checkWriteError(d.useFiles(func() error { return d.writeSlot(write.allocated, buffer, method, class, cause) }))
+		err = d.checkWriteError(d.useFiles(func() error { return d.writeSlot(write.allocated, header, buffer, method, class, cause) }))
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -81,16 +87,23 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMeth
 	return err
 }
 
-func (d *capacityDisk) writeSlot(allocated freedExtent, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
-	offset, size := d.label.getOffset(allocated.unit), int64(len(buffer))
-	if allocated.size > size {
+func (d *capacityDisk) writeSlot(allocated allocation, header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
+	if size := int64(len(buffer)); allocated.dirtySize > size {
 		// The tail is durably discarded first, so that an intact chunk implies a clean tail.
-		if err := errors.Join(d.file.Discard(offset+size, allocated.size-size), d.file.Sync()); err != nil {
+		if err := errors.Join(d.file.Discard(getBlockOffset(allocated.runs[0].first)+size, allocated.dirtySize-size), d.file.Sync()); err != nil {
 			return err
 		}
 	}
-	if err := d.io.write(method, buffer, offset, class, cause); err != nil {
-		return err
+	for part := range iterateParts(allocated.runs, header.Length) {
+		stored := buffer
+		if part.number > 0 {
+			stored = device.AllocateBuffer(int(part.getRun().getSize()))
+			copy(stored[HeaderSize:], buffer[HeaderSize+part.start:][:part.length])
+		}
+		d.label.encodeHeader(stored, allocated.version, part, header)
+		if err := d.io.write(method, stored, getBlockOffset(part.block), class, cause); err != nil {
+			return err
+		}
 	}
 	return d.file.Sync()
 }

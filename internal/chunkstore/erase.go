@@ -43,7 +43,7 @@ func (d *capacityDisk) eraseFreed() error {
 		hasMore, err = d.discardTails(start)
 	}
 	if err == nil {
-		err = d.discardAll()
+		err = d.discardAll(true)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -71,12 +71,14 @@ func (d *capacityDisk) discardTails(start int) (hasMore bool, err error) {
 	return hasMore, err
 }
 
-// discardAll discards the freed extents and the residue, and waits for the writes that replace any.
-func (d *capacityDisk) discardAll() error {
+// discardAll discards the freed extents, and waits for the writes that replace any. With
+// includesResidue, which needs an erase in progress, it also discards all residue.
+func (d *capacityDisk) discardAll(includesResidue bool) error {
 	for {
 		writes, hasMore, err := d.discardFreed(math.MaxInt)
+		hasMore = hasMore && includesResidue
 		for _, write := range writes {
-			if write.allocated.size > 0 {
+			if write.allocated.replacesData {
 				write.done.Wait(context.Background(), d.store.config.Scheduler, sched.Forever)
 				hasMore = hasMore || write.hasFailed
 			}

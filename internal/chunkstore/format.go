@@ -11,11 +11,19 @@ import (
 )
 
 const (
+	// The label, the chunk headers and the table's checkpoint have one of these versions. Slots of
+	// unitVersion are whole units. Those of blockVersion, from feature level 2, are blocks and may be split.
+	unitVersion, blockVersion = 1, 2
+	// formatVersion is that of log frames and of the list of damaged chunks.
 	formatVersion = 1
-	labelMagic    = "STRPSEAL"
-	labelSize     = device.BlockSize
-	checksumSize  = 4
-	maxUnitCount  = 1 << 31
+	// unitsPerChunk is the number of units of the largest chunk.
+	unitsPerChunk = 16
+	// lastPartFlag is set in the part number of the last header of a split slot.
+	lastPartFlag = 1 << 15
+	labelMagic   = "STRPSEAL"
+	labelSize    = device.BlockSize
+	checksumSize = 4
+	maxUnitCount = 1 << 31
 	// headerDiskIDOffset is the position of the disk ID in a chunk header.
 	headerDiskIDOffset = 40
 )
@@ -30,6 +38,7 @@ var (
 
 // Label identifies a capacity disk and fixes its geometry.
 type Label struct {
+	Version   byte
 	ClusterID string
 	NodeID    clustermap.NodeID
 	DiskID    uint64
@@ -37,13 +46,17 @@ type Label struct {
 	UnitCount int
 }
 
-func (l *Label) getOffset(unit int) int64 { return labelSize + int64(unit)*int64(l.UnitSize) }
+func getBlockOffset(block int) int64 { return labelSize + int64(block)*device.BlockSize }
 
-func (l *Label) countUnits(size int64) int {
-	return int((size + int64(l.UnitSize) - 1) / int64(l.UnitSize))
+func (l *Label) getBlockCount() int { return l.UnitCount * l.getAlignment(unitVersion) }
+
+// getAlignment returns the number of blocks to which version rounds a slot. Stored positions count in it.
+func (l *Label) getAlignment(version byte) int {
+	if version == unitVersion {
+		return l.UnitSize / device.BlockSize
+	}
+	return 1
 }
-
-func (l *Label) roundToUnits(size int64) int64 { return int64(l.countUnits(size)) * int64(l.UnitSize) }
 
 // getStoredSize returns the bytes that are written for a chunk with length bytes of data.
 func getStoredSize(length int) int64 { return device.RoundUp(int64(HeaderSize + length)) }
@@ -59,11 +72,11 @@ func hasValidChecksum(block []byte) bool {
 }
 
 func newVersionError(subject string, version byte) error {
-	return fmt.Errorf("%w: %s has format version %d, but only version %d is supported", ErrIncompatible, subject, version, formatVersion)
+	return fmt.Errorf("%w: %s has format version %d, but the latest supported is %d", ErrIncompatible, subject, version, blockVersion)
 }
 
 func encodeLabel(label Label) []byte {
-	fields := wire.AppendUint64(append([]byte{formatVersion}, labelMagic...), label.DiskID)
+	fields := wire.AppendUint64(append([]byte{label.Version}, labelMagic...), label.DiskID)
 	fields = wire.AppendUvarint(fields, label.NodeID)
 	fields = wire.AppendUvarint(wire.AppendUvarint(fields, label.UnitSize), label.UnitCount)
 	block := device.AllocateBuffer(labelSize)
@@ -79,14 +92,14 @@ func decodeLabel(block []byte) (Label, error) {
 	if len(block) != labelSize || string(reader.Raw(len(labelMagic))) != labelMagic || !hasValidChecksum(block) {
 		return Label{}, ErrNoLabel
 	}
-	if version > formatVersion {
+	if version > blockVersion {
 		return Label{}, newVersionError("the label", version)
 	}
 	label := Label{
-		DiskID: reader.Uint64(), NodeID: clustermap.NodeID(reader.Uvarint()),
+		Version: version, DiskID: reader.Uint64(), NodeID: clustermap.NodeID(reader.Uvarint()),
 		UnitSize: reader.Int(chunkSizeLimit), UnitCount: reader.Int(maxUnitCount), ClusterID: reader.Text(),
 	}
-	if reader.Err() != nil || label.UnitSize == 0 || label.UnitSize%device.BlockSize != 0 {
+	if reader.Err() != nil || version == 0 || label.UnitSize == 0 || label.UnitSize%device.BlockSize != 0 {
 		return Label{}, ErrNoLabel
 	}
 	return label, nil
@@ -103,7 +116,7 @@ func ReadLabel(file device.File) (Label, error) {
 		return Label{}, err
 	}
 	label, err := decodeLabel(block)
-	if err == nil && label.getOffset(label.UnitCount) > file.Size() {
+	if err == nil && getBlockOffset(label.getBlockCount()) > file.Size() {
 		return Label{}, fmt.Errorf("%w: the file is truncated to %d bytes", ErrNoLabel, file.Size())
 	}
 	return label, err
@@ -114,45 +127,55 @@ type Header struct {
 	ID ChunkID
 	// Offset is the position of the header in the file.
 	Offset int64
-	// Length and Checksum are those of the data, which follows the header.
+	// Length is that of the data that follows the header. Checksum is that of the chunk's whole data.
 	Length   int
 	Checksum uint32
+
+	// partNumber counts the parts of a split slot from 1. It is 0 in any other slot.
+	partNumber int
+	isLastPart bool
 }
 
-func (l *Label) encodeHeader(buffer []byte, unit int, header Header) {
-	id := header.ID
-	fields := wire.AppendUint32(append(buffer[:0], formatVersion, id.Position, 0, 0), uint32(id.Segment.Shard))
+func (h *Header) getRun() blockRun {
+	return blockRun{first: int((h.Offset - labelSize) / device.BlockSize), count: countStoredBlocks(h.Length)}
+}
+
+// encodeHeader writes the header of one part of a chunk to the start of buffer.
+func (l *Label) encodeHeader(buffer []byte, version byte, part slotPart, chunk Header) {
+	id, partField := chunk.ID, uint16(part.number)
+	if part.isLast {
+		partField |= lastPartFlag
+	}
+	fields := binary.LittleEndian.AppendUint16(append(buffer[:0], version, id.Position), partField)
+	fields = wire.AppendUint32(fields, uint32(id.Segment.Shard))
 	for _, value := range [...]uint64{id.Segment.Term, id.Segment.Sequence, id.Write.Term, id.Write.Sequence, l.DiskID} {
 		fields = wire.AppendUint64(fields, value)
 	}
-	for _, value := range [...]uint32{uint32(unit), uint32(header.Length), header.Checksum} {
+	for _, value := range [...]uint32{uint32(part.block / l.getAlignment(version)), uint32(part.length), chunk.Checksum} {
 		fields = wire.AppendUint32(fields, value)
 	}
 	appendChecksum(buffer[:HeaderSize])
 }
 
-// decodeHeader returns false unless buffer starts with a header that was written for unit.
-func (l *Label) decodeHeader(buffer []byte, unit int) (Header, bool) {
+// decodeHeader returns false unless buffer starts with a header that was written for block.
+func (l *Label) decodeHeader(buffer []byte, block int) (Header, bool) {
 	if len(buffer) < HeaderSize {
 		return Header{}, false
 	}
 	buffer, isValid := l.correctHeader(buffer)
-	if !isValid || buffer[0] != formatVersion {
+	if !isValid || buffer[0] != unitVersion && buffer[0] != blockVersion {
 		return Header{}, false
 	}
 	reader := wire.NewReader(buffer[4:HeaderSize])
-	header := Header{Offset: l.getOffset(unit), ID: ChunkID{
+	header := Header{Offset: getBlockOffset(block), ID: ChunkID{
 		Position: buffer[1],
 		Segment:  SegmentID{Shard: clustermap.ShardID(reader.Uint32()), WriteID: WriteID{Term: reader.Uint64(), Sequence: reader.Uint64()}},
 		Write:    WriteID{Term: reader.Uint64(), Sequence: reader.Uint64()},
 	}}
-	diskID, storedUnit := reader.Uint64(), reader.Uint32()
+	partField := binary.LittleEndian.Uint16(buffer[2:])
+	header.partNumber, header.isLastPart = int(partField&^lastPartFlag), partField&lastPartFlag != 0
+	diskID, position, alignment := reader.Uint64(), reader.Uint32(), l.getAlignment(buffer[0])
 	header.Length, header.Checksum = int(reader.Uint32()), reader.Uint32()
-	return header, diskID == l.DiskID && int(storedUnit) == unit && unit+l.countUnits(getStoredSize(header.Length)) <= l.UnitCount
-}
-
-// decodeChunk returns the header of stored, a header and its data, if it is an intact copy of id.
-func (l *Label) decodeChunk(stored []byte, unit int, id ChunkID) (Header, bool) {
-	header, isValid := l.decodeHeader(stored, unit)
-	return header, isValid && header.ID == id && header.Length == len(stored)-HeaderSize && header.Checksum == wire.Checksum(stored[HeaderSize:])
+	isAtPosition := block%alignment == 0 && position == uint32(block/alignment)
+	return header, diskID == l.DiskID && isAtPosition && header.getRun().getEnd() <= l.getBlockCount()
 }

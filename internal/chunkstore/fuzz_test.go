@@ -9,9 +9,10 @@ import (
 )
 
 func FuzzStoredFormats(f *testing.F) {
-	label := &Label{ClusterID: "cluster", NodeID: 1, DiskID: 2, UnitSize: testChunkSize / unitsPerChunk, UnitCount: 1000}
-	seed := newTable(label, testChunkSize)
-	seed.beginWrite(makeID(1), 100, device.CauseSeal)
+	label := &Label{Version: blockVersion, ClusterID: "cluster", NodeID: 1, DiskID: 2, UnitSize: testChunkSize / unitsPerChunk, UnitCount: 1000}
+	seed := newTable(label, blockVersion, testChunkSize)
+	seed.resetAllocator()
+	seed.beginWrite(makeID(1), 100, false)
 	seed.free(seed.index.find(makeID(1)))
 	seed.beginDiscard(1)
 	seed.completeDiscard()
@@ -21,11 +22,11 @@ func FuzzStoredFormats(f *testing.F) {
 		if decoded, err := decodeLabel(input); err == nil && decoded.UnitSize == 0 {
 			t.Fatal("a label with unit size 0 was accepted")
 		}
-		label.decodeChunk(input, 0, makeID(1))
+		label.decodeHeader(input, 0)
 		_, _, _ = decodeFrames(input, 1)
-		if replayed := newTable(label, testChunkSize); replayed.replay([][]byte{input}) == nil {
+		if replayed := newTable(label, blockVersion, testChunkSize); replayed.replay([][]byte{input}) == nil {
 			state := replayed.takeSnapshot()
-			if err := newTable(label, testChunkSize).replay([][]byte{state.appendRecords(nil)}); err != nil && len(replayed.freed) == 0 {
+			if err := newTable(label, blockVersion, testChunkSize).replay([][]byte{state.appendRecords(nil)}); err != nil && len(replayed.freed) == 0 {
 				t.Fatalf("replaying a snapshot: %v", err)
 			}
 		}

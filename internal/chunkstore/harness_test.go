@@ -33,6 +33,7 @@ type testNode struct {
 	client  Client
 
 	config        Config
+	level         clustermap.Level
 	diskSize      int64
 	ssd           *device.MemoryDisk
 	capacityDisks []*device.MemoryDisk
@@ -47,10 +48,11 @@ func runSimulation(t *testing.T, seed uint64, diskCount int, test func(n *testNo
 	t.Helper()
 	world := sim.NewWorld(seed)
 	err := world.Run(1000*time.Hour, func(main *sim.Process) {
-		n := &testNode{t: t, world: world, main: main, network: simnet.New(world), diskSize: 16 << 20, ssd: device.NewMemoryDisk()}
+		n := &testNode{t: t, world: world, main: main, network: simnet.New(world), level: clustermap.LatestLevel, diskSize: 16 << 20, ssd: device.NewMemoryDisk()}
 		n.client = NewClient(main, n.network.Attach(main, "client", ""))
 		n.config = Config{
 			Logger: slog.New(slog.DiscardHandler), ClusterID: "cluster", NodeID: 7, MaxChunkSize: testChunkSize,
+			GetLevel:    func() clustermap.Level { return n.level },
 			FindOrphans: func(clustermap.ShardID, clustermap.NodeID, []ChunkID) ([]int, []int, error) { return nil, nil, nil },
 			OnFailure:   func(err error) { t.Errorf("OnFailure(%v)", err) },
 		}
@@ -170,8 +172,8 @@ func (n *testNode) requireMissingCount(ids []ChunkID, expected int) {
 }
 
 func (n *testNode) findOffset(number int) int64 {
-	disk, entry := n.store.findChunk(makeID(number))
-	return disk.label.getOffset(int(entry.unit))
+	_, entry := n.store.findChunk(makeID(number))
+	return getBlockOffset(entry.block)
 }
 
 // requireNoLeak checks that the disks hold only their labels and the chunks in the tables.

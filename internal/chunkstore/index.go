@@ -18,21 +18,24 @@ const (
 // slot is one entry of the slot table: a ChunkID, flattened to avoid padding, and its location.
 type slot struct {
 	segment, write WriteID
-	shard          clustermap.ShardID
-	unit           uint32
-	length         uint32
+	// block is the first of the slot.
+	block  int
+	shard  clustermap.ShardID
+	length uint32
 	// sequence orders the writes of one disk.
 	sequence uint32
 	// next links a hash chain or the unused entries of slotIndex, as an index plus one.
 	next     uint32
 	position uint8
 	state    slotState
+	// isSplit means that table.splitRuns has the runs of the slot.
+	isSplit bool
 }
 
-func newSlot(id ChunkID, unit, length int, state slotState) slot {
+func newSlot(id ChunkID, block, length int, state slotState) slot {
 	return slot{
 		segment: id.Segment.WriteID, write: id.Write, shard: id.Segment.Shard, position: id.Position,
-		unit: uint32(unit), length: uint32(length), state: state,
+		block: block, length: uint32(length), state: state,
 	}
 }
 
@@ -40,7 +43,7 @@ func (s *slot) getID() ChunkID {
 	return ChunkID{Segment: SegmentID{Shard: s.shard, WriteID: s.segment}, Position: s.position, Write: s.write}
 }
 
-// slotIndex is a chained hash table of 60 bytes for each chunk. Unlike a map, it has a
+// slotIndex is a chained hash table of 68 bytes for each chunk. Unlike a map, it has a
 // deterministic order, and an entry keeps its index, so that a scan can resume after unlocking.
 type slotIndex struct {
 	entries     []slot

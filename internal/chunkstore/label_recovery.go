@@ -36,29 +36,35 @@ func (d *capacityDisk) recoverLabel(planned Label) (original Label, hasChunks bo
 	if original.DiskID, hasChunks, err = findDiskID(d.file, planned, probeUnitCount); err != nil || !hasChunks {
 		return Label{}, false, err
 	}
+	// The damage may have preceded or interrupted the upgrade of the label.
+	older := original
+	older.Version = unitVersion
 	tables, err := d.store.config.MetadataDisk.List(getTableName(original.DiskID))
-	if err == nil && len(tables) == 0 && !isDamagedCopy(block, encodeLabel(original)) {
+	if err == nil && len(tables) == 0 && !isDamagedCopy(block, encodeLabel(original)) && !isDamagedCopy(block, encodeLabel(older)) {
 		err = fmt.Errorf("%w (disk ID %016x)", errUnlabeledChunks, original.DiskID)
 	}
 	return original, true, err
 }
 
-// findDiskID returns the disk ID of the first intact header that is at its own unit.
+// findDiskID returns the disk ID of the first intact header that is at its own position.
 func findDiskID(file device.File, label Label, probeUnitCount int) (diskID uint64, isFound bool, err error) {
-	header := make([]byte, HeaderSize)
-	for unit := 0; probeUnitCount > 0; unit++ {
-		if unit, err = findDataUnit(file, &label, unit); err != nil || unit == label.UnitCount {
+	reader, probeCount := blockReader{file: file}, probeUnitCount*label.getAlignment(unitVersion)
+	for block := 0; probeCount > 0; block++ {
+		if block, err = findDataBlock(file, &label, block); err != nil || block == label.getBlockCount() {
 			return 0, false, err
 		}
-		if err := file.ReadAt(header, label.getOffset(unit), device.CauseMetadata); err != nil {
+		header, err := reader.readStart(block, label.getBlockCount())
+		if err != nil {
 			return 0, false, err
 		}
 		// A chunk counts even if a truncation has cut off its end.
-		candidate := Label{DiskID: binary.LittleEndian.Uint64(header[headerDiskIDOffset:]), UnitSize: label.UnitSize, UnitCount: math.MaxInt}
-		if _, isValid := candidate.decodeHeader(header, unit); isValid && hasValidChecksum(header) {
-			return candidate.DiskID, true, nil
+		candidate := Label{DiskID: binary.LittleEndian.Uint64(header[headerDiskIDOffset:]), UnitSize: label.UnitSize, UnitCount: maxUnitCount}
+		if hasValidChecksum(header) {
+			if _, isValid := candidate.decodeHeader(header, block); isValid {
+				return candidate.DiskID, true, nil
+			}
 		}
-		probeUnitCount--
+		probeCount--
 	}
 	return 0, false, nil
 }

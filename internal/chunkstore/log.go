@@ -64,31 +64,32 @@ func decodeFrames(content []byte, nonce uint64) (batches [][]byte, end int64, er
 	return batches, end, nil
 }
 
-// load returns the records of the checkpoint and of each frame.
-func (l *tableLog) load() ([][]byte, error) {
+// load returns the version and the records of the checkpoint, and the records of each frame.
+func (l *tableLog) load() (version byte, batches [][]byte, err error) {
 	checkpoint, err := l.disk.ReadFile(l.name + ".checkpoint")
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	reader := wire.NewReader(checkpoint)
-	if version := reader.Byte(); version > formatVersion {
-		return nil, newVersionError("the slot table", version)
+	version = reader.Byte()
+	if version > blockVersion {
+		return 0, nil, newVersionError("the slot table", version)
 	}
 	nonce, records := reader.Uint64(), reader.Rest()
 	if err := reader.Err(); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	if l.file, err = l.disk.Open(l.name + ".log"); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	content := make([]byte, l.file.Size())
 	// The sync covers frames that an earlier process wrote without one.
 	if err := errors.Join(l.file.ReadAt(content, 0, device.CauseMetadata), l.file.Sync()); err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	frames, end, err := decodeFrames(content, nonce)
 	l.nonce, l.offset, l.needsCheckpoint = nonce, end, err != nil
-	return append([][]byte{records}, frames...), err
+	return version, append([][]byte{records}, frames...), err
 }
 
 func (l *tableLog) canAppend(recordsSize int) bool {
@@ -120,7 +121,7 @@ func (l *tableLog) writeCheckpoint(state *snapshot, nonce uint64) error {
 		}
 		l.file = file
 	}
-	if err := l.disk.WriteFile(l.name+".checkpoint", state.appendRecords(wire.AppendUint64([]byte{formatVersion}, nonce))); err != nil {
+	if err := l.disk.WriteFile(l.name+".checkpoint", state.appendRecords(wire.AppendUint64([]byte{state.encoder.version}, nonce))); err != nil {
 		return err
 	}
 	l.nonce, l.offset, l.needsCheckpoint = nonce, 0, false

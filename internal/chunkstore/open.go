@@ -39,6 +39,9 @@ type Config struct {
 	// journal/disk-scheduler.md.
 	IsPacingDisabled bool
 
+	// GetLevel returns the cluster's feature level. Without it the level is 1. It must not block.
+	GetLevel func() clustermap.Level
+
 	Server      rpc.Server
 	FindOrphans OrphanFinder
 	// OnEpochChange is called, without a lock, after each change of the storage epoch that

@@ -11,7 +11,7 @@ import (
 
 const (
 	// The spot check reads the headers of the newest chunks, of a sample of all chunks and of
-	// clean units that are not holes.
+	// clean blocks that are not holes.
 	newestCheckCount = 8
 	sampleCheckCount = 8
 	cleanCheckCount  = 8
@@ -21,8 +21,8 @@ const (
 
 var errTableMismatch = errors.New("slot table does not match the capacity disk")
 
-func (d *capacityDisk) newTable() *table {
-	created := newTable(&d.label, d.store.config.MaxChunkSize)
+func (d *capacityDisk) newTable(version byte) *table {
+	created := newTable(&d.label, version, d.store.config.MaxChunkSize)
 	created.isBlockDevice = device.IsBlockDevice(d.file)
 	return created
 }
@@ -30,42 +30,40 @@ func (d *capacityDisk) newTable() *table {
 // loadTable returns the stored table, after it has resolved the writes that a crash interrupted.
 // Its suspects may be torn, or else acknowledged and then damaged, which only their shard can tell.
 func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error) {
-	batches, err := d.log.load()
+	version, batches, err := d.log.load()
 	if err != nil {
 		return nil, nil, err
 	}
-	loaded = d.newTable()
+	// An old copy of the disk can precede the upgrade of its table.
+	if version == 0 || version > d.label.Version {
+		return nil, nil, errTableMismatch
+	}
+	loaded = d.newTable(version)
 	if err := loaded.replay(batches); err != nil {
 		return nil, nil, err
 	}
 	for entry := range loaded.index.iterate(slotWriting) {
-		hasHeader, isIntact, err := d.verifySlot(entry)
+		stored, err := d.verifySlot(loaded, entry)
 		if err != nil {
 			return nil, nil, err
 		}
-		if !hasHeader {
+		if !stored.hasHeaders {
 			loaded.free(entry)
 			continue
 		}
 		loaded.completeWrite(entry)
-		if !isIntact {
+		if !stored.isIntact {
 			suspects = append(suspects, entry.getID())
 		}
 	}
 	if err := d.checkStoredSlots(loaded); err != nil {
 		return nil, nil, err
 	}
-	return loaded, suspects, d.checkCleanUnits(loaded)
+	return loaded, suspects, d.checkCleanBlocks(loaded)
 }
 
-func (d *capacityDisk) verifySlot(entry *slot) (hasHeader, isIntact bool, err error) {
-	stored := make([]byte, HeaderSize+entry.length)
-	if err := d.file.ReadAt(stored, d.label.getOffset(int(entry.unit)), device.CauseMetadata); err != nil {
-		return false, false, err
-	}
-	header, isValid := d.label.decodeHeader(stored, int(entry.unit))
-	_, isIntact = d.label.decodeChunk(stored, int(entry.unit), entry.getID())
-	return isValid && header.ID == entry.getID(), isIntact, nil
+func (d *capacityDisk) verifySlot(current *table, entry *slot) (storedChunk, error) {
+	return d.label.readSlot(entry, current.getRuns(entry), newFileReader(d.file, device.CauseMetadata))
 }
 
 // checkStoredSlots detects a disk that lacks chunks of the table, as an old copy of it does.
@@ -81,7 +79,7 @@ func (d *capacityDisk) checkStoredSlots(loaded *table) error {
 		newest = newest[:min(len(newest), newestCheckCount)]
 	}
 	for _, entry := range append(newest, sample...) {
-		header, isValid, err := readHeader(d.file, &d.label, int(entry.unit))
+		header, isValid, err := readHeader(d.file, &d.label, entry.block)
 		if !isValid || header.ID != entry.getID() {
 			return errors.Join(errTableMismatch, err)
 		}
@@ -89,84 +87,111 @@ func (d *capacityDisk) checkStoredSlots(loaded *table) error {
 	return nil
 }
 
-// checkCleanUnits detects chunks that the table lacks, as an old copy of the table or the disk does.
+// checkCleanBlocks detects chunks that the table lacks, as an old copy of the table or the disk does.
 // In a sparse file any data counts, such as the tail of a chunk. A block device may hold anything.
-func (d *capacityDisk) checkCleanUnits(loaded *table) error {
-	lastDataUnit, err := findDataUnit(d.file, &d.label, d.label.UnitCount-1)
+func (d *capacityDisk) checkCleanBlocks(loaded *table) error {
+	lastDataBlock, err := findDataBlock(d.file, &d.label, d.label.getBlockCount()-1)
 	if err != nil {
 		return err
 	}
-	isSparse, header := lastDataUnit == d.label.UnitCount, make([]byte, HeaderSize)
-	for unit, holeCount, readCount := 0, 0, 0; holeCount < maxHoleCheckCount && readCount < cleanCheckCount; {
-		cleanUnit, isFound := loaded.allocator.findClean(unit)
+	blocks, err := d.sampleCleanBlocks(loaded)
+	if err != nil {
+		return err
+	}
+	isSparse, header := lastDataBlock == d.label.getBlockCount(), make([]byte, HeaderSize)
+	for _, block := range blocks {
+		err = d.file.ReadAt(header, getBlockOffset(block), device.CauseMetadata)
+		if _, isValid := d.label.decodeHeader(header, block); isValid || err != nil || isSparse && !bytes.Equal(header, make([]byte, HeaderSize)) {
+			return errors.Join(errTableMismatch, err)
+		}
+	}
+	return nil
+}
+
+// sampleCleanBlocks returns the first clean blocks that are not holes, a unit apart, and the start
+// of the next largest slot.
+func (d *capacityDisk) sampleCleanBlocks(loaded *table) (blocks []int, err error) {
+	for block, holeCount := 0, 0; holeCount < maxHoleCheckCount && len(blocks) < cleanCheckCount; {
+		cleanBlock, isFound := loaded.allocator.clean.findMember(block)
 		if !isFound {
-			return nil
+			break
 		}
-		if unit, err = findDataUnit(d.file, &d.label, cleanUnit); err != nil {
-			return err
+		if block, err = findDataBlock(d.file, &d.label, cleanBlock); err != nil {
+			return nil, err
 		}
-		if unit > cleanUnit {
+		if block > cleanBlock {
 			holeCount++
 			continue
 		}
-		err = d.file.ReadAt(header, d.label.getOffset(unit), device.CauseMetadata)
-		if _, isValid := d.label.decodeHeader(header, unit); isValid || err != nil || isSparse && !bytes.Equal(header, make([]byte, HeaderSize)) {
-			return errors.Join(errTableMismatch, err)
-		}
-		unit++
-		readCount++
+		blocks = append(blocks, block)
+		block += d.label.getAlignment(unitVersion)
 	}
-	return nil
+	if next, isFound := loaded.allocator.findFit(loaded.allocator.fullBlockCount); isFound {
+		blocks = append(blocks, next.first)
+	}
+	return blocks, nil
 }
 
 // rebuildTable builds a table from the chunk headers. It trusts a header unless another has the
 // same ID; the scrub that follows verifies the data. Data without a header becomes freed extents.
 func (d *capacityDisk) rebuildTable() (*table, error) {
-	rebuilt := d.newTable()
-	if rebuilt.isBlockDevice {
+	rebuilt := d.newTable(d.label.Version)
+	if rebuilt.isBlockDevice && rebuilt.version == unitVersion {
 		rebuilt.firstTailSequence = 1
 	}
-	unitSize := int64(d.label.UnitSize)
-	var unknown []freedExtent
+	unknown := newBlockSet()
+	var split partCollector
 	var slotErr error
-	err := scanUnits(d.file, &d.label, func(unit int, header *Header) bool {
-		if header == nil {
-			if last := len(unknown) - 1; last >= 0 && unknown[last].unit+d.label.countUnits(unknown[last].size) == unit {
-				unknown[last].size += unitSize
-			} else {
-				unknown = append(unknown, freedExtent{unit: unit, size: unitSize})
-			}
-			return !d.stopped.IsSet()
+	err := scanBlocks(d.file, &d.label, func(run blockRun, header *Header) bool {
+		switch {
+		case header == nil:
+			unknown.addRun(run)
+		case header.partNumber > 0:
+			split.addPart(*header)
+		default:
+			slotErr = errors.Join(slotErr, d.restoreSlot(rebuilt, *header, []blockRun{run}))
 		}
-		entry := newSlot(header.ID, unit, header.Length, slotStored)
-		if entry.sequence = rebuilt.lastSequence + 1; !rebuilt.hasTailResidue(&entry) {
-			slotErr = errors.Join(slotErr, d.discardTail(unit, getStoredSize(header.Length)))
-		}
-		if duplicate := rebuilt.index.find(header.ID); duplicate != nil {
-			_, isIntact, err := d.verifySlot(duplicate)
-			slotErr = errors.Join(slotErr, err)
-			if isIntact {
-				rebuilt.addFreed(rebuilt.getExtent(&entry))
-				return true
-			}
-			rebuilt.addFreed(rebuilt.remove(duplicate))
-		}
-		rebuilt.insert(entry)
 		return !d.stopped.IsSet()
 	})
 	if d.stopped.IsSet() {
 		return nil, errOutOfService
 	}
-	for _, extent := range unknown {
-		rebuilt.addFreed(extent)
+	for _, chunk := range split.listChunks() {
+		if chunk.isComplete {
+			slotErr = errors.Join(slotErr, d.restoreSlot(rebuilt, chunk.Header, chunk.runs))
+		} else {
+			rebuilt.addFreedRuns(chunk.runs...)
+		}
 	}
+	rebuilt.addFreedRuns(slices.Collect(unknown.iterateRuns())...)
+	rebuilt.resetAllocator()
 	return rebuilt, errors.Join(err, slotErr, d.file.Sync())
+}
+
+// restoreSlot adds the chunk in runs to rebuilt, unless that has an intact copy of it.
+func (d *capacityDisk) restoreSlot(rebuilt *table, header Header, runs []blockRun) (err error) {
+	entry := newSlot(header.ID, runs[0].first, header.Length, slotStored)
+	entry.sequence = rebuilt.lastSequence + 1
+	if rebuilt.version == unitVersion && !rebuilt.hasTailResidue(&entry) {
+		err = d.discardTail(runs[0], getStoredSize(header.Length))
+	}
+	if duplicate := rebuilt.index.find(header.ID); duplicate != nil {
+		stored, readErr := d.verifySlot(rebuilt, duplicate)
+		err = errors.Join(err, readErr)
+		if stored.isIntact {
+			rebuilt.addFreedRuns(runs...)
+			return err
+		}
+		rebuilt.addFreed(rebuilt.remove(duplicate)...)
+	}
+	rebuilt.insert(entry, runs)
+	return err
 }
 
 // discardTail empties a slot after its first size bytes. A torn write of a longer chunk can leave
 // data there, behind the header of the slot's previous chunk.
-func (d *capacityDisk) discardTail(unit int, size int64) error {
-	start, end := d.label.getOffset(unit)+size, d.label.getOffset(unit+d.label.countUnits(size))
+func (d *capacityDisk) discardTail(run blockRun, size int64) error {
+	start, end := getBlockOffset(run.first)+size, getBlockOffset(run.getEnd())
 	if offset, err := device.FindData(d.file, start); err != nil || offset >= end {
 		return err
 	}

@@ -44,7 +44,7 @@ func TestUnusableTableIsRebuilt(t *testing.T) {
 		}},
 		"stray data": {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) {
 			label := &n.store.getDisks()[0].label
-			n.capacityDisks[0].CorruptBytes(testFileName, label.getOffset(label.UnitCount-2), 1)
+			n.capacityDisks[0].CorruptBytes(testFileName, getBlockOffset(label.getBlockCount()-4), 1)
 		}},
 		"checkpoint": {damage: func(n *testNode, _, _ *device.MemoryDisk, name string) { n.ssd.CorruptBytes(name+".checkpoint", 8, 1) }},
 		"label": {damage: func(n *testNode, _, _ *device.MemoryDisk, _ string) {
@@ -89,12 +89,13 @@ func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
 		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(1), 2) // one byte would be corrected
 		n.ssd = device.NewMemoryDisk()
 		n.restart()
-		if read := n.capacityDisks[0].GetCounters().Read[device.CauseMetadata]; read > 30*device.BlockSize {
+		// Any block of the chunk without a header could start a slot, and the reads double.
+		if read := n.capacityDisks[0].GetCounters().Read[device.CauseMetadata]; read > 2*testChunkSize+10*device.BlockSize {
 			t.Fatalf("the rebuild read %d bytes", read)
 		}
-		_, headers, err := ListHeaders(n.openChunkFile())
+		_, headers, err := ListChunks(n.openChunkFile())
 		if err != nil || len(headers) != 2 || headers[0].ID != makeID(0) || headers[1].ID != makeID(2) {
-			t.Fatalf("ListHeaders returned %v and error %v, expected chunks 0 and 2", headers, err)
+			t.Fatalf("ListChunks returned %v and error %v, expected chunks 0 and 2", headers, err)
 		}
 		n.requireChunk(2, fullLength)
 		n.requireNoLeak()
@@ -116,7 +117,7 @@ func TestForeignAndNewerDisksAreRefused(t *testing.T) {
 		n.requireError(err, nil)
 		block := device.AllocateBuffer(labelSize)
 		n.requireError(file.ReadAt(block, 0, device.CauseMetadata), nil)
-		block[0] = formatVersion + 1
+		block[0] = blockVersion + 1
 		if _, err := decodeLabel(block); !errors.Is(err, ErrNoLabel) {
 			t.Fatalf("a label with a corrupt version gave %v, expected ErrNoLabel", err)
 		}

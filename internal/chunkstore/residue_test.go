@@ -28,10 +28,12 @@ func TestBlockDeviceIsZeroedOnlyByAnErase(t *testing.T) {
 			n.writeRange(999, 1000)
 			n.restart()
 		},
+		"upgrade":    func(n *testNode) { n.level = clustermap.Level2; n.sleep(2 * upgradeCheckInterval) },
 		"lost table": func(n *testNode) { n.crash(); n.ssd = device.NewMemoryDisk(); n.start() },
 	} {
 		runSimulation(t, 1, 1, func(n *testNode) {
 			drive := n.capacityDisks[0]
+			n.level = clustermap.Level1
 			n.useBlockDevices()
 			n.start()
 			n.writeRange(0, chunkCount)
@@ -86,6 +88,7 @@ func TestFormatOfAUsedBlockDeviceLeavesItsDataToAnErase(t *testing.T) {
 // A checkpoint has no record of the sequences of freed slots, which may include the first with a tail.
 func TestEraseCoversTailsAfterSequencesRestart(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
+		n.level = clustermap.Level1
 		n.useBlockDevices()
 		n.start()
 		n.writeRange(0, 10)

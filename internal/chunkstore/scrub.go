@@ -27,18 +27,18 @@ func (d *capacityDisk) runScrub() {
 	position := d.table.scrub
 	d.mutex.Unlock()
 	for d.getState() == DiskOK {
-		if position.unit == d.label.UnitCount {
+		if position.block == d.label.getBlockCount() {
 			if d.stopped.Wait(context.Background(), scheduler, min(time.Unix(position.startedAt, 0).Add(period).Sub(scheduler.WallTime()), period)) {
 				return
 			}
-			position.unit = 0
+			position.block = 0
 		}
-		if position.unit == 0 {
+		if position.block == 0 {
 			position.startedAt = scheduler.WallTime().Unix()
 		}
 		startedAt := scheduler.Now()
 		d.scrubFrom(position)
-		position.unit = d.label.UnitCount
+		position.block = d.label.getBlockCount()
 		// The start time has a resolution of one second, which a shorter period must not spin on.
 		sched.Sleep(scheduler, min(period, time.Second)-(scheduler.Now()-startedAt))
 	}
@@ -48,34 +48,34 @@ func (d *capacityDisk) runScrub() {
 func (d *capacityDisk) scrubFrom(position scrubPosition) {
 	scheduler := d.store.config.Scheduler
 	committedAt, nextReadAt := scheduler.Now(), scheduler.Now()
-	for position.unit < d.label.UnitCount {
-		end := min(position.unit+d.label.UnitCount/scrubWindowCount+1, d.label.UnitCount)
-		entries, storedBytes := d.listSlots(position.unit, end)
+	for position.block < d.label.getBlockCount() {
+		end := min(position.block+d.label.getBlockCount()/scrubWindowCount+1, d.label.getBlockCount())
+		entries, storedBytes := d.listSlots(position.block, end)
 		bytesPerSecond := max(float64(storedBytes)/(scrubTimeShare*d.store.config.ScrubPeriod.Seconds()), minScrubBytesPerSecond)
 		for _, entry := range entries {
 			sched.Sleep(scheduler, nextReadAt-scheduler.Now())
 			nextReadAt = scheduler.Now() + time.Duration(float64(getStoredSize(int(entry.length)))/bytesPerSecond*float64(time.Second))
 			d.scrubChunk(entry.getID())
 			if scheduler.Now()-committedAt >= scrubCommitInterval {
-				d.saveScrubPosition(scrubPosition{startedAt: position.startedAt, unit: int(entry.unit) + 1})
+				d.saveScrubPosition(scrubPosition{startedAt: position.startedAt, block: entry.block + 1})
 				committedAt = scheduler.Now()
 			}
 		}
-		position.unit = end
+		position.block = end
 	}
 	d.saveScrubPosition(position)
 }
 
-// listSlots returns the chunks that start in a range of units, and the size of all chunks.
-func (d *capacityDisk) listSlots(firstUnit, endUnit int) (entries []slot, storedBytes int64) {
+// listSlots returns the chunks that start in a range of blocks, and the size of all chunks.
+func (d *capacityDisk) listSlots(firstBlock, endBlock int) (entries []slot, storedBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for entry := range d.table.index.iterate(slotStored) {
-		if unit := int(entry.unit); d.state == DiskOK && unit >= firstUnit && unit < endUnit {
+		if d.state == DiskOK && entry.block >= firstBlock && entry.block < endBlock {
 			entries = append(entries, *entry)
 		}
 	}
-	slices.SortFunc(entries, func(a, b slot) int { return cmp.Compare(a.unit, b.unit) })
+	slices.SortFunc(entries, func(a, b slot) int { return cmp.Compare(a.block, b.block) })
 	return entries, d.table.storedBytes
 }
 

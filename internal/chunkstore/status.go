@@ -116,7 +116,7 @@ func (d *capacityDisk) getStatus() DiskStatus {
 		slotSize := int64(d.store.config.MaxChunkSize)
 		status.CapacityBytes = int64(d.table.totalSlotCount) * slotSize
 		status.AvailableBytes = int64(min(d.table.countAvailableSlots(), d.table.totalSlotCount)) * slotSize
-		status.TakesSeals = ReserveNone.admits(d.table.countAvailableSlots(), d.table.totalSlotCount)
+		status.TakesSeals = d.table.admits(device.CauseSeal)
 		status.StoredBytes, status.ChunkCount = d.table.storedBytes, d.table.index.count
 	}
 	return status

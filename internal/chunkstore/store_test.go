@@ -59,8 +59,9 @@ func TestFullDiskKeepsReserveAndChangesSlotSize(t *testing.T) {
 		if count, percent := sealEnd-smallEnd, n.store.GetStatus().FillPercent; count != 95 || percent != 95 {
 			t.Fatalf("sealed %d chunks to %d%%, expected 95 and 95%%", count, percent)
 		}
-		if count := n.fill(sealEnd, fullLength, device.CauseCompaction) - sealEnd; count != 5 {
-			t.Fatalf("compaction wrote %d chunks, expected 5", count)
+		// A split slot has a further header, so the last chunk may lack a block.
+		if count := n.fill(sealEnd, fullLength, device.CauseCompaction) - sealEnd; count < 4 {
+			t.Fatalf("compaction wrote %d chunks, expected 4 or 5", count)
 		}
 	})
 }
@@ -90,6 +91,7 @@ func TestNoSpaceIsNotAFailure(t *testing.T) {
 
 func TestFreedSlotIsReusedWithoutOldBytes(t *testing.T) {
 	runSimulation(t, 4, 1, func(n *testNode) {
+		n.level = clustermap.Level1 // only its slots have a tail
 		n.start()
 		n.writeRange(0, 3)
 		offset := n.findOffset(1)
