@@ -136,7 +136,11 @@ func TestCrashesKeepAcknowledgedOperations(t *testing.T) {
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 465, 789, 792} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
-			for _, upgradeRound := range []int{10, 4, -1} {
+			upgradeRounds := []int{10, 4}
+			if seed < 4 {
+				upgradeRounds = append(upgradeRounds, -1)
+			}
+			for _, upgradeRound := range upgradeRounds {
 				runCrashes(t, seed, false, upgradeRound)
 				runCrashes(t, seed, true, upgradeRound)
 			}

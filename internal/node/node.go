@@ -176,6 +176,7 @@ func (n *Node) openStorage() (err error) {
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
 		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable,
+		GetLevel:    func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
 		ScrubPeriod: config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)

@@ -286,7 +286,7 @@ func TestOneBadByteInEveryChunkOfAStripeCostsOnlyTheTilesThatItHits(t *testing.T
 			disk := machine.CapacityDisks[0]
 			file, err := disk.Attach(s.Main).Open(simcluster.CapacityFileName)
 			s.Require(err)
-			_, headers, err := chunkstore.ListHeaders(file)
+			_, headers, err := chunkstore.ListChunks(file)
 			s.Require(err)
 			for _, header := range headers {
 				disk.CorruptBytes(simcluster.CapacityFileName, header.Offset+chunkstore.HeaderSize+100, 1)

@@ -175,12 +175,12 @@ func (r *trial) findStorageProblem(liveBytes int64) error {
 }
 
 // listChunks returns the headers on a machine's capacity disks.
-func (r *trial) listChunks(machine *simcluster.Machine) (headers []chunkstore.Header) {
+func (r *trial) listChunks(machine *simcluster.Machine) (headers []chunkstore.FoundChunk) {
 	for _, disk := range machine.CapacityDisks {
 		// The copy has no throttle, and does not change during the scan.
 		file, err := disk.Clone().Attach(r.Main).Open(simcluster.CapacityFileName)
 		r.Require(err)
-		_, found, err := chunkstore.ListHeaders(file)
+		_, found, err := chunkstore.ListChunks(file)
 		r.Require(err)
 		headers = append(headers, found...)
 	}

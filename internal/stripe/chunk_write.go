@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// maxDestinationCount is the number of nodes on which one chunk is tried.
+	// maxDestinationCount is the number of nodes on which one chunk is tried, apart from those that are full.
 	maxDestinationCount = 4
 	// A write is slow if it takes minSlowWriteTime, and slowWriteFactor times its stripe's median.
 	minSlowWriteTime = 500 * time.Millisecond
@@ -149,6 +149,9 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 			}
 		}
 		node = nil
+		if len(pending) == 0 && errors.Is(result.err, chunkstore.ErrFull) {
+			destinationCount--
+		}
 		if destinationCount < maxDestinationCount && (len(pending) == 0 || w.needsHedge(position, elapsed, silence, spares)) {
 			node = spares.takeNode(position)
 		}

@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
 )
 
@@ -120,6 +121,37 @@ func TestSmallRackGetsItsShare(t *testing.T) {
 			}
 			if expected := stripeCount * 19 / 121; count < expected*2/3 || count > expected*3/2 {
 				t.Errorf("beside %d racks, the only node of a rack has %d chunks, expected about %d", rackCount, count, expected)
+			}
+		})
+	}
+}
+
+// The map does not show that these nodes are full, as when their file systems are.
+func TestRefusingNodesDoNotMakeTheClusterFull(t *testing.T) {
+	for _, roomCount := range []int{5, 8} {
+		runSimulation(t, 1, 30, func(cluster *fakeCluster, tested Store) {
+			for index := range cluster.nodes[roomCount:] {
+				cluster.nodes[index].err = chunkstore.ErrFull
+			}
+			_, err := tested.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 16, ParityCount: 3}, newTiles(1, 3, 100), device.CauseSeal, Paced)
+			if !errors.Is(err, ErrTooFewNodes) || errors.Is(err, chunkstore.ErrFull) {
+				t.Fatalf("error is %v, expected ErrTooFewNodes alone", err)
+			}
+			for range 10 {
+				sched.Sleep(cluster.scheduler, avoidanceTime)
+				if width := cluster.writeSegment(t, tested, newTiles(1, 3, 100)).layout.GetWidth(); width != roomCount {
+					t.Fatalf("the stripe has %d chunks, expected %d", width, roomCount)
+				}
+			}
+			for index := range cluster.nodes {
+				cluster.nodes[index].err = nil
+			}
+			sched.Sleep(cluster.scheduler, avoidanceTime)
+			for range 10 {
+				cluster.writeSegment(t, tested, newTiles(1, 3, 100))
+			}
+			if geometry, _ := tested.ChooseGeometry(device.CauseSeal); geometry.GetWidth() != 19 {
+				t.Errorf("geometry is %v after the nodes have room again, expected 16+3", geometry)
 			}
 		})
 	}

@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -55,6 +56,18 @@ func (p *placement) separateFullNodes(width int) *placement {
 	}
 	p.destinations = others
 	return &placement{destinations: wereFull, racks: p.racks}
+}
+
+// explainFailure returns the error of a failed stripe write. It matches chunkstore.ErrFull, for which
+// shards refuse writes, only if no narrower stripe has room either.
+func (s *store) explainFailure(err error, cause device.Cause) error {
+	if !errors.Is(err, chunkstore.ErrFull) {
+		return err
+	}
+	if _, geometryErr := s.ChooseGeometry(cause); geometryErr != nil {
+		return err
+	}
+	return fmt.Errorf("%w: a node of the stripe has become full", ErrTooFewNodes)
 }
 
 // writeToFullNodes stores the chunks at positions in turn, and stops at the first that no node takes.

@@ -73,13 +73,13 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	stored, err := stripe.writeToFullNodes(positions[len(writes):], wereFull)
 	if release(); err != nil {
 		s.freeChunks(layout, stored)
-		return Written{}, err
+		return Written{}, s.explainFailure(err, cause)
 	}
 	writes = append(stored, writes...)
 	written, err := stripe.writeChunks(writes, len(stored), urgency)
 	if err != nil {
 		s.freeChunks(layout, writes)
-		return Written{}, err
+		return Written{}, s.explainFailure(err, cause)
 	}
 	if written.MayHoldTiles = stripe.mayHoldChunks.Load(); !written.MayHoldTiles {
 		s.parityBuffers.Put(buffer)
