@@ -192,3 +192,25 @@ func TestUpgradeKeepsTheReleasedClientWorking(t *testing.T) {
 		t.Errorf("%d of %d requests failed", summary.errorCount, summary.operationCount)
 	}
 }
+
+// A copy of an SSD from before the finalization has no pinned level, so the previous release starts on it.
+func TestUpgradeIgnoresThePreviousReleaseOnAnOldSSD(t *testing.T) {
+	runUpgradeScenario(t, func(s *scenario, u *upgrader) {
+		restored := []int{0}
+		u.upgradeNodes(allNodes)
+		s.backUpNodes(restored, ssd)
+		u.finalize(true)
+		s.putKeys(listSpreadKeys("before", 20))
+		s.killNodes(restored)
+		s.changeDisks(restored, ssd, restoreDisks)
+		s.cluster.Options.Executable = u.previousExecutable
+		// The node may exit with a version error, so it still counts as stopped.
+		_ = s.cluster.StartNode(0)
+		s.waitUntil("a lost node", func(current *status.Status) bool {
+			return len(current.Nodes) > 0 && current.Nodes[0].State == clustermap.NodeLost
+		})
+		s.putKeys(listSpreadKeys("after", 20))
+		s.killNodes(restored)
+		s.startNodes(restored)
+	})
+}
