@@ -55,4 +55,5 @@ A single bad byte in a header is corrected by search (64 x 255 checksums), becau
 ## Not solved
 
 - No command reads set-aside state. It can be moved back, which helps only if the damage is undone and the node has not rejoined.
+- An SSD that only the previous release has used has no copy of the identity in its index. If both the identity and the cached map are damaged, its state is set aside.
 - A rebuild discards a chunk whose header has more than one bad byte.

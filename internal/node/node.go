@@ -112,7 +112,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
 	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
-	node.setAside = newSetAsideCollector(&node.config, node.Agent)
+	node.setAside = newSetAsideCollector(&node.config)
 	if err := node.openStorage(); err != nil {
 		return nil, err
 	}

@@ -8,13 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/replication"
-	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
 )
@@ -24,7 +22,6 @@ const (
 	minRedundancyCheckInterval, maxRedundancyCheckInterval = 500 * time.Millisecond, 10 * time.Second
 	// setAsideEraseTimeout is how long a purge waits for the removal of set-aside state.
 	setAsideEraseTimeout = 3 * time.Second
-	controlReportTimeout = 2 * time.Second
 )
 
 // RequiresSetAside reports whether err means that the index or the journal is damaged or an old copy.
@@ -43,14 +40,13 @@ type SetAsideStates interface {
 // setAsideCollector removes set-aside states and payloads once nothing can need them.
 type setAsideCollector struct {
 	config *Config
-	maps   clustermap.Source
 	signal sched.Signal
 	// names is the result of the last listing, for status reports.
 	names atomic.Pointer[[]string]
 }
 
-func newSetAsideCollector(config *Config, maps clustermap.Source) *setAsideCollector {
-	collector := &setAsideCollector{config: config, maps: maps, signal: config.Scheduler.NewSignal()}
+func newSetAsideCollector(config *Config) *setAsideCollector {
+	collector := &setAsideCollector{config: config, signal: config.Scheduler.NewSignal()}
 	collector.names.Store(new([]string))
 	return collector
 }
@@ -103,18 +99,7 @@ func (c *setAsideCollector) collect() error {
 
 // isClusterRedundant covers every group, because damaged state cannot tell which groups it has.
 func (c *setAsideCollector) isClusterRedundant() bool {
-	ctx, known := context.Background(), c.maps.GetMap()
-	current := status.Collect(ctx, c.config.Scheduler, c.config.Transport, []string{c.config.Location.Address})
-	if current.Health == status.HealthOK {
-		return true
-	}
-	// Health also covers problems that set-aside state can cause, such as a full SSD.
-	leader := known.GetNode(current.ControlLeader)
-	if leader == nil || current.RedundantShardCount < current.ShardCount || len(c.maps.GetMap().PendingShards) > 0 {
-		return false
-	}
-	report, err := rpc.CallJSON[status.NodeReport](ctx, c.config.Transport, leader.Address, status.MethodGetReport, controlReportTimeout, status.ReportRequest{})
-	return err == nil && report.Control != nil && report.Control.HealthyVoterCount >= clustermap.VoterCount
+	return status.Collect(context.Background(), c.config.Scheduler, c.config.Transport, []string{c.config.Location.Address}).IsFullyRedundant
 }
 
 // checkErasable returns an error if set-aside state, which may hold deleted tiles, is not removed in time.

@@ -210,6 +210,9 @@ func TestSetAsideStateIsNamedAndDelaysAPurgeUntilRedundancyIsFull(t *testing.T) 
 		stopped.Kill()
 		s.restartMachines(s.Machines[:1], s.corruptManifest)
 		s.Sleep(2 * time.Minute)
+		if current := s.GetStatus(); len(current.Nodes[0].SetAside) != 1 || !strings.Contains(strings.Join(current.Warnings, "\n"), current.Nodes[0].SetAside[0]) {
+			s.Fatalf("the node has set aside %v, and the warnings are %v", current.Nodes[0].SetAside, current.Warnings)
+		}
 		if result, err := s.client.Purge(background, simcluster.Bucket, "slide/"); err != nil || !slices.Equal(result.PendingNodes, []int{1, 5}) {
 			s.Fatalf("the purge has pending nodes %v and error %v, expected nodes 1 and 5", result.PendingNodes, err)
 		}
