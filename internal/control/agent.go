@@ -209,7 +209,9 @@ func (a *Agent) runHeartbeats(source Source) {
 	isConnected := true
 	for {
 		for a.isSuspended.Load() {
-			a.heartbeatSignal.Wait(context.Background(), sched.Forever)
+			// The gateway still needs the map. A failure is repeated in the next interval.
+			_, _ = a.callLeader(leaderRequest{}, refreshTimeout)
+			a.heartbeatSignal.Wait(context.Background(), heartbeatInterval)
 		}
 		sent := &heartbeat{
 			Location:     a.config.Location,

@@ -18,6 +18,8 @@ var faultsByName = map[string]func(*injector){
 	"pause_one":           func(i *injector) { i.pauseNodes(i.chooseNodes(1)) },
 	"pause_two":           func(i *injector) { i.pauseNodes(i.chooseNodes(2)) },
 	"pause_three":         func(i *injector) { i.pauseNodes(i.chooseNodes(3)) },
+	"hang_ssd":            func(i *injector) { i.hangDevices(syscall.SIGUSR1, status.DeviceSSD) },
+	"hang_capacity":       func(i *injector) { i.hangDevices(syscall.SIGUSR2, status.DeviceCapacity) },
 	"destroy_ssd":         func(i *injector) { i.restartNodes(i.chooseNodes(2), ssd) },
 	"destroy_capacity":    func(i *injector) { i.restartNodes(i.chooseNodes(2), capacityDisks) },
 	"destroy_both":        func(i *injector) { i.restartNodes(i.chooseNodes(2), allDisks) },
