@@ -239,7 +239,7 @@ func (l *leader) waitForStagingRoom(deadline time.Duration) error {
 	for {
 		l.mutex.RLock()
 		s := &l.sealing
-		hasRoom := l.stagedBytes < maxStagedBytes && l.stagedCount < maxStagedCount
+		hasRoom := l.hasStagingRoom()
 		// Staging bridges an outage, but must not accept what the capacity disks will never take.
 		isFull := l.isFull()
 		progress := s.progress
