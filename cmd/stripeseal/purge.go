@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"stripeseal/client"
 )
@@ -33,16 +34,35 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
+	// This erases the deleted tiles of longer names too, which only brings their reclamation forward.
 	result, err := connection.Purge(ctx, c.Bucket, c.Prefix)
 	if err != nil {
 		return fmt.Errorf("purge the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
-	if page, err := connection.List(ctx, c.Bucket, client.ListOptions{Prefix: c.Prefix, Limit: 1}); err == nil && len(page.Tiles) > 0 {
-		fmt.Printf("note: live tiles with this prefix are kept, such as %q; `stripeseal delete` deletes them\n", page.Tiles[0].Key)
-	}
+	hasLiveTile := false
+	// A credential without the verbs read and list gets no note.
+	_ = c.visitTiles(ctx, connection, func(info client.Info) bool {
+		fmt.Printf("note: live tiles with this prefix are kept, such as %q; `stripeseal delete` deletes them\n", info.Key)
+		hasLiveTile = true
+		return false
+	})
 	if len(result.PendingNodes) > 0 {
 		return pendingNodesError(result.PendingNodes)
 	}
+	if !hasLiveTile && !c.isSelectionKnown(ctx, connection) {
+		fmt.Printf("warning: %q matches no tile and no recently deleted directory in the bucket %q; check its spelling. "+
+			"No node holds a deleted tile with this prefix now.\n", c.Prefix, c.Bucket)
+		return nil
+	}
 	fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
 	return nil
+}
+
+// isSelectionKnown reports whether the cluster confirms that a selected directory has had tiles.
+func (c *purgeCommand) isSelectionKnown(ctx context.Context, connection *client.Client) bool {
+	_, prefixes := c.expandSelection()
+	return c.IsAll || slices.ContainsFunc(prefixes, func(prefix string) bool {
+		isKnown, err := connection.IsDirectoryKnown(ctx, c.Bucket, prefix)
+		return err == nil && isKnown
+	})
 }

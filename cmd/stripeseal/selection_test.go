@@ -66,6 +66,15 @@ func TestANameSelectsOneStudy(t *testing.T) {
 	requireSubstring(t, runOnBucket(0, "delete", "--prefix", "study-1", "--dry-run"), "\"study-1_files/0/0_0.jpeg\"\ndry run: would delete 4 tiles")
 	requireSubstring(t, runOnBucket(1, "delete", "--prefix", "study-"), "--partial")
 	requireSubstring(t, runOnBucket(0, "delete", "--prefix", "study-1"), "deleted 4 tiles")
+	// The first purge removes the catalog records, so the second depends on the record of deletions.
+	for range 2 {
+		if output := runOnBucket(0, "purge", "--prefix", "study-1"); !strings.HasPrefix(output, "purge is complete") {
+			t.Errorf("purge of a deleted study printed %q", output)
+		}
+	}
+	if output := runOnBucket(0, "purge", "--prefix", "stduy-1/"); strings.Contains(output, "complete") || !strings.Contains(output, "spelling") {
+		t.Errorf("purge of a mistyped prefix printed %q", output)
+	}
 	requireSubstring(t, runOnBucket(0, "delete", "--prefix", "study-1.d", "--partial"), "deleted 1 tiles")
 	requireSubstring(t, runOnBucket(0, "delete", "--all", "--yes"), "deleted 3 tiles")
 

@@ -121,3 +121,9 @@ func TestTabInAMetadataValue(t *testing.T) {
 	requireNoError(t, response.Body.Close())
 	checkEqual(t, "stored value", gateway.checkRequest("200", adminKey, "GET", "/tiles/k", "").header.Get("x-amz-meta-note"), value)
 }
+
+func TestHugeContentLengthIsRefusedWithoutABody(t *testing.T) {
+	gateway := startGateway(t, Config{})
+	head := gateway.formatHead(adminKey, "PUT", "/tiles/k", fmt.Sprint("content-length: ", 1<<40))
+	checkEqual(t, "outcome", gateway.sendText(head).outcome, "400 EntityTooLarge")
+}

@@ -129,14 +129,15 @@ func NewServer(config Config) *Server {
 		server.Attach(config.Client, config.Maps)
 	}
 	server.http = &fasthttp.Server{
-		Handler:       server.handleRequest,
-		ExpectHandler: server.handleExpect,
-		ErrorHandler:  handleProtocolError,
-		ConnState:     handleStateChange,
-		Logger:        slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-		ReadTimeout:   config.Timeout,
-		WriteTimeout:  config.Timeout,
-		IdleTimeout:   idleTimeout,
+		Handler:        server.handleRequest,
+		ExpectHandler:  server.handleExpect,
+		HeaderReceived: refuseOversizedEarly,
+		ErrorHandler:   handleProtocolError,
+		ConnState:      handleStateChange,
+		Logger:         slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+		ReadTimeout:    config.Timeout,
+		WriteTimeout:   config.Timeout,
+		IdleTimeout:    idleTimeout,
 
 		ReadBufferSize:  maxHeaderSize,
 		WriteBufferSize: writeBufferSize,

@@ -166,7 +166,12 @@ func (o *catalogOperation) loadCells(cells *cellSet) {
 	}
 }
 
-func (o *catalogOperation) apply(*change) writeResult {
+func (o *catalogOperation) apply(c *change) writeResult {
+	if o.isRemoval {
+		for _, key := range o.keys {
+			c.service.emptied.add(key)
+		}
+	}
 	for _, record := range o.cells {
 		if record.exists && !record.generation.IsBefore(o.generation) {
 			continue

@@ -74,6 +74,7 @@ func (s *Service) addHandlers() {
 	handle(s, protocol.MethodDeletePrefix, (*leader).deletePrefix)
 	handle(s, protocol.MethodFenceBucket, (*leader).fenceBucket)
 	handle(s, protocol.MethodPurge, (*leader).purge)
+	handle(s, protocol.MethodFindDirectory, (*leader).findDirectory)
 	handle(s, methodChangeCatalog, (*leader).changeCatalog)
 	handle(s, methodFindOrphans, (*leader).findOrphans)
 	handle(s, methodSplitStep, (*leader).serveSplitStep)

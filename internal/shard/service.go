@@ -79,6 +79,7 @@ type Service struct {
 	repairTurn  *sched.Semaphore
 	repairPacer repairPacer
 	deletePacer deletePacer
+	emptied     emptiedDirectories
 	mapChanged  sched.Signal
 	budget      nodeBudget
 	jobFailures jobFailureLog

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"time"
+	"unicode/utf8"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
@@ -104,6 +105,8 @@ func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) 
 		switch {
 		case mutation.Key == "":
 			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d is empty", index)
+		case mutation.Kind == protocol.MutationPut && !utf8.ValidString(mutation.Key):
+			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d is not valid UTF-8", index)
 		case len(mutation.Data) > maxTileSize:
 			return nil, protocol.NewError(protocol.StatusInvalid, "tile of %d bytes exceeds the limit of %d", len(mutation.Data), maxTileSize)
 		case mutation.Kind == protocol.MutationPut && wire.Checksum(mutation.Data) != mutation.Info.Checksum:
