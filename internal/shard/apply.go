@@ -60,6 +60,7 @@ func (m *stateMachine) Apply(entries []replication.Entry, batch kv.Batch) error 
 		results[index] = applied.applyEntry(entry, commands[index])
 	}
 	applied.storeResults(commands, results, position)
+	applied.storeReclaimTimes()
 	applied.storeUsage()
 	m.mutex.Unlock()
 
@@ -98,6 +99,9 @@ func (c *change) applyEntry(entry replication.Entry, decoded command) []writeRes
 	}
 	results := make([]writeResult, len(decoded.operations))
 	for index, applied := range decoded.operations {
+		if write, isWrite := applied.(*writeOperation); isWrite {
+			c.reclaimTimes.lastWriteAt = write.modifiedAt
+		}
 		results[index] = applied.apply(c)
 		c.payloadOffset += decoded.payloadSizes[index]
 	}
@@ -145,7 +149,7 @@ func (c *change) account(entry *indexEntry, sign int) {
 		if sign < 0 {
 			holder.lastDeleteAt = c.now
 			if !compaction.IsDue(holder.shareBytes, holder.liveBytes) {
-				holder.dueAt = c.now
+				holder.dueAt = max(holder.dueAt, c.reclaimTimes.lastWriteAt)
 			}
 		}
 		holder.liveBytes += size
@@ -170,7 +174,9 @@ func (c *change) storeSegment(record segmentRecord) {
 }
 
 func (c *change) addSegment(record segmentRecord, cause device.Cause) {
-	c.segments[record.layout.ID] = newSealedSegment(record, c.now)
+	added := newSealedSegment(record, c.now)
+	added.dueAt = c.reclaimTimes.lastWriteAt
+	c.segments[record.layout.ID] = added
 	c.storeSegment(record)
 	// The second condition drops the sizes of small slides that are gone.
 	if c.slideSizes.add(record) || len(c.slideSizes) > 2*len(c.segments) {

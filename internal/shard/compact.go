@@ -67,6 +67,7 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 		return nil, 0
 	}
 	now := l.now()
+	clusterTime, _ := l.service.Clock.Read()
 	lastDeleteAt := map[tile.RoutingKey]time.Duration{}
 	for _, candidate := range segments {
 		locality := candidate.firstKey.GetLocality()
@@ -79,7 +80,7 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 			LiveBytes:       candidate.liveBytes,
 			StoredBytes:     candidate.getShareOf(candidate.layout.GetStoredBytes()),
 			SinceLastDelete: now - lastDeleteAt[candidate.firstKey.GetLocality()],
-			SinceDue:        now - candidate.dueAt,
+			SinceDue:        getTimeSince(candidate.dueAt, clusterTime.Timestamp),
 			Age:             now - candidate.addedAt,
 		}
 	}

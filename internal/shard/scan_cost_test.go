@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/replication"
@@ -44,7 +45,7 @@ func BenchmarkLeaderScans(b *testing.B) {
 	for id := range clustermap.NodeID(fillFirstNode + fillNodeCount) {
 		environment.clusterMap.Nodes = append(environment.clusterMap.Nodes, clustermap.Node{ID: id + 1, State: clustermap.NodeUp, StorageEpoch: 1})
 	}
-	machine.replica, machine.service = environment, NewService(Config{Scheduler: environment, Server: environment, Maps: environment, Stripes: environment})
+	machine.replica, machine.service = environment, NewService(Config{Scheduler: environment, Server: environment, Maps: environment, Stripes: environment, Clock: clock.Start(clock.Config{Scheduler: environment})})
 	surveyed := newLeader(machine, 2)
 	for _, holder := range machine.segments {
 		for position := range holder.layout.Chunks {

@@ -84,7 +84,8 @@ type sealedSegment struct {
 	// These times are from the local clock, and start again when the state is loaded.
 	addedAt      time.Duration
 	lastDeleteAt time.Duration
-	dueAt        time.Duration
+	// dueAt is when the segment became due for compaction, and storedDueAt its record. See reclaim_times.go.
+	dueAt, storedDueAt int64
 }
 
 func (s *sealedSegment) isReferenced() bool { return s.liveBytes > 0 || len(s.loans) > 0 }
@@ -120,6 +121,7 @@ type stateMachine struct {
 	mutex        sync.RWMutex
 	appliedIndex uint64
 	totals       totals
+	reclaimTimes reclaimTimes
 	payloads     map[uint64]*stagedPayload
 	segments     map[chunkstore.SegmentID]*sealedSegment
 	// slideSizes also counts the segments that were removed since the last isolateSlides.
@@ -153,7 +155,7 @@ func (m *stateMachine) Load(appliedIndex uint64) ([]replication.PayloadRef, erro
 			m.loadRecord(key[recordKeyPrefixLength-1], key[recordKeyPrefixLength:], reader)
 		})
 	}
-	if err := errors.Join(err, iterator.Close()); err != nil {
+	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 
@@ -201,7 +203,7 @@ func (m *stateMachine) loadRecord(kind byte, suffix []byte, reader *wire.Reader)
 }
 
 func newSealedSegment(record segmentRecord, now time.Duration) *sealedSegment {
-	return &sealedSegment{segmentRecord: record, shareBytes: record.layout.TileBytes, addedAt: now, lastDeleteAt: now, dueAt: now}
+	return &sealedSegment{segmentRecord: record, shareBytes: record.layout.TileBytes, addedAt: now, lastDeleteAt: now}
 }
 
 func appendPayloadRecord(buffer []byte, ref replication.PayloadRef, keys []tile.RoutingKey) []byte {
