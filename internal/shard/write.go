@@ -5,6 +5,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
@@ -140,7 +141,11 @@ func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writ
 		}
 	}
 	for {
-		write.modifiedAt = l.service.Scheduler.WallTime().UnixMilli()
+		var now clock.Reading
+		if now, err = l.readClusterTime(); err != nil {
+			return writeResult{}, false, err
+		}
+		write.modifiedAt = now.Timestamp.UnixMilli()
 		result, isDuplicate, err = l.submitInWindow(write, &submission{payload: payload, guard: checked, deadline: deadline})
 		if errors.Is(err, errReserved) {
 			l.proposer.reservations.runWhenFree(l.service.Scheduler, checked.isBlockedBy, deadline, func() {})
