@@ -38,6 +38,7 @@ var allFaults = []fault{
 	{"slow disk", 3, (*round).slowDisk},
 	{"hung disk", 2, (*round).hangDisk},
 	{"clock jump", 1, (*round).jumpClock},
+	{"wrong leader clock", 3, (*round).misadjustLeaderClock},
 	{"failed sync", 2, (*round).failSyncs},
 	{"full file system", 2, (*round).fillFileSystem},
 	{"dead disk", 2, (*round).breakDisk},
@@ -266,7 +267,7 @@ func (n *round) slowDisk(target *simcluster.Machine) {
 }
 
 func (n *round) jumpClock(target *simcluster.Machine) {
-	target.Process.WallClockOffset = choose(n.random, time.Second, time.Hour, 400*24*time.Hour) * choose[time.Duration](n.random, -1, 1)
+	n.claimWrongClock(target).Process.WallClockOffset = choose(n.random, time.Second, time.Hour, 400*24*time.Hour) * choose[time.Duration](n.random, -1, 1)
 }
 
 // scheduleDiskRepair removes the faults of a disk, and starts its node if they have stopped it.

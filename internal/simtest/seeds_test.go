@@ -96,6 +96,9 @@ func runSeed(t *testing.T, seed uint64) *trial {
 	return runTrial(t, options, func(r *trial) {
 		r.logEvent("%s", description)
 		r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
+		if hasFault(faults, "wrong leader clock") {
+			r.setDistantLifecycleRules()
+		}
 		load := r.startWorkload()
 		load.startRefusalCheck()
 		if options.Settings.Level < clustermap.LatestLevel {

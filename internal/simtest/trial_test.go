@@ -65,6 +65,9 @@ type trial struct {
 	lastDeliveryAt time.Duration
 	// isFull means that the cluster has no room to replace a machine.
 	isFull bool
+	// With hasLifecycleRules, only the machines of wrongClocks may have a wrong clock.
+	hasLifecycleRules bool
+	wrongClocks       []*simcluster.Machine
 }
 
 // runTrial calls scenario with a healthy cluster. After a failure it prints the injected faults.
