@@ -117,6 +117,9 @@ func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve fu
 		if err != nil {
 			header, response = machine.describeError(err), nil
 		}
+		if method == protocol.MethodWrite || method == protocol.MethodWriteDirect {
+			s.refusals.recordResponse(&header, s.Scheduler)
+		}
 		header.Fence = current.proposer.getFence()
 		return encodeResponse(header, response)
 	}

@@ -163,5 +163,5 @@ func (m *model) restartAll() {
 	for _, machine := range m.Machines {
 		machine.Start()
 	}
-	m.WaitUntilHealthy()
+	m.WaitForStatus("full redundancy", 2*time.Minute, func(current *status.Status) bool { return current.IsFullyRedundant })
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
 )
 
 const (
@@ -37,13 +38,13 @@ type refusalMonitor struct {
 }
 
 // recordResponse notes the header of the response to a write.
-func (m *refusalMonitor) recordResponse(header *protocol.Header, now time.Duration) {
+func (m *refusalMonitor) recordResponse(header *protocol.Header, scheduler sched.Scheduler) {
 	if header.Status != protocol.StatusOverloaded && header.Status != protocol.StatusFull {
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.extendPeriod(header.Message, now)
+	m.extendPeriod(header.Message, scheduler.Now())
 }
 
 // observeState is called periodically with the reason why a put would be refused, or nil. A state

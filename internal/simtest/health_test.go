@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/node"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
@@ -145,17 +146,19 @@ func TestLastingRefusalIsNamedAndEnds(t *testing.T) {
 	}
 }
 
-// Each single put is padded to whole blocks, so extents are full long before half of their bytes are
-// live. No shard reaches a stripe of the largest size.
+// No shard reaches a stripe of the largest size. With the larger tiles an extent holds only one, so the
+// journal is full long before half of its bytes are live.
 func TestJournalOfPartlyLiveExtentsRefusesNoPut(t *testing.T) {
 	options := simcluster.Options{NodeCount: 5, ShardCount: 5, Settings: clustermap.Settings{ChunkSize: 1 << 20}, Configure: func(config *node.Config) {
 		config.JournalCapacity, config.JournalExtentSize = 4<<20, 256<<10
 	}}
-	runTrial(t, options, func(r *trial) {
-		for index := range 3000 {
-			r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("slide-%d/%d", index/21, index), 6300)))
-		}
-	})
+	for _, size := range []int{6300, 90 << 10, 130 << 10} {
+		runTrial(t, options, func(r *trial) {
+			for index := range (20 << 20) / size {
+				r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("slide-%d/%d", index/21, index), size)))
+			}
+		})
+	}
 }
 
 func TestStatusCountsEachTileOnceDuringSplits(t *testing.T) {
@@ -166,11 +169,16 @@ func TestStatusCountsEachTileOnceDuringSplits(t *testing.T) {
 			tiles = append(tiles, r.newTile(fmt.Sprintf("slide-%d/%d", index/100, index), 16))
 		}
 		r.Require(r.observer.putTiles(background, tiles...))
-		for deadline := r.World.Now() + 5*time.Second; r.World.Now() < deadline; r.Sleep(time.Millisecond) {
+		// Slow commits prolong each step of the split.
+		for _, machine := range r.Machines {
+			machine.SSD.InjectDelay(5 * time.Millisecond)
+		}
+		sched.RunParallel(r.Main, 200, func(index int) {
+			r.Sleep(time.Duration(index) * 10 * time.Millisecond)
 			if current := r.GetStatus(); !current.HasAllTotals() || current.TileCount != tileCount || current.LogicalBytesWritten != 16*tileCount {
 				r.Fatalf("the status has %d tiles of %d bytes with %+v, expected %d tiles", current.TileCount, current.LogicalBytesWritten, current.KnownTotals, tileCount)
 			}
-		}
+		})
 		r.waitForEvent("shard has split")
 	})
 }
