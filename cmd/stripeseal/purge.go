@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 
 	"stripeseal/client"
 )
@@ -49,20 +49,27 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	if len(result.PendingNodes) > 0 {
 		return pendingNodesError(result.PendingNodes)
 	}
-	if !hasLiveTile && !c.isSelectionKnown(ctx, connection) {
-		fmt.Printf("warning: %q matches no tile and no recently deleted directory in the bucket %q; check its spelling. "+
-			"No node holds a deleted tile with this prefix now.\n", c.Prefix, c.Bucket)
-		return nil
+	if !hasLiveTile && !c.IsAll {
+		if err := c.checkSelectionKnown(ctx, connection); err != nil {
+			fmt.Printf("warning: check the spelling of %q: %v. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, err, c.Bucket)
+			return nil
+		}
 	}
 	fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
 	return nil
 }
 
-// isSelectionKnown reports whether the cluster confirms that a selected directory has had tiles.
-func (c *purgeCommand) isSelectionKnown(ctx context.Context, connection *client.Client) bool {
+// checkSelectionKnown returns nil if the cluster confirms that a selected directory has had tiles.
+func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *client.Client) error {
 	_, prefixes := c.expandSelection()
-	return c.IsAll || slices.ContainsFunc(prefixes, func(prefix string) bool {
+	for _, prefix := range prefixes {
 		isKnown, err := connection.IsDirectoryKnown(ctx, c.Bucket, prefix)
-		return err == nil && isKnown
-	})
+		if err != nil {
+			return fmt.Errorf("the cluster cannot tell whether it matches anything: %w", err)
+		}
+		if isKnown {
+			return nil
+		}
+	}
+	return errors.New("it matches no tile and no recently deleted directory")
 }
