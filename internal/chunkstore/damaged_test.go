@@ -43,6 +43,18 @@ func TestCorruptChunkIsKeptUntilItIsFreed(t *testing.T) {
 	}
 }
 
+func TestOneDestroyedHeaderDoesNotCostTheChunksData(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 3)
+		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(1), HeaderSize)
+		n.restart()
+		n.sleep(time.Minute)
+		n.requireMissingCount(makeIDs(0, 3), 1)
+		n.requireReadableStart(1)
+	})
+}
+
 func TestRepeatedWriteReplacesACorruptChunk(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.start()

@@ -56,18 +56,20 @@ func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error
 			suspects = append(suspects, entry.getID())
 		}
 	}
-	if err := d.checkStoredSlots(loaded); err != nil {
+	headerless, err := d.checkStoredSlots(loaded)
+	if err != nil {
 		return nil, nil, err
 	}
-	return loaded, suspects, d.checkCleanBlocks(loaded)
+	return loaded, append(suspects, headerless...), d.checkCleanBlocks(loaded)
 }
 
 func (d *capacityDisk) verifySlot(current *table, entry *slot) (storedChunk, error) {
 	return d.label.readSlot(entry, current.getRuns(entry), newFileReader(d.file, device.CauseMetadata))
 }
 
-// checkStoredSlots detects a disk that lacks chunks of the table, as an old copy of it does.
-func (d *capacityDisk) checkStoredSlots(loaded *table) error {
+// checkStoredSlots detects a disk that lacks chunks of the table, as an old copy of it does. It
+// returns a single chunk without a readable header as a suspect, because a rebuild would discard its data.
+func (d *capacityDisk) checkStoredSlots(loaded *table) (headerless []ChunkID, err error) {
 	var newest, sample []*slot
 	stride, entryCount := loaded.index.count/sampleCheckCount+1, 0
 	for entry := range loaded.index.iterate(slotStored) {
@@ -80,11 +82,15 @@ func (d *capacityDisk) checkStoredSlots(loaded *table) error {
 	}
 	for _, entry := range append(newest, sample...) {
 		header, isValid, err := readHeader(d.file, &d.label, entry.block)
-		if !isValid || header.ID != entry.getID() {
-			return errors.Join(errTableMismatch, err)
+		id := entry.getID()
+		if !isValid && !slices.Contains(headerless, id) {
+			headerless = append(headerless, id)
+		}
+		if isValid && header.ID != id || len(headerless) > 1 || errors.Is(err, ErrIncompatible) {
+			return nil, errors.Join(errTableMismatch, err)
 		}
 	}
-	return nil
+	return headerless, nil
 }
 
 // checkCleanBlocks detects chunks that the table lacks, as an old copy of the table or the disk does.
