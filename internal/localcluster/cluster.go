@@ -217,8 +217,12 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 		IsPacingDisabled: options.IsPacingDisabled,
 		TLS:              c.getTLSFiles(),
 	}
+	diskSize := options.CapacitySize / capacityDiskCount
+	if index >= options.NodeCount-options.SmallNodeCount && index < options.NodeCount {
+		diskSize /= 4
+	}
 	for _, path := range member.CapacityDevices {
-		config.CapacityDisks = append(config.CapacityDisks, node.DiskFileConfig{Path: path, Size: bytesize.Size(options.CapacitySize / capacityDiskCount), MayFormat: true})
+		config.CapacityDisks = append(config.CapacityDisks, node.DiskFileConfig{Path: path, Size: bytesize.Size(diskSize), MayFormat: true})
 	}
 	return config
 }

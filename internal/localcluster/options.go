@@ -42,6 +42,8 @@ type Options struct {
 	ShutdownDelay time.Duration `json:"shutdown_delay,omitempty"`
 	// SplitTileCount is the nodes' split_tile_count. Only tests set it.
 	SplitTileCount int64 `json:"split_tile_count,omitempty"`
+	// SmallNodeCount is the number of last initial nodes that have a quarter of CapacitySize. Only tests set it.
+	SmallNodeCount int `json:"small_node_count,omitempty"`
 	// IsProfiled serves pprof on a third port of each node.
 	IsProfiled bool `json:"is_profiled"`
 	// UsesTLS gives the nodes a certificate from an authority in the cluster's directory.

@@ -32,7 +32,12 @@ func (r *trial) fillUntilRefused() {
 
 // TestFullClusterRecoversDespiteFaults runs one seed for every eight of TestRandomFaults. Its faults
 // lose no disk, because a full cluster has no room to rebuild one.
-func TestFullClusterRecoversDespiteFaults(t *testing.T) {
+func TestFullClusterRecoversDespiteFaults(t *testing.T) { runFullCluster(t, 0) }
+
+func TestFullUnevenClusterRecoversDespiteFaults(t *testing.T) { runFullCluster(t, 3) }
+
+// runFullCluster adds smallNodeCount nodes with an eighth to a half of the others' capacity.
+func runFullCluster(t *testing.T, smallNodeCount int) {
 	faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool {
 		return !slices.Contains([]string{"crash", "power loss", "pause", "partition", "lossy network", "slow disk", "crash loop", "starvation"}, candidate.name)
 	})
@@ -41,6 +46,9 @@ func TestFullClusterRecoversDespiteFaults(t *testing.T) {
 		seed := first + uint64(index)
 		options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, 0)))
 		options.NodeCount, options.CapacityDiskCount, options.CapacitySize = min(options.NodeCount, 7), 1, 4<<20
+		largeNodeCount := options.NodeCount
+		options.NodeCount += smallNodeCount
+		setDiskSizes(&options, func(index int) int64 { return options.CapacitySize >> max(index+1-largeNodeCount, 0) })
 		runSubtest(t, fmt.Sprint("seed-", seed), func(t *testing.T) {
 			runTrial(t, options, func(r *trial) {
 				r.logEvent("%s", description)
@@ -52,7 +60,7 @@ func TestFullClusterRecoversDespiteFaults(t *testing.T) {
 				r.readAll()
 				r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.7)...))
 				// Staging can hold more than these small disks, so the rest may still not fit at 3+2.
-				for r.GetStatus().LiveBytes*5/3 > int64(options.NodeCount)*options.CapacitySize*8/10 {
+				for r.GetStatus().LiveBytes*5/3 > int64(largeNodeCount)*options.CapacitySize*8/10 {
 					r.Require(r.observer.deleteTiles(background, r.chooseKeys("", 0.3)...))
 				}
 				r.waitUntil(func() error { return r.observer.putTiles(background, r.newSlide("resumed", 40)...) })
