@@ -36,10 +36,7 @@ func GetReserveLevel(cause device.Cause) ReserveLevel {
 	}
 }
 
-func (l ReserveLevel) admits(availableCount, totalCount int) bool {
-	if l == ReserveAll {
-		return true
-	}
-	divisor := reserveDivisor << l
-	return availableCount*divisor >= totalCount+divisor
+// admits reports whether the reserve remains after a largest chunk. The reserve holds at least one such chunk.
+func (l ReserveLevel) admits(availableBlockCount, totalBlockCount, fullBlockCount int) bool {
+	return l == ReserveAll || availableBlockCount-fullBlockCount >= max(totalBlockCount/(reserveDivisor<<l), fullBlockCount)
 }

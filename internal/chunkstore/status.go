@@ -113,9 +113,8 @@ func (d *capacityDisk) getStatus() DiskStatus {
 		status.State, status.Error = DiskHung, device.ErrHung.Error()
 	}
 	if d.isServing() {
-		slotSize := int64(d.store.config.MaxChunkSize)
-		status.CapacityBytes = int64(d.table.totalSlotCount) * slotSize
-		status.AvailableBytes = int64(min(d.table.countAvailableSlots(), d.table.totalSlotCount)) * slotSize
+		status.CapacityBytes = int64(d.label.getBlockCount()) * device.BlockSize
+		status.AvailableBytes = int64(d.table.countAvailableBlocks()) * device.BlockSize
 		status.TakesSeals = d.table.admits(device.CauseSeal)
 		status.StoredBytes, status.ChunkCount = d.table.storedBytes, d.table.index.count
 	}

@@ -170,7 +170,7 @@ func (s *Store) rankDisks(length int) []*capacityDisk {
 	for _, disk := range s.getDisks() {
 		disk.mutex.Lock()
 		if table := disk.table; disk.isServing() && !disk.isDraining {
-			current := rank{writeCount: len(disk.writes), usedPermille: 1000 - 1000*table.countAvailableSlots()/table.totalSlotCount}
+			current := rank{writeCount: len(disk.writes), usedPermille: 1000 - 1000*table.countAvailableBlocks()/disk.label.getBlockCount()}
 			if table.findReusable(length) < 0 {
 				current.newSlotCount = 1
 			}

@@ -44,7 +44,6 @@ type table struct {
 	// freed is available for reuse, newest last. discarding is being discarded.
 	freed, discarding []freedExtent
 	freedBlockCount   int
-	totalSlotCount    int
 	storedBytes       int64
 	lastSequence      uint32
 	scrub             scrubPosition
@@ -101,7 +100,6 @@ func (t *table) resetAllocator() {
 		t.freedBlockCount += t.countSlotBlocks(extent.size)
 	}
 	t.allocator = newAllocator(t.label.getBlockCount(), t.countSlotBlocks(int64(t.maxChunkSize)), used)
-	t.totalSlotCount = t.label.getBlockCount() / t.allocator.fullBlockCount
 }
 
 // findStored returns the entry of a durable chunk, or nil.
@@ -112,12 +110,12 @@ func (t *table) findStored(id ChunkID) *slot {
 	return nil
 }
 
-// countAvailableSlots returns how many more chunks of the largest size fit.
-func (t *table) countAvailableSlots() int {
-	if t.version == unitVersion {
-		return t.allocator.fullSlotCount + t.freedBlockCount/t.allocator.fullBlockCount
+// countAvailableBlocks returns the space that chunks of the largest size can use.
+func (t *table) countAvailableBlocks() int {
+	if fullCount := t.allocator.fullBlockCount; t.version == unitVersion {
+		return (t.allocator.fullSlotCount + t.freedBlockCount/fullCount) * fullCount
 	}
-	return (t.allocator.cleanCount + t.freedBlockCount) / t.allocator.fullBlockCount
+	return t.allocator.cleanCount + t.freedBlockCount
 }
 
 // findReusable returns the index in freed of an extent for a chunk of length bytes, or -1.
@@ -146,7 +144,7 @@ type allocation struct {
 }
 
 func (t *table) admits(cause device.Cause) bool {
-	return GetReserveLevel(cause).admits(t.countAvailableSlots(), t.totalSlotCount)
+	return GetReserveLevel(cause).admits(t.countAvailableBlocks(), t.label.getBlockCount(), t.allocator.fullBlockCount)
 }
 
 // allocateSlot prefers a freed extent, and then one clean run. Its runs are nil if it finds no space.

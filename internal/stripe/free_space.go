@@ -14,7 +14,7 @@ import (
 // journal/uneven-capacity.md.
 
 // maxStrandedShare of the raw capacity may be stranded before stripes narrow.
-const maxStrandedShare = 0.04
+const maxStrandedShare = 0.02
 
 // freeSpace describes the nodes that can take chunks. It does no I/O.
 type freeSpace struct {
