@@ -31,6 +31,8 @@ type injector struct {
 	isDown []bool
 	// executables has the binary with which each node starts.
 	executables []string
+	// isFull means that a scenario has filled the cluster.
+	isFull bool
 }
 
 // RunFaults runs the workload on cluster, injects the named faults, and checks the record. It
@@ -123,11 +125,13 @@ func (i *injector) beginFault(nodes []int) {
 	}
 }
 
-// endFault waits until health is ok and all running nodes answer, and records the fault.
+// endFault waits for full redundancy and until all running nodes answer, and records the fault. A full
+// cluster recovers from a fault although it still refuses writes.
 func (i *injector) endFault() {
 	i.fault.End = i.recorder.getTime()
-	i.waitUntil("health ok", func(current *status.Status) bool {
-		return isHealthy(current) && !slices.ContainsFunc(current.Nodes, func(node status.Node) bool { return !node.IsReachable && !i.isDown[node.ID-1] })
+	i.waitUntil("full redundancy", func(current *status.Status) bool {
+		isRecovered := isHealthy(current) || i.isFull && current.IsFullyRedundant
+		return isRecovered && !slices.ContainsFunc(current.Nodes, func(node status.Node) bool { return !node.IsReachable && !i.isDown[node.ID-1] })
 	})
 	i.fault.Recovered = i.recorder.getTime()
 	i.recorder.addFault(i.fault)

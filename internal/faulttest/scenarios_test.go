@@ -110,7 +110,9 @@ func (s *scenario) waitUntilWritable() {
 func (s *scenario) recoverFromFullCluster(keys []string) {
 	s.checkError(s.caller.readEverything())
 	s.deleteKeys(s.caller.sampleKeys(keys, 0.01))
+	s.isFull = true
 	s.restartNodes(allNodes, 0)
+	s.isFull = false
 	s.deleteKeys(s.caller.sampleKeys(keys, 0.7))
 	s.waitUntilWritable()
 }
