@@ -30,7 +30,8 @@ Each further stripe uses one more chunk of every oversize node and costs its par
 narrowing raises the raw use and *lowers* the tiles that fit: eleven nodes and one of four times their size use 81% at 8+2 and 92% at
 3+2, but hold 16% fewer tiles. So stripes do not narrow there, and such a cluster is full below 85% of its raw capacity.
 
-The cost is wear: a very uneven cluster writes up to 1.67x from the start, even if it never fills.
+The cost is wear: a very uneven cluster writes up to 1.67x from the start, even if it never fills. Choosing a geometry among 600 nodes, which
+each leader does twice a second, takes 190 to 211 µs in place of 113 to 122 (three runs each, busy machine).
 
 ## Results
 
