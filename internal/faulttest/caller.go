@@ -38,6 +38,8 @@ type caller struct {
 	gateway int
 	s3      *s3Connection
 	timeout time.Duration
+	// isBehindProxy applies from the next selectGateway.
+	isBehindProxy bool
 	// digests has the last MD5 that this caller wrote or read for each key, if it is not nil.
 	digests map[string][md5.Size]byte
 }
@@ -58,6 +60,7 @@ func (c *caller) selectGateway(nodeID int) {
 	c.gateway, c.s3 = nodeID, nil
 	if nodeID != 0 {
 		c.s3 = newS3Connection(c.target, nodeID)
+		c.s3.isBehindProxy = c.isBehindProxy
 	}
 }
 

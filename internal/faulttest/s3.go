@@ -32,6 +32,8 @@ type s3Connection struct {
 	signer      *v4.Signer
 	connection  net.Conn
 	reader      *bufio.Reader
+	// isBehindProxy hides from the gateway that the caller has given up. See proxy.go.
+	isBehindProxy bool
 }
 
 func newS3Connection(target Target, nodeID int) *s3Connection {
@@ -70,6 +72,9 @@ func (c *s3Connection) sendRequest(ctx context.Context, method, target string, c
 		if c.connection, err = new(net.Dialer).DialContext(ctx, "tcp", c.address); err != nil {
 			return nil, nil, fmt.Errorf("%w: %w", client.ErrRefused, err)
 		}
+		if c.isBehindProxy {
+			c.connection = &proxiedConnection{Conn: c.connection}
+		}
 		c.reader = bufio.NewReader(c.connection)
 	}
 	deadline, _ := ctx.Deadline()
@@ -89,10 +94,6 @@ func (c *s3Connection) exchange(request *http.Request, deadline time.Time) (head
 		return nil, 0, nil, err
 	}
 	response, err := http.ReadResponse(c.reader, request)
-	for err == nil && response.StatusCode == http.StatusContinue {
-		response.Body.Close()
-		response, err = http.ReadResponse(c.reader, request)
-	}
 	if err != nil {
 		return nil, 0, nil, err
 	}

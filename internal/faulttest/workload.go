@@ -64,6 +64,12 @@ func (s *session) startWorkload() (stop func()) {
 		return (&slideWriter{caller: c, prefix: fmt.Sprintf("slides/scanner-%d/", index)}).runStep
 	})
 	startCallers(1, backgroundPurgeInterval, func(c *caller, _ int) func() { return c.runPurgeStep })
+	if s.supportsProxy(ctx) {
+		startCallers(1, contendedRequestInterval, func(c *caller, _ int) func() {
+			c.isBehindProxy = true
+			return c.runShortTimeoutStep
+		})
+	}
 	return func() {
 		cancel()
 		group.Wait()
