@@ -73,9 +73,9 @@ func TestDelayedWriteOfUnchangedKeySucceedsAfterFailover(t *testing.T) {
 	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		gateway, leader := r.dialWriter("writer:1"), r.findShard()[0]
 		// The followers learn that this put is committed only from the next leader.
-		r.Require(r.putThroughGateway(gateway, scratchBucket, r.newTile("slide/0", 100)))
+		r.Require(r.putThroughGateway(gateway, r.newTile("slide/0", 100)))
 		leader.Kill()
-		r.Require(r.putThroughGateway(gateway, scratchBucket, r.newTile("slide/0", 100)))
+		r.Require(r.putThroughGateway(gateway, r.newTile("slide/0", 100)))
 		leader.Start()
 		r.Require(r.emptyScratchBucket())
 	})

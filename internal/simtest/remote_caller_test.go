@@ -121,8 +121,8 @@ func TestRemoteCallersNeedFewRoundTrips(t *testing.T) {
 }
 
 // putThroughGateway is a put on a new S3 connection, which has the probes of s3.callerStream.
-func (r *trial) putThroughGateway(gateway *client.Client, bucket string, source client.Tile) error {
-	_, err := gateway.Put(router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), bucket, source)
+func (r *trial) putThroughGateway(gateway *client.Client, source client.Tile) error {
+	_, err := gateway.Put(router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), scratchBucket, source)
 	return err
 }
 
@@ -132,7 +132,7 @@ func TestGatewayPutWaitsWhileItsBucketIsClosed(t *testing.T) {
 		for _, duration := range []time.Duration{300 * time.Millisecond, 4 * time.Second} {
 			closed := r.changeBucket(protocol.BucketRequest{Action: protocol.BucketClose, Name: scratchBucket}).Map.Buckets[scratchBucket]
 			r.Sleep(100 * time.Millisecond)
-			r.runParallel(func() { r.Require(r.putThroughGateway(gateway, scratchBucket, r.newTile("slide/1", 100))) }, func() {
+			r.runParallel(func() { r.Require(r.putThroughGateway(gateway, r.newTile("slide/1", 100))) }, func() {
 				r.Sleep(duration)
 				r.changeBucket(protocol.BucketRequest{Action: protocol.BucketReopen, Name: scratchBucket, ClosedVersion: closed.ClosedVersion})
 			})
@@ -165,10 +165,10 @@ func (r *trial) countDelayedGatewayPuts(event func()) (delayedCount int) {
 		for ; !isStopped; r.Sleep(r.drawDuration(100 * time.Millisecond)) {
 			source := r.newTile(fmt.Sprintf("hot/k%d", r.random.IntN(2)), 16)
 			source.Condition.IfAbsent = index%4 == 0
-			err := r.putThroughGateway(gateways[index%2], scratchBucket, source)
+			err := r.putThroughGateway(gateways[index%2], source)
 			if isDelayed(err) {
 				delayedCount++
-				err = r.putThroughGateway(gateways[index%2], scratchBucket, source)
+				err = r.putThroughGateway(gateways[index%2], source)
 			}
 			if !errors.Is(err, client.ErrConditionFailed) {
 				r.Require(err)
