@@ -357,6 +357,9 @@ func TestRevokedCredentialStaysRevokedWithoutTheControlGroup(t *testing.T) {
 						target.SSD.SetCapacity(1)
 					}
 				}
+				// In a rotation, the revocation follows another change within the interval between lazy saves.
+				_, err = s.Administer(control.AdminRequest{Action: control.CreateCredential, AccessKey: "SUCCESSOR", Credential: credential})
+				s.Require(err)
 				_, err = s.Administer(control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
 				s.Require(err)
 				for _, machine := range s.Machines[:3] {
