@@ -34,6 +34,12 @@ removes the disk. Instead a flag hides the disk's chunks and changes the storage
 would need a feature level. Instead the node stops its Raft traffic and heartbeats. To the cluster that is a
 partition, which every release handles. The node still answers `status`, without the reports of its groups, whose locks may be held across I/O.
 
+## Measurements
+
+`faulttest run --nodes 8 --faults hang_ssd,hang_capacity`, RAM-backed, two devices at a time, one run: no failed request, and
+longest stalls of 0.67 s (SSDs) and 0.16 s (capacity disks). With the frozen file system, the disk is named and rebuilt, and all
+600 tiles are readable after the approved stop.
+
 ## Not covered
 
 - A capacity disk that hangs at the start blocks the start. The node is then reported and repaired as a whole.

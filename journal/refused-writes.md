@@ -29,6 +29,18 @@ With the last, a refusal implies early seals or a log of more than one extent, a
 
 What remains is a journal too small for one smallest stripe of each of its shards. It is reported, and needs a larger `journal_size`.
 
+## Measurements
+
+12 RAM-backed nodes with 128 MiB journals on a busy machine, one run each unless noted. The reported load did not reproduce the fault: four runs of
+version 1 (two of 200 s, two of 540 s) refused nothing. Tiles of over half an extent do, because an extent then holds one.
+
+| Load | Version 1 | With the change |
+|---|---|---|
+| 4 puts of 4 MiB a second, 60 s | 18 of 240 refused; four journals stay at 75%, health `ok` | None refused; journals at most 50% |
+| 1,200 puts of 6 KB a second, slides of 21 tiles, 200 s | Capacity 1.26x; moves 2.18x and 2.33x (two runs) | Capacity 1.26x; moves 1.67x |
+
+The first simulation test, with 6 KB tiles, passed without the fix for the same reason.
+
 ## Reporting
 
 A list of known states would miss the next unknown one, and a count of refusals shows nothing once the clients have

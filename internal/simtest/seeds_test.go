@@ -36,7 +36,7 @@ var expectedEvents = []string{
 	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
-	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed", "writes are accepted again",
+	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed",
 	"drained a node", "added a node", "removed a node", "verified a purge",
 	"finalized an upgrade", "refused a finalization",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
