@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
@@ -86,4 +87,19 @@ func TestAnyMixtureFillsTheCluster(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFullClusterTakesWritesOnceDisksAreAdded(t *testing.T) {
+	const nodeCount, diskSize = 7, 4 << 20
+	runScenario(t, simcluster.Options{NodeCount: nodeCount, ShardCount: 2, CapacityDiskCount: 1, CapacitySize: diskSize}, func(r *trial) {
+		r.fillWithSlides("first-", 100, nodeCount*diskSize)
+		for _, machine := range r.Machines[:5] {
+			machine.CapacityDisks = append(machine.CapacityDisks, device.NewMemoryDisk())
+			machine.StartReload()
+		}
+		r.Sleep(10 * time.Second)
+		for _, name := range r.fillWithSlides("second-", 100, (nodeCount+5)*diskSize) {
+			r.Require(r.observer.deletePrefix(background, name+"/"))
+		}
+	})
 }
