@@ -56,7 +56,7 @@ func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (na
 }
 
 // TestAnyMixtureFillsTheCluster fills uneven disks with small slides, and the gaps that deletes leave
-// with large ones. It then repairs a node into such gaps.
+// with large ones. It then repairs a node, although the cluster may still be full.
 func TestAnyMixtureFillsTheCluster(t *testing.T) {
 	const largestSize = 8 << 20
 	for seed := range uint64(2) {
@@ -80,10 +80,19 @@ func TestAnyMixtureFillsTheCluster(t *testing.T) {
 					r.Sleep(20 * time.Second)
 				}
 				deleteSlides(r.fillWithSlides("small-", 20+r.random.IntN(20), rawBytes), 0.5)
-				deleteSlides(r.fillWithSlides("large-", 200+r.random.IntN(100), rawBytes), 0.5)
+				largeNames := r.fillWithSlides("large-", 200+r.random.IntN(100), rawBytes)
+				deleteSlides(largeNames, 0.5)
 				r.Machines[0].Kill()
 				r.Machines[0].WipeCapacityDisks()
 				r.Machines[0].Start()
+				r.waitUntil(func() error {
+					if current := r.GetStatus(); !current.IsFullyRedundant || current.CapacityBytesWritten["repair"] == 0 {
+						return errors.New("the repair is not complete")
+					}
+					return nil
+				})
+				// Health is ok only once writes are accepted again.
+				deleteSlides(largeNames, 1)
 			})
 		})
 	}
