@@ -115,7 +115,7 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 		}
 	}
 	if abandonedBytes > 0 {
-		b.recentAbandonedBytes = min(b.recentAbandonedBytes+abandonedBytes, max(traffic.StoredBytes/abandonedDivisor, abandonedBytes))
+		b.recentAbandonedBytes = min(b.recentAbandonedBytes+abandonedBytes, traffic.StoredBytes/abandonedDivisor+1)
 	}
 	// Seals of restaged survivors do not restart a load that has stopped.
 	if isChanged && (now-b.loadSeenAt < stopTime || traffic.PutBytes != b.recorded.PutBytes) {
