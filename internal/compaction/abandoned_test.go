@@ -35,3 +35,10 @@ func TestAbandonedChunksLimitSealsInFlight(t *testing.T) {
 	f.restart()
 	f.checkAdmission("after a restart", testTurnover, false)
 }
+
+func TestCompactionLimitsSealsInFlight(t *testing.T) {
+	f := newBudgetFixture(t, time.Minute)
+	f.traffic.CompactionBytes += f.update().OverdueBytes
+	f.checkAdmission("within 2.0x", testTurnover/50, true)
+	f.checkAdmission("beyond 2.0x", testTurnover/25, false)
+}

@@ -15,6 +15,9 @@ const (
 	// margin for the error of the estimate, which is largest if few stripes are stored.
 	clusterPercent = 186
 	overduePercent = 195
+	// From mostlySpentPercent, the stripes in flight are limited to what could be lost within maxPercent.
+	mostlySpentPercent = 180
+	maxPercent         = 200
 	// Abandoned chunks are recent until seals of abandonedDivisor times their size have followed, or one turnover.
 	abandonedDivisor = 16
 	// While the budget lasts, seals are not limited for abandoned chunks of up to 1/toleratedDivisor of the
@@ -51,9 +54,9 @@ type Allowance struct {
 	// IsLoadStopped reports that seals have ceased, so that the turnover would never end.
 	IsLoadStopped bool
 	// UncommittedBytes is the limit of the stripes that are being sealed, all of which a failure can
-	// waste. It applies only if HasAbandonedChunks, so that a new cluster needs no credit to start.
-	UncommittedBytes   int64
-	HasAbandonedChunks bool
+	// waste. It applies only if IsSealLimited, so that a new cluster needs no credit to start.
+	UncommittedBytes int64
+	IsSealLimited    bool
 }
 
 // Adjust returns the allowance with adjust applied to all limits.
@@ -64,7 +67,7 @@ func (a Allowance) Adjust(adjust func(size int64) int64) Allowance {
 
 // AdmitsSeals reports whether seals of logicalBytes may be in flight.
 func (a Allowance) AdmitsSeals(logicalBytes int64) bool {
-	return !a.HasAbandonedChunks || computeEarned(logicalBytes) <= a.UncommittedBytes
+	return !a.IsSealLimited || computeEarned(logicalBytes) <= a.UncommittedBytes
 }
 
 // ClusterBudget estimates one node's part of the whole cluster's write budget. It needs no messages,
@@ -102,7 +105,7 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 		b.start(traffic, measureSegments)
 	}
 	if !b.isStarted {
-		return Allowance{IsLoadStopped: now-b.loadSeenAt >= stopTime, HasAbandonedChunks: traffic.AbandonedBytes > 0}, false
+		return Allowance{IsLoadStopped: now-b.loadSeenAt >= stopTime, IsSealLimited: traffic.AbandonedBytes > 0}, false
 	}
 	// An abandoned chunk earns nothing. Its cause is unknown, so that of a compaction is charged twice.
 	abandonedBytes := traffic.AbandonedBytes - b.recorded.AbandonedBytes
@@ -126,15 +129,24 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 	b.ledger.RecordCompaction(max(spentBytes, 0))
 	b.recorded.CompactionBytes, b.recorded.AbandonedBytes, b.recorded.RestagedBytes = traffic.CompactionBytes, traffic.AbandonedBytes, traffic.RestagedBytes
 
-	getLimit := func(percent int64) int64 {
-		return b.ledger.getWindowBudget(b.liveBytes) + b.ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
-	}
-	allowance = Allowance{
-		Bytes: getLimit(clusterPercent), OverdueBytes: getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime,
-		UncommittedBytes: getLimit(budgetPercent),
-	}
-	allowance.HasAbandonedChunks = b.recentAbandonedBytes > traffic.StoredBytes/toleratedDivisor || b.recentAbandonedBytes > 0 && allowance.UncommittedBytes < 0
+	allowance = Allowance{Bytes: b.getLimit(clusterPercent), OverdueBytes: b.getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime}
+	allowance.UncommittedBytes, allowance.IsSealLimited = b.getSealLimit(traffic.StoredBytes)
 	return allowance, isChanged || spentBytes > 0
+}
+
+// getLimit returns the bytes that would bring the last turnover to percent.
+func (b *ClusterBudget) getLimit(percent int64) int64 {
+	return b.ledger.getWindowBudget(b.liveBytes) + b.ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
+}
+
+// getSealLimit returns Allowance.UncommittedBytes, and whether it applies.
+func (b *ClusterBudget) getSealLimit(storedBytes int64) (limit int64, isLimited bool) {
+	limit = b.getLimit(budgetPercent)
+	if b.recentAbandonedBytes > storedBytes/toleratedDivisor || b.recentAbandonedBytes > 0 && limit < 0 {
+		return limit, true
+	}
+	// Once compaction has spent most of the budget, even a first failure must fit into the rest.
+	return b.getLimit(maxPercent), b.getLimit(mostlySpentPercent) < 0
 }
 
 // start accounts for the traffic between the stored encoding and this process, as if it had been even.
