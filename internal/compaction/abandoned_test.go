@@ -27,11 +27,11 @@ func TestAbandonedChunksLimitSealsInFlight(t *testing.T) {
 	f.checkAdmission("within the budget", testTurnover/10, true)
 	f.abandonChunks(testTurnover * 7 / 10)
 	f.checkAdmission("spent budget", 1, false)
-	for range testStepCount * 11 / 10 {
+	for range 2 * testStepCount {
 		f.traffic.SealBytes += testTurnover * 12 / 10 / testStepCount
 		f.update()
 	}
-	f.checkAdmission("one turnover later", testTurnover, true)
+	f.checkAdmission("two turnovers later", testTurnover, true)
 	f.restart()
 	f.checkAdmission("after a restart", testTurnover, false)
 }

@@ -130,23 +130,18 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 	b.recorded.CompactionBytes, b.recorded.AbandonedBytes, b.recorded.RestagedBytes = traffic.CompactionBytes, traffic.AbandonedBytes, traffic.RestagedBytes
 
 	allowance = Allowance{Bytes: b.getLimit(clusterPercent), OverdueBytes: b.getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime}
-	allowance.UncommittedBytes, allowance.IsSealLimited = b.getSealLimit(traffic.StoredBytes)
+	// Once compaction has spent most of the budget, even a first failure must fit into the rest.
+	allowance.UncommittedBytes, allowance.IsSealLimited = b.getLimit(maxPercent), b.getLimit(mostlySpentPercent) < 0
+	// After a failure, the margin is for further ones, which are counted only some seconds later.
+	if limit := b.getLimit(budgetPercent); b.recentAbandonedBytes > traffic.StoredBytes/toleratedDivisor || b.recentAbandonedBytes > 0 && limit < 0 {
+		allowance.OverdueBytes, allowance.UncommittedBytes, allowance.IsSealLimited = limit, limit, true
+	}
 	return allowance, isChanged || spentBytes > 0
 }
 
 // getLimit returns the bytes that would bring the last turnover to percent.
 func (b *ClusterBudget) getLimit(percent int64) int64 {
 	return b.ledger.getWindowBudget(b.liveBytes) + b.ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
-}
-
-// getSealLimit returns Allowance.UncommittedBytes, and whether it applies.
-func (b *ClusterBudget) getSealLimit(storedBytes int64) (limit int64, isLimited bool) {
-	limit = b.getLimit(budgetPercent)
-	if b.recentAbandonedBytes > storedBytes/toleratedDivisor || b.recentAbandonedBytes > 0 && limit < 0 {
-		return limit, true
-	}
-	// Once compaction has spent most of the budget, even a first failure must fit into the rest.
-	return b.getLimit(maxPercent), b.getLimit(mostlySpentPercent) < 0
 }
 
 // start accounts for the traffic between the stored encoding and this process, as if it had been even.
