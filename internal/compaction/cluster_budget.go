@@ -144,7 +144,8 @@ func (b *ClusterBudget) getLimit(percent int64) int64 {
 	return b.ledger.getWindowBudget(b.liveBytes) + b.ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
 }
 
-// start accounts for the traffic between the stored encoding and this process, as if it had been even.
+// start accounts for the traffic between the stored encoding and this process, with its compaction as
+// late as possible.
 // Without an encoding, at least what is stored has been sealed.
 func (b *ClusterBudget) start(traffic DiskTraffic, measureSegments func() SegmentTotals) {
 	if traffic.StoredBytes == 0 {
@@ -158,10 +159,14 @@ func (b *ClusterBudget) start(traffic DiskTraffic, measureSegments func() Segmen
 	if b.ledger.count == 0 {
 		sealBytes = max(sealBytes, traffic.StoredBytes)
 	}
+	// No burst can have been larger than the budget of one turnover.
+	tileBytes := scale(traffic.StoredBytes, min(totals.TileBytes, totals.StoredBytes), totals.StoredBytes)
+	burstBytes := max(min(compactionBytes, computeEarned(tileBytes)-traffic.StoredBytes), 0)
 	for range sampleDivisor {
 		b.recordSeal(max(sealBytes, 0)/sampleDivisor, traffic.StoredBytes, totals)
-		b.ledger.RecordCompaction(max(compactionBytes, 0) / sampleDivisor)
+		b.ledger.RecordCompaction(max(compactionBytes-burstBytes, 0) / sampleDivisor)
 	}
+	b.ledger.RecordCompaction(burstBytes)
 	b.recorded.SealBytes, b.recorded.CompactionBytes, b.isStarted = traffic.SealBytes, traffic.CompactionBytes, true
 }
 
