@@ -82,6 +82,9 @@ func (s *Service) updateBudget(clusterMap *clustermap.Map, leaders []*leader, tr
 	if isChanged {
 		s.storeClusterBudget()
 	}
+	marginBytes := b.cluster.GetMargin(clusterMap.Settings.ChunkSize)
+	allowance.Bytes -= marginBytes
+	allowance.OverdueBytes -= marginBytes
 	sample := compaction.PacerSample{
 		HasWrites:   !s.IsPacingDisabled && (traffic.SealBytes != b.sealBytes || logicalWritten != b.logicalWritten),
 		SealBytes:   computeShare(traffic.SealBytes - b.sealBytes),

@@ -26,8 +26,17 @@ func (m *model) sampleWear() wearSample {
 	return wearSample{written.GetTotal() - written["repair"], current.LogicalBytesSealed}
 }
 
-func (s wearSample) getAmplificationSince(earlier wearSample) float64 {
-	return float64(s.capacityBytes-earlier.capacityBytes) / float64(s.sealedBytes-earlier.sealedBytes)
+// findWorstTurnover returns the highest amplification between any two samples that are at least
+// turnoverBytes of seals apart, or 0.
+func findWorstTurnover(samples []wearSample, turnoverBytes int64) (worst float64) {
+	for index, first := range samples {
+		for _, last := range samples[index:] {
+			if sealedBytes := last.sealedBytes - first.sealedBytes; sealedBytes >= turnoverBytes {
+				worst = max(worst, float64(last.capacityBytes-first.capacityBytes)/float64(sealedBytes))
+			}
+		}
+	}
+	return worst
 }
 
 func (m *model) upload(tiles []client.Tile) {
@@ -177,7 +186,8 @@ func TestDisturbedUploadsStayWithinTheWriteBudget(t *testing.T) {
 					Settings: clustermap.Settings{ChunkSize: 256 << 10, RepairDelay: time.Minute},
 				}
 				runModel(t, options, func(m *model) {
-					var earlier wearSample
+					samples := []wearSample{{}}
+					var peakLiveBytes int64
 					for turnover := range turnoverCount {
 						for slide := range slideCount {
 							if test.hasRandomDeletes {
@@ -186,14 +196,14 @@ func TestDisturbedUploadsStayWithinTheWriteBudget(t *testing.T) {
 								m.deletePrefix(fmt.Sprintf("slide-%d-%d/", turnover-1, slide))
 							}
 							disturbUpload(m, m.newSlide(fmt.Sprintf("slide-%d-%d", turnover, slide), tileCount))
+							samples = append(samples, m.sampleWear())
+							peakLiveBytes = max(peakLiveBytes, m.getLiveBytes())
 						}
-						latest := m.sampleWear()
-						amplification := latest.getAmplificationSince(earlier)
-						t.Logf("turnover %d: %.2fx", turnover, amplification)
-						if amplification > maxAmplification {
-							t.Errorf("turnover %d cost %.2fx, expected at most %.1fx", turnover, amplification, maxAmplification)
-						}
-						earlier = latest
+					}
+					worst := findWorstTurnover(samples, peakLiveBytes)
+					t.Logf("the worst turnover cost %.2fx", worst)
+					if worst == 0 || worst > maxAmplification {
+						t.Errorf("the worst turnover cost %.2fx, expected at most %.1fx", worst, maxAmplification)
 					}
 					m.verify()
 				})

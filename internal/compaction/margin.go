@@ -1,0 +1,23 @@
+package compaction
+
+const (
+	marginChunkCount = 4
+	// The margin is at most 1/marginDivisor of what the seals of a turnover leave for compaction.
+	marginDivisor = 5
+)
+
+// GetMargin returns the part of an Allowance that compaction must leave unspent. Compaction goes on until
+// the highest estimate of any node is spent, and a failure then wastes whole stripes. Both errors are
+// a few chunks for each node, which matters only if few stripes are stored.
+func (b *ClusterBudget) GetMargin(chunkSize int) int64 {
+	var logicalBytes, creditBytes int64
+	for _, past := range b.ledger.intervals[:b.ledger.count] {
+		logicalBytes += past.logicalBytes
+		creditBytes += computeEarned(past.logicalBytes) - past.sealBytes
+	}
+	if creditBytes <= 0 {
+		return 0
+	}
+	turnoverCredit := scale(creditBytes, min(b.ledger.getWindowSize(b.liveBytes), logicalBytes), logicalBytes)
+	return min(marginChunkCount*int64(chunkSize), turnoverCredit/marginDivisor)
+}
