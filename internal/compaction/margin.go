@@ -19,5 +19,10 @@ func (b *ClusterBudget) GetMargin(chunkSize int) int64 {
 		return 0
 	}
 	turnoverCredit := scale(creditBytes, min(b.ledger.getWindowSize(b.liveBytes), logicalBytes), logicalBytes)
-	return min(marginChunkCount*int64(chunkSize), turnoverCredit/marginDivisor)
+	margin := min(marginChunkCount*int64(chunkSize), turnoverCredit/marginDivisor)
+	if b.recentAbandonedBytes > 0 {
+		// A node that was down has not seen the compaction of that time, and a crash loses its latest counts.
+		margin *= 2
+	}
+	return margin
 }
