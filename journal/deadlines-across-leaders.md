@@ -8,7 +8,7 @@ memory. With all nodes restarting every 0.4 T, 2.2 MB of a 50% wave remained aft
 | Deadline | After a restart | Now |
 |---|---|---|
 | A segment is overdue after T/2 | Started again | Stored |
-| The load has stopped after T/4 | Started again | Until a process sees load, its replicas' stored times count |
+| The load has stopped after T/4 | Started again | For the first T/4 of a process, its replicas' stored times count |
 | A silent node is lost after the repair delay | Started again with each control leader | The silence is committed in steps of an eighth, or 15 s |
 | The first lifecycle round | T/60 after the process started | A second after it leads |
 | A slide is quiet after T/120; a segment's age | Start again | Unchanged: they defer a segment only until it has been due for T/4 |

@@ -84,9 +84,11 @@ func (l *leader) chooseVictims(clusterMap *clustermap.Map) ([]*sealedSegment, de
 			Age:             now - candidate.addedAt,
 		}
 	}
+	allowance := l.service.budget.getAvailable()
+	allowance.IsLoadStopped = allowance.IsLoadStopped || l.service.isLoadStoppedAfterRestart.Load()
 	indexes, cause := compaction.Choose(candidates, compaction.Conditions{
 		BudgetBytes:    l.totals.ledger.GetBudget(l.getSealedLiveBytes()) - l.compacting.reservedBytes,
-		Cluster:        l.service.budget.getAvailable(),
+		Cluster:        allowance,
 		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
 		MinStripeBytes: limits.getMinBytes(),
 		ReclaimTime:    clusterMap.Settings.ReclaimTime,

@@ -85,6 +85,8 @@ type Service struct {
 	jobFailures jobFailureLog
 	refusals    refusalMonitor
 	handlers    map[rpc.Method]shardHandler
+	// isLoadStoppedAfterRestart is described at compaction.ClusterBudget.
+	isLoadStoppedAfterRestart atomic.Bool
 
 	mutex    sync.RWMutex
 	machines map[clustermap.ShardID]*stateMachine
@@ -158,6 +160,7 @@ func (s *Service) listLeaders() []*leader {
 func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
 
 func (s *Service) runScheduler() {
+	startedAt := s.Scheduler.Now()
 	if err := s.loadClusterBudget(); err != nil {
 		s.Logger.Warn("loading the cluster's write budget failed, so it starts anew", "error", err)
 	}
@@ -168,6 +171,7 @@ func (s *Service) runScheduler() {
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
 			s.updateBudget(clusterMap, leaders, traffic)
+			s.isLoadStoppedAfterRestart.Store(s.budget.cluster.IsLoadStoppedAfterRestart(s.measureIdleTime(), s.Scheduler.Now()-startedAt, clusterMap.Settings.ReclaimTime))
 		}
 		for _, current := range leaders {
 			current.scheduleJobs()
