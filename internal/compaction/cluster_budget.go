@@ -97,7 +97,7 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 		// A restart loses the count of abandoned chunks, and may itself have abandoned some.
 		b.loadSeenAt, b.recentAbandonedBytes = now, traffic.StoredBytes/abandonedDivisor
 	}
-	stopTime := max(reclaimTime/4, stoppedFactor*b.meanSampleTime)
+	stopTime := b.getStopTime(reclaimTime)
 	if now-b.loadSeenAt < stopTime {
 		b.recorded.PutBytes = traffic.PutBytes
 	}
