@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,7 +19,8 @@ import (
 )
 
 // buildExecutable builds into the user's cache directory, where the test binaries of one checkout
-// share the result. The go command replaces the file atomically, and only if it is out of date.
+// share the result. The go command replaces the file only if it is out of date. It may do so by
+// copying, so a lock keeps one test binary from running the file while another builds it.
 var buildExecutable = sync.OnceValues(func() (string, error) {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
@@ -29,6 +31,17 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("go env GOMOD: %w", err)
 	}
 	executable := filepath.Join(cacheDirectory, "stripeseal-test", fmt.Sprintf("%.8x", sha256.Sum256(moduleFile)), "stripeseal")
+	if err := os.MkdirAll(filepath.Dir(executable), 0o700); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(filepath.Dir(executable))
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", executable, "stripeseal/cmd/stripeseal").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
