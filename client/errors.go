@@ -50,7 +50,7 @@ func convertError(err error) error {
 		return fmt.Errorf("%w: %s", ErrDenied, failure.Message)
 	case protocol.StatusFull:
 		return newRefusal(ErrFull, failure.Message)
-	case protocol.StatusOverloaded, protocol.StatusDelayed:
+	case protocol.StatusOverloaded, protocol.StatusDelayed, protocol.StatusRateLimited:
 		return newRefusal(ErrOverloaded, failure.Message)
 	default:
 		return newRefusal(ErrUnavailable, failure.Message)

@@ -33,6 +33,14 @@ func WithBuffer(ctx context.Context, buffer *Buffer) context.Context {
 	return rpc.WithResponseBuffers(ctx, protocol.MethodRead, &buffer.responses)
 }
 
+// WithBulkReads returns a context whose reads wait behind viewports at the disks, even if their keys
+// are adjacent. Scans and random samples are recognized without it.
+func WithBulkReads(ctx context.Context) context.Context {
+	origin := protocol.GetReadOrigin(ctx)
+	origin.IsBulk = true
+	return protocol.WithReadOrigin(ctx, &origin)
+}
+
 // Release invalidates the results so far. No read that uses b may be running.
 func (b *Buffer) Release() { b.responses.Release() }
 
@@ -44,7 +52,7 @@ func (c *Client) Get(ctx context.Context, bucket, key string) ([]byte, Info, err
 
 // GetBatch returns one Result for each key. The contents of several results may share one buffer.
 func (c *Client) GetBatch(ctx context.Context, bucket string, keys []string) []Result {
-	return c.readBatch(ctx, protocol.ReadRequest{Bucket: bucket, Keys: keys})
+	return c.readBatch(ctx, protocol.ReadRequest{Bucket: bucket, Keys: keys, Origin: protocol.GetReadOrigin(ctx)})
 }
 
 // Head returns the Info of a tile, without reading a capacity disk.
@@ -57,7 +65,13 @@ func (c *Client) Head(ctx context.Context, bucket, key string) (Info, error) {
 // calls handler once. handler must not block, because it usually runs in the goroutine that reads a
 // connection. The result is valid only until it returns.
 func (c *Client) StartGet(bucket, key string, handler func(*Result)) {
-	read := &singleRead{bucket: bucket, keys: [1]string{key}}
+	c.StartGetFor("", bucket, key, handler)
+}
+
+// StartGetFor is StartGet for a gateway's caller, whose credential accessKey is charged for the read.
+// The cluster ignores accessKey unless the Client is embedded in a node.
+func (c *Client) StartGetFor(accessKey, bucket, key string, handler func(*Result)) {
+	read := &singleRead{bucket: bucket, keys: [1]string{key}, origin: protocol.ReadOrigin{AccessKey: accessKey}}
 	if !read.findShard(c) {
 		read.retryInTask(c, handler)
 		return
@@ -72,7 +86,7 @@ func (c *Client) StartGet(bucket, key string, handler func(*Result)) {
 }
 
 func (c *Client) readSingle(ctx context.Context, bucket, key string, isInfoOnly bool) Result {
-	read := singleRead{bucket: bucket, keys: [1]string{key}, isInfoOnly: isInfoOnly}
+	read := singleRead{bucket: bucket, keys: [1]string{key}, isInfoOnly: isInfoOnly, origin: protocol.GetReadOrigin(ctx)}
 	if read.findShard(c) && read.acceptResponse(c.router.Call(ctx, read.shard, protocol.MethodRead, c.timeout, read.getRequest().Encode()...)) {
 		return read.result
 	}
@@ -85,12 +99,15 @@ type singleRead struct {
 	bucket     string
 	keys       [1]string
 	isInfoOnly bool
+	origin     protocol.ReadOrigin
 	shard      clustermap.ShardID
 	result     Result
 }
 
 func (r *singleRead) getRequest() *protocol.ReadRequest {
-	return &protocol.ReadRequest{Bucket: r.bucket, IsInfoOnly: r.isInfoOnly, Keys: r.keys[:]}
+	origin := r.origin
+	origin.IsRefusable = true
+	return &protocol.ReadRequest{Bucket: r.bucket, IsInfoOnly: r.isInfoOnly, Keys: r.keys[:], Origin: origin}
 }
 
 // findShard reports whether the key is valid and the cached map has the bucket.

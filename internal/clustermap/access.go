@@ -42,6 +42,16 @@ const (
 	VerbMonitor Verb = "monitor"
 )
 
+// ReadClass is the priority of a credential's reads at the disks.
+type ReadClass string
+
+// The classes. With ReadClassAuto, viewports are interactive and other reads are bulk.
+const (
+	ReadClassAuto        ReadClass = ""
+	ReadClassInteractive ReadClass = "interactive"
+	ReadClassBulk        ReadClass = "bulk"
+)
+
 // Credential is a secret key and its scope.
 type Credential struct {
 	SecretKey string `json:"secret_key"`
@@ -50,6 +60,10 @@ type Credential struct {
 	Bucket string `json:"bucket,omitempty"`
 	// Prefix limits the credential to the keys that it selects as a tile.Scope.
 	Prefix string `json:"prefix,omitempty"`
+	// ReadClass and ReadRate need Level2.
+	ReadClass ReadClass `json:"read_class,omitempty"`
+	// ReadRate limits the tiles read per second in the whole cluster, unless it is 0.
+	ReadRate int64 `json:"read_rate,omitempty"`
 }
 
 // Allows reports whether the scope includes verb on key.

@@ -169,8 +169,25 @@ func validateCredential(accessKey string, credential clustermap.Credential) erro
 	return nil
 }
 
+func validateReadLimits(settings clustermap.Settings, credential clustermap.Credential) error {
+	const maxReadRate = 1_000_000_000
+	class := credential.ReadClass
+	switch {
+	case class != clustermap.ReadClassAuto && class != clustermap.ReadClassInteractive && class != clustermap.ReadClassBulk:
+		return newInvalidError("read class %q is unknown; expected interactive or bulk", class)
+	case credential.ReadRate < 0 || credential.ReadRate > maxReadRate:
+		return newInvalidError("read rate is %d; expected 1 to %d tiles per second", credential.ReadRate, maxReadRate)
+	case (class != clustermap.ReadClassAuto || credential.ReadRate > 0) && settings.GetLevel() < clustermap.Level2:
+		return newInvalidError("a read class or rate needs feature level 2; run stripeseal upgrade finalize first")
+	}
+	return nil
+}
+
 func planCredentialCreation(current *state, accessKey string, credential clustermap.Credential) (*delta, error) {
 	if err := validateCredential(accessKey, credential); err != nil {
+		return nil, err
+	}
+	if err := validateReadLimits(current.Settings, credential); err != nil {
 		return nil, err
 	}
 	if _, exists := current.Credentials[accessKey]; exists {

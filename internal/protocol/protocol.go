@@ -67,6 +67,9 @@ const (
 	// StatusDelayed means that the write could replace one that started after its caller gave up. Only
 	// a write with a Timing gets it, and only the caller can repeat that.
 	StatusDelayed
+	// StatusRateLimited means that the credential has exceeded its read rate. Only a read whose
+	// ReadOrigin is refusable gets it.
+	StatusRateLimited
 )
 
 // ClassifyCallError returns the status of a failed rpc call: StatusInterrupted if its handler may

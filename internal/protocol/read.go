@@ -20,20 +20,27 @@ type ReadRequest struct {
 	// IsInfoOnly leaves out the contents.
 	IsInfoOnly bool
 	Keys       []string
+	Origin     ReadOrigin
 }
 
 // Encode returns the request's slices.
 func (r *ReadRequest) Encode() [][]byte {
 	buffer := wire.AppendBool(wire.AppendBytes(make([]byte, 0, 128+16*len(r.Keys)), r.Bucket), r.IsInfoOnly)
-	return [][]byte{appendKeys(buffer, r.Keys)}
+	buffer = appendKeys(buffer, r.Keys)
+	if r.Origin != (ReadOrigin{}) {
+		buffer = r.Origin.Append(buffer)
+	}
+	return [][]byte{buffer}
 }
 
 // Decode reads what Encode wrote.
 func (r *ReadRequest) Decode(reader *wire.Reader) {
 	r.Bucket, r.IsInfoOnly, r.Keys = reader.Text(), reader.Bool(), readKeys(reader, MaxReadCount)
+	r.Origin = DecodeReadOrigin(reader)
 }
 
 // DecodeReadStart reads an encoded ReadRequest up to its keys, which follow as for wire.Reader.Key.
+// DecodeReadOrigin reads the rest.
 func DecodeReadStart(reader *wire.Reader) (bucket string, isInfoOnly bool, keyCount int) {
 	return reader.Text(), reader.Bool(), reader.Int(MaxReadCount)
 }

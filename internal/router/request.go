@@ -17,6 +17,9 @@ import (
 const (
 	minBackoff = 500 * time.Microsecond
 	maxBackoff = 50 * time.Millisecond
+	// A read is refused when a disk queue holds a second of work, so faster retries only cost CPU.
+	minRefusedReadBackoff = 10 * time.Millisecond
+	maxRefusedReadBackoff = 800 * time.Millisecond
 	// mapRefreshDelay is how long a request fails before it suspects the map.
 	mapRefreshDelay = 300 * time.Millisecond
 	// denialQuorum is the number of nodes that must reject a credential. Fewer may have an old map.
@@ -32,6 +35,7 @@ type request struct {
 	startedAt time.Duration
 	timeout   time.Duration
 
+	isRead     bool
 	hasStarted bool
 	// delay precedes the next attempt, and backoff is the upper bound of the last delay.
 	delay, backoff time.Duration
@@ -67,7 +71,11 @@ func (r *request) getRemainingTime() time.Duration {
 }
 
 func (r *request) increaseBackoff() {
-	r.backoff = min(max(2*r.backoff, minBackoff), maxBackoff)
+	if r.isRead && r.lastFailure.Status == protocol.StatusOverloaded {
+		r.backoff = min(max(4*r.backoff, minRefusedReadBackoff), maxRefusedReadBackoff)
+	} else {
+		r.backoff = min(max(2*r.backoff, minBackoff), maxBackoff)
+	}
 	r.delay = r.backoff/2 + time.Duration(r.router.scheduler.Random()%uint64(r.backoff/2))
 }
 

@@ -120,6 +120,7 @@ func (r *Router) CallAfterPing(ctx context.Context, shard clustermap.ShardID, me
 // once, under the rules of an rpc.ResponseHandler. group may be nil.
 func (r *Router) StartCall(group *rpc.CallGroup, shard clustermap.ShardID, method rpc.Method, timeout time.Duration, handler func(*wire.Reader, error), body ...[]byte) {
 	call := &startedCall{request: r.newRequest(context.Background(), shard, timeout), method: method, body: prependShardID(shard, body), handler: handler}
+	call.isRead = method == protocol.MethodRead
 	if call.node = call.chooseNode(r.maps.GetMap()); call.node == nil {
 		r.scheduler.Go(call.retry)
 		return
@@ -149,6 +150,7 @@ func (c *startedCall) handleResponse(response []byte, err error) {
 func (c *startedCall) retry() { c.handler(c.call(c.method, c.body)) }
 
 func (r *request) call(method rpc.Method, body [][]byte) (*wire.Reader, error) {
+	r.isRead = method == protocol.MethodRead
 	for {
 		node, err := r.waitForNode()
 		if err != nil {
