@@ -158,8 +158,10 @@ if the other caller provably waited after it began. `TestGatewayPutsSurviveTwoFa
 | Every write carries its deadline, and a new leader defers its handover for 500 ms (measured together) | 6 of 38 |
 | Its start is sent on the leader's clock too, because a resent body has a stale age | 2 of 38 |
 | No handover for a second after a membership change | 6 of 38, on a later base that had 6 without it; removed |
+| Instead of deferring the handover, no handover for 500 ms after an election | 9 of 75 |
+| A late write waits up to 400 ms for the next overwrite of its key, with and without that rule | 1 of 75; 3 of 75. Chosen without it. |
 
-In those two seeds the leader had joined the shard after the put began, so no record existed. The test required that no put fails. It now
+A refusal remains if the leader joined the shard after the put began, or a change came from an earlier leader or a conditional write, and no overwrite follows. The test required that no put fails. It now
 allows this one refusal, if the put succeeds when it is sent again. `TestGatewayPutWinsAContendedKey` tests reservations with a caller that has no deadline,
 and lost its case of a request with four used probes.
 
@@ -167,3 +169,10 @@ and lost its case of a request with four used probes.
 
 On five local nodes, a client whose clock is off by -600, -30, -3, -0.6, 5 or 600 s put and deleted one key 60 times with no refusal. Overwriting another
 client's fresh tile cost one 503 at -30 and -3 s. Of 20 puts that were held outside the gateway for 0.9 to 1.9 s and overtaken by a delete, 1 was applied; from 1.7 s, none.
+
+`bench put --s3 --duration 8s --concurrency 64 --tile-size 2KiB` on five RAM-backed nodes, alternately, on a machine whose other load was falling:
+
+| Version | Puts per second | Node CPU per put (ms) |
+|---|---|---|
+| Before | 6,808, 8,980, 11,030 | 0.59, 0.56, 0.60 |
+| After (f57f30a) | 7,527, 9,364, 11,232 | 0.61, 0.63, 0.60 |

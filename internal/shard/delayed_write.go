@@ -25,8 +25,9 @@ import (
 const (
 	// signatureResolution is that of X-Amz-Date.
 	signatureResolution = time.Second
-	// Gateways find a new leader within lateWriteDrainTime.
-	lateWriteDrainTime = 500 * time.Millisecond
+
+	maxSupersedeWait      = 400 * time.Millisecond
+	supersedePollInterval = 10 * time.Millisecond
 )
 
 var errDelayed = protocol.NewError(protocol.StatusDelayed,
@@ -69,13 +70,12 @@ func isSignedBefore(delayed, other changeOrigin) bool {
 }
 
 // checkDelayedWrite returns errDelayed if the write could replace one that started after its caller
-// gave up. It sets checked.isSuperseded. putKeys is the keys that the write may create.
+// gave up. putKeys is the keys that the write may create.
 func (l *leader) checkDelayedWrite(sender caller, checked *guard, putKeys []tile.RoutingKey) error {
 	timing := checked.timing
 	if !timing.MayBeAbandoned() || checked.fence.Term != l.term {
 		return nil
 	}
-	l.deferFirstHandover()
 	own := checked.describeOrigin(never)
 	since := sched.Forever
 	if timing.IsLate {
@@ -87,7 +87,6 @@ func (l *leader) checkDelayedWrite(sender caller, checked *guard, putKeys []tile
 
 	l.proposer.waitForEarlierWrites(checked)
 	origins, coveredFrom := l.changeLog.findChanges(checked.keys, since)
-	checked.isSuperseded = len(origins) == 1 && origins[0].waitingAt >= own.startedAt
 	prefixDeletedAt, prefixesCoveredFrom, err := l.findPrefixDelete(sender.clusterMap, checked.bucket, putKeys)
 	if err != nil {
 		return err
@@ -103,17 +102,6 @@ func (l *leader) checkDelayedWrite(sender caller, checked *guard, putKeys []tile
 		return errDelayed
 	}
 	return nil
-}
-
-// deferFirstHandover keeps a new leader until the writes that waited for its election have arrived. Its
-// successor would not know whether the writes of this term supersede them, and would have to refuse them.
-func (l *leader) deferFirstHandover() {
-	remaining := l.proposer.createdAt + lateWriteDrainTime - l.now()
-	if remaining > 0 && !l.proposer.hasDeferredHandover.Swap(true) {
-		l.service.Scheduler.Go(func() {
-			_ = l.runWithoutHandover(func() error { return l.sleep(remaining) }) // It fails once the term ends.
-		})
-	}
 }
 
 // waitForEarlierWrites returns once the changeLog has the accepted writes that the fence does not guard against.
@@ -145,15 +133,21 @@ func (s *oldSignatures) noteAttempt(key tile.RoutingKey, attempt changeOrigin) (
 	return attempt.startedAt-first.startedAt >= protocol.ResignInterval && attempt.getSignedAt()-first.getSignedAt() > signatureResolution/2
 }
 
-// resolveDelayedWrite answers a write of one key that has had a final refusal with errDelayed.
+// resolveDelayedWrite answers a write of one key that has had a final refusal with errDelayed. A late
+// write of a contended key waits for the next change that lets it be ordered where it has no effect.
 func (l *leader) resolveDelayedWrite(sender caller, mutation *protocol.Mutation, refused *guard) (writeResult, error) {
 	l.proposer.reservations.release(refused)
-	outcome, isResolved := protocol.OutcomeOK, refused.isOverwrite && refused.isSuperseded
-	if !isResolved {
-		outcome, isResolved = l.resolveConflict(sender, mutation, refused)
+	startedAt := refused.getStartedAt()
+	for deadline := l.now() + maxSupersedeWait; ; {
+		origins, _ := l.changeLog.findChanges(refused.keys, startedAt)
+		if refused.isOverwrite && len(origins) == 1 && origins[0].waitingAt >= startedAt {
+			return l.newResolvedResult(protocol.OutcomeOK), nil
+		}
+		if outcome, isResolved := l.resolveConflict(sender, mutation, refused); isResolved {
+			return l.newResolvedResult(outcome), nil
+		}
+		if !refused.timing.IsLate || l.now() >= deadline || l.sleep(supersedePollInterval) != nil {
+			return writeResult{}, errDelayed
+		}
 	}
-	if !isResolved {
-		return writeResult{}, errDelayed
-	}
-	return l.newResolvedResult(outcome), nil
 }

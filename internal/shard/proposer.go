@@ -58,11 +58,9 @@ type guard struct {
 	lookupSequence, lastChangeSequence uint64
 	// sequence is that of the write's last acceptance.
 	sequence uint64
-	// timing is that of a gateway's write, which reached the leader at receivedAt. isSuperseded means
-	// that a concurrent overwrite of its only key has been applied. See delayed_write.go.
-	timing       protocol.Timing
-	receivedAt   time.Duration
-	isSuperseded bool
+	// timing is that of a gateway's write, which reached the leader at receivedAt. See delayed_write.go.
+	timing     protocol.Timing
+	receivedAt time.Duration
 	// fencedAfter is a time before the fence was given out, or 0.
 	fencedAfter time.Duration
 }
@@ -98,8 +96,7 @@ type proposer struct {
 	reservations   reservations
 	oldSignatures  oldSignatures
 	// createdAt is before every fence of the term.
-	createdAt           time.Duration
-	hasDeferredHandover atomic.Bool
+	createdAt time.Duration
 
 	mutex     sync.Mutex
 	isStopped bool
