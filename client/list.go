@@ -23,19 +23,25 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (
 		return ListPage{}, err
 	}
 	options.Limit = min(cmp.Or(options.Limit, defaultListLimit), 1<<30)
-	var items []protocol.Item
-	err := c.runWithMap(ctx, bucket, func(clusterMap *clustermap.Map) error {
+	items, err := c.listItems(ctx, bucket, options, false)
+	if err != nil {
+		return ListPage{}, err
+	}
+	return newListPage(items, options.Limit)
+}
+
+// listItems returns the first options.Limit+1 items.
+func (c *Client) listItems(ctx context.Context, bucket string, options ListOptions, hasLocations bool) (items []protocol.Item, err error) {
+	template := protocol.ScanRequest{Bucket: bucket, Delimiter: options.Delimiter, HasLocations: hasLocations}
+	err = c.runWithMap(ctx, bucket, func(clusterMap *clustermap.Map) error {
 		merge := newListMerge(options)
-		if err := c.runMerge(ctx, clusterMap, bucket, merge); err != nil {
+		if err := c.runMerge(ctx, clusterMap, template, merge); err != nil {
 			return err
 		}
 		items = merge.items
 		return nil
 	})
-	if err != nil {
-		return ListPage{}, err
-	}
-	return newListPage(items, options.Limit)
+	return items, err
 }
 
 func newListPage(items []protocol.Item, limit int) (ListPage, error) {
@@ -59,7 +65,8 @@ func newListPage(items []protocol.Item, limit int) (ListPage, error) {
 }
 
 // runMerge performs the catalog reads and scans that merge asks for, until its page is complete.
-func (c *Client) runMerge(ctx context.Context, clusterMap *clustermap.Map, bucket string, merge *listMerge) error {
+func (c *Client) runMerge(ctx context.Context, clusterMap *clustermap.Map, template protocol.ScanRequest, merge *listMerge) error {
+	bucket := template.Bucket
 	for {
 		round := merge.planRound()
 		switch {
@@ -75,7 +82,8 @@ func (c *Client) runMerge(ctx context.Context, clusterMap *clustermap.Map, bucke
 				return err
 			}
 			scans := merge.listScans(round.sources)
-			if err := c.runScans(ctx, clusterMap, protocol.ScanRequest{Bucket: bucket, Delimiter: merge.Delimiter, Limit: round.scanLimit}, scans); err != nil {
+			template.Limit = round.scanLimit
+			if err := c.runScans(ctx, clusterMap, template, scans); err != nil {
 				return err
 			}
 			merge.addPages(round.sources, scans)

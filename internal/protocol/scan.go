@@ -1,6 +1,9 @@
 package protocol
 
 import (
+	"math"
+
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -37,6 +40,9 @@ type ScanRequest struct {
 	// Limit is the most items for each selection.
 	Limit      int
 	Selections []Selection
+	// HasLocations requests the Segment and Offset of each item. It is a trailing byte, which a leader
+	// of feature level 1 ignores.
+	HasLocations bool
 }
 
 // Encode returns the request's slices.
@@ -45,6 +51,9 @@ func (r *ScanRequest) Encode() [][]byte {
 	buffer = wire.AppendUvarint(buffer, len(r.Selections))
 	for index := range r.Selections {
 		buffer = r.Selections[index].append(buffer)
+	}
+	if r.HasLocations {
+		buffer = wire.AppendBool(buffer, true)
 	}
 	return [][]byte{buffer}
 }
@@ -56,6 +65,7 @@ func (r *ScanRequest) Decode(reader *wire.Reader) {
 	for index := range r.Selections {
 		r.Selections[index] = readSelection(reader)
 	}
+	r.HasLocations = reader.Len() > 0 && reader.Bool()
 }
 
 // Item is a tile, or a common prefix that has at least one tile.
@@ -63,6 +73,9 @@ type Item struct {
 	Key            string
 	IsCommonPrefix bool
 	Info           tile.Info
+	// Segment and Offset are the location of a sealed tile. They are zero for any other item.
+	Segment chunkstore.SegmentID
+	Offset  int
 }
 
 // Cursor says where a partial result continues, possibly in another shard.
@@ -90,6 +103,8 @@ type Page struct {
 // ScanResponse has one page for each selection.
 type ScanResponse struct {
 	Pages []Page
+	// HasLocations means that the Segment and Offset of every item follow the pages.
+	HasLocations bool
 }
 
 // Encode returns the response's slices.
@@ -106,7 +121,19 @@ func (r *ScanResponse) Encode() [][]byte {
 			}
 		}
 	}
+	if r.HasLocations {
+		buffer = wire.AppendBool(buffer, true)
+		r.visitItems(func(item *Item) { buffer = wire.AppendUvarint(item.Segment.Append(buffer), item.Offset) })
+	}
 	return [][]byte{buffer}
+}
+
+func (r *ScanResponse) visitItems(visit func(*Item)) {
+	for _, page := range r.Pages {
+		for index := range page.Items {
+			visit(&page.Items[index])
+		}
+	}
 }
 
 // Decode reads what Encode wrote.
@@ -124,6 +151,12 @@ func (r *ScanResponse) Decode(reader *wire.Reader) {
 				item.Info = tile.ReadInfo(reader)
 			}
 		}
+	}
+	r.HasLocations = reader.Len() > 0 && reader.Bool()
+	if r.HasLocations {
+		r.visitItems(func(item *Item) {
+			item.Segment, item.Offset = chunkstore.ReadSegmentID(reader), reader.Int(math.MaxInt)
+		})
 	}
 }
 

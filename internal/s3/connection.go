@@ -66,6 +66,8 @@ type connection struct {
 	isIdle bool
 	// hasInput means that the HTTP server has received a byte.
 	hasInput bool
+	// hasStreamed means that the handler has sent the response, so Write drops the HTTP server's.
+	hasStreamed bool
 	// handleTile is finishGet, allocated once.
 	handleTile func(*client.Result)
 	// responseMutex is held from startGet until endResponse. Meanwhile request belongs to finishGet.
@@ -86,6 +88,9 @@ func (c *connection) Close() error {
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {
+	if c.hasStreamed {
+		return len(buffer), nil
+	}
 	c.waitCount.Add(1)
 	defer c.waitCount.Add(-1)
 	return c.callerStream.Write(buffer)
@@ -96,6 +101,7 @@ func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	if current.isIdle = state == fasthttp.StateIdle; current.isIdle {
 		current.hasUnreadBody.Store(false)
 	}
+	current.hasStreamed = false
 	current.readBuffer.Release()
 	current.releaseMemory()
 	if state == fasthttp.StateClosed {

@@ -43,6 +43,11 @@ var (
 
 // operations is searched in order, so the entries with a subresource precede their defaults.
 var operations = []operation{
+	// The archive reads are first, because a token permits any request that has their subresource.
+	{tileResource, http.MethodGet, archiveParameter, prefixArchiveParameters, "", nil, (*request).getPrefixArchive},
+	{bucketResource, http.MethodGet, archiveParameter, prefixArchiveParameters, "", nil, (*request).getPrefixArchive},
+	{bucketResource, http.MethodPost, archiveParameter, keyArchiveParameters, "", limitTo(maxKeyListSize), (*request).getKeyArchive},
+
 	{tileResource, http.MethodGet, "", nil, clustermap.VerbRead, nil, (*request).getTile},
 	{tileResource, http.MethodPut, extractParameter, nil, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
 	{tileResource, http.MethodPut, "", nil, clustermap.VerbWrite, (*request).getTileLimit, (*request).putTile},

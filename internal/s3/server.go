@@ -49,6 +49,9 @@ type Store interface {
 	Get(ctx context.Context, bucket, key string) ([]byte, client.Info, error)
 	StartGet(bucket, key string, handler func(*client.Result))
 	Head(ctx context.Context, bucket, key string) (client.Info, error)
+	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
+	HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result
+	ListStorageOrder(ctx context.Context, bucket, prefix, startAfter string) (client.StoragePage, error)
 	Delete(ctx context.Context, bucket, key string) error
 	DeleteBatch(ctx context.Context, bucket string, keys []string) []client.Result
 	DeleteIf(ctx context.Context, bucket, key string, condition client.Condition) error

@@ -22,8 +22,8 @@ const (
 	tokenKeyPrefix = "stripeseal token:"
 )
 
-// Token permits GetObject and HeadObject on the keys that Prefix selects as a tile.Scope, as far
-// as its credential does.
+// Token permits GetObject, HeadObject and archive reads of the keys that Prefix selects as a
+// tile.Scope, as far as its credential does.
 //
 // Its text is the unpadded base64url encoding of a version byte, the expiry in Unix seconds as a
 // uvarint, the length-prefixed access key, bucket and prefix, and an HMAC-SHA256 of these bytes.
@@ -75,13 +75,16 @@ func (r *request) authenticateToken(text string) error {
 		return newTokenError("has an invalid signature")
 	case time.Now().After(token.ExpiresAt):
 		return newTokenError("has expired")
-	case !r.isRead() || r.key == "" || r.bucket != token.Bucket || !tile.Scope(token.Prefix).Contains(r.key):
+	case r.bucket != token.Bucket || !r.isArchiveRead() && (!r.isRead() || r.key == "" || !tile.Scope(token.Prefix).Contains(r.key)):
 		return newTokenError("permits only reads of the tiles under its prefix")
 	}
 	for _, parameter := range r.Query {
 		if strings.HasPrefix(parameter.Name, overridePrefix) {
 			return newTokenError("does not permit overriding response headers")
 		}
+	}
+	if r.isArchiveRead() {
+		return nil // Its handler checks each key or the prefix, with archiveAccess.
 	}
 	return r.checkScope(clustermap.VerbRead, r.bucket, r.key)
 }

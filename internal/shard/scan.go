@@ -72,7 +72,7 @@ func (l *leader) scan(sender caller, request *protocol.ScanRequest) (encodable, 
 			return nil, err
 		}
 	}
-	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections))}
+	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections)), HasLocations: request.HasLocations}
 	return response, l.readForCaller(sender, func() (err error) {
 		remainingCount := protocol.MaxScanCount
 		for index, selection := range request.Selections {
@@ -99,7 +99,12 @@ func (l *leader) scanSelection(sender caller, request *protocol.ScanRequest, sel
 			}
 			return strings.Repeat("\xff", tile.MaxKeyLength+1), false
 		}
-		page.Items = append(page.Items, protocol.Item{Key: key, Info: index.decodeEntry(index.iterator.Value()).info})
+		entry := index.decodeEntry(index.iterator.Value())
+		item := protocol.Item{Key: key, Info: entry.info}
+		if entry.location.isSealed() {
+			item.Segment, item.Offset = entry.location.segment, entry.location.offset
+		}
+		page.Items = append(page.Items, item)
 		return "", false
 	})
 	if len(page.Items) == 0 && !page.HasMore {

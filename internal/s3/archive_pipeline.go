@@ -1,0 +1,145 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"stripeseal/client"
+)
+
+// See journal/batch-reads.md for the measurements behind these values.
+const (
+	// readBatchSize is the size of the members of one GetBatch, unless a single one is larger.
+	readBatchSize = 2 << 20
+	// pipelineDepth is the number of batches that are read while one is sent.
+	pipelineDepth = 4
+	// A batch is in memory as responses and as members.
+	batchCopyCount    = 2
+	maxPipelineMemory = batchCopyCount * (pipelineDepth + 1) * readBatchSize
+)
+
+var memberBuffers = sync.Pool{New: func() any { return new(memberBuffer) }}
+
+// archiveBatch is the keys of one GetBatch, and the expected size of their members.
+type archiveBatch struct {
+	keys []string
+	size int
+}
+
+func planArchiveBatches(tiles []client.TileSize) []archiveBatch {
+	var batches []archiveBatch
+	for _, planned := range tiles {
+		size := planned.Size + memberOverhead
+		if len(batches) == 0 || batches[len(batches)-1].size+size > readBatchSize {
+			batches = append(batches, archiveBatch{})
+		}
+		last := &batches[len(batches)-1]
+		last.keys = append(last.keys, planned.Key)
+		last.size += size
+	}
+	return batches
+}
+
+func getPipelineMemory(batches []archiveBatch) int64 {
+	totalSize := 0
+	for _, batch := range batches {
+		totalSize += batch.size
+	}
+	return int64(min(batchCopyCount*totalSize, maxPipelineMemory))
+}
+
+// batchRead is a batch in the pipeline. Its task owns members until it ends.
+type batchRead struct {
+	task    errgroup.Group
+	size    int
+	members *memberBuffer
+}
+
+// archivePipeline reads and encodes batches concurrently, and sends them in order.
+type archivePipeline struct {
+	request      *request
+	access       archiveAccess
+	skipsMissing bool
+	stream       *tarResponse
+	reads        []*batchRead
+	// pendingSize is the total size of reads.
+	pendingSize int
+}
+
+// sendArchive returns the error that ended the response, also after its start.
+func (r *request) sendArchive(access archiveAccess, skipsMissing bool, batches iter.Seq2[archiveBatch, error]) error {
+	pipeline := &archivePipeline{request: r, access: access, skipsMissing: skipsMissing, stream: &tarResponse{request: r}}
+	ctx, cancel := context.WithCancel(r.connection.ctx)
+	err := r.server.runRecovering(func() error { return pipeline.sendBatches(ctx, batches) })
+	cancel()
+	if err != nil {
+		pipeline.stream.abort(err)
+	}
+	for _, read := range pipeline.reads {
+		_ = read.task.Wait() // Its memory is reserved only until the handler returns.
+	}
+	return err
+}
+
+func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[archiveBatch, error]) error {
+	for batch, err := range batches {
+		if err != nil {
+			return err
+		}
+		for len(p.reads) > 0 && p.pendingSize+batch.size > (pipelineDepth+1)*readBatchSize {
+			if err := p.sendOldest(); err != nil {
+				return err
+			}
+		}
+		read := &batchRead{size: batch.size, members: memberBuffers.Get().(*memberBuffer)}
+		read.task.Go(func() error {
+			return p.request.server.runRecovering(func() error { return p.readBatch(ctx, batch, read.members) })
+		})
+		p.reads = append(p.reads, read)
+		p.pendingSize += batch.size
+	}
+	for len(p.reads) > 0 {
+		if err := p.sendOldest(); err != nil {
+			return err
+		}
+	}
+	return p.stream.finish()
+}
+
+func (p *archivePipeline) readBatch(ctx context.Context, batch archiveBatch, members *memberBuffer) error {
+	var responses client.Buffer
+	defer responses.Release()
+	members.reset(batch.size)
+	results := p.request.server.store.GetBatch(client.WithBuffer(ctx, &responses), p.request.bucket, batch.keys)
+	for index := range results {
+		result := &results[index]
+		if p.skipsMissing && errors.Is(result.Err, client.ErrNotFound) {
+			continue
+		}
+		if result.Err == nil {
+			result.Err = members.addMember(&result.Info, result.Data)
+		}
+		if result.Err != nil {
+			return describeKeyError(batch.keys[index], result.Err)
+		}
+	}
+	return nil
+}
+
+func (p *archivePipeline) sendOldest() error {
+	read := p.reads[0]
+	p.reads = p.reads[1:]
+	p.pendingSize -= read.size
+	defer memberBuffers.Put(read.members)
+	if err := read.task.Wait(); err != nil {
+		return err
+	}
+	if err := p.access.checkValidity(); err != nil {
+		return err
+	}
+	return p.stream.sendMembers(read.members)
+}
