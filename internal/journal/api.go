@@ -19,7 +19,7 @@
 //	          header checksum (4)
 //	payloads  concatenated
 //	metadata  for each record: log length (varint), log bytes
-//	          for each payload: shard, term, index, sequence, size (varints), checksum (4)
+//	          for each payload: shard + fragment<<32, term, index, sequence, size (varints), checksum (4)
 //	padding   zeros
 //
 // The journal ID is random, so a payload cannot imitate a frame. A move frame holds copies from
@@ -59,6 +59,8 @@ type Payload struct {
 	Parts [][]byte
 	// Checksum is the CRC32C of the payload, computed by the caller.
 	Checksum uint32
+	// Fragment is 0 for a whole payload. The caller defines the other values, which need feature level 2.
+	Fragment uint8
 }
 
 // Record is the unit of atomicity: a crash keeps a prefix of the records, each one whole.
@@ -103,6 +105,8 @@ type Journal interface {
 
 	// HasPayload reports whether a payload is held, durable or still queued.
 	HasPayload(id PayloadID) bool
+	// FindPayload is HasPayload that also returns Payload.Fragment.
+	FindPayload(id PayloadID) (fragment uint8, isHeld bool)
 	// ListPayloads returns the held payloads in ID order. After a restart it can include
 	// payloads that were released before it.
 	ListPayloads() []PayloadID

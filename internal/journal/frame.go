@@ -15,7 +15,7 @@ const (
 	frameHeaderSize   = 46
 	checksumSize      = 4
 	maxLogOverhead    = 5
-	maxDescriptorSize = 44
+	maxDescriptorSize = 45
 )
 
 // frameHeader is the decoded header of a frame.
@@ -112,7 +112,7 @@ func (b *frameBuilder) addLog(sequence Sequence, log []byte) {
 
 // addPayload returns the space that the caller fills with the content of payload.
 func (b *frameBuilder) addPayload(payload *storedPayload) []byte {
-	for _, field := range [...]uint64{uint64(payload.id.Shard), payload.id.Term, payload.id.Index, uint64(payload.sequence), uint64(payload.size)} {
+	for _, field := range [...]uint64{uint64(payload.id.Shard) | uint64(payload.fragment)<<32, payload.id.Term, payload.id.Index, uint64(payload.sequence), uint64(payload.size)} {
 		b.descriptors = wire.AppendUvarint(b.descriptors, field)
 	}
 	b.descriptors = wire.AppendUint32(b.descriptors, payload.checksum)
@@ -181,8 +181,10 @@ func (f *scannedFrame) decodeBody(body []byte) {
 	}
 	var payloads []*storedPayload
 	for position := 0; reader.Len() > 0; {
+		shardAndFragment := reader.Uvarint()
 		payload := &storedPayload{
-			id:       PayloadID{Shard: clustermap.ShardID(reader.Uvarint()), Term: reader.Uvarint(), Index: reader.Uvarint()},
+			fragment: uint8(shardAndFragment >> 32),
+			id:       PayloadID{Shard: clustermap.ShardID(shardAndFragment), Term: reader.Uvarint(), Index: reader.Uvarint()},
 			sequence: Sequence(reader.Uvarint()), size: reader.Int(f.payloadsSize - position), checksum: reader.Uint32(),
 			offset: f.offset + int64(frameHeaderSize+position),
 		}

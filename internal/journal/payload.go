@@ -18,6 +18,7 @@ type storedPayload struct {
 	sequence Sequence
 	size     int
 	checksum uint32
+	fragment uint8
 
 	// parts is set while the payload is queued; extent and offset are set afterwards.
 	parts      [][]byte
@@ -30,6 +31,15 @@ func (j *extentJournal) HasPayload(id PayloadID) bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return j.payloads[id] != nil
+}
+
+func (j *extentJournal) FindPayload(id PayloadID) (fragment uint8, isHeld bool) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if payload := j.payloads[id]; payload != nil {
+		return payload.fragment, true
+	}
+	return 0, false
 }
 
 func (j *extentJournal) ListPayloads() []PayloadID {

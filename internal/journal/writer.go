@@ -56,7 +56,7 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	destination := frame.blocks[frameHeaderSize+frame.payloadsSize:][:payloadsSize]
 	frame.addLog(sequence, record.Log)
 	for _, payload := range record.Payloads {
-		stored := &storedPayload{id: payload.ID, sequence: sequence, size: wire.SumLengths(payload.Parts), checksum: payload.Checksum, parts: payload.Parts}
+		stored := &storedPayload{id: payload.ID, sequence: sequence, size: wire.SumLengths(payload.Parts), checksum: payload.Checksum, fragment: payload.Fragment, parts: payload.Parts}
 		frame.addPayload(stored)
 		if previous := j.indexPayload(stored); previous != nil {
 			frame.replaced = append(frame.replaced, previous)

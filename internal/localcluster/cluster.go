@@ -215,6 +215,7 @@ func (c *Cluster) buildNodeConfig(index int) node.FileConfig {
 		IsThrottled:      options.IsThrottled,
 		IsVolatile:       options.IsVolatile,
 		IsPacingDisabled: options.IsPacingDisabled,
+		StagingCode:      options.StagingCode,
 		TLS:              c.getTLSFiles(),
 	}
 	diskSize := options.CapacitySize / capacityDiskCount

@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/bytesize"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/replication"
 )
 
 const (
@@ -44,6 +45,8 @@ type Options struct {
 	SplitTileCount int64 `json:"split_tile_count,omitempty"`
 	// SmallNodeCount is the number of last initial nodes that have a quarter of CapacitySize. Only tests set it.
 	SmallNodeCount int `json:"small_node_count,omitempty"`
+	// StagingCode is the nodes' staging_code.
+	StagingCode replication.StagingCode `json:"staging_code,omitempty"`
 	// IsProfiled serves pprof on a third port of each node.
 	IsProfiled bool `json:"is_profiled"`
 	// UsesTLS gives the nodes a certificate from an authority in the cluster's directory.
@@ -134,6 +137,7 @@ func (o *Options) checkConflicts(remembered Options) error {
 		checkConflict("--throttle", o.IsThrottled, remembered.IsThrottled),
 		checkConflict("--volatile-writes", o.IsVolatile, remembered.IsVolatile),
 		checkConflict("--disable-pacing", o.IsPacingDisabled, remembered.IsPacingDisabled),
+		checkConflict("--staging-code", o.StagingCode, remembered.StagingCode),
 		checkConflict("--repair-delay", o.RepairDelay, remembered.RepairDelay),
 		checkConflict("--reclaim-time", o.ReclaimTime, remembered.ReclaimTime),
 		checkConflict("--pprof", o.IsProfiled, remembered.IsProfiled),

@@ -17,6 +17,7 @@ import (
 
 	"stripeseal/internal/bytesize"
 	"stripeseal/internal/control"
+	"stripeseal/internal/replication"
 )
 
 // FileConfig is a node's TOML configuration file. docs/node.example.toml documents every key.
@@ -44,6 +45,8 @@ type FileConfig struct {
 	CPUCount       int           `toml:"cpu_count,omitzero"`
 	SplitTileCount int64         `toml:"split_tile_count,omitzero"`
 	LogLevel       slog.Level    `toml:"log_level"`
+
+	StagingCode replication.StagingCode `toml:"staging_code,omitzero"`
 
 	IsInsecureTestNetwork bool `toml:"insecure_test_network,omitempty"`
 	IsPacingDisabled      bool `toml:"disable_pacing,omitempty"`

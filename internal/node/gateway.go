@@ -28,7 +28,8 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		p.service.Attach(operations.Node{
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,
 			IsSSDHung: running.IsSSDHung, GetRefusal: running.Shards.GetRefusal,
-			GetDiskStatuses: running.GetDiskStatuses, GetJournalUsage: running.Host.GetJournalUsage, VisitS3RequestCounts: p.gateway.VisitRequestCounts,
+			GetDiskStatuses: running.GetDiskStatuses, GetJournalUsage: running.Host.GetJournalUsage,
+			GetStagingCounts: running.Host.GetStagingCounts, VisitS3RequestCounts: p.gateway.VisitRequestCounts,
 		})
 	}, nil
 }

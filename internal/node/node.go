@@ -54,6 +54,7 @@ type Config struct {
 	ScrubPeriod time.Duration
 	// IsPacingDisabled is described at chunkstore.Config and shard.Config.
 	IsPacingDisabled bool
+	StagingCode      replication.StagingCode
 
 	// OnJoined, if not nil, receives the node's map source before the node serves.
 	OnJoined func(maps clustermap.Source)
@@ -188,6 +189,7 @@ func (n *Node) openStorage() (err error) {
 		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
 		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
 		CheckpointLogSize: config.CheckpointLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
+		StagingCode: config.StagingCode,
 	}); err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
 	}

@@ -165,7 +165,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
 		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), EntryCacheSize: int64(p.config.CacheSize / 16),
-		IsPacingDisabled: p.config.IsPacingDisabled, SplitTileCount: p.config.SplitTileCount,
+		IsPacingDisabled: p.config.IsPacingDisabled, StagingCode: p.config.StagingCode, SplitTileCount: p.config.SplitTileCount,
 		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory,
 	}
 	if err := CheckIOErrors(config.Scheduler, endpoint, config.Seeds, p.ioErrorCount); err != nil {

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
+	"stripeseal/internal/replication"
 	"stripeseal/internal/status"
 	"stripeseal/internal/version"
 )
@@ -79,6 +80,12 @@ func (s *Service) collectNodeMetrics(output metricWriter) {
 	usage := node.GetJournalUsage()
 	output.writeGauge("journal_used_bytes", "Space in use in the journal.", float64(usage.Used))
 	output.writeGauge("journal_capacity_bytes", "Limit of the journal.", float64(usage.Capacity))
+	staging := node.GetStagingCounts()
+	for code := replication.StagingCode(1); int(code) < len(staging.BytesByCode); code++ {
+		output.writeCounter("staged_bytes_total", "Payload bytes that this node has proposed.", staging.BytesByCode[code], "code", code.String())
+	}
+	output.writeCounter("staging_copy_entries_total", "Coded payloads that were also sent whole, because a voter was late.", staging.CopiedCount)
+	output.writeCounter("staging_truncations_total", "Elections that removed an uncommitted entry with too few fragments.", staging.TruncationCount)
 	output.writeFlag("refusing_writes", "Whether the shards that this node leads keep refusing writes.", node.GetRefusal() != "")
 	isSSDHung := node.IsSSDHung()
 	output.writeDeviceState(0, isSSDHung, isSSDHung)

@@ -21,6 +21,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
+	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/s3"
 	"stripeseal/internal/sched"
@@ -49,9 +50,10 @@ type Node struct {
 	// GetDeviceCounters returns the SSD first, and then the capacity disks.
 	GetDeviceCounters func() []device.Counters
 	// GetDiskStatuses returns the capacity disks by their index in GetDeviceCounters.
-	GetDiskStatuses func() map[int]chunkstore.DiskStatus
-	GetJournalUsage func() journal.Usage
-	IsSSDHung       func() bool
+	GetDiskStatuses  func() map[int]chunkstore.DiskStatus
+	GetJournalUsage  func() journal.Usage
+	GetStagingCounts func() replication.StagingCounts
+	IsSSDHung        func() bool
 	// GetRefusal is (*shard.Service).GetRefusal.
 	GetRefusal func() string
 	// VisitS3RequestCounts is (*s3.Server).VisitRequestCounts.

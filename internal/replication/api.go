@@ -32,7 +32,7 @@ const (
 	MaxPayloadSize = 5 << 20
 )
 
-// Proposal is one log entry. All voters store Command; three of them store Payload.
+// Proposal is one log entry. All voters store Command. They store Payload as fragments, or three of them whole.
 type Proposal struct {
 	Command []byte
 	// Payload is the concatenation of its slices, which must stay unmodified. It may be empty.
@@ -57,6 +57,11 @@ type Entry struct {
 	Payload PayloadRef
 	// ReceivedBy is a time at which this replica already had the entry.
 	ReceivedBy time.Duration
+
+	// dataCount is above 1 if the payload is stored as fragments.
+	dataCount int
+	// isCopy marks a copy entry, whose Payload is that of an earlier, coded entry. No state machine gets one.
+	isCopy bool
 }
 
 // StateMachine is the applied state of one replica. Its methods are called one at a time, with
@@ -104,7 +109,7 @@ type Status struct {
 	Voters []clustermap.NodeID
 	// HealthyVoterCount counts the voters that are reachable and caught up.
 	HealthyVoterCount int
-	// MinPayloadCopies is the least number of reachable voters that hold any retained payload,
+	// MinPayloadCopies is the least number of reachable voters whose failure loses a retained payload,
 	// capped at clustermap.PayloadCopyCount. It is 0 until the holders have been queried.
 	MinPayloadCopies int
 	// IsStagingUnderPressure reports that payloads fill or pin too much of the journal of a voter,
@@ -114,7 +119,7 @@ type Status struct {
 	Refusal error
 }
 
-// Replica is one member of a group. It is safe for concurrent use. Only ReadPayload, Erase and
+// Replica is one member of a group. It is safe for concurrent use. Only ReadPayload(s), Erase and
 // Confirmation.Wait block. No method calls the StateMachine, which may hold its own mutex.
 type Replica interface {
 	// Propose appends an entry if the replica still leads in term, and returns its index. If an
@@ -134,8 +139,8 @@ type Replica interface {
 	// checksum. It tries the local journal and then the other replicas, and has a corrupt copy
 	// replaced. The result must not be modified.
 	ReadPayload(payload PayloadRef, offset, length int, checksum uint32, cause device.Cause) ([]byte, error)
-	// HasLocalPayload reports whether this node's journal holds the payload.
-	HasLocalPayload(payload PayloadRef) bool
+	// ReadPayloads is ReadPayload for whole payloads, in few calls. An unavailable one is nil.
+	ReadPayloads(payloads []PayloadRef, cause device.Cause) [][]byte
 	// ReleasePayload declares that the applied state no longer refers to the payload of index.
 	ReleasePayload(index uint64)
 	// Erase has every voter apply the entries through index, erase released payloads and log

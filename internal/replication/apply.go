@@ -110,8 +110,7 @@ func (r *replica) prepareEntries(queue []*raftpb.Message) (entries []Entry) {
 	for _, m := range queue {
 		for _, committed := range m.GetEntries() {
 			r.applyingIndex = committed.GetIndex()
-			if isProposal(committed) {
-				entry := parseEntry(committed)
+			if entry := parseEntry(committed); isProposal(committed) && !entry.isCopy {
 				entry.ReceivedBy = r.receipts.getBound(committed.GetTerm(), r.host.scheduler.Now())
 				entries = append(entries, entry)
 				if entry.Payload.Size > 0 {
@@ -199,10 +198,10 @@ func (r *replica) switchMembership(changes []*raftpb.ConfChangeV2, next *members
 	}
 	if l := r.leader; l != nil {
 		r.updateFollowers()
-		r.selectActiveFollowers(0, clientLimit)
+		r.selectActiveFollowers(0, clientLimit, 1)
 		if previous.outgoing != 0 {
 			if len(r.payloads.retained) > 0 {
-				l.audit.minCopies = min(l.audit.minCopies, activeFollowerCount)
+				l.audit.minCopies = min(l.audit.minCopies, toleratedFailureCount)
 			}
 			r.requestAudit(true)
 		}

@@ -2,13 +2,11 @@ package replication
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"time"
 
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -19,13 +17,6 @@ const (
 	auditPageSize = 8192
 	// auditRetryTicks separates audits while a payload has too few copies.
 	auditRetryTicks = 10
-	// maxRepairBytes bounds the payloads that a node is copying; maxRepairCount those of one group.
-	maxRepairBytes = 16 << 20
-	maxRepairCount = 32
-	// A node that serves clients copies restoreBytesPerSecond of payloads. Each counts as at least
-	// minRestoreSize, for its calls and its sync. See journal/failover.md.
-	restoreBytesPerSecond = 32 << 20
-	minRestoreSize        = 128 << 10
 )
 
 // voterCondition is what an audit's result depends on for one voter.
@@ -153,23 +144,33 @@ func (a *audit) auditPage(references []PayloadRef) {
 	if a.hasFailed = a.hasFailed || r.leadingTerm.Load() != a.leader.term; a.hasFailed {
 		return
 	}
-	holders := a.queryHolders(references)
-	var deficient []int
+	holdings := a.queryHolders(references)
+	var deficient, restorable []PayloadRef
+	var deficientHoldings, restorableHoldings [][]partTag
 	r.runLocked(func() {
 		for index, reference := range references {
-			if count := holders[index].getCount(); count < clustermap.PayloadCopyCount && r.payloads.retained[reference.Index] == reference {
-				deficient = append(deficient, index)
-				a.leader.audit.minCopies = min(a.leader.audit.minCopies, count)
+			count := takeCensus(holdings[index]).countCopies()
+			if count >= clustermap.PayloadCopyCount || r.payloads.retained[reference.Index] != reference {
+				continue
+			}
+			a.leader.audit.minCopies = min(a.leader.audit.minCopies, count)
+			deficient = append(deficient, reference)
+			deficientHoldings = append(deficientHoldings, holdings[index])
+			if count+a.assumedCount < clustermap.PayloadCopyCount {
+				restorable = append(restorable, reference)
+				restorableHoldings = append(restorableHoldings, holdings[index])
 			}
 		}
 	})
-	sched.RunLimited(r.host.scheduler, len(deficient), maxRepairCount, func(index int) {
-		a.restoreCopies(references[deficient[index]], &holders[deficient[index]])
-	})
+	for len(restorable) > 0 && r.leadingTerm.Load() == a.leader.term {
+		count := countCallPayloads(restorable)
+		a.restorePayloads(restorable[:count], restorableHoldings[:count])
+		restorable, restorableHoldings = restorable[count:], restorableHoldings[count:]
+	}
 	r.runLocked(func() {
-		for _, index := range deficient {
-			if r.payloads.retained[references[index].Index] == references[index] {
-				a.minCopies = min(a.minCopies, holders[index].getCount())
+		for index, reference := range deficient {
+			if r.payloads.retained[reference.Index] == reference {
+				a.minCopies = min(a.minCopies, takeCensus(deficientHoldings[index]).countCopies())
 			}
 		}
 	})
@@ -180,8 +181,9 @@ func (a *audit) callMember(index int, method rpc.Method, body ...[]byte) ([]byte
 }
 
 // queryHolders sends the configuration index and each payload's term and index. The response has
-// whether the voter has made that index durable, and one byte for each payload.
-func (a *audit) queryHolders(references []PayloadRef) []memberSet {
+// whether the voter has made that index durable, and a partTag for each payload. The result has
+// the tags of each payload, by member.
+func (a *audit) queryHolders(references []PayloadRef) [][]partTag {
 	body := appendUvarints(nil, a.configIndex, uint64(len(references)))
 	for _, reference := range references {
 		body = appendUvarints(body, reference.Term, reference.Index)
@@ -190,7 +192,7 @@ func (a *audit) queryHolders(references []PayloadRef) []memberSet {
 	sched.RunParallel(a.replica.host.scheduler, len(a.answering), func(index int) {
 		responses[a.answering[index]], _ = a.callMember(a.answering[index], methodQueryHolder, body)
 	})
-	holders := make([]memberSet, len(references))
+	holdings := slices.Collect(slices.Chunk(make([]partTag, len(references)*len(a.table.members)), len(a.table.members)))
 	a.answering = slices.DeleteFunc(a.answering, func(memberIndex int) bool {
 		response := responses[memberIndex]
 		if len(response) != 1+len(references) {
@@ -200,60 +202,12 @@ func (a *audit) queryHolders(references []PayloadRef) []memberSet {
 			return true
 		}
 		a.isIncomplete = a.isIncomplete || response[0] == 0
-		for index, isHeld := range response[1:] {
-			holders[index] |= memberSet(isHeld&1) << memberIndex
+		for index, tag := range response[1:] {
+			holdings[index][memberIndex] = partTag(tag)
 		}
 		return false
 	})
-	return holders
-}
-
-func (a *audit) restoreCopies(reference PayloadRef, holders *memberSet) {
-	r, h := a.replica, a.replica.host
-	isRestored := func() bool { return holders.getCount()+a.assumedCount >= clustermap.PayloadCopyCount }
-	isNeeded := func() (isRetained bool) {
-		r.runLocked(func() { isRetained = r.payloads.retained[reference.Index] == reference })
-		return isRetained && r.leadingTerm.Load() == a.leader.term
-	}
-	if isRestored() || !isNeeded() {
-		return
-	}
-	if h.waitForRestoreTurn(reference.Size); !isNeeded() {
-		return
-	}
-	h.repairBytes.Acquire(context.Background(), int64(reference.Size), sched.Forever)
-	defer h.repairBytes.Release(int64(reference.Size))
-	var content []byte
-	for _, index := range a.answering {
-		space := a.table.peers[index].getSpace()
-		if a.table.self.contains(index) {
-			space = h.getSpace()
-		}
-		if holders.contains(index) || isRestored() || !space.hasRoom(reference.Size, reserveLimit) {
-			continue
-		}
-		if content == nil {
-			var err error
-			if content, err = r.ReadPayload(reference, 0, reference.Size, reference.Checksum, device.CauseRepair); err != nil {
-				return
-			}
-		}
-		header := wire.AppendUint32(appendUvarints(nil, reference.Term, reference.Index), reference.Checksum)
-		if _, err := a.callMember(index, methodStorePayload, header, content); err == nil {
-			*holders |= 1 << index
-		}
-	}
-}
-
-// waitForRestoreTurn paces the copies of payloads. After the loss of a node, every shard that it had
-// would otherwise copy thousands of single tiles at once.
-func (h *Host) waitForRestoreTurn(size int) {
-	if !h.isActive(h.tick.Load()) {
-		return
-	}
-	now, cost := h.scheduler.Now(), time.Duration(max(size, minRestoreSize))*time.Second/restoreBytesPerSecond
-	raiseTo(&h.nextRestoreTime, int64(now))
-	sched.Sleep(h.scheduler, time.Duration(h.nextRestoreTime.Add(int64(cost)))-cost-now)
+	return holdings
 }
 
 // handleQueryHolder reports only durable copies.
@@ -274,9 +228,7 @@ func (h *Host) handleQueryHolder(key replicaKey, reader *wire.Reader) ([]byte, e
 			}
 		}
 		for index := range response[1:] {
-			if h.journal.HasPayload(journal.PayloadID{Shard: key.shard, Term: reader.Uvarint(), Index: reader.Uvarint()}) {
-				response[1+index] = 1
-			}
+			response[1+index] = byte(h.getLocalTag(journal.PayloadID{Shard: key.shard, Term: reader.Uvarint(), Index: reader.Uvarint()}))
 		}
 		sequence = max(sequence, journal.Sequence(h.payloadSequence.Load()))
 	})
@@ -284,36 +236,4 @@ func (h *Host) handleQueryHolder(key replicaKey, reader *wire.Reader) ([]byte, e
 		return nil, reader.Err()
 	}
 	return response, h.syncThrough(sequence)
-}
-
-// handleStorePayload ignores a payload that the replica has released already.
-func (h *Host) handleStorePayload(key replicaKey, reader *wire.Reader) (_ []byte, err error) {
-	r := h.findReplica(key)
-	id := journal.PayloadID{Shard: key.shard, Term: reader.Uvarint(), Index: reader.Uvarint()}
-	checksum, content := reader.Uint32(), reader.Rest()
-	switch {
-	case r == nil:
-		return nil, errReplicaMissing
-	case reader.Err() != nil || len(content) > MaxPayloadSize || wire.Checksum(content) != checksum:
-		return nil, wire.ErrMalformed
-	case !packSpace(h.refreshUsage()).hasRoom(len(content), reserveLimit):
-		return nil, ErrStagingFull
-	}
-	var sequence journal.Sequence
-	r.runLocked(func() {
-		if r.state == stateRemoved {
-			err = errReplicaMissing
-		} else if !r.payloads.isLoaded || id.Index > r.applyingIndex || r.payloads.retained[id.Index].Term == id.Term {
-			sequence = h.journal.Append(journal.Record{
-				Log: emptyRecord, Cause: device.CauseRepair,
-				Payloads: []journal.Payload{{ID: id, Parts: [][]byte{content}, Checksum: checksum}},
-			})
-			raiseTo(&h.payloadSequence, uint64(sequence))
-			h.logSizeSinceCheckpoint.Add(1)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return nil, h.syncThrough(sequence)
 }

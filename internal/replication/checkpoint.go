@@ -85,7 +85,7 @@ func (h *Host) writeCheckpoint() error {
 func (r *replica) rewriteUnapplied() {
 	for index, isDone := r.applied.index, false; !isDone; isDone = index == r.log.getLastIndex() {
 		entries := limitEntries(r.log.getEntriesAfter(index), maxMessageSize)
-		r.writeRecord(index, entries, nil, true)
+		r.writeRecord(index, entries, nil, lazySyncDelay)
 		index += uint64(len(entries))
 	}
 }

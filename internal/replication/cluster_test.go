@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"os"
 	"slices"
 	"strings"
@@ -48,6 +49,8 @@ func (n *testNode) RefreshMap(context.Context) (*clustermap.Map, error) { return
 type clusterOptions struct {
 	nodeCount, groupCount int
 	config                Config
+	// level is 0 for feature level 1, at which no payload is coded.
+	level clustermap.Level
 }
 
 // testCluster is a simulated cluster. Group i starts on nodes i+1 to i+5 of the ring.
@@ -68,7 +71,7 @@ func runCluster(t *testing.T, seed uint64, options clusterOptions, scenario func
 	t.Helper()
 	c := &testCluster{T: t, options: options, world: sim.NewWorld(seed)}
 	c.network = simnet.New(c.world)
-	c.initialMap = &clustermap.Map{Version: 1, Settings: clustermap.Settings{RepairDelay: 3 * time.Second}}
+	c.initialMap = &clustermap.Map{Version: 1, Settings: clustermap.Settings{RepairDelay: 3 * time.Second, Level: options.level}}
 	for index := range options.nodeCount {
 		node := &testNode{id: clustermap.NodeID(index + 1), address: fmt.Sprint("node", index+1), ssdImage: c.formatSSD(), knownMap: c.initialMap}
 		c.nodes = append(c.nodes, node)
@@ -273,13 +276,33 @@ func (c *testCluster) describeReplicas() string {
 	return text.String()
 }
 
-func (c *testCluster) countCopies(group int, reference PayloadRef) (count int) {
+// countCopies returns the least number of running nodes whose loss leaves too little of a payload.
+func (c *testCluster) countCopies(group int, reference PayloadRef) int {
+	var tags []partTag
 	for _, n := range c.nodes {
-		if n.host != nil && n.host.journal.HasPayload(journal.PayloadID{Shard: clustermap.ShardID(group), Term: reference.Term, Index: reference.Index}) {
-			count++
+		if n.host != nil {
+			tags = append(tags, n.host.getLocalTag(journal.PayloadID{Shard: clustermap.ShardID(group), Term: reference.Term, Index: reference.Index}))
 		}
 	}
-	return count
+	return countFailuresUntilLoss(tags)
+}
+
+// countFailuresUntilLoss tries every subset of tags.
+func countFailuresUntilLoss(tags []partTag) int {
+	leastCount := len(tags)
+	for lost := range uint(1) << len(tags) {
+		isDecodable, remaining := false, map[partTag]bool{}
+		for index, tag := range tags {
+			if lost>>index&1 == 0 && tag != noPart {
+				remaining[tag] = true
+				isDecodable = isDecodable || len(remaining) >= tag.getDataCount()
+			}
+		}
+		if !isDecodable {
+			leastCount = min(leastCount, bits.OnesCount(lost))
+		}
+	}
+	return leastCount
 }
 
 // checkGroup requires the intended placement and leader, equal states, three copies of each

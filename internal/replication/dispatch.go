@@ -7,15 +7,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
+	"stripeseal/internal/journal"
 	"stripeseal/internal/sched"
 )
 
 const (
-	activeFollowerCount = clustermap.PayloadCopyCount - 1
-	minHedgeDelay       = 5 * time.Millisecond
-	maxHedgeDelay       = 200 * time.Millisecond
+	// minHedgeDelay exceeds the commit window and a sync.
+	minHedgeDelay = journal.DefaultCommitWindow + 3*time.Millisecond
+	maxHedgeDelay = 200 * time.Millisecond
 	// minSwapLag is how far an active follower must be behind the commit to become a standby.
 	minSwapLag = 20 * time.Millisecond
 	// slowFollowerTicks is how long such a follower is avoided.
@@ -58,6 +58,12 @@ type follower struct {
 	// snapshotBase is the leader's applied index when the last snapshot started.
 	snapshotBase uint64
 	match        uint64
+	// forwardedMatch is the part of match that Raft knows.
+	forwardedMatch uint64
+	// lateIndex is the last coded entry that needed a copy entry because of this follower, and
+	// timelyCount counts its acknowledgements as an active follower since then.
+	lateIndex    uint64
+	timelyCount  int
 	progressTick int64
 	slowTick     int64 // the tick until which the follower is avoided
 
@@ -81,11 +87,24 @@ func (r *replica) holdAppend(m *raftpb.Message) {
 	case len(m.GetEntries()) > 0 || f.isProbing: // Claims carry the commit index.
 		f.hasHeld, f.heldPrevious, f.held = true, entryID{m.GetLogTerm(), m.GetIndex()}, slices.Clip(m.GetEntries())
 	}
+	// Raft sends again what the follower has acknowledged above the commit limit. A follower whose
+	// commit index is higher would ignore that append, and with it the entries that it lacks.
+	if f != nil && f.match > max(f.forwardedMatch, f.heldPrevious.index) && len(f.held) > 0 {
+		f.dropHeld(min(int(f.match-f.heldPrevious.index), len(f.held)))
+	}
+}
+
+func (f *follower) dropHeld(count int) {
+	if count > 0 {
+		f.heldPrevious = entryID{f.held[count-1].GetTerm(), f.held[count-1].GetIndex()}
+		f.held = f.held[count:]
+	}
 }
 
 // selectActiveFollowers prefers voters with room, then fast ones, then the nearest in the ring. It
-// reports whether enough voters have room for a payload of size bytes under limit.
-func (r *replica) selectActiveFollowers(size int, limit int64) bool {
+// returns the widest code up to dataCountLimit that needs only fast ones, and whether enough voters
+// have room for a payload of size bytes under limit.
+func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit int) (dataCount int, hasRoom bool) {
 	const (
 		rankFast = iota
 		rankSlow
@@ -94,21 +113,25 @@ func (r *replica) selectActiveFollowers(size int, limit int64) bool {
 	)
 	table, tick := r.table.Load(), r.host.tick.Load()
 	var ranks [maxMemberCount]uint8
+	fastCount := 0
 	for index, f := range r.leader.followers {
 		switch {
 		case f.isLearner() || !table.isLive(f.memberIndex):
 			ranks[index] = rankUnusable
 		case !f.peer.getSpace().hasRoom(size, limit):
 			ranks[index] = rankFull
-		case f.isProbing || tick < f.slowTick || f.peer.isSendFailing.Load() || f.match < r.leader.recentCommits[caughtUpTicks-1]:
+		case f.isProbing || tick < f.slowTick || f.peer.isSendFailing.Load() || f.match < max(f.lateIndex, r.leader.recentCommits[caughtUpTicks-1]):
 			ranks[index] = rankSlow
+		default:
+			fastCount++
 		}
 	}
 	var selected memberSet
-	hasRoom := true
+	dataCount = max(min(dataCountLimit, 1+fastCount-toleratedFailureCount), 1)
+	hasRoom = true
 	for rank := uint8(rankFast); rank < rankUnusable; rank++ {
 		for index := range r.leader.followers {
-			if ranks[index] == rank && selected.getCount() < activeFollowerCount {
+			if ranks[index] == rank && 1+selected.getCount() < dataCount+toleratedFailureCount {
 				selected |= 1 << index
 				hasRoom = hasRoom && rank != rankFull
 			}
@@ -122,7 +145,7 @@ func (r *replica) selectActiveFollowers(size int, limit int64) bool {
 		}
 		f.isActive = isActive
 	}
-	return hasRoom
+	return dataCount, hasRoom
 }
 
 // getHedgeDelay follows the slower active follower, but only up to a multiple of the faster one's
@@ -140,27 +163,39 @@ func (r *replica) getHedgeDelay() time.Duration {
 	return min(max(min(longest, 3*shortest), minHedgeDelay), maxHedgeDelay)
 }
 
+// getScaledHedgeDelay is longer unless exactly one active follower is late, because the cause is
+// then probably on this node.
+func (r *replica) getScaledHedgeDelay() time.Duration {
+	lateCount := 0
+	for _, f := range r.leader.followers {
+		if f.isActive && f.match <= r.commit {
+			lateCount++
+		}
+	}
+	if lateCount != 1 {
+		return 3 * r.getHedgeDelay()
+	}
+	return r.getHedgeDelay()
+}
+
 // dispatchAppends sends what must not wait for the next tick.
 func (r *replica) dispatchAppends() {
 	l, now := r.leader, r.host.scheduler.Now()
-	hedgeDelay, lateCount := r.getHedgeDelay(), 0
+	hedgeDelay := r.getHedgeDelay()
 	for _, f := range l.followers {
 		if f.isActive || f.isProbing || f == l.transfer.target {
 			r.sendHeld(f, r.log.getLastIndex())
-		}
-		if f.isActive && f.match <= r.commit {
-			lateCount++
 		}
 		if f.isActive && f.sampleIndex != 0 && f.sampleIndex <= r.commit && now-f.sampleTime > max(minSwapLag, 2*hedgeDelay) {
 			f.slowTick = r.host.tick.Load() + slowFollowerTicks
 		}
 	}
 	if r.commit < r.log.getLastIndex() {
-		// If no active follower or both are late, the cause is probably on this node.
-		if lateCount != 1 {
-			hedgeDelay *= 3
-		}
+		hedgeDelay = r.getScaledHedgeDelay()
 		r.hedgeAppends(now, hedgeDelay)
+		if copyTime, index := r.findCopyTime(hedgeDelay); index != 0 {
+			r.setDeadline(copyTime)
+		}
 	}
 	r.advanceTransfer()
 }
@@ -172,7 +207,7 @@ func (r *replica) hedgeAppends(now, delay time.Duration) {
 	index, isAdmitted := slices.BinarySearchFunc(l.admissions, r.commit+1, func(a admission, target uint64) int { return cmp.Compare(a.index, target) })
 	var hedgeTime time.Duration
 	if isAdmitted {
-		hedgeTime = l.admissions[index].time
+		hedgeTime = max(l.admissions[index].time, l.coded.lastCopyTime)
 	}
 	tick := r.host.tick.Load()
 	for _, isSlow := range [...]bool{false, true} {
@@ -200,15 +235,13 @@ func (r *replica) sendCommitted(f *follower) {
 func (r *replica) sendHeld(f *follower, lastIndex uint64) {
 	for f.hasHeld {
 		m := message{kind: kindAppend, to: f.id, term: r.term, logTerm: f.heldPrevious.term, index: f.heldPrevious.index, commit: r.commit}
-		count := r.fillAppend(&m, f.held, lastIndex)
+		count := r.fillAppend(&m, f, lastIndex)
 		if count == 0 && len(f.held) > 0 {
 			return
 		}
 		r.sendMessage(m)
-		if count > 0 {
-			f.heldPrevious = entryID{f.held[count-1].GetTerm(), f.held[count-1].GetIndex()}
-		}
-		if f.held = f.held[count:]; len(f.held) == 0 {
+		f.dropHeld(count)
+		if len(f.held) == 0 {
 			f.hasHeld, f.held = false, nil
 		}
 		if count > 0 && f.sampleIndex == 0 && f.heldPrevious.index > r.commit {
@@ -217,32 +250,38 @@ func (r *replica) sendHeld(f *follower, lastIndex uint64) {
 	}
 }
 
-// fillAppend adds a prefix of entries to m and returns its length.
-func (r *replica) fillAppend(m *message, entries []*raftpb.Entry, lastIndex uint64) int {
+// fillAppend adds a prefix of the follower's held entries to m and returns its length.
+func (r *replica) fillAppend(m *message, f *follower, lastIndex uint64) int {
 	count, size := 0, 0
-	for _, entry := range entries {
-		var reference PayloadRef
+	for _, entry := range f.held {
+		var parsed Entry
 		if entry.GetIndex() > m.commit {
-			reference = parseEntry(entry).Payload
+			parsed = parseEntry(entry)
 		}
-		if size += len(entry.GetData()) + reference.Size; entry.GetIndex() > lastIndex || count > 0 && size > maxMessageSize {
+		reference := parsed.Payload
+		size += len(entry.GetData()) + reference.Size
+		if entry.GetIndex() > lastIndex || count > 0 && size > maxMessageSize {
 			break
 		}
-		if reference.Size > 0 {
-			payload := r.payloads.tail[reference.Index]
-			if payload.term != reference.Term {
+		if reference.Index > m.commit {
+			if !r.payloads.hasTail(reference) {
 				r.startTailLoad(reference)
 				break
 			}
-			if m.payloads == nil {
+			switch payload := r.payloads.tail[reference.Index]; {
+			case parsed.dataCount > 1 && payload.fragments != nil && f.isVoter:
+				m.payloads = append(m.payloads, payload.fragments[r.table.Load().getFragmentPosition(f.memberIndex)])
+			case parsed.dataCount > 1:
+				m.payloads = append(append(m.payloads, appendPartHeader(nil, wholePart, reference.Checksum)), payload.parts...)
+			case m.payloads == nil:
 				m.payloads = slices.Clip(payload.parts)
-			} else {
+			default:
 				m.payloads = append(m.payloads, payload.parts...)
 			}
 		}
 		count++
 	}
-	m.entries = entries[:count]
+	m.entries = f.held[:count]
 	return count
 }
 
@@ -266,7 +305,7 @@ func (r *replica) startTailLoad(reference PayloadRef) {
 				return
 			}
 			if reference.Index > r.commit {
-				r.payloads.tail[reference.Index] = tailPayload{entryID{reference.Term, reference.Index}, [][]byte{content}}
+				r.payloads.tail[reference.Index] = tailPayload{term: reference.Term, parts: [][]byte{content}}
 			}
 			r.dispatchAppends()
 		})
@@ -277,6 +316,9 @@ func (r *replica) recordAcknowledgement(f *follower, index uint64) {
 	tick := r.host.tick.Load()
 	if index > f.match {
 		f.match, f.progressTick = index, tick
+		if f.isActive {
+			f.timelyCount++
+		}
 	}
 	f.isProbing = false
 	if f.sampleIndex != 0 && index >= f.sampleIndex {

@@ -56,6 +56,9 @@ type electionState struct {
 	abstainTick int64
 	// voteExpiry is when the election of the replica's last vote has had time to finish.
 	voteExpiry time.Duration
+	// recovery is nil, or belongs to the last election in which the replica had coded entries to decode.
+	recovery             *tailRecovery
+	recoveryFailureCount int
 }
 
 func (e *electionState) hasReport(id replicaID) bool {
@@ -240,6 +243,8 @@ func (r *replica) campaignIfDue() {
 	case e.voteExpiry > r.host.scheduler.Now() || slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.hasVote }):
 		// A new term would void the votes that slow SSDs are still syncing.
 		r.scheduleCampaign(r.getRetryDelay())
+	case e.recovery != nil && e.recovery.isRunning:
+		r.scheduleCampaign(campaignStagger)
 	default:
 		if r.role == raft.StateCandidate {
 			e.failedCount++

@@ -27,6 +27,7 @@ const (
 var callTimeouts = map[rpc.Method]time.Duration{
 	methodReadPayload: 2 * time.Second, methodCheckRemoval: 2 * time.Second,
 	methodStorePayload: 10 * time.Second, methodQueryHolder: 10 * time.Second,
+	methodReadParts: 2 * time.Second, methodStoreParts: 10 * time.Second, methodQueryTail: 500 * time.Millisecond,
 	methodSnapshot: time.Minute, methodErase: 10 * time.Minute,
 }
 

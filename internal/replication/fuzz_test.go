@@ -10,7 +10,7 @@ import (
 
 func FuzzParsers(f *testing.F) {
 	proposal := newPut(1, 20)
-	entries := []*raftpb.Entry{{Term: new(uint64(2)), Data: encodeProposal(proposal, 20)}}
+	entries := []*raftpb.Entry{{Term: new(uint64(2)), Data: encodeProposal(proposal.Command, PayloadRef{Size: 20, Checksum: wire.Checksum(proposal.Payload...)}, 1)}}
 	appended := message{kind: kindAppend, term: 2, index: 1, logTerm: 1, entries: entries}
 	f.Add(append((&batch{sender: 1, hasHeartbeat: true, messages: appended.appendTo(nil)}).encode(), generatePayload(1, 20)...))
 	f.Add(encodeLogRecord(replicaKey{1, 1}, hardState{2, 0, 1}, entryID{1, 1}, entries))

@@ -49,6 +49,9 @@ type Config struct {
 	SnapshotChunkSize int
 	// ScrubInterval is the pause between two verifications of all payloads. The default is one hour.
 	ScrubInterval time.Duration
+	// StagingCode is 3+2 by default. Three copies write 1.3 more SSD bytes for each byte, and wait for
+	// fewer voters; see journal/coded-staging.md.
+	StagingCode StagingCode
 }
 
 // Host runs the replicas of one node.
@@ -64,12 +67,13 @@ type Host struct {
 	peers     registry[clustermap.NodeID, peer]
 	self      *peer
 	confirmer confirmer
+	counters  stagingCounters
 	failure   atomic.Pointer[error]
 
 	// structureLock serializes checkpoints and the creation and destruction of replicas.
 	structureLock *sched.Semaphore
 	snapshotSlots *sched.Semaphore
-	repairBytes   *sched.Semaphore
+	restoreBytes  *sched.Semaphore
 	// nextRestoreTime is when the next copy of a payload may start.
 	nextRestoreTime atomic.Int64
 
@@ -115,10 +119,11 @@ func Open(config Config) (*Host, error) {
 	config.CheckpointLogSize = cmp.Or(config.CheckpointLogSize, 64<<20)
 	config.SnapshotChunkSize = cmp.Or(config.SnapshotChunkSize, 1<<20)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
+	config.StagingCode = cmp.Or(config.StagingCode, maxDataCount)
 	scheduler := config.Scheduler
 	h := &Host{
 		config: config, scheduler: scheduler, structureLock: sched.NewSemaphore(scheduler, 1),
-		snapshotSlots: sched.NewSemaphore(scheduler, maxConcurrentSnapshots), repairBytes: sched.NewSemaphore(scheduler, maxRepairBytes),
+		snapshotSlots: sched.NewSemaphore(scheduler, maxConcurrentSnapshots), restoreBytes: sched.NewSemaphore(scheduler, maxRestoreBytes),
 		pollSignal: scheduler.NewSignal(), timerSignal: scheduler.NewSignal(),
 		durableSignal: scheduler.NewSignal(), checkpointSignal: scheduler.NewSignal(),
 		deferredApplySignal: scheduler.NewSignal(),
@@ -135,6 +140,9 @@ func Open(config Config) (*Host, error) {
 	h.registerHandler(methodSnapshot, h.handleSnapshot)
 	h.registerHandler(methodReadPayload, h.handleReadPayload)
 	h.registerHandler(methodStorePayload, h.handleStorePayload)
+	h.registerHandler(methodReadParts, h.handleReadParts)
+	h.registerHandler(methodStoreParts, h.handleStoreParts)
+	h.registerHandler(methodQueryTail, h.handleQueryTail)
 	h.registerHandler(methodQueryHolder, h.handleQueryHolder)
 	h.registerHandler(methodCheckRemoval, h.handleCheckRemoval)
 	h.registerHandler(methodErase, h.handleErase)

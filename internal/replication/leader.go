@@ -51,11 +51,14 @@ type leaderState struct {
 	// those of them for which no client waits.
 	deferralCount, backgroundDeferralCount int
 	audit                                  auditState
+	coded                                  codedState
+	// dataCount is the data fragment count of the last payload.
+	dataCount int
 }
 
 func (r *replica) beginLeadership() {
 	r.logger.Debug("started leading", "term", r.term)
-	r.leader = &leaderState{term: r.term}
+	r.leader = &leaderState{term: r.term, dataCount: 1, coded: codedState{pending: r.listCodedEntries()}}
 	for index := range r.leader.recentCommits {
 		r.leader.recentCommits[index] = r.commit
 	}
@@ -129,35 +132,51 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 		return 0, fmt.Errorf("command size %d or payload size %d exceeds its limit of %d or %d bytes",
 			len(proposal.Command), payloadSize, MaxCommandSize, MaxPayloadSize)
 	}
-	data := encodeProposal(proposal, payloadSize)
+	reference := PayloadRef{Term: term, Size: payloadSize, Checksum: wire.Checksum(proposal.Payload...)}
 	defer r.host.flushPeers()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	size := int64(len(data) + payloadSize + entryOverhead)
-	if err := r.admitProposal(term, size, payloadSize, proposal.UsesReserve); err != nil {
+	size := int64(len(proposal.Command) + payloadSize + entryOverhead)
+	dataCount, err := r.admitProposal(term, size, payloadSize, proposal.UsesReserve)
+	if err != nil {
 		return 0, err
 	}
-	index := r.log.getLastIndex() + 1
-	if err := r.node.Propose(data); err != nil {
+	reference.Index = r.log.getLastIndex() + 1
+	if err := r.node.Propose(encodeProposal(proposal.Command, reference, dataCount)); err != nil {
 		return 0, ErrNotLeader
 	}
 	r.host.pendingSize.Add(size)
-	r.leader.admissions = append(r.leader.admissions, admission{index: index, size: size, time: r.host.scheduler.Now()})
+	r.leader.admissions = append(r.leader.admissions, admission{index: reference.Index, size: size, time: r.host.scheduler.Now()})
 	if payloadSize > 0 {
-		r.offered = append(r.offered, tailPayload{entryID{term, index}, proposal.Payload})
+		r.offerProposedPayload(reference, proposal.Payload, dataCount)
 	}
 	r.processOffered()
-	return index, nil
+	return reference.Index, nil
 }
 
-// admitProposal also selects the followers that get the payload.
-func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesReserve bool) error {
+func (r *replica) offerProposedPayload(reference PayloadRef, payload [][]byte, dataCount int) {
+	l, table := r.leader, r.table.Load()
+	l.dataCount = dataCount
+	r.host.counters.bytesByDataCount[dataCount].Add(int64(reference.Size))
+	part := offeredPart{reference: reference, tag: wholePart, checksum: reference.Checksum, content: payload}
+	if dataCount > 1 {
+		fragments := encodeFragments(payload, dataCount)
+		part = newOfferedPart(reference, fragments[table.getFragmentPosition(table.findIndex(r.key.id))])
+		r.payloads.tail[reference.Index] = tailPayload{term: reference.Term, parts: payload, fragments: fragments}
+		l.coded.pending = append(l.coded.pending, codedEntry{reference: reference, dataCount: dataCount, startTime: r.host.scheduler.Now()})
+	}
+	part.entryIndex = reference.Index
+	r.offered = append(r.offered, part)
+}
+
+// admitProposal also selects the followers that get the payload, and returns its data fragment count.
+func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesReserve bool) (dataCount int, err error) {
 	h := r.host
 	if r.leader == nil || r.term != term || r.leader.transfer.isBlockingProposals || h.failure.Load() != nil {
-		return ErrNotLeader
+		return 0, ErrNotLeader
 	}
 	if !r.table.Load().hasLiveQuorum() {
-		return ErrNoQuorum
+		return 0, ErrNoQuorum
 	}
 	usage := h.refreshUsage()
 	space, pendingSize, pendingLimit := packSpace(usage), h.pendingSize.Load(), getPendingLimit(usage)
@@ -167,13 +186,18 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 	}
 	if pendingSize > 0 && pendingSize+size > pendingLimit || h.config.Store.IsOverloaded() ||
 		!space.hasRoom(0, logLimit) && h.isCheckpointDue(usage) {
-		return ErrOverloaded
+		return 0, ErrOverloaded
 	}
-	hasRoom := r.selectActiveFollowers(payloadSize, limit)
-	if payloadSize > 0 && (!hasRoom || !space.hasRoom(payloadSize, limit)) {
-		return ErrStagingFull
+	if payloadSize == 0 {
+		// The active followers stay the same, and keep their latency estimates.
+		r.selectActiveFollowers(0, limit, r.leader.dataCount)
+		return 1, nil
 	}
-	return nil
+	dataCount, hasRoom := r.selectActiveFollowers(payloadSize, limit, r.getDataCountLimit())
+	if !hasRoom || !space.hasRoom(payloadSize, limit) {
+		return 0, ErrStagingFull
+	}
+	return dataCount, nil
 }
 
 func (r *replica) releaseAdmissions(throughIndex uint64) {
@@ -254,8 +278,15 @@ func (r *replica) handleAppendResponse(m *message) {
 	}
 	if m.flag {
 		f.isProbing = f.isProbing || m.index > f.match
-	} else if m.index >= f.match {
-		r.recordAcknowledgement(f, m.index)
+	} else {
+		if m.index >= f.match {
+			r.recordAcknowledgement(f, m.index)
+		}
+		// Raft gets this response below, even if it has no news, because it ends a probe.
+		forwardedMatch := f.forwardedMatch
+		f.forwardedMatch = f.match
+		m.index = min(m.index, r.forwardAcknowledgements())
+		f.forwardedMatch = max(forwardedMatch, m.index)
 	}
 	r.stepRaft(m.convertToRaft(raftpb.MsgAppResp))
 	if m.flag {

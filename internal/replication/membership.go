@@ -97,6 +97,13 @@ func (m *membership) listIDs(isSelected func(member) bool) (ids []uint64) {
 	return ids
 }
 
+func (m *membership) listNodes() (nodes []clustermap.NodeID) {
+	for _, listed := range m.members {
+		nodes = append(nodes, listed.id.getNode())
+	}
+	return nodes
+}
+
 func isVoter(m member) bool    { return m.isVoter }
 func isOutgoing(m member) bool { return m.isOutgoing }
 
@@ -163,6 +170,11 @@ func (h *Host) newMemberTable(source *membership, self replicaID) *memberTable {
 	getDistance := func(index int) int { return int(table.peers[index].node - h.config.NodeID) }
 	slices.SortStableFunc(table.followerOrder, func(a, b int) int { return getDistance(a) - getDistance(b) })
 	return table
+}
+
+// getFragmentPosition returns the position in the code of the voter at index.
+func (t *memberTable) getFragmentPosition(index int) int {
+	return (t.voters & (1<<index - 1)).getCount()
 }
 
 func (t *memberTable) isLive(index int) bool {

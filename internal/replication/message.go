@@ -27,6 +27,9 @@ const (
 	methodQueryHolder  rpc.Method = 36
 	methodCheckRemoval rpc.Method = 37
 	methodErase        rpc.Method = 38
+	methodReadParts    rpc.Method = 44
+	methodStoreParts   rpc.Method = 45 | rpc.Bulk
+	methodQueryTail    rpc.Method = 46
 )
 
 // newVersionedReader returns a reader that is positioned after the version byte.
@@ -100,7 +103,8 @@ type message struct {
 	shard                              clustermap.ShardID
 	from, to                           replicaID
 	term, logTerm, index, commit, hint uint64
-	// entries follow index. Those above commit have a payload in payloads, if they describe one.
+	// entries follow index. Each that describes a payload whose index is above commit has it in
+	// payloads; a coded entry has a framedPart of it.
 	entries  []*raftpb.Entry
 	payloads [][]byte
 }
@@ -154,13 +158,20 @@ func readMessage(reader, payloadReader *wire.Reader, sender, recipient clusterma
 	}
 	result.entries = readEntries(reader, result.index)
 	for _, entry := range result.entries {
-		if reference := parseEntry(entry).Payload; reference.Size > 0 && reference.Index > result.commit {
-			payload := payloadReader.Raw(reference.Size)
-			if payload == nil || wire.Checksum(payload) != reference.Checksum {
-				reader.Fail()
-			}
-			result.payloads = append(result.payloads, payload)
+		parsed := parseEntry(entry)
+		if parsed.Payload.Index <= result.commit {
+			continue
 		}
+		var payload []byte
+		if parsed.dataCount > 1 {
+			payload = readFramedPart(payloadReader, parsed.Payload)
+		} else if content := payloadReader.Raw(parsed.Payload.Size); wire.Checksum(content) == parsed.Payload.Checksum {
+			payload = content
+		}
+		if payload == nil {
+			reader.Fail()
+		}
+		result.payloads = append(result.payloads, payload)
 	}
 	return result
 }
@@ -194,14 +205,33 @@ func readEntries(reader *wire.Reader, previousIndex uint64) []*raftpb.Entry {
 	return entries
 }
 
-// encodeProposal returns an entry's data: the payload's size, its checksum if it is not empty,
-// and the command.
-func encodeProposal(proposal Proposal, payloadSize int) []byte {
-	data := wire.AppendUvarint(make([]byte, 0, len(proposal.Command)+8), payloadSize)
-	if payloadSize > 0 {
-		data = wire.AppendUint32(data, wire.Checksum(proposal.Payload...))
+// An entry's data starts with a varint: the payload's size, plus one of these kinds or the data
+// fragment count of a coded entry, shifted by entryKindShift. The checksum follows unless the size is 0,
+// and then the command. A copy entry has the term and index of its coded entry in place of a command.
+const (
+	entryKindPlain = 0
+	entryKindCopy  = 1
+	entryKindShift = 24
+)
+
+// encodeProposal returns the data of an entry that is not coded if dataCount is 1.
+func encodeProposal(command []byte, payload PayloadRef, dataCount int) []byte {
+	if dataCount == 1 {
+		return encodeEntryData(entryKindPlain, payload, command)
 	}
-	return append(data, proposal.Command...)
+	return encodeEntryData(dataCount, payload, command)
+}
+
+func encodeCopyEntry(payload PayloadRef) []byte {
+	return encodeEntryData(entryKindCopy, payload, appendUvarints(nil, payload.Term, payload.Index))
+}
+
+func encodeEntryData(kind int, payload PayloadRef, rest []byte) []byte {
+	data := wire.AppendUvarint(make([]byte, 0, len(rest)+8), payload.Size|kind<<entryKindShift)
+	if payload.Size > 0 {
+		data = wire.AppendUint32(data, payload.Checksum)
+	}
+	return append(data, rest...)
 }
 
 func isProposal(entry *raftpb.Entry) bool {
@@ -214,8 +244,14 @@ func parseEntry(entry *raftpb.Entry) (result Entry) {
 		return result
 	}
 	reader := wire.NewReader(entry.GetData())
-	if size := reader.Int(MaxPayloadSize); size > 0 {
+	prefix := reader.Int(maxDataCount<<entryKindShift | MaxPayloadSize)
+	if size := prefix & (1<<entryKindShift - 1); size > 0 {
 		result.Payload = PayloadRef{Term: entry.GetTerm(), Index: entry.GetIndex(), Size: size, Checksum: reader.Uint32()}
+		result.dataCount = prefix >> entryKindShift
+	}
+	if result.dataCount == entryKindCopy {
+		result.isCopy = true
+		result.Payload.Term, result.Payload.Index = reader.Uvarint(), reader.Uvarint()
 	}
 	result.Index, result.Command = entry.GetIndex(), reader.Rest()
 	return result

@@ -2,14 +2,12 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/wire"
@@ -22,8 +20,54 @@ const (
 )
 
 type tailPayload struct {
-	entryID
+	term  uint64
 	parts [][]byte
+	// fragments is nil unless this replica has proposed the entry, and coded it.
+	fragments *[clustermap.VoterCount]framedPart
+}
+
+// offeredPart is what a replica is about to store of one payload.
+type offeredPart struct {
+	// entryIndex is the entry that carries the part, which is a copy entry if isCopy.
+	entryIndex uint64
+	isCopy     bool
+	reference  PayloadRef
+	tag        partTag
+	checksum   uint32
+	content    [][]byte
+}
+
+func newOfferedPart(reference PayloadRef, framed framedPart) offeredPart {
+	return offeredPart{reference: reference, tag: framed.getTag(), checksum: framed.getChecksum(), content: [][]byte{framed.getContent()}}
+}
+
+func sumPartSizes(parts []offeredPart) (size int) {
+	for _, part := range parts {
+		size += wire.SumLengths(part.content)
+	}
+	return size
+}
+
+// convertToJournal returns false for a fragment of a payload that the journal holds a part of. The
+// leader has counted that part, and the fragment may be the same as another voter's.
+func (r *replica) convertToJournal(part *offeredPart) (payload journal.Payload, isNeeded bool) {
+	payload = journal.Payload{ID: r.getPayloadID(part.reference), Parts: part.content, Checksum: part.checksum}
+	if part.tag == wholePart {
+		return payload, true
+	}
+	payload.Fragment = uint8(part.tag)
+	return payload, !r.host.journal.HasPayload(payload.ID)
+}
+
+func (h *Host) getLocalTag(id journal.PayloadID) partTag {
+	switch fragment, isHeld := h.journal.FindPayload(id); {
+	case !isHeld:
+		return noPart
+	case fragment == 0:
+		return wholePart
+	default:
+		return partTag(fragment)
+	}
 }
 
 // pendingRelease waits until a crash can no longer bring back a state before appliedIndex.
@@ -33,7 +77,8 @@ type pendingRelease struct {
 }
 
 type payloadState struct {
-	// tail has the payloads of uncommitted entries, by index, except those from before a restart.
+	// tail has the payloads of uncommitted entries, by index, except those from before a restart
+	// and those of which the replica has only a fragment.
 	tail map[uint64]tailPayload
 	// retained has the payloads that the applied state refers to, whether this node holds them or
 	// not. It is valid while isLoaded.
@@ -49,6 +94,10 @@ type payloadState struct {
 	formerHolders []*peer
 }
 
+func (s *payloadState) hasTail(reference PayloadRef) bool {
+	return s.tail[reference.Index].term == reference.Term
+}
+
 func (s *payloadState) dropTail(previousCommit, commit uint64) {
 	for index := previousCommit + 1; index <= commit && len(s.tail) > 0; index++ {
 		delete(s.tail, index)
@@ -56,7 +105,8 @@ func (s *payloadState) dropTail(previousCommit, commit uint64) {
 }
 
 func (s *payloadState) discardEntry(shard clustermap.ShardID, entry *raftpb.Entry) {
-	if reference := parseEntry(entry).Payload; reference.Size > 0 {
+	if parsed := parseEntry(entry); parsed.Payload.Size > 0 && !parsed.isCopy {
+		reference := parsed.Payload
 		delete(s.tail, reference.Index)
 		s.candidates = append(s.candidates, journal.PayloadID{Shard: shard, Term: reference.Term, Index: reference.Index})
 	}
@@ -74,10 +124,6 @@ func (r *replica) getPayloadID(reference PayloadRef) journal.PayloadID {
 
 func (h *Host) listPayloads(shard clustermap.ShardID) []journal.PayloadID {
 	return slices.DeleteFunc(h.journal.ListPayloads(), func(id journal.PayloadID) bool { return id.Shard != shard })
-}
-
-func (r *replica) HasLocalPayload(payload PayloadRef) bool {
-	return r.host.journal.HasPayload(r.getPayloadID(payload))
 }
 
 func (r *replica) ReleasePayload(index uint64) {
@@ -116,69 +162,6 @@ func (r *replica) releaseRecoverable() {
 	if len(s.releases) > 0 && s.releases[0].appliedIndex > r.written.commit {
 		r.writeHardState(true)
 	}
-}
-
-// payloadRead is the body of methodReadPayload, after the shard.
-type payloadRead struct {
-	id             journal.PayloadID
-	offset, length int
-	checksum       uint32
-	cause          device.Cause
-}
-
-func (r *replica) ReadPayload(payload PayloadRef, offset, length int, checksum uint32, cause device.Cause) ([]byte, error) {
-	if offset < 0 || length < 0 || offset+length > payload.Size {
-		return nil, fmt.Errorf("offset %d and length %d are outside a payload of %d bytes", offset, length, payload.Size)
-	}
-	read := payloadRead{id: r.getPayloadID(payload), offset: offset, length: length, checksum: checksum, cause: cause}
-	if content, err := r.host.readLocalPayload(read); err == nil {
-		return content, nil
-	}
-	body := wire.AppendUint32(appendUvarints(nil, payload.Term, payload.Index, uint64(offset), uint64(length), uint64(cause)), checksum)
-	for _, source := range r.listPayloadSources() {
-		if !source.isLive.Load() { // It has timed out during an earlier call.
-			continue
-		}
-		content, err := r.host.callPeer(source, methodReadPayload, r.key, body)
-		if err == nil && len(content) == length && wire.Checksum(content) == checksum {
-			r.payloadSource.Store(source)
-			return content, nil
-		}
-	}
-	return nil, ErrPayloadUnavailable
-}
-
-// listPayloadSources returns the live peers that may hold payloads, the last useful one first.
-func (r *replica) listPayloadSources() (sources []*peer) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, p := range slices.Concat([]*peer{r.payloadSource.Load()}, r.table.Load().peers, r.payloads.formerHolders) {
-		if p != nil && p.isLive.Load() && !slices.Contains(sources, p) {
-			sources = append(sources, p)
-		}
-	}
-	return sources
-}
-
-func (h *Host) handleReadPayload(key replicaKey, reader *wire.Reader) ([]byte, error) {
-	read := payloadRead{
-		id:     journal.PayloadID{Shard: key.shard, Term: reader.Uvarint(), Index: reader.Uvarint()},
-		offset: reader.Int(MaxPayloadSize), length: reader.Int(MaxPayloadSize),
-		cause: device.Cause(reader.Int(int(device.CauseCount) - 1)), checksum: reader.Uint32(),
-	}
-	if reader.Err() != nil {
-		return nil, reader.Err()
-	}
-	return h.readLocalPayload(read)
-}
-
-func (h *Host) readLocalPayload(read payloadRead) ([]byte, error) {
-	content, err := h.journal.ReadPayload(read.id, read.offset, read.length, read.cause)
-	if device.IsIOError(err) || err == nil && wire.Checksum(content) != read.checksum {
-		h.verifyPayload(read.id)
-		return nil, ErrPayloadUnavailable
-	}
-	return content, err
 }
 
 // verifyPayload has a corrupt copy replaced.

@@ -14,6 +14,8 @@ import (
 const (
 	// lazySyncDelay is the MaxDelay of a record that no commit waits for.
 	lazySyncDelay = 100 * time.Millisecond
+	// noWindowDelay is the MaxDelay of a record that is late already. It ends the commit window.
+	noWindowDelay = time.Nanosecond
 	// maxBacklogSize bounds a follower's journal queue, and its committed and unapplied entries.
 	maxBacklogSize = 128 << 20
 )
@@ -45,9 +47,14 @@ func (r *replica) handleAppend(m *message) {
 		m.entries, m.payloads = m.entries[:min(uint64(len(m.entries)), m.commit-m.index)], nil
 	}
 	for _, entry := range m.entries {
-		if entry.GetIndex() > m.commit && parseEntry(entry).Payload.Size > 0 {
+		if parsed := parseEntry(entry); parsed.Payload.Index > m.commit {
 			index := len(r.offered)
-			r.offered = append(r.offered, tailPayload{entryID{entry.GetTerm(), entry.GetIndex()}, m.payloads[index : index+1]})
+			part := offeredPart{reference: parsed.Payload, tag: wholePart, checksum: parsed.Payload.Checksum, content: m.payloads[index : index+1]}
+			if parsed.dataCount > 1 {
+				part = newOfferedPart(parsed.Payload, m.payloads[index])
+			}
+			part.entryIndex, part.isCopy = parsed.Index, parsed.isCopy
+			r.offered = append(r.offered, part)
 		}
 	}
 	_ = r.node.Step(m.convertToRaft(raftpb.MsgApp))
@@ -75,8 +82,13 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 			r.payloads.discardEntry(r.key.shard, removed)
 		}
 		r.host.logSizeSinceCheckpoint.Add(r.log.getSizeAfter(entries[0].GetIndex() - 1))
-		isLazy := !hasVoteChanged && r.log.getLastIndex() <= r.commit
-		r.writeRecord(entries[0].GetIndex()-1, entries, r.takeOfferedPayloads(entries), isLazy)
+		var maxDelay time.Duration
+		if !hasVoteChanged && r.log.getLastIndex() <= r.commit {
+			maxDelay = lazySyncDelay
+		} else if slices.ContainsFunc(r.offered, func(part offeredPart) bool { return part.isCopy }) {
+			maxDelay = noWindowDelay
+		}
+		r.writeRecord(entries[0].GetIndex()-1, entries, r.takeOfferedPayloads(entries[0].GetIndex()), maxDelay)
 	} else if hasVoteChanged {
 		r.writeHardState(false)
 	}
@@ -92,16 +104,21 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 	}
 }
 
-func (r *replica) takeOfferedPayloads(entries []*raftpb.Entry) (payloads []journal.Payload) {
-	firstIndex := entries[0].GetIndex()
-	for _, offered := range r.offered {
-		if offered.index < firstIndex {
+func (r *replica) takeOfferedPayloads(firstIndex uint64) (payloads []journal.Payload) {
+	for index := range r.offered {
+		part := &r.offered[index]
+		if part.entryIndex < firstIndex {
 			continue
 		}
-		reference := parseEntry(entries[offered.index-firstIndex]).Payload
-		payloads = append(payloads, journal.Payload{ID: r.getPayloadID(reference), Parts: offered.parts, Checksum: reference.Checksum})
-		if offered.index > r.commit {
-			r.payloads.tail[offered.index] = offered
+		payload, isNeeded := r.convertToJournal(part)
+		if isNeeded {
+			payloads = append(payloads, payload)
+		}
+		if part.isCopy { // The replica may have applied the coded entry, and released its payload.
+			r.payloads.candidates = append(r.payloads.candidates, payload.ID)
+		}
+		if part.tag == wholePart && part.reference.Index > r.commit && !r.payloads.hasTail(part.reference) {
+			r.payloads.tail[part.reference.Index] = tailPayload{term: part.reference.Term, parts: part.content}
 		}
 	}
 	return payloads
@@ -109,16 +126,16 @@ func (r *replica) takeOfferedPayloads(entries []*raftpb.Entry) (payloads []journ
 
 func (r *replica) writeHardState(isLazy bool) journal.Sequence {
 	r.host.logSizeSinceCheckpoint.Add(entryOverhead)
-	return r.writeRecord(r.log.getLastIndex(), nil, nil, isLazy)
+	if isLazy {
+		return r.writeRecord(r.log.getLastIndex(), nil, nil, lazySyncDelay)
+	}
+	return r.writeRecord(r.log.getLastIndex(), nil, nil, 0)
 }
 
-func (r *replica) writeRecord(previousIndex uint64, entries []*raftpb.Entry, payloads []journal.Payload, isLazy bool) journal.Sequence {
+func (r *replica) writeRecord(previousIndex uint64, entries []*raftpb.Entry, payloads []journal.Payload, maxDelay time.Duration) journal.Sequence {
 	record := journal.Record{
 		Log:      encodeLogRecord(r.key, r.hardState, entryID{r.log.getTerm(previousIndex), previousIndex}, entries),
-		Payloads: payloads, Cause: device.CauseJournal, OnDurable: r.onDurable,
-	}
-	if isLazy {
-		record.MaxDelay = lazySyncDelay
+		Payloads: payloads, Cause: device.CauseJournal, OnDurable: r.onDurable, MaxDelay: maxDelay,
 	}
 	sequence := r.host.journal.Append(record)
 	if len(payloads) > 0 {
@@ -126,7 +143,7 @@ func (r *replica) writeRecord(previousIndex uint64, entries []*raftpb.Entry, pay
 	}
 	r.written = r.hardState
 	r.writes = append(r.writes, pendingWrite{
-		sequence: sequence, commit: r.commit, generation: r.generation, isLazy: isLazy, startTime: r.host.scheduler.Now(),
+		sequence: sequence, commit: r.commit, generation: r.generation, isLazy: maxDelay == lazySyncDelay, startTime: r.host.scheduler.Now(),
 	})
 	return sequence
 }
@@ -135,6 +152,10 @@ func (r *replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if replicaID(response.GetTo()) == r.key.id {
 			_ = r.node.Step(response)
+			if l := r.leader; l != nil && response.GetType() == raftpb.MsgAppResp && response.GetTerm() == l.term {
+				l.coded.durableIndex = max(l.coded.durableIndex, response.GetIndex())
+				r.forwardAcknowledgements()
+			}
 		} else {
 			r.sendMessage(convertFromRaft(response))
 		}

@@ -179,7 +179,8 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 	}
 	switch change, replaced := plan.planChange(); {
 	case replaced == r.key.id:
-		r.startTransfer(plan.placement, tick)
+		// No voter may be in the placement yet.
+		r.startTransfer(slices.Concat(plan.placement, table.listNodes()), tick)
 	case change != nil:
 		r.proposeChange(change)
 	case plan.placement[0] != r.host.config.NodeID:

@@ -5,7 +5,7 @@ import "fmt"
 var (
 	errIndexStalled     = fmt.Errorf("%w: the leader's index takes no writes, because its SSD is full or too slow", ErrOverloaded)
 	errLeaderJournal    = fmt.Errorf("%w: the leader's journal has no room", ErrStagingFull)
-	errFollowerJournals = fmt.Errorf("%w: fewer than %d followers have room in their journals", ErrStagingFull, activeFollowerCount)
+	errFollowerJournals = fmt.Errorf("%w: fewer than %d followers have room in their journals", ErrStagingFull, toleratedFailureCount)
 )
 
 // findRefusal returns the lasting reason for which admitProposal refuses even the smallest payload, or nil.
@@ -25,7 +25,7 @@ func (r *replica) findRefusal() error {
 		return errIndexStalled
 	case !r.host.getSpace().hasRoom(1, clientLimit):
 		return errLeaderJournal
-	case fullCount > 0 && liveCount-fullCount < activeFollowerCount:
+	case fullCount > 0 && liveCount-fullCount < toleratedFailureCount:
 		return errFollowerJournals
 	}
 	return nil

@@ -136,8 +136,8 @@ func TestBatchForAnotherNodeIsDropped(t *testing.T) {
 
 func TestCopiesAreRestoredSlowlyUnderLoad(t *testing.T) {
 	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1}, func(c *testCluster) {
-		const payloadCount = 600
-		c.commitPuts(0, payloadCount, 1000)
+		const payloadCount, payloadSize = 600, minRestoreSize
+		c.commitPuts(0, payloadCount, payloadSize)
 		c.crashNode(c.nodes[1])
 		var firstCopyTime time.Duration
 		for c.nodes[0].getMachine(0).replica.GetStatus().MinPayloadCopies < 3 || firstCopyTime == 0 {
@@ -146,7 +146,7 @@ func TestCopiesAreRestoredSlowlyUnderLoad(t *testing.T) {
 				firstCopyTime = c.main.Now()
 			}
 		}
-		expected := payloadCount * minRestoreSize * time.Second / restoreBytesPerSecond
+		expected := payloadCount * payloadSize * time.Second / restoreBytesPerSecond
 		if elapsed := c.main.Now() - firstCopyTime; (elapsed - expected).Abs() > expected/4 {
 			t.Errorf("%d copies took %v, expected %v", payloadCount, elapsed, expected)
 		}

@@ -71,7 +71,7 @@ type replica struct {
 	written       hardState
 	durableCommit uint64
 	// offered is the payloads of the message or proposal that Raft is processing.
-	offered []tailPayload
+	offered []offeredPart
 
 	payloads payloadState
 	election electionState
@@ -172,6 +172,9 @@ func (r *replica) processReady() {
 		if state := ready.HardState; state != nil {
 			r.payloads.dropTail(r.commit, state.GetCommit())
 			r.hardState = hardState{term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit()}
+			if r.leader != nil {
+				r.leader.coded.dropCommitted(r.commit)
+			}
 		}
 		r.updateRole()
 		for _, m := range ready.Messages {
@@ -248,8 +251,10 @@ func (r *replica) handleMessage(m *message) {
 		}
 	case kindVote, kindPreVote:
 		r.handleVoteRequest(m)
-	case kindVoteResponse, kindPreVoteResponse:
-		r.stepRaft(m.convertToRaft(raftpb.MessageType(m.kind)))
+	case kindVoteResponse:
+		r.handleVoteResponse(m)
+	case kindPreVoteResponse:
+		r.stepRaft(m.convertToRaft(raftpb.MsgPreVoteResp))
 	case kindTimeoutNow:
 		if r.canCampaign() {
 			r.stepRaft(m.convertToRaft(raftpb.MsgTimeoutNow))
@@ -308,6 +313,9 @@ func (r *replica) handleTimer() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.deadline.Store(int64(sched.Forever))
+	if r.leader != nil {
+		r.copyLatePayloads()
+	}
 	if r.leader != nil {
 		r.dispatchAppends()
 	} else {

@@ -166,8 +166,9 @@ func (c *testCluster) runFaultPhase() {
 	}
 }
 
-func runFaultSimulation(t *testing.T, seed uint64) uint64 {
-	options := clusterOptions{nodeCount: 5 + int(seed%4), groupCount: 3, config: Config{
+func runFaultSimulation(t *testing.T, seed uint64, level clustermap.Level) uint64 {
+	options := clusterOptions{nodeCount: 5 + int(seed%4), groupCount: 3, level: level, config: Config{
+		StagingCode:     maxDataCount - StagingCode(seed%5/4),
 		JournalCapacity: 1 << (20 + seed/4%3*2), CheckpointLogSize: 1 << (12 + seed/12%3*4), SnapshotChunkSize: 100, ScrubInterval: 20 * time.Second,
 	}}
 	return runCluster(t, seed, options, func(c *testCluster) {
@@ -196,15 +197,21 @@ func runFaultSimulation(t *testing.T, seed uint64) uint64 {
 }
 
 func TestRandomFaults(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed) })
+	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed, clustermap.Level1) })
+}
+
+func TestRandomFaultsWithCodedPayloads(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed, clustermap.Level2) })
 }
 
 // In seed 3699, a restarted replica knows one current voter, which is elected after it has reported.
-func TestReporterThatLeadsLaterVerifiesReplica(t *testing.T) { runFaultSimulation(t, 3699) }
+func TestReporterThatLeadsLaterVerifiesReplica(t *testing.T) {
+	runFaultSimulation(t, 3699, clustermap.Level1)
+}
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := uint64(2); seed < 4; seed++ {
-		if first, second := runFaultSimulation(t, seed), runFaultSimulation(t, seed); first != second {
+		if first, second := runFaultSimulation(t, seed, clustermap.Level2), runFaultSimulation(t, seed, clustermap.Level2); first != second {
 			t.Errorf("seed %d gave trace hashes %x and %x", seed, first, second)
 		}
 	}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,10 +10,6 @@ import (
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
-
-// localReadConcurrency limits the journal reads of one job. A thread in a short read keeps its Go
-// processor, so more of them keep the node from polling its sockets (journal/write-latency.md).
-const localReadConcurrency = 1
 
 // readPayloadKeys returns the keys of all tiles, live or not, of each payload that is still staged.
 func (l *leader) readPayloadKeys(payloadIndexes []uint64) ([][]tile.RoutingKey, error) {
@@ -63,7 +58,7 @@ func (l *leader) listStagedTiles(payloadIndexes []uint64) ([]*liveTile, error) {
 // readStagedTiles sets the data of tiles, and returns those that it has read. It leaves out the
 // tiles that have died, and with an error those that are unreadable.
 func (l *leader) readStagedTiles(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
-	var localRefs, remoteRefs []replication.PayloadRef
+	var refs []replication.PayloadRef
 	uncached := map[uint64][]*liveTile{}
 	for _, staged := range tiles {
 		if data := l.cache.find(staged.source, staged.checksum); data != nil {
@@ -74,45 +69,45 @@ func (l *leader) readStagedTiles(tiles []*liveTile, cause device.Cause) ([]*live
 		if uncached[index] = append(uncached[index], staged); len(uncached[index]) > 1 {
 			continue
 		}
-		if ref, isStaged := l.findPayload(index); isStaged && l.replica.HasLocalPayload(ref) {
-			localRefs = append(localRefs, ref)
-		} else if isStaged {
-			remoteRefs = append(remoteRefs, ref)
+		if ref, isStaged := l.findPayload(index); isStaged {
+			refs = append(refs, ref)
 		}
 	}
-	err := cmp.Or(l.readPayloads(localRefs, uncached, localReadConcurrency, cause), l.readPayloads(remoteRefs, uncached, stagedReadConcurrency, cause))
-	return slices.DeleteFunc(slices.Clone(tiles), func(staged *liveTile) bool { return staged.data == nil }), err
-}
-
-// readPayloads sets the data of tiles, which is keyed by payload index. It returns the first error
-// of a payload that is still staged.
-func (l *leader) readPayloads(refs []replication.PayloadRef, tiles map[uint64][]*liveTile, concurrency int, cause device.Cause) error {
-	return visitInParallel(l.service.Scheduler, refs, concurrency, func(ref replication.PayloadRef) error {
-		if err := l.readFromPayload(ref, tiles[ref.Index], cause); err != nil {
+	readWholePayloads(l.replica, refs, uncached, cause)
+	err := visitInParallel(l.service.Scheduler, refs, stagedReadConcurrency, func(ref replication.PayloadRef) error {
+		if err := readPayloadRanges(l.replica, ref, uncached[ref.Index], cause); err != nil {
 			if _, isStaged := l.findPayload(ref.Index); isStaged {
 				return fmt.Errorf("read payload %d: %w", ref.Index, err)
 			}
 		}
 		return nil
 	})
+	return slices.DeleteFunc(slices.Clone(tiles), func(staged *liveTile) bool { return staged.data == nil }), err
 }
 
-func (l *leader) readFromPayload(ref replication.PayloadRef, tiles []*liveTile, cause device.Cause) error {
-	// One large read costs less than many small ones, unless most of it is discarded.
-	if len(tiles) > 1 && 4*sumSizes(tiles) >= ref.Size {
-		if data, err := l.replica.ReadPayload(ref, 0, ref.Size, ref.Checksum, cause); err == nil {
-			for _, staged := range tiles {
-				staged.data = data[staged.source.offset : staged.source.offset+staged.size]
-			}
-			return nil
+// readWholePayloads sets the data of tiles, which is keyed by payload index. It leaves out the
+// payloads of which most would be discarded.
+func readWholePayloads(replica replication.Replica, refs []replication.PayloadRef, tiles map[uint64][]*liveTile, cause device.Cause) {
+	refs = slices.DeleteFunc(slices.Clone(refs), func(ref replication.PayloadRef) bool { return 4*sumSizes(tiles[ref.Index]) < ref.Size })
+	for position, content := range replica.ReadPayloads(refs, cause) {
+		if content == nil {
+			continue
+		}
+		for _, staged := range tiles[refs[position].Index] {
+			staged.data = content[staged.source.offset : staged.source.offset+staged.size]
 		}
 	}
+}
+
+// readPayloadRanges reads those of a payload's tiles that have no data yet, one by one.
+func readPayloadRanges(replica replication.Replica, ref replication.PayloadRef, tiles []*liveTile, cause device.Cause) (err error) {
 	for _, staged := range tiles {
-		data, err := l.replica.ReadPayload(ref, staged.source.offset, staged.size, staged.checksum, cause)
-		if err != nil {
+		if staged.data != nil {
+			continue
+		}
+		if staged.data, err = replica.ReadPayload(ref, staged.source.offset, staged.size, staged.checksum, cause); err != nil {
 			return err
 		}
-		staged.data = data
 	}
 	return nil
 }

@@ -112,12 +112,12 @@ var crashCases = []crashCase{
 		prepare: func(r *trial) {
 			for index := range 8 {
 				r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprint("kept/", index), 300)))
-				r.Require(r.observer.putTiles(background, r.newTile("kept/overwritten", 20<<10)))
+				r.Require(r.observer.putTiles(background, r.newTile("kept/overwritten", 60<<10)))
 			}
 		},
 		start: func(r *trial) {
 			for index := 0; index < 6 && r.observer.putTiles(background, r.newTile(fmt.Sprint("kept/new-", index), 300)) == nil; index++ {
-				_ = r.observer.putTiles(background, r.newTile("kept/overwritten", 20<<10))
+				_ = r.observer.putTiles(background, r.newTile("kept/overwritten", 60<<10))
 			}
 		},
 		isComplete: func(r *trial) bool { return r.sumWrittenBytes(device.CauseJournalMove) > 0 },
