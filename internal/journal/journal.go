@@ -13,7 +13,7 @@ import (
 const (
 	DefaultCapacity     = 1 << 30
 	DefaultExtentSize   = 16 << 20
-	DefaultCommitWindow = 2 * time.Millisecond
+	DefaultCommitWindow = 4 * time.Millisecond
 )
 
 const (

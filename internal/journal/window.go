@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
 )
 
 const (
 	// A frame with this many bytes or undelayed records has little padding for each, and never waits.
 	windowFrameSize   = 64 << 10
-	windowRecordCount = 8
+	windowRecordCount = 16
+	// A frame stops waiting once its padding is small. The limit rises from minStopPadding at the start
+	// of the window to maxStopPadding at its end, when few further records can improve on it.
+	minStopPadding = 256
+	maxStopPadding = 1280
 
 	// fewWriterCount writers that wait for their commits cannot put more payloads into a frame.
 	fewWriterCount = 4
@@ -50,7 +55,23 @@ type frameTiming struct {
 	firstArrival time.Duration
 	// lastArrival is that of the last payload whose shard differs from that of the one before it.
 	lastArrival time.Duration
-	hasWindow   bool
+	// window is how long the frame may wait, or 0.
+	window time.Duration
+}
+
+// getLength halves the window of a probe, which may be delaying writers that wait for their commits.
+func (w *commitWindow) getLength() time.Duration {
+	switch {
+	case w.credit == 0:
+		return 0
+	case w.credit <= windowProbeCredit:
+		return w.length / 2
+	}
+	return w.length
+}
+
+func getStopPadding(elapsed, window time.Duration) int {
+	return minStopPadding + int((maxStopPadding-minStopPadding)*min(elapsed, window)/window)
 }
 
 // addRecord updates timing for a record that arrives now and brings its frame to frameSize.
@@ -66,13 +87,14 @@ func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.D
 			w.credit, w.nextProbeTime = windowProbeCredit, now+w.probeInterval
 		}
 		if timing.urgentCount == 0 {
-			timing.firstArrival, timing.hasWindow = now, w.credit > 0
+			timing.firstArrival, timing.window = now, w.getLength()
 		}
 		w.pendingCount++
 		timing.urgentCount++
 		timing.payloadCount += min(len(record.Payloads), 1)
-		if maxDelay = 0; timing.hasWindow {
-			maxDelay = w.length
+		maxDelay = timing.window
+		if timing.window > 0 && device.RoundUp(frameSize)-frameSize <= getStopPadding(now-timing.firstArrival, timing.window) {
+			maxDelay = 0
 		}
 	}
 	if frameSize >= windowFrameSize || timing.urgentCount >= windowRecordCount {
@@ -86,13 +108,13 @@ func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.D
 // completeFrame learns from a frame that has become durable.
 func (w *commitWindow) completeFrame(timing *frameTiming) {
 	w.pendingCount -= timing.urgentCount
-	hasLateArrival := timing.lastArrival-timing.firstArrival > w.length/2
+	hasLateArrival := timing.lastArrival-timing.firstArrival > timing.window/2
 	switch {
-	case !timing.hasWindow:
+	case timing.window == 0:
 	case hasLateArrival && timing.payloadCount > fewWriterCount:
 		w.credit, w.probeInterval = min(maxWindowCredit, w.credit+windowSuccessCredit), 0
 	case hasLateArrival && timing.payloadCount > fewWriterCount/2: // This is no evidence either way.
-	case timing.deadline >= timing.firstArrival+w.length:
+	case timing.deadline >= timing.firstArrival+timing.window:
 		w.credit = max(0, w.credit-1)
 	}
 }
