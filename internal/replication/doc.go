@@ -1,5 +1,5 @@
-// Package replication runs the Raft groups of one node: five voters for each group, and three
-// durable copies of each payload.
+// Package replication runs the Raft groups of one node: five voters for each group, and payloads
+// that survive the loss of any two of them.
 //
 // # Appends
 //
@@ -10,7 +10,21 @@
 //
 // Invariant: a replica stores an entry without its payload only together with a commit index that
 // covers the entry. Every committed payload was therefore durable on three machines. The leader
-// audits the holders after every change that can have lost a copy, and restores three.
+// audits the holders after every change that can have lost a copy, and restores fragments or copies.
+//
+// # Coded entries
+//
+// At feature level 2, a leader with k+2 fast voters splits a payload into k fragments, adds parity,
+// and sends each voter its own (3+2, or 2+2). With only three, it sends copies as above.
+//
+// Commit rule: a coded entry commits once k+2 voters have stored it, or together with a later copy
+// entry, which carries its whole payload and commits on three voters. The leader proposes one when a
+// voter is late. It enforces the rule by withholding acknowledgements from Raft (coded_commit.go).
+//
+// Recovery rule: a candidate that has won its votes decodes the coded entries above its commit index
+// before it leads. If it cannot decode one, it removes that entry and all later ones only if its log has
+// no copy entry for it, and if so many of its electors lack the entry that k+2 voters cannot have
+// stored it. Otherwise it does not lead. A lost fragment is never evidence (coded_election.go).
 //
 // # Time
 //
