@@ -104,7 +104,7 @@ func TestCodedPayloadBytesFollowTheLiveVoters(t *testing.T) {
 					stored += n.host.GetJournalUsage().LivePayloads
 				}
 			}
-			if copies := c.getAverageCopies(0); stored != expected*putCount || copies != 3 {
+			if copies := c.getAverageCopies(); stored != expected*putCount || copies != 3 {
 				t.Errorf("%d voters down: %d bytes for each payload and %.2f copies; expected %d and 3", downCount, stored/putCount, copies, expected)
 			}
 		})

@@ -73,7 +73,11 @@ func (r *replica) queryState(id replicaID) {
 
 func (r *replica) reportState(query *message) {
 	if query.flag || r.table.Load().hasVoter(r.key.id) {
+		// The recipient waits for the reported entries, so a crash must not lose them.
 		last := r.log.getLastID()
+		if len(r.writes) > 0 {
+			last = r.writes[0].previousLast
+		}
 		r.sendMessage(message{
 			kind: kindStateReport, to: query.from, hint: query.hint, term: r.term, logTerm: last.term, index: last.index,
 		})

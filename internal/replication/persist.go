@@ -22,13 +22,15 @@ const (
 
 // pendingWrite is a journal record that is not durable yet.
 type pendingWrite struct {
-	sequence   journal.Sequence
-	commit     uint64
-	generation int
-	isLazy     bool
-	hasVote    bool
-	startTime  time.Duration
-	responses  []*raftpb.Message
+	sequence journal.Sequence
+	commit   uint64
+	// previousLast is the last entry of the log in the records before this one.
+	previousLast entryID
+	generation   int
+	isLazy       bool
+	hasVote      bool
+	startTime    time.Duration
+	responses    []*raftpb.Message
 }
 
 // handleAppend drops a message that the node has no room for. The leader then hedges, and sends the
@@ -144,7 +146,9 @@ func (r *replica) writeRecord(previousIndex uint64, entries []*raftpb.Entry, pay
 	r.written = r.hardState
 	r.writes = append(r.writes, pendingWrite{
 		sequence: sequence, commit: r.commit, generation: r.generation, isLazy: maxDelay == lazySyncDelay, startTime: r.host.scheduler.Now(),
+		previousLast: r.writtenLast,
 	})
+	r.writtenLast = r.log.getLastID()
 	return sequence
 }
 

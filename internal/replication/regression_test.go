@@ -152,3 +152,31 @@ func TestCopiesAreRestoredSlowlyUnderLoad(t *testing.T) {
 		}
 	})
 }
+
+// A restarted voter waits for the entries that a live voter has reported, so a report must not have
+// entries that a crash of the reporter loses.
+func TestUnsyncedEntriesOfARestartedLeaderBlockNoElection(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		runCluster(t, seed, clusterOptions{nodeCount: 5, groupCount: 1}, func(c *testCluster) {
+			leader, follower := c.nodes[0], c.nodes[1]
+			proposePut := func() {
+				c.main.Go(func() { _ = c.commitProposal(0, newPut(1, 100)) })
+				c.sleepFor(30 * time.Millisecond)
+			}
+			c.commitPuts(0, 1, 100)
+			c.crashNode(c.nodes[4])
+			c.network.Partition([]string{"node1", "node2"}, []string{"node3", "node4"})
+			leader.disk.InjectDelay(time.Hour)
+			proposePut()
+			c.crashNode(follower)
+			proposePut()
+			c.startNode(follower)
+			c.sleepFor(250 * time.Millisecond)
+			c.crashNode(leader)
+			leader.disk.ClearFaults()
+			c.network.Heal()
+			c.startNode(leader)
+			c.waitForWrites(3 * time.Second)
+		})
+	})
+}

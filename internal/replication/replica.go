@@ -70,6 +70,8 @@ type replica struct {
 	// written is the hard state in the last record, and durableCommit what a crash would recover.
 	written       hardState
 	durableCommit uint64
+	// writtenLast is the last entry of the log as of the last record.
+	writtenLast entryID
 	// offered is the payloads of the message or proposal that Raft is processing.
 	offered []offeredPart
 
@@ -117,6 +119,7 @@ func (h *Host) startReplica(stored descriptor, recovered raftState) error {
 // resetRaft creates the RawNode, as a follower with the given applied state.
 func (r *replica) resetRaft(stored descriptor) {
 	r.anchorAt(stored.applied)
+	r.writtenLast = r.log.getLastID()
 	r.applied, r.applyingIndex, r.configIndex = stored.applied, stored.applied.index, stored.applied.index
 	r.table.Store(r.host.newMemberTable(stored.membership, r.key.id))
 	r.role, r.leaderID, r.applyQueue, r.written = raft.StateFollower, 0, nil, r.hardState

@@ -15,10 +15,10 @@ import (
 
 var fiveNodes = clusterOptions{nodeCount: 5, groupCount: 5}
 
-func (c *testCluster) getAverageCopies(group int) float64 {
-	retained, total := c.findLeader(group).getMachine(group).retained, 0
+func (c *testCluster) getAverageCopies() float64 {
+	retained, total := c.findLeader(0).getMachine(0).retained, 0
 	for _, reference := range retained {
-		total += c.countCopies(group, reference)
+		total += c.countCopies(0, reference)
 	}
 	return float64(total) / float64(len(retained))
 }
@@ -138,7 +138,7 @@ func TestWriteCost(t *testing.T) {
 			c.sleepFor(time.Duration(c.world.Rand.ExpFloat64() * float64(time.Second) / 1500))
 		}
 		c.sleepFor(3 * time.Second)
-		copies, amplification := c.getAverageCopies(0), float64(c.sumWrittenBytes()-startSize)/payloadSize/putCount
+		copies, amplification := c.getAverageCopies(), float64(c.sumWrittenBytes()-startSize)/payloadSize/putCount
 		t.Logf("%.3f copies, %.2fx journal bytes, mean latency %v", copies, amplification, totalLatency/putCount)
 		if copies > 3.02 || amplification > 4.2 {
 			t.Errorf("%.2f copies and %.2fx journal bytes; expected at most 3.02 and 4.2x", copies, amplification)
@@ -162,7 +162,7 @@ func TestSlowFollowerIsHedgedAndReplaced(t *testing.T) {
 				c.commitPuts(0, 1, 1000)
 				worst = max(worst, c.world.Now()-startTime)
 			}
-			copies := c.getAverageCopies(0)
+			copies := c.getAverageCopies()
 			t.Logf("follower delay %v: %.3f copies, worst latency %v", delay, copies, worst)
 			if worst > 15*time.Millisecond || copies > 3.1 {
 				t.Errorf("delay %v: worst latency %v and %.2f copies; expected at most 15 ms and 3.1", delay, worst, copies)
@@ -326,7 +326,7 @@ func TestCopiesAreRestoredAfterRepairDelay(t *testing.T) {
 			t.Errorf("MinPayloadCopies is %d before RepairDelay; expected 2", copies)
 		}
 		c.sleepFor(2 * time.Second)
-		if copies := c.getAverageCopies(0); copies != 3 || c.nodes[3].disk.GetCounters().Written[device.CauseRepair] == 0 {
+		if copies := c.getAverageCopies(); copies != 3 || c.nodes[3].disk.GetCounters().Written[device.CauseRepair] == 0 {
 			t.Errorf("%.2f copies after RepairDelay; expected 3, written as repair", copies)
 		}
 	})
