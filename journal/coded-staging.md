@@ -1,0 +1,57 @@
+# Coded staging
+
+**Problem.** A single PUT wrote 3.6 SSD bytes for each byte, and 4.9 on all devices. Three of those were copies of the payload.
+
+## The rules, written before the code
+
+An entry has a data fragment count k, chosen by the leader from the number of fast voters: 3 with five, 2 with four, and 1 (copies) with three.
+
+**Commit.** Index c may commit if a quorum has it, and each coded entry through c is either stored by k+2 voters, or followed by a *copy entry* at or
+below c. A copy entry is an ordinary entry whose payload is that of the coded one, so it commits on three whole copies. Raft gets the followers'
+acknowledgements only up to that limit, so the library is unchanged.
+
+**Recovery.** A candidate that has its votes decodes the coded entries above its commit index, and only then gives the votes to Raft. For the first that it
+cannot decode, it asks the live voters for their commit index and for whether their logs have the entry. It removes the entry and all later ones only if
+its own log has no copy entry for it, and more than 3-k of its electors lack it. Otherwise it does not lead.
+
+The removal is an append to itself of one empty entry in the term that it has won. That is a legal Raft history: it is the only leader of that term. It then
+campaigns again, with the newest log. This costs a second election, and happens only if the leader died between the fragments of one entry.
+
+| Design | Why not |
+|---|---|
+| Hedge by sending more fragments to the other voters (HRaft) | Saves 2/3 of a copy on the 0.5% of entries that are hedged. But whether an entry may be committed then depends on what each voter has stored beside its log. After bit rot, "I never had it" cannot be told from "I lost it", and a candidate could remove an acknowledged write that a third, merely slow voter still has. With a copy entry, the evidence is the logs alone. |
+| Remove an entry if three voters cannot decode it (CRaft) | The same confusion: `TestUndecodableCommittedEntryIsKept`. |
+| Remove an entry as soon as one elector lacks it, without decoding | One undetected old disk would remove an acknowledged write: `TestUndetectedRollbackRemovesNoCodedEntry`. |
+| Let Raft commit on three, and void the entry by a later one | A follower can learn a commit index between the entry and its verdict. |
+| Fragments first, then the entry | Two syncs in series, and twice the padding. |
+| Copies for tiny payloads | Raft sends entries in order, so an uncommitted one reaches all five voters with the next coded entry. Five 4 KiB blocks are also what three copies and two standbys cost. |
+
+A fragment's position is the voter's rank in the applied membership, and is stored with it. No entry is coded while a change of membership is unapplied, so the
+commit rule and the recovery use the same five voters. A new voter gets the missing position. If there is none to replace a lost one, whole payloads replace fragments.
+
+**What it costs in safety.** Any three voters still rebuild every payload. Three lost SSDs of one shard now lose all its staged tiles, where they lost those on exactly these three.
+
+## What the simulation found
+
+- A new leader's commit index was behind a follower's. Raft resent entries from the commit limit, the follower answered with its commit index and ignored the
+  rest, and the group never committed again (seed 8 of 16). The leader now leaves out what a follower has acknowledged.
+- A voter with a slow disk caused a copy entry each time it caught up. "Late again within 64 entries" missed it at high rates; the rule now counts its timely acknowledgements.
+- Two faults that were there before. A leader that was the first voter never handed over if no voter was in the new placement. And a leader that reported unsynced
+  entries to a restarted voter and then restarted itself blocked all elections while a third voter was down.
+
+Five planted bugs in the new rules are caught (test/mutations): a commit one fragment early, a commit on a proposed copy entry, a removal without evidence, no removal, and a fragment counted as a copy.
+
+## The commit window
+
+Five journals now take each put, in records a third of the size, so padding matters more. A model of one journal at 1,500 records a second gave the padding for each tile
+byte, and the mean wait for the slowest of five:
+
+| Window | Waits to its end | Ends when the padding is small |
+|---|---|---|
+| 2 ms | 0.43, 2.2 ms | 0.38, 2.1 ms |
+| 3 ms | 0.32, 3.1 ms | 0.24, 2.9 ms |
+| 4 ms | 0.27, 3.8 ms | **0.17, 3.5 ms** |
+| 5 ms | 0.24, 4.3 ms | 0.13, 4.1 ms |
+
+The limit on the padding rises from 256 B to 1,280 B through the window, which beat a fixed limit and one that follows the frame's size. A probe keeps 2 ms: at 5 ms,
+probes alone raised the mean latency of four closed-loop writers above the test's limit.
