@@ -1,0 +1,172 @@
+// Package admission decides how fast a node does background work, and how much memory its requests
+// and jobs may hold.
+package admission
+
+import (
+	"sync"
+	"time"
+
+	"stripeseal/internal/sched"
+)
+
+// Class is one kind of background work. Its cost is in bytes, unless noted.
+type Class int
+
+const (
+	// StripeSend is the chunks of the stripes that no client waits for.
+	StripeSend Class = iota
+	// Repair is the stripes whose chunks are rebuilt.
+	Repair
+	// Restore is the staged payloads that are copied to another replica.
+	Restore
+	// Compaction is the stripes that compaction writes. Its base rate comes from SetBaseRate.
+	Compaction
+	// Delete is batch deletes, in tiles.
+	Delete
+	// IndexCompaction is the work time of the index's compactions, in nanoseconds.
+	IndexCompaction
+	classCount
+)
+
+// classLimits gives the rate of a class while clients write: baseRate times the governor's factor,
+// which is clamped to minFactor and maxFactor. The floor is therefore baseRate times minFactor.
+type classLimits struct {
+	baseRate, minFactor, maxFactor float64
+	// burst is the time for which unused rate accumulates.
+	burst time.Duration
+	// maxPause, unless zero, bounds one pause. The debt beyond it is dropped.
+	maxPause time.Duration
+}
+
+var defaultLimits = [classCount]classLimits{
+	StripeSend: {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
+	Repair:     {baseRate: 32 << 20, minFactor: minFactor, maxFactor: maxFactor},
+	Restore:    {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
+	// Leaders look for compactions twice a second.
+	Compaction: {baseRate: 1, minFactor: 1, maxFactor: 2, burst: 500 * time.Millisecond},
+	// A longer pause would shrink the sender's window, which causes refusals.
+	Delete:          {baseRate: 6000, minFactor: 1, maxFactor: 2, maxPause: 125 * time.Millisecond},
+	IndexCompaction: {baseRate: float64(time.Second) / 4, minFactor: 1, maxFactor: 2, maxPause: 20 * time.Millisecond},
+}
+
+const (
+	// writeIdleTime is the time without a write after which nothing is paced. It spans the gaps
+	// between seals, which are all that a node without a busy replica sees of the writes.
+	writeIdleTime = 10 * time.Second
+	// demandTime is how long after a reservation the delay is still of interest.
+	demandTime = 500 * time.Millisecond
+)
+
+// Governor sets the rates of a node's background work from the delay that clients see. Each class is
+// a token bucket, and one factor scales all rates. A nil Governor paces nothing.
+type Governor struct {
+	scheduler sched.Scheduler
+
+	mutex      sync.Mutex
+	controller controller
+	buckets    [classCount]tokenBucket
+	// idleAt is when pacing ends without another write, and demandUntil when HasDemand ends.
+	idleAt, demandUntil time.Duration
+}
+
+type tokenBucket struct {
+	classLimits
+	// balance is negative while reservations wait.
+	balance   float64
+	updatedAt time.Duration
+}
+
+// NewGovernor returns a Governor that paces nothing until RecordWrites.
+func NewGovernor(scheduler sched.Scheduler) *Governor {
+	g := &Governor{scheduler: scheduler, controller: controller{factor: 1}}
+	for class, limits := range defaultLimits {
+		g.buckets[class].classLimits = limits
+	}
+	return g
+}
+
+// RecordWrites notes that the node has taken part in a put or a seal.
+func (g *Governor) RecordWrites() {
+	g.update(func(now time.Duration) { g.idleAt = now + writeIdleTime })
+}
+
+// RecordLatency takes one measurement of what a client waits for.
+func (g *Governor) RecordLatency(source Source, latency time.Duration) {
+	g.update(func(now time.Duration) { g.controller.recordLatency(source, latency, now) })
+}
+
+// SetBaseRate replaces the base rate of a class whose floor follows the load. rate is the cost per second.
+func (g *Governor) SetBaseRate(class Class, rate float64) {
+	g.update(func(now time.Duration) {
+		g.refill(class, now)
+		g.buckets[class].baseRate = max(rate, 1)
+	})
+}
+
+// IsPacing reports whether clients write, so that rates are limited.
+func (g *Governor) IsPacing() (isPacing bool) {
+	g.update(func(now time.Duration) { isPacing = now < g.idleAt })
+	return isPacing
+}
+
+// HasDemand reports whether paced work is running, so that measurements have an effect.
+func (g *Governor) HasDemand() (hasDemand bool) {
+	g.update(func(now time.Duration) { hasDemand = now < g.demandUntil })
+	return hasDemand
+}
+
+// GetFactor returns the current multiple of the base rates.
+func (g *Governor) GetFactor() (factor float64) {
+	g.update(func(time.Duration) { factor = g.controller.factor })
+	return factor
+}
+
+// GetPause returns the time until class has paid for its earlier reservations.
+func (g *Governor) GetPause(class Class) (pause time.Duration) {
+	g.update(func(now time.Duration) { pause = g.refill(class, now) })
+	return pause
+}
+
+// Reserve charges cost to class, and returns the pause after which the work may start. A caller
+// raises the floor of urgent work by dividing its cost.
+func (g *Governor) Reserve(class Class, cost int64) (pause time.Duration) {
+	g.update(func(now time.Duration) {
+		pause = g.refill(class, now)
+		if now < g.idleAt {
+			g.buckets[class].balance -= float64(cost)
+			g.demandUntil = max(g.demandUntil, now+pause+demandTime)
+		}
+	})
+	return pause
+}
+
+// Wait is Reserve, followed by the pause.
+func (g *Governor) Wait(class Class, cost int64) {
+	if pause := g.Reserve(class, cost); pause > 0 {
+		sched.Sleep(g.scheduler, pause)
+	}
+}
+
+func (g *Governor) update(action func(now time.Duration)) {
+	if g == nil {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	action(g.scheduler.Now())
+}
+
+// refill adds the tokens since the last call, and returns the time that the remaining debt takes.
+func (g *Governor) refill(class Class, now time.Duration) time.Duration {
+	bucket := &g.buckets[class]
+	rate := bucket.baseRate * min(max(g.controller.factor, bucket.minFactor), bucket.maxFactor)
+	bucket.balance = min(bucket.balance+rate*(now-bucket.updatedAt).Seconds(), rate*bucket.burst.Seconds())
+	bucket.updatedAt = now
+	if now >= g.idleAt {
+		bucket.balance = 0
+	}
+	if bucket.maxPause > 0 {
+		bucket.balance = max(bucket.balance, -rate*bucket.maxPause.Seconds())
+	}
+	return time.Duration(min(max(-bucket.balance/rate, 0), time.Hour.Seconds()) * float64(time.Second))
+}
