@@ -132,7 +132,8 @@ func (o *operationRecorder) record(result outcome, intendedStart, start time.Tim
 
 func (o *operationRecorder) closeSecond(isWindowEnd bool) {
 	if isWindowEnd {
-		o.report.WorstWindowP99 = max(o.report.WorstWindowP99, getPercentile(o.window.Merge(), 99))
+		o.currentSecond.WindowP99 = getPercentile(o.window.Merge(), 99)
+		o.report.WorstWindowP99 = max(o.report.WorstWindowP99, o.currentSecond.WindowP99)
 	}
 	o.currentSecond.P99 = getPercentile(o.window.Current, 99)
 	o.report.Timeline = append(o.report.Timeline, o.currentSecond)

@@ -73,6 +73,8 @@ type Second struct {
 	TileCount    int64   `json:"tiles"`
 	FailureCount int64   `json:"failures"`
 	P99          float64 `json:"p99_ms"`
+	// WindowP99 is of the 5 seconds that end with this one. It is 0 in the first four.
+	WindowP99 float64 `json:"window_p99_ms"`
 }
 
 // ClusterReport is the change of a cluster's counters in an interval, and its space at the end.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/device"
+	"stripeseal/internal/latency"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/wire"
 )
@@ -133,9 +134,14 @@ func (j *extentJournal) takeDueFrame() (*queuedFrame, time.Duration) {
 func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 	frame.copyLock.Lock()
 	frame.copyLock.Unlock() //nolint:staticcheck // The lock only waits for the copies.
+	startTime := j.config.Scheduler.Now()
 	destination, err := j.persistFrame(frame)
 	if err != nil {
 		return err
+	}
+	if frame.timing.urgentCount > 0 {
+		latency.JournalQueue.Record(startTime - frame.timing.firstArrival)
+		latency.JournalSync.Record(j.config.Scheduler.Now() - startTime)
 	}
 	frame.releaseBuffer()
 	j.runLocked(func() {

@@ -2,7 +2,9 @@ package operations
 
 import (
 	"sync/atomic"
+	"time"
 
+	"stripeseal/internal/latency"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 )
@@ -16,6 +18,8 @@ var (
 		{protocol.MethodScan, "scan"}, {protocol.MethodScanCatalog, "scan_catalog"},
 		{protocol.MethodDeletePrefix, "delete_prefix"}, {protocol.MethodPurge, "purge"}, {protocol.MethodFenceBucket, "fence_bucket"},
 	}
+	// timedMethods leaves out reads, of which the cached ones are answered inline.
+	timedMethods = map[rpc.Method]string{protocol.MethodWrite: "write", protocol.MethodWriteDirect: "write_direct", protocol.MethodDeletePrefix: "delete_prefix"}
 	outcomeNames = [...]string{
 		protocol.StatusOK: "ok", protocol.StatusNotLeader: "not_leader", protocol.StatusWrongShard: "wrong_shard",
 		protocol.StatusStaleFence: "stale_fence", protocol.StatusFenceExpired: "fence_expired", protocol.StatusInterrupted: "interrupted",
@@ -60,6 +64,9 @@ func (c *outcomeCounts) countResponse(response [][]byte) {
 // Handle implements rpc.Server.
 func (s countingServer) Handle(method rpc.Method, handler rpc.Handler) {
 	counts := s.findCounts(method)
+	if name, isTimed := timedMethods[method]; isTimed {
+		handler = newTimedHandler(handler, latency.GetShardHistogram(name))
+	}
 	s.Server.Handle(method, func(request rpc.Request) ([][]byte, error) {
 		response, err := handler(request)
 		if err == nil {
@@ -67,6 +74,14 @@ func (s countingServer) Handle(method rpc.Method, handler rpc.Handler) {
 		}
 		return response, err
 	})
+}
+
+func newTimedHandler(handler rpc.Handler, histogram latency.Histogram) rpc.Handler {
+	return func(request rpc.Request) ([][]byte, error) {
+		startTime := time.Now()
+		defer func() { histogram.Record(time.Since(startTime)) }()
+		return handler(request)
+	}
 }
 
 // HandleInline implements rpc.Server.

@@ -21,6 +21,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
+	"stripeseal/internal/latency"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/s3"
@@ -78,6 +79,7 @@ func NewService(config Config) *Service {
 	s.getStatus, s.reachesPeer = cacheResult(s.collectStatus), cacheResult(s.pingPeers)
 	nodeRegistry, clusterRegistry := prometheus.NewRegistry(), prometheus.NewRegistry()
 	nodeRegistry.MustRegister(collectorFunc(s.collectNodeMetrics), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	nodeRegistry.MustRegister(latency.ListCollectors()...)
 	clusterRegistry.MustRegister(collectorFunc(func(output metricWriter) { collectClusterMetrics(output, s.getStatus()) }))
 	s.HandleFunc(s3.ExtraPathPrefix+"live", func(writer http.ResponseWriter, _ *http.Request) { writeProbeResult(writer, true) })
 	s.HandleFunc(s3.ExtraPathPrefix+"ready", func(writer http.ResponseWriter, _ *http.Request) { writeProbeResult(writer, s.isReady()) })

@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
+	"stripeseal/internal/latency"
 	"stripeseal/internal/sched"
 )
 
@@ -324,6 +325,7 @@ func (r *replica) recordAcknowledgement(f *follower, index uint64) {
 	if f.sampleIndex != 0 && index >= f.sampleIndex {
 		sample := r.host.scheduler.Now() - f.sampleTime
 		f.latency.addSample(sample)
+		latency.Follower.Record(sample)
 		f.sampleIndex = 0
 		// Every entry would be hedged. A new leader has no active follower yet, and must not hand over to a slow one.
 		if f.isActive && f.latency.mean > r.getHedgeDelay() || !f.isActive && sample > maxHedgeDelay {

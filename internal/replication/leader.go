@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/latency"
 	"stripeseal/internal/wire"
 )
 
@@ -29,6 +30,8 @@ type admission struct {
 	index uint64
 	size  int64
 	time  time.Duration
+	// commitTime is 0 until the entry is committed.
+	commitTime time.Duration
 }
 
 // leaderState exists for one term of leadership.
@@ -200,11 +203,26 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 	return dataCount, nil
 }
 
+// recordCommits stamps the admissions above previousCommit that are now committed.
+func (r *replica) recordCommits(previousCommit uint64) {
+	now := r.host.scheduler.Now()
+	for position := range r.leader.admissions {
+		if admitted := &r.leader.admissions[position]; admitted.index > previousCommit && admitted.index <= r.commit {
+			admitted.commitTime = now
+			latency.Commit.Record(now - admitted.time)
+		}
+	}
+}
+
 func (r *replica) releaseAdmissions(throughIndex uint64) {
-	l := r.leader
+	l, now := r.leader, r.host.scheduler.Now()
 	count, size := 0, int64(0)
 	for ; count < len(l.admissions) && l.admissions[count].index <= throughIndex; count++ {
-		size += l.admissions[count].size
+		admitted := &l.admissions[count]
+		size += admitted.size
+		if admitted.index <= r.applied.index && admitted.commitTime != 0 {
+			latency.Apply.Record(now - admitted.commitTime)
+		}
 	}
 	l.admissions = slices.Delete(l.admissions, 0, count)
 	r.host.pendingSize.Add(-size)

@@ -173,10 +173,12 @@ func (r *replica) processReady() {
 			r.role, r.leaderID = ready.RaftState, replicaID(ready.Lead)
 		}
 		if state := ready.HardState; state != nil {
-			r.payloads.dropTail(r.commit, state.GetCommit())
+			previousCommit := r.commit
+			r.payloads.dropTail(previousCommit, state.GetCommit())
 			r.hardState = hardState{term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit()}
 			if r.leader != nil {
 				r.leader.coded.dropCommitted(r.commit)
+				r.recordCommits(previousCommit)
 			}
 		}
 		r.updateRole()

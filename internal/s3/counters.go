@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"stripeseal/client"
+	"stripeseal/internal/latency"
+	"stripeseal/internal/sched"
 )
 
 type outcome int
@@ -29,6 +31,14 @@ var (
 )
 
 type requestCounts [len(countedMethods)][len(outcomeNames)]atomic.Int64
+
+// requestLatencies is parallel to countedMethods.
+var requestLatencies = func() (histograms [len(countedMethods)]latency.Histogram) {
+	for index, method := range countedMethods {
+		histograms[index] = latency.GetS3Histogram(method)
+	}
+	return histograms
+}()
 
 func classifyError(err error) outcome {
 	if err == nil {
@@ -61,6 +71,7 @@ func (r *request) recordOutcome(err error) {
 		method = len(countedMethods) - 1
 	}
 	r.server.requestCounts[method][classifyError(err)].Add(1)
+	requestLatencies[method].Record(sched.Real{}.Now() - r.parsedAt)
 }
 
 // VisitRequestCounts calls visit for every pair of HTTP method and outcome.

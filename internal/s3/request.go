@@ -4,11 +4,13 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/sigv4"
 	"stripeseal/internal/tile"
 )
@@ -32,6 +34,7 @@ type request struct {
 	operation  *operation
 	body       bodyDescription
 	isPrepared bool
+	parsedAt   time.Duration
 	scratch    []byte
 }
 
@@ -40,6 +43,7 @@ func (r *request) isRead() bool { return r.Method == http.MethodGet || r.Method 
 // parse copies the method, the target and the headers out of the server's buffers, in one
 // allocation, and finds the bucket and the key.
 func (r *request) parse() error {
+	r.parsedAt = sched.Real{}.Now()
 	header := &r.exchange.Request.Header
 	r.scratch = append(append(r.scratch[:0], header.Method()...), '\n')
 	r.scratch = append(append(r.scratch, header.RequestURI()...), '\n')

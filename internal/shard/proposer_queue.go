@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/latency"
 	"stripeseal/internal/replication"
 )
 
@@ -83,7 +84,13 @@ func (p *proposer) propose(submissions []*submission) error {
 	if err != nil {
 		return err
 	}
-	p.inFlight = append(p.inFlight, proposedEntry{index: index, proposedAt: p.machine.service.Scheduler.Now(), submissions: submissions})
+	now := p.machine.service.Scheduler.Now()
+	p.inFlight = append(p.inFlight, proposedEntry{index: index, proposedAt: now, submissions: submissions})
+	for _, included := range submissions {
+		if included.guard != nil && included.guard.receivedAt != 0 {
+			latency.Admission.Record(now - included.guard.receivedAt)
+		}
+	}
 	p.cache.add(index, proposal.Payload)
 	return nil
 }
