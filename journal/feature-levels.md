@@ -45,7 +45,25 @@ their format. With the new binary it pins the level before it installs the map.
 - The golden files of level 1 and the archive with a split were written by the first release's code, not by the
   code that they check.
 
-## Wrong guess
+## Measurements
+
+`test/upgrade --nodes 8` on RAM-backed disks of one busy 32-core machine, closed loop, with 16 kinds of fault before and
+after the finalization. Requests to the gateway of the restarting node are left out. No run had a violation.
+
+| Code | Seed, duration | Upgrades and rollbacks | Requests during them | Failed | Longest stall |
+|---|---|---|---|---|---|
+| Before the check of delayed writes | 2, 6 min | 78 | 148,118 | 0 | 0.25 s |
+| With its first version | 3, 5 min | 68 | 121,387 | 0 | 0.30 s |
+| A late write waits to be superseded | 3, 4 min | 60 | 129,841 | 0 | 0.20 s |
+
+With the first version of that check, one of three short runs (30 restarts each) refused one put of a contended key with
+503 during a restart, and the 5 min run refused four writes under other faults. A write that waits over 100 ms while its
+key changes cannot always be told from an abandoned one (abandoned-writes.md). The wait makes this rarer, but not impossible.
+
+## Wrong guesses
+
+The request to set a damaged SSD aside first reused the marker file `wipe-requested`. After a rollback, the first release
+would have erased exactly the state that was to be kept. It has its own name now.
 
 The first test required that the old binary leaves a finalized node's files unchanged, apart from the index. It also
 rewrites `recent-counters`, because opening the index counts as a write. That file holds only byte counts.
