@@ -26,14 +26,19 @@ func formatKeys(accessKey, secretKey string) string {
 
 type credentialCreateCommand struct {
 	connectionFlags
-	Verbs  []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, delete, admin, monitor."`
-	Bucket string            `help:"Limit the credential to one bucket."`
-	Prefix string            `help:"Limit the credential to some keys. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
+	Verbs     []clustermap.Verb `required:"" placeholder:"VERB" help:"Allowed operations: read, list, write, delete, admin, monitor."`
+	Bucket    string            `help:"Limit the credential to one bucket."`
+	Prefix    string            `help:"Limit the credential to some keys. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
+	ReadClass string            `enum:"auto,interactive,bulk" default:"auto" help:"Priority of the credential's reads at the disks: ${enum}. With auto, viewports go first."`
+	ReadRate  int64             `placeholder:"TILES" help:"Limit the tiles that the credential reads per second, in the whole cluster."`
 }
 
 func (c *credentialCreateCommand) Run(ctx context.Context) error {
 	accessKey, secretKey := control.GenerateKeys()
-	credential := clustermap.Credential{SecretKey: secretKey, Verbs: c.Verbs, Bucket: c.Bucket, Prefix: c.Prefix}
+	credential := clustermap.Credential{SecretKey: secretKey, Verbs: c.Verbs, Bucket: c.Bucket, Prefix: c.Prefix, ReadRate: c.ReadRate}
+	if c.ReadClass != "auto" {
+		credential.ReadClass = clustermap.ReadClass(c.ReadClass)
+	}
 	if _, err := c.administer(ctx, control.AdminRequest{Action: control.CreateCredential, AccessKey: accessKey, Credential: credential}); err != nil {
 		return err
 	}
@@ -58,14 +63,19 @@ func (c *credentialListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	table := newTable()
-	fmt.Fprintln(table, "ACCESS KEY\tVERBS\tBUCKET\tPREFIX")
+	fmt.Fprintln(table, "ACCESS KEY\tVERBS\tBUCKET\tREAD CLASS\tREAD RATE\tPREFIX")
 	for _, accessKey := range slices.Sorted(maps.Keys(response.Credentials)) {
 		credential := response.Credentials[accessKey]
 		var verbs []string
 		for _, verb := range credential.Verbs {
 			verbs = append(verbs, string(verb))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", accessKey, strings.Join(verbs, ","), cmp.Or(credential.Bucket, "*"), formatScope(credential.Prefix))
+		rate := "-"
+		if credential.ReadRate > 0 {
+			rate = fmt.Sprintf("%d/s", credential.ReadRate)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", accessKey, strings.Join(verbs, ","), cmp.Or(credential.Bucket, "*"),
+			cmp.Or(credential.ReadClass, "auto"), rate, formatScope(credential.Prefix))
 	}
 	return table.Flush()
 }

@@ -76,15 +76,20 @@ type Extent struct {
 	Chunk  ChunkID
 	Offset int
 	Length int
+	// Flow is charged for the read.
+	Flow Flow
 }
+
+// Flow identifies a reader. The flows of one Priority get equal shares of a disk.
+type Flow uint32
 
 // Priority is a read's class in the disk scheduler.
 type Priority uint8
 
 // The priorities, highest first. Each has a minimum share of the disk's time.
 const (
-	PriorityInteractive Priority = iota // viewers
-	PriorityScan                        // read-ahead and whole-slide scans
+	PriorityInteractive Priority = iota // viewports
+	PriorityBulk                        // scans and random samples
 	PriorityBackground                  // compaction, repair and scrub
 )
 

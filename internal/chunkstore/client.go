@@ -18,7 +18,7 @@ const (
 	interactiveTimeout = 5 * time.Second
 	// defaultTimeout exceeds a full queue's service time under the smallest share.
 	defaultTimeout = 30 * time.Second
-	// maxSmallReadSize is the largest interactive read on the latency-critical connection.
+	// maxSmallReadSize is the largest read of a client on the latency-critical connection.
 	maxSmallReadSize = 256 << 10
 	// maxBatchSize is the number of chunk IDs in one request.
 	maxBatchSize = 4096
@@ -77,11 +77,15 @@ func getReadTimeout(priority Priority) time.Duration {
 
 func (c rpcClient) Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error) {
 	method := methodReadBulk
-	if priority == PriorityInteractive && extent.Length <= maxSmallReadSize {
+	if priority != PriorityBackground && extent.Length <= maxSmallReadSize {
 		method = methodRead
 	}
 	request := append(extent.Chunk.Append(newRequest()), byte(priority), byte(cause))
-	data, err := c.call(address, method, getReadTimeout(priority), wire.AppendUvarint(wire.AppendUvarint(request, extent.Offset), extent.Length))
+	request = wire.AppendUvarint(wire.AppendUvarint(request, extent.Offset), extent.Length)
+	if extent.Flow != 0 {
+		request = wire.AppendUint32(request, uint32(extent.Flow)) // A node of feature level 1 ignores it.
+	}
+	data, err := c.call(address, method, getReadTimeout(priority), request)
 	if err == nil && len(data) != extent.Length {
 		return nil, fmt.Errorf("read from %s returned %d bytes, expected %d: %w", address, len(data), extent.Length, wire.ErrMalformed)
 	}

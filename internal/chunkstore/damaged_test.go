@@ -26,7 +26,7 @@ func TestCorruptChunkIsKeptUntilItIsFreed(t *testing.T) {
 			n.writeRange(0, 3)
 			n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(number)+5000, 1)
 			n.restart()
-			_, err := n.client.ReadVerified(testAddress, makeID(number), PriorityScan, device.CauseRead)
+			_, err := n.client.ReadVerified(testAddress, makeID(number), PriorityBulk, device.CauseRead)
 			n.requireError(err, ErrMissing)
 			for range 2 {
 				n.sleep(time.Minute)

@@ -11,10 +11,10 @@ import (
 const maxReadErrorCount = 8
 
 // readAt returns ErrBusy, or ErrMissing for a device error.
-func (d *capacityDisk) readAt(offset int64, length int, class ioClass, cause device.Cause) ([]byte, error) {
+func (d *capacityDisk) readAt(offset int64, length int, class ioClass, flow Flow, cause device.Cause) ([]byte, error) {
 	var data []byte
 	err := d.useFiles(func() (err error) {
-		data, err = d.io.read(offset, length, class, cause)
+		data, err = d.io.read(offset, length, class, flow, cause)
 		return err
 	})
 	if err = d.checkReadError(offset, err); err != nil {
@@ -42,14 +42,14 @@ func (d *capacityDisk) checkReadError(offset int64, err error) error {
 }
 
 // readRange reads part of a chunk's data. It returns ErrMissing if the chunk is freed meanwhile.
-func (d *capacityDisk) readRange(entry slot, offset, length int, class ioClass, cause device.Cause) ([]byte, error) {
+func (d *capacityDisk) readRange(entry slot, extent Extent, class ioClass, cause device.Cause) ([]byte, error) {
 	var pieces [][]byte
 	var err error
 	for part := range iterateParts(d.getRuns(entry), int(entry.length)) {
-		start, end := max(offset, part.start), min(offset+length, part.start+part.length)
+		start, end := max(extent.Offset, part.start), min(extent.Offset+extent.Length, part.start+part.length)
 		if start < end && err == nil {
 			var piece []byte
-			piece, err = d.readAt(getBlockOffset(part.block)+int64(HeaderSize+start-part.start), end-start, class, cause)
+			piece, err = d.readAt(getBlockOffset(part.block)+int64(HeaderSize+start-part.start), end-start, class, extent.Flow, cause)
 			pieces = append(pieces, piece)
 		}
 	}
@@ -68,11 +68,11 @@ func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Caus
 	if runs == nil {
 		return Header{}, nil, ErrMissing
 	}
-	read := func(offset int64, length int) ([]byte, error) { return d.readAt(offset, length, class, cause) }
+	read := func(offset int64, length int) ([]byte, error) { return d.readAt(offset, length, class, 0, cause) }
 	stored, err := d.label.readSlot(&entry, runs, read)
 	if errors.Is(err, ErrMissing) {
 		// A read error is evidence against the chunk only if it repeats on a disk that works.
-		if _, err := d.readAt(0, labelSize, class, cause); err != nil {
+		if _, err := d.readAt(0, labelSize, class, 0, cause); err != nil {
 			return Header{}, nil, err
 		}
 		stored, err = d.label.readSlot(&entry, runs, read)

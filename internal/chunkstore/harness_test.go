@@ -157,7 +157,7 @@ func (n *testNode) writeRange(first, end int) {
 
 func (n *testNode) requireChunk(number, length int) {
 	n.t.Helper()
-	data, err := n.client.ReadVerified(testAddress, makeID(number), PriorityScan, device.CauseRead)
+	data, err := n.client.ReadVerified(testAddress, makeID(number), PriorityBulk, device.CauseRead)
 	if err != nil || !bytes.Equal(data, makeData(number, length)) {
 		n.t.Fatalf("chunk %d: read %d bytes and error %v, expected its %d bytes", number, len(data), err, length)
 	}

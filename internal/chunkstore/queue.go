@@ -13,7 +13,7 @@ type ioClass uint8
 
 const (
 	classInteractive ioClass = iota
-	classScan
+	classBulk
 	classSeal
 	classBackground
 	classCount
@@ -21,11 +21,14 @@ const (
 
 var (
 	// minSharePercent is the disk time that a class gets while higher ones saturate the disk.
-	minSharePercent = [classCount]time.Duration{classScan: 15, classSeal: 25, classBackground: 10}
-	// maxQueuedTime is the estimated service time at which a class refuses requests.
+	minSharePercent = [classCount]time.Duration{classBulk: 25, classSeal: 25, classBackground: 10}
+	// creditThreshold is the credit from which a class claims its share. Bulk reads are always waiting,
+	// and would otherwise interleave with every viewport.
+	creditThreshold = [classCount]time.Duration{classBulk: 20 * time.Millisecond}
+	// maxQueuedTime is the estimated service time ahead of a request at which its class refuses it.
 	maxQueuedTime = [classCount]time.Duration{time.Second, time.Second, 2 * time.Second, time.Second}
 	// maxParallelCount is the number of concurrent I/Os of a class on a parallel disk.
-	maxParallelCount = [classCount]int{64, 32, 8, 8}
+	maxParallelCount = [classCount]int{64, 64, 8, 8}
 )
 
 const (
@@ -54,6 +57,7 @@ const (
 // transfer is one read or write. offset and length are those of the part that remains.
 type transfer struct {
 	class   ioClass
+	flowID  Flow
 	cause   device.Cause
 	isWrite bool
 	write   writeMethod
@@ -63,6 +67,8 @@ type transfer struct {
 	isStarted bool
 	signal    sched.Signal
 
+	// flow is set when the transfer is added to the queue.
+	flow *flowState
 	// The queue sets these before the transfer runs: the size of its next I/O, and the reads that
 	// this I/O serves too.
 	ioSize    int
@@ -79,19 +85,17 @@ func (t *transfer) countSlices() int { return t.length/(sliceSize+1) + 1 }
 
 type classQueue struct {
 	waiting     []*transfer
-	sliceCount  int
+	flows       flowSet
 	byteCount   int
 	activeCount int
 	// credit is the disk time that the class is owed under its minimum share.
 	credit time.Duration
-	// nextOffset is the position of the class's elevator.
-	nextOffset int64
 }
 
 func (c *classQueue) take(index int) *transfer {
 	taken := c.waiting[index]
 	c.waiting = slices.Delete(c.waiting, index, index+1)
-	c.sliceCount -= taken.countSlices()
+	taken.flow.sliceCount -= taken.countSlices()
 	c.byteCount -= taken.length
 	return taken
 }
@@ -115,16 +119,19 @@ type ioQueue struct {
 
 func newIOQueue() ioQueue { return ioQueue{isSerial: true, slowScore: serialScore} }
 
-func (q *ioQueue) isFull(class ioClass) bool {
+// isFull is false for a flow that has nothing queued, so no other flow can exclude it.
+func (q *ioQueue) isFull(class ioClass, flow Flow) bool {
 	queue := &q.classes[class]
-	return time.Duration(queue.sliceCount)*q.meanServiceTime >= maxQueuedTime[class] ||
-		len(queue.waiting) >= maxQueuedCount || queue.byteCount >= maxQueuedBytes
+	aheadCount := queue.flows.countSlicesAhead(flow)
+	return aheadCount > 0 && (time.Duration(aheadCount)*q.meanServiceTime >= maxQueuedTime[class] ||
+		len(queue.waiting) >= maxQueuedCount || queue.byteCount >= maxQueuedBytes)
 }
 
 func (q *ioQueue) add(added *transfer) {
 	queue := &q.classes[added.class]
 	queue.waiting = append(queue.waiting, added)
-	queue.sliceCount += added.countSlices()
+	added.flow = queue.flows.openFlow(added.flowID, q.headOffset)
+	added.flow.sliceCount += added.countSlices()
 	queue.byteCount += added.length
 }
 
@@ -152,26 +159,35 @@ func (q *ioQueue) canStart(class ioClass, now time.Duration) bool {
 	}
 }
 
+func (q *ioQueue) getOwedTime(class ioClass) time.Duration {
+	return q.classes[class].credit - creditThreshold[class]
+}
+
 // chooseClass prefers the class that is owed the most time, and then the highest priority.
 func (q *ioQueue) chooseClass(now time.Duration) (chosen ioClass, isFound bool) {
 	for class := range classCount {
-		if q.canStart(class, now) && (!isFound || q.classes[class].credit > max(q.classes[chosen].credit, 0)) {
+		if q.canStart(class, now) && (!isFound || q.getOwedTime(class) > max(q.getOwedTime(chosen), 0)) {
 			chosen, isFound = class, true
 		}
 	}
 	return chosen, isFound
 }
 
-// chooseIndex continues a started transfer, or else follows a one-way elevator. Writes go in
+func (c *classQueue) findFirst(flow *flowState) int {
+	return slices.IndexFunc(c.waiting, func(candidate *transfer) bool { return candidate.flow == flow })
+}
+
+// chooseIndex continues a started transfer, or else follows the one-way elevator of flow. Writes go in
 // arrival order, because new slots ascend and would starve a write to a reused one.
-func (c *classQueue) chooseIndex() int {
-	best := 0
+func (c *classQueue) chooseIndex(flow *flowState) int {
+	first := c.findFirst(flow)
+	best := first
 	for index, candidate := range c.waiting {
 		if candidate.isStarted {
 			return index
 		}
 		// As unsigned values, the offsets behind the elevator sort last.
-		if !c.waiting[0].isWrite && uint64(candidate.offset-c.nextOffset) < uint64(c.waiting[best].offset-c.nextOffset) {
+		if candidate.flow == flow && !c.waiting[first].isWrite && uint64(candidate.offset-flow.nextOffset) < uint64(c.waiting[best].offset-flow.nextOffset) {
 			best = index
 		}
 	}
@@ -187,17 +203,23 @@ func (q *ioQueue) startNext(now time.Duration) *transfer {
 	queue := &q.classes[class]
 	queue.activeCount++
 	q.activeCount++
+	flow := queue.flows.chooseFlow()
 	if !q.isSerial {
-		next := queue.take(0)
+		next := queue.take(queue.findFirst(flow))
+		next.flow.activeCount++
 		next.ioSize = next.length
 		return next
 	}
-	next := queue.take(queue.chooseIndex())
+	next := queue.take(queue.chooseIndex(flow))
+	next.flow.activeCount++
 	next.ioSize = min(next.length, sliceSize)
 	if !next.isWrite && !next.isStarted {
 		queue.mergeReads(next)
+		if class == classInteractive {
+			q.classes[classBulk].takeCoveredReads(next)
+		}
 	}
-	queue.nextOffset = next.offset + int64(next.ioSize)
+	next.flow.nextOffset = next.offset + int64(next.ioSize)
 	return next
 }
 
@@ -217,10 +239,21 @@ func (c *classQueue) mergeReads(first *transfer) {
 	}
 }
 
+// takeCoveredReads makes followers of the reads that lie within the I/O of first.
+func (c *classQueue) takeCoveredReads(first *transfer) {
+	for index := len(c.waiting) - 1; index >= 0; index-- {
+		if other := c.waiting[index]; !other.isStarted && other.offset >= first.offset && other.getEnd() <= first.offset+int64(first.ioSize) {
+			first.followers = append(first.followers, c.take(index))
+		}
+	}
+}
+
 // finishIO accounts for the I/O that startNext granted to done.
 func (q *ioQueue) finishIO(done *transfer, serviceTime, now time.Duration) {
 	q.activeCount--
 	q.classes[done.class].activeCount--
+	done.flow.activeCount--
+	done.flow.usedTime += serviceTime
 	q.measureDisk(done, serviceTime)
 	for class := range classCount {
 		queue := &q.classes[class]

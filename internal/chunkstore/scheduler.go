@@ -25,9 +25,9 @@ func newDiskScheduler(scheduler sched.Scheduler, file device.File) *diskSchedule
 	return &diskScheduler{scheduler: scheduler, file: file, queue: newIOQueue()}
 }
 
-// read returns length bytes from offset, or ErrBusy if the queue of class is full.
-func (s *diskScheduler) read(offset int64, length int, class ioClass, cause device.Cause) ([]byte, error) {
-	return s.run(&transfer{class: class, cause: cause, offset: offset, length: length}, nil)
+// read returns length bytes from offset, or ErrBusy if the queue of flow in class is full.
+func (s *diskScheduler) read(offset int64, length int, class ioClass, flow Flow, cause device.Cause) ([]byte, error) {
+	return s.run(&transfer{class: class, flowID: flow, cause: cause, offset: offset, length: length}, nil)
 }
 
 // writeMethod is device.File.WriteAt or device.File.WriteThrough.
@@ -42,7 +42,7 @@ func (s *diskScheduler) write(method writeMethod, buffer []byte, offset int64, c
 func (s *diskScheduler) run(current *transfer, buffer []byte) ([]byte, error) {
 	length := current.length
 	s.mutex.Lock()
-	if s.queue.isFull(current.class) {
+	if s.queue.isFull(current.class, current.flowID) {
 		s.mutex.Unlock()
 		return nil, ErrBusy
 	}

@@ -130,7 +130,7 @@ func TestFastDiskServesReadsInParallel(t *testing.T) {
 		}
 		io, startedAt := n.store.getDisks()[0].io, n.main.Now()
 		sched.RunParallel(n.main, 64, func(index int) {
-			_, err := io.read(int64(index)*200_000, 6000, classInteractive, device.CauseRead)
+			_, err := io.read(int64(index)*200_000, 6000, classInteractive, 0, device.CauseRead)
 			n.requireError(err, nil)
 		})
 		if elapsed := n.main.Now() - startedAt; elapsed > 100*time.Microsecond {

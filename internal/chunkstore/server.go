@@ -14,7 +14,7 @@ import (
 // the right and then an index in statusErrors (1 byte); after an error it is only that index.
 const (
 	methodWrite        = 64 | rpc.Bulk  // ID, cause, checksum, data -> epoch
-	methodRead         = rpc.Method(65) // ID, priority, cause, offset, length -> data
+	methodRead         = rpc.Method(65) // ID, priority, cause, offset, length, flow unless 0 -> data
 	methodReadBulk     = 66 | rpc.Bulk  // as methodRead
 	methodReadVerified = 67 | rpc.Bulk  // ID, priority, cause -> data
 	methodFree         = rpc.Method(68) // count, IDs -> nothing
@@ -104,6 +104,9 @@ func (s *Store) handleWrite(reader *wire.Reader, write writeMethod) ([]byte, err
 func (s *Store) handleRead(reader *wire.Reader) ([]byte, error) {
 	id, priority, cause := ReadChunkID(reader), readPriority(reader), readCause(reader)
 	extent := Extent{Chunk: id, Offset: reader.Int(chunkSizeLimit), Length: reader.Int(chunkSizeLimit)}
+	if reader.Len() > 0 {
+		extent.Flow = Flow(reader.Uint32())
+	}
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}

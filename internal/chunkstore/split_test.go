@@ -65,7 +65,7 @@ func TestSplitChunkIsReadAndRecoveredFromHeaders(t *testing.T) {
 						t.Fatalf("offset %d and length %d gave wrong bytes or error %v", offset, length, err)
 					}
 				}
-				_, err := n.client.ReadVerified(testAddress, makeID(1), PriorityScan, device.CauseRead)
+				_, err := n.client.ReadVerified(testAddress, makeID(1), PriorityBulk, device.CauseRead)
 				n.requireError(err, ErrMissing)
 			}
 			file := n.openChunkFile()

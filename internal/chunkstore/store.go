@@ -83,7 +83,7 @@ func (s *Store) getBackgroundClass() ioClass {
 }
 
 func (s *Store) getReadClass(priority Priority) ioClass {
-	return [...]ioClass{classInteractive, classScan, s.getBackgroundClass()}[priority]
+	return [...]ioClass{classInteractive, classBulk, s.getBackgroundClass()}[priority]
 }
 
 // waitForWrite returns once no write of id is in progress. With isClaimed it then begins one.
@@ -210,7 +210,7 @@ func (s *Store) readRange(extent Extent, priority Priority, cause device.Cause) 
 		if extent.Offset+extent.Length > int(entry.length) {
 			return nil, fmt.Errorf("offset %d and length %d are outside the chunk's %d bytes", extent.Offset, extent.Length, entry.length)
 		}
-		return disk.readRange(entry, extent.Offset, extent.Length, s.getReadClass(priority), cause)
+		return disk.readRange(entry, extent, s.getReadClass(priority), cause)
 	})
 }
 

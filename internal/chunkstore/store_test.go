@@ -26,7 +26,7 @@ func TestWriteIsCheckedAndIdempotent(t *testing.T) {
 			t.Fatalf("Read returned wrong data or error %v", err)
 		}
 		_, checksumErr := n.client.Write(testAddress, makeID(1), [][]byte{data}, wire.Checksum(data)+1, device.CauseSeal)
-		_, rangeErr := n.client.Read(testAddress, Extent{Chunk: makeID(0), Offset: fullLength, Length: 1}, PriorityScan, device.CauseRead)
+		_, rangeErr := n.client.Read(testAddress, Extent{Chunk: makeID(0), Offset: fullLength, Length: 1}, PriorityBulk, device.CauseRead)
 		for expected, err := range map[string]error{
 			"checksum": checksumErr, "outside": rangeErr,
 			"limit": n.write(2, fullLength+1, device.CauseSeal), "different data": n.write(0, 100, device.CauseSeal),
@@ -112,7 +112,7 @@ func TestDeviceErrorsFailOnlyThatDisk(t *testing.T) {
 			n.writeRange(0, 20)
 			n.capacityDisks[0].InjectError(operation, io.ErrUnexpectedEOF)
 			for number := range 20 {
-				_, _ = n.client.ReadVerified(testAddress, makeID(number), PriorityScan, device.CauseRead)
+				_, _ = n.client.ReadVerified(testAddress, makeID(number), PriorityBulk, device.CauseRead)
 			}
 			n.writeRange(20, 30)
 			if disks := n.store.GetStatus().Disks; disks[0].State != DiskFailed || disks[1].State != DiskOK || changeCount != 1 {

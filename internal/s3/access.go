@@ -77,6 +77,7 @@ func (r *request) authenticate() (err error) {
 	if r.authorization, err = sigv4.ParseAuthorization(&r.Request, time.Now()); err != nil {
 		return r.explainMissingSignature(err)
 	}
+	r.connection.readOrigin.AccessKey = r.authorization.AccessKey
 	if r.scope, err = r.server.credentials.findCredential(r.authorization.AccessKey); err != nil {
 		return err
 	}

@@ -86,6 +86,11 @@ func (r *request) sendArchive(access archiveAccess, skipsMissing bool, batches i
 }
 
 func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[archiveBatch, error]) error {
+	// Only the first batch of a key list can be a viewport. A prefix is what skips missing tiles.
+	bulkContext, nextContext := client.WithBulkReads(ctx), ctx
+	if p.skipsMissing {
+		nextContext = bulkContext
+	}
 	for batch, err := range batches {
 		if err != nil {
 			return err
@@ -95,9 +100,11 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 				return err
 			}
 		}
+		readContext := nextContext
+		nextContext = bulkContext
 		read := &batchRead{size: batch.size, members: memberBuffers.Get().(*memberBuffer)}
 		read.task.Go(func() error {
-			return p.request.server.runRecovering(func() error { return p.readBatch(ctx, batch, read.members) })
+			return p.request.server.runRecovering(func() error { return p.readBatch(readContext, batch, read.members) })
 		})
 		p.reads = append(p.reads, read)
 		p.pendingSize += batch.size

@@ -119,7 +119,7 @@ func (c *connection) startGet(input []byte) bool {
 	if err != nil {
 		c.finishGet(&client.Result{Err: err})
 	} else {
-		r.server.store.StartGet(r.bucket, r.key, c.handleTile)
+		r.server.store.StartGetFor(c.readOrigin.AccessKey, r.bucket, r.key, c.handleTile)
 	}
 	return true
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/client"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sigv4"
@@ -40,8 +41,9 @@ func (l *listener) Accept() (net.Conn, error) {
 	if l.server.config.TLS != nil {
 		result.Conn = tls.Server(&result.socket, l.server.config.TLS)
 	}
-	result.ctx = router.WithCaller(context.Background(), &result.callerStream)
-	result.readContext = client.WithBuffer(context.Background(), &result.readBuffer)
+	withOrigin := protocol.WithReadOrigin(context.Background(), &result.readOrigin)
+	result.ctx = router.WithCaller(withOrigin, &result.callerStream)
+	result.readContext = client.WithBuffer(withOrigin, &result.readBuffer)
 	result.request = request{server: l.server, connection: result}
 	result.handleTile = result.finishGet
 	result.queueEntry = l.server.admissionQueue.add(result, l.server.config.MaxConnections)
@@ -55,6 +57,8 @@ type connection struct {
 	// readContext is for a tile that is needed only until the response has been sent.
 	readContext context.Context
 	readBuffer  client.Buffer
+	// readOrigin has the credential of the current request, which is charged for its reads and memory.
+	readOrigin protocol.ReadOrigin
 	// ctx is passed to the other client calls. It stops a write whose caller has closed the socket.
 	ctx      context.Context
 	verifier sigv4.Verifier

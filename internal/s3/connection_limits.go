@@ -36,6 +36,8 @@ func (c *connection) getStallTime(now time.Duration) time.Duration {
 	return now - max(time.Duration(c.activeAt.Load()), c.socket.GetLastProgress())
 }
 
+func (c *connection) getAccessKey() string { return c.readOrigin.AccessKey }
+
 func (c *connection) evict() {
 	// Close waits for a Watch in progress, which may be waiting for the pool.
 	go func() { _ = c.socket.Close() }()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -140,9 +141,11 @@ func TestSlowReadersYieldTheirMemory(t *testing.T) {
 type fakeHolder struct {
 	stallTime time.Duration
 	isEvicted bool
+	accessKey string
 }
 
 func (h *fakeHolder) getStallTime(time.Duration) time.Duration { return h.stallTime }
+func (h *fakeHolder) getAccessKey() string                     { return h.accessKey }
 func (h *fakeHolder) evict()                                   { h.isEvicted = true }
 
 func TestPoolEvictsOnlyStalledHoldersAndOnlyAsNeeded(t *testing.T) {
@@ -156,6 +159,26 @@ func TestPoolEvictsOnlyStalledHoldersAndOnlyAsNeeded(t *testing.T) {
 	checkEqual(t, "used size after the release of an evicted holder", pool.getUsedSize(), 3)
 	checkEqual(t, "tryAcquire beyond what stalled holders have", pool.tryAcquire(&fakeHolder{}, 2, 3, 0), false)
 	checkEqual(t, "whether the active holder is evicted", active.isEvicted, false)
+}
+
+func TestFullPoolHasRoomForOtherCredentials(t *testing.T) {
+	const limit = 64
+	var pool resourcePool
+	fill := func(accessKey string) (holders []holder) {
+		for {
+			owner := &fakeHolder{accessKey: accessKey}
+			if !pool.tryAcquire(owner, 1, limit, 0) {
+				return holders
+			}
+			holders = append(holders, owner)
+		}
+	}
+	first, second, third := fill("first"), fill("second"), fill("third")
+	checkEqual(t, "holders of each credential", [...]int{len(first), len(second), len(third)}, [...]int{limit, limit / 4, limit / 8})
+	for _, owner := range slices.Concat(first, second, third) {
+		pool.release(owner, 1)
+	}
+	checkEqual(t, "credentials after all releases", len(pool.credentialSizes), 0)
 }
 
 func TestUnusedConnectionEndsWithoutAResponse(t *testing.T) {

@@ -22,7 +22,7 @@ type fakeStore struct {
 	// pendingMap replaces clusterMap on a refresh.
 	pendingMap   atomic.Pointer[clustermap.Map]
 	refreshCount atomic.Int64
-	// startedGetCount counts the calls of StartGet.
+	// startedGetCount counts the calls of StartGetFor.
 	startedGetCount atomic.Int64
 
 	mutex sync.RWMutex
@@ -116,7 +116,7 @@ func (f *fakeStore) Get(_ context.Context, bucket, key string) ([]byte, client.I
 	return stored.Data, stored.Info, err
 }
 
-func (f *fakeStore) StartGet(bucket, key string, handler func(*client.Result)) {
+func (f *fakeStore) StartGetFor(_, bucket, key string, handler func(*client.Result)) {
 	f.startedGetCount.Add(1)
 	go func() {
 		var result client.Result

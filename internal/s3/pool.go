@@ -23,18 +23,52 @@ type holder interface {
 	getStallTime(now time.Duration) time.Duration
 	// evict closes the connection without blocking.
 	evict()
+	// getAccessKey returns the credential of the current request. Only that request calls it.
+	getAccessKey() string
 }
 
 // resourcePool accounts for a resource that connections hold: memory, or their own number.
 type resourcePool struct {
 	mutex    sync.Mutex
 	usedSize int64
-	holders  map[holder]int64
+	holders  map[holder]holding
+	// credentialSizes has the sum of the holdings of each access key.
+	credentialSizes map[string]int64
 	// nextScanAt limits the cost of searches that find no stalled holder.
 	nextScanAt time.Duration
 }
 
-// acquire adds size to what owner holds, if the total stays within limit. It evicts stalled holders
+// holding is charged to the credential with which its holder began it.
+type holding struct {
+	size      int64
+	accessKey string
+}
+
+// hasRoom allows a total of limit. Beyond that is a reserve of half as much, for the credentials that
+// hold less than what remains of it. One credential therefore cannot exclude another.
+func (p *resourcePool) hasRoom(accessKey string, size, limit int64) bool {
+	total := p.usedSize + size
+	return total <= limit || p.credentialSizes[accessKey]+size <= limit+limit/2-total
+}
+
+// changeHolding adds difference to what owner holds.
+func (p *resourcePool) changeHolding(owner holder, held holding, difference int64) {
+	if p.holders == nil {
+		p.holders, p.credentialSizes = map[holder]holding{}, map[string]int64{}
+	}
+	held.size += difference
+	p.usedSize += difference
+	p.holders[owner] = held
+	p.credentialSizes[held.accessKey] += difference
+	if held.size == 0 {
+		delete(p.holders, owner)
+	}
+	if p.credentialSizes[held.accessKey] == 0 {
+		delete(p.credentialSizes, held.accessKey)
+	}
+}
+
+// acquire adds size to what owner holds, if hasRoom allows it. It evicts stalled holders
 // as needed, and waits for at most timeout.
 func (p *resourcePool) acquire(owner holder, size, limit int64, timeout time.Duration) bool {
 	start := sched.Real{}.Now()
@@ -53,14 +87,14 @@ func (p *resourcePool) tryAcquire(owner holder, size, limit int64, now time.Dura
 	if p.usedSize+size > limit && now >= p.nextScanAt {
 		p.evictStalled(owner, limit-size, now)
 	}
-	if p.usedSize+size > limit {
+	held, isHolder := p.holders[owner]
+	if !isHolder {
+		held.accessKey = owner.getAccessKey()
+	}
+	if !p.hasRoom(held.accessKey, size, limit) {
 		return false
 	}
-	if p.holders == nil {
-		p.holders = make(map[holder]int64)
-	}
-	p.holders[owner] += size
-	p.usedSize += size
+	p.changeHolding(owner, held, size)
 	return true
 }
 
@@ -84,8 +118,8 @@ func (p *resourcePool) evictStalled(owner holder, targetSize int64, now time.Dur
 		longest := slices.MaxFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.stallTime, b.stallTime) })
 		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other == longest })
 		longest.evict()
-		p.usedSize -= p.holders[longest.holder]
-		delete(p.holders, longest.holder)
+		held := p.holders[longest.holder]
+		p.changeHolding(longest.holder, held, -held.size)
 	}
 }
 
@@ -93,12 +127,8 @@ func (p *resourcePool) evictStalled(owner holder, targetSize int64, now time.Dur
 func (p *resourcePool) release(owner holder, size int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	heldSize := p.holders[owner]
-	p.usedSize -= min(size, heldSize)
-	if size >= heldSize {
-		delete(p.holders, owner)
-	} else {
-		p.holders[owner] = heldSize - size
+	if held, isHolder := p.holders[owner]; isHolder {
+		p.changeHolding(owner, held, -min(size, held.size))
 	}
 }
 

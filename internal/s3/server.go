@@ -47,7 +47,7 @@ type Store interface {
 	Put(ctx context.Context, bucket string, tile client.Tile) (client.Info, error)
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	Get(ctx context.Context, bucket, key string) ([]byte, client.Info, error)
-	StartGet(bucket, key string, handler func(*client.Result))
+	StartGetFor(accessKey, bucket, key string, handler func(*client.Result))
 	Head(ctx context.Context, bucket, key string) (client.Info, error)
 	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
 	HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result

@@ -67,6 +67,7 @@ func (r *request) authenticateToken(text string) error {
 	if err != nil {
 		return err
 	}
+	r.connection.readOrigin.AccessKey = token.AccessKey
 	if r.scope, err = r.server.credentials.findCredential(token.AccessKey); err != nil {
 		return err
 	}

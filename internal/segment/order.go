@@ -16,10 +16,10 @@ const (
 	coordinateBits  = 27
 )
 
-// gridKey is a key that is split into its plane (the level, and channel if any) and coordinates.
-type gridKey struct {
-	plane       string
-	column, row uint64
+// GridKey is a key that is split into its plane (the level, and channel if any) and coordinates.
+type GridKey struct {
+	Plane       string
+	Column, Row uint64
 }
 
 func isDigit(character byte) bool { return character >= '0' && character <= '9' }
@@ -34,9 +34,9 @@ func cutNumber(text string) (rest string, number uint64, isFound bool) {
 	return text[:start], number, start < len(text)
 }
 
-// parseGridKey recognizes "column_row.extension" (DeepZoom), "row/column" and "row.column" (Zarr),
+// ParseGridKey recognizes "column_row.extension" (DeepZoom), "row/column" and "row.column" (Zarr),
 // and a single number, which becomes the column (DICOM frames). Any other key is its own plane.
-func parseGridKey(key tile.RoutingKey) gridKey {
+func ParseGridKey(key tile.RoutingKey) GridKey {
 	name := string(key)
 	if index := strings.LastIndexAny(name, "./"); index >= 0 && index+1 < len(name) &&
 		name[index] == '.' && !isDigit(name[index+1]) {
@@ -44,16 +44,16 @@ func parseGridKey(key tile.RoutingKey) gridKey {
 	}
 	rest, last, isFound := cutNumber(name)
 	if !isFound || rest == "" {
-		return gridKey{plane: string(key)}
+		return GridKey{Plane: string(key)}
 	}
 	plane, first, isFound := cutNumber(rest[:len(rest)-1])
 	switch separator := rest[len(rest)-1]; {
 	case isFound && (separator == '_' || separator == '-'):
-		return gridKey{plane: plane, column: first, row: last}
+		return GridKey{Plane: plane, Column: first, Row: last}
 	case isFound && (separator == '/' || separator == '.'):
-		return gridKey{plane: plane, column: last, row: first}
+		return GridKey{Plane: plane, Column: last, Row: first}
 	default:
-		return gridKey{plane: rest, column: last}
+		return GridKey{Plane: rest, Column: last}
 	}
 }
 
@@ -71,11 +71,11 @@ func getStorageOrder(tiles []Tile) []int {
 	}
 	keys := make([]sortKey, len(tiles))
 	for index := range tiles {
-		grid := parseGridKey(tiles[index].Key)
-		if index > 0 && grid.plane == keys[index-1].plane {
-			grid.plane = keys[index-1].plane // Strings at one address compare in constant time.
+		grid := ParseGridKey(tiles[index].Key)
+		if index > 0 && grid.Plane == keys[index-1].plane {
+			grid.Plane = keys[index-1].plane // Strings at one address compare in constant time.
 		}
-		keys[index] = sortKey{plane: grid.plane, position: getBandPosition(grid.column, grid.row), index: index}
+		keys[index] = sortKey{plane: grid.Plane, position: getBandPosition(grid.Column, grid.Row), index: index}
 	}
 	slices.SortFunc(keys, func(a, b sortKey) int {
 		if a.plane != b.plane {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestParseGridKey(t *testing.T) {
-	for key, expected := range map[tile.RoutingKey]gridKey{
+	for key, expected := range map[tile.RoutingKey]GridKey{
 		"S_files/17/12_345.jpeg": {"S_files/17/", 12, 345},
 		"S_files/17/12_345.jp2":  {"S_files/17/", 12, 345},
 		"S.zarr/0/c/2/345/12":    {"S.zarr/0/c/2/", 12, 345},
@@ -19,7 +19,7 @@ func TestParseGridKey(t *testing.T) {
 		"7":                      {"7", 0, 0},
 		"":                       {},
 	} {
-		if actual := parseGridKey(key); actual != expected {
+		if actual := ParseGridKey(key); actual != expected {
 			t.Errorf("%q gave %+v, expected %+v", key, actual, expected)
 		}
 	}

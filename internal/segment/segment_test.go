@@ -149,7 +149,7 @@ func FuzzParseDirectory(f *testing.F) {
 		if err != nil {
 			return
 		}
-		parseGridKey(tile.RoutingKey(body))
+		ParseGridKey(tile.RoutingKey(body))
 		encoded := appendDirectory(nil, tiles)
 		if again, err := layout.ParseDirectory(encoded); err != nil || !reflect.DeepEqual(again, tiles) || len(encoded)+10 != getContentSize(tiles) {
 			t.Fatalf("directory changed in a round trip: %v", err)

@@ -49,13 +49,17 @@ func (l *leader) read(sender caller, request *protocol.ReadRequest) (encodable, 
 		}
 		l.load.record(reads[index].key, 1, l.service.Scheduler.Random)
 	}
+	account := sender.getReadAccount(request.Origin)
+	if err := l.service.checkReadRate(sender, account, request); err != nil {
+		return nil, err
+	}
 	return response, l.readForCaller(sender, func() error {
 		for range maxLookupCount {
 			var err error
 			if reads, err = l.lookUpTiles(reads, request.IsInfoOnly); err != nil || len(reads) == 0 {
 				return err
 			}
-			if reads, err = l.readContents(reads); err != nil || len(reads) == 0 {
+			if reads, err = l.readContents(account.reader, reads); err != nil || len(reads) == 0 {
 				return err
 			}
 		}
@@ -120,31 +124,34 @@ func (l *leader) findEntries(reads []tileRead) error {
 	return err
 }
 
-func (e *indexEntry) getTileRead(holder *sealedSegment) stripe.TileRead {
-	return stripe.TileRead{Layout: holder.layout, Offset: e.location.offset, Size: e.info.Size, Checksum: e.info.Checksum}
+func (r *tileRead) getTileRead(holder *sealedSegment) stripe.TileRead {
+	e := r.entry
+	return stripe.TileRead{Key: r.key, Layout: holder.layout, Offset: e.location.offset, Size: e.info.Size, Checksum: e.info.Checksum}
 }
 
 // readSealedTiles returns as soon as leadership ends. A leader that is cut off would wait for its
 // peers once for each round of chunk reads. After an error, reads may still change.
-func (l *leader) readSealedTiles(reads []stripe.TileRead) error {
-	if l.service.Stripes.ReadCached(reads) {
+func (l *leader) readSealedTiles(reader stripe.Reader, reads []stripe.TileRead) error {
+	if l.service.Stripes.ReadCached(reader, reads) {
 		return nil
 	}
 	if l.stopped.IsSet() {
 		return replication.ErrNotLeader
 	}
 	_, err := runWhileLeading(l, func() (struct{}, error) {
-		l.service.Stripes.ReadTiles(reads)
+		l.service.Stripes.ReadTiles(reader, reads)
 		return struct{}{}, nil
 	})
 	return err
 }
 
 // readContents completes the reads that it can, and returns the others.
-func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
+func (l *leader) readContents(reader stripe.Reader, reads []tileRead) ([]tileRead, error) {
 	totalBytes := 0
 	for _, read := range reads {
-		totalBytes += read.result.Info.Size
+		if read.location.isStaged() { // stripe.Store meters the others.
+			totalBytes += read.result.Info.Size
+		}
 	}
 	if totalBytes > unmeteredReadBytes {
 		if !l.service.readMemory.Acquire(background, int64(totalBytes), readAdmissionTimeout) {
@@ -172,7 +179,7 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 				if sealedReads == nil {
 					sealedReads, sealedResults = make([]stripe.TileRead, 0, len(reads)-index), make([]*protocol.ReadResult, 0, len(reads)-index)
 				}
-				sealedReads = append(sealedReads, read.entry.getTileRead(holder))
+				sealedReads = append(sealedReads, read.getTileRead(holder))
 				sealedResults = append(sealedResults, read.result)
 			}
 		} else if read.result.Data == nil {
@@ -192,7 +199,7 @@ func (l *leader) readContents(reads []tileRead) ([]tileRead, error) {
 		})
 	}
 	if len(sealedReads) > 0 {
-		if err := l.readSealedTiles(sealedReads); err != nil {
+		if err := l.readSealedTiles(reader, sealedReads); err != nil {
 			return nil, err
 		}
 		for index, read := range sealedReads {

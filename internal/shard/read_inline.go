@@ -79,7 +79,8 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.
 		totalBytes += read.entry.info.Size
 	}
 	response := protocol.ReadResponse{IsInfoOnly: isInfoOnly, Results: scratch.results[:count]}
-	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || !current.findCachedContents(scratch, count)) {
+	account := sender.getReadAccount(protocol.DecodeReadOrigin(reader))
+	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || account.rate > 0 || !current.findCachedContents(account.reader, scratch, count)) {
 		return nil
 	}
 	for index := range reads {
@@ -92,7 +93,7 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.
 }
 
 // findCachedContents sets the Data of count results. It fails unless all is cached and the mutex is free.
-func (l *leader) findCachedContents(scratch *inlineScratch, count int) bool {
+func (l *leader) findCachedContents(reader stripe.Reader, scratch *inlineScratch, count int) bool {
 	if !l.mutex.TryRLock() {
 		return false
 	}
@@ -102,13 +103,13 @@ func (l *leader) findCachedContents(scratch *inlineScratch, count int) bool {
 			results[index].Data = l.cache.find(entry.location, entry.info.Checksum)
 			isCached = isCached && results[index].Data != nil
 		} else if holder := l.segments[entry.location.segment]; holder != nil {
-			sealedReads = append(sealedReads, entry.getTileRead(holder))
+			sealedReads = append(sealedReads, reads[index].getTileRead(holder))
 		} else {
 			isCached = false
 		}
 	}
 	l.mutex.RUnlock()
-	if !isCached || len(sealedReads) > 0 && !l.service.Stripes.ReadCached(sealedReads) {
+	if !isCached || len(sealedReads) > 0 && !l.service.Stripes.ReadCached(reader, sealedReads) {
 		return false
 	}
 	for index := range reads {

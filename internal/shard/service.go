@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/ratelimit"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
@@ -72,6 +73,7 @@ type Service struct {
 	payloadCacheFreeBytes atomic.Int64
 	entryTable            *entryTable
 	readMemory            *sched.Semaphore
+	readRates             *ratelimit.Limiter
 	sealMemory            *sched.Semaphore
 	backgroundMemory      *sched.Semaphore
 	stagingWindow         *sched.Semaphore
@@ -110,6 +112,7 @@ func NewService(config Config) *Service {
 		machines:         map[clustermap.ShardID]*stateMachine{},
 	}
 	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
+	s.readRates = ratelimit.New(ratelimit.Config{Scheduler: config.Scheduler, NodeID: config.NodeID, Maps: config.Maps, Server: config.Server, Transport: config.Transport})
 	s.addHandlers()
 	config.Scheduler.Go(s.runScheduler)
 	return s

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/segment"
+	"stripeseal/internal/tile"
 )
 
 var (
@@ -28,6 +29,8 @@ type Written struct {
 
 // TileRead is one tile for Store.ReadTiles, which sets Data or Err.
 type TileRead struct {
+	// Key is needed only for the reads of clients, which it classifies.
+	Key      tile.RoutingKey
 	Layout   *segment.Layout
 	Offset   int
 	Size     int
@@ -70,10 +73,11 @@ type Store interface {
 	// After an error, it frees what it can.
 	Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error)
 	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
-	// decodes around chunks that are missing, corrupt or slow.
-	ReadTiles(reads []TileRead)
+	// decodes around chunks that are missing, corrupt or slow. Viewports go ahead of scans and samples,
+	// and each reader has a fair share of the disks, the cache and memory. Beyond it, Err is chunkstore.ErrBusy.
+	ReadTiles(reader Reader, reads []TileRead)
 	// ReadCached is ReadTiles if the cache holds all the tiles, and reports whether it does.
-	ReadCached(reads []TileRead) bool
+	ReadCached(reader Reader, reads []TileRead) bool
 	// ReadDirectory returns a segment's tiles in offset order, without Data.
 	ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error)
 	// ReadBackground is ReadTiles at background priority, without the cache.

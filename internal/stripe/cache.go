@@ -15,10 +15,10 @@ import (
 const (
 	partitionBits = 6
 	// extentOverhead approximates the memory of an extent without its data.
-	extentOverhead = 384
-	// probationShare of the cache's capacity, as a divisor, is kept for new extents.
+	extentOverhead = 448
+	// probationShare of an account's size, as a divisor, is kept for new extents.
 	probationShare = 2
-	// sealedShare, likewise, is kept for extents that come from a seal. They may also use free room.
+	// sealedShare of the capacity, likewise, is kept for extents that come from a seal. They may also use free room.
 	sealedShare = 8
 	// A use is recent until recentShare of the capacity, likewise, has been admitted after it.
 	recentShare = 2
@@ -35,7 +35,8 @@ func (s span) getLength() int { return s.end - s.start }
 type extent struct {
 	span
 	segmentID chunkstore.SegmentID
-	priority  chunkstore.Priority
+	// flow has claimed the extent.
+	flow      flow
 	createdAt missTime
 	// runStart is where the run of ascending reads that led to this extent began.
 	runStart int
@@ -45,6 +46,12 @@ type extent struct {
 	// is guarded by the partition's mutex.
 	awaitingFollower *windowController
 
+	// attemptMutex guards the state of the attempts to read the extent: that of flow, and one for each promotion.
+	attemptMutex sync.Mutex
+	promotions   []flow
+	endedCount   int
+	isFinished   bool
+
 	// done publishes the fields after it.
 	done      sched.Event
 	data      []byte
@@ -53,14 +60,18 @@ type extent struct {
 	// failedLayout is the layout with which err occurred.
 	failedLayout *segment.Layout
 
+	// account is nil while the extent is in the sealed queue.
+	account atomic.Pointer[cacheAccount]
 	// servedBytes counts from the extent's last move in the queues, up to just over its length.
 	servedBytes atomic.Int64
 	// usedAt is cache.clock at the last use that servedBytes counts.
 	usedAt atomic.Int64
 
 	// The fields below are guarded by cache.queueMutex.
-	queue     *extentQueue
-	element   *list.Element
+	queue   *extentQueue
+	element *list.Element
+	// queuedAt is cache.clock when the extent entered its queue.
+	queuedAt  int64
 	isRemoved bool
 }
 
@@ -69,6 +80,9 @@ func (c *cache) serveSpan(e *extent, part span) []byte {
 	if !e.isReused() {
 		e.servedBytes.Add(int64(part.getLength()))
 		e.usedAt.Store(c.clock.Load())
+	}
+	if account := e.account.Load(); account != nil {
+		account.markUsed()
 	}
 	if e.usage != nil {
 		e.usage.recordUse(part.start-e.start, part.end-e.start)
@@ -126,23 +140,29 @@ type extentQueue struct {
 	size    int64
 }
 
+func (q *extentQueue) getOldest() *extent { return q.extents.Front().Value.(*extent) }
+
 type cachePartition struct {
 	mutex    sync.RWMutex
 	segments map[chunkstore.SegmentID]extentList
 	_        [32]byte // Each partition has its own cache line.
 }
 
-// cache holds extents. A new extent passes through a FIFO queue, probation or sealed, and moves to
-// the protected queue only if it is reused or being scanned. A hit takes only a partition's read lock. The
-// lock order is a partition's mutex, then queueMutex.
+// cache holds extents. A new extent passes through a FIFO queue, sealed or its account's probation, and moves
+// to the account's protected queue only if it is reused or being scanned. A hit takes only a partition's read
+// lock. The lock order is a partition's mutex, then queueMutex.
 type cache struct {
 	partitions [1 << partitionBits]cachePartition
 	capacity   int64
 	// clock is the bytes that have been admitted.
 	clock atomic.Int64
 
-	queueMutex                   sync.Mutex
-	probation, sealed, protected extentQueue
+	queueMutex sync.Mutex
+	sealed     extentQueue
+	accounts   accountSet
+	// size and extentCount are of all queues.
+	size        int64
+	extentCount int
 }
 
 func (c *cache) getPartition(id chunkstore.SegmentID) *cachePartition {
@@ -202,19 +222,24 @@ func (c *cache) dequeueExtents(extents ...*extent) {
 	defer c.queueMutex.Unlock()
 	for _, e := range extents {
 		e.isRemoved = true
-		e.moveToQueue(nil)
+		c.moveToQueue(e, nil)
 	}
 }
 
-func (e *extent) moveToQueue(queue *extentQueue) {
+func (c *cache) moveToQueue(e *extent, queue *extentQueue) {
 	if e.queue != nil {
 		e.queue.extents.Remove(e.element)
 		e.queue.size -= e.getCharge()
+		c.size -= e.getCharge()
+		c.extentCount--
 	}
 	e.queue, e.element = queue, nil
 	if queue != nil {
 		e.element = queue.extents.PushBack(e)
+		e.queuedAt = c.clock.Load()
 		queue.size += e.getCharge()
+		c.size += e.getCharge()
+		c.extentCount++
 	}
 }
 
@@ -233,29 +258,33 @@ func (c *cache) addSealed(layout *segment.Layout, chunks [][][]byte) {
 	})
 	c.updateSegment(layout.ID, func(extentList) extentList { return slices.Clone(added) })
 	for _, e := range added {
-		c.admitExtent(e, &c.sealed)
+		c.admitExtent(e, true)
 	}
 }
 
 // admitExtent starts charging for an extent that has been read, and evicts others to make room.
-func (c *cache) admitExtent(e *extent, queue *extentQueue) {
+func (c *cache) admitExtent(e *extent, isSealed bool) {
 	var victims []*extent
 	c.queueMutex.Lock()
 	if !e.isRemoved {
-		e.moveToQueue(queue)
+		queue := &c.sealed
+		if !isSealed {
+			queue = &c.assignAccount(e).probation
+		}
+		c.moveToQueue(e, queue)
 		c.clock.Add(e.getCharge())
 	}
 	// The limit ends the loop even if concurrent hits keep every extent reused.
-	moveLimit := c.probation.extents.Len() + c.sealed.extents.Len() + c.protected.extents.Len()
-	for c.probation.size+c.sealed.size+c.protected.size > c.capacity {
-		oldest := c.chooseEvictedQueue().extents.Front().Value.(*extent)
+	moveLimit := c.extentCount
+	for c.size > c.capacity {
+		oldest := c.chooseEvictedQueue().getOldest()
 		if moveLimit--; moveLimit >= 0 && oldest.isReused() {
 			oldest.servedBytes.Store(0)
-			oldest.moveToQueue(&c.protected)
+			c.moveToQueue(oldest, &c.assignAccount(oldest).protected)
 		} else if moveLimit >= 0 && c.isBeingScanned(oldest) {
-			oldest.moveToQueue(&c.protected)
+			c.moveToQueue(oldest, &c.assignAccount(oldest).protected)
 		} else {
-			oldest.moveToQueue(nil)
+			c.moveToQueue(oldest, nil)
 			victims = append(victims, oldest)
 		}
 	}
@@ -273,18 +302,23 @@ func (c *cache) isBeingScanned(e *extent) bool {
 
 // chooseEvictedQueue requires queueMutex and a cache above its capacity.
 func (c *cache) chooseEvictedQueue() *extentQueue {
-	switch {
-	case c.sealed.size > c.capacity/sealedShare:
+	if c.sealed.size > c.capacity/sealedShare {
 		return &c.sealed
-	case c.probation.size > c.capacity/probationShare:
-		return &c.probation
-	default:
-		return &c.protected
 	}
+	return c.accounts.chooseEvictedQueue(c.capacity)
+}
+
+// assignAccount returns the account of e, and requires queueMutex. Reused extents from seals share the
+// account of the zero flow.
+func (c *cache) assignAccount(e *extent) *cacheAccount {
+	if e.account.Load() == nil {
+		e.account.Store(c.accounts.openAccount(e.flow, e.createdAt.clock))
+	}
+	return e.account.Load()
 }
 
 func (c *cache) getSize() int64 {
 	c.queueMutex.Lock()
 	defer c.queueMutex.Unlock()
-	return c.probation.size + c.sealed.size + c.protected.size
+	return c.size
 }

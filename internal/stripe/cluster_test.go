@@ -239,6 +239,10 @@ func (s testSegment) newReads(start, end int) []TileRead {
 }
 
 // checkTiles reads the tiles from start to end in one call and compares their content.
+func bindReader(store Store, reader Reader) func([]TileRead) {
+	return func(reads []TileRead) { store.ReadTiles(reader, reads) }
+}
+
 func (s testSegment) checkTiles(t testing.TB, readTiles func([]TileRead), start, end int) {
 	t.Helper()
 	reads := s.newReads(start, end)

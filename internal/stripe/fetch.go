@@ -36,6 +36,7 @@ type fetchRequest struct {
 	// isExhaustive reads every chunk of the segment.
 	isExhaustive bool
 	priority     chunkstore.Priority
+	flow         chunkstore.Flow
 	cause        device.Cause
 	// route is nil unless an earlier fetch was cut off from too many chunks.
 	route *relayRoute
@@ -70,18 +71,18 @@ func (s *store) fetchRanges(request fetchRequest) (ranges [][]byte, isDecoded bo
 		fetchRequest: request, store: s, clusterMap: s.getMap(), signal: s.Scheduler.NewSignal(), startedAt: s.Scheduler.Now(),
 		isStarted: make([]bool, width), ranges: make([][]byte, width), failures: make([]error, width),
 	}
-	memory, timeout := s.clientDecodeMemory, clientDecodeTimeout
+	memory, timeout := s.decodeMemory[request.priority], clientDecodeTimeout
 	if request.priority == chunkstore.PriorityBackground {
-		memory, timeout = s.backgroundDecodeMemory, backgroundDecodeTimeout
+		timeout = backgroundDecodeTimeout
 	}
 	weight := int64(request.layout.DataCount * max(request.length, minDecodeWeight))
 	if f.readTargets() {
-		if memory.Acquire(context.Background(), weight, timeout) {
+		if memory.Acquire(uint64(request.flow), weight, timeout) {
 			if request.route = f.readSources(); request.route != nil {
-				memory.Release(weight)
+				memory.Release(uint64(request.flow), weight)
 				return s.fetchRanges(request)
 			}
-			defer memory.Release(weight)
+			defer memory.Release(uint64(request.flow), weight)
 		} else if !f.isComplete(f.getProgress()) {
 			return nil, false, fmt.Errorf("%w: %w: no memory for a degraded read within %v", ErrUnreadable, chunkstore.ErrBusy, timeout)
 		}
@@ -211,7 +212,7 @@ func (f *fetch) readChunk(position int) (data []byte, err error) {
 		if f.isVerified {
 			data, err = chunks.ReadVerified(node.Address, id, f.priority, f.cause)
 		} else {
-			data, err = chunks.Read(node.Address, chunkstore.Extent{Chunk: id, Offset: f.offset, Length: f.length}, f.priority, f.cause)
+			data, err = chunks.Read(node.Address, chunkstore.Extent{Chunk: id, Offset: f.offset, Length: f.length, Flow: f.flow}, f.priority, f.cause)
 		}
 		return err
 	}
@@ -228,8 +229,8 @@ func (f *fetch) readChunk(position int) (data []byte, err error) {
 		s.Logger.Error("chunk does not match its layout", "segment", id.Segment, "position", position, "node", node.ID)
 		return nil, chunkstore.ErrMissing
 	}
-	if f.priority == chunkstore.PriorityInteractive {
-		s.health.recordReadLatency(s.Scheduler.Now() - startedAt)
+	if f.priority != chunkstore.PriorityBackground {
+		s.health.recordReadLatency(f.priority, s.Scheduler.Now()-startedAt)
 	}
 	return data, nil
 }

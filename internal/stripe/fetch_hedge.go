@@ -13,7 +13,6 @@ import (
 const (
 	// forcedHedgeRound hedge delays after its start, a read is hedged even without credit.
 	forcedHedgeRound     = 8
-	scanHedgeFactor      = 3
 	backgroundHedgeDelay = 5 * time.Second
 	// transferTimePerByte extends the hedge delay of a long range, at 50 MB/s.
 	transferTimePerByte = 20 * time.Nanosecond
@@ -23,11 +22,7 @@ func (f *fetch) getHedgeDelay() time.Duration {
 	if f.priority == chunkstore.PriorityBackground {
 		return backgroundHedgeDelay
 	}
-	delay := f.store.health.getHedgeDelay() + time.Duration(f.length)*transferTimePerByte
-	if f.priority == chunkstore.PriorityScan {
-		delay *= scanHedgeFactor
-	}
-	return delay
+	return f.store.health.getHedgeDelay(f.priority) + time.Duration(f.length)*transferTimePerByte
 }
 
 // readTargets returns true once other chunks should be read, or false once the targets are read or
@@ -59,7 +54,7 @@ func (f *fetch) readTargets() (needsSources bool) {
 		elapsed := f.store.Scheduler.Now() - startedAt
 		delay = f.getHedgeDelay()
 		if !isBusy && f.countSilent(f.targets) > 0 || elapsed >= forcedHedgeRound*delay ||
-			(isBusy || elapsed >= delay) && f.store.health.readHedges.takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt) {
+			(isBusy || elapsed >= delay) && f.store.health.readHedges[f.priority].takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt) {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
 			return true
@@ -98,7 +93,7 @@ func (f *fetch) countSilent(positions []int) (count int) {
 // recordOverdueReads marks the nodes of the started reads that have not responded since sentAt.
 func (f *fetch) recordOverdueReads(sentAt time.Duration) {
 	for position, isStarted := range f.isStarted {
-		if isStarted && f.priority == chunkstore.PriorityInteractive {
+		if isStarted && f.priority != chunkstore.PriorityBackground {
 			f.mutex.Lock()
 			isRead := f.ranges[position] != nil
 			f.mutex.Unlock()

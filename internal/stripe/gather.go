@@ -26,7 +26,12 @@ const (
 // such reads then costs as much as a batch, whose ranges are known and need no read-ahead.
 type missGatherer struct {
 	mutex  sync.Mutex
-	groups map[chunkstore.SegmentID]*missGroup
+	groups map[missGroupKey]*missGroup
+}
+
+type missGroupKey struct {
+	segment chunkstore.SegmentID
+	reader  Reader
 }
 
 type missGroup struct {
@@ -35,44 +40,62 @@ type missGroup struct {
 	planned sched.Event
 }
 
-// joinGroup adds tile to the open group of its segment. The first caller must close the group.
-func (g *missGatherer) joinGroup(tile pendingTile) (group *missGroup, isFirst bool) {
+// joinGroup adds tile to the open group of key. The first caller must close the group.
+func (g *missGatherer) joinGroup(key missGroupKey, tile pendingTile) (group *missGroup, isFirst bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if group = g.groups[tile.Layout.ID]; group == nil || len(group.pending) == maxGatheredCount {
+	if group = g.groups[key]; group == nil || len(group.pending) == maxGatheredCount {
 		group = &missGroup{}
-		g.groups[tile.Layout.ID] = group
+		g.groups[key] = group
 	}
 	group.pending = append(group.pending, tile)
 	return group, len(group.pending) == 1
 }
 
-func (g *missGatherer) closeGroup(id chunkstore.SegmentID, group *missGroup) {
+func (g *missGatherer) closeGroup(key missGroupKey, group *missGroup) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.groups[id] == group {
-		delete(g.groups, id)
+	if g.groups[key] == group {
+		delete(g.groups, key)
 	}
 }
 
-// planGathered sets the parts of the only tile in pending, together with those of the misses that
-// arrive within delay. It returns the extents that this caller must read.
-func (s *store) planGathered(pending []pendingTile, delay time.Duration) (extentReads []extentRead) {
+// startGathered sets the flow and the parts of the only tile in pending, together with those of the
+// reader's misses that arrive within delay. The first of these starts their reads.
+func (s *store) startGathered(reader Reader, pending []pendingTile, delay time.Duration) {
 	read := pending[0].TileRead
-	group, isFirst := s.gatherer.joinGroup(pending[0])
+	key := missGroupKey{read.Layout.ID, reader}
+	group, isFirst := s.gatherer.joinGroup(key, pending[0])
 	if isFirst {
 		sched.Sleep(s.Scheduler, delay)
-		s.gatherer.closeGroup(read.Layout.ID, group)
-		batchSize := 1
-		if len(group.pending) > browserConnectionCount {
-			batchSize = len(group.pending)
-		}
-		for batch := range slices.Chunk(group.pending, batchSize) {
-			extentReads = append(extentReads, planReads(batch, s.claimExtents)...)
-		}
+		s.gatherer.closeGroup(key, group)
+		s.startGroup(reader, group.pending)
 		group.planned.Set()
 	}
 	group.planned.Wait(context.Background(), s.Scheduler, sched.Forever)
 	pending[0] = group.pending[slices.IndexFunc(group.pending, func(member pendingTile) bool { return member.TileRead == read })]
-	return extentReads
+}
+
+// startGroup classifies members again, now that their neighbors have arrived. The interactive ones form
+// one flow and claim their extents first.
+func (s *store) startGroup(reader Reader, members []pendingTile) {
+	for index := range members {
+		members[index].flow = s.classifyReads(reader, []TileRead{{Key: members[index].Key}})
+	}
+	slices.SortStableFunc(members, func(a, b pendingTile) int { return int(b.flow.shape) - int(a.flow.shape) })
+	interactiveCount := 0
+	for ; interactiveCount < len(members) && members[interactiveCount].flow.isInteractive(); interactiveCount++ {
+		members[interactiveCount].flow = members[0].flow
+	}
+	for _, class := range [][]pendingTile{members[:interactiveCount], members[interactiveCount:]} {
+		batchSize := 1
+		if len(class) > browserConnectionCount {
+			batchSize = len(class)
+		}
+		var extentReads []extentRead
+		for batch := range slices.Chunk(class, batchSize) {
+			extentReads = append(extentReads, planReads(batch, s.claimExtents)...)
+		}
+		s.startExtents(extentReads)
+	}
 }

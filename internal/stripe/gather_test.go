@@ -15,11 +15,11 @@ func TestGatheredMissesGetTheirOwnTiles(t *testing.T) {
 			written := cluster.writeSegment(t, writer, newTiles(seed, tileCount, 6000))
 			cluster.injectFault(written.layout, int(seed/uint64(faultCount)), fault(seed%uint64(faultCount)))
 			reader := cluster.newStore(0).(*store)
-			reader.health.meanLatency = 10 * time.Millisecond
+			reader.health.meanLatencies[0] = 10 * time.Millisecond
 			sched.RunParallel(cluster.scheduler, tileCount, func(index int) {
 				// Arrival order differs from storage order, and each tile is read twice.
 				start := index * 37 % (tileCount / 2)
-				written.checkTiles(t, reader.ReadTiles, start, start+1)
+				written.checkTiles(t, bindReader(reader, Reader{}), start, start+1)
 			})
 			if openCount := len(reader.gatherer.groups); openCount != 0 {
 				t.Errorf("%d groups are still open", openCount)

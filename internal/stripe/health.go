@@ -2,6 +2,7 @@ package stripe
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	avoidanceTime = 5 * time.Second
 
 	minHedgeDelay = 60 * time.Millisecond
-	// hedgeLatencyFactor times the mean latency of interactive reads is the hedge delay.
+	// hedgeLatencyFactor times the mean latency of a priority's reads is its hedge delay.
 	hedgeLatencyFactor = 4
 )
 
@@ -51,12 +52,14 @@ const (
 )
 
 type health struct {
-	scheduler               sched.Scheduler
-	readHedges, writeHedges hedgeBudget
+	scheduler   sched.Scheduler
+	writeHedges hedgeBudget
+	// readHedges and meanLatencies are indexed by the priorities of clients.
+	readHedges [chunkstore.PriorityBackground]hedgeBudget
 
-	mutex       sync.Mutex
-	nodes       map[clustermap.NodeID]nodeHealth
-	meanLatency time.Duration
+	mutex         sync.Mutex
+	nodes         map[clustermap.NodeID]nodeHealth
+	meanLatencies [chunkstore.PriorityBackground]time.Duration
 }
 
 func (h *health) updateNode(id clustermap.NodeID, update func(node *nodeHealth, now time.Duration)) {
@@ -141,22 +144,25 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 	}
 }
 
-// recordReadLatency adds a successful interactive read to the mean, and earns a hedge credit.
-func (h *health) recordReadLatency(latency time.Duration) {
-	h.readHedges.earnCredit()
+// recordReadLatency adds a successful read of a client to the mean of its priority, and earns a hedge credit.
+func (h *health) recordReadLatency(priority chunkstore.Priority, latency time.Duration) {
+	h.readHedges[priority].earnCredit()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	mean := &h.meanLatencies[priority]
 	// The limit keeps one stalled disk from raising the hedge delay of all reads.
-	latency = min(latency, max(minHedgeDelay, hedgeLatencyFactor*h.meanLatency))
-	h.meanLatency += (latency - h.meanLatency) / 32
+	latency = min(latency, max(minHedgeDelay, hedgeLatencyFactor**mean))
+	*mean += (latency - *mean) / 32
 }
 
-func (h *health) getMeanLatency() time.Duration {
+func (h *health) getSlowestMeanLatency() time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.meanLatency
+	return slices.Max(h.meanLatencies[:])
 }
 
-func (h *health) getHedgeDelay() time.Duration {
-	return max(minHedgeDelay, hedgeLatencyFactor*h.getMeanLatency())
+func (h *health) getHedgeDelay(priority chunkstore.Priority) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return max(minHedgeDelay, hedgeLatencyFactor*h.meanLatencies[priority])
 }

@@ -32,6 +32,7 @@ type piece struct {
 // pendingTile is a TileRead that no single cached extent could serve.
 type pendingTile struct {
 	*TileRead
+	flow flow
 	// parts cover the tile, in order.
 	parts []extentPart
 }
@@ -67,7 +68,7 @@ func (r *TileRead) acceptData(data []byte) bool {
 	return true
 }
 
-func (s *store) ReadCached(reads []TileRead) bool {
+func (s *store) ReadCached(reader Reader, reads []TileRead) bool {
 	// No use is recorded before all are found, because ReadTiles would record it again.
 	for index := range reads {
 		read := &reads[index]
@@ -80,37 +81,28 @@ func (s *store) ReadCached(reads []TileRead) bool {
 			return false
 		}
 	}
+	s.shapes.recordReads(reader.account, reads, false, s.Scheduler.Now())
 	s.hitCount.Add(int64(len(reads)))
 	return true
 }
 
-func (s *store) ReadTiles(reads []TileRead) {
+func (s *store) ReadTiles(reader Reader, reads []TileRead) {
 	var pending []pendingTile
 	for index := range reads {
 		read := &reads[index]
 		if !read.resetResult() {
 			continue
 		}
-		// A cached tile that fails its checksum fails again in readPending, which recovers it.
+		// A cached tile that fails its checksum fails again in assembleTiles, which recovers it.
 		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e == nil || !read.acceptData(s.cache.serveSpan(e, read.getSpan())) {
 			pending = append(pending, pendingTile{TileRead: read})
 		}
 	}
+	s.shapes.recordReads(reader.account, reads, len(pending) > 0, s.Scheduler.Now())
 	missCount := 0
 	if len(pending) > 0 {
-		var extentReads []extentRead
-		if delay := min(s.health.getMeanLatency()/gatherDivisor, maxGatherDelay); len(reads) == 1 && delay >= minGatherDelay {
-			extentReads = s.planGathered(pending, delay)
-		} else {
-			extentReads = planReads(pending, s.claimExtents)
-		}
-		for index := range pending {
-			if slices.ContainsFunc(pending[index].parts, func(part extentPart) bool { return !part.extent.done.IsSet() }) {
-				missCount++
-			}
-		}
+		missCount = s.readMisses(reader, reads, pending)
 		s.missCount.Add(int64(missCount))
-		s.readPending(pending, extentReads, chunkstore.PriorityInteractive, device.CauseRead)
 	}
 	s.hitCount.Add(int64(len(reads) - missCount))
 }
@@ -122,7 +114,11 @@ func (s *store) ReadBackground(reads []TileRead, cause device.Cause) {
 			pending = append(pending, pendingTile{TileRead: &reads[index]})
 		}
 	}
-	s.readPending(pending, planReads(pending, createUncachedExtent), chunkstore.PriorityBackground, cause)
+	extentReads := planReads(pending, createUncachedExtent)
+	sched.RunLimited(s.Scheduler, len(extentReads), maxParallelReadCount, func(index int) {
+		s.readExtent(extentReads[index].extent, fetchRequest{layout: extentReads[index].layout, priority: chunkstore.PriorityBackground, cause: cause})
+	})
+	s.assembleTiles(pending, chunkstore.PriorityBackground, cause)
 }
 
 func (s *store) ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error) {
@@ -187,7 +183,7 @@ func planReads(pending []pendingTile, assignExtents func(*segment.Layout, span, 
 }
 
 func createUncachedExtent(layout *segment.Layout, required span, pieces []piece) []*extent {
-	e := &extent{span: required, segmentID: layout.ID, priority: chunkstore.PriorityBackground, isRemoved: true}
+	e := &extent{span: required, segmentID: layout.ID, isRemoved: true}
 	for _, piece := range pieces {
 		piece.tile.parts = append(piece.tile.parts, extentPart{span: piece.span, extent: e})
 	}
@@ -206,10 +202,10 @@ func (s *store) claimExtents(layout *segment.Layout, required span, pieces []pie
 				if e == nil {
 					now := missTime{s.Scheduler.Now(), s.readAhead.missCount.Add(1)}
 					if created == nil {
-						plan = s.readAhead.planRead(extents, chunk, required, len(pieces) > 1, now)
+						plan = s.readAhead.planRead(extents, chunk, required, piece.tile.flow.shape, len(pieces) > 1, now)
 					}
 					gap, first, last := extents.findGap(offset, plan.window)
-					e = &extent{span: gap, segmentID: layout.ID, priority: plan.priority, createdAt: now, runStart: plan.runStart}
+					e = &extent{span: gap, segmentID: layout.ID, flow: piece.tile.flow, createdAt: now, runStart: plan.runStart}
 					s.readAhead.trackExtent(e, plan, required)
 					s.cache.dequeueExtents(extents[first:last]...)
 					extents, created = slices.Replace(extents, first, last, e), append(created, e)
@@ -224,11 +220,8 @@ func (s *store) claimExtents(layout *segment.Layout, required span, pieces []pie
 	return created
 }
 
-// readPending reads the extents that the call owns, and then sets the result of each tile.
-func (s *store) readPending(pending []pendingTile, extentReads []extentRead, priority chunkstore.Priority, cause device.Cause) {
-	sched.RunLimited(s.Scheduler, len(extentReads), maxParallelReadCount, func(index int) {
-		s.readExtent(extentReads[index].extent, extentReads[index].layout, cause)
-	})
+// assembleTiles waits for the extents of pending, and sets the result of each tile.
+func (s *store) assembleTiles(pending []pendingTile, priority chunkstore.Priority, cause device.Cause) {
 	recovery := tileRecovery{store: s, priority: priority, cause: cause}
 	for index := range pending {
 		if tile := &pending[index]; !s.assembleTile(tile) {
@@ -237,18 +230,28 @@ func (s *store) readPending(pending []pendingTile, extentReads []extentRead, pri
 	}
 }
 
-func (s *store) readExtent(e *extent, layout *segment.Layout, cause device.Cause) {
-	position := e.start / layout.ChunkDataSize
-	ranges, isDecoded, err := s.fetchRanges(fetchRequest{
-		layout: layout, targets: []int{position}, offset: e.start % layout.ChunkDataSize, length: e.getLength(),
-		priority: e.priority, cause: cause,
-	})
+// readExtent makes one attempt to read e. It sets the range of request.
+func (s *store) readExtent(e *extent, request fetchRequest) {
+	position := e.start / request.layout.ChunkDataSize
+	request.targets, request.offset, request.length = []int{position}, e.start%request.layout.ChunkDataSize, e.getLength()
+	var data []byte
+	ranges, isDecoded, err := s.fetchRanges(request)
+	if err == nil {
+		data = ranges[position]
+	}
+	s.finishAttempt(e, request.layout, data, isDecoded, err)
+}
+
+func (s *store) finishAttempt(e *extent, layout *segment.Layout, data []byte, isDecoded bool, err error) {
+	if !e.endAttempt(err == nil) {
+		return
+	}
 	if err != nil {
 		e.err, e.failedLayout = err, layout
 		s.cache.removeExtent(e)
 	} else {
-		e.data, e.isDecoded = ranges[position], isDecoded
-		s.cache.admitExtent(e, &s.cache.probation)
+		e.data, e.isDecoded = data, isDecoded
+		s.cache.admitExtent(e, false)
 		if e.usage != nil {
 			e.usage.controller.recordReadAhead(e.usage.aheadBytes)
 		}

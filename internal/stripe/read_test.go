@@ -24,9 +24,9 @@ func checkDegradedReads(t *testing.T, seed uint64, nodeCount int, positions []in
 		readBackground := func(reads []TileRead) { store.ReadBackground(reads, device.CauseCompaction) }
 		sched.RunParallel(cluster.scheduler, 6, func(index int) {
 			start := random.IntN(40)
-			written.checkTiles(t, []func([]TileRead){store.ReadTiles, readBackground}[index%3/2], start, start+1+random.IntN(40-start))
+			written.checkTiles(t, []func([]TileRead){bindReader(store, Reader{}), readBackground}[index%3/2], start, start+1+random.IntN(40-start))
 		})
-		written.checkTiles(t, store.ReadTiles, 0, 40)
+		written.checkTiles(t, bindReader(store, Reader{}), 0, 40)
 		tiles, err := store.ReadDirectory(written.layout, device.CauseCompaction)
 		if err != nil || len(tiles) != 40 || tiles[39].Key != written.tiles[39].Key || tiles[39].Offset != written.tiles[39].Offset {
 			t.Fatalf("directory has %d tiles, error %v", len(tiles), err)
@@ -67,7 +67,7 @@ func TestTooManyFaultsGiveNoWrongData(t *testing.T) {
 				cluster.injectFault(written.layout, position, fault(random.IntN(int(faultCount))))
 			}
 			reads := written.newReads(0, 100)
-			store.ReadTiles(reads)
+			store.ReadTiles(Reader{}, reads)
 			failedCount := 0
 			for index, read := range reads {
 				if errors.Is(read.Err, ErrUnreadable) && read.Data == nil && read.Offset < 3*written.layout.ChunkDataSize {
@@ -92,12 +92,12 @@ func TestMismatchDropsCorruptChunk(t *testing.T) {
 			if corruptPosition != 0 {
 				cluster.injectFault(written.layout, 0, faultMissing)
 			}
-			written.checkTiles(t, store.ReadTiles, 0, 5)
+			written.checkTiles(t, bindReader(store, Reader{}), 0, 5)
 			if cluster.getChunk(written.layout, corruptPosition).data != nil {
 				t.Fatal("the corrupt chunk was not dropped")
 			}
 			mismatchCount := store.GetStats().MismatchCount
-			written.checkTiles(t, store.ReadTiles, 0, 5)
+			written.checkTiles(t, bindReader(store, Reader{}), 0, 5)
 			if store.GetStats().MismatchCount != mismatchCount {
 				t.Fatal("corrupt bytes stayed in the cache")
 			}
@@ -109,7 +109,7 @@ func TestInvalidReadsFail(t *testing.T) {
 	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
 		reads := cluster.writeSegment(t, store, newTiles(1, 4, 9000)).newReads(0, 4)
 		reads[0].Offset, reads[1].Size, reads[2].Checksum = -1, 1<<30, 0
-		store.ReadTiles(reads)
+		store.ReadTiles(Reader{}, reads)
 		for index, read := range reads {
 			if (read.Err == nil) != (index == 3) {
 				t.Errorf("read %d has error %v", index, read.Err)
@@ -124,7 +124,7 @@ func TestOnlyFirstReadWaitsForSilentNode(t *testing.T) {
 		measureRead := func() time.Duration {
 			store.Evict(written.layout)
 			startedAt := cluster.scheduler.Now()
-			written.checkTiles(t, store.ReadTiles, 0, 1)
+			written.checkTiles(t, bindReader(store, Reader{}), 0, 1)
 			return cluster.scheduler.Now() - startedAt
 		}
 		cluster.injectFault(written.layout, 0, faultSilent)
@@ -160,9 +160,9 @@ func TestReadWithOutdatedLayoutDoesNotFailOthers(t *testing.T) {
 		for _, position := range positions {
 			cluster.injectFault(outdated.layout, position, faultMissing)
 		}
-		cluster.scheduler.Go(func() { store.ReadTiles(outdated.newReads(0, 1)) })
+		cluster.scheduler.Go(func() { store.ReadTiles(Reader{}, outdated.newReads(0, 1)) })
 		sched.Sleep(cluster.scheduler, time.Millisecond)
-		testSegment{layout: written.Layout, tiles: outdated.tiles}.checkTiles(t, store.ReadTiles, 0, 1)
+		testSegment{layout: written.Layout, tiles: outdated.tiles}.checkTiles(t, bindReader(store, Reader{}), 0, 1)
 	})
 }
 
@@ -172,7 +172,7 @@ func TestStaleMapDoesNotFailReads(t *testing.T) {
 		for index := range cluster.clusterMap.Nodes {
 			cluster.clusterMap.Nodes[index].State = clustermap.NodeDown
 		}
-		written.checkTiles(t, store.ReadTiles, 0, 100)
+		written.checkTiles(t, bindReader(store, Reader{}), 0, 100)
 	})
 }
 
@@ -180,7 +180,7 @@ func TestConcurrentMissesShareReads(t *testing.T) {
 	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
 		written := cluster.writeSegment(t, store, newTiles(1, 300, 9000))
 		startedAt := cluster.scheduler.Now()
-		sched.RunParallel(cluster.scheduler, 20, func(int) { written.checkTiles(t, store.ReadTiles, 0, 300) })
+		sched.RunParallel(cluster.scheduler, 20, func(int) { written.checkTiles(t, bindReader(store, Reader{}), 0, 300) })
 		if latency := cluster.scheduler.Now() - startedAt; cluster.readCount != 8 || latency > 15*time.Millisecond {
 			t.Fatalf("%d reads in %v, expected 8 in parallel", cluster.readCount, latency)
 		}
@@ -196,13 +196,13 @@ func TestScanDoesNotEvictReusedTiles(t *testing.T) {
 		store := cluster.newStore(cacheSize)
 		hot := cluster.writeSegment(t, store, newTiles(1, 200, 9000))
 		for range 2 {
-			hot.checkTiles(t, store.ReadTiles, 0, 200)
+			hot.checkTiles(t, bindReader(store, Reader{}), 0, 200)
 		}
 		for range 20 {
-			cluster.writeSegment(t, store, newTiles(2, 200, 9000)).checkTiles(t, store.ReadTiles, 0, 200)
+			cluster.writeSegment(t, store, newTiles(2, 200, 9000)).checkTiles(t, bindReader(store, Reader{}), 0, 200)
 		}
 		cluster.readCount = 0
-		hot.checkTiles(t, store.ReadTiles, 0, 200)
+		hot.checkTiles(t, bindReader(store, Reader{}), 0, 200)
 		if size := store.GetStats().CacheBytes; cluster.readCount != 0 || size > cacheSize {
 			t.Fatalf("%d reads, %d cached bytes", cluster.readCount, size)
 		}
@@ -213,7 +213,7 @@ func TestHitDoesNotAllocate(t *testing.T) {
 	cluster := newFakeCluster(sched.Real{}, 12, 0)
 	store := cluster.newStore(0)
 	reads := cluster.writeSegment(t, store, newTiles(1, 300, 9000)).newReads(0, 10)
-	if count := testing.AllocsPerRun(100, func() { store.ReadTiles(reads) }); count != 0 || reads[9].Data == nil {
+	if count := testing.AllocsPerRun(100, func() { store.ReadTiles(Reader{}, reads) }); count != 0 || reads[9].Data == nil {
 		t.Fatalf("%v allocations, error %v", count, reads[9].Err)
 	}
 }
@@ -232,7 +232,7 @@ func TestConcurrentUseOnGoroutines(t *testing.T) {
 		random := rand.New(rand.NewPCG(uint64(index), 0))
 		for range 200 {
 			written, start := segments[random.IntN(len(segments))], random.IntN(290)
-			written.checkTiles(t, store.ReadTiles, start, start+1+random.IntN(10))
+			written.checkTiles(t, bindReader(store, Reader{}), start, start+1+random.IntN(10))
 			if random.IntN(20) == 0 {
 				store.Evict(written.layout)
 			}
@@ -247,12 +247,12 @@ func BenchmarkWarmRead(b *testing.B) {
 	for seed := range uint64(8) {
 		reads = append(reads, cluster.writeSegment(b, store, newTiles(seed, 2700, 12000)).newReads(0, 2700)...)
 	}
-	store.ReadTiles(reads)
+	store.ReadTiles(Reader{}, reads)
 	b.ResetTimer()
 	b.RunParallel(func(iterator *testing.PB) {
 		for batch := make([]TileRead, 1); iterator.Next(); {
 			batch[0] = reads[rand.IntN(len(reads))]
-			if store.ReadTiles(batch); batch[0].Err != nil {
+			if store.ReadTiles(Reader{}, batch); batch[0].Err != nil {
 				b.Error(batch[0].Err)
 			}
 		}
@@ -285,7 +285,7 @@ func TestSealedTilesAreCachedWithoutDisplacingReadOnes(t *testing.T) {
 	runSimulation(t, 1, 12, func(cluster *fakeCluster, _ Store) {
 		store := cluster.newStore(4 << 20)
 		cold := cluster.writeSegment(t, store, newTiles(1, 100, 6000))
-		cold.checkTiles(t, store.ReadTiles, 0, 100)
+		cold.checkTiles(t, bindReader(store, Reader{}), 0, 100)
 		readCount := cluster.readCount
 		for sequence := range uint64(20) {
 			sealed := testSegment{tiles: newTiles(2+sequence, 100, 6000)}
@@ -295,9 +295,9 @@ func TestSealedTilesAreCachedWithoutDisplacingReadOnes(t *testing.T) {
 				t.Fatal(err)
 			}
 			sealed.layout = written.Layout
-			sealed.checkTiles(t, store.ReadTiles, 0, 100)
+			sealed.checkTiles(t, bindReader(store, Reader{}), 0, 100)
 		}
-		cold.checkTiles(t, store.ReadTiles, 0, 100)
+		cold.checkTiles(t, bindReader(store, Reader{}), 0, 100)
 		if size := store.GetStats().CacheBytes; cluster.readCount != readCount || size > 4<<20 {
 			t.Fatalf("%d chunk reads and %d cached bytes, expected no read and at most 4 MiB", cluster.readCount-readCount, size)
 		}
@@ -316,13 +316,13 @@ func TestSaturatedDisksGetFewExtraReads(t *testing.T) {
 		}
 		store = cluster.newStore(1)
 		for _, written := range segments[:readCount] {
-			written.checkTiles(t, store.ReadTiles, 0, 1)
+			written.checkTiles(t, bindReader(store, Reader{}), 0, 1)
 		}
 		for index := range cluster.nodes {
 			cluster.nodes[index].delay, cluster.nodes[index].err = 0, chunkstore.ErrBusy
 		}
 		cluster.requestCount.Store(0)
-		sched.RunParallel(cluster.scheduler, readCount, func(index int) { store.ReadTiles(segments[readCount+index].newReads(0, 1)) })
+		sched.RunParallel(cluster.scheduler, readCount, func(index int) { store.ReadTiles(Reader{}, segments[readCount+index].newReads(0, 1)) })
 		if count := cluster.requestCount.Load(); count > 2*readCount*busyAttemptCount {
 			t.Fatalf("%d reads caused %d requests, expected at most twice their %d attempts each", readCount, count, busyAttemptCount)
 		}
@@ -337,7 +337,7 @@ func TestReadOfFreedSegmentDoesNotWaitForASlowDisk(t *testing.T) {
 		}
 		cluster.getHolder(written.layout, 0).delay = 5 * time.Second
 		reads, startTime := written.newReads(0, 1), cluster.scheduler.Now()
-		cluster.newStore(1).ReadTiles(reads)
+		cluster.newStore(1).ReadTiles(Reader{}, reads)
 		if elapsed := cluster.scheduler.Now() - startTime; !errors.Is(reads[0].Err, ErrUnreadable) || elapsed > time.Second {
 			t.Fatalf("the read returned %v after %v", reads[0].Err, elapsed)
 		}

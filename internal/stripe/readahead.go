@@ -16,9 +16,8 @@ const (
 	nearbyDistance = 384 << 10
 	// A miss continues a run if it is at most runDistance after an extent younger than runAge.
 	runDistance = 128 << 10
-	// A run is sequential from sequentialRunLength, and is read at scan priority from scanRunLength.
+	// A run is sequential from sequentialRunLength.
 	sequentialRunLength = 1 << 20
-	scanRunLength       = 4 << 20
 
 	// The rest of a longer miss's blocks is mostly parts of tiles, so without read-ahead it is not cached.
 	minUnalignedLength = 1 << 10
@@ -78,20 +77,22 @@ const (
 	patternCount
 )
 
-// readAhead has one controller for each access pattern, for single tiles and for batches apart,
+// readAhead has one controller for each access pattern, for samples, other single tiles and batches apart,
 // so that the clients that use no read-ahead do not turn it off for those that do.
 type readAhead struct {
-	single, batch [patternCount]windowController
-	totalBytes    atomic.Int64
-	missCount     atomic.Int64
+	sample, single, batch [patternCount]windowController
+	totalBytes            atomic.Int64
+	missCount             atomic.Int64
 }
 
 func newReadAhead() *readAhead {
 	result := &readAhead{}
 	for pattern, policy := range patternPolicies {
 		result.single[pattern].patternPolicy, result.batch[pattern].patternPolicy = policy, policy
+		result.sample[pattern].patternPolicy = policy
 		result.single[pattern].window = policy.maxWindow / 2
 	}
+	result.sample[patternSequential].window = maxSequentialWindow / 2
 	result.batch[patternSequential].window = maxSequentialWindow / 2
 	return result
 }
@@ -100,15 +101,14 @@ func newReadAhead() *readAhead {
 type readPlan struct {
 	window       span
 	runStart     int
-	priority     chunkstore.Priority
 	controller   *windowController
 	hasReadAhead bool
 }
 
 // planRead returns the plan for a miss on the required span of chunk. The caller holds the lock
 // of extents.
-func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch bool, now missTime) readPlan {
-	plan := readPlan{window: required, runStart: required.start, priority: chunkstore.PriorityInteractive}
+func (r *readAhead) planRead(extents extentList, chunk, required span, shape readShape, isBatch bool, now missTime) readPlan {
+	plan := readPlan{window: required, runStart: required.start}
 	pattern := patternIsolated
 	for _, e := range extents[extents.findIndex(required.start-nearbyDistance):] {
 		if e.start > required.end+nearbyDistance {
@@ -126,15 +126,16 @@ func (r *readAhead) planRead(extents extentList, chunk, required span, isBatch b
 			plan.runStart = min(plan.runStart, e.runStart)
 		}
 	}
-	runLength := required.start - plan.runStart
-	if runLength >= sequentialRunLength {
+	if required.start-plan.runStart >= sequentialRunLength {
 		pattern = patternSequential
 	}
-	if runLength >= scanRunLength {
-		plan.priority = chunkstore.PriorityScan
-	}
-	if plan.controller = &r.single[pattern]; isBatch {
+	switch {
+	case isBatch:
 		plan.controller = &r.batch[pattern]
+	case shape == shapeSample:
+		plan.controller = &r.sample[pattern]
+	default:
+		plan.controller = &r.single[pattern]
 	}
 	if window := plan.controller.chooseWindow(); window > 0 {
 		plan.hasReadAhead = true

@@ -16,10 +16,11 @@ const (
 	defaultCacheSize = 256 << 20
 	// writeMemoryLimit bounds the stripes of concurrent writes.
 	writeMemoryLimit = 256 << 20
-	// These bound the inputs of concurrent decodes, for background work and for clients apart. All
+	// These bound the inputs of concurrent decodes, for each priority apart. All
 	// inputs arrive at once, and replication's messages queue behind them (journal/separate-machines.md).
-	backgroundDecodeLimit = 128 << 20
-	clientDecodeLimit     = 8 << 20
+	// One flow gets three quarters of a limit.
+	backgroundDecodeLimit = 170 << 20
+	clientDecodeLimit     = 11 << 20
 )
 
 // Config holds the dependencies of a Store.
@@ -39,12 +40,14 @@ type store struct {
 	cache     *cache
 	readAhead *readAhead
 	gatherer  missGatherer
+	shapes    shapeTracker
 
-	writeMemory            *sched.Semaphore
-	fullNodeLock           *sched.Semaphore
-	pacer                  pacer
-	clientDecodeMemory     *sched.Semaphore
-	backgroundDecodeMemory *sched.Semaphore
+	writeMemory  *sched.Semaphore
+	fullNodeLock *sched.Semaphore
+	pacer        pacer
+	// missMemory and decodeMemory are indexed by chunkstore.Priority.
+	missMemory   [chunkstore.PriorityBackground]*sched.FairSemaphore
+	decodeMemory [chunkstore.PriorityBackground + 1]*sched.FairSemaphore
 	// parityBuffers holds *[]byte.
 	parityBuffers sync.Pool
 
@@ -57,18 +60,22 @@ type store struct {
 // New returns a Store. It starts no task and preallocates no memory.
 func New(config Config) Store {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	return &store{
-		Config:                 config,
-		health:                 health{scheduler: config.Scheduler, nodes: map[clustermap.NodeID]nodeHealth{}},
-		cache:                  &cache{capacity: cmp.Or(config.CacheSize, defaultCacheSize)},
-		readAhead:              newReadAhead(),
-		gatherer:               missGatherer{groups: map[chunkstore.SegmentID]*missGroup{}},
-		writeMemory:            sched.NewSemaphore(config.Scheduler, writeMemoryLimit),
-		fullNodeLock:           sched.NewSemaphore(config.Scheduler, 1),
-		clientDecodeMemory:     sched.NewSemaphore(config.Scheduler, clientDecodeLimit),
-		backgroundDecodeMemory: sched.NewSemaphore(config.Scheduler, backgroundDecodeLimit),
-		recoveries:             map[recoveryKey]*recovery{},
+	s := &store{
+		Config:       config,
+		health:       health{scheduler: config.Scheduler, nodes: map[clustermap.NodeID]nodeHealth{}},
+		cache:        &cache{capacity: cmp.Or(config.CacheSize, defaultCacheSize)},
+		readAhead:    newReadAhead(),
+		gatherer:     missGatherer{groups: map[missGroupKey]*missGroup{}},
+		writeMemory:  sched.NewSemaphore(config.Scheduler, writeMemoryLimit),
+		fullNodeLock: sched.NewSemaphore(config.Scheduler, 1),
+		recoveries:   map[recoveryKey]*recovery{},
 	}
+	for priority := range chunkstore.PriorityBackground {
+		s.missMemory[priority] = sched.NewFairSemaphore(config.Scheduler, missMemoryLimit)
+		s.decodeMemory[priority] = sched.NewFairSemaphore(config.Scheduler, clientDecodeLimit)
+	}
+	s.decodeMemory[chunkstore.PriorityBackground] = sched.NewFairSemaphore(config.Scheduler, backgroundDecodeLimit)
+	return s
 }
 
 // getMap returns the cached map, or an empty one before the first has arrived.

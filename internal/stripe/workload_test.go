@@ -95,7 +95,7 @@ func newSlideModel(t *testing.T, chunkSize int, isKeyOrderArrival bool) *slideMo
 		}
 		model.layouts = append(model.layouts, layout)
 		for _, entry := range stripe {
-			model.reads[indexes[entry.Key]] = TileRead{Layout: layout, Offset: entry.Offset, Size: entry.Size, Checksum: wire.Checksum(entry.Data)}
+			model.reads[indexes[entry.Key]] = TileRead{Key: entry.Key, Layout: layout, Offset: entry.Offset, Size: entry.Size, Checksum: wire.Checksum(entry.Data)}
 		}
 		tiles = slices.DeleteFunc(tiles, func(entry segment.Tile) bool { return model.reads[indexes[entry.Key]].Layout != nil })
 	}
@@ -151,10 +151,11 @@ func (r *workloadRun) readTiles(store Store, slide int, indexes []int) {
 		var reads []TileRead
 		for _, index := range batches[batch] {
 			read := r.model.reads[index]
+			read.Key = tile.RoutingKey(strconv.Itoa(slide)) + read.Key
 			read.Layout = r.layouts[slide][read.Layout.ID.Sequence]
 			reads = append(reads, read)
 		}
-		store.ReadTiles(reads)
+		store.ReadTiles(Reader{}, reads)
 		for _, read := range reads {
 			if read.Err != nil {
 				r.t.Fatal(read.Err)

@@ -52,7 +52,7 @@ func TestWriteMovesFailedChunksToSpareNodes(t *testing.T) {
 				if written.layout.Geometry != (segment.Geometry{DataCount: 8, ParityCount: 2}) || cluster.writeCount != 10*(round+1) {
 					t.Fatalf("geometry %v, %d writes", written.layout.Geometry, cluster.writeCount)
 				}
-				written.checkTiles(t, store.ReadTiles, 0, 50)
+				written.checkTiles(t, bindReader(store, Reader{}), 0, 50)
 			}
 		})
 	}
