@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,8 +9,11 @@ import (
 	"os"
 	"runtime/pprof"
 
+	"stripeseal/client"
 	"stripeseal/internal/bench"
 	"stripeseal/internal/bench/target"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/heap"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/node"
@@ -21,12 +25,13 @@ const benchHeapHeadroom = 2 << 30
 
 type benchCommand struct {
 	connectionFlags
-	UsesS3     bool     `name:"s3" help:"Use the S3 endpoints of the cluster instead of the Go client."`
-	Endpoints  []string `name:"endpoint" placeholder:"URL" help:"Use these S3 endpoints. Without --dir, the credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
-	Region     string   `default:"us-east-1" help:"Region of S3 signatures."`
-	Bucket     string   `default:"bench" help:"Bucket to write to; it is created if needed."`
-	JSON       bool     `name:"json" help:"Print the report as JSON."`
-	CPUProfile string   `name:"cpu-profile" type:"path" placeholder:"FILE" help:"Write a CPU profile of the generator."`
+	UsesS3         bool     `name:"s3" help:"Use the S3 endpoints of the cluster instead of the Go client."`
+	Endpoints      []string `name:"endpoint" placeholder:"URL" help:"Use these S3 endpoints. Without --dir, the credential is read from STRIPESEAL_ACCESS_KEY and STRIPESEAL_SECRET_KEY."`
+	Region         string   `default:"us-east-1" help:"Region of S3 signatures."`
+	Bucket         string   `default:"bench" help:"Bucket to write to; it is created if needed."`
+	BulkCredential string   `enum:"same,own" default:"same" help:"Credential of --samplers and --bulk-scans: ${enum}. With own, one is created for the run."`
+	JSON           bool     `name:"json" help:"Print the report as JSON."`
+	CPUProfile     string   `name:"cpu-profile" type:"path" placeholder:"FILE" help:"Write a CPU profile of the generator."`
 	bench.Config
 }
 
@@ -38,26 +43,73 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	} else if len(c.Endpoints) == 0 {
 		return errors.New("one of --dir, --address or --endpoint is required")
 	}
-	if c.UsesS3 || len(c.Endpoints) > 0 {
+	if c.usesS3() {
 		if c.Mode != bench.ModeSingle {
 			return fmt.Errorf("--mode %s requires the Go client; S3 has only --mode single", c.Mode)
 		}
 		c.PreloadMode = bench.ModeSingle
-		store, err := c.openS3(ctx)
-		if err != nil {
-			return err
-		}
-		return c.runWorkload(ctx, store, monitor)
 	}
-	connection, err := c.dial(ctx)
+	store, closeStore, err := c.openTarget(ctx, keyPair{})
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	return c.runWorkload(ctx, target.Native{Client: connection, Bucket: c.Bucket}, monitor)
+	defer closeStore()
+	runner, err := bench.NewRunner(c.Config, store, monitor)
+	if err != nil {
+		return err
+	}
+	if c.HasBulkReaders() {
+		return c.runWithBulkReaders(ctx, runner)
+	}
+	return c.runWorkload(ctx, runner)
 }
 
-func (c *benchCommand) openS3(ctx context.Context) (_ *target.S3, err error) {
+// keyPair replaces the credential of the command, unless it is the zero value.
+type keyPair struct{ accessKey, secretKey string }
+
+func (c *benchCommand) usesS3() bool { return c.UsesS3 || len(c.Endpoints) > 0 }
+
+// runWithBulkReaders gives the bulk readers their own connections, as another process would have.
+func (c *benchCommand) runWithBulkReaders(ctx context.Context, runner *bench.Runner) (err error) {
+	var keys keyPair
+	if c.BulkCredential == "own" {
+		keys.accessKey, keys.secretKey = control.GenerateKeys()
+		credential := clustermap.Credential{SecretKey: keys.secretKey, Verbs: []clustermap.Verb{clustermap.VerbRead}, Bucket: c.Bucket}
+		if _, err := c.administer(ctx, control.AdminRequest{Action: control.CreateCredential, AccessKey: keys.accessKey, Credential: credential}); err != nil {
+			return fmt.Errorf("create the credential for --bulk-credential own: %w", err)
+		}
+		defer func() {
+			_, revokeError := c.administer(context.WithoutCancel(ctx), control.AdminRequest{Action: control.RevokeCredential, AccessKey: keys.accessKey})
+			err = errors.Join(err, revokeError)
+		}()
+	}
+	store, closeStore, err := c.openTarget(ctx, keys)
+	if err != nil {
+		return err
+	}
+	defer closeStore()
+	runner.BulkTarget = store
+	return c.runWorkload(ctx, runner)
+}
+
+func (c *benchCommand) openTarget(ctx context.Context, keys keyPair) (store target.Target, closeStore func(), err error) {
+	if c.usesS3() {
+		store, err = c.openS3(ctx, keys)
+		return store, func() {}, err
+	}
+	config, err := c.getClientConfig()
+	if err != nil {
+		return nil, nil, err
+	}
+	config.AccessKey, config.SecretKey = cmp.Or(keys.accessKey, config.AccessKey), cmp.Or(keys.secretKey, config.SecretKey)
+	connection, err := client.Dial(ctx, config)
+	if err != nil {
+		return nil, nil, err
+	}
+	return target.Native{Client: connection, Bucket: c.Bucket}, func() { _ = connection.Close() }, nil
+}
+
+func (c *benchCommand) openS3(ctx context.Context, keys keyPair) (_ *target.S3, err error) {
 	config := target.S3Config{
 		Endpoints: c.Endpoints, Bucket: c.Bucket, Region: c.Region,
 		AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
@@ -69,6 +121,7 @@ func (c *benchCommand) openS3(ctx context.Context) (_ *target.S3, err error) {
 		}
 		config.AccessKey, config.SecretKey, c.TLSCA = cluster.AccessKey, cluster.SecretKey, cluster.CAFile
 	}
+	config.AccessKey, config.SecretKey = cmp.Or(keys.accessKey, config.AccessKey), cmp.Or(keys.secretKey, config.SecretKey)
 	if config.AccessKey == "" || config.SecretKey == "" {
 		return nil, fmt.Errorf("S3 without --dir requires the environment variables %s and %s", accessKeyVariable, secretKeyVariable)
 	}
@@ -92,11 +145,7 @@ func (c *benchCommand) openS3(ctx context.Context) (_ *target.S3, err error) {
 	return target.NewS3(config)
 }
 
-func (c *benchCommand) runWorkload(ctx context.Context, store target.Target, monitor *bench.Monitor) error {
-	runner, err := bench.NewRunner(c.Config, store, monitor)
-	if err != nil {
-		return err
-	}
+func (c *benchCommand) runWorkload(ctx context.Context, runner *bench.Runner) error {
 	runner.Log = func(format string, arguments ...any) { fmt.Fprintf(os.Stderr, format+"\n", arguments...) }
 	if c.CPUProfile != "" {
 		profile, err := os.Create(c.CPUProfile)

@@ -58,6 +58,8 @@ type Config struct {
 	ScannerCount    int           `group:"Load" name:"scanners" default:"8" json:"scanners" help:"Slides that are written at the same time."`
 	ViewerCount     int           `group:"Load" name:"viewers" default:"64" json:"viewers" help:"Viewers that pan and zoom."`
 	ScanCount       int           `group:"Load" name:"scans" default:"4" json:"scans" help:"Whole-slide scans at the same time."`
+	SamplerCount    int           `group:"Load" name:"samplers" json:"samplers" help:"peak and get: also keep this many requests for random tiles in flight."`
+	BulkScanCount   int           `group:"Load" name:"bulk-scans" json:"bulk_scans" help:"peak and get: also run this many closed-loop scans, with 16 requests in flight each."`
 	ScanShare       float64       `group:"Load" default:"0.5" json:"scan_share" help:"peak: the share of reads that are scans; the rest are viewports."`
 	Distribution    string        `group:"Load" default:"zipf" enum:"zipf,uniform" json:"distribution" help:"Popularity of slides for viewers, and of tiles in get: ${enum}."`
 	Expiry          string        `group:"Load" default:"keys" enum:"keys,prefix" json:"expiry" help:"How a study is deleted: ${enum}."`
@@ -65,7 +67,7 @@ type Config struct {
 	PutTileCount  int64         `group:"Workloads" name:"put-tiles" json:"put_tiles" help:"put: stop after this many tiles."`
 	Burst         time.Duration `group:"Workloads" default:"1s" json:"burst_ns" help:"put: time between idle gaps."`
 	IdleGap       time.Duration `group:"Workloads" json:"idle_gap_ns" help:"put: idle time after each burst."`
-	Access        string        `group:"Workloads" default:"tiles" enum:"tiles,viewports,scans" json:"access" help:"get: ${enum}."`
+	Access        string        `group:"Workloads" default:"tiles" enum:"tiles,viewports,scans,samples" json:"access" help:"get: ${enum}."`
 	IsCold        bool          `group:"Workloads" name:"cold" json:"cold" help:"get: do not read every tile once before measuring."`
 	Wave          string        `group:"Workloads" default:"none" enum:"none,random,studies" json:"wave" help:"peak: an expiry wave at half of --duration: ${enum}. reclaim: random unless studies."`
 	WaveMinShare  float64       `group:"Workloads" name:"wave-min" default:"0.4" json:"wave_min" help:"Least share of the tiles that a wave deletes."`
@@ -100,6 +102,9 @@ func (c *Config) checkValues() error {
 	requireRange("scanners", float64(c.ScannerCount), 1, maxCount)
 	requireRange("viewers", float64(c.ViewerCount), 1, maxCount)
 	requireRange("scans", float64(c.ScanCount), 1, maxCount)
+	requireRange("samplers", float64(c.SamplerCount), 0, maxCount)
+	requireRange("bulk-scans", float64(c.BulkScanCount), 0, maxCount/bulkScanConcurrency)
+	require(!c.HasBulkReaders() || c.Workload == "peak" || c.Workload == "get", "samplers or --bulk-scans", "set", "the workload peak or get")
 	requireRange("turnovers", float64(c.TurnoverCount), 1, maxCount)
 	requireRange("scan-share", c.ScanShare, 0, 1)
 	requireRange("reclaim-share", c.ReclaimShare, 0, 1)
@@ -116,6 +121,9 @@ func (c *Config) checkValues() error {
 	require(!needsPrefix || c.Layout != dataset.LayoutFlat, "layout", c.Layout, "a layout with a prefix for each slide")
 	return errors.Join(problems...)
 }
+
+// HasBulkReaders reports whether samplers or closed-loop scans accompany the workload.
+func (c *Config) HasBulkReaders() bool { return c.SamplerCount > 0 || c.BulkScanCount > 0 }
 
 // getPeakShare returns the tile operations per second of one node at peak, for the workload.
 func (c *Config) getPeakShare() float64 {

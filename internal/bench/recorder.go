@@ -23,7 +23,7 @@ const (
 )
 
 var operationNames = []string{
-	operationPut, operationGet, operationViewport, operationScan, operationList,
+	operationPut, operationGet, operationViewport, operationScan, operationSample, operationBulkScan, operationList,
 	operationDelete, operationPrefixDelete, operationWaveDelete, operationReadBack,
 }
 

@@ -201,7 +201,11 @@ func (r *Runner) deleteSlide(ctx context.Context, w *worker) (result outcome) {
 }
 
 // getTiles reads and verifies tiles. In ModeSingle, each has its own concurrent call.
-func (r *Runner) getTiles(ctx context.Context, w *worker, mode Mode) (result outcome) {
+func (r *Runner) getTiles(ctx context.Context, w *worker, mode Mode) outcome {
+	return r.getTilesFrom(ctx, r.target, w, mode)
+}
+
+func (r *Runner) getTilesFrom(ctx context.Context, store target.Target, w *worker, mode Mode) (result outcome) {
 	r.buildKeys(w)
 	w.states = w.states[:0]
 	for _, tile := range w.tiles {
@@ -216,12 +220,12 @@ func (r *Runner) getTiles(ctx context.Context, w *worker, mode Mode) (result out
 		w.sizes[index] = len(data)
 	}
 	if mode != ModeSingle || len(w.tiles) == 1 {
-		r.target.GetTiles(ctx, w.keys, check)
+		store.GetTiles(ctx, w.keys, check)
 	} else {
 		var calls sync.WaitGroup
 		for index := range w.keys {
 			calls.Go(func() {
-				r.target.GetTiles(ctx, w.keys[index:index+1], func(_ int, data []byte, err error) { check(index, data, err) })
+				store.GetTiles(ctx, w.keys[index:index+1], func(_ int, data []byte, err error) { check(index, data, err) })
 			})
 		}
 		calls.Wait()

@@ -28,6 +28,8 @@ var ErrWrongAnswer = errors.New("wrong answer")
 type Runner struct {
 	// Log, if set, receives one line as each phase starts.
 	Log func(format string, arguments ...any)
+	// BulkTarget serves the readers of Config.SamplerCount and Config.BulkScanCount. It defaults to the target.
+	BulkTarget target.Target
 
 	config  Config
 	target  target.Target
@@ -69,7 +71,7 @@ func NewRunner(config Config, store target.Target, monitor *Monitor) (*Runner, e
 	}
 	config.UploadTileCount = cmp.Or(config.UploadTileCount, min(uploadByteCount/generator.GetMeanTileSize(), maxUploadTileCount))
 	return &Runner{
-		Log: func(string, ...any) {}, config: config, target: store, monitor: monitor, dataset: generator,
+		Log: func(string, ...any) {}, BulkTarget: store, config: config, target: store, monitor: monitor, dataset: generator,
 		slides: population{slideTileCount: config.SlideTileCount}, slideCount: slideCount,
 	}, nil
 }

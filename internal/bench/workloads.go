@@ -13,6 +13,11 @@ func (r *Runner) runWorkload(ctx context.Context, phase *recorder, report *Repor
 	pace := pacing{rate: config.Rate, concurrency: cmp.Or(config.Concurrency, config.Mode.getDefaultConcurrency())}
 	timed := pace
 	timed.duration = config.Duration
+	var bulkReaders sync.WaitGroup
+	defer bulkReaders.Wait()
+	if config.HasBulkReaders() {
+		bulkReaders.Go(func() { r.runBulkReaders(ctx, phase, config.Duration) })
+	}
 	switch config.Workload {
 	case "peak":
 		r.runPeak(ctx, phase, timed)
@@ -54,6 +59,8 @@ func (r *Runner) newAccessStream() *stream {
 		return r.newViewportStream()
 	case "scans":
 		return r.newScanStream()
+	case "samples":
+		return r.newGetStream(operationSample, r.config.Mode, r.selectSamples)
 	default:
 		return r.newGetStream(operationGet, r.config.Mode, selectPopular(r.slides.getComplete(), r.config.Distribution == "zipf"))
 	}

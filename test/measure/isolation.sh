@@ -1,0 +1,40 @@
+#!/bin/bash
+# Measures viewports at the peak share through S3, beside bulk readers, on a new cluster of 12 throttled
+# nodes with 4 GiB of data and --cache-size 16MiB. It prints one line, and needs jq.
+#
+# Usage: isolation.sh DIRECTORY BASE_PORT "BENCH_ARGUMENTS" [EVENT]
+#
+# BENCH_ARGUMENTS are added to `stripeseal bench peak`, such as "--samplers 512". EVENT is one of:
+#   down    Kill node 5 before the load. Its chunks are decoded on each read.
+#   repair  The same, and its repair runs during the load.
+#
+# STRIPESEAL and STRIPESEAL_BENCH select the programs of the cluster and of the load. "disk time" is the
+# share of all live disks' time that one seek for each sample accounts for.
+set -u
+stripeseal=${STRIPESEAL:-stripeseal}
+bench=${STRIPESEAL_BENCH:-$stripeseal}
+event=${4:-}
+repair_delay=$([ "$event" = repair ] && echo 3s || echo 1h)
+work_directory=$(mktemp -d "$1/isolation-XXXXXX")
+cluster=$work_directory/cluster
+trap '"$stripeseal" cluster down --dir "$cluster" >/dev/null; rm -rf "$work_directory"' EXIT
+
+"$stripeseal" cluster up --dir "$cluster" --base-port "$2" --detach --throttle --cache-size 16MiB --repair-delay "$repair_delay" >/dev/null || exit
+data=(--dir "$cluster" --size 4GiB --seed "$RANDOM")
+"$bench" bench get "${data[@]}" --cold --duration 10ms --verify none >/dev/null 2>&1 || exit
+disk_count=48
+if [ -n "$event" ]; then
+	kill -KILL "$(jq '.nodes[5].pid' "$cluster/cluster.json")"
+	disk_count=44
+	sleep 3
+fi
+read -ra arguments <<<"$3"
+"$bench" bench peak "${data[@]}" --preloaded --s3 --scanners 200 --peak-multiple 1 --duration "${DURATION:-20s}" --verify none --json \
+	"${arguments[@]}" >"$work_directory/report" 2>"$work_directory/progress" || tail -1 "$work_directory/progress"
+jq -r --arg run "$3 $event" --argjson disk_count $disk_count '.run.operations as $all | [
+	"[\($run)] viewport p50 \($all.viewport.p50_ms | round) p99 \($all.viewport.p99_ms | round) ms",
+	"failed \($all.viewport.refused + $all.viewport.errors)", "scan p99 \($all.scan.p99_ms | round)", "put p99 \($all.put.p99_ms | round)",
+	($all.sample // empty | "samples \(.tiles_per_second | round)/s (disk time \(.tiles_per_second * 0.805 / $disk_count | round)%, refused \(.refused))"),
+	($all.bulk_scan // empty | "bulk scans \(.tiles_per_second | round)/s"),
+	"L3 \(.cluster.read_amplification * 100 | round / 100)", "repair \((.cluster.capacity_bytes_written.repair // 0) / 1048576 | round) MiB"
+] | join(", ")' "$work_directory/report"
