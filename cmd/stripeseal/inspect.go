@@ -160,6 +160,10 @@ func (c *inspectSegmentCommand) Run(ctx context.Context) error {
 	table := newTable()
 	fmt.Fprintln(table, "\nOFFSET\tSIZE\tBUCKET\tKEY")
 	for _, entry := range tiles {
+		if entry.IsKeyPartial {
+			fmt.Fprintf(table, "%d\t%d\t-\trouting key starts with %q\n", entry.Offset, entry.Size, entry.Key)
+			continue
+		}
 		bucket, key := entry.Key.Split()
 		fmt.Fprintf(table, "%d\t%d\t%s\t%q\n", entry.Offset, entry.Size, bucket, key)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/sched"
 )
 
@@ -18,10 +19,32 @@ const (
 	clusterTimeTimeout    = 2 * time.Second
 )
 
+// ruleTarget is the tiles that lifecycle rules select.
+type ruleTarget struct{ bucket, prefix string }
+
+// expirers has the state of each ruleTarget of the current round, and of the previous one.
+type expirers struct {
+	current, previous map[ruleTarget]*client.Expirer
+}
+
+func (e *expirers) startRound() {
+	e.previous = e.current
+	e.current = map[ruleTarget]*client.Expirer{}
+}
+
+// keepTargets carries the state of bucket's rules into the current round.
+func (e *expirers) keepTargets(bucket string, rules []client.LifecycleRule) {
+	for _, rule := range rules {
+		target := ruleTarget{bucket, rule.Prefix}
+		e.current[target] = e.previous[target]
+	}
+}
+
 // runLifecycle applies the lifecycle rules while this node leads the control group. A round is
 // idempotent, so it may overlap with that of a deposed leader.
 func (n *Node) runLifecycle() {
 	scheduler := n.config.Scheduler
+	var states expirers
 	for pause := lifecyclePollInterval; ; {
 		sched.Sleep(scheduler, pause)
 		if n.Agent.GetControlReport() == nil {
@@ -29,8 +52,11 @@ func (n *Node) runLifecycle() {
 			continue
 		}
 		startedAt := scheduler.Now()
-		for _, bucket := range slices.Sorted(maps.Keys(n.Agent.GetMap().Buckets)) {
-			n.expireTiles(bucket, startedAt)
+		states.startRound()
+		buckets := n.Agent.GetMap().Buckets
+		for _, bucket := range slices.Sorted(maps.Keys(buckets)) {
+			states.keepTargets(bucket, buckets[bucket].Lifecycle)
+			n.expireTiles(bucket, startedAt, states.current)
 		}
 		duration := scheduler.Now() - startedAt
 		pause = max(n.Agent.GetMap().Settings.ReclaimTime/roundsPerReclaimTime, lifecycleIdleFactor*duration, lifecyclePollInterval)
@@ -38,7 +64,7 @@ func (n *Node) runLifecycle() {
 }
 
 // expireTiles applies the rules of bucket, by clocks that were read after the monotonic time roundStart.
-func (n *Node) expireTiles(bucket string, roundStart time.Duration) {
+func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[ruleTarget]*client.Expirer) {
 	ctx := context.Background()
 	for index := 0; index < len(n.Agent.GetMap().Buckets[bucket].Lifecycle) && n.Agent.GetControlReport() != nil; index++ {
 		now, err := n.Clock.ReadSince(roundStart, clusterTimeTimeout)
@@ -56,7 +82,11 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration) {
 		if !isDue {
 			continue
 		}
-		if count, err := n.Client.DeletePrefix(ctx, bucket, rule.Prefix, cutoff); err != nil {
+		target := ruleTarget{bucket, rule.Prefix}
+		if states[target] == nil {
+			states[target] = n.Client.NewExpirer(bucket, rule.Prefix)
+		}
+		if count, err := states[target].RunRound(ctx, cutoff, now.Elapsed); err != nil {
 			n.config.Logger.Warn("lifecycle rule failed", "bucket", bucket, "rule_index", index, "error", err)
 		} else if count > 0 {
 			n.config.Logger.Info("expired tiles", "bucket", bucket, "rule_index", index, "tile_count", count)

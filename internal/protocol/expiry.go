@@ -33,16 +33,26 @@ func (r *DeletePrefixRequest) Decode(reader *wire.Reader) {
 type DeletePrefixResponse struct {
 	DeletedCount int
 	Cursor
+	// OldestKeptAt is the least ModifiedAt of the tiles that the slice has kept, or math.MaxInt64 if there
+	// is none. Zero means unknown: the first release sends no such field.
+	OldestKeptAt int64
 }
 
 // Encode returns the response's slices.
 func (r *DeletePrefixResponse) Encode() [][]byte {
-	return [][]byte{r.append(wire.AppendUvarint(nil, r.DeletedCount))}
+	buffer := r.append(wire.AppendUvarint(nil, r.DeletedCount))
+	if r.OldestKeptAt > 0 {
+		buffer = wire.AppendUvarint(buffer, r.OldestKeptAt)
+	}
+	return [][]byte{buffer}
 }
 
 // Decode reads what Encode wrote.
 func (r *DeletePrefixResponse) Decode(reader *wire.Reader) {
 	r.DeletedCount, r.Cursor = reader.Int(MaxMutationCount), readCursor(reader)
+	if reader.Len() > 0 {
+		r.OldestKeptAt = int64(reader.Uvarint())
+	}
 }
 
 // PurgeRequest has a shard physically erase the tiles under Prefix that were deleted or

@@ -24,7 +24,8 @@ const (
 	MethodPurge        = 7 | rpc.Public            // PurgeRequest, PurgeResponse
 	MethodFenceBucket  = 8 | rpc.Public            // FenceBucketRequest, no response
 	// MethodFindDirectory takes a CatalogRequest. Its CatalogResponse has the prefix if that is known.
-	MethodFindDirectory = 9 | rpc.Public
+	MethodFindDirectory    = 9 | rpc.Public
+	MethodDeleteLocalities = 13 | rpc.Public // DeleteLocalitiesRequest, DeleteLocalitiesResponse
 
 	// MethodRelay carries another method, as a varint after the shard's ID, and then its request. A
 	// follower passes it on to its leader, and names that leader in the response's Header.

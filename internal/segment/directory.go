@@ -12,7 +12,9 @@ import (
 
 const (
 	directoryVersion = 1
-	checksumSize     = 4
+	// partialDirectoryVersion is that of a directory with a partial key.
+	partialDirectoryVersion = 2
+	checksumSize            = 4
 	// minEntrySize and maxEntryOverhead bound the varints of a directory entry.
 	minEntrySize     = 4
 	maxEntryOverhead = 10
@@ -43,14 +45,22 @@ func splitKey(previous, key tile.RoutingKey) (prefixLength, suffixLength int) {
 	return prefixLength, suffixLength
 }
 
+// splitEntry returns the fields of the directory entry that follows previous, apart from the size.
+func splitEntry(previous tile.RoutingKey, entry *Tile) (prefixLength, suffixField int, rest tile.RoutingKey) {
+	prefixLength, suffixLength := splitKey(previous, entry.Key)
+	if entry.IsKeyPartial {
+		return prefixLength, len(previous) + 1, entry.Key[prefixLength:]
+	}
+	return prefixLength, suffixLength, entry.Key[prefixLength : len(entry.Key)-suffixLength]
+}
+
 func getUvarintSize(value int) int { return (bits.Len(uint(value)|1) + 6) / 7 }
 
 // getStoredSize returns the size of a tile and of its directory entry, which follows previous.
 func getStoredSize(previous tile.RoutingKey, entry *Tile) int {
-	prefixLength, suffixLength := splitKey(previous, entry.Key)
-	restLength := len(entry.Key) - prefixLength - suffixLength
-	return entry.Size + getUvarintSize(entry.Size) + getUvarintSize(prefixLength) + getUvarintSize(suffixLength) +
-		getUvarintSize(restLength) + restLength
+	prefixLength, suffixField, rest := splitEntry(previous, entry)
+	return entry.Size + getUvarintSize(entry.Size) + getUvarintSize(prefixLength) + getUvarintSize(suffixField) +
+		getUvarintSize(len(rest)) + len(rest)
 }
 
 // getFramingSize returns the size of a directory without its entries.
@@ -72,12 +82,15 @@ func appendDirectory(buffer []byte, tiles []Tile) []byte {
 	buffer = wire.AppendUvarint(append(buffer, directoryVersion), len(tiles))
 	var previous tile.RoutingKey
 	for index := range tiles {
-		key := tiles[index].Key
-		prefixLength, suffixLength := splitKey(previous, key)
-		buffer = wire.AppendUvarint(buffer, tiles[index].Size)
-		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, prefixLength), suffixLength)
-		buffer = wire.AppendBytes(buffer, key[prefixLength:len(key)-suffixLength])
-		previous = key
+		entry := &tiles[index]
+		if entry.IsKeyPartial {
+			buffer[start] = partialDirectoryVersion
+		}
+		prefixLength, suffixField, rest := splitEntry(previous, entry)
+		buffer = wire.AppendUvarint(buffer, entry.Size)
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, prefixLength), suffixField)
+		buffer = wire.AppendBytes(buffer, rest)
+		previous = entry.Key
 	}
 	return wire.AppendUint32(buffer, wire.Checksum(buffer[start:]))
 }
@@ -89,18 +102,22 @@ func (l *Layout) ParseDirectory(directory []byte) ([]Tile, error) {
 		return nil, ErrCorruptDirectory
 	}
 	reader := wire.NewReader(directory[:bodySize])
-	if version := reader.Byte(); version != directoryVersion {
-		return nil, fmt.Errorf("segment directory has version %d; only version %d is supported", version, directoryVersion)
+	if version := reader.Byte(); version != directoryVersion && version != partialDirectoryVersion {
+		return nil, fmt.Errorf("segment directory has version %d; the latest supported version is %d", version, partialDirectoryVersion)
 	}
 	tiles := make([]Tile, reader.Int(bodySize/minEntrySize))
 	previous, offset := "", 0
 	for index := range tiles {
-		size, prefixLength, suffixLength := reader.Int(tile.MaxSize), reader.Int(len(previous)), reader.Int(len(previous))
+		size, prefixLength, suffixLength := reader.Int(tile.MaxSize), reader.Int(len(previous)), reader.Int(len(previous)+1)
+		isKeyPartial := suffixLength > len(previous)
+		if isKeyPartial {
+			suffixLength = 0
+		}
 		previous = previous[:prefixLength] + string(reader.Bytes()) + previous[len(previous)-suffixLength:]
 		if len(previous) > maxRoutingKeyLength {
 			return nil, ErrCorruptDirectory
 		}
-		tiles[index] = Tile{Key: tile.RoutingKey(previous), Size: size, Offset: offset}
+		tiles[index] = Tile{Key: tile.RoutingKey(previous), IsKeyPartial: isKeyPartial, Size: size, Offset: offset}
 		offset += size
 	}
 	if reader.Err() != nil || reader.Len() != 0 || offset != l.TileBytes {

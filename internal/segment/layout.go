@@ -4,12 +4,15 @@
 // The concatenated data chunks of a segment hold:
 //
 //	tiles      unpadded, from offset 0, in storage order
-//	directory  version byte (1), varint tile count, one entry for each tile, CRC32C of all these
+//	directory  version byte, varint tile count, one entry for each tile, CRC32C of all these
 //	padding    zeros
 //
 // A directory entry is three varints and a byte string: the tile's size, the lengths of the prefix
 // and of the suffix that its routing key shares with the previous entry's, and the length-prefixed
-// rest of the key. Parity chunks use the default Vandermonde-derived matrix of
+// rest of the key. A suffix length of one more than the previous key's length marks a partial key,
+// which shares no suffix. The version is 2 if there is such a key, and otherwise 1.
+//
+// Parity chunks use the default Vandermonde-derived matrix of
 // github.com/klauspost/reedsolomon, over GF(2^8).
 //
 // An encoded Layout is a version byte (1), the segment ID, the varints DataCount, ParityCount,
@@ -123,9 +126,11 @@ func ReadLayout(reader *wire.Reader) *Layout {
 
 // Tile is one tile of a segment. Tiles of size 0 are never sealed.
 type Tile struct {
-	Key    tile.RoutingKey
-	Size   int
-	Offset int
+	Key tile.RoutingKey
+	// IsKeyPartial means that Key is only a prefix of the tile's routing key.
+	IsKeyPartial bool
+	Size         int
+	Offset       int
 	// Index lets the caller of PackStripe identify the tiles that it returns.
 	Index int
 	// Data is set only while the segment is built.

@@ -4,7 +4,6 @@ import (
 	"math/bits"
 
 	"stripeseal/internal/device"
-	"stripeseal/internal/tile"
 )
 
 // See journal/packing.md for the measurements behind these values.
@@ -20,6 +19,11 @@ const (
 	maxTargetCount = 16
 )
 
+// PackStripe is Limits.PackStripe with whole keys.
+func PackStripe(groups [][]Tile, g Geometry, maxChunkSize int) []Tile {
+	return Limits{Geometry: g, MaxChunkSize: maxChunkSize}.PackStripe(groups)
+}
+
 // PackStripe returns the tiles of the next stripe in storage order, or nil if all groups together
 // are smaller than GetMinStripeBytes. Each group holds the waiting tiles of one locality prefix in
 // arrival order, and the oldest group is first. It does not modify groups.
@@ -27,8 +31,9 @@ const (
 // The stripe always holds the oldest tile. If the oldest group reaches the minimum size, it holds
 // no other group. Otherwise it combines the groups below the minimum, whole where the padding
 // allows, and adds tiles of a larger group only if those are too few.
-func PackStripe(groups [][]Tile, g Geometry, maxChunkSize int) []Tile {
-	packer := packer{geometry: g, capacity: GetStripeCapacity(g, maxChunkSize), minSize: GetMinStripeBytes(g, maxChunkSize)}
+// The returned keys are those of the directory, so they may be partial.
+func (l Limits) PackStripe(groups [][]Tile) []Tile {
+	packer := newPacker(l)
 	var largeGroup []Tile
 	for _, group := range groups {
 		if !packer.isLarge(group) {
@@ -68,8 +73,10 @@ func (s selection) contains(index int) bool {
 }
 
 type packer struct {
-	geometry          Geometry
+	limits            Limits
 	capacity, minSize int
+	// keys is the budget after all candidates.
+	keys keyBudget
 
 	// candidates is in arrival order, group after group.
 	candidates []candidate
@@ -78,6 +85,13 @@ type packer struct {
 	storedSize   int
 	// wholeGroups has, for each complete group, the selection that ends with it.
 	wholeGroups []selection
+}
+
+func newPacker(limits Limits) packer {
+	return packer{
+		limits: limits, keys: newKeyBudget(limits),
+		capacity: GetStripeCapacity(limits.Geometry, limits.MaxChunkSize), minSize: GetMinStripeBytes(limits.Geometry, limits.MaxChunkSize),
+	}
 }
 
 func (p *packer) getContentSize() int { return p.storedSize + getFramingSize(len(p.candidates)) }
@@ -101,7 +115,7 @@ func (p *packer) isLarge(group []Tile) bool {
 	if upperBound < p.minSize {
 		return false
 	}
-	alone := packer{capacity: p.capacity, minSize: p.minSize}
+	alone := newPacker(p.limits)
 	alone.addGroup(group)
 	return alone.hasMinSize()
 }
@@ -117,17 +131,12 @@ func (p *packer) addGroup(group []Tile) {
 	if count == 0 {
 		return
 	}
-	var previous tile.RoutingKey
-	if start > 0 {
-		previous = p.candidates[p.storageOrder[start-1]].tile.Key
-	}
 	p.candidates = append(p.candidates, make([]candidate, count)...)
 	for _, index := range getStorageOrder(group[:count]) {
-		storedSize := getStoredSize(previous, &group[index])
+		_, storedSize := p.keys.addTile(&group[index])
 		p.candidates[start+index] = candidate{tile: &group[index], storedSize: storedSize}
 		p.storageOrder = append(p.storageOrder, start+index)
 		p.storedSize += storedSize
-		previous = group[index].Key
 	}
 	if count == len(group) {
 		p.wholeGroups = append(p.wholeGroups, selection{prefixLength: len(p.candidates), contentSize: p.getContentSize()})
@@ -135,7 +144,7 @@ func (p *packer) addGroup(group []Tile) {
 }
 
 func (p *packer) chooseSelection() selection {
-	getPadding := func(s selection) float64 { return p.geometry.getPaddingRatio(s.contentSize) }
+	getPadding := func(s selection) float64 { return p.limits.getPaddingRatio(s.contentSize) }
 	limit := min(p.getContentSize(), p.capacity)
 	for index := len(p.wholeGroups) - 1; index >= 0; index-- {
 		whole := p.wholeGroups[index]
@@ -147,10 +156,10 @@ func (p *packer) chooseSelection() selection {
 		}
 	}
 
-	target := p.geometry.getPaddedSize(limit)
+	target := p.limits.getPaddedSize(limit)
 	best := p.fitTarget(target)
 	for range maxTargetCount {
-		target -= p.geometry.DataCount * device.BlockSize
+		target -= p.limits.DataCount * device.BlockSize
 		if getPadding(best) <= goodPaddingRatio || target < p.minSize {
 			break
 		}
@@ -208,28 +217,24 @@ func (p *packer) fitBudget(budget int) (result selection, estimatedSize int) {
 
 // measureSelection returns the exact size of the selected tiles and their directory.
 func (p *packer) measureSelection(selected selection) int {
-	var previous tile.RoutingKey
-	size, isAdjacent := getFramingSize(selected.prefixLength+bits.OnesCount(selected.mask)), true
+	keys := newKeyBudget(p.limits)
+	size := getFramingSize(selected.prefixLength + bits.OnesCount(selected.mask))
 	for _, index := range p.storageOrder {
-		if !selected.contains(index) {
-			isAdjacent = false
-			continue
+		if selected.contains(index) {
+			_, storedSize := keys.addTile(p.candidates[index].tile)
+			size += storedSize
 		}
-		entry := p.candidates[index]
-		if !isAdjacent {
-			entry.storedSize = getStoredSize(previous, entry.tile)
-		}
-		size += entry.storedSize
-		previous, isAdjacent = entry.tile.Key, true
 	}
 	return size
 }
 
 func (p *packer) collectTiles(selected selection) []Tile {
+	keys := newKeyBudget(p.limits)
 	tiles := make([]Tile, 0, selected.prefixLength+bits.OnesCount(selected.mask))
 	for _, index := range p.storageOrder {
 		if selected.contains(index) {
-			tiles = append(tiles, *p.candidates[index].tile)
+			stored, _ := keys.addTile(p.candidates[index].tile)
+			tiles = append(tiles, stored)
 		}
 	}
 	return tiles

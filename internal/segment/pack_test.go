@@ -164,3 +164,36 @@ func BenchmarkPackSmallTiles(b *testing.B) {
 		})
 	}
 }
+
+func TestLongKeysStayWithinTheAmplificationLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	limits := Limits{Geometry: Geometry{3, 2}, MaxChunkSize: 256 << 10, AllowsPartialKeys: true}
+	for _, test := range []struct {
+		format                 string
+		randomLength, tileSize int
+		isPartial              bool
+	}{{"instances/%x/frames/1", 32, 300, true}, {"%x/data", 500, 200, true}, {"tiles/%x", 500, 1000, true}, {"instances/%x/frames/1", 32, 6000, false}} {
+		var groups [][]Tile
+		for index := range 5000 {
+			name := make([]byte, test.randomLength)
+			for position := range name {
+				name[position] = byte(random.Uint32())
+			}
+			groups = append(groups, []Tile{{Key: tile.NewRoutingKey("slides", fmt.Sprintf(test.format, name)), Size: test.tileSize, Index: index}})
+		}
+		stripe := limits.PackStripe(groups)
+		layout := Layout{Geometry: limits.Geometry, ChunkDataSize: limits.getChunkDataSize(getContentSize(stripe)), TileBytes: len(stripe) * test.tileSize}
+		if ratio := float64(layout.GetStoredBytes()) / float64(layout.TileBytes); ratio > 1.83 {
+			t.Errorf("%+v: the stripe has %.2f bytes for each byte of tiles", test, ratio)
+		}
+		parsed, err := layout.ParseDirectory(appendDirectory(nil, stripe))
+		if err != nil || slices.ContainsFunc(parsed, func(entry Tile) bool { return entry.IsKeyPartial }) != test.isPartial {
+			t.Fatalf("%+v: the directory has the wrong kind of keys, or error %v", test, err)
+		}
+		for index, entry := range parsed {
+			if key := groups[stripe[index].Index][0].Key; key[:len(entry.Key)] != entry.Key || entry.IsKeyPartial == (key == entry.Key) {
+				t.Fatalf("entry %d is %+v for key %q", index, entry, key)
+			}
+		}
+	}
+}

@@ -209,7 +209,7 @@ func (p *proposer) appendOrigins(origins []changeOrigin, entry replication.Entry
 	}
 	for _, submitted := range p.inFlight[position].submissions {
 		origin := newUnknownOrigin(p.inFlight[position].proposedAt)
-		if checked := submitted.guard; checked != nil && checked.deletedPrefix == "" {
+		if checked := submitted.guard; checked != nil && checked.deletedPrefix == "" && !checked.isLocalityBatch {
 			origin = checked.describeOrigin(p.createdAt)
 		}
 		origins = append(origins, origin)

@@ -149,13 +149,7 @@ func (l *leader) listSealedTiles(layout *segment.Layout, cause device.Cause) ([]
 		return nil, fmt.Errorf("read directory of segment %v: %w", layout.ID, err)
 	}
 	var tiles []*liveTile
-	err = l.readIndex(allKeys, func(index *indexReader) {
-		for _, member := range directory {
-			if entry, isFound := index.findEntry(member.Key); isFound && entry.location == (location{segment: layout.ID, offset: member.Offset}) {
-				tiles = append(tiles, newLiveTile(member.Key, entry))
-			}
-		}
-	})
+	err = l.readIndex(allKeys, func(index *indexReader) { tiles = findLiveMembers(index, layout.ID, directory) })
 	if err == nil && len(tiles) == 0 && l.getLiveBytes(layout) > 0 {
 		err = errors.New("segment has live bytes, but the index refers to no tile of its directory")
 	}

@@ -72,6 +72,7 @@ func (s *Service) addHandlers() {
 	handle(s, protocol.MethodScan, (*leader).scan)
 	handle(s, protocol.MethodScanCatalog, (*leader).scanCatalog)
 	handle(s, protocol.MethodDeletePrefix, (*leader).deletePrefix)
+	handle(s, protocol.MethodDeleteLocalities, (*leader).deleteLocalities)
 	handle(s, protocol.MethodFenceBucket, (*leader).fenceBucket)
 	handle(s, protocol.MethodPurge, (*leader).purge)
 	handle(s, protocol.MethodFindDirectory, (*leader).findDirectory)

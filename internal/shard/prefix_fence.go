@@ -49,16 +49,18 @@ func (p *proposer) isBelowFloor(checked *guard) bool {
 	})
 }
 
-// fenceLocality returns once each put to locality with an earlier fence is applied or never will be.
-func (p *proposer) fenceLocality(locality tile.RoutingKey) {
+// fenceLocalities returns once each put to localities with an earlier fence is applied or never will be.
+func (p *proposer) fenceLocalities(localities ...tile.RoutingKey) {
 	scheduler := p.machine.service.Scheduler
 	// A floor stops only puts. Two prefix deletes in one locality would otherwise wait for each other.
 	isBlocking := func(held *reservation) bool {
-		return !held.isPrefix && strings.HasPrefix(string(held.key), string(locality))
+		return !held.isPrefix && slices.ContainsFunc(localities, func(locality tile.RoutingKey) bool { return strings.HasPrefix(string(held.key), string(locality)) })
 	}
 	var floor uint64
 	p.reservations.runWhenFree(scheduler, isBlocking, scheduler.Now()+admissionTimeout, func() { floor = p.advanceFence() })
-	p.raiseFloor(locality, floor)
+	for _, locality := range localities {
+		p.raiseFloor(locality, floor)
+	}
 	for _, earlier := range p.listUnfinished() {
 		earlier.done.Wait(background, scheduler, sched.Forever)
 	}

@@ -49,6 +49,8 @@ type guard struct {
 	keys   []tile.RoutingKey
 	// deletedPrefix is empty, unless the write is a slice of a prefix delete.
 	deletedPrefix tile.RoutingKey
+	// isLocalityBatch marks a slice of a prefix delete that has many localities, and so no deletedPrefix.
+	isLocalityBatch bool
 	// putLocalities is the localities of the write's puts.
 	putLocalities []*registration
 	// isOverwrite means that the write's effect does not depend on the current tiles.

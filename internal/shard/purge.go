@@ -272,15 +272,13 @@ func (l *leader) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShar
 	if err != nil {
 		return false, err
 	}
-	hasMatch := false
-	err = l.readIndex(allKeys, func(index *indexReader) {
-		hasMatch = slices.ContainsFunc(directory, func(member segment.Tile) bool {
-			if !target.matches(member.Key) {
-				return false
-			}
-			entry, _ := index.findEntry(member.Key)
-			return isShared || entry.location != location{segment: layout.ID, offset: member.Offset}
-		})
+	matches := slices.DeleteFunc(directory, func(member segment.Tile) bool {
+		return !member.Key.MayHavePrefix(target.bucket, target.prefix, member.IsKeyPartial)
 	})
-	return hasMatch, err
+	if isShared {
+		return len(matches) > 0, nil
+	}
+	liveCount := 0
+	err = l.readIndex(allKeys, func(index *indexReader) { liveCount = len(findLiveMembers(index, layout.ID, matches)) })
+	return liveCount < len(matches), err
 }

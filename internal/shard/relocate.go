@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
@@ -35,6 +37,8 @@ type liveTile struct {
 	data     []byte
 	// slide is empty until identifySlides.
 	slide tile.RoutingKey
+	// partialKey is what the directory of the tile's new segment has of key, or empty for all of it.
+	partialKey tile.RoutingKey
 	// targetOffset is the tile's offset in its new segment.
 	targetOffset int
 }
@@ -63,8 +67,13 @@ func verifyTiles(tiles []*liveTile) error {
 
 // stripeLimits is what the next stripe may look like.
 type stripeLimits struct {
-	geometry     segment.Geometry
-	maxChunkSize int
+	geometry          segment.Geometry
+	maxChunkSize      int
+	allowsPartialKeys bool
+}
+
+func newStripeLimits(geometry segment.Geometry, clusterMap *clustermap.Map) stripeLimits {
+	return stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize, allowsPartialKeys: clusterMap.HasLevel(clustermap.Level2)}
 }
 
 func (s stripeLimits) getCapacity() int { return segment.GetStripeCapacity(s.geometry, s.maxChunkSize) }
@@ -73,7 +82,7 @@ func (s stripeLimits) getMinBytes() int { return segment.GetMinStripeBytes(s.geo
 
 func (l *leader) chooseStripeLimits(cause device.Cause) (stripeLimits, error) {
 	geometry, err := l.service.Stripes.ChooseGeometry(cause)
-	return stripeLimits{geometry: geometry, maxChunkSize: l.service.Maps.GetMap().Settings.ChunkSize}, err
+	return newStripeLimits(geometry, l.service.Maps.GetMap()), err
 }
 
 // packStripes divides tiles, which have distinct keys and are oldest first, into full stripes. It
@@ -95,13 +104,17 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size, Index: index})
 	}
 	for restBytes, restCount := sumSizes(tiles), len(tiles); restCount > 0 && !isEnough(restBytes, restCount); {
-		chosen := segment.PackStripe(groups, limits.geometry, limits.maxChunkSize)
+		chosen := segment.Limits{Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsPartialKeys: limits.allowsPartialKeys}.PackStripe(groups)
 		if len(chosen) == 0 {
 			break
 		}
 		packed := make([]*liveTile, len(chosen))
 		for index, member := range chosen {
 			packed[index], isPacked[member.Index], restBytes = tiles[member.Index], true, restBytes-member.Size
+			packed[index].partialKey = ""
+			if member.IsKeyPartial {
+				packed[index].partialKey = member.Key
+			}
 		}
 		stripes, restCount = append(stripes, packed), restCount-len(packed)
 		for index, group := range groups {
@@ -133,7 +146,7 @@ func (l *leader) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause
 	record := segmentRecord{firstKey: tiles[0].key, lastKey: tiles[0].key}
 	members := make([]segment.Tile, len(tiles))
 	for index, member := range tiles {
-		members[index] = segment.Tile{Key: member.key, Size: member.size, Data: member.data}
+		members[index] = segment.Tile{Key: cmp.Or(member.partialKey, member.key), IsKeyPartial: member.partialKey != "", Size: member.size, Data: member.data}
 		record.firstKey, record.lastKey = min(record.firstKey, member.key), max(record.lastKey, member.key)
 	}
 	id := chunkstore.SegmentID{Shard: l.id, WriteID: l.openWrite()}

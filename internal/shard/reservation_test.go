@@ -26,7 +26,7 @@ func TestPrefixDeletesOfOneSlideDoNotWaitForEachOther(t *testing.T) {
 		}
 		checkFenceTime := func(expected time.Duration) {
 			startedAt := process.Now()
-			p.fenceLocality("slide/")
+			p.fenceLocalities("slide/")
 			if elapsed := process.Now() - startedAt; elapsed.Round(minReservationDuration) != expected {
 				t.Errorf("fenceLocality took %v, expected %v", elapsed, expected)
 			}

@@ -9,13 +9,6 @@ import (
 	"stripeseal/internal/tile"
 )
 
-const (
-	// deleteSliceCount bounds the tiles that one request of a prefix delete removes.
-	deleteSliceCount = 1024
-	// deleteSliceVisitCount bounds the tiles that it examines.
-	deleteSliceVisitCount = 16 * deleteSliceCount
-)
-
 // keyScan visits the keys that have one prefix within one run of adjacent routing keys.
 type keyScan struct {
 	// base is the part of each routing key before the key.
@@ -117,7 +110,7 @@ func (l *leader) scanSelection(sender caller, request *protocol.ScanRequest, sel
 // deletePrefix serves protocol.MethodDeletePrefix.
 func (l *leader) deletePrefix(sender caller, request *protocol.DeletePrefixRequest) (encodable, error) {
 	checked := &guard{id: request.ID, fence: request.Fence}
-	response, err := l.deleteSlice(sender, request, checked)
+	response, err := l.deleteNextSlice(sender, request, checked)
 	if err == nil {
 		l.proposer.reservations.release(checked)
 		l.paceDeletes(response.DeletedCount)
@@ -137,7 +130,7 @@ func describeEarlierDelete(request *protocol.DeletePrefixRequest, result writeRe
 	return &protocol.DeletePrefixResponse{DeletedCount: result.deletedCount, Cursor: protocol.Cursor{HasMore: true, From: request.From}}
 }
 
-func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixRequest, checked *guard) (*protocol.DeletePrefixResponse, error) {
+func (l *leader) deleteNextSlice(sender caller, request *protocol.DeletePrefixRequest, checked *guard) (*protocol.DeletePrefixResponse, error) {
 	if err := sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
 		return nil, err
 	}
@@ -154,34 +147,20 @@ func (l *leader) deleteSlice(sender caller, request *protocol.DeletePrefixReques
 	l.proposer.reservations.beginAttempt(l.service.Scheduler, checked)
 	// A late put is newer than ModifiedBefore. Only this shard's first slice needs to fence it.
 	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
-		l.proposer.fenceLocality(scan.base + tile.RoutingKey(request.LocalityPrefix))
+		l.proposer.fenceLocalities(scan.base + tile.RoutingKey(request.LocalityPrefix))
 	}
-	write := &writeOperation{id: request.ID, bucket: request.Bucket, modifiedBefore: request.ModifiedBefore}
-	response := &protocol.DeletePrefixResponse{}
+	slice := newDeleteSlice(request.ModifiedBefore)
+	var cursor protocol.Cursor
 	err := l.readForCaller(sender, func() (err error) {
-		visitCount := 0
-		response.Cursor, err = l.scanKeys(sender, scan, func(index *indexReader, key string) (string, bool) {
-			if visitCount++; visitCount > deleteSliceVisitCount || len(write.mutations) == deleteSliceCount {
-				return "", true
-			}
-			if request.ModifiedBefore == 0 || index.decodeEntry(index.iterator.Value()).info.ModifiedAt < request.ModifiedBefore {
-				write.mutations = append(write.mutations, protocol.Mutation{Kind: protocol.MutationDelete, Key: key})
-				checked.keys = append(checked.keys, scan.base+tile.RoutingKey(key))
-			}
-			return "", false
-		})
+		cursor, err = l.collectDeletes(sender, scan, &slice, slice.isFull)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if isKnown, _ := l.proposer.precheck(checked); len(write.mutations) == 0 && !isKnown {
-		return response, nil
-	}
-	result, isDuplicate, err := l.submitWrite(write, checked)
+	result, isDuplicate, err := l.commitDeletes(request.Bucket, &slice, checked)
 	if isDuplicate {
 		return describeEarlierDelete(request, result), err
 	}
-	response.DeletedCount = result.deletedCount
-	return response, err
+	return &protocol.DeletePrefixResponse{DeletedCount: result.deletedCount, Cursor: cursor, OldestKeptAt: slice.oldestKeptAt}, err
 }

@@ -59,7 +59,7 @@ func (l *leader) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 	if err != nil {
 		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
 	}
-	limits := stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize}
+	limits := newStripeLimits(geometry, clusterMap)
 	s.minStripeBytes, s.stripeCapacity, s.isUnderPressure = limits.getMinBytes(), limits.getCapacity(), isUnderPressure
 	s.window.recordActivity(l.totals.logicalWritten, isUnderPressure, l.now())
 	threshold := s.window.getSize(limits, l.now())

@@ -84,6 +84,13 @@ func (k RoutingKey) Split() (bucket, key string) {
 	return rest[:index], rest[index+1:]
 }
 
+// MayHavePrefix reports whether k is the routing key of a tile of bucket whose key starts with prefix.
+// With isPartial, it reports whether k can be the start of one.
+func (k RoutingKey) MayHavePrefix(bucket, prefix string, isPartial bool) bool {
+	known, expected := string(k[min(hashLength, len(k)):]), bucket+tileSeparator+prefix
+	return strings.HasPrefix(known, expected) || isPartial && strings.HasPrefix(expected, known)
+}
+
 // IsCatalog reports whether the key is that of a catalog record.
 func (k RoutingKey) IsCatalog() bool {
 	for index := hashLength; index < len(k); index++ {

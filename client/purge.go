@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -12,66 +11,10 @@ import (
 )
 
 const (
-	deleteCatalogPageSize = 1024
-	maxPurgePollInterval  = 500 * time.Millisecond
-	purgeAttemptCount     = 5
-	purgeRetryDelay       = 2 * time.Second
+	maxPurgePollInterval = 500 * time.Millisecond
+	purgeAttemptCount    = 5
+	purgeRetryDelay      = 2 * time.Second
 )
-
-// DeletePrefix deletes the tiles whose keys start with prefix and that were modified before
-// modifiedBefore, or all of them if it is zero. It is not atomic: after an error at least
-// deletedCount tiles are deleted, and it can be called again.
-func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifiedBefore time.Time) (deletedCount int, err error) {
-	if err := validatePrefix(prefix); err != nil {
-		return 0, err
-	}
-	template := protocol.DeletePrefixRequest{Bucket: bucket, Selection: protocol.Selection{Prefix: prefix}}
-	if !modifiedBefore.IsZero() {
-		template.ModifiedBefore = max(modifiedBefore.UnixMilli(), 1)
-	}
-	var total atomic.Int64
-	request := protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: deleteCatalogPageSize, IsForDelete: modifiedBefore.IsZero()}
-	for isFirstPage := true; ; isFirstPage = false {
-		page, err := c.readCatalog(ctx, request)
-		if err != nil {
-			return int(total.Load()), err
-		}
-		localityPrefixes := page.Prefixes
-		if isFirstPage {
-			localityPrefixes = slices.Concat(page.Ancestors, page.Prefixes)
-		}
-		err = c.runRequests(len(localityPrefixes), func(index int) error {
-			slice := template
-			slice.LocalityPrefix = localityPrefixes[index]
-			return c.deleteSelection(ctx, slice, &total)
-		})
-		if err != nil || !page.HasMore {
-			return int(total.Load()), err
-		}
-		request.From = page.From
-	}
-}
-
-// deleteSelection deletes one slice after another, and adds their counts to total.
-func (c *Client) deleteSelection(ctx context.Context, request protocol.DeletePrefixRequest, total *atomic.Int64) error {
-	encode := func(id protocol.RequestID, fence protocol.Fence) [][]byte {
-		request.ID, request.Fence = id, fence
-		return request.Encode()
-	}
-	for {
-		var response protocol.DeletePrefixResponse
-		err := c.runWithMap(ctx, request.Bucket, func(clusterMap *clustermap.Map) error {
-			shard := clusterMap.FindShard(request.GetStart(request.Bucket)).ID
-			write := router.Write{Shard: shard, Method: protocol.MethodDeletePrefix, Bucket: request.Bucket, Timeout: c.timeout, Encode: encode}
-			return c.writeShard(ctx, write, &response)
-		})
-		total.Add(int64(response.DeletedCount))
-		if err != nil || !response.HasMore {
-			return err
-		}
-		request.From = response.From
-	}
-}
 
 // PurgeResult is the outcome of a Purge.
 type PurgeResult struct {

@@ -1,0 +1,203 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+)
+
+const (
+	// A prefix delete reads this much of the catalog at a time, so that each shard gets many localities at once.
+	catalogChunkCount = 1 << 16
+	catalogChunkBytes = 8 << 20
+)
+
+// DeletePrefix deletes the tiles whose keys start with prefix and that were modified before
+// modifiedBefore, or all of them if it is zero. It is not atomic: after an error at least
+// deletedCount tiles are deleted, and it can be called again.
+func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifiedBefore time.Time) (deletedCount int, err error) {
+	if err := validatePrefix(prefix); err != nil {
+		return 0, err
+	}
+	deletion := c.newPrefixDelete(bucket, prefix, modifiedBefore)
+	for cursor := (protocol.Cursor{HasMore: true}); cursor.HasMore && err == nil; {
+		var groups []*localityGroup
+		if groups, cursor, err = deletion.readGroups(ctx, cursor.From); err == nil {
+			err = deletion.deleteGroups(ctx, groups, c.runRequests)
+		}
+	}
+	return int(deletion.deletedCount.Load()), err
+}
+
+// prefixDelete is the requests of one DeletePrefix, or of one round of an Expirer.
+type prefixDelete struct {
+	client         *Client
+	bucket, prefix string
+	modifiedBefore int64
+	deletedCount   atomic.Int64
+}
+
+// localityGroup is locality prefixes that start in one shard.
+type localityGroup struct {
+	shard clustermap.ShardID
+	// batched share requests. Those that turn out too large move to single.
+	batched []string
+	single  []singleLocality
+	// oldestKeptAt is that of protocol.DeletePrefixResponse, for the localities that shared requests.
+	oldestKeptAt int64
+	failure      errorCollector
+}
+
+// singleLocality is a locality that has requests of its own.
+type singleLocality struct {
+	prefix       string
+	oldestKeptAt int64
+}
+
+func (g *localityGroup) addSingle(localityPrefixes ...string) {
+	for _, localityPrefix := range localityPrefixes {
+		g.single = append(g.single, singleLocality{prefix: localityPrefix})
+	}
+}
+
+func (c *Client) newPrefixDelete(bucket, prefix string, modifiedBefore time.Time) *prefixDelete {
+	deletion := &prefixDelete{client: c, bucket: bucket, prefix: prefix}
+	if !modifiedBefore.IsZero() {
+		deletion.modifiedBefore = max(modifiedBefore.UnixMilli(), 1)
+	}
+	return deletion
+}
+
+// readGroups reads the next chunk of the catalog. from is empty for the first.
+func (d *prefixDelete) readGroups(ctx context.Context, from string) (groups []*localityGroup, next protocol.Cursor, err error) {
+	request := protocol.CatalogRequest{Bucket: d.bucket, Prefix: d.prefix, From: from, Limit: protocol.MaxScanCount, IsForDelete: d.modifiedBefore == 0}
+	groupsByShard := map[clustermap.ShardID]*localityGroup{}
+	for count, size := 0, 0; ; request.From = next.From {
+		page, err := d.client.readCatalog(ctx, request)
+		if err != nil {
+			return nil, protocol.Cursor{}, err
+		}
+		localityPrefixes, clusterMap := page.Prefixes, d.client.maps.GetMap()
+		if request.From == "" {
+			localityPrefixes = slices.Concat(page.Ancestors, page.Prefixes)
+		}
+		for _, localityPrefix := range localityPrefixes {
+			selection := protocol.Selection{LocalityPrefix: localityPrefix, Prefix: d.prefix}
+			shard := clusterMap.FindShard(selection.GetStart(d.bucket)).ID
+			group := groupsByShard[shard]
+			if group == nil {
+				group = &localityGroup{shard: shard, oldestKeptAt: math.MaxInt64}
+				groupsByShard[shard] = group
+				groups = append(groups, group)
+			}
+			group.batched = append(group.batched, localityPrefix)
+			size += len(localityPrefix)
+		}
+		count += len(localityPrefixes)
+		next = page.Cursor
+		if !next.HasMore || count >= catalogChunkCount || size >= catalogChunkBytes {
+			return groups, next, nil
+		}
+	}
+}
+
+// deleteGroups sends the requests of groups through runRequests. A group gets none after its first failure.
+func (d *prefixDelete) deleteGroups(ctx context.Context, groups []*localityGroup, runRequests func(count int, task func(index int) error) error) error {
+	runForGroup := func(group *localityGroup, task func() error) error {
+		if group.failure.getError() == nil {
+			group.failure.addError(task())
+		}
+		return group.failure.getError()
+	}
+	err := runRequests(len(groups), func(index int) error {
+		return runForGroup(groups[index], func() error { return d.deleteBatched(ctx, groups[index]) })
+	})
+	if err != nil {
+		return err
+	}
+	// The tasks alternate between the groups, so that those in flight spread over the shards.
+	type task struct {
+		group *localityGroup
+		index int
+	}
+	var tasks []task
+	for _, group := range groups {
+		for index := range group.single {
+			tasks = append(tasks, task{group, index})
+		}
+	}
+	slices.SortStableFunc(tasks, func(a, b task) int { return a.index - b.index })
+	return runRequests(len(tasks), func(index int) error {
+		next := tasks[index]
+		return runForGroup(next.group, func() error { return d.deleteSingle(ctx, &next.group.single[next.index]) })
+	})
+}
+
+// deleteBatched empties group.batched.
+func (d *prefixDelete) deleteBatched(ctx context.Context, group *localityGroup) error {
+	request := protocol.DeleteLocalitiesRequest{Bucket: d.bucket, Prefix: d.prefix, ModifiedBefore: d.modifiedBefore}
+	write := router.Write{Shard: group.shard, Method: protocol.MethodDeleteLocalities, Bucket: d.bucket, Timeout: d.client.timeout}
+	write.Encode = func(id protocol.RequestID, fence protocol.Fence) [][]byte {
+		request.ID, request.Fence = id, fence
+		return request.Encode()
+	}
+	for count := protocol.MaxDeletedLocalityCount; len(group.batched) > 1 && d.client.maps.GetMap().HasLevel(clustermap.Level2); {
+		request.LocalityPrefixes = group.batched[:min(count, len(group.batched))]
+		var response protocol.DeleteLocalitiesResponse
+		err := d.client.writeShard(ctx, write, &response)
+		if errors.Is(err, errWrongShard) {
+			break // The shard has split, and each locality finds its own.
+		}
+		if err != nil {
+			return err
+		}
+		if response.VisitedCount > len(request.LocalityPrefixes) {
+			return newMalformedResponseError(group.shard)
+		}
+		d.deletedCount.Add(int64(response.DeletedCount))
+		if response.VisitedCount == 0 {
+			continue
+		}
+		for _, index := range response.Skipped {
+			group.addSingle(group.batched[index])
+		}
+		group.oldestKeptAt = min(group.oldestKeptAt, response.OldestKeptAt)
+		group.batched = group.batched[response.VisitedCount:]
+		count = min(2*response.VisitedCount, protocol.MaxDeletedLocalityCount)
+	}
+	group.addSingle(group.batched...)
+	group.batched = nil
+	return nil
+}
+
+// deleteSingle deletes one slice of locality after another.
+func (d *prefixDelete) deleteSingle(ctx context.Context, locality *singleLocality) error {
+	selection := protocol.Selection{LocalityPrefix: locality.prefix, Prefix: d.prefix}
+	request := protocol.DeletePrefixRequest{Bucket: d.bucket, Selection: selection, ModifiedBefore: d.modifiedBefore}
+	encode := func(id protocol.RequestID, fence protocol.Fence) [][]byte {
+		request.ID, request.Fence = id, fence
+		return request.Encode()
+	}
+	locality.oldestKeptAt = math.MaxInt64
+	for {
+		var response protocol.DeletePrefixResponse
+		err := d.client.runWithMap(ctx, d.bucket, func(clusterMap *clustermap.Map) error {
+			shard := clusterMap.FindShard(request.GetStart(d.bucket)).ID
+			write := router.Write{Shard: shard, Method: protocol.MethodDeletePrefix, Bucket: d.bucket, Timeout: d.client.timeout, Encode: encode}
+			return d.client.writeShard(ctx, write, &response)
+		})
+		d.deletedCount.Add(int64(response.DeletedCount))
+		locality.oldestKeptAt = min(locality.oldestKeptAt, response.OldestKeptAt)
+		if err != nil || !response.HasMore {
+			return err
+		}
+		request.From = response.From
+	}
+}
