@@ -106,3 +106,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: StripesealWritesSlow
+        expr: >-
+          1 - sum by (job) (rate(stripeseal_s3_request_seconds_bucket{method=~"PUT|DELETE", le="0.02"}[5m]))
+          / sum by (job) (rate(stripeseal_s3_request_seconds_count{method=~"PUT|DELETE"}[5m])) > 0.01
+          and sum by (job) (rate(stripeseal_s3_request_seconds_count{method=~"PUT|DELETE"}[5m])) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of S3 writes take over 20 ms."
+      - alert: StripesealReadsSlow
+        expr: >-
+          1 - sum by (job) (rate(stripeseal_s3_request_seconds_bucket{method="GET", le="0.1"}[5m]))
+          / sum by (job) (rate(stripeseal_s3_request_seconds_count{method="GET"}[5m])) > 0.01
+          and sum by (job) (rate(stripeseal_s3_request_seconds_count{method="GET"}[5m])) > 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of S3 reads take over 100 ms."
+      - alert: StripesealWritesStalled
+        expr: >-
+          increase(stripeseal_shard_request_seconds_count{method="write"}[5m])
+          - ignoring (le) increase(stripeseal_shard_request_seconds_bucket{method="write", le="1.5"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes to the shards of {{ $labels.instance }} keep taking over 1.5 s."

@@ -176,9 +176,9 @@ func TestMetricsNeedACredentialAndCoverTheAlerts(t *testing.T) {
 		}
 	}
 	alerts, runbook := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/runbook.md")
-	for _, name := range regexp.MustCompile(`stripeseal_\w+`).FindAllString(alerts, -1) {
-		if !strings.Contains(output, "# TYPE "+name+" ") {
-			t.Errorf("an alert names the missing metric %s", name)
+	for _, name := range regexp.MustCompile(`stripeseal_\w+`).FindAllString(alerts+readText(t, "../../deploy/dashboard.json"), -1) {
+		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(output) {
+			t.Errorf("an alert or the dashboard names the missing metric %s", name)
 		}
 	}
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(alerts, -1) {

@@ -24,3 +24,31 @@ tests:
         exp_alerts:
           - exp_labels: {job: cluster, severity: critical}
             exp_annotations: {summary: "7 segments are degraded, and repair writes nothing."}
+  - name: latency alerts follow the share of requests above each limit
+    interval: 1m
+    input_series:
+      - {series: 'stripeseal_s3_request_seconds_count{job="nodes", method="PUT"}', values: 0+6000x60}
+      - {series: 'stripeseal_s3_request_seconds_bucket{job="nodes", method="PUT", le="0.02"}', values: 0+5970x30 184800+5700x29}
+      - {series: 'stripeseal_s3_request_seconds_count{job="nodes", method="GET"}', values: 0+6000x60}
+      - {series: 'stripeseal_s3_request_seconds_bucket{job="nodes", method="GET", le="0.1"}', values: 0+5970x30 184800+5700x29}
+      - {series: 'stripeseal_shard_request_seconds_count{instance="a", method="write"}', values: 0+6000x60}
+      - {series: 'stripeseal_shard_request_seconds_bucket{instance="a", method="write", le="1.5"}', values: 0+6000x30 185999+5999x29}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: StripesealWritesSlow}
+      - {eval_time: 30m, alertname: StripesealReadsSlow}
+      - {eval_time: 30m, alertname: StripesealWritesStalled}
+      - eval_time: 55m
+        alertname: StripesealWritesSlow
+        exp_alerts:
+          - exp_labels: {job: nodes, severity: warning}
+            exp_annotations: {summary: 5% of S3 writes take over 20 ms.}
+      - eval_time: 55m
+        alertname: StripesealReadsSlow
+        exp_alerts:
+          - exp_labels: {job: nodes, severity: warning}
+            exp_annotations: {summary: 5% of S3 reads take over 100 ms.}
+      - eval_time: 55m
+        alertname: StripesealWritesStalled
+        exp_alerts:
+          - exp_labels: {instance: a, method: write, severity: warning}
+            exp_annotations: {summary: Writes to the shards of a keep taking over 1.5 s.}
