@@ -59,7 +59,7 @@ type destination struct {
 	rank writeRank
 	// wasFull means that the node has refused a chunk as full, and has stored none since.
 	wasFull bool
-	// sortKey is random, and lower for a node with more free bytes; see computeSortKey.
+	// sortKey is lower for a node near the start of the placement group, and for one with more free bytes.
 	sortKey float64
 	// rackQuota is the number of chunks beyond which other racks are preferred to the node's.
 	rackQuota int
@@ -80,9 +80,15 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 	result := &placement{racks: newRackCounter(rackLimit)}
 	nodes := s.getMap().Nodes
 	shares := newNodeShares(nodes, layout.Geometry, func(node *clustermap.Node) bool { return s.health.getWriteRank(node, cause) != rankIneligible })
+	candidates := make([]*clustermap.Node, 0, len(nodes))
 	for index := range nodes {
-		node := &nodes[index]
-		position := slices.IndexFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID })
+		if node := &nodes[index]; s.health.getWriteRank(node, cause) != rankIneligible || findPosition(layout, node.ID) != anyPosition {
+			candidates = append(candidates, node)
+		}
+	}
+	offset := (float64(s.Scheduler.Random()>>32) + 0.5) / (1 << 32)
+	for distance, node := range orderOnRing(candidates, layout, s.Scheduler.Random()) {
+		position := findPosition(layout, node.ID)
 		if position != anyPosition && !slices.Contains(positions, position) {
 			result.racks.addChunk(node)
 			continue
@@ -91,7 +97,7 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 		if rank == rankIneligible || position != anyPosition && cause == device.CauseRebalance {
 			continue
 		}
-		uniform := (float64(s.Scheduler.Random()>>12) + 0.5) / (1 << 52)
+		uniform := (float64(distance) + offset) / float64(len(candidates))
 		result.destinations = append(result.destinations, destination{
 			node: node, rank: rank, wasFull: s.health.wasFull(node, cause), position: position,
 			sortKey: computeSortKey(shares.getProbability(node), uniform), rackQuota: shares.getRackQuota(node),
@@ -122,7 +128,7 @@ func (p *placement) hasHealthyNode(position int) bool {
 }
 
 // findBest returns the index of the best destination for position within the rack limit, or -1: the
-// healthiest, then the one whose rack is least over its quota, then a weighted random one. It requires
+// healthiest, then the one whose rack is least over its quota, then the lowest sortKey. It requires
 // the mutex.
 func (p *placement) findBest(position int) int {
 	p.racks.mutex.Lock()
