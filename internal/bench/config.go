@@ -38,7 +38,7 @@ type Config struct {
 	Workload string `arg:"" optional:"" default:"peak" enum:"peak,put,get,delete,list,prefix-delete,turnover,reclaim,verify" json:"workload" help:"One of ${enum}."`
 
 	Seed           uint64         `group:"Data" json:"seed" help:"Determines all keys and contents. Concurrent runs need different seeds. Default: random."`
-	Layout         dataset.Layout `group:"Data" default:"deepzoom" enum:"deepzoom,zarr,dicomweb,flat" json:"layout" help:"Key layout: ${enum}."`
+	Layout         dataset.Layout `group:"Data" default:"deepzoom" enum:"deepzoom,zarr,dicomweb,flat,uuid,single-frame,iiif" json:"layout" help:"Key layout: ${enum}."`
 	SlideTileCount int            `group:"Data" name:"slide-tiles" default:"30000" json:"slide_tiles" help:"Tiles in each slide."`
 	Size           bytesize.Size  `group:"Data" default:"2GiB" json:"size" help:"Logical bytes of the preload, rounded up to whole slides."`
 	TileSize       bytesize.Size  `group:"Data" json:"tile_size" help:"Size of every tile. Default: log-normal, mean 6 KB, 200 B to 256 KiB."`

@@ -16,7 +16,8 @@ var (
 	}{
 		{protocol.MethodWrite, "write"}, {protocol.MethodWriteDirect, "write_direct"}, {protocol.MethodRead, "read"},
 		{protocol.MethodScan, "scan"}, {protocol.MethodScanCatalog, "scan_catalog"},
-		{protocol.MethodDeletePrefix, "delete_prefix"}, {protocol.MethodPurge, "purge"}, {protocol.MethodFenceBucket, "fence_bucket"},
+		{protocol.MethodDeletePrefix, "delete_prefix"}, {protocol.MethodDeleteLocalities, "delete_localities"},
+		{protocol.MethodPurge, "purge"}, {protocol.MethodFenceBucket, "fence_bucket"},
 	}
 	// timedMethods leaves out reads, of which the cached ones are answered inline.
 	timedMethods = map[rpc.Method]string{protocol.MethodWrite: "write", protocol.MethodWriteDirect: "write_direct", protocol.MethodDeletePrefix: "delete_prefix"}

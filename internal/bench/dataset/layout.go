@@ -17,11 +17,17 @@ const (
 	LayoutZarr     Layout = "zarr"     // seed-7/A100000012.zarr/0/c/0/4/3
 	LayoutDICOMweb Layout = "dicomweb" // studies/UID/series/UID/instances/UID/frames/1, with 64-byte UIDs
 	LayoutFlat     Layout = "flat"     // tiles/HASH
+
+	// These have one directory for each tile. Its name is the same in every slide, and so is the key order.
+	LayoutUUID        Layout = "uuid"         // seed-7/A100000012/HASH/data
+	LayoutSingleFrame Layout = "single-frame" // studies/UID/series/UID/instances/2.25.NUMBER/frames/1
+	LayoutIIIF        Layout = "iiif"         // seed-7/A100000012/768,1024,256,256/256,/0/default.jpg
 )
 
 const (
 	firstAccessionNumber = 100_000_000
 	finestDeepZoomLevel  = 17
+	iiifTileWidth        = 256
 
 	// The last component of a DICOM UID. An instance adds its level.
 	studySuffix    = 10_000
@@ -31,9 +37,9 @@ const (
 
 func getKeyRoot(layout Layout, seed uint64) (string, error) {
 	switch layout {
-	case LayoutDeepZoom, LayoutZarr:
+	case LayoutDeepZoom, LayoutZarr, LayoutUUID, LayoutIIIF:
 		return fmt.Sprintf("seed-%d/A", seed), nil
-	case LayoutDICOMweb:
+	case LayoutDICOMweb, LayoutSingleFrame:
 		return fmt.Sprintf("2.999.1.826.0.1.3680043.10.1%020d.", seed), nil
 	case LayoutFlat:
 		return "tiles/", nil
@@ -59,16 +65,32 @@ func (d *Dataset) AppendKey(buffer []byte, slide, index int) []byte {
 		buffer = appendNumber(buffer, level, "/c/0/")
 		return appendNumber(appendNumber(buffer, row, "/"), column, "")
 	case LayoutDICOMweb:
-		buffer = appendNumber(d.appendAccession(append(buffer, "series/"...), slide, "."), seriesSuffix, "/instances/")
+		buffer = d.appendSeries(buffer, slide)
 		buffer = appendNumber(d.appendAccession(buffer, slide, "."), instanceSuffix+level, "/frames/")
 		return appendNumber(buffer, index-d.pyramid[level].FirstIndex+1, "")
+	case LayoutSingleFrame:
+		hash := d.hashTile(0, index)
+		return fmt.Appendf(d.appendSeries(buffer, slide), "2.25.1%020d%018d/frames/1", hash, mixBits(hash)%1e18)
+	case LayoutUUID:
+		return append(d.appendDigest(buffer, 0, index), "/data"...)
+	case LayoutIIIF:
+		width := iiifTileWidth << level
+		return fmt.Appendf(buffer, "%d,%d,%d,%d/%d,/0/default.jpg", column*width, row*width, width, width, iiifTileWidth)
 	default:
-		var digest [16]byte
-		hash := d.hashTile(slide, index)
-		binary.BigEndian.PutUint64(digest[:], hash)
-		binary.BigEndian.PutUint64(digest[8:], mixBits(hash+d.options.Seed))
-		return hex.AppendEncode(buffer, digest[:])
+		return d.appendDigest(buffer, slide, index)
 	}
+}
+
+func (d *Dataset) appendSeries(buffer []byte, slide int) []byte {
+	return appendNumber(d.appendAccession(append(buffer, "series/"...), slide, "."), seriesSuffix, "/instances/")
+}
+
+func (d *Dataset) appendDigest(buffer []byte, slide, index int) []byte {
+	var digest [16]byte
+	hash := d.hashTile(slide, index)
+	binary.BigEndian.PutUint64(digest[:], hash)
+	binary.BigEndian.PutUint64(digest[8:], mixBits(hash+d.options.Seed))
+	return hex.AppendEncode(buffer, digest[:])
 }
 
 func (d *Dataset) appendPrefix(buffer []byte, slide int) []byte {
@@ -77,7 +99,9 @@ func (d *Dataset) appendPrefix(buffer []byte, slide int) []byte {
 		return d.appendAccession(buffer, slide, "_files/")
 	case LayoutZarr:
 		return d.appendAccession(buffer, slide, ".zarr/")
-	case LayoutDICOMweb:
+	case LayoutUUID, LayoutIIIF:
+		return d.appendAccession(buffer, slide, "/")
+	case LayoutDICOMweb, LayoutSingleFrame:
 		return appendNumber(d.appendAccession(append(buffer, "studies/"...), slide, "."), studySuffix, "/")
 	default:
 		return append(buffer, d.keyRoot...)
