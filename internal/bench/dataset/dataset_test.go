@@ -56,10 +56,13 @@ func TestContentIsDistinctAndIncompressible(t *testing.T) {
 
 func TestKeysAreDistinctAndShareTheSlidePrefix(t *testing.T) {
 	for layout, expected := range map[Layout]struct{ keyLength, localityCount int }{
-		LayoutDeepZoom: {len("seed-7/A100000001_files/17/0_0.jpeg"), 2},
-		LayoutZarr:     {len("seed-7/A100000001.zarr/0/c/0/0/0"), 2},
-		LayoutDICOMweb: {228, 16},
-		LayoutFlat:     {38, 1},
+		LayoutDeepZoom:    {len("seed-7/A100000001_files/17/0_0.jpeg"), 2},
+		LayoutZarr:        {len("seed-7/A100000001.zarr/0/c/0/0/0"), 2},
+		LayoutDICOMweb:    {228, 16},
+		LayoutFlat:        {38, 1},
+		LayoutUUID:        {55, 10000},
+		LayoutSingleFrame: {208, 10000},
+		LayoutIIIF:        {48, 10000},
 	} {
 		generator := newTestDataset(t, Options{Seed: 7, Layout: layout, SlideTileCount: 5000})
 		keys, localities := map[string]bool{}, map[string]bool{}
