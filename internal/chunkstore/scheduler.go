@@ -70,7 +70,7 @@ func (s *diskScheduler) run(current *transfer, buffer []byte) ([]byte, error) {
 		}
 		current.offset += int64(current.ioSize)
 		current.length -= current.ioSize
-		current.isStarted = true
+		current.isStarted, current.followers = true, nil
 	}
 }
 

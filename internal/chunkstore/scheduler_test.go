@@ -169,3 +169,27 @@ func TestReadsRaceWithFreeAndReuse(t *testing.T) {
 		t.Fatalf("status is %+v, expected no stored or corrupt chunks", status)
 	}
 }
+
+func TestInteractiveReadServesTheBulkReadsWithinIt(t *testing.T) {
+	runSimulation(t, 5, 1, func(n *testNode) {
+		startThrottled(n)
+		const otherCount = 40
+		content, startedAt := makeData(3, largeLength), n.main.Now()
+		sched.RunParallel(n.main, otherCount+2, func(index int) {
+			// The other reads come first on the elevator. The interactive read has several slices.
+			extent, priority := Extent{Chunk: makeID(index % 3), Offset: index * 50_000, Length: 6000}, PriorityBulk
+			if index >= otherCount {
+				n.sleep(time.Millisecond)
+				extent = Extent{Chunk: makeID(3), Offset: 100_000, Length: 6000, Flow: 1}
+			}
+			if index == otherCount+1 {
+				extent, priority = Extent{Chunk: makeID(3), Length: 2*sliceSize + 1}, PriorityInteractive
+			}
+			data, err := n.client.Read(testAddress, extent, priority, device.CauseRead)
+			n.requireError(err, nil)
+			if elapsed := n.main.Now() - startedAt; index >= otherCount && (!bytes.Equal(data, content[extent.Offset:][:extent.Length]) || elapsed > 60*time.Millisecond) {
+				t.Errorf("read %d has wrong data, or took %v, expected far less than the 300 ms of the other reads", index, elapsed)
+			}
+		})
+	})
+}
