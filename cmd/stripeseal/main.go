@@ -25,6 +25,7 @@ type commandLine struct {
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`
 	Upgrade    upgradeCommand    `cmd:"" help:"Complete a rolling upgrade."`
+	Recover    recoverCommand    `cmd:"" help:"Restore the groups that have lost three or more of their five SSDs."`
 	Init       initCommand       `cmd:"" help:"Create a deployed cluster and its certificates."`
 	JoinToken  joinTokenCommand  `cmd:"" help:"Print a token that adds a machine or renews its certificate."`
 	Join       joinCommand       `cmd:"" help:"Write this machine's configuration and certificate from a join token."`

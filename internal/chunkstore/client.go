@@ -24,10 +24,21 @@ const (
 	maxBatchSize = 4096
 )
 
-type rpcClient struct{ transport rpc.Transport }
+type rpcClient struct {
+	transport rpc.Transport
+	// incarnation is that of the calling node, or 0.
+	incarnation uint64
+}
 
 // NewClient returns a Client that calls nodes through transport.
-func NewClient(_ sched.Scheduler, transport rpc.Transport) Client { return rpcClient{transport} }
+func NewClient(_ sched.Scheduler, transport rpc.Transport) Client {
+	return rpcClient{transport: transport}
+}
+
+// NewNodeClient returns a Client that can free no chunk once a forced recovery has fenced incarnation.
+func NewNodeClient(transport rpc.Transport, incarnation uint64) Client {
+	return rpcClient{transport: transport, incarnation: incarnation}
+}
 
 func newRequest() []byte { return append(make([]byte, 0, 64), protocolVersion) }
 
@@ -110,7 +121,7 @@ func (c rpcClient) Revoke(address string, ids []ChunkID) error {
 
 func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) error {
 	for batch := range slices.Chunk(ids, maxBatchSize) {
-		if _, err := c.call(address, method, defaultTimeout, appendIDs(newRequest(), batch)); err != nil {
+		if _, err := c.call(address, method, defaultTimeout, wire.AppendUint64(appendIDs(newRequest(), batch), c.incarnation)); err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,7 @@ func FuzzRequests(f *testing.F) {
 			}
 			_, _ = store.handleWrite(wire.NewReader(body), device.File.WriteAt)
 			n.requireChunk(0, fullLength)
-			_, _ = newFreeHandler(store.revokeChunks)(rpc.Request{Body: append(newRequest(), body...)})
+			_, _ = new(Store).newFreeHandler(store.revokeChunks)(rpc.Request{Body: append(newRequest(), body...)})
 		})
 	})
 }

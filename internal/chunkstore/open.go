@@ -44,6 +44,8 @@ type Config struct {
 
 	Server      rpc.Server
 	FindOrphans OrphanFinder
+	// IsFenced, if not nil, reports whether a node of that incarnation must free no chunk.
+	IsFenced func(incarnation uint64) bool
 	// OnEpochChange is called, without a lock, after each change of the storage epoch that
 	// follows Open. It must not block.
 	OnEpochChange func()

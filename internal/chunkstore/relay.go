@@ -38,5 +38,5 @@ func (t relayTransport) Call(ctx context.Context, address string, method rpc.Met
 }
 
 func (c rpcClient) NewRelayed(relayAddress string) Client {
-	return rpcClient{relayTransport{c.transport, relayAddress}}
+	return rpcClient{transport: relayTransport{c.transport, relayAddress}, incarnation: c.incarnation}
 }

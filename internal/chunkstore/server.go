@@ -17,7 +17,7 @@ const (
 	methodRead         = rpc.Method(65) // ID, priority, cause, offset, length, flow unless 0 -> data
 	methodReadBulk     = 66 | rpc.Bulk  // as methodRead
 	methodReadVerified = 67 | rpc.Bulk  // ID, priority, cause -> data
-	methodFree         = rpc.Method(68) // count, IDs -> nothing
+	methodFree         = rpc.Method(68) // count, IDs, the sender's incarnation -> nothing
 	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes
 	methodErase        = rpc.Method(70) // shard -> nothing
 	methodAbandon      = rpc.Method(71) // as methodFree
@@ -39,9 +39,9 @@ func (s *Store) addHandlers() {
 	server.Handle(methodRead, newHandler(s.handleRead))
 	server.Handle(methodReadBulk, newHandler(s.handleRead))
 	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
-	server.Handle(methodFree, newFreeHandler(s.freeChunks))
-	server.Handle(methodAbandon, newFreeHandler(s.abandonChunks))
-	server.Handle(methodRevoke, newFreeHandler(s.revokeChunks))
+	server.Handle(methodFree, s.newFreeHandler(s.freeChunks))
+	server.Handle(methodAbandon, s.newFreeHandler(s.abandonChunks))
+	server.Handle(methodRevoke, s.newFreeHandler(s.revokeChunks))
 	server.Handle(methodErase, newHandler(s.handleErase))
 	server.Handle(methodFindMissing, newHandler(s.handleFindMissing))
 }
@@ -122,11 +122,15 @@ func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
 }
 
 // newFreeHandler returns the handler of a method whose request is chunk IDs.
-func newFreeHandler(free func(ids []ChunkID) error) rpc.Handler {
+func (s *Store) newFreeHandler(free func(ids []ChunkID) error) rpc.Handler {
 	return newHandler(func(reader *wire.Reader) ([]byte, error) {
 		ids := readIDs(reader)
 		if err := reader.Err(); err != nil {
 			return nil, err
+		}
+		// The first release sends no incarnation.
+		if reader.Len() > 0 && s.config.IsFenced != nil && s.config.IsFenced(reader.Uint64()) {
+			return nil, errors.New("a forced recovery has fenced the sender")
 		}
 		return nil, free(ids)
 	})

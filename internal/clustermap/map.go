@@ -73,8 +73,10 @@ type Shard struct {
 	Nodes []NodeID `json:"nodes"`
 	// Parent is the shard that a pending shard is being split from.
 	Parent ShardID `json:"parent,omitempty"`
-	// Founders is the first members of a shard that a split has created.
+	// Founders is the first members of a shard that a split has created, or of a recovered control group.
 	Founders []Founder `json:"founders,omitempty"`
+	// Recovery is zero unless the group has been recovered by force.
+	Recovery Recovery `json:"recovery,omitzero"`
 }
 
 // Founder is one incarnation of a node that creates a replica of a new shard.

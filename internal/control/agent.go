@@ -60,6 +60,8 @@ type Agent struct {
 	group           atomic.Pointer[group]
 	heartbeatSignal sched.Signal
 	saveSignal      sched.Signal
+	exchangeSignal  sched.Signal
+	addresses       addressBook
 	// installLock orders the changes of state, and cacheLock guards cache.
 	installLock, cacheLock *sched.Semaphore
 	// isProvisional means that state may be older than a map that the node has used.
@@ -88,6 +90,8 @@ func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 		cache:           mapCache{disk: config.Disk},
 		heartbeatSignal: config.Scheduler.NewSignal(),
 		saveSignal:      config.Scheduler.NewSignal(),
+		exchangeSignal:  config.Scheduler.NewSignal(),
+		addresses:       addressBook{heard: map[clustermap.NodeID]heardAnnouncement{}},
 		installLock:     sched.NewSemaphore(config.Scheduler, 1),
 		cacheLock:       sched.NewSemaphore(config.Scheduler, 1),
 	}
@@ -97,6 +101,7 @@ func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 	agent.client.pinger = router.New(config.Scheduler, config.Transport, agent)
 	agent.addHandlers()
 	config.Scheduler.Go(agent.runCacheWriter)
+	config.Scheduler.Go(agent.runAddressExchange)
 	return agent, nil
 }
 
@@ -141,7 +146,7 @@ func (a *Agent) SetSuspended(isSuspended bool) {
 }
 
 // GetMap implements clustermap.Source.
-func (a *Agent) GetMap() *clustermap.Map { return &a.state.Load().Map }
+func (a *Agent) GetMap() *clustermap.Map { return a.addresses.overrideAddresses(&a.state.Load().Map) }
 
 // GetPublicMap returns the cached map without credentials, and the version in which a node's
 // record last changed.
@@ -197,12 +202,14 @@ func (a *Agent) runRefreshes() {
 // callLeader installs the changes that come with the response.
 func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
 	response, failure := a.client.call(context.Background(), a.GetMap(), request, timeout)
-	if failure == nil {
-		if err := a.install(response.Delta); err != nil {
-			failure = protocol.NewError(protocol.StatusInterrupted, "install the cluster map: %v", err)
-		}
+	if failure != nil {
+		a.exchangeSignal.Notify()
+		return response, failure
 	}
-	return response, failure
+	if err := a.install(response.Delta); err != nil {
+		return response, protocol.NewError(protocol.StatusInterrupted, "install the cluster map: %v", err)
+	}
+	return response, nil
 }
 
 func (a *Agent) runHeartbeats(source Source) {

@@ -31,6 +31,12 @@ func readBackup(store kv.Reader) (stored backup, err error) {
 	return stored, errors.Join(err, iterator.Close())
 }
 
+// ReadClusterID returns the cluster of the node that has used store, or an empty string if that is unknown.
+func ReadClusterID(store kv.Reader) (string, error) {
+	stored, err := readBackup(store)
+	return stored.Identity.ClusterID, err
+}
+
 // SaveBackup precedes the creation of any replica. Only the first backup needs a flush of its own.
 func (a *Agent) SaveBackup() error {
 	store := a.config.Store

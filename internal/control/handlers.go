@@ -17,6 +17,9 @@ func (a *Agent) addHandlers() {
 	server := a.config.Server
 	rpc.HandleJSON(server, methodCallLeader, a.handleLeaderRequest)
 	rpc.HandleJSON(server, methodPushDelta, a.handlePush)
+	rpc.HandleJSON(server, methodQueryMap, a.handleMapQuery)
+	rpc.HandleJSON(server, methodNotifyFenced, a.handleFenceNotice)
+	rpc.HandleJSON(server, methodAnnounce, a.handleAnnouncement)
 	server = a.config.ClientServer
 	rpc.HandleJSON(server, methodAdminister, a.handleAdminRequest)
 	rpc.HandleJSON(server, methodRecordCounters, a.handleCounters)
@@ -40,7 +43,7 @@ func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResp
 	if request.ClusterID != "" && request.ClusterID != a.identity.ClusterID {
 		return leaderResponse{}, fmt.Errorf("the request is for cluster %s, but this node belongs to cluster %s", request.ClusterID, a.identity.ClusterID)
 	}
-	if current := a.getLeader(); current != nil {
+	if current := a.getLeader(); current != nil && !isLaterGeneration(request.KnownVersion, current.term) {
 		return current.handleRequest(&request), nil
 	}
 	response := leaderResponse{Status: protocol.StatusNotLeader, LeaderAddress: a.client.getLeaderAddress()}

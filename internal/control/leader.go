@@ -184,6 +184,8 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		err = l.finalizeUpgrade(request.Admin.ID, request.Admin.Level)
 	case request.Admin != nil:
 		err = l.commitChange(request.Admin.ID, sched.Forever, func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) })
+	case request.Recovery != nil:
+		err = l.commitChange(request.Recovery.ID, sched.Forever, func(current *state) (*delta, error) { return planRecovery(current, &request.Recovery.RecoveryChange) })
 	case request.Split != nil:
 		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return planSplit(current, request.Split) })
 	case len(request.Counters) > 0:

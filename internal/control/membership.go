@@ -77,6 +77,7 @@ func Join(config AgentConfig) (*Membership, error) {
 	}
 	rpc.HandleJSON(config.Server, methodGetMembership, membership.handleGetMembership)
 	rpc.HandleJSON(config.Server, methodCheckLevel, membership.handleLevelRequest)
+	rpc.HandleJSON(config.Server, methodAdmit, membership.handleAdmission)
 	rpc.HandleJSON(config.Server, methodBootstrap, func(_ string, initial *delta) (struct{}, error) {
 		return struct{}{}, membership.acceptInitialMap(initial)
 	})

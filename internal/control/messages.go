@@ -20,6 +20,10 @@ const (
 	methodBootstrap      rpc.Method = 99               // delta, the node's map version
 	methodAdminister                = 100 | rpc.Public // AdminRequest, AdminResponse
 	methodRecordCounters            = 101 | rpc.Public // countersRequest, []CounterRecord
+	methodAdmit          rpc.Method = 102              // delta, no response
+	methodQueryMap       rpc.Method = 103              // mapQuery, delta or null
+	methodNotifyFenced   rpc.Method = 104              // the sender's address, no response
+	methodAnnounce       rpc.Method = 105              // announcement, []announcement
 	methodCheckLevel     rpc.Method = 111              // levelRequest, no response
 )
 
@@ -68,6 +72,7 @@ type leaderRequest struct {
 	Admin        *AdminRequest           `json:"admin,omitempty"`
 	Split        *splitRequest           `json:"split,omitempty"`
 	Counters     []NodeCounters          `json:"counters,omitempty"`
+	Recovery     *recoveryRequest        `json:"recovery,omitempty"`
 	// MaxLevel is the highest feature level of the sender; see getSupportedLevel.
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 	// UnreachableAddress asks a follower to relay the request if its leader has this address.
@@ -119,12 +124,17 @@ type countersRequest struct {
 	Counters []NodeCounters `json:"counters"`
 }
 
+func newRequestID(scheduler sched.Scheduler) (id protocol.RequestID) {
+	for index := range id {
+		id[index] = byte(scheduler.Random())
+	}
+	return id
+}
+
 // Administer sends request to the first node of addresses that answers. Once it returns, every
 // reachable node has the change.
 func Administer(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string, request AdminRequest) (response AdminResponse, err error) {
-	for index := range request.ID {
-		request.ID[index] = byte(scheduler.Random())
-	}
+	request.ID = newRequestID(scheduler)
 	for _, address := range addresses {
 		response, err = rpc.CallJSON[AdminResponse](ctx, transport, address, methodAdminister, 2*changeTimeout, request)
 		if _, isAnswer := errors.AsType[rpc.RemoteError](err); err == nil || isAnswer {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -78,8 +79,7 @@ func (l *leader) runMonitor() {
 	countersCommittedAt, observedAt := scheduler.Now(), scheduler.Now()
 	planNodes := func(current *state) (command, error) {
 		if current.Version == 0 {
-			// No later map can exist, so the cached map is the initial one.
-			return command{Delta: l.group.agent.state.Load().getDelta(0)}, nil
+			return l.planFirstMap()
 		}
 		// Time in which this process did not run is not silence of the other nodes.
 		stall := max(0, scheduler.Now()-observedAt-2*monitorInterval)
@@ -108,9 +108,20 @@ func (l *leader) runMonitor() {
 		if err != nil && !l.isStopped.Load() {
 			l.config.Logger.Warn("cannot update the cluster map", "error", err)
 		}
+		l.notifyFencedNodes()
 		sched.Sleep(scheduler, batchDelay)
 		l.monitorSignal.Wait(context.Background(), monitorInterval-batchDelay)
 	}
+}
+
+// planFirstMap commits the cached map. No later one can exist, so it is the first of its generation.
+func (l *leader) planFirstMap() (command, error) {
+	cached := l.group.agent.state.Load()
+	if clustermap.GetGeneration(cached.Version) != clustermap.GetGeneration(l.term) {
+		l.config.Scheduler.Go(l.group.agent.CheckFence) // It fetches the map of a later generation.
+		return command{}, fmt.Errorf("map version %d is not of the generation of term %d", cached.Version, l.term)
+	}
+	return command{Delta: cached.getDelta(0)}, nil
 }
 
 // planNodeStates first subtracts stall from the silence of every node.

@@ -31,6 +31,8 @@ type nodeRecord struct {
 	// Silence is how long leaders have seen a node that is down stay silent, in steps. A new leader
 	// continues from it, so that its predecessors' time counts toward Settings.RepairDelay.
 	Silence time.Duration `json:"silence,omitempty"`
+	// FencedIncarnations is the earlier incarnations that forced recoveries have fenced.
+	FencedIncarnations []uint64 `json:"fenced_incarnations,omitempty"`
 }
 
 type shardRecord struct {
@@ -157,6 +159,9 @@ func (s *state) apply(changes *delta) (*state, error) {
 		return nil, errDeltaGap
 	}
 	next := *s
+	if isLaterGeneration(changes.Version, s.Version) {
+		next = state{} // The delta has every record, and s may have others that the recovery has lost.
+	}
 	next.ClusterID, next.Version, next.Settings = changes.ClusterID, changes.Version, changes.Settings
 	if err := errors.Join(next.mergeNodes(changes.Nodes), next.mergeShards(changes.Shards)); err != nil {
 		return nil, err

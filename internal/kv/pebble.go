@@ -84,7 +84,11 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 		return nil, fmt.Errorf("open index %s: %w", p.path, err)
 	}
 	p.isOpen.Store(true)
-	go p.runMonitor()
+	if options.IsReadOnly {
+		close(p.monitorDone)
+	} else {
+		go p.runMonitor()
+	}
 	return p, nil
 }
 
@@ -99,7 +103,7 @@ func (p *Pebble) openDatabase() (err error) {
 	if err != nil && !isNewerFormat(err) && p.removeOptionsFiles() {
 		p.database, err = pebble.Open(p.path, p.engineOptions)
 	}
-	if err == nil {
+	if err == nil && !p.options.IsReadOnly {
 		if err = p.verifyFlushCount(); err != nil {
 			_ = p.database.Close()
 		}

@@ -41,7 +41,9 @@ type PebbleOptions struct {
 	CacheSize int64
 	// MemTableSize is the limit to which the memtable grows from 256 KiB as it fills.
 	MemTableSize int64
-	Logger       *slog.Logger
+	// IsReadOnly opens whatever state the manifest describes, also an outdated one, and changes no table.
+	IsReadOnly bool
+	Logger     *slog.Logger
 	// OnFailure is called once, on a goroutine of its own, when the store finds corruption
 	// (ErrCorrupt) or its device fails. Later writes return the same error.
 	OnFailure func(error)
@@ -68,6 +70,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		FS:                          p.fileSystem,
 		Comparer:                    &comparer,
 		Logger:                      engineLogger{store: p},
+		ReadOnly:                    p.options.IsReadOnly,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebbleFormat,
 		Cache:                       p.cache,

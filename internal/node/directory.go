@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
 )
 
 // A node's directory holds the subdirectory stateDirectoryName, which is all of its SSD state, the
@@ -99,6 +102,25 @@ func (d lockedDirectory) List() (paths []string, err error) {
 		}
 	}
 	return paths, nil
+}
+
+// OpenDisk implements SetAsideStates.
+func (lockedDirectory) OpenDisk(path string) (device.Disk, error) {
+	return device.OpenDirectory(path, device.Options{})
+}
+
+// ReadStore implements SetAsideStates.
+func (lockedDirectory) ReadStore(path string, read func(kv.Reader) error) error {
+	directory, err := device.OpenDirectory(path, device.Options{})
+	if err != nil {
+		return err
+	}
+	// Damage is also the error of the read that finds it.
+	store, err := kv.OpenPebble(directory, indexDirectoryName, kv.PebbleOptions{IsReadOnly: true, OnFailure: func(error) {}})
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(store), store.Close())
 }
 
 // Remove implements SetAsideStates.

@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
 )
 
 // runMapWatcher does the blocking work that a new map causes.
 func (n *Node) runMapWatcher() {
-	founded := map[clustermap.ShardID]bool{}
+	// founded has the generation after the last one that the node has founded.
+	founded := map[clustermap.ShardID]clustermap.Generation{}
 	self := clustermap.Founder{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation}
 	for healthVersion := n.Agent.GetOwnHealthVersion(); ; n.mapChanged.Wait(context.Background(), sched.Forever) {
 		// A node whose state has changed may have been lost, and have missed the frees of that time.
@@ -19,24 +21,14 @@ func (n *Node) runMapWatcher() {
 			n.Chunks.SweepOrphans()
 		}
 		current := n.Agent.GetMap()
-		for _, shard := range slices.Concat(current.Shards, current.PendingShards) {
-			if !founded[shard.ID] && slices.Contains(shard.Founders, self) {
-				if err := n.Host.Bootstrap(buildFoundingMap(current, shard)); err != nil {
+		for _, shard := range slices.Concat([]clustermap.Shard{current.Control}, current.Shards, current.PendingShards) {
+			if founded[shard.ID] <= shard.Recovery.Generation && slices.Contains(shard.Founders, self) {
+				if err := n.Host.Bootstrap(replication.GetFoundingMap(current, shard)); err != nil {
 					n.config.OnFailure(err)
 					return
 				}
-				founded[shard.ID] = true
+				founded[shard.ID] = shard.Recovery.Generation + 1
 			}
 		}
 	}
-}
-
-// buildFoundingMap returns a map with only the child of a split, as it was when it was reserved.
-func buildFoundingMap(current *clustermap.Map, child clustermap.Shard) *clustermap.Map {
-	nodes := slices.Clone(current.Nodes)
-	child.Nodes = nil
-	for _, founder := range child.Founders {
-		child.Nodes, nodes[founder.Node-1].Incarnation = append(child.Nodes, founder.Node), founder.Incarnation
-	}
-	return &clustermap.Map{Nodes: nodes, Shards: []clustermap.Shard{child}}
 }

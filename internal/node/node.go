@@ -16,6 +16,7 @@ import (
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/recovery"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
@@ -109,6 +110,7 @@ func Start(config Config) (*Node, error) {
 	if node.Agent, err = control.NewAgent(agentConfig, membership); err != nil {
 		return nil, err
 	}
+	node.Agent.CheckFence()
 	if err := node.Agent.SaveBackup(); err != nil {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
@@ -123,6 +125,10 @@ func Start(config Config) (*Node, error) {
 	if err := membership.FinishBootstrap(node.Host.Bootstrap); err != nil {
 		return nil, err
 	}
+	recovery.Serve(recovery.Config{
+		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
+		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer,
+	})
 	if err := node.Agent.ConfirmMap(); err != nil {
 		return nil, err
 	}
@@ -159,7 +165,7 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 
 func (n *Node) openStorage() (err error) {
 	config, id := &n.config, n.Identity.NodeID
-	chunks := chunkstore.NewClient(config.Scheduler, config.Transport)
+	chunks := chunkstore.NewNodeClient(config.Transport, n.Identity.Incarnation)
 	chunkstore.ServeRelay(config.Server, config.Transport)
 	var openedChunks atomic.Pointer[chunkstore.Store]
 	n.Shards = shard.NewService(shard.Config{
@@ -178,7 +184,7 @@ func (n *Node) openStorage() (err error) {
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
 		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable,
 		GetLevel:    func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
-		ScrubPeriod: config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+		ScrubPeriod: config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}

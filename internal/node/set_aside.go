@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/recovery"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
@@ -33,7 +34,7 @@ func RequiresSetAside(err error) bool {
 
 // SetAsideStates is the SSD states that earlier starts have set aside. Its methods may block.
 type SetAsideStates interface {
-	List() ([]string, error)
+	recovery.SetAsideStates
 	Remove(name string) error
 }
 

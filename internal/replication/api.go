@@ -112,6 +112,9 @@ type Status struct {
 	// MinPayloadCopies is the least number of reachable voters whose failure loses a retained payload,
 	// capped at clustermap.PayloadCopyCount. It is 0 until the holders have been queried.
 	MinPayloadCopies int
+	// LostPayloads is the indexes of retained payloads from before a forced recovery that all five
+	// voters together cannot decode. It must not be modified.
+	LostPayloads []uint64
 	// IsStagingUnderPressure reports that payloads fill or pin too much of the journal of a voter,
 	// so that the shard should seal early.
 	IsStagingUnderPressure bool

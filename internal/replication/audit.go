@@ -38,6 +38,8 @@ type auditState struct {
 	isRunning bool
 	retryTick int64
 	minCopies int
+	// lostPayloads is described at Status.
+	lostPayloads []uint64
 }
 
 // isClean reports that three live voters hold each payload and know the current membership.
@@ -96,6 +98,7 @@ type audit struct {
 	hasFailed, isIncomplete bool
 	assumedCount            int
 	minCopies               int
+	lostPayloads            []uint64
 }
 
 func (a *audit) execute() {
@@ -118,7 +121,7 @@ func (a *audit) execute() {
 		state := &a.leader.audit
 		state.isRunning = false
 		if !a.hasFailed {
-			state.minCopies = a.minCopies
+			state.minCopies, state.lostPayloads = a.minCopies, a.lostPayloads
 		}
 		if a.hasFailed || a.isIncomplete || a.minCopies < clustermap.PayloadCopyCount {
 			if state.conditions == a.state.conditions {
@@ -169,8 +172,13 @@ func (a *audit) auditPage(references []PayloadRef) {
 	}
 	r.runLocked(func() {
 		for index, reference := range deficient {
-			if r.payloads.retained[reference.Index] == reference {
-				a.minCopies = min(a.minCopies, takeCensus(deficientHoldings[index]).countCopies())
+			if r.payloads.retained[reference.Index] != reference {
+				continue
+			}
+			count := takeCensus(deficientHoldings[index]).countCopies()
+			a.minCopies = min(a.minCopies, count)
+			if count == 0 && len(a.answering) == clustermap.VoterCount && clustermap.GetGeneration(reference.Term) < clustermap.GetGeneration(a.leader.term) {
+				a.lostPayloads = append(a.lostPayloads, reference.Index)
 			}
 		}
 	})

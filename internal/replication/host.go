@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -195,7 +194,7 @@ func (h *Host) recoverState() error {
 }
 
 // Bootstrap durably creates this node's replicas of a new cluster, at applied index 1. It skips
-// groups that the node has or had, and does nothing unless initial has this node's incarnation.
+// groups that the node has or had in that generation, and does nothing unless initial has this node's incarnation.
 func (h *Host) Bootstrap(initial *clustermap.Map) error {
 	if node := initial.GetNode(h.config.NodeID); node == nil || node.Incarnation != h.config.Incarnation {
 		return nil
@@ -204,18 +203,20 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 	defer h.structureLock.Release(1)
 	var created []descriptor
 	for _, shard := range append([]clustermap.Shard{initial.Control}, initial.Shards...) {
-		index := slices.Index(shard.Nodes, h.config.NodeID)
-		if index < 0 {
+		founding, isMember := h.newFoundingDescriptor(initial, &shard)
+		if !isMember {
 			continue
 		}
-		members := newInitialMembership(initial, &shard)
-		if existing, err := readDescriptor(h.config.Store, shard.ID); err != nil {
+		existing, err := readDescriptor(h.config.Store, shard.ID)
+		if err != nil {
 			return err
-		} else if existing.id == 0 || h.closeIfEmpty(replicaKey{shard.ID, members.members[index].id}) {
-			created = append(created, descriptor{
-				shard: clustermap.Shard{ID: shard.ID, Range: shard.Range}, id: members.members[index].id,
-				membership: members, applied: entryID{term: 1, index: 1},
-			})
+		}
+		isSuperseded := existing.id.getGeneration() < shard.Recovery.Generation
+		if predecessor := h.replicas.get(shard.ID); isSuperseded && predecessor != nil {
+			predecessor.closeReplica()
+		}
+		if existing.id == 0 || isSuperseded || h.closeIfEmpty(replicaKey{shard.ID, founding.id}) {
+			created = append(created, founding)
 		}
 	}
 	if len(created) == 0 {

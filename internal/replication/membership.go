@@ -21,6 +21,10 @@ func newReplicaID(sequence uint32, node clustermap.NodeID) replicaID {
 func (id replicaID) getNode() clustermap.NodeID { return clustermap.NodeID(id & math.MaxUint32) }
 func (id replicaID) getSequence() uint32        { return uint32(id >> 32) }
 
+func (id replicaID) getGeneration() clustermap.Generation {
+	return clustermap.Generation(id.getSequence() >> generationSequenceShift)
+}
+
 // member is a learner unless it is a voter of the current or of the outgoing configuration.
 type member struct {
 	id          replicaID
@@ -52,7 +56,7 @@ type membership struct {
 }
 
 func newInitialMembership(initial *clustermap.Map, shard *clustermap.Shard) *membership {
-	result := &membership{nextSequence: 1, placement: shard.Nodes, mapVersion: initial.Version}
+	result := &membership{nextSequence: uint32(shard.Recovery.Generation)<<generationSequenceShift + 1, placement: shard.Nodes, mapVersion: initial.Version}
 	for _, id := range shard.Nodes {
 		node := initial.GetNode(id)
 		result.addMember(id, member{incarnation: node.Incarnation, address: node.Address, isVoter: true})

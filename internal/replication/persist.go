@@ -61,6 +61,9 @@ func (r *replica) handleAppend(m *message) {
 	}
 	_ = r.node.Step(m.convertToRaft(raftpb.MsgApp))
 	r.processOffered()
+	if m.term == r.term && r.commit >= m.commit {
+		r.upToDateTime = r.host.scheduler.Now()
+	}
 }
 
 func (r *replica) processOffered() {
@@ -79,7 +82,11 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 	entries := m.GetEntries()
 	hasVoteChanged := r.term != r.written.term || r.vote != r.written.vote
 	if len(entries) > 0 {
-		r.receipts.noteAppend(entries, r.host.scheduler.Now())
+		now := r.host.scheduler.Now()
+		r.receipts.noteAppend(entries, now)
+		if r.leader != nil {
+			r.upToDateTime = now
+		}
 		for _, removed := range r.log.appendEntries(entries) {
 			r.payloads.discardEntry(r.key.shard, removed)
 		}

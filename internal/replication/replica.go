@@ -60,7 +60,9 @@ type replica struct {
 	// applyingIndex is the last entry that was given to the state machine.
 	applyingIndex uint64
 	receipts      receiptTimes
-	applyQueue    []*raftpb.Message
+	// upToDateTime is when an append last reached the commit index of its leader, or 0.
+	upToDateTime time.Duration
+	applyQueue   []*raftpb.Message
 	// applyQueueTick is when the first message of applyQueue was added.
 	applyQueueTick int64
 	// configIndex is at least the index of the applied membership.
@@ -339,6 +341,7 @@ func (r *replica) GetStatus() Status {
 		return status
 	}
 	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.audit.minCopies
+	status.LostPayloads = r.leader.audit.lostPayloads
 	status.IsStagingUnderPressure, status.Refusal = r.host.getSpace().isUnderPressure(), r.findRefusal()
 	table := r.table.Load()
 	for _, id := range table.listIDs(isVoter) {

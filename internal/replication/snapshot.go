@@ -78,6 +78,8 @@ type snapshotSender struct {
 	term, transferID, chunkCount uint64
 	// chunk is the records that are not sent yet, and previousKey the last of them.
 	chunk, previousKey []byte
+	// isSeed means that the sender is the first replica of a generation, which needs no leadership.
+	isSeed bool
 }
 
 func (s *snapshotSender) sendSnapshot() (err error) {
@@ -128,7 +130,7 @@ func (s *snapshotSender) flushRecords(isLast bool) error {
 // sendChunk fails once the leadership has ended, which also rules out that the store's snapshot was
 // taken while this replica was being overwritten.
 func (s *snapshotSender) sendChunk(parts ...[]byte) ([]byte, error) {
-	if s.replica.leadingTerm.Load() != s.term {
+	if !s.isSeed && s.replica.leadingTerm.Load() != s.term {
 		return nil, ErrNotLeader
 	}
 	header := wire.AppendUvarint(wire.AppendUint64(nil, s.transferID), s.chunkCount)

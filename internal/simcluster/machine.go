@@ -112,7 +112,7 @@ func (m *Machine) buildConfig() node.Config {
 	config := node.Config{
 		Scheduler: m.Process, Logger: c.NewLogger(m.Address), Location: control.Location{Address: m.Address}, Seeds: c.GetAddresses(),
 		SSD: m.attachDisk(m.SSD, StepSSDWrite, StepSSDSync), Store: observedStore{m.Store.Attach(m.Process), m},
-		SetAsideStates: m.SetAside, Server: endpoint, Transport: observedTransport{endpoint, m},
+		SetAsideStates: attachedSetAsideStates{m.SetAside, m.Process}, Server: endpoint, Transport: observedTransport{endpoint, m},
 		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20,
 	}
 	config.CapacityDisks = m.AttachCapacityDisks()

@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/sim"
 )
 
 // SSDState is the content of an SSD.
@@ -15,11 +16,27 @@ type SSDState struct {
 	Store *kv.Memory
 }
 
-// SetAsideStates implements node.SetAsideStates.
+// SetAsideStates is the earlier states of an SSD, by name.
 type SetAsideStates map[string]SSDState
+
+// attachedSetAsideStates implements node.SetAsideStates.
+type attachedSetAsideStates struct {
+	SetAsideStates
+	process *sim.Process
+}
 
 // List implements node.SetAsideStates.
 func (s SetAsideStates) List() ([]string, error) { return slices.Sorted(maps.Keys(s)), nil }
+
+// OpenDisk implements node.SetAsideStates.
+func (s attachedSetAsideStates) OpenDisk(name string) (device.Disk, error) {
+	return s.SetAsideStates[name].SSD.Attach(s.process), nil
+}
+
+// ReadStore implements node.SetAsideStates.
+func (s attachedSetAsideStates) ReadStore(name string, read func(kv.Reader) error) error {
+	return read(s.SetAsideStates[name].Store.Attach(s.process))
+}
 
 // Remove implements node.SetAsideStates.
 func (s SetAsideStates) Remove(name string) error {

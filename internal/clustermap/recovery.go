@@ -1,0 +1,42 @@
+package clustermap
+
+import "time"
+
+// Generation counts the forced recoveries of a group. Every term, replica ID and, for the control
+// group, map version of a generation is above those of all earlier generations.
+type Generation uint32
+
+const (
+	// MaxGeneration is the last generation that replica IDs have room for.
+	MaxGeneration Generation = 1<<12 - 1
+
+	generationShift = 32
+)
+
+// GetGeneration returns the generation of a term or of a map version.
+func GetGeneration(termOrVersion uint64) Generation {
+	return Generation(termOrVersion >> generationShift)
+}
+
+// GetStart returns the first term and the first map version of the generation.
+func (g Generation) GetStart() uint64 { return uint64(g)<<generationShift + 1 }
+
+// Recovery records the last forced recovery of a group.
+type Recovery struct {
+	Generation Generation `json:"generation"`
+	// IntactUntil is about when the surviving state last received changes, or zero if that is unknown.
+	IntactUntil time.Time `json:"intact_until,omitzero"`
+	// IsReported means that the operator has had the report of what may be lost.
+	IsReported bool `json:"is_reported,omitempty"`
+}
+
+// MayFreeOrphan reports whether the leader of shard in leaderTerm may free an unreferenced chunk of
+// writeTerm. Entries that a recovery has lost may refer to it, so it stays until they are reported.
+func (m *Map) MayFreeOrphan(shard ShardID, writeTerm, leaderTerm uint64) bool {
+	generation := GetGeneration(leaderTerm)
+	if GetGeneration(writeTerm) == generation {
+		return true
+	}
+	record := m.GetShard(shard)
+	return record != nil && record.Recovery.IsReported && record.Recovery.Generation >= generation
+}

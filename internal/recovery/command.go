@@ -1,0 +1,83 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// executionTimeout bounds a call of the coordinator.
+const executionTimeout = 4 * copyTimeout
+
+// Command is the operator's side of a recovery. Its transport needs an admin credential.
+type Command struct {
+	Scheduler sched.Scheduler
+	Transport rpc.Transport
+	Addresses []string
+	Output    io.Writer
+}
+
+// callAnyNode returns the answer of the first node that serves, and its address.
+func callAnyNode[Out any](ctx context.Context, c *Command, method rpc.Method, timeout time.Duration, request any) (response Out, address string, err error) {
+	for _, address = range c.Addresses {
+		response, err = rpc.CallJSON[Out](ctx, c.Transport, address, method, timeout, request)
+		if _, isAnswer := errors.AsType[rpc.RemoteError](err); err == nil || isAnswer || ctx.Err() != nil {
+			return response, address, err
+		}
+	}
+	return response, "", fmt.Errorf("none of the %d nodes serves with this credential and this release: %w", len(c.Addresses), err)
+}
+
+// Recover prints the plan. If isApproved, it executes the plan and prints what is lost.
+func (c *Command) Recover(ctx context.Context, isApproved bool) error {
+	plan, coordinator, err := callAnyNode[*Plan](ctx, c, methodPlan, executionTimeout, struct{}{})
+	if err != nil {
+		return err
+	}
+	if len(plan.Groups)+len(plan.Unreported) == 0 {
+		_, err := fmt.Fprintln(c.Output, "Every group has a quorum, so nothing is recovered by force. Nothing has been changed.")
+		return err
+	}
+	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
+		return err
+	}
+	request := executeRequest{Groups: plan.listShards()}
+	for _, node := range plan.Fenced {
+		request.Fenced = append(request.Fenced, node.ID)
+	}
+	done, err := rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodExecute, executionTimeout, request)
+	if err == nil {
+		err = c.reportLosses(ctx, coordinator, done)
+	}
+	if err != nil {
+		return fmt.Errorf("the recovery is incomplete, and it is safe to run it again: %w", err)
+	}
+	var problems []error
+	for _, group := range done.Groups {
+		if group.Problem != "" {
+			problems = append(problems, fmt.Errorf("%s is not recovered: %s", formatGroupName(group.Shard), group.Problem))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (c *Command) reportLosses(ctx context.Context, coordinator string, done *Plan) error {
+	recovered := slices.DeleteFunc(done.Unreported, func(record clustermap.Shard) bool {
+		return slices.ContainsFunc(done.Groups, func(group Group) bool { return group.Shard == record.ID && group.Problem != "" })
+	})
+	if len(recovered) == 0 {
+		return nil
+	}
+	if _, err := io.WriteString(c.Output, formatResult(done, recovered)); err != nil {
+		return err
+	}
+	_, err := rpc.CallJSON[struct{}](ctx, c.Transport, coordinator, methodMarkReported, executionTimeout, recovered)
+	return err
+}

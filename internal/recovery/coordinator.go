@@ -1,0 +1,286 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// The JSON methods of this package.
+const (
+	methodSurvey       rpc.Method = 170              // surveyRequest, nodeSurvey
+	methodSalvage      rpc.Method = 171              // shard IDs, no response
+	methodForce        rpc.Method = 172              // forceRequest, no response
+	methodPlan                    = 173 | rpc.Public // no request, Plan
+	methodExecute                 = 174 | rpc.Public // executeRequest, Plan
+	methodMarkReported            = 175 | rpc.Public // groups, no response
+)
+
+const (
+	// settleTime is how long a group must lack a quorum, so that nodes which are starting count.
+	settleTime   = 4 * time.Second
+	pollInterval = 250 * time.Millisecond
+	// electionTimeout bounds the wait for the leaders of recovered groups.
+	electionTimeout = 30 * time.Second
+	// surveyTimeout bounds a survey of running replicas, and copyTimeout each call that reads whole indexes.
+	surveyTimeout = 5 * time.Second
+	copyTimeout   = 2 * time.Hour
+	// callConcurrency limits the nodes or groups that the coordinator works on at a time.
+	callConcurrency = 64
+)
+
+// Config is the parts of a node that a recovery uses.
+type Config struct {
+	Scheduler      sched.Scheduler
+	Logger         *slog.Logger
+	Identity       control.Identity
+	Agent          *control.Agent
+	Host           *replication.Host
+	SetAsideStates SetAsideStates
+	Transport      rpc.Transport
+	// Server takes the handlers for other nodes, and ClientServer those that authorize clients.
+	Server, ClientServer rpc.Server
+}
+
+// Service is one node's part in recoveries: as a participant, and as the coordinator for a command.
+type Service struct {
+	Config
+	// executionLock makes a repeated command wait for the execution of an interrupted one.
+	executionLock, setAsideLock *sched.Semaphore
+}
+
+// executeRequest is what the operator has approved. A recovery that needs more fails.
+type executeRequest struct {
+	Groups []clustermap.ShardID `json:"groups"`
+	Fenced []clustermap.NodeID  `json:"fenced"`
+}
+
+// Serve adds the handlers.
+func Serve(config Config) {
+	s := &Service{Config: config, executionLock: sched.NewSemaphore(config.Scheduler, 1), setAsideLock: sched.NewSemaphore(config.Scheduler, 1)}
+	rpc.HandleJSON(config.Server, methodSurvey, s.handleSurvey)
+	rpc.HandleJSON(config.Server, methodSalvage, s.handleSalvage)
+	rpc.HandleJSON(config.Server, methodForce, s.handleForce)
+	handleAdmin(s, methodPlan, func(struct{}) (*Plan, error) {
+		_, plan, err := s.planRecovery(selectAll)
+		return plan, err
+	})
+	handleAdmin(s, methodExecute, s.executeRecovery)
+	handleAdmin(s, methodMarkReported, s.markReported)
+}
+
+func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }
+
+func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(In) (Out, error)) {
+	rpc.HandleJSON(s.ClientServer, method, func(accessKey string, request In) (response Out, err error) {
+		if err := s.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
+			return response, err
+		}
+		acquireLock(s.executionLock)
+		defer s.executionLock.Release(1)
+		return handler(request)
+	})
+}
+
+// surveyNodes asks every node of the newest map that any of them has.
+func (s *Service) surveyNodes(request surveyRequest) (*survey, error) {
+	for {
+		current := s.Agent.GetMap()
+		result := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes)), time: s.Scheduler.WallTime()}
+		failures := make([]error, len(current.Nodes))
+		sched.RunLimited(s.Scheduler, len(current.Nodes), callConcurrency, func(index int) {
+			if node := &current.Nodes[index]; node.State != clustermap.NodeRemoved {
+				result.nodes[index], failures[index] = s.surveyNode(node, request)
+			}
+		})
+		if err := errors.Join(failures...); err != nil {
+			return nil, err
+		}
+		newestIndex := int(s.Identity.NodeID - 1)
+		for index := range result.nodes {
+			if result.nodes[index].MapVersion > result.nodes[newestIndex].MapVersion {
+				newestIndex = index
+			}
+		}
+		if err := s.Agent.FetchMap(current.Nodes[newestIndex].Address); err != nil {
+			return nil, fmt.Errorf("fetch the map of node %d: %w", newestIndex+1, err)
+		}
+		result.clusterMap = s.Agent.GetMap()
+		isSameNode := func(a, b clustermap.Node) bool { return a.Incarnation == b.Incarnation && a.Address == b.Address }
+		if slices.EqualFunc(current.Nodes, result.clusterMap.Nodes, isSameNode) {
+			return result, nil
+		}
+	}
+}
+
+// surveyNode returns an error for a node that runs, but whose replicas stay unknown.
+func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (nodeSurvey, error) {
+	probe, err := control.ProbeNode(s.Transport, node.Address)
+	switch {
+	case err != nil:
+		return nodeSurvey{}, nil
+	case probe.MaxLevel < clustermap.Level2:
+		return nodeSurvey{}, fmt.Errorf("node %d (%s) runs a release without forced recovery; restart it with this one", node.ID, node.Address)
+	case probe.NodeID == 0:
+		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: probe.Incarnation != node.Incarnation}, nil
+	case probe.ClusterID != s.Identity.ClusterID || probe.NodeID != node.ID:
+		return nodeSurvey{}, nil
+	}
+	timeout := surveyTimeout
+	if len(request.SetAsideShards) > 0 {
+		timeout = copyTimeout
+	}
+	answer, err := rpc.CallJSON[nodeSurvey](context.Background(), s.Transport, node.Address, methodSurvey, timeout, request)
+	if _, isAnswer := errors.AsType[rpc.RemoteError](err); isAnswer {
+		return nodeSurvey{}, fmt.Errorf("survey node %d (%s): %w", node.ID, node.Address, err)
+	}
+	return answer, nil
+}
+
+// planRecovery plans the selected groups that lack a quorum for settleTime.
+func (s *Service) planRecovery(isSelected func(clustermap.ShardID) bool) (*survey, *Plan, error) {
+	var request surveyRequest
+	for deadline := s.Scheduler.Now() + settleTime; ; sched.Sleep(s.Scheduler, pollInterval) {
+		isLast := s.Scheduler.Now() >= deadline
+		if !isLast {
+			request.SetAsideShards = nil
+		}
+		answers, err := s.surveyNodes(request)
+		if err != nil {
+			return nil, nil, err
+		}
+		plan := answers.buildPlan(isSelected)
+		if isLast || len(plan.Groups) == 0 {
+			return answers, plan, nil
+		}
+		request.SetAsideShards = slices.DeleteFunc(plan.listShards(), isControl)
+	}
+}
+
+func isControl(id clustermap.ShardID) bool { return id == clustermap.ControlShard }
+
+func (p *Plan) listShards() (ids []clustermap.ShardID) {
+	for _, group := range p.Groups {
+		ids = append(ids, group.Shard)
+	}
+	return ids
+}
+
+// executeRecovery returns the groups that it has recovered or could not. It plans again, first for the control
+// group and then for the shards, since the nodes that only a control group admits may have set-aside state.
+func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
+	done := &Plan{}
+	for _, isControlStep := range []bool{true, false} {
+		answers, plan, err := s.planRecovery(func(id clustermap.ShardID) bool {
+			return isControl(id) == isControlStep && slices.Contains(request.Groups, id)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range plan.Fenced {
+			if !slices.Contains(request.Fenced, node.ID) {
+				return nil, fmt.Errorf("node %d (%s) does not answer, but the plan does not fence it; run the command again", node.ID, node.Address)
+			}
+		}
+		done.Groups, done.Fenced = append(done.Groups, plan.Groups...), append(done.Fenced, plan.Fenced...)
+		plan.Groups = slices.DeleteFunc(plan.Groups, func(group Group) bool { return group.Problem != "" })
+		switch {
+		case len(plan.Groups) == 0 && isControlStep && len(done.Groups) > 0:
+			return nil, fmt.Errorf("the control group cannot be recovered: %s", done.Groups[0].Problem)
+		case len(plan.Groups) == 0:
+			continue
+		case isControlStep:
+			err = s.Agent.ForceMap(answers.buildChange(plan))
+		default:
+			err = s.recoverShards(answers, plan)
+		}
+		if err == nil {
+			err = s.waitForLeaders(plan)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	done.Unreported = listUnreported(s.Agent.GetMap())
+	return done, nil
+}
+
+func (s *Service) recoverShards(answers *survey, plan *Plan) error {
+	if err := s.Agent.CommitRecovery(answers.buildChange(plan)); err != nil {
+		return fmt.Errorf("record the recovery in the map: %w", err)
+	}
+	nodes := answers.clusterMap.Nodes
+	salvaged := make([][]clustermap.ShardID, len(nodes))
+	for _, group := range plan.Groups {
+		for _, surviving := range group.Copies {
+			if surviving.SetAside != "" && slices.Contains(group.Members, surviving.Node) {
+				salvaged[surviving.Node-1] = append(salvaged[surviving.Node-1], group.Shard)
+			}
+		}
+	}
+	err := s.callInParallel(len(nodes), func(index int) error {
+		if len(salvaged[index]) == 0 {
+			return nil
+		}
+		return s.callNode(&nodes[index], methodSalvage, salvaged[index])
+	})
+	if err != nil {
+		return err
+	}
+	return s.callInParallel(len(plan.Groups), func(index int) error {
+		group := &plan.Groups[index]
+		return s.callNode(&nodes[group.Copies[0].Node-1], methodForce, forceRequest{
+			Group:    clustermap.Shard{ID: group.Shard, Range: answers.clusterMap.GetShard(group.Shard).Range, Founders: answers.listFounders(group), Recovery: group.Recovery},
+			SetAside: group.Copies[0].SetAside, Recipients: answers.listRecipients(group),
+		})
+	})
+}
+
+func (s *Service) callInParallel(count int, call func(index int) error) error {
+	failures := make([]error, count)
+	sched.RunLimited(s.Scheduler, count, callConcurrency, func(index int) { failures[index] = call(index) })
+	return errors.Join(failures...)
+}
+
+func (s *Service) callNode(node *clustermap.Node, method rpc.Method, request any) error {
+	if _, err := rpc.CallJSON[struct{}](context.Background(), s.Transport, node.Address, method, copyTimeout, request); err != nil {
+		return fmt.Errorf("node %d (%s): %w", node.ID, node.Address, err)
+	}
+	return nil
+}
+
+func (s *Service) waitForLeaders(plan *Plan) error {
+	pending := slices.Clone(plan.Groups)
+	for deadline := s.Scheduler.Now() + electionTimeout; s.Scheduler.Now() < deadline; sched.Sleep(s.Scheduler, pollInterval) {
+		answers, err := s.surveyNodes(surveyRequest{})
+		if err != nil {
+			return err
+		}
+		copies := answers.collectCopies()
+		pending = slices.DeleteFunc(pending, func(group Group) bool {
+			return slices.ContainsFunc(copies[group.Shard], func(replica Copy) bool {
+				return replica.IsLeading && replica.GetGeneration() >= group.Recovery.Generation
+			})
+		})
+		if len(pending) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("group %d has no leader after %v", pending[0].Shard, electionTimeout)
+}
+
+func (s *Service) markReported(groups []clustermap.Shard) (struct{}, error) {
+	for index := range groups {
+		groups[index].Recovery.IsReported = true
+	}
+	return struct{}{}, s.Agent.CommitRecovery(control.RecoveryChange{Groups: groups})
+}

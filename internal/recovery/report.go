@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"stripeseal/internal/clustermap"
+)
+
+const (
+	shardLosses = `Every tile that the surviving index has in a stripe returns. What may be lost in each shard:
+  - Puts and deletes since about the time shown. A tile that was deleted since then CAN RETURN, and an
+    overwritten tile can have its earlier content. Repeat those deletes, purges and puts.
+  - Staged tiles with too few surviving fragments. Reading one gives an error until it is overwritten or deleted.
+`
+	controlLosses = `The control group continues from the newest map that a running node has. It may lack the last changes of
+credentials and buckets, so check that revoked credentials are gone. The wear counters of replaced SSDs are lost.
+`
+)
+
+func formatGroupName(id clustermap.ShardID) string {
+	if isControl(id) {
+		return "control group"
+	}
+	return fmt.Sprint("shard ", id)
+}
+
+func formatLossStart(recovery clustermap.Recovery) string {
+	if recovery.IntactUntil.IsZero() {
+		return "its node last ran with a leader"
+	}
+	return recovery.IntactUntil.Format(time.RFC3339)
+}
+
+func formatSource(group *Group) string {
+	if isControl(group.Shard) {
+		return "the newest map"
+	}
+	best := &group.Copies[0]
+	source := fmt.Sprintf("node %d, entry %d", best.Node, best.Last.Index)
+	if best.SetAside != "" {
+		source += ", in " + best.SetAside
+	}
+	return source
+}
+
+func writeGroups(text *strings.Builder, groups []Group) {
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "GROUP\tCONTINUES FROM\tNEW MEMBERS\tCHANGES MAY BE LOST SINCE")
+	for _, group := range groups {
+		if group.Problem == "" {
+			fmt.Fprintf(table, "%s\t%s\t%v\t%s\n", formatGroupName(group.Shard), formatSource(&group), group.Members, formatLossStart(group.Recovery))
+		}
+	}
+	_ = table.Flush() // A Builder does not fail.
+	for _, group := range groups {
+		if group.Problem != "" {
+			fmt.Fprintf(text, "%s cannot be recovered now: %s\n", formatGroupName(group.Shard), group.Problem)
+		}
+	}
+}
+
+func writeLosses(text *strings.Builder, ids []clustermap.ShardID) {
+	if slices.ContainsFunc(ids, func(id clustermap.ShardID) bool { return !isControl(id) }) {
+		text.WriteString("\n" + shardLosses)
+	}
+	if slices.ContainsFunc(ids, isControl) {
+		text.WriteString("\n" + controlLosses)
+	}
+}
+
+func formatPlan(plan *Plan, isApproved bool) string {
+	var text strings.Builder
+	if len(plan.Groups) > 0 {
+		fmt.Fprintf(&text, "Groups without a quorum: %d\n\n", len(plan.Groups))
+		writeGroups(&text, plan.Groups)
+		writeLosses(&text, plan.listShards())
+	}
+	if slices.ContainsFunc(plan.listShards(), isControl) {
+		text.WriteString("The set-aside state of empty nodes is searched once it runs, and may give the shards newer copies.\n")
+	}
+	if len(plan.Fenced) > 0 {
+		text.WriteString("\nThese members do not answer, and are fenced for good. Each returns only as an empty node, with its capacity disks.\n")
+		text.WriteString("If one still has its SSD, start it instead: that may restore the quorum, and loses nothing.\n")
+	}
+	for _, node := range plan.Fenced {
+		fmt.Fprintf(&text, "  node %d (%s)\n", node.ID, node.Address)
+	}
+	if plan.RaisesLevel {
+		text.WriteString("\nThe feature level rises to 2, so no node can be rolled back afterwards.\n")
+	}
+	if len(plan.Unreported) > 0 {
+		fmt.Fprintf(&text, "\nGroups whose recovery was interrupted before its report: %d\n", len(plan.Unreported))
+	}
+	if !isApproved {
+		text.WriteString("\nNothing has been changed. Run this command with --yes to execute the plan.\n")
+	}
+	return text.String()
+}
+
+// formatResult reports recovered, which also has the groups of earlier, interrupted runs.
+func formatResult(done *Plan, recovered []clustermap.Shard) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\nRecovered groups: %d\n", len(recovered))
+	var ids []clustermap.ShardID
+	for _, record := range recovered {
+		ids = append(ids, record.ID)
+		fmt.Fprintf(&text, "  %s: changes may be lost since %s", formatGroupName(record.ID), formatLossStart(record.Recovery))
+		if index := slices.Index(done.listShards(), record.ID); index >= 0 {
+			fmt.Fprintf(&text, "; it continues from %s", formatSource(&done.Groups[index]))
+		}
+		text.WriteString("\n")
+	}
+	writeLosses(&text, ids)
+	return text.String()
+}

@@ -1,0 +1,82 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+)
+
+// ReplicaSummary describes one replica, or its set-aside state, to the planner of a forced recovery.
+type ReplicaSummary struct {
+	Shard clustermap.ShardID `json:"shard"`
+	ID    uint64             `json:"id"`
+	// SetAside is the name of the set-aside state that has the replica, or empty.
+	SetAside string `json:"set_aside,omitempty"`
+	// HasState is false if the applied state is incomplete or damaged. CanVote is false before the first snapshot.
+	HasState  bool `json:"has_state,omitempty"`
+	CanVote   bool `json:"can_vote,omitempty"`
+	IsLeading bool `json:"is_leading,omitempty"`
+	// Last is the last entry of the log, and Applied the entry that Voters and Outgoing are from.
+	Last     Position `json:"last"`
+	Applied  Position `json:"applied"`
+	Voters   []uint64 `json:"voters"`
+	Outgoing []uint64 `json:"outgoing,omitempty"`
+	// Age is the time since an append last brought the log up to date. It is nil if none has since the node's start.
+	Age *time.Duration `json:"age,omitempty"`
+}
+
+// Position identifies a log entry.
+type Position struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// IsBehind reports whether a log that ends at p is less up to date than one that ends at other.
+func (p Position) IsBehind(other Position) bool {
+	return entryID{p.Term, p.Index}.isBehind(entryID{other.Term, other.Index})
+}
+
+// GetGeneration returns the generation of the group that the replica belongs to.
+func (s *ReplicaSummary) GetGeneration() clustermap.Generation {
+	return replicaID(s.ID).getGeneration()
+}
+
+// ListVoterNodes returns the nodes of Voters and Outgoing.
+func (s *ReplicaSummary) ListVoterNodes() (nodes []clustermap.NodeID) {
+	for _, id := range slices.Concat(s.Voters, s.Outgoing) {
+		nodes = append(nodes, replicaID(id).getNode())
+	}
+	return clustermap.UniteNodes(nodes)
+}
+
+func summarizeReplica(stored *descriptor, last entryID) ReplicaSummary {
+	return ReplicaSummary{
+		Shard: stored.shard.ID, ID: uint64(stored.id), HasState: stored.state == stateActive,
+		Last: Position{last.term, last.index}, Applied: Position{stored.applied.term, stored.applied.index},
+		Voters: stored.membership.listIDs(isVoter), Outgoing: stored.membership.listIDs(isOutgoing),
+	}
+}
+
+// SurveyReplicas describes the node's replicas. It waits for a quorum to confirm each leader.
+func (h *Host) SurveyReplicas() (summaries []ReplicaSummary) {
+	var confirmations []Confirmation
+	for _, r := range h.replicas.list() {
+		confirmation := r.ConfirmLeadership(r.leadingTerm.Load())
+		r.runLocked(func() {
+			if r.state == stateRemoved {
+				return
+			}
+			summary := summarizeReplica(new(r.getDescriptor()), r.log.getLastID())
+			summary.CanVote = r.node != nil
+			if r.upToDateTime != 0 {
+				summary.Age = new(h.scheduler.Now() - r.upToDateTime)
+			}
+			summaries, confirmations = append(summaries, summary), append(confirmations, confirmation)
+		})
+	}
+	for index, confirmation := range confirmations {
+		summaries[index].IsLeading = confirmation.Wait() == nil
+	}
+	return summaries
+}
