@@ -127,7 +127,7 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	probe, err := control.ProbeNode(s.Transport, node.Address)
 	switch {
 	case err != nil:
-		return nodeSurvey{}, nil
+		return nodeSurvey{}, nil //nolint:nilerr // A node that does not answer is a result of the survey.
 	case probe.MaxLevel < clustermap.Level2:
 		return nodeSurvey{}, fmt.Errorf("node %d (%s) runs a release without forced recovery; restart it with this one", node.ID, node.Address)
 	case probe.NodeID == 0:
