@@ -1,0 +1,17 @@
+"""The Python client of Stripeseal. `stripeseal.zarr` and `stripeseal.torch` need the extras of the same names."""
+
+from stripeseal._archive import Tile
+from stripeseal._client import Client
+from stripeseal._errors import NotFoundError, RequestError, StripesealError, UnavailableError, UnknownOutcomeError
+from stripeseal._index import StorageIndex
+
+__all__ = [
+    "Client",
+    "NotFoundError",
+    "RequestError",
+    "StorageIndex",
+    "StripesealError",
+    "Tile",
+    "UnavailableError",
+    "UnknownOutcomeError",
+]

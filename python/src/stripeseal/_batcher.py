@@ -1,0 +1,72 @@
+import asyncio
+from collections.abc import Callable, Sequence
+from typing import Generic, TypeVar
+
+from stripeseal._errors import RequestError
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+# A batch is sent once this many passes of the event loop have added nothing to it.
+_QUIET_PASS_COUNT = 4
+_MAX_BATCH_LENGTH = 1024
+
+
+class Batcher(Generic[Item, Result]):
+    """Joins the concurrent calls of one event loop into calls of `send`, which runs in a thread.
+
+    While `concurrency` batches are in flight, further calls join the next one.
+    """
+
+    def __init__(self, send: Callable[[list[Item]], Sequence[Result]], concurrency: int) -> None:
+        self._send = send
+        self._concurrency = concurrency
+        self._waiting: list[tuple[Item, asyncio.Future[Result]]] = []
+        self._senders: set[asyncio.Task[None]] = set()
+        self._is_collecting = False
+
+    async def submit(self, item: Item) -> Result:
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._waiting.append((item, future))
+        self._start_sender()
+        return await future
+
+    def _start_sender(self) -> None:
+        if self._waiting and not self._is_collecting and len(self._senders) < self._concurrency:
+            self._is_collecting = True
+            sender = asyncio.create_task(self._collect_and_send())
+            self._senders.add(sender)
+            sender.add_done_callback(self._finish_sender)
+
+    def _finish_sender(self, sender: asyncio.Task[None]) -> None:
+        self._senders.remove(sender)
+        self._start_sender()
+
+    async def _collect_and_send(self) -> None:
+        waiting_count = 0
+        while waiting_count < len(self._waiting) < _MAX_BATCH_LENGTH:
+            waiting_count = len(self._waiting)
+            for _ in range(_QUIET_PASS_COUNT):
+                await asyncio.sleep(0)
+        batch = [call for call in self._waiting[:_MAX_BATCH_LENGTH] if not call[1].cancelled()]
+        del self._waiting[:_MAX_BATCH_LENGTH]
+        self._is_collecting = False
+        self._start_sender()
+        await self._send_batch(batch)
+
+    async def _send_batch(self, batch: list[tuple[Item, asyncio.Future[Result]]]) -> None:
+        try:
+            results = await asyncio.to_thread(self._send, [item for item, _ in batch])
+        except Exception as error:  # noqa: BLE001 (each caller receives it)
+            if isinstance(error, RequestError | ValueError) and len(batch) > 1:
+                # One rejected item must not fail the calls that happened to share its batch.
+                middle = len(batch) // 2
+                await asyncio.gather(self._send_batch(batch[:middle]), self._send_batch(batch[middle:]))
+                return
+            for _, future in batch:
+                if not future.done():
+                    future.set_exception(error)
+            return
+        for (_, future), result in zip(batch, results, strict=True):
+            if not future.done():
+                future.set_result(result)

@@ -1,0 +1,22 @@
+class StripesealError(Exception):
+    """The base of the errors that a request raises."""
+
+
+class RequestError(StripesealError):
+    """The gateway rejected the request. The message starts with the HTTP status and the S3 error code."""
+
+
+class NotFoundError(RequestError):
+    """The tile does not exist. An outage or a missing bucket never raises this."""
+
+
+class UnavailableError(StripesealError):
+    """No gateway served the request within `retry_timeout`. That request had no effect."""
+
+
+class UnknownOutcomeError(StripesealError):
+    """A write failed until `retry_timeout`, and may have been applied."""
+
+
+class RetryableError(StripesealError):
+    """A response is truncated, fails a checksum or reports a transient failure. The transport retries it."""

@@ -1,0 +1,110 @@
+import hashlib
+import json
+import os
+import sqlite3
+import tempfile
+import zlib
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing
+from pathlib import Path
+from typing import Self
+
+from stripeseal._client import Client, split_run
+from stripeseal._concurrency import map_ordered
+
+_FORMAT_VERSION = 1
+_SCHEMA = f"""
+PRAGMA user_version = {_FORMAT_VERSION};
+CREATE TABLE ranges (range_index INTEGER PRIMARY KEY, keys BLOB NOT NULL);
+CREATE TABLE summary (fingerprint TEXT NOT NULL, total_size INTEGER NOT NULL, tile_counts TEXT NOT NULL);
+"""
+
+
+def _remove_nested(prefixes: Iterable[str]) -> list[str]:
+    disjoint: list[str] = []
+    for prefix in sorted(prefixes):
+        if not disjoint or not prefix.startswith(disjoint[-1]):
+            disjoint.append(prefix)
+    return disjoint
+
+
+class StorageIndex:
+    """A file that divides a set of tiles into ranges, each adjacent on a disk when the file was built.
+
+    It holds keys and no locations. Compaction can make a range slower to read, but never changes its tiles.
+    """
+
+    def __init__(self, path: str | os.PathLike[str]) -> None:
+        self.path = Path(path).resolve(strict=True)
+        with closing(self._connect()) as database:
+            fingerprint, total_size, tile_counts = database.execute("SELECT * FROM summary").fetchone()
+        self.fingerprint: str = fingerprint
+        self.total_size: int = total_size
+        self.tile_counts: list[int] = json.loads(tile_counts)
+
+    @classmethod
+    def build(
+        cls,
+        client: Client,
+        prefixes: str | Iterable[str],
+        path: str | os.PathLike[str],
+        *,
+        select: Callable[[str], bool] | None = None,
+        range_size: int = 512 << 10,
+    ) -> Self:
+        """List the tiles under `prefixes` whose keys pass `select`, and replace the file at `path`.
+
+        A range of about `range_size` bytes costs one seek. Smaller ranges mix better and read slower.
+        """
+        if range_size < 1:
+            raise ValueError(f"range_size is {range_size}, expected at least 1")
+
+        def list_ranges(prefix: str) -> list[tuple[bytes, int, int]]:
+            ranges = [
+                (zlib.compress(json.dumps(keys).encode()), len(keys), size)
+                for run in client.list_storage_order(prefix)
+                for keys, size in split_run((pair for pair in run if select is None or select(pair[0])), range_size)
+            ]
+            if not ranges and next(client.list_keys(prefix), None) is None:
+                raise ValueError(f"no tile of bucket {client.bucket!r} has the prefix {prefix!r}")
+            return ranges
+
+        digest, total_size = hashlib.sha256(), 0
+        tile_counts: list[int] = []
+        disjoint_prefixes = _remove_nested([prefixes] if isinstance(prefixes, str) else prefixes)
+        with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
+            temporary_path = Path(directory, "index")
+            with closing(sqlite3.connect(temporary_path)) as database, database:
+                database.executescript(_SCHEMA)
+                for ranges in map_ordered(list_ranges, disjoint_prefixes, client.concurrency):
+                    for keys, tile_count, size in ranges:
+                        database.execute("INSERT INTO ranges VALUES (?, ?)", (len(tile_counts), keys))
+                        digest.update(keys)
+                        tile_counts.append(tile_count)
+                        total_size += size
+                if not tile_counts:
+                    raise ValueError("prefixes and select match no tile")
+                summary = (digest.hexdigest(), total_size, json.dumps(tile_counts))
+                database.execute("INSERT INTO summary VALUES (?, ?, ?)", summary)
+            temporary_path.replace(path)
+        return cls(path)
+
+    def __len__(self) -> int:
+        return sum(self.tile_counts)
+
+    def read_keys(self, range_indexes: Iterable[int]) -> Iterator[str]:
+        """Yield the keys of each range, in storage order."""
+        with closing(self._connect()) as database:
+            if database.execute("SELECT fingerprint FROM summary").fetchone()[0] != self.fingerprint:
+                raise ValueError(f"{self.path} was replaced by a different index after it was opened")
+            for range_index in range_indexes:
+                (keys,) = database.execute("SELECT keys FROM ranges WHERE range_index = ?", (range_index,)).fetchone()
+                yield from json.loads(zlib.decompress(keys))
+
+    def _connect(self) -> sqlite3.Connection:
+        database = sqlite3.connect(f"{self.path.as_uri()}?immutable=1", uri=True)
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        if version != _FORMAT_VERSION:
+            database.close()
+            raise ValueError(f"{self.path} has format version {version}, expected {_FORMAT_VERSION}")
+        return database
