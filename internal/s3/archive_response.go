@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 )
@@ -24,51 +23,72 @@ const (
 type tarResponse struct {
 	request  *request
 	withheld []byte
-	// prefix is the header or the chunk framing that precedes the next content.
-	prefix []byte
+	// output is the response header, the framing and the content of the next small write.
+	output []byte
 }
 
 func (t *tarResponse) isChunked() bool { return t.request.exchange.Request.Header.IsHTTP11() }
 
+// sendMembers sends all members but the last as a chunk of their own, which a client can parse without a copy.
 func (t *tarResponse) sendMembers(members *memberBuffer) error {
 	if members.Len() == 0 {
 		return nil
 	}
-	sentSize := members.lastOffset + tarBlockSize
-	err := t.sendContent(members.Bytes()[:sentSize], "\r\n")
-	t.withheld = append(t.withheld[:0], members.Bytes()[sentSize:]...)
-	return err
+	whole, last := members.Bytes()[:members.lastOffset], members.Bytes()[members.lastOffset:]
+	if err := t.startOutput(); err != nil {
+		return err
+	}
+	if len(whole) > 0 {
+		t.appendFraming("%x\r\n", len(whole))
+		if err := t.sendBytes(t.output, whole); err != nil {
+			return err
+		}
+		t.output = t.output[:0]
+		t.appendFraming("\r\n")
+	}
+	t.appendChunk(last[:tarBlockSize])
+	t.withheld = append(t.withheld[:0], last[tarBlockSize:]...)
+	return t.sendBytes(t.output)
 }
 
 // finish sends the end marker.
 func (t *tarResponse) finish() error {
 	t.withheld = append(t.withheld, make([]byte, 2*tarBlockSize)...)
-	if err := t.sendContent(nil, "\r\n0\r\n\r\n"); err != nil || t.isChunked() {
+	if err := t.startOutput(); err != nil {
+		return err
+	}
+	t.appendChunk(nil)
+	if err := t.sendBytes(t.output); err != nil || t.isChunked() {
 		return err
 	}
 	return t.setResetOnClose(false)
 }
 
-// sendContent sends withheld and content as one chunk.
-func (t *tarResponse) sendContent(content []byte, chunkSuffix string) error {
-	t.prefix = t.prefix[:0]
+// startOutput sets output to what precedes the next member.
+func (t *tarResponse) startOutput() error {
+	t.output = t.output[:0]
 	if !t.request.connection.hasStreamed {
 		if err := t.startResponse(); err != nil {
 			return err
 		}
 	}
-	if t.isChunked() {
-		t.prefix = append(strconv.AppendInt(t.prefix, int64(len(t.withheld)+len(content)), 16), "\r\n"...)
-	} else {
-		chunkSuffix = ""
-	}
-	t.prefix = append(t.prefix, t.withheld...)
-	for _, part := range [...][]byte{t.prefix, content, []byte(chunkSuffix)} {
-		if err := t.sendBytes(part); err != nil {
-			return fmt.Errorf("send the archive: %w", err)
-		}
+	if len(t.withheld) > 0 {
+		t.appendChunk(t.withheld)
 	}
 	return nil
+}
+
+// appendChunk ends a chunked body if content is empty.
+func (t *tarResponse) appendChunk(content []byte) {
+	t.appendFraming("%x\r\n", len(content))
+	t.output = append(t.output, content...)
+	t.appendFraming("\r\n")
+}
+
+func (t *tarResponse) appendFraming(format string, arguments ...any) {
+	if t.isChunked() {
+		t.output = fmt.Appendf(t.output, format, arguments...)
+	}
 }
 
 func (t *tarResponse) startResponse() error {
@@ -86,22 +106,22 @@ func (t *tarResponse) startResponse() error {
 	} else if err := t.setResetOnClose(true); err != nil {
 		return err
 	}
-	t.prefix = header.AppendBytes(t.prefix)
+	t.output = header.AppendBytes(t.output)
 	r.connection.hasStreamed = true
 	return nil
 }
 
-func (t *tarResponse) sendBytes(data []byte) error {
+func (t *tarResponse) sendBytes(buffers ...[]byte) error {
 	current := t.request.connection
 	current.markActive()
 	current.waitCount.Add(1)
 	defer current.waitCount.Add(-1)
-	for part := range slices.Chunk(data, maxWriteSize) {
-		if err := current.SetWriteDeadline(time.Now().Add(t.request.server.config.Timeout)); err != nil {
-			return err
-		}
-		if _, err := current.callerStream.Write(part); err != nil {
-			return err
+	for _, buffer := range buffers {
+		for part := range slices.Chunk(buffer, maxWriteSize) {
+			_ = current.SetWriteDeadline(time.Now().Add(t.request.server.config.Timeout)) // The write reports a closed socket.
+			if _, err := current.callerStream.Write(part); err != nil {
+				return fmt.Errorf("send the archive: %w", err)
+			}
 		}
 	}
 	return nil

@@ -16,7 +16,7 @@ import pytest
 from conftest import Cluster, generate_slide
 
 NGINX_CONFIGURATION = """
-daemon off; master_process off; pid nginx.pid; events {{}}
+user root; daemon off; master_process off; pid nginx.pid; events {{}}
 http {{
   access_log off; client_max_body_size 16m;
   client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path cgi; uwsgi_temp_path cgi; scgi_temp_path cgi;

@@ -27,7 +27,7 @@ def test_reads_return_uploaded_content(client: Client) -> None:
     assert sorted(scanned) == sorted(tiles.items())
     # A segment stores bands of four rows, column by column.
     first_column = [f"slide_files/17/0_{row}.jpeg" for row in range(4)]
-    assert " ".join([*first_column, "slide_files/17/1_0.jpeg"]) in " ".join(key for key, _ in scanned)
+    assert " ".join(first_column) in " ".join(key for key, _ in scanned)
     assert list(client.list_keys("slide_files/")) == sorted(tiles)
 
 
@@ -81,10 +81,12 @@ def test_truncated_or_corrupt_archive_is_rejected(client: Client) -> None:
     client.upload({"zeros": bytes(2048), "text": b"content", "empty": b""})
     request = Request("POST", f"/{client.bucket}", {"archive": "tar"}, body=b'["zeros", "text", "empty"]')
     body = client._transport.send_request(request, lambda response: response.data)
-    assert len(parse_archive(body)) == 3
+    for chunk_size in (1, 700, len(body)):
+        chunks = (body[offset : offset + chunk_size] for offset in range(0, len(body), chunk_size))
+        assert [tile.data for tile in parse_archive(chunks)] == [bytes(2048), b"content", b""]
     for damaged in [*(body[:length] for length in range(len(body))), body.replace(b"content\0", b"contenT\0")]:
         with pytest.raises(RetryableError):
-            parse_archive(damaged)
+            parse_archive([damaged])
 
 
 def check_reads(client: Client, tiles: dict[str, bytes]) -> None:

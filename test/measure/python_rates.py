@@ -2,8 +2,10 @@
 """Times reads from Python on new local clusters, and prints Markdown tables in tiles a second.
 
 `warm` and `cold` compare the stripeseal package with boto3 and tensorstore in one process. `shuffle` times the
-PyTorch dataset, and shows how well it mixes. Every tile is verified. STRIPESEAL names the binary. With
+PyTorch dataset, and shows how well it mixes. Every tile is verified. It needs tensorstore 0.1.82 or later.
+STRIPESEAL names the binary. With
 PEER_ENDPOINTS (URLs separated by commas), PEER_ACCESS_KEY and PEER_SECRET_KEY, `warm` also reads another S3 store.
+SKIP_S3_CLIENTS leaves out boto3 and tensorstore.
 """
 
 import argparse
@@ -115,7 +117,7 @@ def create_boto3_reader(store: Store, thread_count: int) -> Reader:
 def open_tensorstores(store: Store, concurrency: int) -> list[tensorstore.KvStore]:
     os.environ.update(AWS_ACCESS_KEY_ID=store.access_key, AWS_SECRET_ACCESS_KEY=store.secret_key)
     context = tensorstore.Context(
-        {"s3_request_concurrency": {"limit": concurrency}}
+        {"s3_request_concurrency": {"limit": concurrency}, "aws_credentials": {"type": "environment"}}
     )
     specification = {"driver": "s3", "bucket": BUCKET, "aws_region": "us-east-1"}
     return [
@@ -143,15 +145,16 @@ def create_s3_readers(store: Store, suffix: str = "") -> dict[str, Reader]:
 
 def create_readers(store: Store) -> dict[str, Reader]:
     client = store.connect()
-    return {
+    readers: dict[str, Reader] = {
         "stripeseal, key list": lambda keys: ((tile.key, tile.data) for tile in client.iterate_batch(keys)),
         "stripeseal, scan": lambda keys: ((tile.key, tile.data) for tile in client.scan(keys[0].partition("17/0_")[0])),
-    } | create_s3_readers(store)
+    }
+    return readers if "SKIP_S3_CLIENTS" in os.environ else readers | create_s3_readers(store)
 
 
 def time_reader(name: str, reader: Reader, keys: list[str]) -> float:
     """The time includes a comparison of each tile with its expected content."""
-    expected = {key: get_content(key) for key in (keys[:600] if name.startswith("boto3") else keys)}
+    expected = {key: get_content(key) for key in (keys[:400] if name.startswith("boto3") else keys)}
     requested = list(expected)
     start = time.perf_counter()
     for key, data in reader(requested):
@@ -208,8 +211,8 @@ def measure_cold(run_count: int) -> None:
         for _ in range(run_count):
             clear_caches(directory)
             for label in SIZES:
-                for (name, reader), keys in zip(readers.items(), slides[label], strict=True):
-                    rates[name][label].append(time_reader(name, reader, keys[:200] if "1 threads" in name else keys))
+                for (name, reader), keys in zip(readers.items(), slides[label], strict=False):
+                    rates[name][label].append(time_reader(name, reader, keys))
         print_rates("Cold", rates)
 
 
@@ -225,7 +228,7 @@ def verify_batch(tiles: list[Tile]) -> list[str]:
 
 
 def describe_mixing(batches: list[list[str]]) -> str:
-    """Return the slides of a batch, the tiles that touch another of their batch, and Spearman's correlation of row and time."""
+    """Return the slides of a batch, the tiles that touch another of their batch, and the correlation of row and time."""
     sample = [set(map(parse_position, batch)) for batch in batches[::5]]
     slide_count = statistics.mean(len({slide for slide, _, _ in batch}) for batch in sample)
     offsets = [(x, y) for x in (-1, 0, 1) for y in (-1, 0, 1) if x or y]
@@ -235,7 +238,7 @@ def describe_mixing(batches: list[list[str]]) -> str:
         for slide, column, row in batch
     ]
     times, rows = zip(*((index, row) for index, batch in enumerate(sample) for _, _, row in batch), strict=True)
-    return f"{slide_count:.1f} | {statistics.mean(touching):.1%} | {statistics.correlation(times, rows, method='ranked'):.3f}"
+    return f"{slide_count:.1f} | {statistics.mean(touching):.1%} | {statistics.correlation(times, rows):.3f}"
 
 
 def measure_shuffle(run_count: int) -> None:

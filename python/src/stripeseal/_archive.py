@@ -1,7 +1,8 @@
 """The tar streams of the gateway. Python's tarfile accepts a truncated stream, and is too slow to read these."""
 
+import struct
 import tarfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import google_crc32c
@@ -10,8 +11,16 @@ from stripeseal._errors import RetryableError
 
 BLOCK_SIZE = 512
 END_MARKER = bytes(2 * BLOCK_SIZE)
-_CHECKSUM_PREFIX = b"37 SCHILY.xattr.user.crc32c="
+_MIN_MEMBER_SIZE = 3 * BLOCK_SIZE
+# The size in a PAX header, and the value of its first record: "37 SCHILY.xattr.user.crc32c=XXXXXXXX".
+_MEMBER_START = struct.Struct("124x 11s 377x 28x 8s")
+# The name and the size in a tar header.
+_HEADER = struct.Struct("100s 24x 11s")
 _HEADER_RECORD_PREFIX = "SCHILY.xattr.user.s3."
+
+# Freeing one large block, here untouched, raises glibc's thresholds for returning memory to the kernel. Otherwise each
+# batch faults its pages in anew, which costs up to 40% of the rate. See journal/python-package.md.
+bytes(30 << 20)
 
 
 @dataclass(slots=True)
@@ -48,32 +57,50 @@ def _parse_records(records: bytes) -> Iterator[tuple[str, str]]:
         offset = end
 
 
-def parse_archive(body: bytes) -> list[Tile]:
+def _parse_members(buffer: bytes, tiles: list[Tile]) -> tuple[int, int]:
+    """Append the complete members of `buffer` to `tiles`. Return their size, and the least size of the next member."""
+    offset, buffer_size = 0, len(buffer)
+    compute_checksum, unpack_start, unpack_header = google_crc32c.value, _MEMBER_START.unpack_from, _HEADER.unpack_from
+    while offset + _MIN_MEMBER_SIZE <= buffer_size:
+        records_size, checksum = unpack_start(buffer, offset)
+        records_end = offset + BLOCK_SIZE + int(records_size, 8)
+        data_start = (records_end + 2 * BLOCK_SIZE - 1) & -BLOCK_SIZE
+        if data_start > buffer_size:
+            return offset, data_start - offset
+        name, data_size = unpack_header(buffer, data_start - BLOCK_SIZE)
+        data_end = data_start + int(data_size, 8)
+        member_end = (data_end + BLOCK_SIZE - 1) & -BLOCK_SIZE
+        if member_end > buffer_size:
+            return offset, member_end - offset
+        records, data = buffer[offset + BLOCK_SIZE : records_end], buffer[data_start:data_end]
+        key = name.partition(b"\0")[0].decode()
+        if b" path=" in records:
+            key = dict(_parse_records(records)).get("path", key)
+        if compute_checksum(data) != int(checksum, 16) or member_end <= offset:
+            raise RetryableError(f"the content of {key!r} does not match its CRC32C")
+        tiles.append(Tile(key, data, records))
+        offset = member_end
+    return offset, _MIN_MEMBER_SIZE
+
+
+def parse_archive(chunks: Iterable[bytes]) -> list[Tile]:
     """Return the members of a complete archive, after verifying each checksum and the end marker."""
-    tiles = []
-    offset, members_end = 0, len(body) - len(END_MARKER)
-    compute_checksum = google_crc32c.value
-    checksum_start, checksum_end = len(_CHECKSUM_PREFIX), len(_CHECKSUM_PREFIX) + 8
-    try:
-        # A tar header has the name in bytes 0 to 100, and the size in octal in bytes 124 to 135.
-        while offset < members_end:
-            size = int(body[offset + 124 : offset + 135], 8)
-            offset += BLOCK_SIZE
-            records = body[offset : offset + size]
-            offset += (size + BLOCK_SIZE - 1) & -BLOCK_SIZE
-            key = body[offset : offset + 100].rstrip(b"\0").decode()
-            if b" path=" in records:
-                key = dict(_parse_records(records)).get("path", key)
-            size = int(body[offset + 124 : offset + 135], 8)
-            offset += BLOCK_SIZE
-            data = body[offset : offset + size]
-            offset += (size + BLOCK_SIZE - 1) & -BLOCK_SIZE
-            if compute_checksum(data) != int(records[checksum_start:checksum_end], 16):
-                raise RetryableError(f"the content of {key!r} does not match its CRC32C")
-            tiles.append(Tile(key, data, records))
-    except ValueError as error:
-        raise RetryableError(f"the archive is malformed at offset {offset}: {error}") from error
-    if offset != members_end or not body.endswith(END_MARKER):
+    tiles: list[Tile] = []
+    pending: list[bytes] = []
+    missing_size = _MIN_MEMBER_SIZE
+    for chunk in chunks:
+        pending.append(chunk)
+        missing_size -= len(chunk)
+        if missing_size > 0:
+            continue
+        buffer = b"".join(pending)  # This does not copy a single chunk.
+        try:
+            parsed_size, next_size = _parse_members(buffer, tiles)
+        except (ValueError, struct.error) as error:
+            raise RetryableError(f"the archive is malformed after {len(tiles)} members: {error}") from error
+        pending = [buffer[parsed_size:]] if parsed_size < len(buffer) else []
+        missing_size = parsed_size + next_size - len(buffer)
+    if b"".join(pending) != END_MARKER:
         raise RetryableError(f"the archive has no end marker after {len(tiles)} members")
     return tiles
 

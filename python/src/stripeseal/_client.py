@@ -1,7 +1,7 @@
 import hashlib
 import json
 import os
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -18,7 +18,8 @@ from stripeseal._errors import RequestError, RetryableError
 from stripeseal._transport import Request, Transport, normalize_endpoint
 
 _MAX_READ_KEY_COUNT = 1024
-_SCAN_REQUEST_SIZE = 4 << 20
+_READ_REQUEST_SIZE = 8 << 20
+_MAX_CHUNK_SIZE = 4 << 20
 _MAX_DELETE_KEY_COUNT = 1000
 # The gateway verifies an archive of up to this size before it stores any tile.
 _MAX_ARCHIVE_SIZE = 32 << 20
@@ -39,11 +40,11 @@ def _parse_json(response: BaseHTTPResponse) -> Any:
         raise RetryableError(f"the response is not JSON: {error}") from error
 
 
-def _split_keys(keys: Iterable[str], count: int) -> Iterator[list[str]]:
+def _split_keys(keys: Iterable[str], get_count: Callable[[], int]) -> Iterator[list[str]]:
     if isinstance(keys, str):
         raise TypeError("keys must be an iterable of keys, not one str")
     remaining = iter(keys)
-    return iter(lambda: list(islice(remaining, count)), [])
+    return iter(lambda: list(islice(remaining, get_count())), [])
 
 
 def split_run(run: Iterable[tuple[str, int]], size: int) -> Iterator[tuple[list[str], int]]:
@@ -107,6 +108,8 @@ class Client:
         self.bucket = bucket
         self.endpoints = tuple(urls)
         self.concurrency = concurrency
+        # The keys of a read request follow the size of the last tiles.
+        self._read_key_count = _MAX_READ_KEY_COUNT // 4
         self._transport = Transport(urls, access_key, secret_key, ca_path, timeout, retry_timeout)
 
     @classmethod
@@ -170,14 +173,14 @@ class Client:
 
     def iterate_batch(self, keys: Iterable[str], *, skip_missing: bool = False) -> Iterator[Tile]:
         """Like get_batch, but hold only the tiles of the requests in flight."""
-        return self._read_groups(_split_keys(keys, _MAX_READ_KEY_COUNT), skip_missing)
+        return self._read_groups(_split_keys(keys, lambda: self._read_key_count), skip_missing)
 
     def scan(self, prefix: str) -> Iterator[Tile]:
         """Yield each tile whose key starts with `prefix` once, in storage order."""
         groups = (
             keys
             for page in self._list_storage_pages(prefix)
-            for keys, _ in split_run((pair for run in page for pair in run), _SCAN_REQUEST_SIZE)
+            for keys, _ in split_run((pair for run in page for pair in run), _READ_REQUEST_SIZE)
         )
         return self._read_groups(groups, skip_missing=True)
 
@@ -214,7 +217,7 @@ class Client:
 
     def delete_batch(self, keys: Iterable[str]) -> None:
         """Delete tiles. A missing one succeeds."""
-        for _ in map_ordered(self._delete_group, _split_keys(keys, _MAX_DELETE_KEY_COUNT), self.concurrency):
+        for _ in map_ordered(self._delete_group, _split_keys(keys, lambda: _MAX_DELETE_KEY_COUNT), self.concurrency):
             pass
 
     def _get_path(self, key: str) -> str:
@@ -237,7 +240,7 @@ class Client:
 
     def _read_group(self, keys: list[str], skip_missing: bool) -> list[Tile]:
         def decode_tiles(response: BaseHTTPResponse) -> list[Tile]:
-            tiles = parse_archive(response.data)
+            tiles = parse_archive(response.stream(_MAX_CHUNK_SIZE, decode_content=False))
             names, remaining = [tile.key for tile in tiles], iter(keys)
             if names != keys and not (skip_missing and all(name in remaining for name in names)):
                 raise RetryableError("the members of the archive are not the requested keys")
@@ -245,7 +248,11 @@ class Client:
 
         query = {"archive": "tar", "missing": "skip"} if skip_missing else {"archive": "tar"}
         body = json.dumps(keys, ensure_ascii=False).encode()
-        return self._transport.send_request(Request("POST", f"/{self.bucket}", query, body=body), decode_tiles)
+        request = Request("POST", f"/{self.bucket}", query, body=body, is_streamed=True)
+        tiles = self._transport.send_request(request, decode_tiles)
+        total_size = sum(len(tile.data) for tile in tiles)
+        self._read_key_count = max(min(_READ_REQUEST_SIZE * len(keys) // (total_size + 1), _MAX_READ_KEY_COUNT), 1)
+        return tiles
 
     def _plan_upload(self, tiles: Iterable[tuple[str, bytes]]) -> Iterator[tuple[Request, int]]:
         """Yield each request with its number of tiles."""

@@ -39,6 +39,8 @@ class Request:
     is_write: bool = False
     # Error statuses that the caller's `decode` handles.
     accepted_statuses: Sequence[int] = ()
+    # If set, `decode` reads the body.
+    is_streamed: bool = False
 
 
 def normalize_endpoint(endpoint: str) -> str:
@@ -85,9 +87,13 @@ class Transport:
             endpoint = self._choose_endpoint()
             try:
                 response = self._send_once(endpoint, request)
-                if response.status < 300 or response.status in request.accepted_statuses:
-                    return decode(response)
-                failure = _describe_error(response)
+                try:
+                    if response.status < 300 or response.status in request.accepted_statuses:
+                        return decode(response)
+                    failure = _describe_error(response)
+                finally:
+                    # A connection has returned to its pool if its response was read to the end. This closes any other.
+                    response.close()
                 if failure.startswith("404 NoSuchKey:"):
                     raise NotFoundError(failure)
                 if (
@@ -139,4 +145,5 @@ class Transport:
             retries=False,
             redirect=False,
             decode_content=False,
+            preload_content=not request.is_streamed,
         )
