@@ -120,10 +120,14 @@ def open_tensorstores(store: Store, concurrency: int) -> list[tensorstore.KvStor
         {"s3_request_concurrency": {"limit": concurrency}, "aws_credentials": {"type": "environment"}}
     )
     specification = {"driver": "s3", "bucket": BUCKET, "aws_region": "us-east-1"}
-    return [
+    handles = [
         tensorstore.KvStore.open({**specification, "endpoint": url}, context=context).result()
         for url in store.endpoints
     ]
+    # The first request takes the credentials from the environment.
+    for handle in handles:
+        handle.read("absent").result()
+    return handles
 
 
 def create_tensorstore_reader(store: Store, concurrency: int) -> Reader:
