@@ -17,12 +17,12 @@ type splitRequest struct {
 	Ranges []tile.Range       `json:"ranges,omitempty"`
 }
 
-// ReserveShards implements shard.SplitRegistry.
+// ReserveShards implements jobs.SplitRegistry.
 func (a *Agent) ReserveShards(parent clustermap.ShardID, ranges []tile.Range) error {
 	return a.requestSplit(splitRequest{Shard: parent, Ranges: ranges})
 }
 
-// PublishShards implements shard.SplitRegistry.
+// PublishShards implements jobs.SplitRegistry.
 func (a *Agent) PublishShards(child clustermap.ShardID) error {
 	return a.requestSplit(splitRequest{Shard: child})
 }

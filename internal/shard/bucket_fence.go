@@ -5,8 +5,10 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
 	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
 )
 
 // A bucket is deleted in four steps, so that no acknowledged put is lost. None depends on a clock.
@@ -24,63 +26,45 @@ import (
 // refused.
 const maxClosedBucketWait = 1500 * time.Millisecond
 
-// mapVersionOperation raises the least version of the map with which a leader may accept a put.
-type mapVersionOperation struct{ version uint64 }
-
-func (o *mapVersionOperation) append(buffer []byte) []byte {
-	return wire.AppendUvarint(append(buffer, mapVersionKind), o.version)
-}
-
-func (o *mapVersionOperation) loadCells(*cellSet) {}
-
-func (o *mapVersionOperation) apply(c *change) writeResult {
-	c.totals.minMapVersion = max(c.totals.minMapVersion, o.version)
-	return writeResult{}
-}
-
 // fenceBucket serves protocol.MethodFenceBucket.
-func (l *leader) fenceBucket(sender caller, request *protocol.FenceBucketRequest) (_ encodable, err error) {
+func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketRequest) (_ codec.Encodable, err error) {
 	if err := sender.authorize(clustermap.VerbAdmin, request.Bucket, ""); err != nil {
 		return nil, err
 	}
 	clusterMap := sender.clusterMap
 	if clusterMap.Version < request.MapVersion {
-		if clusterMap, err = l.refreshMap(); err != nil {
+		if clusterMap, err = w.term.RefreshMap(); err != nil {
 			return nil, err
 		}
 	}
 	if clusterMap.Version < request.MapVersion {
 		return nil, protocol.NewError(protocol.StatusInvalid, "map version %d is above the current version %d", request.MapVersion, clusterMap.Version)
 	}
-	l.proposer.raiseFloor(tile.RoutingKey(request.Bucket), l.proposer.advanceFence())
-	return nil, l.proposer.commit(&mapVersionOperation{version: request.MapVersion})
-}
-
-func (l *leader) refreshMap() (*clustermap.Map, error) {
-	return runWhileLeading(l, func() (*clustermap.Map, error) { return l.service.Maps.RefreshMap(background) })
+	w.term.Sequencer.RaiseFloor(tile.RoutingKey(request.Bucket), w.term.Sequencer.AdvanceFence())
+	return nil, w.term.Sequencer.Commit(&state.MapVersionOperation{Version: request.MapVersion})
 }
 
 // checkBucket returns nil if a put of key to bucket may be accepted. It refuses only on a current map.
-func (l *leader) checkBucket(clusterMap *clustermap.Map, bucket string, key tile.RoutingKey) error {
-	if l.checkBucketInMap(clusterMap, bucket, key) == nil {
+func (w *tileWriter) checkBucket(clusterMap *clustermap.Map, bucket string, key tile.RoutingKey) error {
+	if w.checkBucketInMap(clusterMap, bucket, key) == nil {
 		return nil
 	}
-	deadline := l.now() + maxClosedBucketWait
-	current, err := l.refreshMap()
-	for err == nil && current.Buckets[bucket].ClosedVersion != 0 && l.now() < deadline {
-		err = l.sleep(admissionRetryDelay)
-		current = l.service.Maps.GetMap()
+	deadline := w.term.Now() + maxClosedBucketWait
+	current, err := w.term.RefreshMap()
+	for err == nil && current.Buckets[bucket].ClosedVersion != 0 && w.term.Now() < deadline {
+		err = w.term.Sleep(sequencer.AdmissionRetryDelay)
+		current = w.term.Maps.GetMap()
 	}
 	if err != nil {
 		return err
 	}
-	return l.checkBucketInMap(current, bucket, key)
+	return w.checkBucketInMap(current, bucket, key)
 }
 
-func (l *leader) checkBucketInMap(clusterMap *clustermap.Map, name string, key tile.RoutingKey) error {
+func (w *tileWriter) checkBucketInMap(clusterMap *clustermap.Map, name string, key tile.RoutingKey) error {
 	switch bucket, exists := clusterMap.Buckets[name]; {
-	case !exists, clusterMap.Version < l.minMapVersion, clusterMap.FindShard(key).ID != l.id:
-		return errWrongShard
+	case !exists, clusterMap.Version < w.minMapVersion, clusterMap.FindShard(key).ID != w.term.ID:
+		return codec.ErrWrongShard
 	case bucket.ClosedVersion != 0:
 		return protocol.NewError(protocol.StatusUnavailable, "bucket %q is being deleted", name)
 	}

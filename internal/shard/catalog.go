@@ -1,38 +1,44 @@
 package shard
 
 import (
+	"slices"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
 
 // This file serves the catalog records in a shard's range. registry.go keeps them current.
 
-// catalogChange is the request of methodChangeCatalog.
+// catalogChange is the request of MethodChangeCatalog.
 type catalogChange struct {
-	*catalogOperation
-	// since is the sender's position in the deletionLog.
+	*state.CatalogOperation
+	// since is the sender's position in the DeletionLog.
 	since protocol.Fence
 }
 
 // Decode reads what commitCatalogChange wrote.
 func (c *catalogChange) Decode(reader *wire.Reader) {
-	if reader.Byte() != catalogKind {
+	if reader.Byte() != state.CatalogKind {
 		reader.Fail()
 	}
-	c.catalogOperation, c.since = readCatalogOperation(reader), protocol.ReadFence(reader)
+	c.CatalogOperation, c.since = state.ReadCatalogOperation(reader), protocol.ReadFence(reader)
 }
 
-// changeCatalog serves methodChangeCatalog.
-func (l *leader) changeCatalog(_ caller, request *catalogChange) (encodable, error) {
-	_, _, err := l.proposer.submit(request.catalogOperation, &submission{keys: request.keys})
+// changeCatalog serves MethodChangeCatalog.
+func (l *leader) changeCatalog(_ caller, request *catalogChange) (codec.Encodable, error) {
+	_, _, err := l.term.Sequencer.Submit(request.CatalogOperation, &sequencer.Submission{Keys: request.Keys})
 	// A delete logs its prefix before it reads, so it either reads these records or is found here.
-	return l.deletions.findOverlap(request.keys, request.since, l.term), err
+	return l.deletions.FindOverlap(request.Keys, request.since, l.term.Number), err
 }
 
 // scanCatalog serves protocol.MethodScanCatalog.
-func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (encodable, error) {
+func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (codec.Encodable, error) {
 	start := max(request.Prefix, request.From)
 	if len(start) > 2*tile.MaxKeyLength {
 		return nil, protocol.NewError(protocol.StatusInvalid, "listing starts at a key of %d bytes; the limit is %d", len(start), tile.MaxKeyLength)
@@ -51,13 +57,13 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (e
 		}
 	}
 	response := &protocol.CatalogResponse{}
-	return response, l.readForCaller(sender, func() error {
-		err := l.readIndex(allKeys, func(index *indexReader) {
+	return response, l.term.ReadInRange(sender.keys, func() error {
+		err := l.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 			for _, ancestor := range protocol.ListAncestors(start[:min(len(start), tile.MaxKeyLength+1)]) {
 				key := tile.NewCatalogKey(request.Bucket, ancestor)
 				isCandidate := !sender.keys.Contains(key)
 				if !isCandidate {
-					_, isCandidate = index.findValue(key)
+					_, isCandidate = index.FindValue(key)
 				}
 				if isCandidate {
 					response.Ancestors = append(response.Ancestors, ancestor)
@@ -68,7 +74,7 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (e
 			return err
 		}
 		scan := keyScan{base: tile.NewCatalogKey(request.Bucket, ""), prefix: request.Prefix, from: request.From}
-		response.Cursor, err = l.scanKeys(sender, scan, func(_ *indexReader, prefix string) (string, bool) {
+		response.Cursor, err = scanKeys(l.term.Index, sender, scan, func(_ *tileindex.Reader, prefix string) (string, bool) {
 			if len(response.Prefixes) >= request.Limit {
 				return "", true
 			}
@@ -76,5 +82,39 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (e
 			return "", false
 		})
 		return err
+	})
+}
+
+// unregisterRequest is the localities whose catalog records must be removed now if they are empty.
+type unregisterRequest struct{ localities []tile.RoutingKey }
+
+// Decode reads what AppendRoutingKeys wrote.
+func (r *unregisterRequest) Decode(reader *wire.Reader) { r.localities = codec.ReadRoutingKeys(reader) }
+
+// serveUnregister serves MethodUnregister.
+func (l *leader) serveUnregister(sender caller, request *unregisterRequest) (codec.Encodable, error) {
+	if slices.ContainsFunc(request.localities, func(locality tile.RoutingKey) bool { return !sender.keys.Contains(locality) }) {
+		return nil, codec.ErrWrongShard
+	}
+	isComplete, err := l.catalog.UnregisterEmpty(request.localities)
+	if err == nil && !isComplete {
+		return nil, protocol.NewError(protocol.StatusUnavailable, "an empty locality of shard %d is pinned", l.term.ID)
+	}
+	return nil, err
+}
+
+// findDirectory serves protocol.MethodFindDirectory.
+func (l *leader) findDirectory(sender caller, request *protocol.CatalogRequest) (codec.Encodable, error) {
+	start := tile.NewCatalogKey(request.Bucket, request.Prefix)
+	if err := sender.checkPrefixAccess(clustermap.VerbAdmin, request.Bucket, request.Prefix, start); err != nil {
+		return nil, err
+	}
+	response := &protocol.CatalogResponse{}
+	return response, l.term.ReadInRange(sender.keys, func() error {
+		return l.term.Index.Read(tile.Range{Start: start, End: tile.GetPrefixEnd(start)}, func(index *tileindex.Reader) {
+			if index.Seek(start) || l.service.emptied.contains(start) {
+				response.Prefixes = []string{request.Prefix}
+			}
+		})
 	})
 }

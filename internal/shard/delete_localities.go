@@ -3,6 +3,8 @@ package shard
 import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/tile"
 )
 
@@ -15,18 +17,18 @@ const (
 )
 
 // deleteLocalities serves protocol.MethodDeleteLocalities.
-func (l *leader) deleteLocalities(sender caller, request *protocol.DeleteLocalitiesRequest) (encodable, error) {
-	checked := &guard{id: request.ID, fence: request.Fence, isLocalityBatch: true}
-	response, err := l.deleteBatch(sender, request, checked)
+func (w *tileWriter) deleteLocalities(sender caller, request *protocol.DeleteLocalitiesRequest) (codec.Encodable, error) {
+	precondition := &sequencer.WritePrecondition{ID: request.ID, Fence: request.Fence, IsLocalityBatch: true}
+	response, err := w.deleteBatch(sender, request, precondition)
 	if err != nil {
-		result, err := l.proposer.refuse(checked, err)
-		return &protocol.DeleteLocalitiesResponse{DeletedCount: result.deletedCount}, err
+		result, err := w.term.Sequencer.Refuse(precondition, err)
+		return &protocol.DeleteLocalitiesResponse{DeletedCount: result.DeletedCount}, err
 	}
-	l.paceDeletes(response.DeletedCount)
+	w.paceDeletes(response.DeletedCount)
 	return response, nil
 }
 
-func (l *leader) deleteBatch(sender caller, request *protocol.DeleteLocalitiesRequest, checked *guard) (*protocol.DeleteLocalitiesResponse, error) {
+func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocalitiesRequest, precondition *sequencer.WritePrecondition) (*protocol.DeleteLocalitiesResponse, error) {
 	scans := make([]keyScan, len(request.LocalityPrefixes))
 	localities := make([]tile.RoutingKey, len(scans))
 	for index, localityPrefix := range request.LocalityPrefixes {
@@ -38,19 +40,19 @@ func (l *leader) deleteBatch(sender caller, request *protocol.DeleteLocalitiesRe
 		localities[index] = scans[index].base + tile.RoutingKey(localityPrefix)
 	}
 	if request.ModifiedBefore == 0 {
-		l.proposer.fenceLocalities(localities...)
+		w.term.Sequencer.FenceLocalities(localities...)
 	}
 	maxLocalitySize := maxBatchedLocalitySize
-	if l.proposer.countRefusals(checked) >= maxBatchRefusalCount {
+	if w.term.Sequencer.CountRefusals(precondition) >= maxBatchRefusalCount {
 		maxLocalitySize = 0
 	}
 	slice := newDeleteSlice(request.ModifiedBefore)
 	response := &protocol.DeleteLocalitiesResponse{}
 	var empty []tile.RoutingKey
-	err := l.readForCaller(sender, func() error {
+	err := w.term.ReadInRange(sender.keys, func() error {
 		for ; response.VisitedCount < len(scans) && !slice.isFull(); response.VisitedCount++ {
 			before := slice
-			cursor, err := l.collectDeletes(sender, scans[response.VisitedCount], &slice, func() bool { return slice.visitCount-before.visitCount >= maxLocalitySize })
+			cursor, err := w.collectDeletes(sender, scans[response.VisitedCount], &slice, func() bool { return slice.visitCount-before.visitCount >= maxLocalitySize })
 			switch {
 			case err != nil:
 				return err
@@ -66,12 +68,12 @@ func (l *leader) deleteBatch(sender caller, request *protocol.DeleteLocalitiesRe
 	if err != nil {
 		return nil, err
 	}
-	l.catalog.noteShrunk(empty, l.now())
-	result, isDuplicate, err := l.commitDeletes(request.Bucket, &slice, checked)
+	w.catalog.NoteShrunk(empty, w.term.Now())
+	result, isDuplicate, err := w.commitDeletes(request.Bucket, &slice, precondition)
 	if isDuplicate {
 		// The localities of the earlier attempt are not known.
-		return &protocol.DeleteLocalitiesResponse{DeletedCount: result.deletedCount}, err
+		return &protocol.DeleteLocalitiesResponse{DeletedCount: result.DeletedCount}, err
 	}
-	response.DeletedCount, response.OldestKeptAt = result.deletedCount, slice.oldestKeptAt
+	response.DeletedCount, response.OldestKeptAt = result.DeletedCount, slice.oldestKeptAt
 	return response, err
 }

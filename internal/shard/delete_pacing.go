@@ -67,11 +67,11 @@ func (p *deletePacer) takeTurn(count int, now time.Duration) time.Duration {
 
 // paceDeletes delays the response to count committed deletes. A pause before their proposal would
 // give concurrent writes more time to make its fence stale.
-func (l *leader) paceDeletes(count int) {
-	if count < minPacedDeleteCount || l.service.IsPacingDisabled {
+func (w *tileWriter) paceDeletes(count int) {
+	if count < minPacedDeleteCount || w.service.IsPacingDisabled {
 		return
 	}
-	if pause := l.service.deletePacer.takeTurn(count, l.now()); pause > 0 {
-		_ = l.sleep(pause) // The result stands even if the leadership ends.
+	if pause := w.service.deletePacer.takeTurn(count, w.term.Now()); pause > 0 {
+		_ = w.term.Sleep(pause) // The result stands even if the leadership ends.
 	}
 }

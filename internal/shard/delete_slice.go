@@ -4,6 +4,9 @@ import (
 	"math"
 
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
 )
 
@@ -33,14 +36,14 @@ func (s *deleteSlice) isFull() bool {
 }
 
 // collectDeletes adds the tiles of scan to slice, until isDone.
-func (l *leader) collectDeletes(sender caller, scan keyScan, slice *deleteSlice, isDone func() bool) (protocol.Cursor, error) {
-	return l.scanKeys(sender, scan, func(index *indexReader, key string) (string, bool) {
+func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSlice, isDone func() bool) (protocol.Cursor, error) {
+	return scanKeys(w.term.Index, sender, scan, func(index *tileindex.Reader, key string) (string, bool) {
 		if isDone() {
 			return "", true
 		}
 		slice.visitCount++
 		if slice.modifiedBefore != 0 {
-			if modifiedAt := index.decodeEntry(index.iterator.Value()).info.ModifiedAt; modifiedAt >= slice.modifiedBefore {
+			if modifiedAt := index.GetEntry().Info.ModifiedAt; modifiedAt >= slice.modifiedBefore {
 				slice.oldestKeptAt = min(slice.oldestKeptAt, modifiedAt)
 				return "", false
 			}
@@ -52,15 +55,15 @@ func (l *leader) collectDeletes(sender caller, scan keyScan, slice *deleteSlice,
 }
 
 // commitDeletes is submitWrite for slice. An empty slice needs no log entry.
-func (l *leader) commitDeletes(bucket string, slice *deleteSlice, checked *guard) (result writeResult, isDuplicate bool, err error) {
-	checked.keys = slice.keys
-	if isKnown, _ := l.proposer.precheck(checked); len(slice.keys) == 0 && !isKnown {
-		return writeResult{}, false, nil
+func (w *tileWriter) commitDeletes(bucket string, slice *deleteSlice, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
+	precondition.Keys = slice.keys
+	if isKnown, _ := w.term.Sequencer.FindAttemptOrRejection(precondition); len(slice.keys) == 0 && !isKnown {
+		return state.WriteResult{}, false, nil
 	}
-	write := &writeOperation{id: checked.id, bucket: bucket, modifiedBefore: slice.modifiedBefore, mutations: make([]protocol.Mutation, len(slice.keys))}
+	write := &state.WriteOperation{ID: precondition.ID, Bucket: bucket, ModifiedBefore: slice.modifiedBefore, Mutations: make([]protocol.Mutation, len(slice.keys))}
 	for index, routingKey := range slice.keys {
 		_, key := routingKey.Split()
-		write.mutations[index] = protocol.Mutation{Kind: protocol.MutationDelete, Key: key}
+		write.Mutations[index] = protocol.Mutation{Kind: protocol.MutationDelete, Key: key}
 	}
-	return l.submitWrite(write, checked)
+	return w.submitWrite(write, precondition)
 }

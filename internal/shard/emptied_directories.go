@@ -6,8 +6,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
 )
 
@@ -42,20 +40,4 @@ func (d *emptiedDirectories) contains(catalogKey tile.RoutingKey) bool {
 	defer d.mutex.Unlock()
 	hash := xxh3.HashString(string(catalogKey))
 	return d.newer[hash] || d.older[hash]
-}
-
-// findDirectory serves protocol.MethodFindDirectory.
-func (l *leader) findDirectory(sender caller, request *protocol.CatalogRequest) (encodable, error) {
-	start := tile.NewCatalogKey(request.Bucket, request.Prefix)
-	if err := sender.checkPrefixAccess(clustermap.VerbAdmin, request.Bucket, request.Prefix, start); err != nil {
-		return nil, err
-	}
-	response := &protocol.CatalogResponse{}
-	return response, l.readForCaller(sender, func() error {
-		return l.readIndex(tile.Range{Start: start, End: tile.GetPrefixEnd(start)}, func(index *indexReader) {
-			if index.seek(start) || l.service.emptied.contains(start) {
-				response.Prefixes = []string{request.Prefix}
-			}
-		})
-	})
 }

@@ -3,33 +3,15 @@ package shard
 import (
 	"errors"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
-)
-
-// The methods that only nodes call.
-const (
-	methodChangeCatalog rpc.Method = 128
-	methodFindOrphans   rpc.Method = 129
-	methodSplitStep     rpc.Method = 130
-	methodImport                   = 131 | rpc.Bulk
-	methodGetLayouts    rpc.Method = 132
-	methodUnregister    rpc.Method = 133
-	methodShare         rpc.Method = 134
-	// methodFindPrefixDelete needs feature level 2.
-	methodFindPrefixDelete rpc.Method = 150
-	// methodRelayed is what a follower makes of a protocol.MethodRelay.
-	methodRelayed     rpc.Method = 158
-	methodRelayedBulk            = 159 | rpc.Bulk
-)
-
-var (
-	errWrongShard       = protocol.NewError(protocol.StatusWrongShard, "key is outside the shard's range")
-	errMalformedRequest = protocol.NewError(protocol.StatusInvalid, "request is malformed or exceeds a limit")
 )
 
 // caller is the authenticated sender of a request.
@@ -58,70 +40,71 @@ type decodable[T any] interface {
 	Decode(reader *wire.Reader)
 }
 
-type encodable interface{ Encode() [][]byte }
-
 // shardHandler serves the request in reader, which is positioned after the shard's ID.
 type shardHandler func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte
 
 func (s *Service) addHandlers() {
 	s.handlers = map[rpc.Method]shardHandler{}
-	handle(s, protocol.MethodWrite, (*leader).write)
-	handle(s, protocol.MethodWriteDirect, (*leader).writeDirect)
-	handle(s, protocol.MethodRead, (*leader).read)
+	getLeader := func(current *leader) *leader { return current }
+	getReader := func(current *leader) *tileReader { return current.reader }
+	getWriter := func(current *leader) *tileWriter { return current.writer }
+	handle(s, protocol.MethodWrite, getWriter, (*tileWriter).write)
+	handle(s, protocol.MethodWriteDirect, getWriter, (*tileWriter).writeDirect)
+	handle(s, protocol.MethodRead, getReader, (*tileReader).read)
 	s.Server.HandleInline(protocol.MethodRead, s.readInline)
-	handle(s, protocol.MethodScan, (*leader).scan)
-	handle(s, protocol.MethodScanCatalog, (*leader).scanCatalog)
-	handle(s, protocol.MethodDeletePrefix, (*leader).deletePrefix)
-	handle(s, protocol.MethodDeleteLocalities, (*leader).deleteLocalities)
-	handle(s, protocol.MethodFenceBucket, (*leader).fenceBucket)
-	handle(s, protocol.MethodPurge, (*leader).purge)
-	handle(s, protocol.MethodFindDirectory, (*leader).findDirectory)
-	handle(s, methodChangeCatalog, (*leader).changeCatalog)
-	handle(s, methodFindOrphans, (*leader).findOrphans)
-	handle(s, methodSplitStep, (*leader).serveSplitStep)
-	handle(s, methodImport, (*leader).serveImport)
-	handle(s, methodGetLayouts, (*leader).getLayouts)
-	handle(s, methodUnregister, (*leader).serveUnregister)
-	handle(s, methodShare, (*leader).serveShare)
-	handle(s, methodFindPrefixDelete, (*leader).servePrefixQuery)
+	handle(s, protocol.MethodScan, getReader, (*tileReader).scan)
+	handle(s, protocol.MethodScanCatalog, getLeader, (*leader).scanCatalog)
+	handle(s, protocol.MethodDeletePrefix, getWriter, (*tileWriter).deletePrefix)
+	handle(s, protocol.MethodDeleteLocalities, getWriter, (*tileWriter).deleteLocalities)
+	handle(s, protocol.MethodFenceBucket, getWriter, (*tileWriter).fenceBucket)
+	handle(s, protocol.MethodPurge, getLeader, (*leader).purge)
+	handle(s, protocol.MethodFindDirectory, getLeader, (*leader).findDirectory)
+	handle(s, codec.MethodChangeCatalog, getLeader, (*leader).changeCatalog)
+	handle(s, codec.MethodFindOrphans, getLeader, (*leader).serveOrphanQuery)
+	handle(s, codec.MethodSplitStep, getLeader, (*leader).serveSplitStep)
+	handle(s, codec.MethodImport, getLeader, (*leader).serveImport)
+	handle(s, codec.MethodGetLayouts, getLeader, (*leader).getLayouts)
+	handle(s, codec.MethodUnregister, getLeader, (*leader).serveUnregister)
+	handle(s, codec.MethodAttribution, getLeader, (*leader).serveAttribution)
+	handle(s, codec.MethodFindPrefixDelete, getLeader, (*leader).servePrefixQuery)
 	s.addRelayHandlers()
 }
 
 // handle adds a method that the leader of the addressed shard serves.
-func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve func(*leader, caller, Request) (encodable, error)) {
+func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, getServer func(*leader) Server, serve func(Server, caller, Request) (codec.Encodable, error)) {
 	handler := func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte {
-		machine := s.getStateMachine(shard)
+		hosted := s.findReplica(shard)
 		sender := caller{clusterMap: s.Maps.GetMap(), accessKey: accessKey}
-		if machine == nil || sender.clusterMap == nil {
+		if hosted == nil || sender.clusterMap == nil {
 			return encodeResponse(protocol.Header{Status: protocol.StatusNotLeader, Message: "node has no replica of the shard"}, nil)
 		}
-		current := machine.leader.Load()
+		current := hosted.leader.Load()
 		if current == nil {
-			return encodeResponse(machine.describeError(replication.ErrNotLeader), nil)
+			return encodeResponse(describeError(hosted.raft, replication.ErrNotLeader), nil)
 		}
-		sender.keys = machine.getRange()
+		sender.keys = hosted.state.GetRange()
 		sender.body = reader.GetSource()
 		request := Request(new(T))
-		var response encodable
-		var err error = errMalformedRequest
+		var response codec.Encodable
+		var err error = codec.ErrMalformedRequest
 		request.Decode(reader)
 		switch {
-		case method&rpc.Public != 0 && machine.isImporting():
-			err = errWrongShard
+		case method&rpc.Public != 0 && hosted.state.IsImporting():
+			err = codec.ErrWrongShard
 		case reader.Err() == nil:
-			response, err = serve(current, sender, request)
+			response, err = serve(getServer(current), sender, request)
 		}
-		if errors.Is(err, errWrongShard) {
-			current.waitForHandoff()
+		if errors.Is(err, codec.ErrWrongShard) {
+			current.jobs.Splitter.WaitForHandoff()
 		}
 		var header protocol.Header
 		if err != nil {
-			header, response = machine.describeError(err), nil
+			header, response = describeError(hosted.raft, err), nil
 		}
 		if method == protocol.MethodWrite || method == protocol.MethodWriteDirect {
 			s.refusals.recordResponse(&header, s.Scheduler)
 		}
-		header.Fence = current.proposer.getFence()
+		header.Fence = current.term.Sequencer.GetFence()
 		return encodeResponse(header, response)
 	}
 	s.handlers[method] = handler
@@ -131,10 +114,7 @@ func handle[T any, Request decodable[T]](s *Service, method rpc.Method, serve fu
 	})
 }
 
-// isImporting reports that the shard is a child whose index is incomplete, so that it must serve no client.
-func (m *stateMachine) isImporting() bool { return m.lineage.Load().phase == phaseImporting }
-
-func encodeResponse(header protocol.Header, response encodable) [][]byte {
+func encodeResponse(header protocol.Header, response codec.Encodable) [][]byte {
 	encodedHeader := header.Append(make([]byte, 0, 16+len(header.Message)))
 	if response == nil {
 		return [][]byte{encodedHeader}
@@ -143,14 +123,14 @@ func encodeResponse(header protocol.Header, response encodable) [][]byte {
 	return append(append(make([][]byte, 0, 1+len(parts)), encodedHeader), parts...)
 }
 
-func (m *stateMachine) describeError(err error) protocol.Header {
+func describeError(replica replication.Replica, err error) protocol.Header {
 	header := protocol.Header{Status: protocol.StatusUnavailable, Message: err.Error()}
 	var statusError *protocol.Error
 	switch {
 	case errors.As(err, &statusError):
 		header.Status = statusError.Status
 	case errors.Is(err, replication.ErrNotLeader):
-		header.Status, header.Leader = protocol.StatusNotLeader, m.replica.GetStatus().Leader
+		header.Status, header.Leader = protocol.StatusNotLeader, replica.GetStatus().Leader
 	case errors.Is(err, replication.ErrOverloaded), errors.Is(err, replication.ErrStagingFull):
 		header.Status = protocol.StatusOverloaded
 	}
@@ -169,22 +149,34 @@ func validateBucket(bucket string) error {
 	return nil
 }
 
-// readForCaller is readConfirmed for a read of the index, which a split may have emptied meanwhile.
-func (l *leader) readForCaller(sender caller, read func() error) error {
-	err := l.readConfirmed(read)
-	if err == nil && l.getRange() != sender.keys {
-		return errWrongShard
-	}
-	return err
-}
-
 // checkAccess checks that the caller may apply verb to key, and that this shard holds routingKey.
 func (c caller) checkAccess(verb clustermap.Verb, bucket, key string, routingKey tile.RoutingKey) error {
 	if err := validateBucket(bucket); err != nil {
 		return err
 	}
 	if !c.keys.Contains(routingKey) {
-		return errWrongShard
+		return codec.ErrWrongShard
 	}
 	return c.authorize(verb, bucket, key)
+}
+
+// purge serves protocol.MethodPurge.
+func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Encodable, error) {
+	if err := sender.authorize(clustermap.VerbAdmin, request.Bucket, request.Prefix); err != nil {
+		return nil, err
+	}
+	if err := l.term.ReadConfirmed(func() error { return nil }); err != nil {
+		return nil, err
+	}
+	return l.jobs.Purger.PollPurge(sender.clusterMap, request)
+}
+
+// serveOrphanQuery serves MethodFindOrphans.
+func (l *leader) serveOrphanQuery(_ caller, query *jobs.OrphanQuery) (codec.Encodable, error) {
+	return l.jobs.Reclaimer.FindOrphans(query)
+}
+
+// FindOrphans is a chunkstore.OrphanFinder.
+func (s *Service) FindOrphans(shard clustermap.ShardID, node clustermap.NodeID, ids []chunkstore.ChunkID) (orphans, undecided []int, err error) {
+	return jobs.QueryOrphans(s.Router, shard, node, ids)
 }

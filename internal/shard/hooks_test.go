@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"context"
+	"sync"
+
 	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/state"
 	"stripeseal/internal/tile"
 )
 
@@ -18,26 +22,28 @@ func (s *Service) ListLeaderHooks() (hooks []LeaderHooks) {
 
 // FillStagingWindow takes the node's whole staging window.
 func (h LeaderHooks) FillStagingWindow() {
-	h.leader.service.stagingWindow.Acquire(background, stagingWindow, sched.Forever)
+	h.leader.service.stagingWindow.Acquire(context.Background(), stagingWindow, sched.Forever)
 }
 
 // IsProposerLocked reports whether a task holds the proposer's mutex.
 func (h LeaderHooks) IsProposerLocked() bool {
-	if !h.leader.proposer.mutex.TryLock() {
+	mutex := getField(h.leader.term.Sequencer, "mutex").Addr().Interface().(*sync.Mutex)
+	if !mutex.TryLock() {
 		return true
 	}
-	h.leader.proposer.mutex.Unlock()
+	mutex.Unlock()
 	return false
 }
 
-// FindMiddleKey is leader.findMiddleKey.
+// FindMiddleKey is leader.FindMiddleKey.
 func (h LeaderHooks) FindMiddleKey(tileCount int64) (tile.RoutingKey, error) {
-	return h.leader.findMiddleKey(tileCount)
+	return h.leader.jobs.Splitter.FindMiddleKey(tileCount)
 }
 
 // BeginImport puts the leader's replica into the state of an incomplete child.
-func (h LeaderHooks) BeginImport() {
-	importing := *h.leader.lineage.Load()
-	importing.phase = phaseImporting
-	h.leader.lineage.Store(&importing)
+func (h LeaderHooks) BeginImport() error {
+	importing := h.leader.term.State.GetRangeState()
+	importing.Phase = state.PhaseImporting
+	importing.Attempt.Index++
+	return h.leader.term.Sequencer.Commit(&state.SplitOperation{Step: state.StepBeginImport, Target: importing})
 }

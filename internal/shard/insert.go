@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
 )
 
@@ -11,31 +14,33 @@ import (
 // needs a lookup to apply it. The leader proves that in two steps (journal/hot-shard.md):
 //
 //  1. The request's own task finds none of the keys in a keyFilter or the index, in parallel with other requests.
-//  2. The proposer finds that no write which that lookup may have missed has any of the keys. Outside
+//  2. The sequencer finds that no write which that lookup may have missed has any of the keys. Outside
 //     an import, only the writes that it has accepted create tiles.
 
-// checkInsert is step 1. It sets write.isInsert and checked.lookupSequence.
-func (l *leader) checkInsert(write *writeOperation, checked *guard) {
+// checkInsert is step 1. It sets write.IsInsert.
+func (w *tileWriter) checkInsert(write *state.WriteOperation, precondition *sequencer.WritePrecondition) {
 	isOtherKind := func(mutation protocol.Mutation) bool { return mutation.Kind != protocol.MutationPut }
-	if slices.ContainsFunc(write.mutations, isOtherKind) || l.lineage.Load().phase == phaseImporting {
+	if slices.ContainsFunc(write.Mutations, isOtherKind) || w.term.State.IsImporting() {
 		return
 	}
-	checked.lookupSequence = l.proposer.appliedSequence.Load()
-	if write.isInsert = l.areKeysNew(checked); write.isInsert {
-		return
+	w.term.Sequencer.BeginLookup(precondition)
+	if len(precondition.PutLocalities) == 1 {
+		areNew, needsFilter := w.term.Caches.Filters.AreKeysNew(precondition.PutLocalities[0], precondition.Keys, w.term.Now())
+		if areNew {
+			write.IsInsert = true
+			return
+		}
+		if needsFilter {
+			w.jobs.ScheduleKeyFilter(precondition.PutLocalities[0])
+		}
 	}
 	exists := false
-	err := l.readIndex(allKeys, func(index *indexReader) {
-		exists = slices.ContainsFunc(checked.keys, func(key tile.RoutingKey) bool {
-			_, isFound := index.findValue(key)
+	err := w.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		exists = slices.ContainsFunc(precondition.Keys, func(key tile.RoutingKey) bool {
+			_, isFound := index.FindValue(key)
 			return isFound
 		})
 	})
 	// After an error the apply repeats the lookups, and handles theirs.
-	write.isInsert = !exists && err == nil
-}
-
-// isLookupCurrent is step 2. It requires the mutex.
-func (p *proposer) isLookupCurrent(checked *guard) bool {
-	return checked.lastChangeSequence <= checked.lookupSequence && p.changes.covers(protocol.Fence{Term: p.term, Index: checked.lookupSequence})
+	write.IsInsert = !exists && err == nil
 }

@@ -6,16 +6,17 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/router"
 	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/wire"
 )
 
 // FetchLayout asks the shard that sealed a segment for its layout. The caller must be a node.
 func FetchLayout(ctx context.Context, shards *router.Router, id chunkstore.SegmentID) (*segment.Layout, error) {
-	reader, err := shards.Call(ctx, id.Shard, methodGetLayouts, router.DefaultTimeout, appendSlice(nil, []chunkstore.SegmentID{id}))
+	reader, err := shards.Call(ctx, id.Shard, codec.MethodGetLayouts, router.DefaultTimeout, codec.AppendSlice(nil, []chunkstore.SegmentID{id}))
 	if err != nil {
 		return nil, err
 	}
-	layouts := readSlice(reader, segment.ReadLayout)
+	layouts := codec.ReadSlice(reader, segment.ReadLayout)
 	if reader.Err() != nil || len(layouts) != 1 {
 		return nil, wire.ErrMalformed
 	}

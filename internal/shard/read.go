@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -11,6 +12,12 @@ import (
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/catalog"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
 )
@@ -22,24 +29,32 @@ const (
 	readAdmissionTimeout = time.Second
 	// unmeteredReadBytes is the size of a read that the limit on running handlers bounds well enough.
 	unmeteredReadBytes = 64 << 10
-	// stagedReadConcurrency limits the journal reads of one request or job.
+	// stagedReadConcurrency limits the journal reads of one request.
 	stagedReadConcurrency = 8
 )
 
 var errReadMemory = protocol.NewError(protocol.StatusOverloaded, "too many bytes are being read")
+
+// tileReader serves the reads and listings of one term.
+type tileReader struct {
+	service *Service
+	term    *leadership.Term
+	catalog *catalog.Registry
+	jobs    *jobs.Set
+}
 
 // tileRead is one key of a read request.
 type tileRead struct {
 	key    tile.RoutingKey
 	result *protocol.ReadResult
 	// location is where the last lookup found the tile.
-	location location
+	location tileindex.Location
 	// entry is the result of the current lookup, or nil if the tile does not exist.
-	entry *indexEntry
+	entry *tileindex.Entry
 }
 
 // read serves protocol.MethodRead.
-func (l *leader) read(sender caller, request *protocol.ReadRequest) (encodable, error) {
+func (r *tileReader) read(sender caller, request *protocol.ReadRequest) (codec.Encodable, error) {
 	response := &protocol.ReadResponse{IsInfoOnly: request.IsInfoOnly, Results: make([]protocol.ReadResult, len(request.Keys))}
 	reads := make([]tileRead, len(request.Keys))
 	for index, key := range request.Keys {
@@ -47,19 +62,19 @@ func (l *leader) read(sender caller, request *protocol.ReadRequest) (encodable, 
 		if err := sender.checkAccess(clustermap.VerbRead, request.Bucket, key, reads[index].key); err != nil {
 			return nil, err
 		}
-		l.load.record(reads[index].key, 1, l.service.Scheduler.Random)
+		r.jobs.Splitter.RecordRead(reads[index].key)
 	}
 	account := sender.getReadAccount(request.Origin)
-	if err := l.service.checkReadRate(sender, account, request); err != nil {
+	if err := r.service.checkReadRate(sender, account, request); err != nil {
 		return nil, err
 	}
-	return response, l.readForCaller(sender, func() error {
+	return response, r.term.ReadInRange(sender.keys, func() error {
 		for range maxLookupCount {
 			var err error
-			if reads, err = l.lookUpTiles(reads, request.IsInfoOnly); err != nil || len(reads) == 0 {
+			if reads, err = r.lookUpTiles(reads, request.IsInfoOnly); err != nil || len(reads) == 0 {
 				return err
 			}
-			if reads, err = l.readContents(account.reader, reads); err != nil || len(reads) == 0 {
+			if reads, err = r.readContents(account.reader, reads); err != nil || len(reads) == 0 {
 				return err
 			}
 		}
@@ -69,8 +84,8 @@ func (l *leader) read(sender caller, request *protocol.ReadRequest) (encodable, 
 
 // lookUpTiles sets each result from the index, and returns the reads that need their content. It
 // leaves out a read that has already failed at the tile's current location.
-func (l *leader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead, error) {
-	if err := l.findEntries(reads); err != nil {
+func (r *tileReader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead, error) {
+	if err := r.findEntries(reads); err != nil {
 		return nil, err
 	}
 	remaining, totalBytes := reads[:0], 0
@@ -80,84 +95,84 @@ func (l *leader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead, err
 			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeNotFound}
 			continue
 		}
-		totalBytes += len(entry.info.Attributes)
+		totalBytes += len(entry.Info.Attributes)
 		switch {
-		case isInfoOnly || entry.info.Size == 0:
-			*read.result = protocol.ReadResult{Info: entry.info}
-		case entry.location == read.location:
-		case len(remaining) > 0 && totalBytes+entry.info.Size > protocol.MaxReadBytes:
+		case isInfoOnly || entry.Info.Size == 0:
+			*read.result = protocol.ReadResult{Info: entry.Info}
+		case entry.Location == read.location:
+		case len(remaining) > 0 && totalBytes+entry.Info.Size > protocol.MaxReadBytes:
 			read.result.Outcome = protocol.OutcomeDeferred
 		default:
-			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.info}
-			read.location = entry.location
-			remaining, totalBytes = append(remaining, read), totalBytes+entry.info.Size
+			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.Info}
+			read.location = entry.Location
+			remaining, totalBytes = append(remaining, read), totalBytes+entry.Info.Size
 		}
 	}
 	return remaining, nil
 }
 
 // findEntries sets the entry of each read. It opens the index only if one is not cached.
-func (l *leader) findEntries(reads []tileRead) error {
+func (r *tileReader) findEntries(reads []tileRead) error {
 	hasMiss := false
 	for index := range reads {
-		reads[index].entry = l.entries.findEntry(reads[index].key)
+		reads[index].entry = r.term.Caches.Entries.FindEntry(reads[index].key)
 		hasMiss = hasMiss || reads[index].entry == nil
 	}
 	if !hasMiss {
 		return nil
 	}
-	version := l.entries.getVersion()
-	var loaded []*cachedEntry
-	err := l.readIndex(allKeys, func(reader *indexReader) {
+	version := r.term.Caches.Entries.GetVersion()
+	var loaded []*tileindex.CachedEntry
+	err := r.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
 		for index := range reads {
 			if read := &reads[index]; read.entry == nil {
-				if entry, isFound := reader.findEntry(read.key); isFound {
-					added := &cachedEntry{key: read.key, entry: entry}
-					read.entry, loaded = &added.entry, append(loaded, added)
+				if entry, isFound := reader.FindEntry(read.key); isFound {
+					added := &tileindex.CachedEntry{Key: read.key, Entry: entry}
+					read.entry, loaded = &added.Entry, append(loaded, added)
 				}
 			}
 		}
 	})
 	if err == nil {
-		l.entries.addEntries(version, loaded)
+		r.term.Caches.Entries.AddEntries(version, loaded)
 	}
 	return err
 }
 
-func (r *tileRead) getTileRead(holder *sealedSegment) stripe.TileRead {
+func (r *tileRead) getTileRead(holder *state.Segment) stripe.TileRead {
 	e := r.entry
-	return stripe.TileRead{Key: r.key, Layout: holder.layout, Offset: e.location.offset, Size: e.info.Size, Checksum: e.info.Checksum}
+	return stripe.TileRead{Key: r.key, Layout: holder.Layout, Offset: e.Location.Offset, Size: e.Info.Size, Checksum: e.Info.Checksum}
 }
 
 // readSealedTiles returns as soon as leadership ends. A leader that is cut off would wait for its
 // peers once for each round of chunk reads. After an error, reads may still change.
-func (l *leader) readSealedTiles(reader stripe.Reader, reads []stripe.TileRead) error {
-	if l.service.Stripes.ReadCached(reader, reads) {
+func (r *tileReader) readSealedTiles(reader stripe.Reader, reads []stripe.TileRead) error {
+	if r.term.Stripes.ReadCached(reader, reads) {
 		return nil
 	}
-	if l.stopped.IsSet() {
+	if r.term.IsStopped() {
 		return replication.ErrNotLeader
 	}
-	_, err := runWhileLeading(l, func() (struct{}, error) {
-		l.service.Stripes.ReadTiles(reader, reads)
+	_, err := leadership.RunWhileLeading(r.term, func() (struct{}, error) {
+		r.term.Stripes.ReadTiles(reader, reads)
 		return struct{}{}, nil
 	})
 	return err
 }
 
 // readContents completes the reads that it can, and returns the others.
-func (l *leader) readContents(reader stripe.Reader, reads []tileRead) ([]tileRead, error) {
+func (r *tileReader) readContents(reader stripe.Reader, reads []tileRead) ([]tileRead, error) {
 	totalBytes := 0
 	for _, read := range reads {
-		if read.location.isStaged() { // stripe.Store meters the others.
+		if read.location.IsStaged() { // stripe.Store meters the others.
 			totalBytes += read.result.Info.Size
 		}
 	}
 	if totalBytes > unmeteredReadBytes {
-		if !l.service.readMemory.Acquire(background, int64(totalBytes), readAdmissionTimeout) {
+		if !r.term.ReadMemory.Acquire(context.Background(), int64(totalBytes), readAdmissionTimeout) {
 			return nil, errReadMemory
 		}
-		defer l.service.readMemory.Release(int64(totalBytes))
+		defer r.term.ReadMemory.Release(int64(totalBytes))
 	}
 
 	type stagedRead struct {
@@ -168,14 +183,14 @@ func (l *leader) readContents(reader stripe.Reader, reads []tileRead) ([]tileRea
 	var sealedReads []stripe.TileRead
 	var sealedResults []*protocol.ReadResult
 	for _, read := range reads {
-		if read.location.isStaged() {
-			read.result.Data = l.cache.find(read.location, read.result.Info.Checksum)
+		if read.location.IsStaged() {
+			read.result.Data = r.term.Payloads.Find(read.location, read.result.Info.Checksum)
 		}
 	}
-	l.mutex.RLock()
+	r.term.State.RLock()
 	for index, read := range reads {
-		if read.location.isSealed() {
-			if holder := l.segments[read.location.segment]; holder != nil {
+		if read.location.IsSealed() {
+			if holder := r.term.State.FindSegment(read.location.Segment); holder != nil {
 				if sealedReads == nil {
 					sealedReads, sealedResults = make([]stripe.TileRead, 0, len(reads)-index), make([]*protocol.ReadResult, 0, len(reads)-index)
 				}
@@ -183,23 +198,23 @@ func (l *leader) readContents(reader stripe.Reader, reads []tileRead) ([]tileRea
 				sealedResults = append(sealedResults, read.result)
 			}
 		} else if read.result.Data == nil {
-			if holder := l.payloads[read.location.payloadIndex]; holder != nil {
-				stagedReads = append(stagedReads, stagedRead{tileRead: read, ref: holder.ref})
+			if ref, isStaged := r.term.State.FindPayloadRef(read.location.PayloadIndex); isStaged {
+				stagedReads = append(stagedReads, stagedRead{tileRead: read, ref: ref})
 			}
 		}
 	}
-	l.mutex.RUnlock()
+	r.term.State.RUnlock()
 
 	if len(stagedReads) > 0 {
-		sched.RunLimited(l.service.Scheduler, len(stagedReads), stagedReadConcurrency, func(index int) {
+		sched.RunLimited(r.term.Scheduler, len(stagedReads), stagedReadConcurrency, func(index int) {
 			read := stagedReads[index]
-			if data, err := l.replica.ReadPayload(read.ref, read.location.offset, read.result.Info.Size, read.result.Info.Checksum, device.CauseRead); err == nil {
+			if data, err := r.term.Replica.ReadPayload(read.ref, read.location.Offset, read.result.Info.Size, read.result.Info.Checksum, device.CauseRead); err == nil {
 				read.result.Data = data
 			}
 		})
 	}
 	if len(sealedReads) > 0 {
-		if err := l.readSealedTiles(reader, sealedReads); err != nil {
+		if err := r.readSealedTiles(reader, sealedReads); err != nil {
 			return nil, err
 		}
 		for index, read := range sealedReads {

@@ -7,6 +7,8 @@ import (
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -37,8 +39,8 @@ func (s *inlineScratch) release(count int) {
 // inlineRead is a read of cached tiles that waits for its confirmation without a task.
 type inlineRead struct {
 	rpc.Responder
-	leader *leader
-	keys   tile.Range
+	term *leadership.Term
+	keys tile.Range
 	// parts is the response, whose first slice is for the header.
 	parts [][]byte
 	// The arrays hold the usual response for one tile without another allocation.
@@ -48,23 +50,23 @@ type inlineRead struct {
 }
 
 // readInline serves a protocol.MethodRead whose entries and contents are all cached. It leaves every
-// other request, and every refusal, to leader.read. See journal/cached-reads.md.
+// other request, and every refusal, to tileReader.read. See journal/cached-reads.md.
 //
 // It looks the tiles up before it starts the confirmation. If that succeeds, no later term had a
 // leader at the time of the lookup either.
 func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.Starter {
 	reader := wire.NewReader(incoming.Body)
-	machine := s.getStateMachine(clustermap.ShardID(reader.Uvarint()))
+	hosted := s.findReplica(clustermap.ShardID(reader.Uvarint()))
 	bucket, isInfoOnly, count := protocol.DecodeReadStart(reader)
 	clusterMap := s.Maps.GetMap()
-	if count == 0 || count > maxInlineReadCount || machine == nil || clusterMap == nil {
+	if count == 0 || count > maxInlineReadCount || hosted == nil || clusterMap == nil {
 		return nil
 	}
-	current := machine.leader.Load()
-	if current == nil || machine.isImporting() {
+	current := hosted.leader.Load()
+	if current == nil || hosted.state.IsImporting() {
 		return nil
 	}
-	sender := caller{clusterMap: clusterMap, accessKey: incoming.AccessKey, keys: machine.getRange()}
+	sender := caller{clusterMap: clusterMap, accessKey: incoming.AccessKey, keys: hosted.state.GetRange()}
 	scratch := inlineScratches.Get().(*inlineScratch)
 	defer scratch.release(count)
 	reads := scratch.reads[:count]
@@ -73,47 +75,47 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.
 		read := &reads[index]
 		key = reader.Key(key)
 		read.key = tile.NewRoutingKey(bucket, key)
-		if read.entry = current.entries.findEntry(read.key); read.entry == nil || sender.checkAccess(clustermap.VerbRead, bucket, key, read.key) != nil {
+		if read.entry = current.term.Caches.Entries.FindEntry(read.key); read.entry == nil || sender.checkAccess(clustermap.VerbRead, bucket, key, read.key) != nil {
 			return nil
 		}
-		totalBytes += read.entry.info.Size
+		totalBytes += read.entry.Info.Size
 	}
 	response := protocol.ReadResponse{IsInfoOnly: isInfoOnly, Results: scratch.results[:count]}
 	account := sender.getReadAccount(protocol.DecodeReadOrigin(reader))
-	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || account.rate > 0 || !current.findCachedContents(account.reader, scratch, count)) {
+	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || account.rate > 0 || !current.reader.findCachedContents(account.reader, scratch, count)) {
 		return nil
 	}
 	for index := range reads {
-		response.Results[index].Info = reads[index].entry.info
-		current.load.record(reads[index].key, 1, s.Scheduler.Random)
+		response.Results[index].Info = reads[index].entry.Info
+		current.jobs.Splitter.RecordRead(reads[index].key)
 	}
-	waiting := &inlineRead{Responder: responder, leader: current, keys: sender.keys}
+	waiting := &inlineRead{Responder: responder, term: current.term, keys: sender.keys}
 	waiting.parts = response.AppendParts(waiting.partArray[:1], waiting.infoArray[:0])
-	return current.replica.NotifyConfirmation(current.term, waiting)
+	return hosted.raft.NotifyConfirmation(current.term.Number, waiting)
 }
 
 // findCachedContents sets the Data of count results. It fails unless all is cached and the mutex is free.
-func (l *leader) findCachedContents(reader stripe.Reader, scratch *inlineScratch, count int) bool {
-	if !l.mutex.TryRLock() {
+func (r *tileReader) findCachedContents(reader stripe.Reader, scratch *inlineScratch, count int) bool {
+	if !r.term.State.TryRLock() {
 		return false
 	}
 	reads, results, sealedReads, isCached := scratch.reads[:count], scratch.results[:count], scratch.sealedReads[:0], true
 	for index := range reads {
-		if entry := reads[index].entry; entry.location.isStaged() {
-			results[index].Data = l.cache.find(entry.location, entry.info.Checksum)
+		if entry := reads[index].entry; entry.Location.IsStaged() {
+			results[index].Data = r.term.Payloads.Find(entry.Location, entry.Info.Checksum)
 			isCached = isCached && results[index].Data != nil
-		} else if holder := l.segments[entry.location.segment]; holder != nil {
+		} else if holder := r.term.State.FindSegment(entry.Location.Segment); holder != nil {
 			sealedReads = append(sealedReads, reads[index].getTileRead(holder))
 		} else {
 			isCached = false
 		}
 	}
-	l.mutex.RUnlock()
-	if !isCached || len(sealedReads) > 0 && !l.service.Stripes.ReadCached(reader, sealedReads) {
+	r.term.State.RUnlock()
+	if !isCached || len(sealedReads) > 0 && !r.term.Stripes.ReadCached(reader, sealedReads) {
 		return false
 	}
 	for index := range reads {
-		if !reads[index].entry.location.isStaged() {
+		if !reads[index].entry.Location.IsStaged() {
 			results[index].Data, sealedReads = sealedReads[0].Data, sealedReads[1:]
 		}
 	}
@@ -122,17 +124,16 @@ func (l *leader) findCachedContents(reader stripe.Reader, scratch *inlineScratch
 
 // SetResult implements replication.ConfirmationListener.
 func (r *inlineRead) SetResult(err error) {
-	l := r.leader
 	var header protocol.Header
-	if err == nil && l.stopped.IsSet() {
+	if err == nil && r.term.IsStopped() {
 		err = replication.ErrNotLeader
-	} else if err == nil && l.getRange() != r.keys {
-		err = errWrongShard
+	} else if err == nil && r.term.State.GetRange() != r.keys {
+		err = codec.ErrWrongShard
 	}
 	if err != nil {
-		header, r.parts = l.describeError(err), r.parts[:1]
+		header, r.parts = describeError(r.term.Replica, err), r.parts[:1]
 	}
-	header.Fence = l.proposer.getFence()
+	header.Fence = r.term.Sequencer.GetFence()
 	r.parts[0] = header.Append(r.headerArray[:0])
 	r.QueueResponse(r.parts)
 }

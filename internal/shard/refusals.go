@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -10,6 +8,7 @@ import (
 
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/sequencer"
 )
 
 const (
@@ -18,8 +17,6 @@ const (
 	// refusalQuietTime without a refusal ends the report.
 	refusalQuietTime = 3 * time.Second
 )
-
-var errStagingLimit = errors.New("its staging is full, because seals are too slow")
 
 // refusalMonitor decides when a node reports that it refuses writes. It has two sources: the states
 // that are known to refuse, which need no client, and the refusals that clients get for any reason.
@@ -48,7 +45,7 @@ func (m *refusalMonitor) recordResponse(header *protocol.Header, scheduler sched
 }
 
 // observeState is called periodically with the reason why a put would be refused, or nil. A state
-// that lasts less than admissionTimeout only delays puts.
+// that lasts less than AdmissionTimeout only delays puts.
 func (m *refusalMonitor) observeState(refusal error, now time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -56,7 +53,7 @@ func (m *refusalMonitor) observeState(refusal error, now time.Duration) {
 		m.refusingSince = now
 	}
 	m.isRefusing = refusal != nil
-	if m.isRefusing && now-m.refusingSince >= admissionTimeout {
+	if m.isRefusing && now-m.refusingSince >= sequencer.AdmissionTimeout {
 		m.extendPeriod(refusal.Error(), now)
 	}
 	if m.reason == "" || now-m.lastAt < refusalQuietTime {
@@ -93,23 +90,9 @@ func (s *Service) GetRefusal() string {
 // findRefusal returns the reason why one of leaders would refuse a put now, or nil.
 func findRefusal(leaders []*leader) error {
 	for _, current := range leaders {
-		refusal := current.replica.GetStatus().Refusal
-		current.mutex.RLock()
-		sealErr, hasRoom := current.sealing.getLastError(), current.hasStagingRoom() && !current.isFull()
-		current.mutex.RUnlock()
-		if !hasRoom {
-			refusal = cmp.Or(sealErr, errStagingLimit)
-		} else if refusal != nil && sealErr != nil {
-			refusal = fmt.Errorf("%w, and seals fail: %w", refusal, sealErr)
-		}
-		if refusal != nil {
-			return fmt.Errorf("shard %d: %w", current.id, refusal)
+		if refusal := current.jobs.Sealer.FindRefusal(); refusal != nil {
+			return fmt.Errorf("shard %d: %w", current.term.ID, refusal)
 		}
 	}
 	return nil
-}
-
-// hasStagingRoom reports whether the shard is within its own staging limits. The caller holds the mutex.
-func (m *stateMachine) hasStagingRoom() bool {
-	return m.stagedBytes < maxStagedBytes && m.stagedCount < maxStagedCount
 }

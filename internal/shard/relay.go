@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"context"
 	"math"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/wire"
 )
 
@@ -17,7 +19,7 @@ import (
 const relayTimeout = time.Minute
 
 func (s *Service) addRelayHandlers() {
-	for public, relayed := range map[rpc.Method]rpc.Method{protocol.MethodRelay: methodRelayed, protocol.MethodRelayBulk: methodRelayedBulk} {
+	for public, relayed := range map[rpc.Method]rpc.Method{protocol.MethodRelay: codec.MethodRelayed, protocol.MethodRelayBulk: codec.MethodRelayedBulk} {
 		s.Server.Handle(public, func(incoming rpc.Request) ([][]byte, error) { return s.relayRequest(incoming, relayed) })
 		s.Server.Handle(relayed, func(incoming rpc.Request) ([][]byte, error) {
 			reader := wire.NewReader(incoming.Body)
@@ -41,11 +43,11 @@ func (s *Service) serveRelayed(accessKey string, reader *wire.Reader) [][]byte {
 
 // findReachableLeader returns the leader of shard if it is another node and has just answered.
 func (s *Service) findReachableLeader(shard clustermap.ShardID) *clustermap.Node {
-	machine, clusterMap := s.getStateMachine(shard), s.Maps.GetMap()
-	if machine == nil || clusterMap == nil || machine.leader.Load() != nil {
+	hosted, clusterMap := s.findReplica(shard), s.Maps.GetMap()
+	if hosted == nil || clusterMap == nil || hosted.leader.Load() != nil {
 		return nil
 	}
-	node := clusterMap.GetNode(machine.replica.GetStatus().Leader)
+	node := clusterMap.GetNode(hosted.raft.GetStatus().Leader)
 	if node == nil || node.ID == s.NodeID || !s.Router.WaitForPing(node) {
 		return nil
 	}
@@ -58,7 +60,7 @@ func (s *Service) relayRequest(incoming rpc.Request, method rpc.Method) ([][]byt
 	if node == nil {
 		return s.serveRelayed(incoming.AccessKey, wire.NewReader(incoming.Body)), nil
 	}
-	response, err := s.Transport.Call(background, node.Address, method, relayTimeout, wire.AppendBytes(nil, incoming.AccessKey), incoming.Body)
+	response, err := s.Transport.Call(context.Background(), node.Address, method, relayTimeout, wire.AppendBytes(nil, incoming.AccessKey), incoming.Body)
 	if err != nil {
 		return encodeResponse(protocol.Header{Status: protocol.ClassifyCallError(err), Message: "relay to the leader: " + err.Error()}, nil), nil
 	}

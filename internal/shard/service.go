@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"maps"
 	"slices"
@@ -19,6 +20,11 @@ import (
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/stripe"
 )
 
@@ -60,7 +66,7 @@ type Config struct {
 	EntryCacheSize int64
 
 	// Splits is nil if shards never split.
-	Splits SplitRegistry
+	Splits jobs.SplitRegistry
 	// A shard splits above SplitTileCount tiles, or above SplitLoad: reads, plus five times writes,
 	// per second.
 	SplitTileCount int64
@@ -71,45 +77,38 @@ type Config struct {
 type Service struct {
 	Config
 	payloadCacheFreeBytes atomic.Int64
-	entryTable            *entryTable
-	readMemory            *sched.Semaphore
-	readRates             *ratelimit.Limiter
-	sealMemory            *sched.Semaphore
-	backgroundMemory      *sched.Semaphore
+	entryTable            *tileindex.EntryTable
+	shared                *leadership.Node
+	jobs                  *jobs.Node
 	stagingWindow         *sched.Semaphore
-	// repairTurn guards repairPacer.
-	repairTurn  *sched.Semaphore
-	repairPacer repairPacer
-	deletePacer deletePacer
-	emptied     emptiedDirectories
-	mapChanged  sched.Signal
-	budget      nodeBudget
-	jobFailures jobFailureLog
-	refusals    refusalMonitor
-	handlers    map[rpc.Method]shardHandler
-	// isLoadStoppedAfterRestart is described at compaction.ClusterBudget.
-	isLoadStoppedAfterRestart atomic.Bool
+	deletePacer           deletePacer
+	readRates             *ratelimit.Limiter
+	emptied               emptiedDirectories
+	mapChanged            sched.Signal
+	refusals              refusalMonitor
+	handlers              map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex
-	machines map[clustermap.ShardID]*stateMachine
+	replicas map[clustermap.ShardID]*shardReplica
 }
 
 // NewService adds the shard methods to config.Server and starts scheduling background work.
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.SplitTileCount, config.SplitLoad = cmp.Or(config.SplitTileCount, defaultSplitTileCount), cmp.Or(config.SplitLoad, defaultSplitLoad)
 	s := &Service{
-		Config:           config,
-		entryTable:       newEntryTable(cmp.Or(config.EntryCacheSize, defaultEntryCacheSize)),
-		readMemory:       sched.NewSemaphore(config.Scheduler, readMemory),
-		sealMemory:       sched.NewSemaphore(config.Scheduler, sealMemory),
-		backgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
-		repairTurn:       sched.NewSemaphore(config.Scheduler, 1),
-		stagingWindow:    sched.NewSemaphore(config.Scheduler, stagingWindow),
-		mapChanged:       config.Scheduler.NewSignal(),
-		jobFailures:      jobFailureLog{jobs: map[string]jobFailures{}},
-		refusals:         refusalMonitor{logger: config.Logger},
-		machines:         map[clustermap.ShardID]*stateMachine{},
+		Config:     config,
+		entryTable: tileindex.NewEntryTable(cmp.Or(config.EntryCacheSize, tileindex.DefaultEntryCacheSize)),
+		jobs:       jobs.NewNode(config.Scheduler, config.Splits, config.SplitTileCount, config.SplitLoad),
+		shared: &leadership.Node{
+			Scheduler: config.Scheduler, Logger: config.Logger, Maps: config.Maps, Router: config.Router, Stripes: config.Stripes, Clock: config.Clock, Chunks: config.Chunks,
+			ReadMemory:       sched.NewSemaphore(config.Scheduler, readMemory),
+			SealMemory:       sched.NewSemaphore(config.Scheduler, sealMemory),
+			BackgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
+		},
+		stagingWindow: sched.NewSemaphore(config.Scheduler, stagingWindow),
+		mapChanged:    config.Scheduler.NewSignal(),
+		refusals:      refusalMonitor{logger: config.Logger},
+		replicas:      map[clustermap.ShardID]*shardReplica{},
 	}
 	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
 	s.readRates = ratelimit.New(ratelimit.Config{Scheduler: config.Scheduler, NodeID: config.NodeID, Maps: config.Maps, Server: config.Server, Transport: config.Transport})
@@ -120,30 +119,31 @@ func NewService(config Config) *Service {
 
 // GetSpans implements replication.Application.
 func (s *Service) GetSpans(shard clustermap.Shard) []kv.Span {
-	return []kv.Span{getShardSpan(shard.ID)}
+	return []kv.Span{codec.GetShardSpan(shard.ID)}
 }
 
 // NewStateMachine implements replication.Application.
 func (s *Service) NewStateMachine(shard clustermap.Shard, replica replication.Replica) replication.StateMachine {
-	machine := &stateMachine{service: s, id: shard.ID, initialKeys: shard.Range, replica: replica}
+	hosted := &shardReplica{service: s, id: shard.ID, raft: replica, machine: state.NewMachine(s.Scheduler, s.Store, shard)}
+	hosted.state = hosted.machine.GetView()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.machines[shard.ID] = machine
-	return machine
+	s.replicas[shard.ID] = hosted
+	return hosted
 }
 
-func (s *Service) removeStateMachine(machine *stateMachine) {
+func (s *Service) removeReplica(hosted *shardReplica) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.machines[machine.id] == machine {
-		delete(s.machines, machine.id)
+	if s.replicas[hosted.id] == hosted {
+		delete(s.replicas, hosted.id)
 	}
 }
 
-func (s *Service) getStateMachine(id clustermap.ShardID) *stateMachine {
+func (s *Service) findReplica(id clustermap.ShardID) *shardReplica {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.machines[id]
+	return s.replicas[id]
 }
 
 // listLeaders returns the shards that this node leads, in ID order.
@@ -151,12 +151,22 @@ func (s *Service) listLeaders() []*leader {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	var leaders []*leader
-	for _, id := range slices.Sorted(maps.Keys(s.machines)) {
-		if current := s.machines[id].leader.Load(); current != nil {
+	for _, id := range slices.Sorted(maps.Keys(s.replicas)) {
+		if current := s.replicas[id].leader.Load(); current != nil {
 			leaders = append(leaders, current)
 		}
 	}
 	return leaders
+}
+
+// listViews returns the state of each replica, in any order.
+func (s *Service) listViews() (views []state.View) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, hosted := range s.replicas {
+		views = append(views, hosted.state)
+	}
+	return views
 }
 
 // NotifyMapChanged has the leaders look for work that the new map causes. It never blocks.
@@ -164,20 +174,23 @@ func (s *Service) NotifyMapChanged() { s.mapChanged.Notify() }
 
 func (s *Service) runScheduler() {
 	startedAt := s.Scheduler.Now()
-	if err := s.loadClusterBudget(); err != nil {
-		s.Logger.Warn("loading the cluster's write budget failed, so it starts anew", "error", err)
+	if err := s.jobs.Budget.Load(s.Store); err != nil {
+		s.Logger.Warn("loading the cluster's write budget failed, so it is reset", "error", err)
 	}
 	for {
-		s.mapChanged.Wait(background, scheduleInterval)
+		s.mapChanged.Wait(context.Background(), scheduleInterval)
 		traffic := s.GetDiskTraffic()
 		s.deletePacer.sampleWrites(traffic.SealBytes, s.Scheduler.Now())
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
-			s.updateBudget(clusterMap, leaders, traffic)
-			s.isLoadStoppedAfterRestart.Store(s.budget.cluster.IsLoadStoppedAfterRestart(s.measureIdleTime(), s.Scheduler.Now()-startedAt, clusterMap.Settings.ReclaimTime))
+			sample := jobs.BudgetSample{ClusterMap: clusterMap, Traffic: traffic, Replicas: s.listViews(), UpTime: s.Scheduler.Now() - startedAt, IsPacingDisabled: s.IsPacingDisabled}
+			for _, current := range leaders {
+				sample.Leaders = append(sample.Leaders, current.term.State)
+			}
+			s.jobs.Budget.Update(s.shared, s.Store, sample)
 		}
 		for _, current := range leaders {
-			current.scheduleJobs()
+			current.jobs.Schedule()
 		}
 		s.refusals.observeState(findRefusal(leaders), s.Scheduler.Now())
 	}

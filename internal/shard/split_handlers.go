@@ -1,49 +1,107 @@
 package shard
 
-import "stripeseal/internal/protocol"
+import (
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/wire"
+)
 
-// loanList is the response of methodSplitStep.
-type loanList []loan
+// referenceList is the response of MethodSplitStep.
+type referenceList []state.SegmentReference
 
 // Encode returns the response's slices.
-func (l loanList) Encode() [][]byte { return [][]byte{appendSlice(nil, l)} }
+func (l referenceList) Encode() [][]byte { return [][]byte{codec.AppendSlice(nil, l)} }
 
-// serveSplitStep serves methodSplitStep. The response to stepBarrier is the child's loans.
-func (l *leader) serveSplitStep(_ caller, step *splitOperation) (encodable, error) {
-	if err := l.proposer.commit(step); err != nil {
+// serveSplitStep serves MethodSplitStep. The response to StepBarrier is the child's references.
+func (l *leader) serveSplitStep(_ caller, step *state.SplitOperation) (codec.Encodable, error) {
+	if err := l.term.Sequencer.Commit(step); err != nil {
 		return nil, err
 	}
-	var loans loanList
-	current := l.lineage.Load()
+	var references referenceList
+	current := l.term.State.GetRangeState()
 	switch {
-	case step.step == stepReturnLoans, step.step == stepActivate && current.phase != phaseImporting:
-	case current.phase != phaseImporting || current.attempt != step.target.attempt:
-		return nil, protocol.NewError(protocol.StatusInvalid, "%v", errAttemptReplaced)
-	case step.step == stepBeginImport:
-		return loans, l.readConfirmed(func() error { return l.dropRecords(allKeys, current.attempt) })
-	case step.step == stepBarrier:
-		return &loans, l.readConfirmed(func() error {
-			l.mutex.RLock()
-			defer l.mutex.RUnlock()
-			for _, borrowed := range l.selectSegments(func(candidate *sealedSegment) bool { return candidate.liveBytes > 0 }) {
-				loans = append(loans, loan{segment: borrowed.layout.ID, borrower: l.id, bytes: borrowed.liveBytes})
+	case step.Step == state.StepReleaseReferences, step.Step == state.StepActivate && current.Phase != state.PhaseImporting:
+	case current.Phase != state.PhaseImporting || current.Attempt != step.Target.Attempt:
+		return nil, protocol.NewError(protocol.StatusInvalid, "%v", jobs.ErrAttemptReplaced)
+	case step.Step == state.StepBeginImport:
+		return references, l.term.ReadConfirmed(func() error { return jobs.DropRecords(l.term, tileindex.AllKeys, current.Attempt) })
+	case step.Step == state.StepBarrier:
+		return &references, l.term.ReadConfirmed(func() error {
+			l.term.State.RLock()
+			defer l.term.State.RUnlock()
+			for _, referenced := range l.term.State.SelectSegments(func(candidate *state.Segment) bool { return candidate.LiveBytes > 0 }) {
+				references = append(references, state.SegmentReference{Segment: referenced.Layout.ID, ReferencingShard: l.term.ID, Bytes: referenced.LiveBytes})
 			}
-			if l.lineage.Load().attempt != current.attempt {
-				return protocol.NewError(protocol.StatusInvalid, "%v", errAttemptReplaced)
+			if l.term.State.GetRangeState().Attempt != current.Attempt {
+				return protocol.NewError(protocol.StatusInvalid, "%v", jobs.ErrAttemptReplaced)
 			}
 			return nil
 		})
 	}
-	return loans, nil
+	return references, nil
 }
 
-// serveImport serves methodImport.
-func (l *leader) serveImport(_ caller, imported *importOperation) (encodable, error) {
-	if _, _, err := l.proposer.submit(imported, &submission{payload: imported.contents}); err != nil {
+// serveImport serves MethodImport.
+func (l *leader) serveImport(_ caller, imported *state.ImportOperation) (codec.Encodable, error) {
+	if _, _, err := l.term.Sequencer.Submit(imported, &sequencer.Submission{Payload: imported.Contents}); err != nil {
 		return nil, err
 	}
-	if current := l.lineage.Load(); current.attempt != imported.attempt || current.sequence < imported.sequence {
-		return nil, protocol.NewError(protocol.StatusInvalid, "%v", errAttemptReplaced)
+	if current := l.term.State.GetRangeState(); current.Attempt != imported.Attempt || current.Sequence < imported.Sequence {
+		return nil, protocol.NewError(protocol.StatusInvalid, "%v", jobs.ErrAttemptReplaced)
 	}
 	return nil, nil
+}
+
+// attributionRequest is the request of MethodAttribution.
+type attributionRequest struct{ state.Operation }
+
+// Decode reads what sendAttribution wrote.
+func (r *attributionRequest) Decode(reader *wire.Reader) {
+	switch r.Operation = state.ReadOperation(reader); r.Operation.(type) {
+	case *state.InheritBudgetOperation, *state.GrowReferencesOperation:
+	default:
+		reader.Fail()
+	}
+}
+
+// serveAttribution serves MethodAttribution.
+func (l *leader) serveAttribution(_ caller, request *attributionRequest) (codec.Encodable, error) {
+	return nil, l.term.Sequencer.Commit(request.Operation)
+}
+
+// layoutQuery is the request of MethodGetLayouts.
+type layoutQuery []chunkstore.SegmentID
+
+// Decode reads the IDs.
+func (q *layoutQuery) Decode(reader *wire.Reader) {
+	*q = codec.ReadSlice(reader, chunkstore.ReadSegmentID)
+}
+
+// layoutList is the response of MethodGetLayouts.
+type layoutList []*segment.Layout
+
+// Encode returns the response's slices.
+func (l layoutList) Encode() [][]byte { return [][]byte{codec.AppendSlice(nil, l)} }
+
+// getLayouts serves MethodGetLayouts.
+func (l *leader) getLayouts(_ caller, query *layoutQuery) (codec.Encodable, error) {
+	layouts := make(layoutList, len(*query))
+	return layouts, l.term.ReadConfirmed(func() error {
+		l.term.State.RLock()
+		defer l.term.State.RUnlock()
+		for index, id := range *query {
+			holder := l.term.State.FindSegment(id)
+			if holder == nil {
+				return protocol.NewError(protocol.StatusInvalid, "shard %d has no segment %v", l.term.ID, id)
+			}
+			layouts[index] = holder.Layout
+		}
+		return nil
+	})
 }

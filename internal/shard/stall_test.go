@@ -147,7 +147,7 @@ func TestImportingChildServesNoClient(t *testing.T) {
 		m.put(cached)
 		m.verify()
 		_, leader := m.findOnlyLeader()
-		leader.BeginImport()
+		m.Require(leader.BeginImport())
 		_, listErr := m.client.List(background, simcluster.Bucket, client.ListOptions{})
 		readErr := m.client.GetBatch(background, simcluster.Bucket, []string{cached.Key})[0].Err
 		deleteErr := m.client.Delete(background, simcluster.Bucket, cached.Key)

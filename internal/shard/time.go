@@ -6,19 +6,6 @@ import (
 	"stripeseal/internal/protocol"
 )
 
-// readClusterTime returns the time by a round of this term. Only the term's first requests can wait for it.
-func (l *leader) readClusterTime() (clock.Reading, error) {
-	reading, err := l.service.Clock.ReadSince(l.startedAt, admissionTimeout)
-	if err != nil {
-		// A leader that is cut off from its peers sends the caller to its successor.
-		if confirmErr := l.readConfirmed(func() error { return nil }); confirmErr != nil {
-			return reading, confirmErr
-		}
-		return reading, protocol.NewError(protocol.StatusUnavailable, "shard %d has no cluster time: %v", l.id, err)
-	}
-	return reading, nil
-}
-
 // isUnverifiedExpiry reports whether request may be from a control leader of the first release, which
 // takes a lifecycle rule's cutoff from its own clock alone.
 func isUnverifiedExpiry(sender caller, request *protocol.DeletePrefixRequest) bool {

@@ -4,46 +4,47 @@ import (
 	"slices"
 
 	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
 )
 
 // dropFailedPuts removes the contents of the puts whose conditions will fail, so that no stripe has
-// them. The write must have passed precheck.
+// them. The write must have passed FindAttemptOrRejection.
 //
 // Once the writes that were accepted before it are applied, the index has the state that the write
 // will be applied to: any later change of its keys makes its fence stale.
-func dropFailedPuts(p *proposer, write *writeOperation, checked *guard) error {
-	if checked.isOverwrite {
+func dropFailedPuts(t *leadership.Term, write *state.WriteOperation, precondition *sequencer.WritePrecondition) error {
+	if precondition.IsOverwrite {
 		return nil
 	}
-	for _, earlier := range p.listUnfinished() {
-		if earlier.guard != nil && earlier.guard.sequence <= checked.lastChangeSequence {
-			earlier.done.Wait(background, p.machine.service.Scheduler, sched.Forever)
-		}
-	}
-	cells := make(map[tile.RoutingKey]*cell, len(checked.keys))
-	err := p.machine.readIndex(allKeys, func(index *indexReader) {
-		for _, key := range slices.Sorted(slices.Values(checked.keys)) {
-			cells[key] = new(readCell(index, key))
+	t.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool {
+		return earlier.Sequence <= precondition.LastChangeSequence
+	})
+	records := make(map[tile.RoutingKey]*tileindex.Record, len(precondition.Keys))
+	err := t.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		for _, key := range slices.Sorted(slices.Values(precondition.Keys)) {
+			records[key] = new(tileindex.ReadRecord(index, key))
 		}
 	})
 	if err != nil {
 		return err
 	}
 	// The request keeps its own mutations, for resolveConflict.
-	write.mutations = slices.Clone(write.mutations)
-	for index, key := range checked.keys {
-		mutation, target := &write.mutations[index], cells[key]
+	write.Mutations = slices.Clone(write.Mutations)
+	for index, key := range precondition.Keys {
+		mutation, target := &write.Mutations[index], records[key]
 		switch {
-		case checkCondition(mutation, target) != protocol.OutcomeOK:
+		case state.CheckCondition(mutation, target) != protocol.OutcomeOK:
 			if mutation.Kind == protocol.MutationPut {
 				*mutation = newFailingPut(mutation.Key, target)
 			}
 		case mutation.Kind == protocol.MutationPut:
-			target.exists, target.entry.info = true, mutation.Info
+			target.Exists, target.Entry.Info = true, mutation.Info
 		case mutation.Kind == protocol.MutationDelete:
-			target.exists = false
+			target.Exists = false
 		}
 	}
 	return nil
@@ -51,8 +52,8 @@ func dropFailedPuts(p *proposer, write *writeOperation, checked *guard) error {
 
 // newFailingPut returns an empty put with the outcome of any failed condition on target: not found
 // if it does not exist, and condition failed otherwise.
-func newFailingPut(key string, target *cell) protocol.Mutation {
-	failing := protocol.Mutation{Kind: protocol.MutationPut, Key: key, Condition: protocol.ConditionMD5, ExpectedMD5: target.entry.info.MD5}
+func newFailingPut(key string, target *tileindex.Record) protocol.Mutation {
+	failing := protocol.Mutation{Kind: protocol.MutationPut, Key: key, Condition: protocol.ConditionMD5, ExpectedMD5: target.Entry.Info.MD5}
 	failing.ExpectedMD5[0]++
 	return failing
 }

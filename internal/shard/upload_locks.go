@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"sync"
 
 	"stripeseal/internal/sched"
@@ -27,7 +28,7 @@ func (u *uploadLocks) lockKeys(scheduler sched.Scheduler, keys []tile.RoutingKey
 		if holder == nil {
 			break
 		}
-		holder.Wait(background, scheduler, sched.Forever)
+		holder.Wait(context.Background(), scheduler, sched.Forever)
 	}
 	return func() {
 		u.mutex.Lock()

@@ -1,91 +1,102 @@
 package shard
 
 import (
+	"context"
 	"errors"
-	"time"
 	"unicode/utf8"
 
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/shard/catalog"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
 
-const (
-	// admissionTimeout is how long a write waits for room before it is refused.
-	admissionTimeout = time.Second
-	// admissionRetryDelay is the pause before a write that replication has refused is proposed again.
-	admissionRetryDelay = 5 * time.Millisecond
-)
+// tileWriter serves the writes of one term.
+type tileWriter struct {
+	service   *Service
+	changeLog *sequencer.ChangeLog
+	term      *leadership.Term
+	catalog   *catalog.Registry
+	jobs      *jobs.Set
+	uploads   uploadLocks
+	// minMapVersion is that of the earlier terms. See bucket_fence.go.
+	minMapVersion uint64
+}
 
 // write serves protocol.MethodWrite.
-func (l *leader) write(sender caller, request *protocol.WriteRequest) (encodable, error) {
-	return l.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
-		if result, isKnown, err := l.proposer.waitForAttempt(checked); isKnown || err != nil {
+func (w *tileWriter) write(sender caller, request *protocol.WriteRequest) (codec.Encodable, error) {
+	return w.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (state.WriteResult, error) {
+		if result, isKnown, err := w.term.Sequencer.WaitForAttempt(precondition); isKnown || err != nil {
 			return result, err
 		}
-		result, _, err := l.submitWrite(write, checked)
+		result, _, err := w.submitWrite(write, precondition)
 		return result, err
 	})
 }
 
 // committer commits a valid write, through staging or by direct seal.
-type committer func(*writeOperation, *guard) (writeResult, error)
+type committer func(*state.WriteOperation, *sequencer.WritePrecondition) (state.WriteResult, error)
 
-func (l *leader) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit committer) (encodable, error) {
+func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit committer) (codec.Encodable, error) {
 	if len(request.Mutations) == 0 {
-		return &protocol.WriteResponse{ModifiedAt: int64(l.now())}, nil
+		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
-	checked := &guard{id: request.ID, fence: request.Fence, bucket: request.Bucket, timing: request.Timing, receivedAt: l.now()}
-	result, err := l.commitRequest(sender, request, maxBytes, checked, commit)
+	precondition := &sequencer.WritePrecondition{ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, Timing: request.Timing, ReceivedAt: w.term.Now()}
+	result, err := w.commitRequest(sender, request, maxBytes, precondition, commit)
 	if err != nil {
-		result, err = l.proposer.refuse(checked, err)
+		result, err = w.term.Sequencer.Refuse(precondition, err)
 	}
 	switch {
-	case len(checked.keys) != 1:
+	case len(precondition.Keys) != 1:
 	case errors.Is(err, replication.ErrNotLeader):
 		// After a handover that fails, the write returns with the same fence and needs its reservation.
-	case errors.Is(err, errStaleFence):
-		result, err = l.resolveOrReserve(sender, &request.Mutations[0], checked)
-	case errors.Is(err, errDelayed):
-		result, err = l.resolveDelayedWrite(sender, &request.Mutations[0], checked)
+	case errors.Is(err, sequencer.ErrStaleFence):
+		result, err = w.resolveOrReserve(sender, &request.Mutations[0], precondition)
+	case errors.Is(err, sequencer.ErrDelayed):
+		result, err = w.resolveDelayedWrite(sender, &request.Mutations[0], precondition)
 	default:
-		l.proposer.reservations.release(checked)
+		w.term.Sequencer.Reservations.Release(precondition)
 	}
-	l.paceDeletes(result.deletedCount)
-	return &protocol.WriteResponse{ModifiedAt: result.modifiedAt, Outcomes: result.outcomes}, err
+	w.paceDeletes(result.DeletedCount)
+	return &protocol.WriteResponse{ModifiedAt: result.ModifiedAt, Outcomes: result.Outcomes}, err
 }
 
-func (l *leader) commitRequest(sender caller, request *protocol.WriteRequest, maxBytes int, checked *guard, commit committer) (_ writeResult, err error) {
-	if checked.keys, err = validateWrite(sender, request, maxBytes); err != nil {
-		return writeResult{}, err
+func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest, maxBytes int, precondition *sequencer.WritePrecondition, commit committer) (_ state.WriteResult, err error) {
+	if precondition.Keys, err = validateWrite(sender, request, maxBytes); err != nil {
+		return state.WriteResult{}, err
 	}
-	l.splitting.pacer.waitForTurn(l.service.Scheduler, checked.keys)
-	l.proposer.reservations.beginAttempt(l.service.Scheduler, checked)
+	w.jobs.Splitter.WaitForCopy(precondition.Keys)
+	w.term.Sequencer.Reservations.BeginAttempt(w.term.Scheduler, precondition)
 	var putKeys []tile.RoutingKey
-	for index, key := range checked.keys {
-		l.load.record(key, writeLoad, l.service.Scheduler.Random)
+	for index, key := range precondition.Keys {
+		w.jobs.Splitter.RecordWrite(key)
 		if request.Mutations[index].Kind == protocol.MutationPut {
 			putKeys = append(putKeys, key)
 		}
 	}
 	if len(putKeys) > 0 {
-		if err := l.checkBucket(sender.clusterMap, request.Bucket, putKeys[0]); err != nil {
-			return writeResult{}, err
+		if err := w.checkBucket(sender.clusterMap, request.Bucket, putKeys[0]); err != nil {
+			return state.WriteResult{}, err
 		}
 	}
-	checked.isOverwrite = isOverwrite(request.Mutations)
-	if err := l.checkDelayedWrite(sender, checked, putKeys); err != nil {
-		return writeResult{}, err
+	precondition.IsOverwrite = isOverwrite(request.Mutations)
+	if err := w.checkDelayedWrite(sender, precondition, putKeys); err != nil {
+		return state.WriteResult{}, err
 	}
-	checked.putLocalities, err = l.pinLocalities(putKeys)
-	defer l.catalog.unpin(checked.putLocalities)
+	precondition.PutLocalities, err = w.catalog.PinLocalities(putKeys)
+	defer w.catalog.Unpin(precondition.PutLocalities)
 	if err != nil {
-		return writeResult{}, err
+		return state.WriteResult{}, err
 	}
-	return commit(&writeOperation{id: request.ID, bucket: request.Bucket, mutations: request.Mutations}, checked)
+	return commit(&state.WriteOperation{ID: request.ID, Bucket: request.Bucket, Mutations: request.Mutations}, precondition)
 }
 
 // validateWrite returns the routing key of each mutation.
@@ -124,56 +135,58 @@ func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) 
 }
 
 // submitWrite commits a write, and stages the puts that have no placement.
-func (l *leader) submitWrite(write *writeOperation, checked *guard) (result writeResult, isDuplicate bool, err error) {
+func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
 	var payload [][]byte
-	for index := range write.mutations {
-		if data := write.mutations[index].Data; len(data) > 0 && write.getPlacement(index).segmentNumber == 0 {
+	for index := range write.Mutations {
+		if data := write.Mutations[index].Data; len(data) > 0 && write.GetPlacement(index).SegmentNumber == 0 {
 			payload = append(payload, data)
 		}
 	}
-	if l.checkInsert(write, checked); !write.isInsert {
-		defer l.prefetched.release(l.prefetchCells(checked.keys))
+	w.checkInsert(write, precondition)
+	if !write.IsInsert {
+		slots := w.term.Caches.Prefetched.Prefetch(w.term.Index, precondition.Keys)
+		defer w.term.Caches.Prefetched.Release(slots)
 	}
-	deadline := l.now() + admissionTimeout
+	deadline := w.term.Now() + sequencer.AdmissionTimeout
 	if len(payload) > 0 {
-		if err := l.waitForStagingRoom(deadline); err != nil {
-			return writeResult{}, false, err
+		if err := w.jobs.Sealer.WaitForStagingCapacity(deadline); err != nil {
+			return state.WriteResult{}, false, err
 		}
 	}
 	for {
 		var now clock.Reading
-		if now, err = l.readClusterTime(); err != nil {
-			return writeResult{}, false, err
+		if now, err = w.term.ReadClusterTime(); err != nil {
+			return state.WriteResult{}, false, err
 		}
-		write.modifiedAt = now.Timestamp.UnixMilli()
-		result, isDuplicate, err = l.submitInWindow(write, &submission{payload: payload, guard: checked, deadline: deadline})
-		if errors.Is(err, errReserved) {
-			l.proposer.reservations.runWhenFree(l.service.Scheduler, checked.isBlockedBy, deadline, func() {})
+		write.ModifiedAt = now.Timestamp.UnixMilli()
+		result, isDuplicate, err = w.submitInWindow(write, &sequencer.Submission{Payload: payload, Precondition: precondition, Deadline: deadline})
+		if errors.Is(err, sequencer.ErrReserved) {
+			w.term.Sequencer.Reservations.RunWhenFree(w.term.Scheduler, precondition.IsBlockedBy, deadline, func() {})
 			continue
 		}
 		if !errors.Is(err, replication.ErrOverloaded) && !errors.Is(err, replication.ErrStagingFull) {
 			return result, isDuplicate, err
 		}
-		if l.now() >= deadline {
+		if w.term.Now() >= deadline {
 			if errors.Is(err, replication.ErrStagingFull) {
-				err = l.explainFullStaging()
+				err = w.jobs.Sealer.ExplainFullStaging()
 			}
 			return result, isDuplicate, err
 		}
-		if err := l.sleep(admissionRetryDelay); err != nil {
-			return writeResult{}, false, err
+		if err := w.term.Sleep(sequencer.AdmissionRetryDelay); err != nil {
+			return state.WriteResult{}, false, err
 		}
 	}
 }
 
-// submitInWindow is proposer.submit once the payload fits the node's staging window. Excess load
+// submitInWindow is sequencer.submit once the payload fits the node's staging window. Excess load
 // waits here in arrival order. In the journals' queues it would make healthy replicas look slow.
-func (l *leader) submitInWindow(write *writeOperation, submitted *submission) (result writeResult, isDuplicate bool, err error) {
-	if size := int64(wire.SumLengths(submitted.payload)); size > 0 {
-		if !l.service.stagingWindow.Acquire(background, size, submitted.deadline-l.now()) {
-			return writeResult{}, false, replication.ErrOverloaded
+func (w *tileWriter) submitInWindow(write *state.WriteOperation, submitted *sequencer.Submission) (result state.WriteResult, isDuplicate bool, err error) {
+	if size := int64(wire.SumLengths(submitted.Payload)); size > 0 {
+		if !w.service.stagingWindow.Acquire(context.Background(), size, submitted.Deadline-w.term.Now()) {
+			return state.WriteResult{}, false, replication.ErrOverloaded
 		}
-		defer l.service.stagingWindow.Release(size)
+		defer w.service.stagingWindow.Release(size)
 	}
-	return l.proposer.submit(write, submitted)
+	return w.term.Sequencer.Submit(write, submitted)
 }

@@ -2,27 +2,26 @@ package shard
 
 import (
 	"errors"
-	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
-	"stripeseal/internal/stripe"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
 )
 
 // writeDirect serves protocol.MethodWriteDirect.
-func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (encodable, error) {
-	return l.serveWrite(sender, request, protocol.MaxDirectWriteBytes, func(write *writeOperation, checked *guard) (writeResult, error) {
-		finish, err := l.replica.DeferHandover(l.term, true)
+func (w *tileWriter) writeDirect(sender caller, request *protocol.WriteRequest) (codec.Encodable, error) {
+	return w.serveWrite(sender, request, protocol.MaxDirectWriteBytes, func(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (state.WriteResult, error) {
+		finish, err := w.term.Replica.DeferHandover(w.term.Number, true)
 		if err != nil {
-			return writeResult{}, err
+			return state.WriteResult{}, err
 		}
 		defer finish()
-		result, err := l.sealWrite(write, checked)
-		if err == nil && write.isDetached {
+		result, err := w.sealWrite(write, precondition)
+		if err == nil && write.IsDetached {
 			rpc.RecycleBody(sender.body)
 		}
 		return result, err
@@ -30,84 +29,22 @@ func (l *leader) writeDirect(sender caller, request *protocol.WriteRequest) (enc
 }
 
 // sealWrite commits a write whose puts go straight into stripes. What fills no stripe is staged.
-func (l *leader) sealWrite(write *writeOperation, checked *guard) (writeResult, error) {
-	defer l.uploads.lockKeys(l.service.Scheduler, checked.keys)()
-	if result, isKnown, err := l.proposer.waitForAttempt(checked); isKnown || err != nil {
+func (w *tileWriter) sealWrite(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (state.WriteResult, error) {
+	defer w.uploads.lockKeys(w.term.Scheduler, precondition.Keys)()
+	if result, isKnown, err := w.term.Sequencer.WaitForAttempt(precondition); isKnown || err != nil {
 		return result, err
 	}
-	if _, err := l.proposer.precheck(checked); err != nil {
-		return writeResult{}, err
+	if _, err := w.term.Sequencer.FindAttemptOrRejection(precondition); err != nil {
+		return state.WriteResult{}, err
 	}
-	if err := dropFailedPuts(&l.proposer, write, checked); err != nil {
-		return writeResult{}, err
+	if err := dropFailedPuts(w.term, write, precondition); err != nil {
+		return state.WriteResult{}, err
 	}
-	stripes, err := runWhileLeading(l, func() ([]*writtenStripe, error) { return l.writeDirectStripes(write, checked.keys) })
+	stripes, err := leadership.RunWhileLeading(w.term, func() ([]*jobs.WrittenStripe, error) { return w.jobs.WriteDirectStripes(write, precondition.Keys) })
 	if err != nil {
-		return writeResult{}, err
+		return state.WriteResult{}, err
 	}
-	result, isDuplicate, err := l.submitWrite(write, checked)
-	for _, written := range stripes {
-		l.finishStripe(written, !isDuplicate && (err == nil || errors.Is(err, errInterrupted)))
-	}
+	result, isDuplicate, err := w.submitWrite(write, precondition)
+	w.jobs.FinishDirectStripes(stripes, !isDuplicate && (err == nil || errors.Is(err, sequencer.ErrInterrupted)))
 	return result, err
-}
-
-// writeDirectStripes stores full stripes of the write's puts, and sets its segments and placements.
-func (l *leader) writeDirectStripes(write *writeOperation, keys []tile.RoutingKey) ([]*writtenStripe, error) {
-	var tiles []*liveTile
-	mutationIndexes := make(map[tile.RoutingKey]int, len(keys))
-	stagedBytes := 0
-	for index, key := range keys {
-		data := write.mutations[index].Data
-		stagedBytes += len(data)
-		if _, isRepeated := mutationIndexes[key]; len(data) > 0 && !isRepeated {
-			mutationIndexes[key] = index
-			tiles = append(tiles, &liveTile{key: key, size: len(data), checksum: write.mutations[index].Info.Checksum, data: data})
-		}
-	}
-	var stripes []*writtenStripe
-	release, err := l.service.budget.reserveSeal(int64(sumSizes(tiles)))
-	if err == nil {
-		stripes, _, err = l.writeStripes(tiles, device.CauseSeal, stripe.Immediate)
-		release()
-	}
-	if l.stopped.IsSet() {
-		// Their nodes would find these orphans only later, and so would the write budget.
-		for _, written := range stripes {
-			l.finishStripe(written, false)
-		}
-		return nil, replication.ErrNotLeader
-	}
-	write.placements = make([]placement, len(keys))
-	for _, written := range stripes {
-		write.segments = append(write.segments, written.record)
-		stagedBytes -= written.record.layout.TileBytes
-		for _, placed := range written.tiles {
-			write.placements[mutationIndexes[placed.key]] = placement{segmentNumber: len(write.segments), offset: placed.targetOffset}
-		}
-	}
-	if stagedBytes <= protocol.MaxWriteBytes {
-		write.detachStagedData()
-		write.isDetached = err == nil && !slices.ContainsFunc(stripes, func(written *writtenStripe) bool { return written.MayHoldTiles })
-		return stripes, nil
-	}
-	for _, written := range stripes {
-		l.finishStripe(written, false)
-	}
-	if err == nil {
-		return nil, protocol.NewError(protocol.StatusCannotSeal, "direct write has %d bytes under repeated keys; the limit is %d", stagedBytes, protocol.MaxWriteBytes)
-	}
-	if errors.Is(err, chunkstore.ErrFull) || errors.Is(err, chunkstore.ErrBusy) {
-		return nil, l.explainSealFailure(err)
-	}
-	return nil, protocol.NewError(protocol.StatusCannotSeal, "shard %d cannot seal: %v", l.id, err)
-}
-
-// detachStagedData copies the puts that have no placement, which the payload cache will retain.
-func (o *writeOperation) detachStagedData() {
-	for index := range o.mutations {
-		if o.getPlacement(index).segmentNumber == 0 {
-			o.mutations[index].Data = slices.Clone(o.mutations[index].Data)
-		}
-	}
 }

@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// maxDeletionLogCount bounds a DeletionLog.
+const maxDeletionLogCount = 4096
+
+// DeletionLog is the latest prefixes whose deletes have read the catalog from this leader.
+type DeletionLog struct {
+	mutex    sync.Mutex
+	prefixes []tile.RoutingKey
+	// forgottenCount is the position of prefixes[0].
+	forgottenCount uint64
+}
+
+// Add logs the catalog key of a deleted prefix.
+func (d *DeletionLog) Add(prefix tile.RoutingKey) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.prefixes = append(d.prefixes, prefix); len(d.prefixes) > maxDeletionLogCount {
+		d.prefixes, d.forgottenCount = d.prefixes[1:], d.forgottenCount+1
+	}
+}
+
+// FindOverlap compares catalog keys with the prefixes that were logged from position since, in term.
+func (d *DeletionLog) FindOverlap(keys []tile.RoutingKey, since protocol.Fence, term uint64) *Receipt {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	receipt := &Receipt{position: protocol.Fence{Term: term, Index: d.forgottenCount + uint64(len(d.prefixes))}}
+	receipt.mayBeDeleted = since.Term != term || since.Index < d.forgottenCount || since.Index > receipt.position.Index ||
+		slices.ContainsFunc(d.prefixes[since.Index-d.forgottenCount:], func(prefix tile.RoutingKey) bool {
+			return slices.ContainsFunc(keys, func(key tile.RoutingKey) bool {
+				return strings.HasPrefix(string(key), string(prefix)) || strings.HasPrefix(string(prefix), string(key))
+			})
+		})
+	return receipt
+}
+
+// Receipt is the response of MethodChangeCatalog.
+type Receipt struct {
+	mayBeDeleted bool
+	position     protocol.Fence
+}
+
+// Encode returns the response's slices.
+func (r *Receipt) Encode() [][]byte {
+	return [][]byte{r.position.Append(wire.AppendBool(nil, r.mayBeDeleted))}
+}
+
+// deletionCursor is a position in the DeletionLog of a catalog shard. Every fence from sequence on
+// was given out after that position was read.
+type deletionCursor struct {
+	position protocol.Fence
+	sequence uint64
+}
+
+// commitCatalogChange commits change in holder, and sets the floors of the localities that it adds.
+func (r *Registry) commitCatalogChange(holder clustermap.ShardID, change *state.CatalogOperation) error {
+	r.mutex.Lock()
+	cursor := r.cursors[holder]
+	r.mutex.Unlock()
+	reader, err := r.callCatalog(holder, cursor.position.Append(change.Append(nil)))
+	if err != nil || change.IsRemoval {
+		return err
+	}
+	receipt := Receipt{mayBeDeleted: reader.Bool(), position: protocol.ReadFence(reader)}
+	if reader.Err() != nil {
+		return reader.Err()
+	}
+	if receipt.mayBeDeleted {
+		cursor = r.advanceCursor(holder, receipt.position)
+	}
+	for _, key := range change.Keys {
+		bucket, prefix := key.Split()
+		r.term.Sequencer.RaiseFloor(tile.NewPositionKey(bucket, prefix, prefix), cursor.sequence)
+	}
+	return nil
+}
+
+// advanceCursor returns a cursor at position. Concurrent registrations share the first one, because
+// each new sequence would raise the floor again, and so reject the retries of the earlier puts.
+func (r *Registry) advanceCursor(holder clustermap.ShardID, position protocol.Fence) deletionCursor {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.cursors[holder].position != position {
+		r.cursors[holder] = deletionCursor{position: position, sequence: r.term.Sequencer.AdvanceFence()}
+	}
+	return r.cursors[holder]
+}

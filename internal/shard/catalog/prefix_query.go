@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// PrefixQuery is the request of MethodFindPrefixDelete.
+type PrefixQuery struct {
+	// Start must be in the shard's range.
+	Start tile.RoutingKey
+	// Keys is the keys of puts as sorted catalog keys.
+	Keys []tile.RoutingKey
+}
+
+// Decode reads what FindPrefixDelete wrote.
+func (q *PrefixQuery) Decode(reader *wire.Reader) {
+	q.Start, q.Keys = tile.RoutingKey(reader.Text()), codec.ReadRoutingKeys(reader)
+}
+
+// PrefixReport is the result of ChangeLog.FindPrefixDelete as ages, and the end of the shard's range.
+type PrefixReport struct {
+	DeleteAge, CoveredAge time.Duration
+	End                   tile.RoutingKey
+}
+
+// Encode returns the response's slices.
+func (r *PrefixReport) Encode() [][]byte {
+	return [][]byte{wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(nil, uint64(r.DeleteAge)), uint64(r.CoveredAge)), r.End)}
+}
+
+// FindPrefixDelete is ChangeLog.FindPrefixDelete for the routing keys of puts, in all catalog shards
+// that a delete of one of their prefixes reads: those from the key's locality to the key.
+func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey) (startedAt, coveredFrom time.Duration, _ error) {
+	startedAt, coveredFrom = sequencer.Never, sequencer.Never
+	if len(putKeys) == 0 || !clusterMap.HasLevel(clustermap.Level2) {
+		return startedAt, coveredFrom, nil
+	}
+	var keys, localities []tile.RoutingKey
+	for _, putKey := range putKeys {
+		_, key := putKey.Split()
+		keys = append(keys, tile.NewCatalogKey(bucket, key))
+		localities = append(localities, tile.NewCatalogKey(bucket, tile.GetLocalityPrefix(key)))
+	}
+	slices.Sort(keys)
+	for start := slices.Min(localities); start != "" && start <= keys[len(keys)-1]; {
+		holder, body := clusterMap.FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), keys)
+		reader, err := leadership.RunWhileLeading(r.term, func() (*wire.Reader, error) {
+			return r.term.Router.CallAfterPing(context.Background(), holder, codec.MethodFindPrefixDelete, catalogTimeout, body)
+		})
+		if err == nil {
+			startedAt = max(startedAt, r.term.Now()-time.Duration(reader.Uvarint()))
+			coveredFrom = max(coveredFrom, r.term.Now()-time.Duration(reader.Uvarint()))
+			start, err = tile.RoutingKey(reader.Text()), reader.Err()
+		}
+		if err != nil {
+			return 0, 0, protocol.NewError(protocol.StatusUnavailable, "read the prefix deletes of catalog shard %d: %v", holder, err)
+		}
+	}
+	return startedAt, coveredFrom, nil
+}

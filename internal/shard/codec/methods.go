@@ -1,0 +1,31 @@
+package codec
+
+import (
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+)
+
+// The methods that only nodes call.
+const (
+	MethodChangeCatalog rpc.Method = 128
+	MethodFindOrphans   rpc.Method = 129
+	MethodSplitStep     rpc.Method = 130
+	MethodImport                   = 131 | rpc.Bulk
+	MethodGetLayouts    rpc.Method = 132
+	MethodUnregister    rpc.Method = 133
+	MethodAttribution   rpc.Method = 134
+	// MethodFindPrefixDelete needs feature level 2.
+	MethodFindPrefixDelete rpc.Method = 150
+	// MethodRelayed is what a follower makes of a protocol.MethodRelay.
+	MethodRelayed     rpc.Method = 158
+	MethodRelayedBulk            = 159 | rpc.Bulk
+)
+
+// These errors are sent as their status.
+var (
+	ErrWrongShard       = protocol.NewError(protocol.StatusWrongShard, "key is outside the shard's range")
+	ErrMalformedRequest = protocol.NewError(protocol.StatusInvalid, "request is malformed or exceeds a limit")
+)
+
+// Encodable is a response.
+type Encodable interface{ Encode() [][]byte }

@@ -1,0 +1,71 @@
+package codec
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// FormatVersion starts the value of every stored record.
+const FormatVersion = 1
+
+// A record's key is shardKeySpace, the shard's ID, its kind, and a suffix.
+const (
+	shardKeySpace = 's'
+
+	SegmentRecordKind      = 'g'
+	RangeStateRecordKind   = 'l'
+	PayloadRecordKind      = 'p'
+	PayloadUsageRecordKind = 'q'
+	TotalsRecordKind       = 't'
+	SegmentUsageRecordKind = 'u'
+	IndexRecordKind        = 'x'
+	ResultRecordKind       = 'y'
+
+	RecordKeyPrefixLength = 6
+)
+
+// GetIndexSpan returns the span of a shard's index records in keys.
+func GetIndexSpan(id clustermap.ShardID, keys tile.Range) kv.Span {
+	span := kv.Span{Start: append(GetRecordKey(id, IndexRecordKind), keys.Start...), End: GetRecordKey(id, IndexRecordKind+1)}
+	if keys.End != "" {
+		span.End = append(GetRecordKey(id, IndexRecordKind), keys.End...)
+	}
+	return span
+}
+
+// GetRecordKey returns a record's key without its suffix.
+func GetRecordKey(id clustermap.ShardID, kind byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(make([]byte, 0, 96), shardKeySpace), uint32(id)), kind)
+}
+
+// GetPayloadKey returns the key of a record about the payload at a log index.
+func GetPayloadKey(id clustermap.ShardID, kind byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(GetRecordKey(id, kind), index)
+}
+
+// GetRecordSpan returns the span of all records of a shard but its index and its result log.
+func GetRecordSpan(id clustermap.ShardID) kv.Span {
+	return kv.Span{Start: GetRecordKey(id, 0), End: GetRecordKey(id, IndexRecordKind)}
+}
+
+// GetShardSpan returns the span of all records of a shard.
+func GetShardSpan(id clustermap.ShardID) kv.Span {
+	return kv.Span{Start: GetRecordKey(id, 0), End: GetRecordKey(id, 0xff)}
+}
+
+// DecodeVersioned checks the format version of value and passes the rest to decode.
+func DecodeVersioned(name string, value []byte, decode func(reader *wire.Reader)) error {
+	reader := wire.NewReader(value)
+	if version := reader.Byte(); version > FormatVersion {
+		return fmt.Errorf("%s has format version %d, but this release reads up to %d", name, version, FormatVersion)
+	}
+	if decode(reader); reader.Err() != nil {
+		return fmt.Errorf("decode %s: %w", name, reader.Err())
+	}
+	return nil
+}

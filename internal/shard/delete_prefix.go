@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"errors"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/tile"
+)
+
+// deletePrefix serves protocol.MethodDeletePrefix.
+func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixRequest) (codec.Encodable, error) {
+	precondition := &sequencer.WritePrecondition{ID: request.ID, Fence: request.Fence}
+	response, err := w.deleteNextSlice(sender, request, precondition)
+	if err == nil {
+		w.term.Sequencer.Reservations.Release(precondition)
+		w.paceDeletes(response.DeletedCount)
+		return response, nil
+	}
+	result, err := w.term.Sequencer.Refuse(precondition, err)
+	if errors.Is(err, sequencer.ErrStaleFence) {
+		w.term.Sequencer.Reservations.Reserve(w.term.Scheduler, precondition, w.term.Sequencer.CountRefusals(precondition))
+	} else {
+		w.term.Sequencer.Reservations.Release(precondition)
+	}
+	return describeEarlierDelete(request, result), err
+}
+
+// describeEarlierDelete repeats the cursor, because the slice of an earlier attempt is not known.
+func describeEarlierDelete(request *protocol.DeletePrefixRequest, result state.WriteResult) *protocol.DeletePrefixResponse {
+	return &protocol.DeletePrefixResponse{DeletedCount: result.DeletedCount, Cursor: protocol.Cursor{HasMore: true, From: request.From}}
+}
+
+func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePrefixRequest, precondition *sequencer.WritePrecondition) (*protocol.DeletePrefixResponse, error) {
+	if err := sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
+		return nil, err
+	}
+	if isUnverifiedExpiry(sender, request) {
+		now, err := w.term.ReadClusterTime()
+		if err != nil {
+			return nil, err
+		}
+		request.ModifiedBefore = limitExpiry(request, sender.clusterMap.Buckets[request.Bucket].Lifecycle, now)
+	}
+	scan := newTileScan(request.Bucket, request.Selection)
+	// One of the two prefixes starts with the other.
+	precondition.DeletedPrefix = scan.base + tile.RoutingKey(max(request.Prefix, request.LocalityPrefix))
+	w.term.Sequencer.Reservations.BeginAttempt(w.term.Scheduler, precondition)
+	// A late put is newer than ModifiedBefore. Only this shard's first slice needs to fence it.
+	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
+		w.term.Sequencer.FenceLocalities(scan.base + tile.RoutingKey(request.LocalityPrefix))
+	}
+	slice := newDeleteSlice(request.ModifiedBefore)
+	var cursor protocol.Cursor
+	err := w.term.ReadInRange(sender.keys, func() (err error) {
+		cursor, err = w.collectDeletes(sender, scan, &slice, slice.isFull)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	result, isDuplicate, err := w.commitDeletes(request.Bucket, &slice, precondition)
+	if isDuplicate {
+		return describeEarlierDelete(request, result), err
+	}
+	return &protocol.DeletePrefixResponse{DeletedCount: result.DeletedCount, Cursor: cursor, OldestKeptAt: slice.oldestKeptAt}, err
+}

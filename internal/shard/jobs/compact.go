@@ -1,0 +1,118 @@
+package jobs
+
+import (
+	"errors"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/device"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/tile"
+)
+
+// compactor rewrites partly dead segments.
+type compactor struct {
+	*environment
+	sealer    *Sealer
+	reclaimer *Reclaimer
+	// reservedBytes is the part of the write budget that running tasks will spend.
+	reservedBytes int64
+}
+
+// scheduleCompaction starts the jobs that package compaction chooses. The caller holds the runner's lock.
+func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
+	for c.runner.canStart(jobCompaction) {
+		if !c.node.Budget.canStartJob() && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
+			return
+		}
+		victims, cause := c.chooseVictims(clusterMap)
+		if len(victims) == 0 {
+			return
+		}
+		var cost int64
+		for _, victim := range victims {
+			cost += int64(victim.LiveBytes) * int64(victim.Layout.GetStoredBytes()) / int64(victim.Layout.TileBytes)
+		}
+		c.reservedBytes += cost
+		c.node.Budget.startJob(cost)
+		records := listRecords(victims)
+		c.runner.start(task{kind: jobCompaction, segments: records, run: func() error {
+			return c.term.RunWithoutHandover(func() error { return c.relocator.rewriteSegments(records, cause) })
+		}, finish: func(error) {
+			c.reservedBytes -= cost
+			c.node.Budget.finishJob(cost)
+			latest := c.term.Maps.GetMap()
+			c.reclaimer.scheduleFree(latest)
+			c.scheduleCompaction(latest)
+		}})
+	}
+}
+
+func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment, device.Cause) {
+	segments := c.state.SelectSegments(func(candidate *state.Segment) bool {
+		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate)
+	})
+	if len(segments) == 0 {
+		return nil, 0
+	}
+	limits, err := c.relocator.chooseStripeLimits(device.CauseCompaction)
+	if err != nil {
+		return nil, 0
+	}
+	now := c.term.Now()
+	clusterTime, _ := c.term.Clock.Read()
+	lastDeleteAt := map[tile.RoutingKey]time.Duration{}
+	for _, candidate := range segments {
+		locality := candidate.FirstKey.GetLocality()
+		lastDeleteAt[locality] = max(lastDeleteAt[locality], candidate.LastDeleteAt)
+	}
+	candidates := make([]compaction.Candidate, len(segments))
+	for index, candidate := range segments {
+		candidates[index] = compaction.Candidate{
+			TileBytes:       candidate.AttributedBytes,
+			LiveBytes:       candidate.LiveBytes,
+			StoredBytes:     candidate.GetAttributedPart(candidate.Layout.GetStoredBytes()),
+			SinceLastDelete: now - lastDeleteAt[candidate.FirstKey.GetLocality()],
+			SinceDue:        getTimeSince(candidate.DueAt, clusterTime.Timestamp),
+			Age:             now - candidate.AddedAt,
+		}
+	}
+	allowance := c.node.Budget.getAvailable()
+	allowance.IsLoadStopped = allowance.IsLoadStopped || c.node.Budget.isLoadStoppedAfterRestart.Load()
+	indexes, cause := compaction.Choose(candidates, compaction.Conditions{
+		BudgetBytes:    c.state.GetTotals().GetCompactionBudget() - c.reservedBytes,
+		Cluster:        allowance,
+		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
+		MinStripeBytes: limits.getMinBytes(),
+		ReclaimTime:    clusterMap.Settings.ReclaimTime,
+		FillPercent:    c.getFillPercent(clusterMap),
+	})
+	victims := make([]*state.Segment, len(indexes))
+	for position, index := range indexes {
+		victims[position] = segments[index]
+	}
+	return victims, cause
+}
+
+// getFillPercent returns that of the whole cluster. The map lags, so a refused seal counts as full. The
+// caller holds the runner's lock.
+func (c *compactor) getFillPercent(clusterMap *clustermap.Map) int {
+	if errors.Is(c.sealer.getSealError(), chunkstore.ErrFull) {
+		return 100
+	}
+	return clustermap.GetFillPercent(clusterMap.Nodes)
+}
+
+// maxFutureTime is how far a stored time may be ahead of the cluster time before it counts as unknown.
+const maxFutureTime = time.Minute
+
+// getTimeSince returns the time from storedAt until now. An unknown time is long past, so that it delays no reclaim.
+func getTimeSince(storedAt int64, now time.Time) time.Duration {
+	elapsed := now.Sub(time.UnixMilli(storedAt))
+	if elapsed < -maxFutureTime {
+		return now.Sub(time.UnixMilli(0))
+	}
+	return max(elapsed, 0)
+}

@@ -1,0 +1,166 @@
+package jobs
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/router"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// freeBatchCount bounds the segments of one free job.
+	freeBatchCount = 512
+	// freeRetryDelay is the pause before the chunks on an unreachable node are freed again.
+	freeRetryDelay = 2 * time.Second
+	// nodeCallConcurrency limits the nodes that one job calls at a time.
+	nodeCallConcurrency = 32
+	findOrphansTimeout  = 5 * time.Second
+)
+
+// Reclaimer frees wholly dead segments, and decides which chunks are orphans.
+type Reclaimer struct {
+	*environment
+	// freedAt has the segments that are kept only because a node has not confirmed their free.
+	freedAt map[chunkstore.SegmentID]time.Duration
+}
+
+// getFreedAt returns when the chunks of a kept segment were last freed. The caller holds the runner's lock.
+func (r *Reclaimer) getFreedAt(id chunkstore.SegmentID) (freedAt time.Duration, isFreed bool) {
+	freedAt, isFreed = r.freedAt[id]
+	return freedAt, isFreed
+}
+
+// scheduleFree frees the segments without live tiles. The caller holds the runner's lock.
+func (r *Reclaimer) scheduleFree(clusterMap *clustermap.Map) {
+	if !r.runner.canStart(jobFree) {
+		return
+	}
+	now := r.term.Now()
+	dead := r.state.SelectSegments(func(candidate *state.Segment) bool {
+		if !r.locks.isFreeable(candidate) || !r.locks.isIdle(candidate) {
+			return false
+		}
+		freedAt, isFreed := r.freedAt[candidate.Layout.ID]
+		return !isFreed || now-freedAt >= freeRetryDelay
+	})
+	if len(dead) == 0 {
+		return
+	}
+	// One job serves one owner. The random choice keeps an unreachable one from blocking the others.
+	ownerShard := dead[r.term.Scheduler.Random()%uint64(len(dead))].OwnerShard
+	dead = slices.DeleteFunc(dead, func(candidate *state.Segment) bool { return candidate.OwnerShard != ownerShard })
+	records := listRecords(dead[:min(len(dead), freeBatchCount)])
+	work := func() error { return r.freeSegments(records, clusterMap) }
+	if ownerShard != 0 {
+		work = func() error { return r.releaseReferences(ownerShard, records) }
+	}
+	r.runner.start(task{kind: jobFree, segments: records, run: work, finish: func(err error) {
+		for _, record := range records {
+			if id := record.Layout.ID; r.state.FindSegment(id) == nil {
+				delete(r.freedAt, id)
+				r.chunks.forgetSegment(id)
+			} else if ownerShard == 0 && err == nil {
+				r.freedAt[id] = r.term.Now()
+			}
+		}
+		r.scheduleFree(r.term.Maps.GetMap())
+	}})
+}
+
+// freeSegments frees the chunks of dead segments. It keeps a segment's record for another attempt
+// while one of its nodes is expected back, but without its keys.
+func (r *Reclaimer) freeSegments(records []state.SegmentRecord, clusterMap *clustermap.Map) error {
+	layouts := make([]*segment.Layout, len(records))
+	for index, record := range records {
+		layouts[index] = record.Layout
+		r.term.Stripes.Evict(record.Layout)
+	}
+	pending := slices.DeleteFunc(r.chunks.freeChunks(listChunks(layouts...)), func(id clustermap.NodeID) bool { return isLostOrRemoved(clusterMap.GetNode(id)) })
+	removal := &state.RemoveSegmentsOperation{}
+	var kept []state.SegmentRecord
+	for _, record := range records {
+		if slices.ContainsFunc(record.Layout.Chunks, func(chunk segment.Chunk) bool { return slices.Contains(pending, chunk.Node) }) {
+			kept = append(kept, record)
+		} else {
+			removal.IDs = append(removal.IDs, record.Layout.ID)
+		}
+	}
+	if redaction := state.PlanRedaction(kept); len(redaction.Added) > 0 {
+		if err := r.term.Sequencer.Commit(redaction); err != nil {
+			return err
+		}
+	}
+	if len(removal.IDs) == 0 {
+		return nil
+	}
+	return r.term.Sequencer.Commit(removal)
+}
+
+// OrphanQuery is the request of MethodFindOrphans.
+type OrphanQuery struct {
+	node clustermap.NodeID
+	ids  []chunkstore.ChunkID
+}
+
+// Decode reads what FindOrphans wrote.
+func (q *OrphanQuery) Decode(reader *wire.Reader) {
+	q.node, q.ids = clustermap.NodeID(reader.Uvarint()), codec.ReadSlice(reader, chunkstore.ReadChunkID)
+}
+
+// chunkVerdicts is the response of MethodFindOrphans: one byte for each chunk.
+type chunkVerdicts []byte
+
+const (
+	chunkUndecided = iota
+	chunkReferenced
+	chunkOrphaned
+)
+
+// Encode returns the response's slices.
+func (v chunkVerdicts) Encode() [][]byte { return [][]byte{v} }
+
+// FindOrphans serves MethodFindOrphans. A write of this or an earlier term that is neither open nor
+// applied can never commit, so the answer stays true even if this leader has been deposed.
+func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
+	verdicts := make(chunkVerdicts, len(query.ids))
+	return verdicts, r.term.ReadConfirmed(func() error {
+		r.runner.lockShared()
+		defer r.runner.unlockShared()
+		for index, id := range query.ids {
+			if r.locks.isOpen(id.Write) || id.Write.Term > r.term.Number || id.Segment.Shard != r.term.ID {
+				continue
+			}
+			verdicts[index] = chunkOrphaned
+			if holder := r.state.FindSegment(id.Segment); holder != nil && !r.locks.isFreeable(holder) && int(id.Position) < len(holder.Layout.Chunks) {
+				if chunk := holder.Layout.Chunks[id.Position]; chunk.Node == query.node && chunk.Write == id.Write {
+					verdicts[index] = chunkReferenced
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// QueryOrphans asks the leader of shard which of a node's chunks are orphans.
+func QueryOrphans(shards *router.Router, shard clustermap.ShardID, node clustermap.NodeID, ids []chunkstore.ChunkID) (orphans, undecided []int, err error) {
+	reader, err := shards.Call(context.Background(), shard, codec.MethodFindOrphans, findOrphansTimeout, codec.AppendSlice(wire.AppendUvarint(nil, node), ids))
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, verdict := range reader.Raw(len(ids)) {
+		switch verdict {
+		case chunkOrphaned:
+			orphans = append(orphans, index)
+		case chunkUndecided:
+			undecided = append(undecided, index)
+		}
+	}
+	return orphans, undecided, reader.Err()
+}

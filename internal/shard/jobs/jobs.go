@@ -1,0 +1,124 @@
+package jobs
+
+import (
+	"cmp"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/catalog"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+)
+
+// Node is what the jobs of all leaders of a node share.
+type Node struct {
+	// splits is nil if shards never split.
+	splits SplitRegistry
+	// A shard splits above splitTileCount tiles, or above splitLoad.
+	splitTileCount, splitLoad int64
+	Budget                    Budget
+
+	failures jobFailureLog
+	// repairLock guards repairPacer.
+	repairLock  *sched.Semaphore
+	repairPacer repairPacer
+}
+
+// NewNode uses defaults for limits that are 0.
+func NewNode(scheduler sched.Scheduler, splits SplitRegistry, splitTileCount, splitLoad int64) *Node {
+	return &Node{
+		splits:         splits,
+		splitTileCount: cmp.Or(splitTileCount, defaultSplitTileCount),
+		splitLoad:      cmp.Or(splitLoad, defaultSplitLoad),
+		repairLock:     sched.NewSemaphore(scheduler, 1),
+	}
+}
+
+// environment is the dependencies of every job. It is immutable.
+type environment struct {
+	node      *Node
+	term      *leadership.Term
+	state     state.View
+	catalog   *catalog.Registry
+	runner    *runner
+	locks     *segmentLocks
+	chunks    *chunkTracker
+	relocator *relocator
+}
+
+// Set is the background work of one term.
+type Set struct {
+	*environment
+	Sealer    *Sealer
+	Purger    *Purger
+	Splitter  *Splitter
+	Reclaimer *Reclaimer
+	compactor *compactor
+	repairer  *repairer
+}
+
+// NewSet starts no task.
+func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set {
+	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks()}
+	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
+	e.chunks = &chunkTracker{environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}}
+	e.relocator = &relocator{e}
+	j := &Set{environment: e, repairer: &repairer{e}}
+	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
+	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
+	j.compactor = &compactor{environment: e, sealer: j.Sealer, reclaimer: j.Reclaimer}
+	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
+	j.Purger = &Purger{environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, requests: map[protocol.RequestID]*purgeProgress{}}
+	return j
+}
+
+// Schedule starts the background work that is due. It does no I/O.
+func (j *Set) Schedule() {
+	clusterMap := j.term.Maps.GetMap()
+	if clusterMap == nil {
+		return
+	}
+	isUnderPressure := j.term.Replica.GetStatus().IsStagingUnderPressure
+	j.runner.lock()
+	defer j.runner.unlock()
+	j.Sealer.updateSealThreshold(clusterMap, isUnderPressure)
+	j.Sealer.scheduleSeal()
+	j.Reclaimer.scheduleFree(clusterMap)
+	j.Reclaimer.scheduleReferenceGrowth()
+	j.repairer.scheduleRepair(clusterMap)
+	j.compactor.scheduleCompaction(clusterMap)
+	j.startPrepared(jobCatalogCleanup, j.catalog.PrepareCleanup)
+	j.term.Caches.Filters.RemoveIdle(j.term.Now())
+	j.Splitter.scheduleSplit(clusterMap)
+}
+
+// FinishApply starts the work that applied entries have caused.
+func (j *Set) FinishApply(applied *state.Applied) {
+	j.runner.lock()
+	defer j.runner.unlock()
+	j.Splitter.noteChanges(applied.Records)
+	if clusterMap := j.term.Maps.GetMap(); applied.HasDeadSegment && clusterMap != nil {
+		j.Reclaimer.scheduleFree(clusterMap)
+	}
+	j.Sealer.scheduleSeal()
+}
+
+// ScheduleKeyFilter starts the scan that gives locality a key filter.
+func (j *Set) ScheduleKeyFilter(locality *tileindex.WrittenLocality) {
+	j.runner.lock()
+	defer j.runner.unlock()
+	j.startPrepared(jobKeyFilter, func() func() error { return j.term.Caches.Filters.PrepareScan(j.term.Index, locality, j.term.Now()) })
+}
+
+// startPrepared runs the result of prepare, unless that is nil.
+func (j *Set) startPrepared(kind jobKind, prepare func() func() error) {
+	if !j.runner.canStart(kind) {
+		return
+	}
+	if run := prepare(); run != nil {
+		j.runner.start(task{kind: kind, run: run})
+	}
+}

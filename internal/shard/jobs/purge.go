@@ -1,0 +1,237 @@
+package jobs
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// maxPurgeCount bounds the purges that a leader remembers.
+	maxPurgeCount = 1024
+	// purgeRetention is how long a leader keeps a purge that its sender no longer asks about.
+	purgeRetention = time.Minute
+	// purgeFreeTimeout bounds the wait for the shards that refer to a segment.
+	purgeFreeTimeout = time.Minute
+)
+
+// Purger runs the purges of one term. A new leader starts a purge again when its sender asks.
+type Purger struct {
+	*environment
+	reclaimer *Reclaimer
+	splitter  *Splitter
+	requests  map[protocol.RequestID]*purgeProgress
+}
+
+type purgeProgress struct {
+	isStarted bool
+	err       error
+	response  protocol.PurgeResponse
+	askedAt   time.Duration
+}
+
+// purgeTarget is the tiles that a purge erases, if they are dead.
+type purgeTarget struct {
+	bucket string
+	prefix string
+}
+
+func (t purgeTarget) matches(key tile.RoutingKey) bool {
+	bucket, name := key.Split()
+	return bucket == t.bucket && strings.HasPrefix(name, t.prefix)
+}
+
+// mayMatch reports whether a segment can hold a matching tile, without reading its directory.
+func (t purgeTarget) mayMatch(record state.SegmentRecord) bool {
+	locality := record.FirstKey.GetLocality()
+	bucket, prefix := locality.Split()
+	return locality != record.LastKey.GetLocality() ||
+		(bucket == t.bucket && (strings.HasPrefix(prefix, t.prefix) || strings.HasPrefix(t.prefix, prefix)))
+}
+
+// PollPurge starts a purge, or returns its progress.
+func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRequest) (codec.Encodable, error) {
+	p.runner.lock()
+	defer p.runner.unlock()
+	now := p.term.Now()
+	requests := p.requests
+	maps.DeleteFunc(requests, func(_ protocol.RequestID, other *purgeProgress) bool { return now-other.askedAt > purgeRetention })
+	progress := requests[request.ID]
+	if progress == nil {
+		if len(requests) >= maxPurgeCount {
+			return nil, protocol.NewError(protocol.StatusOverloaded, "shard %d has %d recent purges", p.term.ID, len(requests))
+		}
+		progress = &purgeProgress{response: protocol.PurgeResponse{IsRunning: true}}
+		requests[request.ID] = progress
+	}
+	progress.askedAt = now
+	if progress.err != nil {
+		delete(requests, request.ID)
+		return nil, protocol.NewError(protocol.StatusUnavailable, "purge shard %d: %v", p.term.ID, progress.err)
+	}
+	isSplitting := p.state.GetRangeState().Phase != state.PhaseActive || slices.ContainsFunc(clusterMap.PendingShards, p.splitter.isOwnChild)
+	if !progress.isStarted && !isSplitting && p.runner.canStart(jobPurge) {
+		progress.isStarted = true
+		var pending []clustermap.NodeID
+		p.runner.start(task{kind: jobPurge, run: func() (err error) {
+			pending, err = p.runPurge(purgeTarget{bucket: request.Bucket, prefix: request.Prefix})
+			return err
+		}, finish: func(err error) {
+			progress.err, progress.response = err, protocol.PurgeResponse{PendingNodes: pending}
+		}})
+	}
+	response := progress.response
+	return &response, nil
+}
+
+// runPurge returns the nodes that may still hold purged bytes.
+func (p *Purger) runPurge(target purgeTarget) ([]clustermap.NodeID, error) {
+	// A planning job hands its tiles to seal jobs, which the second wait covers.
+	if err := errors.Join(p.runner.waitForEarlierJobs(), p.runner.waitForEarlierJobs()); err != nil {
+		return nil, err
+	}
+	if err := p.purgePayloads(target); err != nil {
+		return nil, err
+	}
+	if err := p.purgeSegments(target); err != nil {
+		return nil, err
+	}
+	if err := p.catalog.Purge(target.bucket, target.prefix); err != nil {
+		return nil, err
+	}
+	// Every node is asked, since segments that are already removed may have left chunks anywhere.
+	chunks := chunksByNode{}
+	for _, node := range p.term.Maps.GetMap().Nodes {
+		if node.State != clustermap.NodeRemoved {
+			chunks[node.ID] = nil
+		}
+	}
+	pending := p.chunks.callNodes(chunks, func(node *clustermap.Node, _ []chunkstore.ChunkID) error {
+		return p.term.Chunks.Erase(node.Address, p.term.ID)
+	})
+	p.state.RLock()
+	appliedIndex := p.state.GetTotals().AppliedIndex
+	p.state.RUnlock()
+	pending = append(pending, p.term.Replica.Erase(appliedIndex, codec.GetShardSpan(p.term.ID))...)
+	slices.Sort(pending)
+	return slices.Compact(pending), p.term.ReadConfirmed(func() error { return nil })
+}
+
+func (p *Purger) purgePayloads(target purgeTarget) error {
+	var partlyDead []uint64
+	p.state.RLock()
+	for _, payload := range p.state.ListPayloads() {
+		if payload.LiveBytes < payload.Ref.Size {
+			partlyDead = append(partlyDead, payload.Ref.Index)
+		}
+	}
+	p.state.RUnlock()
+	keys, err := p.state.ReadPayloadKeys(partlyDead)
+	if err != nil {
+		return err
+	}
+	var affected []uint64
+	for position, index := range partlyDead {
+		if slices.ContainsFunc(keys[position], target.matches) {
+			affected = append(affected, index)
+		}
+	}
+	return p.relocator.restagePayloads(affected, device.CausePurge)
+}
+
+func (p *Purger) purgeSegments(target purgeTarget) error {
+	p.state.RLock()
+	candidates := p.state.SelectSegments(func(candidate *state.Segment) bool {
+		return (candidate.LiveBytes < candidate.Layout.TileBytes || candidate.IsShared()) && target.mayMatch(candidate.SegmentRecord)
+	})
+	p.state.RUnlock()
+	var evacuated []chunkstore.SegmentID
+	for _, candidate := range candidates {
+		var records []state.SegmentRecord
+		isShared := false
+		err := p.runner.waitUntil(func() bool {
+			if !p.locks.isIdle(candidate) {
+				return false
+			}
+			records = []state.SegmentRecord{candidate.SegmentRecord}
+			if current := p.state.FindSegment(candidate.Layout.ID); current != nil {
+				records[0], isShared = current.SegmentRecord, current.IsShared()
+			}
+			p.locks.lockSegments(records)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+		isEvacuated, err := p.evacuateSegment(records[0], target, isShared)
+		p.runner.lock()
+		p.locks.unlockSegments(records)
+		p.runner.unlock()
+		if err != nil {
+			return err
+		}
+		if isEvacuated {
+			evacuated = append(evacuated, records[0].Layout.ID)
+		}
+	}
+	return p.waitForFree(evacuated)
+}
+
+// waitForFree waits until each segment is removed, or redacted and freed on all nodes that are up. An earlier
+// attempt does not count, because the nodes that it missed may be back.
+func (p *Purger) waitForFree(ids []chunkstore.SegmentID) error {
+	startedAt := p.term.Now()
+	err := p.runner.waitUntil(func() bool {
+		ids = slices.DeleteFunc(ids, func(id chunkstore.SegmentID) bool {
+			freedAt, _ := p.reclaimer.getFreedAt(id)
+			return freedAt > startedAt || p.state.FindSegment(id) == nil
+		})
+		return len(ids) == 0 || p.term.Now() > startedAt+purgeFreeTimeout
+	})
+	if err == nil && len(ids) > 0 {
+		return fmt.Errorf("%d rewritten segments are still in use after %v", len(ids), purgeFreeTimeout)
+	}
+	return err
+}
+
+// evacuateSegment rewrites a reserved segment if it has a dead tile of target, and reports whether
+// it must be removed. Every holder of a shared segment does so if it has any tile of target.
+func (p *Purger) evacuateSegment(record state.SegmentRecord, target purgeTarget, isShared bool) (bool, error) {
+	if p.relocator.getLiveBytes(record.Layout) == 0 && !isShared {
+		return true, nil
+	}
+	isAffected, err := p.hasDeadMatch(record.Layout, target, isShared)
+	if err != nil || !isAffected {
+		return false, err
+	}
+	return true, p.relocator.rewriteSegments([]state.SegmentRecord{record}, device.CausePurge)
+}
+
+func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShared bool) (bool, error) {
+	directory, err := p.term.Stripes.ReadDirectory(layout, device.CausePurge)
+	if err != nil {
+		return false, err
+	}
+	matches := slices.DeleteFunc(directory, func(member segment.Tile) bool {
+		return !member.Key.MayHavePrefix(target.bucket, target.prefix, member.IsKeyPartial)
+	})
+	if isShared {
+		return len(matches) > 0, nil
+	}
+	liveCount := 0
+	err = p.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) { liveCount = len(findLiveMembers(index, layout.ID, matches)) })
+	return liveCount < len(matches), err
+}

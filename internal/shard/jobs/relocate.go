@@ -1,0 +1,256 @@
+package jobs
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/stripe"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	// relocateSliceCount bounds the moves of one log entry, so that no apply delays writes for long.
+	relocateSliceCount = 256
+	// maxRelocateSliceCount is the bound for a seal that has to keep up with more puts than that.
+	maxRelocateSliceCount = 2048
+	// restageSliceBytes is the payload size from which a restaging operation takes no more tiles.
+	restageSliceBytes = 512 << 10
+	// stripeWriteConcurrency limits the stripes that one request or job writes at a time.
+	stripeWriteConcurrency = 4
+)
+
+// relocator stores tiles in new locations, for seals, compaction, repair and purge. It has no state.
+type relocator struct{ *environment }
+
+// liveTile is a tile that is being stored in a new location.
+type liveTile struct {
+	key      tile.RoutingKey
+	source   tileindex.Location
+	size     int
+	checksum uint32
+	data     []byte
+	// slide is empty until identifySlides.
+	slide tile.RoutingKey
+	// partialKey is what the directory of the tile's new segment has of key, or empty for all of it.
+	partialKey tile.RoutingKey
+	// targetOffset is the tile's offset in its new segment.
+	targetOffset int
+}
+
+func newLiveTile(key tile.RoutingKey, entry tileindex.Entry) *liveTile {
+	return &liveTile{key: key, source: entry.Location, size: entry.Info.Size, checksum: entry.Info.Checksum}
+}
+
+func sumSizes(tiles []*liveTile) int {
+	total := 0
+	for _, counted := range tiles {
+		total += counted.size
+	}
+	return total
+}
+
+// verifyTiles fails if the data of a tile has been damaged in memory since it was read.
+func verifyTiles(tiles []*liveTile) error {
+	for _, verified := range tiles {
+		if checksum := wire.Checksum(verified.data); checksum != verified.checksum {
+			return fmt.Errorf("a tile of %d bytes in memory has checksum %08x, expected %08x", verified.size, checksum, verified.checksum)
+		}
+	}
+	return nil
+}
+
+// stripeLimits is what the next stripe may look like.
+type stripeLimits struct {
+	geometry          segment.Geometry
+	maxChunkSize      int
+	allowsPartialKeys bool
+}
+
+func newStripeLimits(geometry segment.Geometry, clusterMap *clustermap.Map) stripeLimits {
+	return stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize, allowsPartialKeys: clusterMap.HasLevel(clustermap.Level2)}
+}
+
+func (s stripeLimits) getCapacity() int { return segment.GetStripeCapacity(s.geometry, s.maxChunkSize) }
+
+func (s stripeLimits) getMinBytes() int { return segment.GetMinStripeBytes(s.geometry, s.maxChunkSize) }
+
+func (r *relocator) chooseStripeLimits(cause device.Cause) (stripeLimits, error) {
+	geometry, err := r.term.Stripes.ChooseGeometry(cause)
+	return newStripeLimits(geometry, r.term.Maps.GetMap()), err
+}
+
+// packStripes divides tiles, which have distinct keys and are oldest first, into full stripes. It
+// stops when no stripe can be filled, or when isEnough accepts the size and count of the rest.
+func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes, restCount int) bool) (stripes [][]*liveTile, rest []*liveTile) {
+	isPacked := make([]bool, len(tiles))
+	var groups [][]segment.Tile
+	groupIndexes := map[tile.RoutingKey]int{}
+	var slide tile.RoutingKey
+	groupIndex := 0
+	for index, added := range tiles {
+		if slide == "" || !strings.HasPrefix(string(added.key), string(slide)) || len(added.slide) > len(slide) {
+			slide = added.getSlide()
+			var isKnown bool
+			if groupIndex, isKnown = groupIndexes[slide]; !isKnown {
+				groupIndex, groupIndexes[slide], groups = len(groups), len(groups), append(groups, nil)
+			}
+		}
+		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size, Index: index})
+	}
+	for restBytes, restCount := sumSizes(tiles), len(tiles); restCount > 0 && !isEnough(restBytes, restCount); {
+		chosen := segment.Limits{Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsPartialKeys: limits.allowsPartialKeys}.PackStripe(groups)
+		if len(chosen) == 0 {
+			break
+		}
+		packed := make([]*liveTile, len(chosen))
+		for index, member := range chosen {
+			packed[index], isPacked[member.Index], restBytes = tiles[member.Index], true, restBytes-member.Size
+			packed[index].partialKey = ""
+			if member.IsKeyPartial {
+				packed[index].partialKey = member.Key
+			}
+		}
+		stripes, restCount = append(stripes, packed), restCount-len(packed)
+		for index, group := range groups {
+			groups[index] = slices.DeleteFunc(group, func(member segment.Tile) bool { return isPacked[member.Index] })
+		}
+		groups = slices.DeleteFunc(groups, func(group []segment.Tile) bool { return len(group) == 0 })
+		slices.SortFunc(groups, func(a, b []segment.Tile) int { return a[0].Index - b[0].Index })
+	}
+	for index, candidate := range tiles {
+		if !isPacked[index] {
+			rest = append(rest, candidate)
+		}
+	}
+	return stripes, rest
+}
+
+// WrittenStripe is a stripe whose chunks are durable. Its writer must pass it to finishStripe.
+type WrittenStripe struct {
+	stripe.Written
+	record state.SegmentRecord
+	tiles  []*liveTile
+}
+
+func (r *relocator) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause device.Cause, urgency stripe.Urgency) (*WrittenStripe, error) {
+	// A leader that resumes after a pause could not commit the stripe.
+	if err := r.term.Replica.ConfirmLeadership(r.term.Number).Wait(); err != nil {
+		return nil, err
+	}
+	record := state.SegmentRecord{FirstKey: tiles[0].key, LastKey: tiles[0].key}
+	members := make([]segment.Tile, len(tiles))
+	for index, member := range tiles {
+		members[index] = segment.Tile{Key: cmp.Or(member.partialKey, member.key), IsKeyPartial: member.partialKey != "", Size: member.size, Data: member.data}
+		record.FirstKey, record.LastKey = min(record.FirstKey, member.key), max(record.LastKey, member.key)
+	}
+	id := chunkstore.SegmentID{Shard: r.term.ID, WriteID: r.runner.openWrite()}
+	written, err := r.term.Stripes.Write(id, geometry, members, cause, urgency)
+	if err != nil {
+		r.runner.closeWrite(id.WriteID)
+		return nil, err
+	}
+	// Damage at any time before the chunks were checksummed is still in memory, so this check is last.
+	if err := verifyTiles(tiles); err != nil {
+		r.chunks.abandonChunks(written.Layout)
+		r.runner.closeWrite(id.WriteID)
+		return nil, err
+	}
+	for index, member := range members {
+		tiles[index].targetOffset = member.Offset
+	}
+	record.Layout = written.Layout
+	return &WrittenStripe{Written: written, record: record, tiles: tiles}, nil
+}
+
+// writeStripes stores as many of tiles as fill stripes. It returns the tiles that fill none. After
+// an error, the returned stripes are those that were written nevertheless.
+func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency stripe.Urgency) (stripes []*WrittenStripe, rest []*liveTile, err error) {
+	limits, err := r.chooseStripeLimits(cause)
+	if err != nil {
+		return nil, tiles, err
+	}
+	packed, rest := packStripes(tiles, limits, func(int, int) bool { return false })
+	stripes = make([]*WrittenStripe, len(packed))
+	failures := make([]error, len(packed))
+	sched.RunLimited(r.term.Scheduler, len(packed), stripeWriteConcurrency, func(index int) {
+		stripes[index], failures[index] = r.writeStripe(packed[index], limits.geometry, cause, urgency)
+	})
+	return slices.DeleteFunc(stripes, func(written *WrittenStripe) bool { return written == nil }), rest, errors.Join(failures...)
+}
+
+// finishStripe ends a stripe write. mayBeReferenced is false only if no log entry has its record.
+func (r *relocator) finishStripe(written *WrittenStripe, mayBeReferenced bool) {
+	if mayBeReferenced {
+		r.chunks.recordPresence(written.Written, written.Layout.ID.WriteID)
+	} else {
+		r.chunks.abandonChunks(written.Layout)
+	}
+	r.runner.closeWrite(written.Layout.ID.WriteID)
+}
+
+// commitStripe relocates the stripe's tiles into it, and finishes it.
+func (r *relocator) commitStripe(written *WrittenStripe, cause device.Cause) error {
+	// Key order compresses best, and is the order of the index.
+	slices.SortFunc(written.tiles, func(a, b *liveTile) int { return strings.Compare(string(a.key), string(b.key)) })
+	added := []state.SegmentRecord{written.record}
+	var err error
+	for rest, count := written.tiles, relocateSliceCount; len(rest) > 0; {
+		tiles, putCount := rest[:min(count, len(rest))], r.term.Sequencer.GetStagedPutCount()
+		relocation := &state.RelocateOperation{Cause: cause, Target: written.Layout.ID, Added: added, Moves: make([]state.Move, len(tiles))}
+		for index, moved := range tiles {
+			relocation.Moves[index] = state.Move{Key: moved.key, Source: moved.source, Offset: moved.targetOffset}
+		}
+		if err = r.term.CommitWithRetry(relocation, nil); err != nil {
+			break
+		}
+		added, rest = nil, rest[len(tiles):]
+		if cause == device.CauseSeal {
+			// A slice takes as long to commit as a put, so a smaller one than the puts meanwhile falls behind.
+			count = min(max(int(r.term.Sequencer.GetStagedPutCount()-putCount), relocateSliceCount), maxRelocateSliceCount)
+		}
+	}
+	r.finishStripe(written, added == nil || errors.Is(err, sequencer.ErrInterrupted))
+	return err
+}
+
+// restageTiles relocates tiles into new payloads.
+func (r *relocator) restageTiles(tiles []*liveTile, cause device.Cause) error {
+	for len(tiles) > 0 {
+		relocation := &state.RelocateOperation{Cause: cause}
+		var payload [][]byte
+		for offset := 0; len(tiles) > 0 && offset < restageSliceBytes && len(payload) < relocateSliceCount; tiles = tiles[1:] {
+			relocation.Moves = append(relocation.Moves, state.Move{Key: tiles[0].key, Source: tiles[0].source, Offset: offset})
+			// The copy keeps the payload cache from retaining the larger buffer that data is part of.
+			tiles[0].data = slices.Clone(tiles[0].data)
+			if err := verifyTiles(tiles[:1]); err != nil {
+				return err
+			}
+			payload, offset = append(payload, tiles[0].data), offset+tiles[0].size
+		}
+		if err := r.term.CommitWithRetry(relocation, payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewriteIntoStripes relocates tiles into full stripes, and returns those that fill none.
+func (r *relocator) rewriteIntoStripes(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
+	stripes, rest, err := r.writeStripes(tiles, cause, stripe.Paced)
+	for _, written := range stripes {
+		err = errors.Join(err, r.commitStripe(written, cause))
+	}
+	return rest, err
+}

@@ -1,0 +1,170 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/stripe"
+)
+
+const (
+	// repairBatchCount bounds the segments of one repair job. Their order is reconsidered after it.
+	repairBatchCount = 4
+	// presenceQueryBatchCount bounds the chunks that one survey asks a node about.
+	presenceQueryBatchCount = 8192
+)
+
+// repairer rebuilds lost chunks, and follows the layouts of the segments that other shards repair.
+type repairer struct{ *environment }
+
+// repairTask is the chunks of one segment that need a new copy.
+type repairTask struct {
+	holder    *state.Segment
+	positions []int
+	// margin is how many more chunks the segment can lose.
+	margin     int
+	isDraining bool
+}
+
+// scheduleRepair surveys unverified chunks, and rebuilds lost ones, most endangered first. The
+// caller holds the runner's lock.
+func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
+	unverified := chunksByNode{}
+	var repairs []repairTask
+	var referenced []*state.Segment
+	needsWork := func(candidate *state.Segment) (isNeeded bool) {
+		if candidate.IsReferenced() {
+			r.chunks.visitChunks(candidate.Layout, clusterMap, func(_ int, health chunkHealth) {
+				isNeeded = isNeeded || (health != chunkPresent && (health != chunkOffline || candidate.OwnerShard != 0))
+			})
+		}
+		return isNeeded && r.locks.isIdle(candidate)
+	}
+	for _, holder := range r.state.SelectSegments(needsWork) {
+		found := repairTask{holder: holder, margin: holder.Layout.ParityCount, isDraining: true}
+		r.chunks.visitChunks(holder.Layout, clusterMap, func(position int, health chunkHealth) {
+			switch node := holder.Layout.Chunks[position].Node; health {
+			case chunkUnverified:
+				if len(unverified[node]) < presenceQueryBatchCount {
+					unverified[node] = append(unverified[node], holder.Layout.GetChunkID(position))
+				}
+			case chunkOffline:
+				found.margin--
+			case chunkLost:
+				found.positions, found.margin, found.isDraining = append(found.positions, position), found.margin-1, false
+			case chunkDraining:
+				found.positions = append(found.positions, position)
+			}
+		})
+		if holder.OwnerShard != 0 && (len(found.positions) > 0 || found.margin < holder.Layout.ParityCount) {
+			referenced = append(referenced, holder)
+		} else if len(found.positions) > 0 && found.margin >= 0 {
+			repairs = append(repairs, found)
+		}
+	}
+	r.scheduleLayoutRefresh(referenced)
+	if len(unverified) > 0 && r.runner.canStart(jobPresenceQuery) {
+		r.runner.start(task{kind: jobPresenceQuery, run: func() error {
+			r.chunks.queryChunkPresence(unverified)
+			return nil
+		}})
+	}
+	slices.SortStableFunc(repairs, func(a, b repairTask) int { return cmp.Compare(a.margin, b.margin) })
+	for batch := range slices.Chunk(repairs, repairBatchCount) {
+		if !r.runner.canStart(jobRepair) {
+			break
+		}
+		r.startRepair(batch)
+	}
+}
+
+func (r *repairer) startRepair(repairs []repairTask) {
+	holders := make([]*state.Segment, len(repairs))
+	for index, found := range repairs {
+		holders[index] = found.holder
+	}
+	records := listRecords(holders)
+	r.runner.start(task{kind: jobRepair, segments: records, run: func() error {
+		failures := make([]error, len(repairs))
+		for index, found := range repairs {
+			if r.term.IsStopped() {
+				break
+			}
+			r.runPacedRebuild(records[index].Layout.GetStoredBytes(), found.margin, func() {
+				failures[index] = r.repairSegment(records[index], found)
+			})
+		}
+		return cmp.Or(failures...)
+	}, finish: func(error) {
+		r.scheduleRepair(r.term.Maps.GetMap())
+	}})
+}
+
+func (r *repairer) repairSegment(record state.SegmentRecord, found repairTask) error {
+	cause := device.CauseRepair
+	if found.isDraining {
+		cause = device.CauseRebalance
+	}
+	err := r.rebuildChunks(record.Layout, found.positions, cause)
+	if errors.Is(err, stripe.ErrTooFewNodes) && r.isWiderThanCluster(record.Layout) && r.relocator.getLiveBytes(record.Layout) > 0 {
+		return r.narrowSegment(record, cause)
+	}
+	return err
+}
+
+// isWiderThanCluster compares a stripe with the nodes that take chunks now or are expected back.
+func (r *repairer) isWiderThanCluster(layout *segment.Layout) bool {
+	nodes, remainingCount := r.term.Maps.GetMap().Nodes, 0
+	for index := range nodes {
+		if !isLostOrRemoved(&nodes[index]) && !nodes[index].IsDraining {
+			remainingCount++
+		}
+	}
+	return remainingCount < layout.GetWidth()
+}
+
+// narrowSegment rewrites a reserved segment with the current geometry, if there is one.
+func (r *repairer) narrowSegment(record state.SegmentRecord, cause device.Cause) error {
+	if _, err := r.relocator.chooseStripeLimits(cause); err != nil {
+		return err
+	}
+	return r.relocator.rewriteSegments([]state.SegmentRecord{record}, cause)
+}
+
+func (r *repairer) rebuildChunks(layout *segment.Layout, positions []int, cause device.Cause) error {
+	size := int64(layout.GetStoredBytes())
+	r.term.BackgroundMemory.Acquire(context.Background(), size, sched.Forever)
+	defer r.term.BackgroundMemory.Release(size)
+	write := r.runner.openWrite()
+	defer r.runner.closeWrite(write)
+	written, err := r.term.Stripes.Rebuild(layout, positions, write, cause)
+	if err != nil {
+		return err
+	}
+	if err := r.term.CommitWithRetry(&state.ReplaceChunksOperation{Layout: written.Layout}, nil); err != nil {
+		return err
+	}
+	r.chunks.recordPresence(written, write)
+	replaced := chunksByNode{}
+	for position, chunk := range layout.Chunks {
+		if written.Layout.Chunks[position] != chunk {
+			replaced[chunk.Node] = append(replaced[chunk.Node], layout.GetChunkID(position))
+		}
+	}
+	r.chunks.callNodes(replaced, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
+		// Referencing shards follow the layouts of a draining node's chunks anyway.
+		if node.IsDraining {
+			return r.term.Chunks.Free(node.Address, ids)
+		}
+		return r.term.Chunks.Revoke(node.Address, ids)
+	})
+	return nil
+}

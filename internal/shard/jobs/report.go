@@ -1,0 +1,138 @@
+package jobs
+
+import (
+	"math"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/tile"
+)
+
+// Report is a leader's summary of its shard. Byte counts are of tile contents unless noted.
+type Report struct {
+	Shard clustermap.ShardID `json:"shard"`
+	// Term orders the reports of one shard; a deposed leader can still report an earlier term.
+	Term uint64 `json:"term"`
+	// MapVersion is the version of the cluster map that the redundancy fields are based on.
+	MapVersion        uint64              `json:"map_version"`
+	Voters            []clustermap.NodeID `json:"voters"`
+	HealthyVoterCount int                 `json:"healthy_voter_count"`
+	// IsFullyRedundant reports five healthy voters, three copies of every staged payload, and
+	// every chunk verified as present on a node that is up.
+	IsFullyRedundant bool `json:"is_fully_redundant"`
+	// SurvivableFailures is how many more nodes the worst-placed data can lose. It is negative
+	// if some data is unreadable.
+	SurvivableFailures int `json:"survivable_failures"`
+	// Placement is nil in the report of an earlier release.
+	Placement *PlacementReport `json:"placement,omitempty"`
+	// IsFull reports that puts are refused, because the capacity disks take no further stripe.
+	IsFull bool `json:"is_full,omitempty"`
+
+	// Range is nil in the report of an earlier release. While IsHandingOff, the counts below include
+	// tiles outside it, which a split has given to other shards.
+	Range        *tile.Range `json:"range,omitempty"`
+	IsHandingOff bool        `json:"is_handing_off,omitempty"`
+
+	// LogicalBytesWritten is the total of all applied puts.
+	LogicalBytesWritten int64 `json:"logical_bytes_written"`
+	// LogicalBytesSealed is the part of LogicalBytesWritten that has reached a segment.
+	LogicalBytesSealed int64 `json:"logical_bytes_sealed"`
+	TileCount          int64 `json:"tile_count"`
+	// LiveBytes includes StagedBytes.
+	LiveBytes   int64 `json:"live_bytes"`
+	StagedBytes int64 `json:"staged_bytes"`
+	// DeadBytes is the deleted and overwritten tiles in segments that are not freed yet.
+	DeadBytes    int64 `json:"dead_bytes"`
+	SegmentCount int   `json:"segment_count"`
+	// StoredBytes is the size of all chunks, with parity and framing. PaddingBytes is the part
+	// of their data chunks that holds nothing.
+	StoredBytes  int64 `json:"stored_bytes"`
+	PaddingBytes int64 `json:"padding_bytes"`
+
+	// CompactionBudgetBytes is the capacity bytes that compaction may still write. Debt is negative.
+	CompactionBudgetBytes int64 `json:"compaction_budget_bytes"`
+	// ReclaimBacklogBytes is the dead bytes in segments that are due for compaction or freeing.
+	ReclaimBacklogBytes int64 `json:"reclaim_backlog_bytes"`
+	// DegradedSegmentCount counts the segments with a chunk that is missing or unreachable.
+	DegradedSegmentCount int `json:"degraded_segment_count"`
+	// DrainingChunkCount counts the chunks that are still on each draining node.
+	DrainingChunkCount map[clustermap.NodeID]int `json:"draining_chunk_count,omitempty"`
+}
+
+// BuildReport summarizes the shard.
+func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyzer) Report {
+	status := j.term.Replica.GetStatus()
+	j.runner.lockShared()
+	defer j.runner.unlockShared()
+	report := Report{
+		Shard:                 j.term.ID,
+		Term:                  j.term.Number,
+		MapVersion:            clusterMap.Version,
+		Voters:                status.Voters,
+		HealthyVoterCount:     status.HealthyVoterCount,
+		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
+		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - clustermap.QuorumSize,
+		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8},
+		Range:                 new(j.state.GetRange()),
+		IsHandingOff:          j.state.GetRangeState().Phase == state.PhaseHandingOff,
+		IsFull:                j.Sealer.isFull(),
+		LogicalBytesWritten:   j.state.GetTotals().LogicalWritten,
+		LogicalBytesSealed:    j.state.GetTotals().LogicalSealed,
+		TileCount:             j.state.GetTotals().TileCount,
+		LiveBytes:             j.state.GetTotals().LiveBytes,
+		StagedBytes:           int64(j.state.GetTotals().StagedBytes),
+		CompactionBudgetBytes: j.state.GetTotals().GetCompactionBudget(),
+	}
+	if j.state.GetTotals().PinnedBytes > 0 {
+		report.IsFullyRedundant = report.IsFullyRedundant && status.MinPayloadCopies >= clustermap.PayloadCopyCount
+		report.SurvivableFailures = min(report.SurvivableFailures, max(status.MinPayloadCopies-1, 0))
+	}
+	for counted := range j.state.VisitSegments {
+		if _, isFreed := j.Reclaimer.getFreedAt(counted.Layout.ID); !isFreed {
+			j.addSegmentToReport(&report, counted, clusterMap)
+			if counted.IsReferenced() || j.locks.isFilling(counted) {
+				analyzer.addSegment(report.Placement, counted.Layout)
+			}
+		}
+	}
+	return report
+}
+
+func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, clusterMap *clustermap.Map) {
+	layout := counted.Layout
+	if counted.OwnerShard == 0 {
+		report.SegmentCount++
+		report.StoredBytes += int64(layout.GetStoredBytes())
+		report.PaddingBytes += int64(layout.DataCount*layout.ChunkDataSize - layout.TileBytes - layout.DirectorySize)
+	}
+	if j.locks.isFilling(counted) {
+		return
+	}
+	deadBytes := int64(max(counted.AttributedBytes-counted.LiveBytes, 0))
+	report.DeadBytes += deadBytes
+	if compaction.IsDue(counted.AttributedBytes, counted.LiveBytes) && (counted.LiveBytes > 0 || len(counted.References) == 0) {
+		report.ReclaimBacklogBytes += deadBytes
+	}
+	if !counted.IsReferenced() {
+		return
+	}
+	margin := layout.ParityCount
+	j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
+		node := clusterMap.GetNode(layout.Chunks[position].Node)
+		if node != nil && node.IsDraining {
+			if report.DrainingChunkCount == nil {
+				report.DrainingChunkCount = map[clustermap.NodeID]int{}
+			}
+			report.DrainingChunkCount[node.ID]++
+		}
+		report.IsFullyRedundant = report.IsFullyRedundant && health <= chunkDraining
+		if health >= chunkOffline {
+			margin--
+		}
+	})
+	if margin < layout.ParityCount {
+		report.DegradedSegmentCount++
+	}
+	report.SurvivableFailures = min(report.SurvivableFailures, margin)
+}

@@ -1,0 +1,69 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/stripe"
+)
+
+// rewriteSegments relocates all live tiles of reserved segments, which leaves them wholly dead.
+func (r *relocator) rewriteSegments(records []state.SegmentRecord, cause device.Cause) error {
+	var survivors []*liveTile
+	var reads []stripe.TileRead
+	for _, record := range records {
+		tiles, err := r.listSealedTiles(record.Layout, cause)
+		if err != nil {
+			return err
+		}
+		for _, survivor := range tiles {
+			reads = append(reads, stripe.TileRead{Layout: record.Layout, Offset: survivor.source.Offset, Size: survivor.size, Checksum: survivor.checksum})
+		}
+		survivors = append(survivors, tiles...)
+	}
+	size := int64(sumSizes(survivors))
+	r.term.BackgroundMemory.Acquire(context.Background(), size, sched.Forever)
+	defer r.term.BackgroundMemory.Release(size)
+	r.term.Stripes.ReadBackground(reads, cause)
+	for index, read := range reads {
+		if read.Err != nil {
+			return fmt.Errorf("read segment %v: %w", read.Layout.ID, read.Err)
+		}
+		survivors[index].data = read.Data
+	}
+	rest, err := r.rewriteIntoStripes(survivors, cause)
+	if err != nil {
+		return err
+	}
+	r.node.Budget.restagedBytes.Add(int64(sumSizes(rest)))
+	return r.restageTiles(rest, cause)
+}
+
+// listSealedTiles returns the live tiles of a segment, in offset order and without their data.
+func (r *relocator) listSealedTiles(layout *segment.Layout, cause device.Cause) ([]*liveTile, error) {
+	directory, err := r.term.Stripes.ReadDirectory(layout, cause)
+	if err != nil {
+		return nil, fmt.Errorf("read directory of segment %v: %w", layout.ID, err)
+	}
+	var tiles []*liveTile
+	err = r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) { tiles = findLiveMembers(index, layout.ID, directory) })
+	if err == nil && len(tiles) == 0 && r.getLiveBytes(layout) > 0 {
+		err = errors.New("segment has live bytes, but the index refers to no tile of its directory")
+	}
+	return tiles, err
+}
+
+func (r *relocator) getLiveBytes(layout *segment.Layout) int {
+	r.state.RLock()
+	defer r.state.RUnlock()
+	if current := r.state.FindSegment(layout.ID); current != nil {
+		return current.LiveBytes
+	}
+	return 0
+}

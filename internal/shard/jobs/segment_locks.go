@@ -1,0 +1,63 @@
+package jobs
+
+import (
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/shard/state"
+)
+
+// segmentLocks keeps jobs from using or freeing the segments of other jobs. The runner's lock guards it.
+type segmentLocks struct {
+	// locked is the segments that a task is compacting, repairing, purging or freeing.
+	locked map[chunkstore.SegmentID]struct{}
+	// pinned is the segments that a split has sent to a child. They are not freed.
+	pinned map[chunkstore.SegmentID]struct{}
+	// openWrites is the stripe writes whose chunks may still become referenced.
+	openWrites        map[chunkstore.WriteID]struct{}
+	lastWriteSequence uint64
+}
+
+func newSegmentLocks() *segmentLocks {
+	return &segmentLocks{locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, openWrites: map[chunkstore.WriteID]struct{}{}}
+}
+
+// isIdle reports that no task uses the segment, so that its live bytes can only fall.
+func (s *segmentLocks) isIdle(candidate *state.Segment) bool {
+	_, isLocked := s.locked[candidate.Layout.ID]
+	return !isLocked && !s.isFilling(candidate)
+}
+
+// isFilling reports that tiles are still being relocated into the segment.
+func (s *segmentLocks) isFilling(candidate *state.Segment) bool {
+	return s.isOpen(candidate.Layout.ID.WriteID) && candidate.OwnerShard == 0
+}
+
+func (s *segmentLocks) isOpen(write chunkstore.WriteID) bool {
+	_, isOpen := s.openWrites[write]
+	return isOpen
+}
+
+// isFreeable reports that no shard refers to the segment, or ever will.
+func (s *segmentLocks) isFreeable(candidate *state.Segment) bool {
+	_, isPinned := s.pinned[candidate.Layout.ID]
+	return !isPinned && !candidate.IsReferenced() && !s.isFilling(candidate)
+}
+
+func (s *segmentLocks) lockSegments(records []state.SegmentRecord) {
+	for _, record := range records {
+		s.locked[record.Layout.ID] = struct{}{}
+	}
+}
+
+func (s *segmentLocks) unlockSegments(records []state.SegmentRecord) {
+	for _, record := range records {
+		delete(s.locked, record.Layout.ID)
+	}
+}
+
+func listRecords(segments []*state.Segment) []state.SegmentRecord {
+	records := make([]state.SegmentRecord, len(segments))
+	for index, listed := range segments {
+		records[index] = listed.SegmentRecord
+	}
+	return records
+}

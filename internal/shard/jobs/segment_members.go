@@ -1,0 +1,49 @@
+package jobs
+
+import (
+	"slices"
+	"strings"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// findLiveMembers returns those of a directory's members that the index locates in the segment, in
+// offset order.
+func findLiveMembers(index *tileindex.Reader, id chunkstore.SegmentID, members []segment.Tile) []*liveTile {
+	var live []*liveTile
+	var partialKeys []tile.RoutingKey
+	isPartialOffset := map[int]bool{}
+	for _, member := range members {
+		if member.IsKeyPartial {
+			partialKeys = append(partialKeys, member.Key)
+			isPartialOffset[member.Offset] = true
+		} else if entry, isFound := index.FindEntry(member.Key); isFound && entry.Location == (tileindex.Location{Segment: id, Offset: member.Offset}) {
+			live = append(live, newLiveTile(member.Key, entry))
+		}
+	}
+	slices.Sort(partialKeys)
+	var scanned tile.RoutingKey
+	for _, prefix := range partialKeys {
+		if scanned != "" && strings.HasPrefix(string(prefix), string(scanned)) {
+			continue
+		}
+		scanned = prefix
+		for isValid := index.Seek(prefix); isValid; isValid = index.Next() {
+			key := index.GetKey()
+			if !strings.HasPrefix(string(key), string(prefix)) {
+				break
+			}
+			if key.IsCatalog() {
+				continue
+			}
+			if entry := index.GetEntry(); entry.Location.Segment == id && isPartialOffset[entry.Location.Offset] {
+				live = append(live, newLiveTile(key, entry))
+			}
+		}
+	}
+	slices.SortFunc(live, func(a, b *liveTile) int { return a.source.Offset - b.source.Offset })
+	return live
+}

@@ -1,0 +1,369 @@
+package jobs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// A split copies the upper parts of a shard's index into new Raft groups, the children, on any nodes.
+// Staged tiles are copied, and segments are referenced, so no segment is rewritten.
+//
+//  1. The control group reserves all children in one map version. Clients do not see them.
+//  2. The parent's leader copies their ranges, and then the keys that clients have changed meanwhile.
+//  3. It refuses writes to the ranges, and copies the last changes.
+//  4. It commits the handoff, with a reference for each segment that a child refers to.
+//  5. It activates the children, has the control group publish them in one map version, and drops
+//     its own entries.
+//
+// A new leader starts step 2 again under a later attempt, or continues at step 5.
+
+const (
+	// maxCatchUpRounds bounds the rounds of step 2 after the first, and maxChangedKeys their backlog.
+	maxCatchUpRounds = 16
+	maxChangedKeys   = 1 << 20
+	// finalChangeCount is the backlog for each child from which step 3 starts.
+	finalChangeCount = importSliceCount / 4
+	splitCallTimeout = 5 * time.Second
+	// maxSealWait bounds the time for which step 2 waits for running seals.
+	maxSealWait = 2 * time.Second
+	// maxHandoffWait bounds the time for which a refusal is held back during steps 3 to 5.
+	maxHandoffWait = 500 * time.Millisecond
+)
+
+// ErrAttemptReplaced is a child's refusal of a step of an earlier attempt.
+var ErrAttemptReplaced = errors.New("child has begun another import")
+
+// SplitRegistry is the control group's part of a split. Both methods block and are idempotent.
+type SplitRegistry interface {
+	// ReserveShards adds a pending child for each of the ascending ranges, unless parent has children.
+	ReserveShards(parent clustermap.ShardID, ranges []tile.Range) error
+	// PublishShards moves the ranges of a pending child and its siblings from their parent to them.
+	PublishShards(child clustermap.ShardID) error
+}
+
+// Splitter decides when a shard splits, and runs the split.
+type Splitter struct {
+	*environment
+	sealer       *Sealer
+	load         loadTracker
+	attemptCount uint64
+	// copy is the running attempt, or nil.
+	copy *splitCopy
+	// handoff is the event that ends the latest step 3, once the children are published or it has failed.
+	handoff atomic.Pointer[sched.Event]
+	pacer   splitPacer
+}
+
+// splitCopy is one attempt to fill the children.
+type splitCopy struct {
+	*environment
+	splitter *Splitter
+	attempt  protocol.Fence
+	// children is in key order, and keys is the union of their ranges.
+	children []*childCopy
+	keys     tile.Range
+
+	// The runner's lock guards these.
+	changedKeys map[tile.RoutingKey]struct{}
+	isOverrun   bool
+}
+
+// noteChanges records the records that applied entries have changed. The caller holds the runner's lock.
+func (s *Splitter) noteChanges(records []tileindex.Record) {
+	if s.copy == nil {
+		return
+	}
+	for index := range records {
+		if changed := &records[index]; changed.IsChanged && s.copy.keys.Contains(changed.Key) {
+			s.copy.isOverrun = s.copy.isOverrun || len(s.copy.changedKeys) >= maxChangedKeys
+			if !s.copy.isOverrun {
+				s.copy.changedKeys[changed.Key] = struct{}{}
+			}
+		}
+	}
+}
+
+// RecordRead counts a read of key towards the shard's load.
+func (s *Splitter) RecordRead(key tile.RoutingKey) { s.load.record(key, 1, s.term.Scheduler.Random) }
+
+// RecordWrite counts a write of key towards the shard's load.
+func (s *Splitter) RecordWrite(key tile.RoutingKey) {
+	s.load.record(key, writeLoad, s.term.Scheduler.Random)
+}
+
+// WaitForCopy returns once the running copy, if there is one, admits a write of keys.
+func (s *Splitter) WaitForCopy(keys []tile.RoutingKey) { s.pacer.waitForTokens(s.term.Scheduler, keys) }
+
+// scheduleSplit continues a split, or starts one that is due. The caller holds the runner's lock.
+func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
+	hotKeys := s.load.findSplitKeys(s.term.Now(), s.state.GetRange(), len(clusterMap.Nodes))
+	if s.node.splits == nil || !s.runner.canStart(jobSplit) {
+		return
+	}
+	var work func() error
+	switch {
+	case s.state.GetRangeState().Phase == state.PhaseHandingOff:
+		work = s.resumeSplit
+	case slices.ContainsFunc(clusterMap.PendingShards, s.isOwnChild):
+		s.copy = s.newSplitCopy(s.listChildren(clusterMap))
+		work = s.copy.run
+	case len(hotKeys) > 0:
+		work = func() error { return s.reserveChildren(hotKeys...) }
+	case s.state.GetTotals().TileCount > s.node.splitTileCount:
+		tileCount := s.state.GetTotals().TileCount
+		work = func() error {
+			middleKey, err := s.FindMiddleKey(tileCount)
+			if err != nil {
+				return err
+			}
+			return s.reserveChildren(middleKey)
+		}
+	default:
+		return
+	}
+	s.runner.start(task{kind: jobSplit, run: work, finish: func(error) {
+		s.copy = nil
+		clear(s.locks.pinned)
+	}})
+}
+
+// isOwnChild reports whether a pending shard waits to be filled by this one.
+func (s *Splitter) isOwnChild(pending clustermap.Shard) bool {
+	return pending.Parent == s.term.ID && s.state.GetRange().Contains(pending.Range.Start)
+}
+
+// listChildren returns the shard's pending children in key order.
+func (s *Splitter) listChildren(clusterMap *clustermap.Map) []clustermap.Shard {
+	children := slices.DeleteFunc(slices.Clone(clusterMap.PendingShards), func(pending clustermap.Shard) bool { return pending.Parent != s.term.ID })
+	slices.SortFunc(children, func(a, b clustermap.Shard) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+	return children
+}
+
+// reserveChildren is step 1. starts is ascending.
+func (s *Splitter) reserveChildren(starts ...tile.RoutingKey) error {
+	keys := s.state.GetRange()
+	if starts[0] <= keys.Start || !keys.Contains(starts[len(starts)-1]) {
+		return nil
+	}
+	ranges := make([]tile.Range, len(starts))
+	for index, start := range slices.Backward(starts) {
+		ranges[index], keys.End = tile.Range{Start: start, End: keys.End}, start
+	}
+	return s.node.splits.ReserveShards(s.term.ID, ranges)
+}
+
+// callSplitStep commits a step in another shard, and returns the references of the response.
+func callSplitStep(term *leadership.Term, shard clustermap.ShardID, step *state.SplitOperation) ([]state.SegmentReference, error) {
+	reader, err := term.Router.Call(context.Background(), shard, codec.MethodSplitStep, splitCallTimeout, step.Append(nil))
+	if err != nil {
+		return nil, fmt.Errorf("step %d in shard %d: %w", step.Step, shard, err)
+	}
+	return codec.ReadSlice(reader, state.ReadSegmentReference), reader.Err()
+}
+
+// newSplitCopy begins the next attempt. The caller holds the runner's lock.
+func (s *Splitter) newSplitCopy(children []clustermap.Shard) *splitCopy {
+	s.attemptCount++
+	created := &splitCopy{
+		environment: s.environment, splitter: s, attempt: protocol.Fence{Term: s.term.GetInheritedTerm(), Index: s.attemptCount},
+		keys:        tile.Range{Start: children[0].Range.Start, End: children[len(children)-1].Range.End},
+		changedKeys: map[tile.RoutingKey]struct{}{},
+	}
+	for _, child := range children {
+		target := state.RangeState{Keys: child.Range, Depth: s.state.GetRangeState().Depth + 1, Phase: state.PhaseImporting, Peer: s.term.ID, Attempt: created.attempt}
+		created.children = append(created.children, &childCopy{environment: s.environment, parent: created, childID: child.ID, target: target, sentSegments: map[chunkstore.SegmentID]struct{}{}})
+	}
+	return created
+}
+
+// visitChildren calls visit for all children in parallel.
+func (s *splitCopy) visitChildren(visit func(child *childCopy) error) error {
+	return sequencer.VisitInParallel(s.term.Scheduler, s.children, len(s.children), visit)
+}
+
+// run is steps 2 to 5.
+func (s *splitCopy) run() error {
+	defer s.splitter.pacer.release()
+	startedAt := s.term.Now()
+	s.waitForSeals()
+	if err := s.visitChildren((*childCopy).copyRange); err != nil {
+		return err
+	}
+	if err := s.copyChanges(finalChangeCount * len(s.children)); err != nil {
+		return err
+	}
+	handoff := &sched.Event{}
+	s.splitter.handoff.Store(handoff)
+	defer handoff.Set()
+	copiedAt := s.term.Now()
+	if err := s.handOff(); err != nil {
+		return err
+	}
+	s.splitter.pacer.release()
+	if err := s.splitter.publishChildren(); err != nil {
+		return err
+	}
+	handoff.Set()
+	s.term.Logger.Info("shard has split", "shard", s.term.ID, "child_count", len(s.children), "copy_time", copiedAt-startedAt, "handoff_time", s.term.Now()-copiedAt)
+	return s.splitter.finishSplit()
+}
+
+// waitForSeals lets the running seals finish. The tiles that they relocate after the copy has read
+// them would be sealed again by a child, and leave dead space for the parent to compact.
+func (s *splitCopy) waitForSeals() {
+	for deadline := s.term.Now() + maxSealWait; s.term.Now() < deadline; {
+		s.runner.lockShared()
+		isWaiting := s.splitter.sealer.areSealsPostponed() && s.runner.countRunning(jobSealPlan, jobSeal) > 0
+		s.runner.unlockShared()
+		if !isWaiting || s.term.Sleep(sequencer.AdmissionRetryDelay) != nil {
+			return
+		}
+	}
+}
+
+// handOff is steps 3 and 4.
+func (s *splitCopy) handOff() error {
+	parent := s.state.GetRangeState()
+	parent.Keys.End, parent.Phase, parent.Peer, parent.Attempt = s.keys.Start, state.PhaseHandingOff, s.children[0].childID, s.attempt
+	s.term.Sequencer.RestrictRange(&parent.Keys)
+	defer s.term.Sequencer.RestrictRange(nil)
+	if err := s.term.CommitWithRetry(&state.SplitOperation{Step: state.StepBarrier}, nil); err != nil {
+		return err
+	}
+	if err := s.copyChanges(0); err != nil {
+		return err
+	}
+	err := s.visitChildren(func(child *childCopy) (err error) {
+		child.references, err = callSplitStep(s.term, child.childID, &state.SplitOperation{Step: state.StepBarrier, Target: child.target})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	s.runner.lockShared()
+	isComplete := len(s.changedKeys) == 0 && !s.isOverrun
+	s.runner.unlockShared()
+	if !isComplete {
+		return errors.New("tiles kept moving during the final copy")
+	}
+	step := &state.SplitOperation{Step: state.StepHandOff, Target: parent}
+	for _, child := range s.children {
+		step.References = append(step.References, child.references...)
+	}
+	return s.term.CommitWithRetry(step, nil)
+}
+
+// WaitForHandoff delays a refusal of a key until the map has the key's new shard. The sender then
+// needs one refresh and no backoff.
+func (s *Splitter) WaitForHandoff() {
+	if handoff := s.handoff.Load(); handoff != nil {
+		handoff.Wait(context.Background(), s.term.Scheduler, maxHandoffWait)
+	}
+}
+
+// visitKeySlices calls visit with the index's keys in a range, one bounded slice at a time.
+func visitKeySlices(term *leadership.Term, keys tile.Range, visit func(keys []tile.RoutingKey) error) error {
+	for {
+		var slice []tile.RoutingKey
+		err := term.Index.Read(keys, func(index *tileindex.Reader) {
+			for isValid := index.Seek(keys.Start); isValid && len(slice) < importSliceCount; isValid = index.Next() {
+				slice = append(slice, index.GetKey())
+			}
+		})
+		if err != nil || len(slice) == 0 {
+			return err
+		}
+		keys.Start = slice[len(slice)-1] + "\x00"
+		if err := errors.Join(term.Sleep(0), visit(slice)); err != nil {
+			return err
+		}
+	}
+}
+
+// copyChanges copies changed keys until at most limit are left, in at most maxCatchUpRounds rounds.
+func (s *splitCopy) copyChanges(limit int) error {
+	for range maxCatchUpRounds {
+		s.runner.lock()
+		changed, isOverrun := s.changedKeys, s.isOverrun
+		isDone := len(changed) <= limit
+		if !isDone {
+			s.changedKeys = map[tile.RoutingKey]struct{}{}
+		}
+		s.runner.unlock()
+		if isOverrun {
+			return fmt.Errorf("more than %d keys changed during the copy", maxChangedKeys)
+		}
+		if isDone {
+			break
+		}
+		keys := slices.Sorted(maps.Keys(changed))
+		if err := s.visitChildren(func(child *childCopy) error { return child.copyOwnKeys(keys) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// resumeSplit is step 5 after a failure.
+func (s *Splitter) resumeSplit() error {
+	if err := s.publishChildren(); err != nil {
+		return err
+	}
+	s.term.Logger.Info("shard has split", "shard", s.term.ID)
+	return s.finishSplit()
+}
+
+func (s *Splitter) publishChildren() error {
+	current, clusterMap := s.state.GetRangeState(), s.term.Maps.GetMap()
+	if peer := clusterMap.GetShard(current.Peer); peer == nil {
+		return fmt.Errorf("map version %d does not have the child %d yet", clusterMap.Version, current.Peer)
+	} else if peer.Parent != s.term.ID {
+		return nil
+	}
+	children := s.listChildren(clusterMap)
+	err := sequencer.VisitInParallel(s.term.Scheduler, children, len(children), func(child clustermap.Shard) error {
+		_, err := callSplitStep(s.term, child.ID, &state.SplitOperation{Step: state.StepActivate, Target: current})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.node.splits.PublishShards(current.Peer)
+}
+
+// finishSplit drops the entries of the published children.
+func (s *Splitter) finishSplit() error {
+	current := s.state.GetRangeState()
+	if err := DropRecords(s.term, tile.Range{Start: current.Keys.End}, current.Attempt); err != nil {
+		return err
+	}
+	return s.term.CommitWithRetry(&state.SplitOperation{Step: state.StepFinish}, nil)
+}
+
+// DropRecords removes the index records in keys, during the split attempt.
+func DropRecords(term *leadership.Term, keys tile.Range, attempt protocol.Fence) error {
+	return visitKeySlices(term, keys, func(slice []tile.RoutingKey) error {
+		dropped := &state.ImportOperation{Attempt: attempt, Records: make([]state.ImportedRecord, len(slice))}
+		for index, key := range slice {
+			dropped.Records[index].Key = key
+		}
+		return term.CommitWithRetry(dropped, nil)
+	})
+}

@@ -1,0 +1,165 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// importSliceCount and importSliceBytes bound one ImportOperation.
+	importSliceCount = 1024
+	importSliceBytes = 1 << 20
+	// importSliceSegmentCount bounds its segment records.
+	importSliceSegmentCount = 256
+)
+
+// childCopy sends index records to one child. One task uses it at a time.
+type childCopy struct {
+	*environment
+	parent  *splitCopy
+	childID clustermap.ShardID
+	// target is the child's range state during the copy.
+	target   state.RangeState
+	sequence uint64
+	// sending is the import in flight, or nil. The next one is read meanwhile.
+	sending      *sequencer.PendingCall
+	sentSegments map[chunkstore.SegmentID]struct{}
+	references   []state.SegmentReference
+}
+
+// copyRange empties the child, and copies all keys of its range once.
+func (s *childCopy) copyRange() error {
+	if _, err := callSplitStep(s.term, s.childID, &state.SplitOperation{Step: state.StepBeginImport, Target: s.target}); err != nil {
+		return err
+	}
+	if err := visitKeySlices(s.term, s.target.Keys, s.copyKeys); err != nil {
+		return err
+	}
+	if err := s.waitForImport(); err != nil {
+		return err
+	}
+	return s.sendBudget()
+}
+
+// copyOwnKeys copies those of the sorted keys that are in the child's range.
+func (s *childCopy) copyOwnKeys(keys []tile.RoutingKey) error {
+	own := slices.DeleteFunc(slices.Clone(keys), func(key tile.RoutingKey) bool { return !s.target.Keys.Contains(key) })
+	for slice := range slices.Chunk(own, importSliceCount) {
+		if err := s.copyKeys(slice); err != nil {
+			return err
+		}
+	}
+	return s.waitForImport()
+}
+
+// copyKeys sends the current records of keys to the child. A tile that moves before its segment is
+// pinned or its content is read counts as changed.
+func (s *childCopy) copyKeys(keys []tile.RoutingKey) error {
+	// The records that are read below include every change so far.
+	s.runner.lock()
+	for _, key := range keys {
+		delete(s.parent.changedKeys, key)
+	}
+	s.runner.unlock()
+	for len(keys) > 0 {
+		records, err := s.readRecords(keys)
+		if err != nil {
+			return err
+		}
+		keys = keys[len(records):]
+		imported, err := s.buildImport(records)
+		if err != nil {
+			return err
+		}
+		body := append([][]byte{imported.Append(nil)}, imported.Contents...)
+		if err := s.waitForImport(); err != nil {
+			return err
+		}
+		s.parent.splitter.pacer.recordCopy(s.parent.keys, len(records))
+		sending := &sequencer.PendingCall{}
+		s.sending = sending
+		s.term.Scheduler.Go(func() {
+			_, err := s.term.Router.Call(context.Background(), s.childID, codec.MethodImport, splitCallTimeout, body...)
+			sending.Finish(err)
+		})
+	}
+	return nil
+}
+
+func (s *childCopy) waitForImport() error {
+	if s.sending == nil {
+		return nil
+	}
+	if err := s.sending.WaitForResult(s.term.Scheduler); err != nil {
+		return fmt.Errorf("import into shard %d: %w", s.childID, err)
+	}
+	return nil
+}
+
+// readRecords returns the records of as many of keys as fit one ImportOperation.
+func (s *childCopy) readRecords(keys []tile.RoutingKey) (records []state.ImportedRecord, err error) {
+	size, segments := 0, map[chunkstore.SegmentID]struct{}{}
+	err = s.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		for _, key := range keys {
+			read := tileindex.ReadRecord(index, key)
+			if size += len(key) + len(read.Entry.Info.Attributes); read.Entry.Location.IsStaged() {
+				size += read.Entry.Info.Size
+			}
+			if segments[read.Entry.Location.Segment] = struct{}{}; len(records) > 0 && (size > importSliceBytes || len(segments) > importSliceSegmentCount) {
+				return
+			}
+			records = append(records, state.ImportedRecord{Key: key, Exists: read.Exists, Entry: read.Entry, CatalogAt: read.Generation})
+		}
+	})
+	return records, err
+}
+
+func (s *childCopy) buildImport(records []state.ImportedRecord) (*state.ImportOperation, error) {
+	staged := make([]*liveTile, len(records))
+	for index, record := range records {
+		if record.Entry.Location.IsStaged() {
+			staged[index] = newLiveTile(record.Key, record.Entry)
+		}
+	}
+	if _, err := s.relocator.readStagedTiles(slices.DeleteFunc(slices.Clone(staged), func(read *liveTile) bool { return read == nil }), device.CauseRebalance); err != nil {
+		return nil, err
+	}
+	s.sequence++
+	imported := &state.ImportOperation{Attempt: s.parent.attempt, Sequence: s.sequence}
+	s.runner.lock()
+	defer s.runner.unlock()
+	for index, record := range records {
+		id := record.Entry.Location.Segment
+		holder := s.state.FindSegment(id)
+		switch _, isSent := s.sentSegments[id]; {
+		case staged[index] != nil && staged[index].data != nil:
+			imported.Contents = append(imported.Contents, staged[index].data)
+		case staged[index] != nil, record.Entry.Location.IsSealed() && !isSent && (holder == nil || holder.LiveBytes == 0):
+			s.parent.changedKeys[record.Key] = struct{}{}
+			continue
+		case record.Entry.Location.IsSealed() && !isSent:
+			s.locks.pinned[id], s.sentSegments[id] = struct{}{}, struct{}{}
+			imported.Segments = append(imported.Segments, holder.SegmentRecord)
+		}
+		imported.Records = append(imported.Records, record)
+	}
+	return imported, nil
+}
+
+// sendBudget is called once the child has copied its range.
+func (s *childCopy) sendBudget() error {
+	s.state.RLock()
+	inherited := &state.InheritBudgetOperation{Ledger: s.state.GetTotals().Ledger, SealedLiveBytes: s.state.GetTotals().GetSealedLiveBytes()}
+	s.state.RUnlock()
+	return sendAttribution(s.term, s.childID, inherited)
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"sync/atomic"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/shard/catalog"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+)
+
+// shardReplica is one replica of a shard on this node. It implements replication.StateMachine.
+type shardReplica struct {
+	service   *Service
+	id        clustermap.ShardID
+	raft      replication.Replica
+	machine   *state.Machine
+	state     state.View
+	changeLog sequencer.ChangeLog
+	// hasDeadSegment is set when a segment loses its last tile, until a leader has been told.
+	hasDeadSegment bool
+	// leader is nil unless the replica leads.
+	leader atomic.Pointer[leader]
+}
+
+// leader serves the requests of one term. A successor can rebuild all of its state.
+type leader struct {
+	service   *Service
+	changeLog *sequencer.ChangeLog
+	term      *leadership.Term
+	catalog   *catalog.Registry
+	jobs      *jobs.Set
+	deletions catalog.DeletionLog
+	reader    *tileReader
+	writer    *tileWriter
+}
+
+// Load implements replication.StateMachine.
+func (r *shardReplica) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
+	r.changeLog.Reset(r.service.Scheduler.Now())
+	return r.machine.Load(appliedIndex)
+}
+
+// Apply implements replication.StateMachine.
+func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error {
+	current := r.leader.Load()
+	var caches *tileindex.Caches
+	var currentSequencer *sequencer.Sequencer
+	if current != nil {
+		caches, currentSequencer = current.term.Caches, current.term.Sequencer
+	}
+	applied, err := r.machine.Apply(entries, batch, caches)
+	if err != nil {
+		return err
+	}
+	r.service.deletePacer.putCount.Add(applied.PutCount)
+	for _, key := range applied.RemovedCatalogKeys {
+		r.service.emptied.add(key)
+	}
+	r.changeLog.AddEntries(entries, &applied, currentSequencer)
+	for _, index := range applied.ReleasedPayloads {
+		r.raft.ReleasePayload(index)
+	}
+	r.hasDeadSegment = r.hasDeadSegment || applied.HasDeadSegment
+	if current == nil {
+		return nil
+	}
+	applied.HasDeadSegment, r.hasDeadSegment = r.hasDeadSegment, false
+	if len(applied.ReleasedPayloads) > 0 {
+		current.term.Payloads.Remove(applied.ReleasedPayloads)
+	}
+	current.catalog.NoteShrunk(applied.ShrunkLocalities, current.term.Now())
+	current.jobs.FinishApply(&applied)
+	for index, entry := range entries {
+		currentSequencer.Complete(entry.Index, applied.Commands[index].Position, applied.Results[index])
+	}
+	return nil
+}
+
+// StartLeading implements replication.StateMachine.
+func (r *shardReplica) StartLeading(termNumber, _ uint64) {
+	service := r.service
+	term := &leadership.Term{
+		Node:     service.shared,
+		ID:       r.id,
+		Number:   termNumber,
+		Replica:  r.raft,
+		State:    r.state,
+		Caches:   &tileindex.Caches{Entries: service.entryTable.NewCache()},
+		Payloads: sequencer.NewPayloadCache(&service.payloadCacheFreeBytes),
+	}
+	term.Start()
+	started := &leader{service: service, changeLog: &r.changeLog, term: term, catalog: catalog.NewRegistry(term)}
+	started.jobs = jobs.NewSet(service.jobs, term, started.catalog)
+	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
+	started.writer = &tileWriter{service: service, changeLog: &r.changeLog, term: term, catalog: started.catalog, jobs: started.jobs}
+	r.state.RLock()
+	started.writer.minMapVersion = r.state.GetTotals().MinMapVersion
+	r.state.RUnlock()
+	r.leader.Store(started)
+	service.NotifyMapChanged()
+}
+
+// StopLeading implements replication.StateMachine.
+func (r *shardReplica) StopLeading() {
+	if previous := r.leader.Swap(nil); previous != nil {
+		previous.term.Stop()
+	}
+}
+
+// Close implements replication.StateMachine.
+func (r *shardReplica) Close() {
+	r.StopLeading()
+	r.service.removeReplica(r)
+}

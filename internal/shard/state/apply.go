@@ -1,0 +1,231 @@
+package state
+
+import (
+	"fmt"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// Applied is the effects of one call to Apply.
+type Applied struct {
+	// Commands and results have one element for each entry.
+	Commands []Command
+	Results  [][]WriteResult
+	// Records is the index records that the entries have read or changed, in key order.
+	Records []tileindex.Record
+	// ReleasedPayloads is the indexes of the payloads that have no live tile left.
+	ReleasedPayloads []uint64
+	// ShrunkLocalities has the locality of each run of deleted tiles.
+	ShrunkLocalities   []tile.RoutingKey
+	RemovedCatalogKeys []tile.RoutingKey
+	PutCount           int64
+	// HasDeadSegment reports that a segment has lost its last tile.
+	HasDeadSegment bool
+}
+
+// applyContext is the bookkeeping of one call to Apply.
+type applyContext struct {
+	*Machine
+	batch   kv.Batch
+	now     time.Duration
+	applied Applied
+
+	// payload is that of the current entry, and payloadOffset the start of the current operation's part.
+	payload       *Payload
+	payloadOffset int
+	payloadKeys   []tile.RoutingKey
+
+	changedPayloads []*Payload
+	changedSegments []*Segment
+	buffer          []byte
+}
+
+// Apply is described at replication.StateMachine. caches is nil unless the replica leads.
+//
+// The index is read and written without the mutex. Payloads and segments are added to memory
+// before the commit and removed after it, so a reader can always resolve a current index entry.
+func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *tileindex.Caches) (Applied, error) {
+	commands := make([]Command, len(entries))
+	var records recordSet
+	for index, entry := range entries {
+		decoded, err := decodeCommand(entry.Command)
+		if err != nil {
+			return Applied{}, fmt.Errorf("apply index %d of shard %d: %w", entry.Index, m.id, err)
+		}
+		commands[index] = decoded
+		for _, included := range decoded.Operations {
+			included.loadRecords(&records)
+		}
+	}
+	if err := records.load(m, caches); err != nil {
+		return Applied{}, err
+	}
+
+	results := make([][]WriteResult, len(entries))
+	c := applyContext{Machine: m, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records.records}}
+	m.mutex.Lock()
+	position := m.totals.position
+	for index, entry := range entries {
+		results[index] = c.applyEntry(entry, commands[index])
+	}
+	c.storeResults(commands, results, position)
+	c.storeReclaimTimes()
+	c.storeUsage()
+	m.mutex.Unlock()
+
+	records.store(m.id, batch)
+	if err := caches.Commit(records.records, batch); err != nil {
+		return Applied{}, err
+	}
+	c.removeDeadPayloads()
+	return c.applied, nil
+}
+
+func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []WriteResult {
+	c.payload, c.payloadOffset, c.payloadKeys = nil, 0, c.payloadKeys[:0]
+	if entry.Payload.Size > 0 {
+		c.payload = &Payload{Ref: entry.Payload, entries: &stagedEntries{}, isChanged: true}
+		c.payloads[entry.Index] = c.payload
+		c.totals.PinnedBytes += entry.Payload.Size
+		c.changedPayloads = append(c.changedPayloads, c.payload)
+	}
+	results := make([]WriteResult, len(decoded.Operations))
+	for index, applied := range decoded.Operations {
+		if write, isWrite := applied.(*WriteOperation); isWrite {
+			c.reclaimTimes.lastWriteAt = write.ModifiedAt
+		}
+		results[index] = applied.apply(c)
+		c.payloadOffset += decoded.payloadSizes[index]
+	}
+	if c.payload != nil && c.payload.LiveCount > 0 {
+		c.buffer = appendPayloadRecord(c.buffer[:0], entry.Payload, c.payloadKeys)
+		c.batch.Set(codec.GetPayloadKey(c.id, codec.PayloadRecordKind, entry.Index), c.buffer)
+		c.payload.isStored = true
+	}
+	if decoded.Position.Term != c.totals.position.Term {
+		c.storeTermEnd(decoded.Position.Term)
+	}
+	c.totals.AppliedIndex, c.totals.position = entry.Index, decoded.Position
+	return results
+}
+
+// stageTile records that the current operation's payload has the content of key at offset.
+func (c *applyContext) stageTile(key tile.RoutingKey, offset int) tileindex.Location {
+	c.payloadKeys = append(c.payloadKeys, key)
+	return tileindex.Location{PayloadIndex: c.payload.Ref.Index, Offset: c.payloadOffset + offset}
+}
+
+// updateLiveTotals adds (sign 1) or subtracts (sign -1) a tile in the live totals of its location. A
+// staged tile is added directly after its stageTile.
+func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
+	size := sign * entry.Info.Size
+	c.totals.TileCount += int64(sign)
+	c.totals.LiveBytes += int64(size)
+	switch {
+	case entry.Location.IsStaged():
+		payload := c.payloads[entry.Location.PayloadIndex]
+		payload.LiveBytes += size
+		payload.LiveCount += sign
+		c.totals.StagedBytes += size
+		c.totals.StagedCount += sign
+		if sign > 0 {
+			payload.addEntry(entry, len(c.payloadKeys)-1)
+		} else {
+			payload.removeEntry(entry.Location.Offset)
+		}
+		if !payload.isChanged {
+			payload.isChanged, c.changedPayloads = true, append(c.changedPayloads, payload)
+		}
+	case entry.Location.IsSealed():
+		holder := c.segments[entry.Location.Segment]
+		if sign < 0 {
+			holder.LastDeleteAt = c.now
+			if !compaction.IsDue(holder.AttributedBytes, holder.LiveBytes) {
+				holder.DueAt = max(holder.DueAt, c.reclaimTimes.lastWriteAt)
+			}
+		}
+		holder.LiveBytes += size
+		c.applied.HasDeadSegment = c.applied.HasDeadSegment || holder.LiveBytes == 0
+		c.markChanged(holder)
+	}
+}
+
+func (c *applyContext) markChanged(holder *Segment) {
+	if !holder.isChanged {
+		holder.isChanged, c.changedSegments = true, append(c.changedSegments, holder)
+	}
+}
+
+func (c *applyContext) getSegmentKey(kind byte, id chunkstore.SegmentID) []byte {
+	return id.Append(codec.GetRecordKey(c.id, kind))
+}
+
+func (c *applyContext) storeSegment(record SegmentRecord) {
+	c.buffer = record.Append(append(c.buffer[:0], codec.FormatVersion))
+	c.batch.Set(c.getSegmentKey(codec.SegmentRecordKind, record.Layout.ID), c.buffer)
+}
+
+func (c *applyContext) addSegment(record SegmentRecord, cause device.Cause) {
+	added := newSealedSegment(record, c.now)
+	added.DueAt = c.reclaimTimes.lastWriteAt
+	c.segments[record.Layout.ID] = added
+	c.storeSegment(record)
+	// The second condition drops the sizes of small slides that are gone.
+	if c.slideSizes.add(record) || len(c.slideSizes) > 2*len(c.segments) {
+		c.isolateSlides()
+	}
+	switch writtenBytes := int64(record.Layout.GetStoredBytes()); cause {
+	case device.CauseSeal:
+		c.totals.Ledger.RecordSeal(int64(record.Layout.TileBytes), writtenBytes, c.totals.GetSealedLiveBytes()+int64(record.Layout.TileBytes))
+	case device.CauseCompaction:
+		c.totals.Ledger.RecordCompaction(writtenBytes)
+	}
+}
+
+// storeUsage writes the counters that the entries have changed.
+func (c *applyContext) storeUsage() {
+	for _, changed := range c.changedSegments {
+		changed.isChanged = false
+		if c.segments[changed.Layout.ID] != nil {
+			c.buffer = changed.appendUsage(c.buffer[:0])
+			c.batch.Set(c.getSegmentKey(codec.SegmentUsageRecordKind, changed.Layout.ID), c.buffer)
+		}
+	}
+	for _, changed := range c.changedPayloads {
+		changed.isChanged = false
+		if changed.LiveCount > 0 && changed.LiveBytes < changed.Ref.Size {
+			c.buffer = wire.AppendUvarint(wire.AppendUvarint(append(c.buffer[:0], codec.FormatVersion), changed.LiveBytes), changed.LiveCount)
+			c.batch.Set(codec.GetPayloadKey(c.id, codec.PayloadUsageRecordKind, changed.Ref.Index), c.buffer)
+			changed.isUsageStored = true
+		}
+		if changed.LiveCount == 0 && changed.isStored {
+			c.batch.Delete(codec.GetPayloadKey(c.id, codec.PayloadRecordKind, changed.Ref.Index))
+		}
+		if changed.LiveCount == 0 && changed.isUsageStored {
+			c.batch.Delete(codec.GetPayloadKey(c.id, codec.PayloadUsageRecordKind, changed.Ref.Index))
+		}
+	}
+	c.buffer = c.totals.append(c.buffer[:0])
+	c.batch.Set(codec.GetRecordKey(c.id, codec.TotalsRecordKind), c.buffer)
+}
+
+func (c *applyContext) removeDeadPayloads() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, changed := range c.changedPayloads {
+		if changed.LiveCount == 0 {
+			delete(c.payloads, changed.Ref.Index)
+			c.totals.PinnedBytes -= changed.Ref.Size
+			c.applied.ReleasedPayloads = append(c.applied.ReleasedPayloads, changed.Ref.Index)
+		}
+	}
+}

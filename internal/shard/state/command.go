@@ -1,0 +1,78 @@
+package state
+
+import (
+	"fmt"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/wire"
+)
+
+// A log entry's command is its version, the leader's position, and operations. Each operation is
+// the size of its part of the entry's payload, its kind and its fields.
+const (
+	// unframedCommandVersion is that of feature level 1. Only its fields delimit an operation.
+	unframedCommandVersion = 1
+	// framedCommandVersion puts its length before each operation. A later level can therefore append
+	// fields to a kind: its reader reads them if bytes remain.
+	framedCommandVersion = 2
+)
+
+// Command is a decoded log entry.
+type Command struct {
+	version      byte
+	Position     protocol.Fence
+	Operations   []Operation
+	payloadSizes []int
+}
+
+// ChooseCommandVersion returns the latest version that all nodes read.
+func ChooseCommandVersion(current *clustermap.Map) byte {
+	if current.HasLevel(clustermap.Level2) {
+		return framedCommandVersion
+	}
+	return unframedCommandVersion
+}
+
+// AppendCommandHeader starts a command.
+func AppendCommandHeader(buffer []byte, version byte, position protocol.Fence) []byte {
+	return position.Append(append(buffer, version))
+}
+
+// AppendOperation appends an encoded operation to a command that has its header.
+func AppendOperation(command, encoded []byte) []byte {
+	if command[0] == framedCommandVersion {
+		return wire.AppendBytes(command, encoded)
+	}
+	return append(command, encoded...)
+}
+
+func decodeCommand(encoded []byte) (Command, error) {
+	reader := wire.NewReader(encoded)
+	result := Command{version: reader.Byte(), Position: protocol.ReadFence(reader)}
+	if result.version > framedCommandVersion {
+		return result, fmt.Errorf("log entry has format version %d, but this release reads up to %d", result.version, framedCommandVersion)
+	}
+	var frame wire.Reader
+	for reader.Len() > 0 {
+		if result.version != framedCommandVersion {
+			result.readOperation(reader)
+			continue
+		}
+		frame = *wire.NewReader(reader.Bytes())
+		result.readOperation(&frame)
+		// A replica that skipped a field would diverge from one that applies it.
+		if frame.Err() != nil || frame.Len() > 0 {
+			reader.Fail()
+		}
+	}
+	if reader.Err() != nil {
+		return result, fmt.Errorf("decode operation %d of a log entry: %w", len(result.Operations), reader.Err())
+	}
+	return result, nil
+}
+
+func (c *Command) readOperation(reader *wire.Reader) {
+	c.payloadSizes = append(c.payloadSizes, int(reader.Uvarint()))
+	c.Operations = append(c.Operations, ReadOperation(reader))
+}

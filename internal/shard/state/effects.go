@@ -1,0 +1,184 @@
+package state
+
+import (
+	"strings"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// This file has the effect of each operation. It must be deterministic.
+
+// WriteResult is the result of a WriteOperation. Other operations have the zero result.
+type WriteResult struct {
+	ModifiedAt   int64
+	DeletedCount int
+	// Outcomes is empty if all are protocol.OutcomeOK.
+	Outcomes []protocol.Outcome
+}
+
+func (o *WriteOperation) loadRecords(records *recordSet) {
+	o.Records = make([]*tileindex.Record, len(o.Mutations))
+	for index := range o.Mutations {
+		records.request(recordRequest{key: tile.NewRoutingKey(o.Bucket, o.Mutations[index].Key), target: &o.Records[index], isAbsent: o.IsInsert})
+	}
+}
+
+func (o *WriteOperation) apply(c *applyContext) WriteResult {
+	for _, record := range o.Segments {
+		c.addSegment(record, device.CauseSeal)
+	}
+	result := WriteResult{ModifiedAt: o.ModifiedAt}
+	stagedOffset := 0
+	for index := range o.Mutations {
+		mutation, target := &o.Mutations[index], o.Records[index]
+		var stored tileindex.Location
+		if placed := o.GetPlacement(index); placed.SegmentNumber > 0 {
+			stored = tileindex.Location{Segment: o.Segments[placed.SegmentNumber-1].Layout.ID, Offset: placed.Offset}
+		} else if mutation.Kind == protocol.MutationPut && mutation.Info.Size > 0 {
+			stored = c.stageTile(target.Key, stagedOffset)
+			stagedOffset += mutation.Info.Size
+		}
+		if outcome := CheckCondition(mutation, target); outcome != protocol.OutcomeOK {
+			if result.Outcomes == nil {
+				result.Outcomes = make([]protocol.Outcome, len(o.Mutations))
+			}
+			result.Outcomes[index] = outcome
+			continue
+		}
+		switch mutation.Kind {
+		case protocol.MutationPut:
+			mutation.Info.ModifiedAt = o.ModifiedAt
+			c.putTile(target, tileindex.Entry{Location: stored, Info: mutation.Info})
+		case protocol.MutationSetAttributes:
+			target.Entry.Info.Attributes, target.Entry.Info.ModifiedAt, target.IsChanged = mutation.Info.Attributes, o.ModifiedAt, true
+			if target.Entry.Location.IsStaged() {
+				c.payloads[target.Entry.Location.PayloadIndex].entries = nil
+			}
+		case protocol.MutationDelete:
+			if target.Exists && (o.ModifiedBefore == 0 || target.Entry.Info.ModifiedAt < o.ModifiedBefore) {
+				c.deleteTile(target)
+				result.DeletedCount++
+			}
+		}
+	}
+	return result
+}
+
+// CheckCondition returns the outcome that mutation has on target.
+func CheckCondition(mutation *protocol.Mutation, target *tileindex.Record) protocol.Outcome {
+	switch {
+	case !target.Exists && (mutation.Condition == protocol.ConditionMD5 || mutation.Kind == protocol.MutationSetAttributes):
+		return protocol.OutcomeNotFound
+	case target.Exists && mutation.Condition == protocol.ConditionAbsent,
+		mutation.Condition == protocol.ConditionMD5 && target.Entry.Info.MD5 != mutation.ExpectedMD5:
+		return protocol.OutcomeConditionFailed
+	}
+	return protocol.OutcomeOK
+}
+
+func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) {
+	if target.Exists {
+		c.updateLiveTotals(&target.Entry, -1)
+	}
+	target.Entry, target.Exists, target.IsChanged = entry, true, true
+	c.updateLiveTotals(&target.Entry, 1)
+	c.applied.PutCount++
+	c.totals.LogicalWritten += int64(entry.Info.Size)
+	if entry.Location.IsSealed() {
+		c.totals.LogicalSealed += int64(entry.Info.Size)
+	}
+}
+
+func (c *applyContext) deleteTile(target *tileindex.Record) {
+	c.updateLiveTotals(&target.Entry, -1)
+	target.Exists, target.IsChanged = false, true
+	// Keys of different localities differ in their hash, so the prefix test is exact.
+	if last := len(c.applied.ShrunkLocalities) - 1; last < 0 || !strings.HasPrefix(string(target.Key), string(c.applied.ShrunkLocalities[last])) {
+		c.applied.ShrunkLocalities = append(c.applied.ShrunkLocalities, target.Key.GetLocality())
+	}
+}
+
+func (o *RelocateOperation) loadRecords(records *recordSet) {
+	o.records = make([]*tileindex.Record, len(o.Moves))
+	for index := range o.Moves {
+		records.request(recordRequest{key: o.Moves[index].Key, target: &o.records[index], source: &o.Moves[index].Source})
+	}
+}
+
+func (o *RelocateOperation) apply(c *applyContext) WriteResult {
+	for _, record := range o.Added {
+		c.addSegment(record, o.Cause)
+	}
+	var newlySealedBytes int64
+	for index, moved := range o.Moves {
+		target := o.records[index]
+		destination := tileindex.Location{Segment: o.Target, Offset: moved.Offset}
+		if !destination.IsSealed() {
+			destination = c.stageTile(target.Key, moved.Offset)
+		}
+		if !target.Exists || target.Entry.Location != moved.Source {
+			continue
+		}
+		c.updateLiveTotals(&target.Entry, -1)
+		target.Entry.Location, target.IsRelocated = destination, true
+		c.updateLiveTotals(&target.Entry, 1)
+		if moved.Source.IsStaged() && destination.IsSealed() {
+			newlySealedBytes += int64(target.Entry.Info.Size)
+		} else if moved.Source.IsSealed() && destination.IsStaged() {
+			newlySealedBytes -= int64(target.Entry.Info.Size)
+		}
+	}
+	c.totals.LogicalSealed += newlySealedBytes
+	if newlySealedBytes < 0 {
+		c.totals.Ledger.RecordRestage(-newlySealedBytes)
+	}
+	return WriteResult{}
+}
+
+func (o *ReplaceChunksOperation) loadRecords(*recordSet) {}
+
+func (o *ReplaceChunksOperation) apply(c *applyContext) WriteResult {
+	if repaired := c.segments[o.Layout.ID]; repaired != nil {
+		repaired.Layout = o.Layout
+		c.storeSegment(repaired.SegmentRecord)
+	}
+	return WriteResult{}
+}
+
+func (o *RemoveSegmentsOperation) loadRecords(*recordSet) {}
+
+func (o *RemoveSegmentsOperation) apply(c *applyContext) WriteResult {
+	for _, id := range o.IDs {
+		if removed := c.segments[id]; removed != nil && !removed.IsReferenced() {
+			delete(c.segments, id)
+			c.batch.Delete(c.getSegmentKey(codec.SegmentRecordKind, id))
+			c.batch.Delete(c.getSegmentKey(codec.SegmentUsageRecordKind, id))
+		}
+	}
+	return WriteResult{}
+}
+
+func (o *CatalogOperation) loadRecords(records *recordSet) {
+	o.records = make([]*tileindex.Record, len(o.Keys))
+	for index, key := range o.Keys {
+		records.request(recordRequest{key: key, target: &o.records[index]})
+	}
+}
+
+func (o *CatalogOperation) apply(c *applyContext) WriteResult {
+	if o.IsRemoval {
+		c.applied.RemovedCatalogKeys = append(c.applied.RemovedCatalogKeys, o.Keys...)
+	}
+	for _, record := range o.records {
+		if record.Exists && !record.Generation.IsBefore(o.Generation) {
+			continue
+		}
+		record.IsChanged = record.IsChanged || record.Exists || !o.IsRemoval
+		record.Exists, record.Generation = !o.IsRemoval, o.Generation
+	}
+	return WriteResult{}
+}

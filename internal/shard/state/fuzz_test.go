@@ -1,0 +1,88 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// listSampleOperations returns one operation of each kind.
+func listSampleOperations() []Operation {
+	id := chunkstore.SegmentID{Shard: 1, WriteID: chunkstore.WriteID{Term: 2, Sequence: 3}}
+	key, fence := tile.NewRoutingKey("bucket", "slide/1/0_0"), protocol.Fence{Term: 2, Index: 9}
+	record := SegmentRecord{FirstKey: key, LastKey: key, Layout: &segment.Layout{
+		ID: id, Geometry: segment.Geometry{DataCount: 3, ParityCount: 2}, ChunkDataSize: 4032, TileBytes: 9000, DirectorySize: 40, Chunks: make([]segment.Chunk, 5),
+	}}
+	return []Operation{
+		&WriteOperation{
+			Bucket: "bucket", ModifiedAt: 1, Segments: []SegmentRecord{record}, Placements: []Placement{{SegmentNumber: 1}},
+			Mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: "slide/1/0_0", Info: tile.Info{Size: 9000}}},
+		},
+		&WriteOperation{Bucket: "bucket", IsInsert: true, Mutations: []protocol.Mutation{{Kind: protocol.MutationPut, Key: "slide/1/0_0"}}},
+		&RelocateOperation{Target: id, Added: []SegmentRecord{record}, Moves: []Move{{Key: key, Source: tileindex.Location{PayloadIndex: 4}}}},
+		&MapVersionOperation{Version: 7},
+		&ReplaceChunksOperation{Layout: record.Layout},
+		&RemoveSegmentsOperation{IDs: []chunkstore.SegmentID{id}},
+		&CatalogOperation{Generation: fence, Keys: []tile.RoutingKey{tile.NewCatalogKey("bucket", "slide/")}},
+		&SplitOperation{Step: StepHandOff, Target: RangeState{Keys: tile.Range{End: key}, Attempt: fence}, References: []SegmentReference{{Segment: id, ReferencingShard: 2, Bytes: 9}}},
+		&ImportOperation{
+			Attempt: fence, Sequence: 1, Segments: []SegmentRecord{record},
+			Records: []ImportedRecord{{Key: key, Exists: true, Entry: tileindex.Entry{Location: tileindex.Location{Segment: id}, Info: tile.Info{Size: 9000}}}},
+		},
+		&PrefixDeleteOperation{Key: tile.NewCatalogKey("bucket", "slide/")},
+	}
+}
+
+func encodeCommand(decoded Command) []byte {
+	encoded := AppendCommandHeader(nil, decoded.version, decoded.Position)
+	for index, included := range decoded.Operations {
+		encoded = AppendOperation(encoded, included.Append(wire.AppendUvarint(nil, decoded.payloadSizes[index])))
+	}
+	return encoded
+}
+
+// FuzzDecodeCommand requires that a log entry is refused, or has an encoding that decodes to itself.
+func FuzzDecodeCommand(f *testing.F) {
+	for _, sample := range listSampleOperations() {
+		for _, version := range []byte{unframedCommandVersion, framedCommandVersion} {
+			encoded := encodeCommand(Command{version: version, Operations: []Operation{sample}, payloadSizes: []int{0}})
+			if _, err := decodeCommand(encoded); err != nil {
+				f.Fatalf("decode %T: %v", sample, err)
+			}
+			f.Add(encoded)
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		decoded, err := decodeCommand(input)
+		if err != nil {
+			return
+		}
+		encoded := encodeCommand(decoded)
+		if again, err := decodeCommand(encoded); err != nil || !bytes.Equal(encodeCommand(again), encoded) {
+			t.Fatalf("the encoding %x of a decoded entry changes in a round trip; error: %v", encoded, err)
+		}
+	})
+}
+
+// FuzzDecodeRecords requires that no operation that nodes send, and no stored record, causes a panic.
+func FuzzDecodeRecords(f *testing.F) {
+	for _, sample := range listSampleOperations() {
+		f.Add(sample.Append(nil))
+	}
+	f.Fuzz(func(_ *testing.T, input []byte) {
+		for _, request := range []interface{ Decode(reader *wire.Reader) }{
+			&SplitOperation{}, &ImportOperation{},
+		} {
+			request.Decode(wire.NewReader(input))
+		}
+		_, _ = tileindex.DecodeEntry(input)
+		new(Totals).read(wire.NewReader(input))
+		(&StoredResults{Results: map[uint64]WriteResult{}}).readRecord(wire.NewReader(input))
+	})
+}

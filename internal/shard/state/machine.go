@@ -1,0 +1,226 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// Totals is the shard's replicated counters.
+type Totals struct {
+	// position is that of the last applied command.
+	position       protocol.Fence
+	LogicalWritten int64
+	LogicalSealed  int64
+	TileCount      int64
+	LiveBytes      int64
+	Ledger         compaction.Ledger
+	results        resultLog
+	// MinMapVersion is the latest map version with which a bucket was fenced.
+	MinMapVersion uint64
+
+	// The fields below are not stored.
+	AppliedIndex uint64
+	// StagedBytes and StagedCount are the live tiles of payloads; PinnedBytes is their whole size.
+	StagedBytes, StagedCount, PinnedBytes int
+}
+
+// GetSealedLiveBytes returns the size of the live tiles in segments.
+func (t Totals) GetSealedLiveBytes() int64 { return t.LiveBytes - int64(t.StagedBytes) }
+
+// GetCompactionBudget returns the capacity bytes that compaction may still write.
+func (t Totals) GetCompactionBudget() int64 { return t.Ledger.GetBudget(t.GetSealedLiveBytes()) }
+
+func (t *Totals) append(buffer []byte) []byte {
+	buffer = t.position.Append(append(buffer, codec.FormatVersion))
+	for _, counter := range [...]int64{t.LogicalWritten, t.LogicalSealed, t.TileCount, t.LiveBytes} {
+		buffer = wire.AppendUvarint(buffer, counter)
+	}
+	return wire.AppendUvarint(t.results.append(t.Ledger.Append(buffer)), t.MinMapVersion)
+}
+
+func (t *Totals) read(reader *wire.Reader) {
+	t.position = protocol.ReadFence(reader)
+	for _, counter := range [...]*int64{&t.LogicalWritten, &t.LogicalSealed, &t.TileCount, &t.LiveBytes} {
+		*counter = int64(reader.Uvarint())
+	}
+	t.Ledger = compaction.ReadLedger(reader)
+	// The record of an earlier release ends here.
+	if t.results = (resultLog{floor: t.position, previousEnd: t.position}); reader.Len() > 0 {
+		t.results = readResultLog(reader)
+	}
+	if reader.Len() > 0 {
+		t.MinMapVersion = reader.Uvarint()
+	}
+}
+
+// Payload is the payload of an applied entry that has live tiles.
+type Payload struct {
+	Ref       replication.PayloadRef
+	LiveBytes int
+	LiveCount int
+	// entries is nil if only the index has them: after Load, a change of attributes, or large attributes.
+	entries *stagedEntries
+
+	isStored      bool
+	isUsageStored bool
+	isChanged     bool
+}
+
+// Segment is a segment that has not been removed.
+type Segment struct {
+	SegmentRecord
+	LiveBytes int
+	// AttributedBytes is the tiles, live or dead, that are attributed to this shard: all, unless it has split.
+	AttributedBytes int
+	// OwnerShard is the shard that holds the segment for this one after a split, or 0.
+	OwnerShard clustermap.ShardID
+	References []SegmentReference
+	isChanged  bool
+
+	// These times are from the local clock, and start again when the state is loaded.
+	AddedAt      time.Duration
+	LastDeleteAt time.Duration
+	// DueAt is when the segment became due for compaction, and storedDueAt its record. See reclaim_times.go.
+	DueAt, storedDueAt int64
+}
+
+// IsReferenced reports whether this shard or another has a live tile in the segment.
+func (s *Segment) IsReferenced() bool { return s.LiveBytes > 0 || len(s.References) > 0 }
+
+// IsShared reports whether more than one shard refers to the segment.
+func (s *Segment) IsShared() bool { return s.OwnerShard != 0 || len(s.References) > 0 }
+
+// GetAttributedPart returns this shard's part of a size that describes the whole segment.
+func (s *Segment) GetAttributedPart(size int) int {
+	return size * s.AttributedBytes / s.Layout.TileBytes
+}
+
+func (s *Segment) appendUsage(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, codec.FormatVersion), s.LiveBytes), s.AttributedBytes)
+	return codec.AppendSlice(wire.AppendUvarint(buffer, s.OwnerShard), s.References)
+}
+
+func (s *Segment) readUsage(reader *wire.Reader) {
+	s.LiveBytes, s.AttributedBytes = int(reader.Uvarint()), int(reader.Uvarint())
+	s.OwnerShard, s.References = clustermap.ShardID(reader.Uvarint()), codec.ReadSlice(reader, ReadSegmentReference)
+}
+
+// Machine is the replicated state of one replica of a shard. Only Load and Apply change it, one
+// call at a time. Everything else gets a View.
+type Machine struct {
+	scheduler sched.Scheduler
+	store     kv.Store
+	id        clustermap.ShardID
+	// initialKeys is the range until the shard has a range state record.
+	initialKeys tile.Range
+	rangeState  atomic.Pointer[RangeState]
+
+	// mutex guards the fields below.
+	mutex        sync.RWMutex
+	totals       Totals
+	reclaimTimes reclaimTimes
+	payloads     map[uint64]*Payload
+	segments     map[chunkstore.SegmentID]*Segment
+	// slideSizes also counts the segments that were removed since the last isolateSlides.
+	slideSizes slideSizes
+}
+
+// NewMachine returns a Machine that is empty until Load.
+func NewMachine(scheduler sched.Scheduler, store kv.Store, shard clustermap.Shard) *Machine {
+	return &Machine{scheduler: scheduler, store: store, id: shard.ID, initialKeys: shard.Range}
+}
+
+// Load is described at replication.StateMachine.
+func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.totals = Totals{}
+	m.payloads, m.segments = map[uint64]*Payload{}, map[chunkstore.SegmentID]*Segment{}
+	m.rangeState.Store(&RangeState{Keys: m.initialKeys})
+
+	span := codec.GetRecordSpan(m.id)
+	iterator, err := m.store.NewIterator(span)
+	if err != nil {
+		return nil, err
+	}
+	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
+		key := iterator.Key()
+		err = codec.DecodeVersioned("shard record", iterator.Value(), func(reader *wire.Reader) {
+			m.loadRecord(key[codec.RecordKeyPrefixLength-1], key[codec.RecordKeyPrefixLength:], reader)
+		})
+	}
+	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes()); err != nil {
+		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
+	}
+
+	m.totals.AppliedIndex = appliedIndex
+	m.isolateSlides()
+	m.totals.results.startedAt = m.scheduler.Now()
+	refs := make([]replication.PayloadRef, 0, len(m.payloads))
+	for _, payload := range m.GetView().ListPayloads() {
+		refs = append(refs, payload.Ref)
+		m.totals.StagedBytes += payload.LiveBytes
+		m.totals.StagedCount += payload.LiveCount
+		m.totals.PinnedBytes += payload.Ref.Size
+	}
+	return refs, nil
+}
+
+// loadRecord relies on the key order: a usage record follows the record that it describes.
+func (m *Machine) loadRecord(kind byte, suffix []byte, reader *wire.Reader) {
+	switch kind {
+	case codec.SegmentRecordKind:
+		if record := readSegmentRecord(reader); reader.Err() == nil {
+			m.segments[record.Layout.ID] = newSealedSegment(record, m.scheduler.Now())
+		}
+	case codec.SegmentUsageRecordKind:
+		if loaded := m.segments[chunkstore.ReadSegmentID(wire.NewReader(suffix))]; loaded != nil {
+			loaded.readUsage(reader)
+		} else {
+			reader.Fail()
+		}
+	case codec.PayloadRecordKind:
+		ref := readPayloadRef(reader, binary.BigEndian.Uint64(suffix))
+		m.payloads[ref.Index] = &Payload{Ref: ref, LiveBytes: ref.Size, LiveCount: reader.Count(), isStored: true}
+	case codec.PayloadUsageRecordKind:
+		if loaded := m.payloads[binary.BigEndian.Uint64(suffix)]; loaded != nil {
+			loaded.LiveBytes, loaded.LiveCount, loaded.isUsageStored = int(reader.Uvarint()), int(reader.Uvarint()), true
+		} else {
+			reader.Fail()
+		}
+	case codec.RangeStateRecordKind:
+		m.rangeState.Store(new(readRangeState(reader)))
+	case codec.TotalsRecordKind:
+		m.totals.read(reader)
+	default:
+		reader.Fail()
+	}
+}
+
+func newSealedSegment(record SegmentRecord, now time.Duration) *Segment {
+	return &Segment{SegmentRecord: record, AttributedBytes: record.Layout.TileBytes, AddedAt: now, LastDeleteAt: now}
+}
+
+func appendPayloadRecord(buffer []byte, ref replication.PayloadRef, keys []tile.RoutingKey) []byte {
+	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, codec.FormatVersion), ref.Term), ref.Size)
+	return codec.AppendRoutingKeys(wire.AppendUint32(buffer, ref.Checksum), keys)
+}
+
+func readPayloadRef(reader *wire.Reader, index uint64) replication.PayloadRef {
+	return replication.PayloadRef{Index: index, Term: reader.Uvarint(), Size: int(reader.Uvarint()), Checksum: reader.Uint32()}
+}

@@ -1,0 +1,293 @@
+package state
+
+import (
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// Operation is one deterministic change to a shard's state.
+type Operation interface {
+	// Append appends the operation's kind and fields.
+	Append(buffer []byte) []byte
+	// loadRecords registers the index records that apply reads or writes.
+	loadRecords(records *recordSet)
+	apply(change *applyContext) WriteResult
+}
+
+// The first byte of an encoded operation is its kind.
+const (
+	writeKind = iota + 1
+	relocateKind
+	replaceChunksKind
+	removeSegmentsKind
+	CatalogKind
+	splitKind
+	importKind
+	inheritBudgetKind
+	growReferencesKind
+	mapVersionKind
+	insertKind
+	// prefixDeleteKind needs feature level 2.
+	prefixDeleteKind = 50
+)
+
+// ReadOperation reads what Operation.Append wrote.
+func ReadOperation(reader *wire.Reader) Operation {
+	switch kind := reader.Byte(); kind {
+	case writeKind, insertKind:
+		return readWriteOperation(reader, kind == insertKind)
+	case relocateKind:
+		return readRelocateOperation(reader)
+	case replaceChunksKind:
+		return &ReplaceChunksOperation{Layout: segment.ReadLayout(reader)}
+	case removeSegmentsKind:
+		return &RemoveSegmentsOperation{IDs: codec.ReadSlice(reader, chunkstore.ReadSegmentID)}
+	case CatalogKind:
+		return ReadCatalogOperation(reader)
+	case splitKind:
+		return readSplitOperation(reader)
+	case importKind:
+		return readImportOperation(reader)
+	case prefixDeleteKind:
+		return &PrefixDeleteOperation{Key: tile.RoutingKey(reader.Text())}
+	case mapVersionKind:
+		return &MapVersionOperation{Version: reader.Uvarint()}
+	case inheritBudgetKind:
+		return readInheritBudgetOperation(reader)
+	case growReferencesKind:
+		return &GrowReferencesOperation{References: codec.ReadSlice(reader, ReadSegmentReference)}
+	}
+	reader.Fail()
+	return nil
+}
+
+// SegmentRecord is the immutable description of a segment.
+type SegmentRecord struct {
+	Layout   *segment.Layout
+	FirstKey tile.RoutingKey
+	LastKey  tile.RoutingKey
+}
+
+// Append appends the encoding of the record.
+func (r SegmentRecord) Append(buffer []byte) []byte {
+	return wire.AppendKey(wire.AppendBytes(r.Layout.Append(buffer), r.FirstKey), r.FirstKey, r.LastKey)
+}
+
+func readSegmentRecord(reader *wire.Reader) SegmentRecord {
+	record := SegmentRecord{Layout: segment.ReadLayout(reader), FirstKey: tile.RoutingKey(reader.Text())}
+	record.LastKey = tile.RoutingKey(reader.Key(string(record.FirstKey)))
+	return record
+}
+
+// Placement is where a direct seal has stored a put. The zero value stages the put.
+type Placement struct {
+	// SegmentNumber counts from 1 in WriteOperation.segments.
+	SegmentNumber int
+	Offset        int
+}
+
+// WriteOperation is one client request. Its payload is the contents of its staged puts, in order.
+type WriteOperation struct {
+	ID         protocol.RequestID
+	Bucket     string
+	ModifiedAt int64
+	// ModifiedBefore, unless zero, limits deletes to the tiles that are older.
+	ModifiedBefore int64
+	Mutations      []protocol.Mutation
+	Segments       []SegmentRecord
+	// Placements has one element for each mutation if there are segments.
+	Placements []Placement
+	// IsInsert means that none of the keys exists before the write. See insert.go.
+	IsInsert bool
+	// IsDetached means that nothing refers to the request's body once the write is submitted.
+	IsDetached bool
+
+	Records []*tileindex.Record
+}
+
+// GetPlacement returns that of the mutation at index.
+func (o *WriteOperation) GetPlacement(index int) Placement {
+	if len(o.Segments) == 0 {
+		return Placement{}
+	}
+	return o.Placements[index]
+}
+
+// Append implements Operation.
+func (o *WriteOperation) Append(buffer []byte) []byte {
+	kind := byte(writeKind)
+	if o.IsInsert {
+		kind = insertKind
+	}
+	buffer = wire.AppendBytes(append(append(buffer, kind), o.ID[:]...), o.Bucket)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, o.ModifiedAt), o.ModifiedBefore)
+	buffer = wire.AppendUvarint(codec.AppendSlice(buffer, o.Segments), len(o.Mutations))
+	previousKey := ""
+	for index := range o.Mutations {
+		buffer, previousKey = o.Mutations[index].AppendHeader(buffer, previousKey), o.Mutations[index].Key
+		if len(o.Segments) > 0 {
+			buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, o.Placements[index].SegmentNumber), o.Placements[index].Offset)
+		}
+	}
+	return buffer
+}
+
+func readWriteOperation(reader *wire.Reader, isInsert bool) *WriteOperation {
+	o := &WriteOperation{IsInsert: isInsert}
+	copy(o.ID[:], reader.Raw(len(o.ID)))
+	o.Bucket, o.ModifiedAt, o.ModifiedBefore = reader.Text(), int64(reader.Uvarint()), int64(reader.Uvarint())
+	o.Segments = codec.ReadSlice(reader, readSegmentRecord)
+	o.Mutations = make([]protocol.Mutation, reader.Count())
+	previousKey := ""
+	for index := range o.Mutations {
+		o.Mutations[index].ReadHeader(reader, previousKey)
+		previousKey = o.Mutations[index].Key
+		if len(o.Segments) > 0 {
+			o.Placements = append(o.Placements, Placement{SegmentNumber: reader.Int(len(o.Segments)), Offset: int(reader.Uvarint())})
+		}
+	}
+	return o
+}
+
+// Move relocates one tile, if it is still at source.
+type Move struct {
+	Key    tile.RoutingKey
+	Source tileindex.Location
+	// Offset is in the target segment, or in the operation's payload.
+	Offset int
+}
+
+// RelocateOperation moves tiles into the target segment, or into its own payload if target is zero.
+type RelocateOperation struct {
+	Cause  device.Cause
+	Target chunkstore.SegmentID
+	// Added has the target's record in the first operation for that target.
+	Added []SegmentRecord
+	Moves []Move
+
+	records []*tileindex.Record
+}
+
+// Append implements Operation.
+func (o *RelocateOperation) Append(buffer []byte) []byte {
+	buffer = codec.AppendSlice(o.Target.Append(append(buffer, relocateKind, byte(o.Cause))), o.Added)
+	buffer = wire.AppendUvarint(buffer, len(o.Moves))
+	var previousKey tile.RoutingKey
+	for _, moved := range o.Moves {
+		buffer, previousKey = wire.AppendKey(buffer, previousKey, moved.Key), moved.Key
+		buffer = wire.AppendUvarint(moved.Source.Append(buffer), moved.Offset)
+	}
+	return buffer
+}
+
+func readRelocateOperation(reader *wire.Reader) *RelocateOperation {
+	o := &RelocateOperation{Cause: device.Cause(reader.Byte()), Target: chunkstore.ReadSegmentID(reader)}
+	o.Added = codec.ReadSlice(reader, readSegmentRecord)
+	previousKey := ""
+	o.Moves = codec.ReadSlice(reader, func(reader *wire.Reader) Move {
+		previousKey = reader.Key(previousKey)
+		return Move{Key: tile.RoutingKey(previousKey), Source: tileindex.ReadLocation(reader), Offset: int(reader.Uvarint())}
+	})
+	return o
+}
+
+// ReplaceChunksOperation sets the layout of a repaired segment.
+type ReplaceChunksOperation struct {
+	Layout *segment.Layout
+}
+
+// Append implements Operation.
+func (o *ReplaceChunksOperation) Append(buffer []byte) []byte {
+	return o.Layout.Append(append(buffer, replaceChunksKind))
+}
+
+// RemoveSegmentsOperation forgets segments without live tiles, whose chunks have been freed.
+type RemoveSegmentsOperation struct {
+	IDs []chunkstore.SegmentID
+}
+
+// Append implements Operation.
+func (o *RemoveSegmentsOperation) Append(buffer []byte) []byte {
+	return codec.AppendSlice(append(buffer, removeSegmentsKind), o.IDs)
+}
+
+// CatalogOperation adds catalog records, or removes those that were added before generation.
+type CatalogOperation struct {
+	IsRemoval  bool
+	Generation protocol.Fence
+	Keys       []tile.RoutingKey
+
+	records []*tileindex.Record
+}
+
+// Append implements Operation.
+func (o *CatalogOperation) Append(buffer []byte) []byte {
+	return codec.AppendRoutingKeys(o.Generation.Append(wire.AppendBool(append(buffer, CatalogKind), o.IsRemoval)), o.Keys)
+}
+
+// ReadCatalogOperation reads the fields that follow the kind.
+func ReadCatalogOperation(reader *wire.Reader) *CatalogOperation {
+	return &CatalogOperation{IsRemoval: reader.Bool(), Generation: protocol.ReadFence(reader), Keys: codec.ReadRoutingKeys(reader)}
+}
+
+// MapVersionOperation raises the least version of the map with which a leader may accept a put.
+type MapVersionOperation struct{ Version uint64 }
+
+// Append implements Operation.
+func (o *MapVersionOperation) Append(buffer []byte) []byte {
+	return wire.AppendUvarint(append(buffer, mapVersionKind), o.Version)
+}
+
+func (o *MapVersionOperation) loadRecords(*recordSet) {}
+
+func (o *MapVersionOperation) apply(c *applyContext) WriteResult {
+	c.totals.MinMapVersion = max(c.totals.MinMapVersion, o.Version)
+	return WriteResult{}
+}
+
+// PrefixDeleteOperation puts a prefix delete into the ChangeLog of every replica. It needs feature level 2.
+type PrefixDeleteOperation struct {
+	// Key is the catalog key of the prefix.
+	Key tile.RoutingKey
+}
+
+// Append implements Operation.
+func (o *PrefixDeleteOperation) Append(buffer []byte) []byte {
+	return wire.AppendBytes(append(buffer, prefixDeleteKind), o.Key)
+}
+
+func (o *PrefixDeleteOperation) loadRecords(*recordSet) {}
+
+func (o *PrefixDeleteOperation) apply(*applyContext) WriteResult { return WriteResult{} }
+
+// DetachStagedData copies the puts that have no placement, which the payload cache will retain.
+func (o *WriteOperation) DetachStagedData() {
+	for index := range o.Mutations {
+		if o.GetPlacement(index).SegmentNumber == 0 {
+			o.Mutations[index].Data = slices.Clone(o.Mutations[index].Data)
+		}
+	}
+}
+
+// redactedKey replaces the first and last key in the record of a dead segment.
+var redactedKey = tile.NewRoutingKey("", "")
+
+// PlanRedaction returns the operation that removes the keys from the records of dead segments. A
+// relocation without moves replaces the records that it adds, in every release.
+func PlanRedaction(records []SegmentRecord) *RelocateOperation {
+	redaction := &RelocateOperation{Cause: device.CausePurge}
+	for _, record := range records {
+		if record.FirstKey != redactedKey {
+			redaction.Added = append(redaction.Added, SegmentRecord{Layout: record.Layout, FirstKey: redactedKey, LastKey: redactedKey})
+		}
+	}
+	return redaction
+}

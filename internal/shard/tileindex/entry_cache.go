@@ -1,0 +1,214 @@
+package tileindex
+
+import (
+	"bytes"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/tile"
+)
+
+const (
+	// DefaultEntryCacheSize is the default size of an EntryTable, in bytes.
+	DefaultEntryCacheSize = 16 << 20
+	// typicalEntrySize is the memory of a cached entry with a short key.
+	typicalEntrySize = 256
+	// maxEntryVariableSize limits the key and the attributes of a cached entry together.
+	maxEntryVariableSize = 512
+	// maxCachedChangeCount is the size of a change above which its staged tiles are not added. The
+	// apply then limits the shard's rate, and they would be replaced before they are read.
+	maxCachedChangeCount = 1024
+	// entryWayCount makes an entrySet fill one cache line.
+	entryWayCount = 4
+	// referencedBit is set in the tag of an entry that was found since the set's hand passed it.
+	referencedBit = 1
+)
+
+// EntryTable is a node's set-associative table of index entries that were recently read or staged.
+// A key has two sets. With one, a table that is two thirds full would miss a quarter of a cyclic scan.
+type EntryTable struct {
+	sets        []entrySet
+	lastOwnerID atomic.Uint64
+}
+
+// entrySet replaces its entries by the CLOCK algorithm. A lookup takes no lock.
+type entrySet struct {
+	mutex sync.Mutex
+	hand  int
+	// tags has bits of each key's hash, so that a lookup loads only the entry that matches.
+	tags    [entryWayCount]atomic.Uint32
+	entries [entryWayCount]atomic.Pointer[CachedEntry]
+}
+
+// CachedEntry is immutable.
+type CachedEntry struct {
+	ownerID uint64
+	Key     tile.RoutingKey
+	Entry   Entry
+	// checksum is that of entry when it was cached.
+	checksum uint32
+}
+
+// NewEntryTable returns a table that takes about size bytes when it is full.
+func NewEntryTable(size int64) *EntryTable {
+	return &EntryTable{sets: make([]entrySet, max(size/typicalEntrySize/entryWayCount, 1))}
+}
+
+func (t *EntryTable) getSets(key tile.RoutingKey) (sets [2]*entrySet, tag uint32) {
+	hash := xxh3.HashString(string(key))
+	first, _ := bits.Mul64(hash, uint64(len(t.sets)))
+	second, _ := bits.Mul64(hash<<32, uint64(len(t.sets)))
+	return [2]*entrySet{&t.sets[first], &t.sets[second]}, uint32(hash>>32^hash) &^ referencedBit
+}
+
+// findWay returns the entry of key, or nil. A set has at most one for each owner.
+func (s *entrySet) findWay(tag uint32, ownerID uint64, key tile.RoutingKey) (int, *CachedEntry) {
+	for way := range s.tags {
+		if s.tags[way].Load()&^referencedBit == tag {
+			if cached := s.entries[way].Load(); cached != nil && cached.ownerID == ownerID && cached.Key == key {
+				return way, cached
+			}
+		}
+	}
+	return 0, nil
+}
+
+func (s *entrySet) countEmptyWays() (count int) {
+	for way := range s.entries {
+		if s.entries[way].Load() == nil {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseVictim returns an empty way, or else the next one that is not referenced. It requires the mutex.
+func (s *entrySet) chooseVictim() int {
+	for way := range s.entries {
+		if s.entries[way].Load() == nil {
+			return way
+		}
+	}
+	for range entryWayCount {
+		if s.hand = (s.hand + 1) % entryWayCount; s.tags[s.hand].And(^uint32(referencedBit))&referencedBit == 0 {
+			break
+		}
+	}
+	return s.hand
+}
+
+// EntryCache is one leader's view of the EntryTable. It holds an entry only while the index has the
+// same one: a change removes its keys before it is committed, and a lookup that overlapped any
+// change adds nothing. The entries of other leaders and terms never match.
+type EntryCache struct {
+	table   *EntryTable
+	ownerID uint64
+
+	// mutex is held for reading while entries are added, and for writing while a change begins.
+	mutex sync.RWMutex
+	// version is odd during a change.
+	version atomic.Uint64
+}
+
+// NewCache returns an empty view for one term.
+func (t *EntryTable) NewCache() *EntryCache {
+	return &EntryCache{table: t, ownerID: t.lastOwnerID.Add(1)}
+}
+
+// FindEntry returns nil if key is not cached, or if its entry is damaged. The result must not be modified.
+func (c *EntryCache) FindEntry(key tile.RoutingKey) *Entry {
+	sets, tag := c.table.getSets(key)
+	for _, set := range sets {
+		if way, cached := set.findWay(tag, c.ownerID, key); cached != nil {
+			if cached.Entry.ComputeChecksum() != cached.checksum {
+				set.entries[way].CompareAndSwap(cached, nil)
+				continue
+			}
+			if set.tags[way].Load()&referencedBit == 0 {
+				set.tags[way].Or(referencedBit)
+			}
+			return &cached.Entry
+		}
+	}
+	return nil
+}
+
+// GetVersion returns the argument of AddEntries. It must be called before the index is opened.
+func (c *EntryCache) GetVersion() uint64 { return c.version.Load() }
+
+// AddEntries caches entries that were read from the index at version, if that is still current.
+func (c *EntryCache) AddEntries(version uint64, entries []*CachedEntry) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if version%2 == 1 || version != c.version.Load() {
+		return
+	}
+	for _, added := range entries {
+		c.storeEntry(added)
+	}
+}
+
+func (c *EntryCache) storeEntry(added *CachedEntry) {
+	if len(added.Key)+len(added.Entry.Info.Attributes) > maxEntryVariableSize {
+		return
+	}
+	added.ownerID, added.checksum = c.ownerID, added.Entry.ComputeChecksum()
+	sets, tag := c.table.getSets(added.Key)
+	set := sets[0]
+	if emptyCount := set.countEmptyWays(); emptyCount <= 1 && sets[1].countEmptyWays() > emptyCount {
+		set = sets[1]
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if _, cached := set.findWay(tag, c.ownerID, added.Key); cached == nil {
+		way := set.chooseVictim()
+		set.entries[way].Store(added)
+		set.tags[way].Store(tag)
+	}
+}
+
+// removeEntry reports whether key was cached. Only storeEntry could add it concurrently.
+// Concurrent lookups may have added it to both of its sets.
+func (c *EntryCache) removeEntry(key tile.RoutingKey) (wasCached bool) {
+	sets, tag := c.table.getSets(key)
+	for _, set := range sets {
+		if way, cached := set.findWay(tag, c.ownerID, key); cached != nil && set.entries[way].CompareAndSwap(cached, nil) {
+			wasCached = true
+		}
+	}
+	return wasCached
+}
+
+// commitChange calls commit, which writes records to the index. It then caches the tiles that were
+// staged or had been cached. Calls must not overlap.
+func (c *EntryCache) commitChange(records []Record, commit func() error) error {
+	c.mutex.Lock()
+	c.version.Add(1)
+	c.mutex.Unlock()
+	defer c.version.Add(1)
+	var kept []*CachedEntry
+	addsStaged := len(records) <= maxCachedChangeCount
+	for index := range records {
+		changed := &records[index]
+		if !changed.IsChanged && !changed.IsRelocated {
+			continue
+		}
+		wasCached := !changed.IsInserted && c.removeEntry(changed.Key)
+		if changed.Exists && (wasCached || addsStaged && changed.IsChanged && changed.Entry.Location.IsStaged()) {
+			added := &CachedEntry{Key: changed.Key, Entry: changed.Entry}
+			// The attributes may alias a whole log entry.
+			added.Entry.Info.Attributes = bytes.Clone(added.Entry.Info.Attributes)
+			kept = append(kept, added)
+		}
+	}
+	if err := commit(); err != nil {
+		return err
+	}
+	for _, added := range kept {
+		c.storeEntry(added)
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+package tileindex
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/tile"
+)
+
+// A leader keeps a Bloom filter of the keys of each slide that is being written, so that the put of
+// a new key needs no lookup (journal/write-path.md).
+const (
+	// keyFilterWordCount gives 0.05% false positives at 30,000 keys, and 4% at 250,000.
+	keyFilterWordCount = 1 << 15
+	maxKeyFilterCount  = 16
+	// A locality gets a filter after keyFilterWriteCount writes, unless it has over maxScannedKeyCount keys by then.
+	keyFilterWriteCount  = 64
+	maxScannedKeyCount   = 1 << 16
+	keyFilterIdleTimeout = 10 * time.Second
+)
+
+// keyFilter has every key of its locality that is in the index, once isComplete is set. It is
+// published before its scan starts, so a commit that the scan misses is followed by addRecords.
+type keyFilter struct {
+	locality   tile.RoutingKey
+	isComplete atomic.Bool
+	words      []atomic.Uint64
+	// usedAt is guarded by KeyFilters.mutex.
+	usedAt time.Duration
+}
+
+func (f *keyFilter) locateKey(key tile.RoutingKey) (word *atomic.Uint64, mask uint64) {
+	hash := xxh3.HashString(string(key))
+	return &f.words[(hash>>18)%keyFilterWordCount], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63)
+}
+
+func (f *keyFilter) addKey(key tile.RoutingKey) {
+	word, mask := f.locateKey(key)
+	word.Or(mask)
+}
+
+func (f *keyFilter) mayContain(key tile.RoutingKey) bool {
+	word, mask := f.locateKey(key)
+	return !f.isComplete.Load() || word.Load()&mask == mask
+}
+
+// KeyFilters is the filters of one leader.
+type KeyFilters struct {
+	mutex sync.Mutex
+	// filters is only appended to or replaced, so a copy of the slice may be read without the mutex.
+	filters []*keyFilter
+}
+
+// findFilter returns nil if locality has none.
+func (s *KeyFilters) findFilter(locality tile.RoutingKey, now time.Duration) *keyFilter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, filter := range s.filters {
+		if filter.locality == locality {
+			filter.usedAt = now
+			return filter
+		}
+	}
+	return nil
+}
+
+// addFilter returns nil if there is no room.
+func (s *KeyFilters) addFilter(locality tile.RoutingKey, now time.Duration) *keyFilter {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.filters) == maxKeyFilterCount {
+		return nil
+	}
+	added := &keyFilter{locality: locality, words: make([]atomic.Uint64, keyFilterWordCount), usedAt: now}
+	s.filters = append(s.filters, added)
+	return added
+}
+
+func (s *KeyFilters) removeFilters(isRemoved func(*keyFilter) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.filters = slices.DeleteFunc(slices.Clone(s.filters), isRemoved)
+}
+
+// RemoveIdle drops the filters that no write has used for keyFilterIdleTimeout.
+func (s *KeyFilters) RemoveIdle(now time.Duration) {
+	s.removeFilters(func(filter *keyFilter) bool { return now-filter.usedAt > keyFilterIdleTimeout })
+}
+
+// addRecords takes records in key order. It follows their commit, and precedes the rise of sequencer.appliedSequence.
+func (s *KeyFilters) addRecords(records []Record) {
+	s.mutex.Lock()
+	filters := s.filters
+	s.mutex.Unlock()
+	for _, filter := range filters {
+		index, _ := slices.BinarySearchFunc(records, filter.locality, func(candidate Record, key tile.RoutingKey) int { return cmp.Compare(candidate.Key, key) })
+		for ; index < len(records) && strings.HasPrefix(string(records[index].Key), string(filter.locality)); index++ {
+			if records[index].IsChanged && records[index].Exists {
+				filter.addKey(records[index].Key)
+			}
+		}
+	}
+}
+
+// WrittenLocality decides when a locality that is being written gets a filter.
+type WrittenLocality struct {
+	Key                  tile.RoutingKey
+	unfilteredWriteCount atomic.Int64
+	isTooLargeToScan     atomic.Bool
+}
+
+// AreKeysNew reports whether a filter shows that none of keys, which are in locality, is in the index.
+// needsFilter asks the caller to PrepareScan.
+func (s *KeyFilters) AreKeysNew(locality *WrittenLocality, keys []tile.RoutingKey, now time.Duration) (areNew, needsFilter bool) {
+	if filter := s.findFilter(locality.Key, now); filter != nil {
+		return !slices.ContainsFunc(keys, filter.mayContain), false
+	}
+	writeCount := locality.unfilteredWriteCount.Add(1)
+	return false, writeCount%keyFilterWriteCount == 0 && !locality.isTooLargeToScan.Load()
+}
+
+// PrepareScan adds a filter, and returns the function that completes it. It returns nil at the limit of filters.
+func (s *KeyFilters) PrepareScan(source Index, locality *WrittenLocality, now time.Duration) func() error {
+	added := s.addFilter(locality.Key, now)
+	if added == nil {
+		return nil
+	}
+	return func() error {
+		hasMoreKeys := false
+		err := source.Read(GetLocalityRange(added.locality), func(index *Reader) {
+			hasMoreKeys = index.Seek(added.locality)
+			for count := 0; hasMoreKeys && count < maxScannedKeyCount; count++ {
+				added.addKey(index.GetKey())
+				hasMoreKeys = index.Next()
+			}
+		})
+		locality.isTooLargeToScan.Store(hasMoreKeys)
+		if err != nil || hasMoreKeys {
+			s.removeFilters(func(filter *keyFilter) bool { return filter == added })
+			return err
+		}
+		added.isComplete.Store(true)
+		return nil
+	}
+}

@@ -1,0 +1,102 @@
+package tileindex
+
+import (
+	"slices"
+	"sync"
+
+	"stripeseal/internal/tile"
+)
+
+// PrefetchedRecords holds the index records of the writes in flight, which their own tasks have read.
+// Old tiles are in no cache, so the ordered apply would wait for the SSD once for each block, with
+// all later writes of the shard behind it.
+//
+// A key is added before its record is read, and removed after each commit that changes it. So
+// between two applies, every record here is the one in the index.
+type PrefetchedRecords struct {
+	mutex sync.Mutex
+	slots map[tile.RoutingKey]*PrefetchSlot
+}
+
+// PrefetchSlot holds the record of one key.
+type PrefetchSlot struct {
+	// record may be used by other tasks only once isRead is set.
+	record Record
+	isRead bool
+}
+
+// Prefetch reads the records of keys. The caller passes the result to release once its write has ended.
+func (p *PrefetchedRecords) Prefetch(source Index, keys []tile.RoutingKey) []PrefetchSlot {
+	slots := p.reserve(keys)
+	// After an error the apply repeats the reads, and handles theirs.
+	err := source.Read(AllKeys, func(index *Reader) {
+		for position := range slots {
+			slots[position].record = ReadRecord(index, slots[position].record.Key)
+		}
+	})
+	if err == nil {
+		p.publish(slots)
+	}
+	return slots
+}
+
+// reserve returns a slot for each key, in key order.
+func (p *PrefetchedRecords) reserve(keys []tile.RoutingKey) []PrefetchSlot {
+	slots := make([]PrefetchSlot, len(keys))
+	for position, key := range slices.Sorted(slices.Values(keys)) {
+		slots[position].record.Key = key
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.slots == nil {
+		p.slots = make(map[tile.RoutingKey]*PrefetchSlot, len(slots))
+	}
+	for position := range slots {
+		p.slots[slots[position].record.Key] = &slots[position]
+	}
+	return slots
+}
+
+func (p *PrefetchedRecords) publish(slots []PrefetchSlot) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for position := range slots {
+		slots[position].isRead = true
+	}
+}
+
+// Release ends a Prefetch.
+func (p *PrefetchedRecords) Release(slots []PrefetchSlot) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for position := range slots {
+		if key := slots[position].record.Key; p.slots[key] == &slots[position] {
+			delete(p.slots, key)
+		}
+	}
+	// An emptied map keeps its memory.
+	if len(p.slots) == 0 {
+		p.slots = nil
+	}
+}
+
+// FindRecord may be called only by the apply.
+func (p *PrefetchedRecords) FindRecord(key tile.RoutingKey) (Record, bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if slot := p.slots[key]; slot != nil && slot.isRead {
+		return slot.record, true
+	}
+	return Record{}, false
+}
+
+// removeChanged is called by the apply, after it has committed records.
+func (p *PrefetchedRecords) removeChanged(records []Record) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := 0; index < len(records) && len(p.slots) > 0; index++ {
+		if changed := &records[index]; changed.IsChanged || changed.IsRelocated {
+			delete(p.slots, changed.Key)
+		}
+	}
+}

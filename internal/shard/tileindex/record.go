@@ -1,0 +1,39 @@
+package tileindex
+
+import (
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// Record is one index record while a group of entries is applied.
+type Record struct {
+	Key    tile.RoutingKey
+	Exists bool
+	// IsRelocated is a change of the location alone, and IsChanged any other.
+	IsRelocated bool
+	IsChanged   bool
+	// IsInserted means that the record did not exist before the group, without a lookup.
+	IsInserted bool
+	// Entry is the value of a tile, and generation that of a catalog record.
+	Entry      Entry
+	Generation protocol.Fence
+}
+
+// ReadRecord looks up key.
+func ReadRecord(index *Reader, key tile.RoutingKey) Record {
+	loaded := Record{Key: key}
+	value, isFound := index.FindValue(key)
+	loaded.Exists = isFound
+	if isFound && key.IsCatalog() {
+		var generation protocol.Fence
+		if err := codec.DecodeVersioned("catalog record", value, func(reader *wire.Reader) { generation = protocol.ReadFence(reader) }); err != nil {
+			index.err = err
+		}
+		loaded.Generation = generation
+	} else if isFound {
+		loaded.Entry = index.decodeEntry(value)
+	}
+	return loaded
+}

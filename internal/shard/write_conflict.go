@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"slices"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+)
+
+// isOverwrite reports whether mutations are only unconditional puts and deletes.
+func isOverwrite(mutations []protocol.Mutation) bool {
+	return !slices.ContainsFunc(mutations, func(mutation protocol.Mutation) bool {
+		return mutation.Condition != protocol.ConditionNone || mutation.Kind == protocol.MutationSetAttributes
+	})
+}
+
+// resolveOrReserve answers a write of one key whose fence is stale, or else prepares its next attempt.
+func (w *tileWriter) resolveOrReserve(sender caller, mutation *protocol.Mutation, refused *sequencer.WritePrecondition) (state.WriteResult, error) {
+	outcome, isResolved := w.resolveConflict(sender, mutation, refused)
+	if !isResolved {
+		w.term.Sequencer.Reservations.Reserve(w.term.Scheduler, refused, w.term.Sequencer.CountRefusals(refused))
+		return state.WriteResult{}, sequencer.ErrStaleFence
+	}
+	w.term.Sequencer.Reservations.Release(refused)
+	return w.newResolvedResult(outcome), nil
+}
+
+// newResolvedResult returns the result of a write of one key that has no effect.
+func (w *tileWriter) newResolvedResult(outcome protocol.Outcome) state.WriteResult {
+	// This time is not stored, so any estimate will do.
+	now, _ := w.term.Clock.Read()
+	return state.WriteResult{ModifiedAt: now.Timestamp.UnixMilli(), Outcomes: []protocol.Outcome{outcome}}
+}
+
+// resolveConflict answers a write of one key that has had a final refusal for its stale fence, if
+// the write can be ordered where it has no effect. Many writers of one key then finish in a few
+// rounds, instead of one for each round.
+func (w *tileWriter) resolveConflict(sender caller, mutation *protocol.Mutation, refused *sequencer.WritePrecondition) (outcome protocol.Outcome, isResolved bool) {
+	if refused.IsOverwrite {
+		return protocol.OutcomeOK, w.term.Sequencer.WaitUntilSuperseded(refused)
+	}
+	w.term.Sequencer.WaitForWrites(func(other *sequencer.WritePrecondition) bool { return slices.Contains(other.Keys, refused.Keys[0]) })
+	var current tileindex.Record
+	err := w.term.ReadInRange(sender.keys, func() error {
+		return w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) { current.Entry, current.Exists = reader.FindEntry(refused.Keys[0]) })
+	})
+	outcome = state.CheckCondition(mutation, &current)
+	return outcome, err == nil && outcome != protocol.OutcomeOK
+}
