@@ -129,23 +129,17 @@ func (s *store) readForFlow(e *extent, layout *segment.Layout, reading flow) {
 	s.readExtent(e, fetchRequest{layout: layout, priority: reading.getPriority(), flow: reading.getID(), cause: device.CauseRead})
 }
 
-// promoteWhileWaiting keeps an interactive read from waiting in another flow's queue. Its extents may
-// have been claimed by a scan, or by the first tile of a viewport, which looks like a sample. They are
+// promoteWhileWaiting keeps a read from waiting in another flow's queue. Its extents may have been
+// claimed by another credential, by a scan, or by the first tile of a viewport, which looks like a sample. They are
 // then read a second time, and a disk that still holds the first read serves both with one seek.
 // It returns the last flow of the call.
 func (s *store) promoteWhileWaiting(reader Reader, reads []TileRead, pending []pendingTile) flow {
 	current := pending[0].flow
-	if reader.class == clustermap.ReadClassBulk || len(reads) > maxViewportBatchSize {
-		return current
-	}
 	for range promotionCheckCount {
 		if s.waitForExtents(pending, promotionInterval) {
 			break
 		}
 		current.shape = max(current.shape, s.classifyReads(reader, reads).shape)
-		if !current.isInteractive() {
-			continue
-		}
 		promoted := current
 		for index := range pending {
 			layout := pending[index].Layout
@@ -172,10 +166,15 @@ func (s *store) waitForExtents(pending []pendingTile, timeout time.Duration) boo
 	return true
 }
 
-// addAttempt reports whether the caller must read e for promoted, because the same credential has no
-// read of at least its priority in progress.
+// addAttempt reports whether the caller must read e for promoted, because no read in progress is
+// served as soon as its own would be.
 func (e *extent) addAttempt(promoted flow) bool {
-	isSufficient := func(other flow) bool { return other.account == promoted.account && other.shape >= promoted.shape }
+	isSufficient := func(other flow) bool {
+		if promoted.isInteractive() {
+			return other.account == promoted.account && other.shape >= promoted.shape
+		}
+		return other.account == promoted.account || other.isInteractive()
+	}
 	e.attemptMutex.Lock()
 	defer e.attemptMutex.Unlock()
 	if e.isFinished || e.done.IsSet() || isSufficient(e.flow) || slices.ContainsFunc(e.promotions, isSufficient) {
