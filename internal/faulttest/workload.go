@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/faulttest/history"
 )
 
@@ -69,6 +70,10 @@ func (s *session) startWorkload() (stop func()) {
 			c.isBehindProxy = true
 			return c.runShortTimeoutStep
 		})
+	}
+	// A gateway of feature level 1 has no batch reads.
+	if s.getStatus(ctx).FeatureLevel >= clustermap.Level2 {
+		startCallers(2, archiveRequestInterval, func(c *caller, _ int) func() { return c.runArchiveStep })
 	}
 	return func() {
 		cancel()
