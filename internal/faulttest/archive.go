@@ -63,7 +63,7 @@ func matchMembers(keys []string, members []client.Tile) (results []client.Result
 
 // getArchive records a batch read through the gateway as one get for each key. query must have
 // missing=skip unless there is one key, because a 404 does not describe the others.
-func (c *caller) getArchive(keys []string, query string) (failedKeys []string) {
+func (c *caller) getArchive(keys []string, query string) {
 	body, _ := json.Marshal(keys) // Strings always have an encoding.
 	read := func(ctx context.Context) []client.Result {
 		var results []client.Result
@@ -79,7 +79,7 @@ func (c *caller) getArchive(keys []string, query string) (failedKeys []string) {
 		}
 		return results
 	}
-	return c.callBatch(history.Operation{Kind: history.Get, API: "s3_archive", Gateway: c.gateway}, keys, read,
+	c.callBatch(history.Operation{Kind: history.Get, API: "s3_archive", Gateway: c.gateway}, keys, read,
 		func(_ int, result client.Result) ([]byte, bool) { return result.Data, result.Err == nil })
 }
 

@@ -71,9 +71,9 @@ type archivePipeline struct {
 }
 
 // sendArchive returns the error that ended the response, also after its start.
-func (r *request) sendArchive(access archiveAccess, skipsMissing bool, batches iter.Seq2[archiveBatch, error]) error {
+func (r *request) sendArchive(ctx context.Context, access archiveAccess, skipsMissing bool, batches iter.Seq2[archiveBatch, error]) error {
 	pipeline := &archivePipeline{request: r, access: access, skipsMissing: skipsMissing, stream: &tarResponse{request: r}}
-	ctx, cancel := context.WithCancel(r.connection.ctx)
+	ctx, cancel := context.WithCancel(ctx)
 	err := r.server.runRecovering(func() error { return pipeline.sendBatches(ctx, batches) })
 	cancel()
 	if err != nil {
@@ -86,11 +86,6 @@ func (r *request) sendArchive(access archiveAccess, skipsMissing bool, batches i
 }
 
 func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[archiveBatch, error]) error {
-	// Only the first batch of a key list can be a viewport. A prefix is what skips missing tiles.
-	bulkContext, nextContext := client.WithBulkReads(ctx), ctx
-	if p.skipsMissing {
-		nextContext = bulkContext
-	}
 	for batch, err := range batches {
 		if err != nil {
 			return err
@@ -100,11 +95,9 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 				return err
 			}
 		}
-		readContext := nextContext
-		nextContext = bulkContext
 		read := &batchRead{size: batch.size, members: memberBuffers.Get().(*memberBuffer)}
 		read.task.Go(func() error {
-			return p.request.server.runRecovering(func() error { return p.readBatch(readContext, batch, read.members) })
+			return p.request.server.runRecovering(func() error { return p.readBatch(ctx, batch, read.members) })
 		})
 		p.reads = append(p.reads, read)
 		p.pendingSize += batch.size

@@ -104,7 +104,11 @@ func (r *request) getKeyArchive() error {
 	if err := r.connection.reserveRequestMemory(getPipelineMemory(batches)); err != nil {
 		return err
 	}
-	return r.sendArchive(access, skipsMissing, func(yield func(archiveBatch, error) bool) { yieldBatches(batches, yield) })
+	ctx := r.connection.ctx
+	if len(batches) > 1 { // A viewport fits one batch.
+		ctx = client.WithBulkReads(ctx)
+	}
+	return r.sendArchive(ctx, access, skipsMissing, func(yield func(archiveBatch, error) bool) { yieldBatches(batches, yield) })
 }
 
 func yieldBatches(batches []archiveBatch, yield func(archiveBatch, error) bool) bool {
@@ -195,7 +199,7 @@ func (r *request) getPrefixArchive() error {
 		return r.writeStoragePage()
 	}
 	// A tile that is deleted after its page was listed is left out, as a later listing would.
-	return r.sendArchive(access, true, r.planPrefixBatches())
+	return r.sendArchive(client.WithBulkReads(r.connection.ctx), access, true, r.planPrefixBatches())
 }
 
 func (r *request) planPrefixBatches() iter.Seq2[archiveBatch, error] {
