@@ -42,6 +42,16 @@ func putPooledBuffer(buffer []byte) {
 type ResponseBuffers struct {
 	mutex   sync.Mutex
 	buffers [][]byte
+	size    int
+	// onExcess, if not nil, is called for each response that leaves size above sizeLimit.
+	onExcess  func()
+	sizeLimit int
+}
+
+// SetLimit makes b call onExcess, which must not block, once it holds more than sizeLimit bytes.
+// It must precede the first use of b.
+func (b *ResponseBuffers) SetLimit(sizeLimit int, onExcess func()) {
+	b.sizeLimit, b.onExcess = sizeLimit, onExcess
 }
 
 type responseBuffersKey struct{}
@@ -72,6 +82,10 @@ func (b *ResponseBuffers) add(response []byte) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.buffers = append(b.buffers, response)
+	b.size += len(response)
+	if b.onExcess != nil && b.size > b.sizeLimit {
+		b.onExcess()
+	}
 }
 
 // Release invalidates all responses so far. No caller may still wait for a call that uses b.
@@ -82,5 +96,5 @@ func (b *ResponseBuffers) Release() {
 		putPooledBuffer(buffer)
 	}
 	clear(b.buffers)
-	b.buffers = b.buffers[:0]
+	b.buffers, b.size = b.buffers[:0], 0
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net/http"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +21,11 @@ const (
 	// A batch is in memory as responses and as members.
 	batchCopyCount    = 2
 	maxPipelineMemory = batchCopyCount * (pipelineDepth + 1) * readBatchSize
+	// maxResponsesSize stops a batch whose tiles have been replaced by larger ones since it was planned.
+	maxResponsesSize = 16 << 20
 )
+
+var errTilesReplaced = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "tiles were replaced by much larger ones during the request")
 
 var memberBuffers = sync.Pool{New: func() any { return new(memberBuffer) }}
 
@@ -113,8 +118,13 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 func (p *archivePipeline) readBatch(ctx context.Context, batch archiveBatch, members *memberBuffer) error {
 	var responses client.Buffer
 	defer responses.Release()
+	ctx, cancel := client.WithLimitedBuffer(ctx, &responses, maxResponsesSize)
+	defer cancel()
 	members.reset(batch.size)
-	results := p.request.server.store.GetBatch(client.WithBuffer(ctx, &responses), p.request.bucket, batch.keys)
+	results := p.request.server.store.GetBatch(ctx, p.request.bucket, batch.keys)
+	if errors.Is(context.Cause(ctx), client.ErrTooLarge) {
+		return errTilesReplaced
+	}
 	for index := range results {
 		result := &results[index]
 		if p.skipsMissing && errors.Is(result.Err, client.ErrNotFound) {
