@@ -132,12 +132,12 @@ func (c *Client) changeBucket(ctx context.Context, request protocol.BucketReques
 	return err
 }
 
-// commitBucketChange returns a map that includes the change.
+// commitBucketChange returns a map that includes the change, and may lack the other buckets.
 func (c *Client) commitBucketChange(ctx context.Context, request protocol.BucketRequest) (*clustermap.Map, error) {
 	if err := validateBucketName(request.Name); err != nil {
 		return nil, err
 	}
-	request.ID = router.NewRequestID(c.scheduler)
+	request.ID, request.OmitsOtherBuckets = router.NewRequestID(c.scheduler), true
 	response, isAmbiguous, err := c.control.call(ctx, protocol.MethodChangeBucket, request, true)
 	switch {
 	case isAmbiguous && ctx.Err() != nil:

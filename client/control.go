@@ -178,13 +178,15 @@ func (m *remoteMaps) RefreshMap(ctx context.Context) (*clustermap.Map, error) {
 }
 
 func (m *remoteMaps) fetchMap(ctx context.Context, request protocol.GetMapRequest) (*clustermap.Map, error) {
-	if known := m.current.Load(); known != nil {
-		request.KnownVersion = known.Version
+	base := m.current.Load()
+	if base != nil {
+		request.KnownVersion, request.AcceptsBucketPages = base.Version, true
 	}
 	response, _, err := m.control.call(ctx, protocol.MethodGetMap, request, request.IsLinearizable)
 	if err != nil {
 		return nil, err
 	}
+	response.Map = response.GetMap(base)
 	m.expiresAt.Store(int64(m.control.scheduler.Now() + maxMapAge))
 	for {
 		known := m.current.Load()

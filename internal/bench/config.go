@@ -62,7 +62,7 @@ type Config struct {
 	BulkScanCount   int           `group:"Load" name:"bulk-scans" json:"bulk_scans" help:"peak and get: also run this many closed-loop scans, with 16 requests in flight each."`
 	ScanShare       float64       `group:"Load" default:"0.5" json:"scan_share" help:"peak: the share of reads that are scans; the rest are viewports."`
 	Distribution    string        `group:"Load" default:"zipf" enum:"zipf,uniform" json:"distribution" help:"Popularity of slides for viewers, and of tiles in get: ${enum}."`
-	Expiry          string        `group:"Load" default:"keys" enum:"keys,prefix" json:"expiry" help:"How a study is deleted: ${enum}."`
+	Expiry          string        `group:"Load" default:"keys" enum:"keys,prefix,pages" json:"expiry" help:"How a study is deleted: ${enum}."`
 
 	PutTileCount  int64         `group:"Workloads" name:"put-tiles" json:"put_tiles" help:"put: stop after this many tiles."`
 	Burst         time.Duration `group:"Workloads" default:"1s" json:"burst_ns" help:"put: time between idle gaps."`
@@ -117,7 +117,7 @@ func (c *Config) checkValues() error {
 	require(c.IdleGap >= 0, "idle-gap", c.IdleGap, "0 or more")
 	require(c.SettleTime >= 0, "settle", c.SettleTime, "0 or more")
 	require(!c.IsPreloaded || c.Seed != 0, "seed", c.Seed, "the seed of the earlier run, because of --preloaded")
-	needsPrefix := c.Workload == "list" || c.Workload == "prefix-delete" || c.Expiry == "prefix"
+	needsPrefix := c.Workload == "list" || c.Workload == "prefix-delete" || c.Expiry != "keys"
 	require(!needsPrefix || c.Layout != dataset.LayoutFlat, "layout", c.Layout, "a layout with a prefix for each slide")
 	return errors.Join(problems...)
 }

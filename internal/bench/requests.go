@@ -188,7 +188,11 @@ func (r *Runner) deleteSlide(ctx context.Context, w *worker) (result outcome) {
 			existingCount++
 		}
 	}
-	err := r.target.DeletePrefix(ctx, r.dataset.GetPrefix(deleted.number))
+	deletePrefix := r.target.DeletePrefix
+	if r.config.Expiry == "pages" {
+		deletePrefix = r.deletePages
+	}
+	err := deletePrefix(ctx, r.dataset.GetPrefix(deleted.number))
 	for index := range deleted.states {
 		if err == nil {
 			tileRef{deleted, index}.acknowledge()
@@ -198,6 +202,24 @@ func (r *Runner) deleteSlide(ctx context.Context, w *worker) (result outcome) {
 	}
 	result.add(err, existingCount, 0)
 	return result
+}
+
+// deletePages lists the first page of prefix and deletes its tiles, until none is left.
+func (r *Runner) deletePages(ctx context.Context, prefix string) error {
+	for {
+		tiles, isTruncated, err := r.target.ListPage(ctx, prefix, "")
+		if err != nil || len(tiles) == 0 {
+			return err
+		}
+		keys, errs := make([]string, len(tiles)), make([]error, len(tiles))
+		for index := range tiles {
+			keys[index] = tiles[index].Key
+		}
+		r.target.DeleteTiles(ctx, keys, errs)
+		if err := cmp.Or(errs...); err != nil || !isTruncated {
+			return err
+		}
+	}
 }
 
 // getTiles reads and verifies tiles. In ModeSingle, each has its own concurrent call.

@@ -111,7 +111,7 @@ func (r *Runner) runWave(ctx context.Context, phase *recorder, isByStudy bool) {
 	var deletes *stream
 	if isByStudy {
 		studyCount := int(math.Round(share * float64(len(r.slides.getComplete()))))
-		deletes = r.newExpiryStream(r.config.Expiry == "prefix", limitSlides(studyCount, func() *slide { return r.slides.takeOldest(1) }))
+		deletes = r.newExpiryStream(r.config.Expiry != "keys", limitSlides(studyCount, func() *slide { return r.slides.takeOldest(1) }))
 	} else {
 		deletes = r.newDeleteStream(selectInOrder(iterateSlides(r.slides.getAll()), func(w *worker, tile tileRef) bool {
 			return tile.loadState().isLive() && w.random.Float64() < share

@@ -64,7 +64,7 @@ func (r *Runner) newTurnover(ctx context.Context, phase *recorder, pace pacing, 
 	case "uniform":
 		deletes = r.newDeleteStream(selectRandomLive(&r.slides))
 	default:
-		deletes = r.newExpiryStream(r.config.Expiry == "prefix", func() *slide { return r.slides.takeOldest(0) })
+		deletes = r.newExpiryStream(r.config.Expiry != "keys", func() *slide { return r.slides.takeOldest(0) })
 	}
 	var expectedDeleteCount int64
 	return func(tileCount int64) {

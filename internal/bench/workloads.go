@@ -82,7 +82,7 @@ func (r *Runner) runPeak(ctx context.Context, phase *recorder, pace pacing) {
 	scans.weight *= r.config.ScanShare
 	r.runLoad(ctx, phase, pace, viewports, scans,
 		r.newPutStream(r.config.Mode, r.selectScanners(r.slides.createSlide), r.putTiles),
-		r.newExpiryStream(r.config.Expiry == "prefix", func() *slide { return r.slides.takeOldest(1) }))
+		r.newExpiryStream(r.config.Expiry != "keys", func() *slide { return r.slides.takeOldest(1) }))
 	phase.end = time.Now()
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 )
 
@@ -53,13 +54,11 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	default:
 		return nil, newInvalidError("bucket action %q is unknown", request.Action)
 	}
-	access := current.access
-	access.Buckets = cloneMap(access.Buckets)
-	access.Buckets[request.Name] = bucket
+	changed := map[string]*clustermap.Bucket{request.Name: &bucket}
 	if request.Action == protocol.BucketDelete {
-		delete(access.Buckets, request.Name)
+		changed[request.Name] = nil
 	}
-	return planAccess(current, access)
+	return planBucketRecords(current, changed)
 }
 
 // closedBuckets has the time at which a leader first saw each clustermap.Bucket.ClosedVersion.
@@ -69,19 +68,19 @@ type closedBuckets map[uint64]time.Duration
 func (c *closedBuckets) planReopening(current *state, now time.Duration) (*delta, error) {
 	previous := *c
 	*c = closedBuckets{}
-	access, isChanged := current.access, false
+	reopened := map[string]*clustermap.Bucket{}
 	for name, bucket := range current.Buckets {
 		if bucket.ClosedVersion == 0 {
 			continue
 		}
 		seenAt := cmp.Or(previous[bucket.ClosedVersion], now)
 		if (*c)[bucket.ClosedVersion] = seenAt; now-seenAt >= maxClosedDuration {
-			access.Buckets, bucket.ClosedVersion, isChanged = cloneMap(access.Buckets), 0, true
-			access.Buckets[name] = bucket
+			bucket.ClosedVersion = 0
+			reopened[name] = new(bucket)
 		}
 	}
-	if !isChanged {
+	if len(reopened) == 0 {
 		return nil, nil
 	}
-	return planAccess(current, access)
+	return planBucketRecords(current, reopened)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 )
 
@@ -14,16 +15,40 @@ const (
 	changesFileName = "map-changes"
 )
 
-// mapCache stores a node's map as a full base file and a file of the changes since, so that the
-// change of one node's state costs each SSD one block.
+// mapCache stores a node's map as a full base file and a chain of files of the changes since, so that
+// the change of one node or bucket costs each SSD one block. At feature level 1 the chain has one file.
 //
-// A revocation always goes into the base, because the loss of the changes file cannot be detected.
+// A revocation always goes into the base, because the loss of a changes file cannot be detected.
 type mapCache struct {
-	disk        device.Disk
-	baseVersion uint64
-	baseSize    int
+	disk     device.Disk
+	baseSize int
+	tail     chainTail
 	// stored is the content of the files, or nil if they are not valid.
 	stored *state
+}
+
+// chainTail is the last changes file, which saves replace until it exceeds maxTailSize. Later files are obsolete.
+type chainTail struct {
+	index int
+	// from is the version before the file's changes.
+	from uint64
+	// size is that of the file, and earlierSize that of the files before it.
+	size, earlierSize int
+}
+
+// maxTailSize leaves room in the file's block for the next change.
+const maxTailSize = device.BlockSize * 3 / 4
+
+func (t chainTail) getFileName() string {
+	if t.index == 0 {
+		return changesFileName
+	}
+	return fmt.Sprintf("%s-%d", changesFileName, t.index)
+}
+
+// getNext returns the empty file after t, whose changes end at version.
+func (t chainTail) getNext(version uint64) chainTail {
+	return chainTail{index: t.index + 1, from: version, earlierSize: t.earlierSize + t.size}
 }
 
 // readDelta returns nil if the file does not exist, and ErrCorrupt if it is damaged.
@@ -56,16 +81,25 @@ func (c *mapCache) load() (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	changes, _, err := readDelta(c.disk, changesFileName)
-	if err != nil {
-		return nil, err
+	tail := chainTail{from: loaded.Version}
+	for next := tail; ; next = tail.getNext(loaded.Version) {
+		var changes *delta
+		if changes, next.size, err = readDelta(c.disk, next.getFileName()); err != nil {
+			return nil, err
+		}
+		updated, err := loaded.apply(changes)
+		if errors.Is(err, errDeltaGap) {
+			return nil, fmt.Errorf("%w: the map before %s is older than that file requires", ErrCorrupt, next.getFileName())
+		}
+		if err != nil {
+			return nil, err
+		}
+		if updated == loaded {
+			c.baseSize, c.tail, c.stored = baseSize, tail, loaded
+			return loaded, nil
+		}
+		loaded, tail = updated, next
 	}
-	loaded, err = loaded.apply(changes)
-	if errors.Is(err, errDeltaGap) {
-		return nil, fmt.Errorf("%w: %s is older than %s requires", ErrCorrupt, baseFileName, changesFileName)
-	}
-	c.baseVersion, c.baseSize, c.stored = base.Version, baseSize, loaded
-	return loaded, err
 }
 
 func (s *state) hasCredential(accessKey string) bool {
@@ -89,13 +123,18 @@ func (c *mapCache) save(current *state) error {
 		return nil
 	}
 	if c.stored != nil && !c.hasRevoked(current) {
-		content, err := json.Marshal(current.getDelta(c.baseVersion))
+		tail := c.tail
+		if tail.size > maxTailSize && c.stored.HasLevel(clustermap.Level2) {
+			tail = tail.getNext(c.stored.Version)
+		}
+		content, err := json.Marshal(current.getDelta(tail.from))
 		if err != nil {
 			return err
 		}
-		if len(content) <= c.baseSize/2 {
-			if err = c.disk.WriteFile(changesFileName, content); err == nil {
-				c.stored = current
+		tail.size = len(content)
+		if tail.earlierSize+tail.size <= c.baseSize/2 {
+			if err = c.disk.WriteFile(tail.getFileName(), content); err == nil {
+				c.tail, c.stored = tail, current
 			}
 			return err
 		}
@@ -105,7 +144,7 @@ func (c *mapCache) save(current *state) error {
 		err = c.disk.WriteFile(baseFileName, content)
 	}
 	if err == nil {
-		c.baseVersion, c.baseSize, c.stored = current.Version, len(content), current
+		c.tail, c.baseSize, c.stored = chainTail{from: current.Version}, len(content), current
 	}
 	return err
 }

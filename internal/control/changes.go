@@ -13,7 +13,7 @@ import (
 
 const (
 	maxNodeCount = 2048
-	// maxAccessSize limits the encoded buckets and credentials, which are one record.
+	// maxAccessSize limits the encoded accessRecord, and all bucket pages together.
 	maxAccessSize = 1 << 20
 	// Below exactFillPercent, a node's FillPercent changes only by fillStep or more.
 	exactFillPercent = 90
@@ -99,9 +99,10 @@ func planNodeState(node clustermap.Node, last *heartbeat, silence time.Duration,
 
 // cloneMap is maps.Clone with a result that is never nil.
 func cloneMap[V any](original map[string]V) map[string]V {
-	clone := make(map[string]V, len(original)+1)
-	maps.Copy(clone, original)
-	return clone
+	if original == nil {
+		return map[string]V{}
+	}
+	return maps.Clone(original)
 }
 
 func planAccess(current *state, access accessRecord) (*delta, error) {

@@ -19,6 +19,7 @@ const (
 	keyOwner = 'c'
 
 	kindAccess   = 'a'
+	kindBuckets  = 'b'
 	kindCounters = 'c'
 	kindHeader   = 'h' // a delta without records
 	kindNode     = 'n'
@@ -100,6 +101,8 @@ func (g *group) Load(uint64) ([]replication.PayloadRef, error) {
 		switch value := iterator.Value(); iterator.Key()[1] {
 		case kindAccess:
 			err = json.Unmarshal(value, &stored.Access)
+		case kindBuckets:
+			err = appendDecoded(&stored.BucketPages, value)
 		case kindCounters:
 			err = appendDecoded(&counters, value)
 		case kindHeader:
@@ -166,6 +169,9 @@ func (g *group) applyCommand(applied *command, batch kv.Batch) error {
 		}
 		for _, record := range changes.Shards {
 			store(kindShard, uint32(record.ID), record)
+		}
+		for _, page := range changes.BucketPages {
+			store(kindBuckets, uint32(page.Index), page)
 		}
 		if changes.Access != nil {
 			store(kindAccess, 0, changes.Access)

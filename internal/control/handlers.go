@@ -92,7 +92,7 @@ func (a *Agent) handleGetMap(accessKey string, request protocol.GetMapRequest) (
 		return protocol.MapResponse{Status: protocol.StatusDenied, Message: "the credential has been revoked"}, nil
 	}
 	if response.Status == protocol.StatusOK && a.GetMap().Version > request.KnownVersion {
-		response.Map, _ = a.GetPublicMap()
+		response = a.state.Load().describeMap(request)
 	}
 	return response, nil
 }
@@ -105,6 +105,9 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 	} else {
 		response.Outcome = result.Outcome
 		response.Map, _ = a.GetPublicMap()
+		if request.OmitsOtherBuckets {
+			response.Map.Buckets = selectBucket(response.Map.Buckets, request.Name)
+		}
 	}
 	return response, nil
 }

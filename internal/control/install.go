@@ -50,7 +50,7 @@ func (a *Agent) install(changes *delta) error {
 	}
 	switch {
 	case a.isProvisional.Load():
-	case changes.Access == nil && len(changes.Shards) == 0 && next.Settings == current.Settings:
+	case changes.Access == nil && len(changes.BucketPages) == 0 && len(changes.Shards) == 0 && next.Settings == current.Settings:
 		defer a.saveSignal.Notify()
 	default:
 		if err := a.saveBeforeUse(current, next); err != nil {

@@ -99,7 +99,11 @@ func (a *Agent) replaceCache() error {
 		return err
 	}
 	// Without its base, the cache stays invalid until the save is complete.
-	for _, name := range []string{baseFileName, changesFileName} {
+	names, err := a.config.Disk.List(changesFileName)
+	if err != nil {
+		return err
+	}
+	for _, name := range append([]string{baseFileName}, names...) {
 		if err := a.config.Disk.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -95,6 +95,7 @@ func planForcedMap(current *state, change *RecoveryChange) (*delta, error) {
 		forced.setShard(record)
 	}
 	forced.setAccess(changed.access)
+	forced.setAllBucketPages(changed)
 	return forced, nil
 }
 

@@ -58,12 +58,14 @@ type delta struct {
 	Nodes     []nodeRecord        `json:"nodes,omitempty"`
 	Shards    []shardRecord       `json:"shards,omitempty"`
 	Access    *accessRecord       `json:"access,omitempty"`
+	// BucketPages needs feature level 2.
+	BucketPages []bucketPage `json:"bucket_pages,omitempty"`
 	// raisesLevel marks a planned change of Settings.Level, which has no record.
 	raisesLevel bool
 }
 
 func (d *delta) isEmpty() bool {
-	return len(d.Nodes) == 0 && len(d.Shards) == 0 && d.Access == nil && !d.raisesLevel
+	return len(d.Nodes) == 0 && len(d.Shards) == 0 && d.Access == nil && len(d.BucketPages) == 0 && !d.raisesLevel
 }
 
 func (d *delta) setNode(record nodeRecord) {
@@ -88,6 +90,8 @@ type state struct {
 	nodeRecords  []nodeRecord
 	shardRecords []shardRecord
 	access       accessRecord
+	// bucketPages is nil, or has every page at its index.
+	bucketPages []bucketPage
 }
 
 // newDelta returns an empty change from s to the next version.
@@ -115,6 +119,7 @@ func (s *state) getDelta(from uint64) *delta {
 	if s.access.Version > from {
 		changes.Access = &s.access
 	}
+	changes.BucketPages = s.listBucketPages(from)
 	return changes
 }
 
@@ -163,15 +168,11 @@ func (s *state) apply(changes *delta) (*state, error) {
 		next = state{} // The delta has every record, and s may have others that the recovery has lost.
 	}
 	next.ClusterID, next.Version, next.Settings = changes.ClusterID, changes.Version, changes.Settings
-	if err := errors.Join(next.mergeNodes(changes.Nodes), next.mergeShards(changes.Shards)); err != nil {
+	if err := errors.Join(next.mergeNodes(changes.Nodes), next.mergeShards(changes.Shards), next.mergeAccess(changes)); err != nil {
 		return nil, err
 	}
 	if len(next.Shards) == 0 {
 		return nil, errors.New("map has no data shard")
-	}
-	if changes.Access != nil {
-		next.access = *changes.Access
-		next.Buckets, next.Credentials = next.access.Buckets, next.access.Credentials
 	}
 	return &next, nil
 }

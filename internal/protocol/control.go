@@ -16,6 +16,8 @@ type GetMapRequest struct {
 	KnownVersion uint64 `json:"known_version"`
 	// IsLinearizable asks the control group. Otherwise the node answers from its cache.
 	IsLinearizable bool `json:"is_linearizable"`
+	// AcceptsBucketPages allows a response with only the buckets that may have changed since KnownVersion.
+	AcceptsBucketPages bool `json:"accepts_bucket_pages,omitempty"`
 }
 
 // BucketAction selects what a BucketRequest does.
@@ -41,6 +43,8 @@ type BucketRequest struct {
 	CORS      string                     `json:"cors,omitempty"`
 	// ClosedVersion is the clustermap.Bucket.ClosedVersion that BucketDelete and BucketReopen expect.
 	ClosedVersion uint64 `json:"closed_version,omitempty"`
+	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
+	OmitsOtherBuckets bool `json:"omits_other_buckets,omitempty"`
 }
 
 // MapResponse is the result of a method of the cluster map.
@@ -53,4 +57,17 @@ type MapResponse struct {
 	Outcome Outcome `json:"outcome,omitempty"`
 	// Map is nil if the caller's known version is current.
 	Map *clustermap.Map `json:"map,omitempty"`
+	// HasBucketPages means that Map has only the buckets of BucketPages, and that the others are unchanged.
+	HasBucketPages bool  `json:"has_bucket_pages,omitempty"`
+	BucketPages    []int `json:"bucket_pages,omitempty"`
+}
+
+// GetMap returns Map with all buckets. known is the map of the request's KnownVersion.
+func (r *MapResponse) GetMap(known *clustermap.Map) *clustermap.Map {
+	if !r.HasBucketPages {
+		return r.Map
+	}
+	whole := *r.Map
+	whole.Buckets = clustermap.MergeBucketPages(known.Buckets, r.Map.Buckets, r.BucketPages)
+	return &whole
 }
