@@ -59,7 +59,16 @@ func (b *baseline) update(latency, now time.Duration) time.Duration {
 	return min(b.current, b.previous)
 }
 
+// getFactor returns 1 if nothing has been measured lately.
+func (c *controller) getFactor(now time.Duration) float64 {
+	if now > c.intervalEnd+slowStartTime {
+		return 1
+	}
+	return c.factor
+}
+
 func (c *controller) recordLatency(source Source, latency, now time.Duration) {
+	c.factor = c.getFactor(now)
 	delay := latency - c.baselines[source].update(latency, now)
 	c.sampleCount++
 	if delay > toleratedDelays[source] {

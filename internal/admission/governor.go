@@ -23,7 +23,7 @@ const (
 	Compaction
 	// Delete is batch deletes, in tiles.
 	Delete
-	// IndexCompaction is the work time of the index's compactions, in nanoseconds.
+	// IndexCompaction is the work time of the index's compactions, in nanoseconds for each second of pause.
 	IndexCompaction
 	classCount
 )
@@ -46,15 +46,15 @@ var defaultLimits = [classCount]classLimits{
 	Compaction: {baseRate: 1, minFactor: 1, maxFactor: 2, burst: 500 * time.Millisecond},
 	// A longer pause would shrink the sender's window, which causes refusals.
 	Delete:          {baseRate: 6000, minFactor: 1, maxFactor: 2, maxPause: 125 * time.Millisecond},
-	IndexCompaction: {baseRate: float64(time.Second) / 4, minFactor: 1, maxFactor: 2, maxPause: 20 * time.Millisecond},
+	IndexCompaction: {baseRate: float64(time.Second) / 3, minFactor: 1, maxFactor: 2, maxPause: 20 * time.Millisecond},
 }
 
 const (
 	// writeIdleTime is the time without a write after which nothing is paced. It spans the gaps
 	// between seals, which are all that a node without a busy replica sees of the writes.
 	writeIdleTime = 10 * time.Second
-	// demandTime is how long after a reservation the delay is still of interest.
-	demandTime = 500 * time.Millisecond
+	// slowStartTime is the time without work after which a class starts again at its base rate.
+	slowStartTime = 5 * time.Second
 )
 
 // Governor sets the rates of a node's background work from the delay that clients see. Each class is
@@ -65,8 +65,8 @@ type Governor struct {
 	mutex      sync.Mutex
 	controller controller
 	buckets    [classCount]tokenBucket
-	// idleAt is when pacing ends without another write, and demandUntil when HasDemand ends.
-	idleAt, demandUntil time.Duration
+	// idleAt is when pacing ends without another write.
+	idleAt time.Duration
 }
 
 type tokenBucket struct {
@@ -74,6 +74,8 @@ type tokenBucket struct {
 	// balance is negative while reservations wait.
 	balance   float64
 	updatedAt time.Duration
+	// busySince and usedAt are the first and the last use in the current period of work.
+	busySince, usedAt time.Duration
 }
 
 // NewGovernor returns a Governor that paces nothing until RecordWrites.
@@ -109,16 +111,15 @@ func (g *Governor) IsPacing() (isPacing bool) {
 	return isPacing
 }
 
-// HasDemand reports whether paced work is running, so that measurements have an effect.
-func (g *Governor) HasDemand() (hasDemand bool) {
-	g.update(func(now time.Duration) { hasDemand = now < g.demandUntil })
-	return hasDemand
-}
-
-// GetFactor returns the current multiple of the base rates.
-func (g *Governor) GetFactor() (factor float64) {
-	g.update(func(time.Duration) { factor = g.controller.factor })
-	return factor
+// GetRate returns the cost per second for work that paces itself, or 0 if nothing is paced.
+func (g *Governor) GetRate(class Class) (rate float64) {
+	g.update(func(now time.Duration) {
+		if now < g.idleAt {
+			g.buckets[class].recordUse(now)
+			rate = g.computeRate(&g.buckets[class], now)
+		}
+	})
+	return rate
 }
 
 // GetPause returns the time until class has paid for its earlier reservations.
@@ -131,10 +132,10 @@ func (g *Governor) GetPause(class Class) (pause time.Duration) {
 // raises the floor of urgent work by dividing its cost.
 func (g *Governor) Reserve(class Class, cost int64) (pause time.Duration) {
 	g.update(func(now time.Duration) {
+		g.buckets[class].recordUse(now)
 		pause = g.refill(class, now)
 		if now < g.idleAt {
 			g.buckets[class].balance -= float64(cost)
-			g.demandUntil = max(g.demandUntil, now+pause+demandTime)
 		}
 	})
 	return pause
@@ -156,10 +157,23 @@ func (g *Governor) update(action func(now time.Duration)) {
 	action(g.scheduler.Now())
 }
 
+func (b *tokenBucket) recordUse(now time.Duration) {
+	if b.usedAt == 0 || now-b.usedAt > slowStartTime {
+		b.busySince = now
+	}
+	b.usedAt = now
+}
+
+// computeRate limits a factor that was reached without this class, since it says nothing of its effect.
+func (g *Governor) computeRate(bucket *tokenBucket, now time.Duration) float64 {
+	factor := min(g.controller.getFactor(now), float64(1+(now-bucket.busySince)/controlInterval))
+	return bucket.baseRate * min(max(factor, bucket.minFactor), bucket.maxFactor)
+}
+
 // refill adds the tokens since the last call, and returns the time that the remaining debt takes.
 func (g *Governor) refill(class Class, now time.Duration) time.Duration {
 	bucket := &g.buckets[class]
-	rate := bucket.baseRate * min(max(g.controller.factor, bucket.minFactor), bucket.maxFactor)
+	rate := g.computeRate(bucket, now)
 	bucket.balance = min(bucket.balance+rate*(now-bucket.updatedAt).Seconds(), rate*bucket.burst.Seconds())
 	bucket.updatedAt = now
 	if now >= g.idleAt {

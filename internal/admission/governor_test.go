@@ -33,11 +33,13 @@ func TestRateFollowsTheDelay(t *testing.T) {
 		} {
 			for range 1000 {
 				sched.Sleep(process, 100*millisecond)
+				governor.RecordWrites()
+				governor.GetRate(Repair)
+				governor.GetRate(Restore)
 				for _, latency := range test.latencies {
 					governor.RecordLatency(QuorumRoundTrip, latency)
 				}
 			}
-			governor.RecordWrites()
 			for class, factor := range map[Class]float64{Repair: test.repair, Restore: test.restores} {
 				governor.Reserve(class, int64(factor*defaultLimits[class].baseRate))
 				if pause := governor.GetPause(class); pause.Round(millisecond) != time.Second {
@@ -55,11 +57,11 @@ func TestOnlyWritesCausePacing(t *testing.T) {
 			g.Reserve(class, 1<<40)
 			return g.Reserve(class, 1)
 		}
-		if measurePause(governor, Repair) != 0 || measurePause(nil, Repair) != 0 || governor.HasDemand() {
+		if measurePause(governor, Repair) != 0 || measurePause(nil, Repair) != 0 {
 			t.Error("an idle or nil governor paces repair")
 		}
 		governor.RecordWrites()
-		if measurePause(governor, Repair) == 0 || !governor.HasDemand() {
+		if measurePause(governor, Repair) == 0 {
 			t.Error("repair is not paced while clients write")
 		}
 		if pause, expected := measurePause(governor, Delete), defaultLimits[Delete].maxPause; pause != expected {
@@ -68,6 +70,23 @@ func TestOnlyWritesCausePacing(t *testing.T) {
 		sched.Sleep(process, writeIdleTime)
 		if pause := governor.GetPause(Repair); pause != 0 {
 			t.Errorf("repair pauses for %v after the writes have stopped", pause)
+		}
+	})
+}
+
+func TestNewWorkStartsAtItsBaseRate(t *testing.T) {
+	runSimulation(t, func(process *sim.Process) {
+		governor := NewGovernor(process)
+		measureFactor := func(duration time.Duration) float64 {
+			for range duration / controlInterval {
+				sched.Sleep(process, controlInterval)
+				governor.RecordLatency(WriteCommit, time.Millisecond)
+			}
+			governor.RecordWrites()
+			return governor.GetRate(Repair) / defaultLimits[Repair].baseRate
+		}
+		if first, later := measureFactor(time.Minute), measureFactor(2*controlInterval); first != 1 || later != 3 {
+			t.Errorf("repair starts at %v times its base rate and continues at %v, expected 1 and 3", first, later)
 		}
 	})
 }

@@ -76,7 +76,7 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 		snapshots: map[*pebbleSnapshot]struct{}{},
 	}
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
-	p.compactions = newCompactionScheduler(&p.isOpen)
+	p.compactions = newCompactionScheduler(&p.isOpen, options.Governor)
 	p.cache = pebble.NewCache(options.CacheSize + chargedMemTableCount*options.MemTableSize)
 	defer p.cache.Unref() // An open database has its own reference.
 	p.engineOptions = p.buildEngineOptions()

@@ -4,15 +4,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/admission"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // See journal/write-latency.md.
 const (
-	// A paced compaction pauses for pauseFactor times the time that it has worked, at most maxPause at once.
-	pauseFactor = 3
+	// minWorkTime is the least time between two pauses of a compaction.
 	minWorkTime = time.Millisecond
-	maxPause    = 20 * time.Millisecond
 	// urgentSublevelCount is twice the depth of level 0 that starts a compaction.
 	urgentSublevelCount = 8
 )
@@ -20,6 +20,7 @@ const (
 // compactionPacer slows the compactions that nothing waits for. At full speed, one takes a processor
 // and much of the SSD for seconds, and equally loaded nodes all start theirs at the same time.
 type compactionPacer struct {
+	governor    *admission.Governor
 	isBehind    atomic.Bool
 	waiterCount atomic.Int32
 }
@@ -29,7 +30,8 @@ func (p *compactionPacer) getPause(workTime time.Duration) time.Duration {
 	if p.isBehind.Load() || p.waiterCount.Load() > 0 {
 		return 0
 	}
-	return min(pauseFactor*workTime, maxPause)
+	p.governor.Reserve(admission.IndexCompaction, int64(workTime))
+	return p.governor.GetPause(admission.IndexCompaction)
 }
 
 func (p *compactionPacer) wrapGrant(grant pebble.CompactionGrantHandle) pebble.CompactionGrantHandle {

@@ -3,6 +3,8 @@ package kv
 import (
 	"sync/atomic"
 
+	"stripeseal/internal/admission"
+
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -15,8 +17,8 @@ type compactionScheduler struct {
 	pacer  *compactionPacer
 }
 
-func newCompactionScheduler(isOpen *atomic.Bool) compactionScheduler {
-	return compactionScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), isOpen, &compactionPacer{}}
+func newCompactionScheduler(isOpen *atomic.Bool, governor *admission.Governor) compactionScheduler {
+	return compactionScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), isOpen, &compactionPacer{governor: governor}}
 }
 
 // Register implements pebble.CompactionScheduler.

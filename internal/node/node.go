@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/admission"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
@@ -46,6 +47,8 @@ type Config struct {
 	JournalCapacity   int64
 	JournalExtentSize int64
 	CacheSize         int64
+	// WorkMemorySize is that of the admission.Memory.
+	WorkMemorySize int64
 	// These are described at shard.Config.
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
 	// These are described at replication.Config.
@@ -53,7 +56,8 @@ type Config struct {
 	SnapshotChunkSize int
 	// ScrubPeriod is the time in which every chunk and every staged payload is verified once.
 	ScrubPeriod time.Duration
-	// IsPacingDisabled is described at chunkstore.Config and shard.Config.
+	// IsPacingDisabled is described at chunkstore.Config. It also turns the governor off: redundancy and
+	// space then return sooner, and puts wait longer. It is for measuring that; see journal/governor.md.
 	IsPacingDisabled bool
 	StagingCode      replication.StagingCode
 
@@ -63,8 +67,17 @@ type Config struct {
 	// an empty Store, with these in SetAsideStates. The same holds for an error of Start.
 	OnFailure func(err error)
 
+	// governor, if not nil, is the one that Store already has.
+	governor *admission.Governor
 	// drives, if not nil, has the drives of earlier starts.
 	drives *driveList
+}
+
+// prepareGovernor sets governor, unless it is set or pacing is disabled.
+func (c *Config) prepareGovernor() {
+	if c.governor == nil && !c.IsPacingDisabled {
+		c.governor = admission.NewGovernor(c.Scheduler)
+	}
 }
 
 // Node is a running node. It has no shutdown path.
@@ -94,6 +107,7 @@ func Start(config Config) (*Node, error) {
 	if config.drives == nil {
 		config.drives = newDriveList(config.SSD, status.DeviceInfo{})
 	}
+	config.prepareGovernor()
 	config.drives.setCapacityDisks(config.CapacityDisks)
 	clientServer := &rpc.DeferredServer{}
 	agentConfig := control.AgentConfig{
@@ -167,16 +181,18 @@ func (n *Node) openStorage() (err error) {
 	config, id := &n.config, n.Identity.NodeID
 	chunks := chunkstore.NewNodeClient(config.Transport, n.Identity.Incarnation)
 	chunkstore.ServeRelay(config.Server, config.Transport)
+	memory := admission.NewMemory(config.Scheduler, config.WorkMemorySize)
 	var openedChunks atomic.Pointer[chunkstore.Store]
 	n.Shards = shard.NewService(shard.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: n.clientServer,
-		Router:           router.New(config.Scheduler, config.Transport, n.Agent),
-		Transport:        config.Transport,
-		Clock:            n.Clock,
-		Stripes:          stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize}),
-		IsPacingDisabled: config.IsPacingDisabled,
-		GetDiskTraffic:   func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },
-		Chunks:           chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
+		Router:         router.New(config.Scheduler, config.Transport, n.Agent),
+		Transport:      config.Transport,
+		Clock:          n.Clock,
+		Stripes:        stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize, Governor: config.governor, Memory: memory}),
+		Governor:       config.governor,
+		Memory:         memory,
+		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },
+		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
 		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
 	})
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{

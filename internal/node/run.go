@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
@@ -166,7 +167,8 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
 		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), EntryCacheSize: int64(p.config.CacheSize / 16),
 		IsPacingDisabled: p.config.IsPacingDisabled, StagingCode: p.config.StagingCode, SplitTileCount: p.config.SplitTileCount,
-		OnJoined: func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory,
+		WorkMemorySize: admission.MinMemorySize + int64(p.config.CacheSize/16),
+		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory,
 	}
 	if err := CheckIOErrors(config.Scheduler, endpoint, config.Seeds, p.ioErrorCount); err != nil {
 		return err

@@ -22,8 +22,6 @@ type shardReplica struct {
 	machine   *state.Machine
 	state     state.View
 	changeLog sequencer.ChangeLog
-	// hasDeadSegment is set when a segment loses its last tile, until a leader has been told.
-	hasDeadSegment bool
 	// leader is nil unless the replica leads.
 	leader atomic.Pointer[leader]
 }
@@ -58,7 +56,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	if err != nil {
 		return err
 	}
-	r.service.deletePacer.putCount.Add(applied.PutCount)
+	r.service.writes.recordPuts(applied.PutCount)
 	for _, key := range applied.RemovedCatalogKeys {
 		r.service.emptied.add(key)
 	}
@@ -66,11 +64,9 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	for _, index := range applied.ReleasedPayloads {
 		r.raft.ReleasePayload(index)
 	}
-	r.hasDeadSegment = r.hasDeadSegment || applied.HasDeadSegment
 	if current == nil {
 		return nil
 	}
-	applied.HasDeadSegment, r.hasDeadSegment = r.hasDeadSegment, false
 	if len(applied.ReleasedPayloads) > 0 {
 		current.term.Payloads.Remove(applied.ReleasedPayloads)
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
@@ -34,10 +35,6 @@ const (
 	// scheduleInterval is how often leaders look for background work without being prompted.
 	scheduleInterval = 500 * time.Millisecond
 
-	// These bound the memory of a node's requests and jobs, in bytes of tile content.
-	readMemory       = 256 << 20
-	sealMemory       = 256 << 20
-	backgroundMemory = 128 << 20
 	// stagingWindow bounds the payloads of clients that a node has proposed and not applied.
 	stagingWindow = 8 << 20
 )
@@ -57,9 +54,9 @@ type Config struct {
 	Chunks    chunkstore.Client
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
-	// IsPacingDisabled turns compaction.Pacer and deletePacer off. Space then returns sooner after an expiry wave, and
-	// puts wait longer. It is for measuring that cost; see journal/compaction-policy.md.
-	IsPacingDisabled bool
+	// Governor is nil if nothing is paced.
+	Governor *admission.Governor
+	Memory   *admission.Memory
 	// PayloadCacheSize limits the staged payloads that leaders keep in memory, in bytes.
 	PayloadCacheSize int64
 	// EntryCacheSize is the memory for the index entries that leaders have recently read, in bytes.
@@ -81,7 +78,7 @@ type Service struct {
 	shared                *leadership.Node
 	jobs                  *jobs.Node
 	stagingWindow         *sched.Semaphore
-	deletePacer           deletePacer
+	writes                writeMeter
 	readRates             *ratelimit.Limiter
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal
@@ -101,11 +98,13 @@ func NewService(config Config) *Service {
 		jobs:       jobs.NewNode(config.Scheduler, config.Splits, config.SplitTileCount, config.SplitLoad),
 		shared: &leadership.Node{
 			Scheduler: config.Scheduler, Logger: config.Logger, Maps: config.Maps, Router: config.Router, Stripes: config.Stripes, Clock: config.Clock, Chunks: config.Chunks,
-			ReadMemory:       sched.NewSemaphore(config.Scheduler, readMemory),
-			SealMemory:       sched.NewSemaphore(config.Scheduler, sealMemory),
-			BackgroundMemory: sched.NewSemaphore(config.Scheduler, backgroundMemory),
+			Governor:         config.Governor,
+			ReadMemory:       config.Memory.NewAccount(),
+			SealMemory:       config.Memory.NewAccount(),
+			BackgroundMemory: config.Memory.NewAccount(),
 		},
 		stagingWindow: sched.NewSemaphore(config.Scheduler, stagingWindow),
+		writes:        writeMeter{governor: config.Governor},
 		mapChanged:    config.Scheduler.NewSignal(),
 		refusals:      refusalMonitor{logger: config.Logger},
 		replicas:      map[clustermap.ShardID]*shardReplica{},
@@ -180,10 +179,10 @@ func (s *Service) runScheduler() {
 	for {
 		s.mapChanged.Wait(context.Background(), scheduleInterval)
 		traffic := s.GetDiskTraffic()
-		s.deletePacer.sampleWrites(traffic.SealBytes, s.Scheduler.Now())
+		s.writes.sampleWrites(traffic.SealBytes, s.Scheduler.Now())
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
-			sample := jobs.BudgetSample{ClusterMap: clusterMap, Traffic: traffic, Replicas: s.listViews(), UpTime: s.Scheduler.Now() - startedAt, IsPacingDisabled: s.IsPacingDisabled}
+			sample := jobs.BudgetSample{ClusterMap: clusterMap, Traffic: traffic, Replicas: s.listViews(), UpTime: s.Scheduler.Now() - startedAt}
 			for _, current := range leaders {
 				sample.Leaders = append(sample.Leaders, current.term.State)
 			}

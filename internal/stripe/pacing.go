@@ -3,6 +3,8 @@ package stripe
 import (
 	"sync/atomic"
 	"time"
+
+	"stripeseal/internal/admission"
 )
 
 // Urgency says whether a client waits for a stripe.
@@ -16,16 +18,15 @@ const (
 	Immediate
 )
 
-const (
-	// pacedBytesPerSecond is the rate of a stripe that is the only one being written.
-	pacedBytesPerSecond = 32 << 20
-	// maxPacedStripeCount is the number of concurrent stripes above which none is paced.
-	maxPacedStripeCount = 3
-)
+// maxPacedStripeCount is the number of concurrent stripes above which none is paced.
+const maxPacedStripeCount = 3
 
-// pacer raises the rate with the square of the node's concurrent stripes, so that it never limits
-// throughput.
-type pacer struct{ stripeCount atomic.Int64 }
+// pacer raises the governor's rate with the square of the node's concurrent stripes, so that it never
+// limits throughput.
+type pacer struct {
+	governor    *admission.Governor
+	stripeCount atomic.Int64
+}
 
 // getChunkInterval returns the time between the starts of two chunk writes of one stripe.
 func (p *pacer) getChunkInterval(chunkSize int, urgency Urgency) time.Duration {
@@ -33,5 +34,9 @@ func (p *pacer) getChunkInterval(chunkSize int, urgency Urgency) time.Duration {
 	if urgency == Immediate || count > maxPacedStripeCount {
 		return 0
 	}
-	return time.Duration(chunkSize) * time.Second / time.Duration(pacedBytesPerSecond*count*count)
+	rate := p.governor.GetRate(admission.StripeSend) * float64(count*count)
+	if rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(chunkSize) / rate * float64(time.Second))
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/sched"
@@ -14,8 +15,6 @@ import (
 
 const (
 	defaultCacheSize = 256 << 20
-	// writeMemoryLimit bounds the stripes of concurrent writes.
-	writeMemoryLimit = 256 << 20
 	// These bound the inputs of concurrent decodes, for each priority apart. All
 	// inputs arrive at once, and replication's messages queue behind them (journal/separate-machines.md).
 	// One flow gets three quarters of a limit.
@@ -32,6 +31,10 @@ type Config struct {
 	Chunks    chunkstore.Client
 	// CacheSize is the limit of the read cache in bytes. The default is 256 MiB.
 	CacheSize int64
+	// Governor is nil if nothing is paced.
+	Governor *admission.Governor
+	// Memory is the pool for the stripes of concurrent writes. The default is one of the least size.
+	Memory *admission.Memory
 }
 
 type store struct {
@@ -42,7 +45,7 @@ type store struct {
 	gatherer  missGatherer
 	shapes    shapeTracker
 
-	writeMemory  *sched.Semaphore
+	writeMemory  *admission.Account
 	fullNodeLock *sched.Semaphore
 	pacer        pacer
 	// missMemory and decodeMemory are indexed by chunkstore.Priority.
@@ -66,7 +69,8 @@ func New(config Config) Store {
 		cache:        &cache{capacity: cmp.Or(config.CacheSize, defaultCacheSize)},
 		readAhead:    newReadAhead(),
 		gatherer:     missGatherer{groups: map[missGroupKey]*missGroup{}},
-		writeMemory:  sched.NewSemaphore(config.Scheduler, writeMemoryLimit),
+		writeMemory:  cmp.Or(config.Memory, admission.NewMemory(config.Scheduler, 0)).NewAccount(),
+		pacer:        pacer{governor: config.Governor},
 		fullNodeLock: sched.NewSemaphore(config.Scheduler, 1),
 		recoveries:   map[recoveryKey]*recovery{},
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
@@ -20,21 +21,22 @@ const (
 	// roundingInterval is the pause between two attempts to round a node's budget up to one job.
 	roundingInterval = 2 * time.Second
 	roundingSteps    = 64
+	// minRateInterval is the least time over which the rate of seals is measured.
+	minRateInterval = 250 * time.Millisecond
 	// clusterBudgetKey is the whole key of the node's compaction.ClusterBudget.
 	clusterBudgetKey = 'b'
 )
 
-// Budget is the part of the cluster's write budget that the leaders of one node may spend,
-// and how fast.
+// Budget is the part of the cluster's write budget that the leaders of one node may spend.
 type Budget struct {
-	// These are used only by update. The totals are those of its previous round.
-	cluster                   compaction.ClusterBudget
-	sealBytes, logicalWritten int64
+	// These are used only by Update. The totals are those of its previous round.
+	cluster   compaction.ClusterBudget
+	sealBytes int64
+	sampledAt time.Duration
 	// restagedBytes is compaction.DiskTraffic.RestagedBytes.
 	restagedBytes atomic.Int64
 
 	mutex sync.Mutex
-	pacer compaction.Pacer
 	// share is the last estimate, less the jobs that were running then or have started since.
 	share compaction.Allowance
 	// available is share, or more for one job after rounding.
@@ -53,16 +55,9 @@ func (b *Budget) getAvailable() compaction.Allowance {
 	return b.available
 }
 
-func (b *Budget) canStartJob() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.pacer.CanStart()
-}
-
 func (b *Budget) startJob(cost int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.pacer.RecordJob(cost)
 	b.runningBytes += cost
 	b.share = b.share.Adjust(func(size int64) int64 { return size - cost })
 	b.available = b.share
@@ -81,7 +76,6 @@ type BudgetSample struct {
 	// Replicas is all of the node's, and leaders those that lead.
 	Replicas, Leaders []state.View
 	UpTime            time.Duration
-	IsPacingDisabled  bool
 }
 
 // Update gives this node's leaders their share of the cluster's budget, by shard count.
@@ -90,8 +84,7 @@ func (b *Budget) Update(s *leadership.Node, store kv.Store, sample BudgetSample)
 	computeShare := func(localBytes int64) int64 {
 		return localBytes * int64(len(clusterMap.Nodes)) / int64(max(len(clusterMap.Shards), 1)) * int64(len(leaders))
 	}
-	logicalWritten := sumLogicalWritten(sample.Replicas)
-	traffic.RestagedBytes, traffic.PutBytes = b.restagedBytes.Load(), logicalWritten
+	traffic.RestagedBytes, traffic.PutBytes = b.restagedBytes.Load(), sumLogicalWritten(sample.Replicas)
 	allowance, isChanged := b.cluster.Update(traffic, func() compaction.SegmentTotals { return measureSegments(sample.Replicas) }, clusterMap.Settings.ReclaimTime, s.Scheduler.Now())
 	if isChanged {
 		if err := b.store(store); err != nil {
@@ -102,20 +95,20 @@ func (b *Budget) Update(s *leadership.Node, store kv.Store, sample BudgetSample)
 	marginBytes := b.cluster.GetMargin(clusterMap.Settings.ChunkSize)
 	allowance.Bytes -= marginBytes
 	allowance.OverdueBytes -= marginBytes
-	pacerSample := compaction.PacerSample{
-		HasWrites:   !sample.IsPacingDisabled && (traffic.SealBytes != b.sealBytes || logicalWritten != b.logicalWritten),
-		SealBytes:   computeShare(traffic.SealBytes - b.sealBytes),
-		ReclaimTime: clusterMap.Settings.ReclaimTime,
+	// The first value of the counter includes earlier processes.
+	if elapsed := s.Scheduler.Now() - b.sampledAt; b.sampledAt == 0 || elapsed >= minRateInterval {
+		var sealRate float64
+		if b.sampledAt != 0 {
+			sealRate = float64(computeShare(traffic.SealBytes-b.sealBytes)) / elapsed.Seconds()
+		}
+		var liveBytes int64
+		visitViews(leaders, func(view state.View) { liveBytes += view.GetTotals().GetSealedLiveBytes() })
+		s.Governor.SetBaseRate(admission.Compaction, compaction.GetMinRate(sealRate, liveBytes, clusterMap.Settings.ReclaimTime))
+		b.sealBytes, b.sampledAt = traffic.SealBytes, s.Scheduler.Now()
 	}
-	if b.sealBytes == 0 {
-		pacerSample.SealBytes = 0 // The counter includes earlier processes.
-	}
-	b.sealBytes, b.logicalWritten = traffic.SealBytes, logicalWritten
-	visitViews(leaders, func(view state.View) { pacerSample.LiveBytes += view.GetTotals().GetSealedLiveBytes() })
 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.pacer.Update(pacerSample, s.Scheduler.Now())
 	b.share = allowance.Adjust(func(size int64) int64 { return computeShare(size) - b.runningBytes })
 	b.available = b.share
 	// A share that is smaller than a job funds it with a probability of their ratio.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
@@ -24,7 +25,8 @@ type compactor struct {
 // scheduleCompaction starts the jobs that package compaction chooses. The caller holds the runner's lock.
 func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 	for c.runner.canStart(jobCompaction) {
-		if !c.node.Budget.canStartJob() && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
+		isPaused := c.term.Governor.GetPause(admission.Compaction) > 0
+		if isPaused && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
 			return
 		}
 		victims, cause := c.chooseVictims(clusterMap)
@@ -37,6 +39,9 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 		}
 		c.reservedBytes += cost
 		c.node.Budget.startJob(cost)
+		if !isPaused {
+			c.term.Governor.Reserve(admission.Compaction, cost)
+		}
 		records := listRecords(victims)
 		c.runner.start(task{kind: jobCompaction, segments: records, run: func() error {
 			return c.term.RunWithoutHandover(func() error { return c.relocator.rewriteSegments(records, cause) })

@@ -22,9 +22,8 @@ type Node struct {
 	Budget                    Budget
 
 	failures jobFailureLog
-	// repairLock guards repairPacer.
-	repairLock  *sched.Semaphore
-	repairPacer repairPacer
+	// repairLock is held during a paced rebuild.
+	repairLock *sched.Semaphore
 }
 
 // NewNode uses defaults for limits that are 0.

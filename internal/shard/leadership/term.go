@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
@@ -30,8 +31,9 @@ type Node struct {
 	Stripes   stripe.Store
 	Clock     *clock.Clock
 	Chunks    chunkstore.Client
+	Governor  *admission.Governor
 
-	ReadMemory, SealMemory, BackgroundMemory *sched.Semaphore
+	ReadMemory, SealMemory, BackgroundMemory *admission.Account
 }
 
 // Term is one term of leadership of a shard: how its requests and jobs read the state, and
@@ -55,7 +57,7 @@ type Term struct {
 func (t *Term) Start() {
 	t.startedAt = t.Now()
 	t.Index = t.State.GetIndex()
-	t.Sequencer = sequencer.New(sequencer.Config{Scheduler: t.Scheduler, Maps: t.Maps, Replica: t.Replica, State: t.State, Term: t.Number, Cache: t.Payloads})
+	t.Sequencer = sequencer.New(sequencer.Config{Scheduler: t.Scheduler, Maps: t.Maps, Governor: t.Governor, Replica: t.Replica, State: t.State, Term: t.Number, Cache: t.Payloads})
 }
 
 // Stop ends the term.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
@@ -128,6 +129,7 @@ type Sequencer struct {
 type Config struct {
 	Scheduler sched.Scheduler
 	Maps      clustermap.Source
+	Governor  *admission.Governor
 	Replica   replication.Replica
 	State     state.View
 	Term      uint64
@@ -274,6 +276,9 @@ func (p *Sequencer) Complete(index uint64, position protocol.Fence, results []st
 	}
 	now := p.Scheduler.Now()
 	p.entryTime += (now - p.inFlight[0].proposedAt - p.entryTime) / 32
+	if p.inFlight[0].isSmallWrite() {
+		p.Governor.RecordLatency(admission.WriteCommit, now-p.inFlight[0].proposedAt)
+	}
 	for number, applied := range p.inFlight[0].submissions {
 		if applied.Precondition != nil {
 			p.appliedSequence.Store(applied.Precondition.Sequence)
@@ -332,4 +337,18 @@ func (p *Sequencer) BeginLookup(precondition *WritePrecondition) {
 // isLookupCurrent reports that no write which the lookup may have missed has any of the keys. It requires the mutex.
 func (p *Sequencer) isLookupCurrent(precondition *WritePrecondition) bool {
 	return precondition.LastChangeSequence <= precondition.lookupSequence && p.changes.covers(protocol.Fence{Term: p.Term, Index: precondition.lookupSequence})
+}
+
+// isSmallWrite reports whether the entry has only client writes, and so few that its own size does not delay it.
+func (e *proposedEntry) isSmallWrite() bool {
+	const maxKeyCount, maxPayloadSize = 32, 256 << 10
+	keyCount, payloadSize := 0, 0
+	for _, included := range e.submissions {
+		if included.Precondition == nil {
+			return false
+		}
+		keyCount += len(included.Precondition.Keys)
+		payloadSize += included.payloadSize
+	}
+	return keyCount < maxKeyCount && payloadSize < maxPayloadSize
 }
