@@ -21,8 +21,9 @@ const maxRecoveryFailureCount = 3
 type tailRecovery struct {
 	term      uint64
 	votes     []message
-	isStarted bool
 	isRunning bool
+	// countedVoteCount is the length of votes when the last attempt started.
+	countedVoteCount int
 }
 
 // tailReport is a voter's answer to methodQueryTail.
@@ -85,13 +86,20 @@ func (r *replica) handleVoteResponse(m *message) {
 	if r.election.recovery == nil || r.election.recovery.term != r.term {
 		r.election.recovery = &tailRecovery{term: r.term}
 	}
-	recovery, table := r.election.recovery, r.table.Load()
+	recovery := r.election.recovery
 	if !recovery.hasVoteOf(m.from) {
 		recovery.votes = append(recovery.votes, *m)
 	}
+	r.startRecovery(recovery, undecoded)
+}
+
+// startRecovery makes one attempt at a time, with a quorum of votes. It makes another after a later
+// vote, which can be the missing evidence that an entry is not committed.
+func (r *replica) startRecovery(recovery *tailRecovery, undecoded []codedEntry) {
+	table := r.table.Load()
 	voters := table.self | table.selectMembers(func(voter member) bool { return recovery.hasVoteOf(voter.id) })
-	if !recovery.isStarted && table.hasQuorum(voters) {
-		recovery.isStarted = true
+	if !recovery.isRunning && len(recovery.votes) > recovery.countedVoteCount && table.hasQuorum(voters) {
+		recovery.countedVoteCount = len(recovery.votes)
 		recovery.isRunning = true
 		r.host.scheduler.Go(func() { r.recoverTail(recovery, undecoded) })
 	}
@@ -142,6 +150,10 @@ func (r *replica) finishRecovery(recovery *tailRecovery, undecodable []codedEntr
 	commit, removedIndex, isSafe := planTruncation(undecodable, reports)
 	if isSafe {
 		r.rewriteTail(commit, removedIndex)
+		return
+	}
+	if len(recovery.votes) > recovery.countedVoteCount {
+		r.startRecovery(recovery, undecodable)
 		return
 	}
 	e.recoveryFailureCount++

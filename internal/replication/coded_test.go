@@ -253,3 +253,28 @@ func TestEraseRemovesReleasedFragments(t *testing.T) {
 		checkNodeCount(0)
 	})
 }
+
+// TestLateVoteAllowsTheRemovalOfAnUndecodableEntry has two failures: the leader, and one fragment of
+// its uncommitted entry. The only voter that lacks the entry is the last to vote.
+func TestLateVoteAllowsTheRemovalOfAnUndecodableEntry(t *testing.T) {
+	for _, syncDelay := range []time.Duration{time.Millisecond, 10 * time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond} {
+		runSeeds(t, func(t *testing.T, seed uint64) {
+			runCluster(t, seed, oneCodedGroup, func(c *testCluster) {
+				c.sleepFor(3 * time.Second)
+				c.commitPuts(0, 3, 100)
+				c.sleepFor(time.Second)
+				c.network.Partition([]string{"node1"}, []string{"node5"})
+				c.main.Go(func() { _ = c.commitProposal(0, newPut(77, 3000)) })
+				c.sleepFor(3 * time.Millisecond)
+				c.crashNode(c.nodes[0])
+				c.nodes[4].disk.InjectDelay(syncDelay)
+				c.sleepFor(30 * time.Millisecond)
+				c.corruptKnownFragment(2)
+				c.waitForWrites(5 * time.Second)
+				if count := c.sumStagingCounts().TruncationCount; count == 0 {
+					t.Error("the truncation count is 0, expected the removal of the entry")
+				}
+			})
+		})
+	}
+}
