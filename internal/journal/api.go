@@ -92,13 +92,15 @@ type Usage struct {
 	ExtentSize int64
 }
 
-// Journal is safe for concurrent use. Only ReadPayload, VerifyPayload and Erase block.
+// Journal is safe for concurrent use. Only ReadPayload, VerifyPayload, Confirm and Erase block.
 type Journal interface {
 	// Append queues a record. It never refuses: the caller bounds its appends by GetUsage. If no
 	// extent is free, the record waits for one.
 	Append(record Record) Sequence
 	// GetDurableSequence returns the sequence of the last synced record.
 	GetDurableSequence() Sequence
+	// Confirm returns once the loss of any record that is durable now would make Open fail with ErrCorrupt.
+	Confirm() error
 	// ReleaseLog declares that the log bytes of records below sequence are no longer needed. A
 	// restart replays all records from some sequence at or below it, without gaps.
 	ReleaseLog(sequence Sequence)

@@ -14,8 +14,8 @@ const (
 	// keptFreeExtentCount free extents stay for good. The others are removed after maxFreeTime.
 	keptFreeExtentCount = 2
 	maxFreeTime         = 10 * time.Second
-	// After idleTime without a commit, the manifest records the last frame as synced, so that
-	// damage to it is not taken for a torn write.
+	// The manifest records a frame as synced within idleTime, so that its loss or damage is
+	// not taken for the end of the journal or for a torn write.
 	idleTime           = time.Second
 	spaceCheckInterval = time.Second
 	erasePollInterval  = 2 * time.Millisecond
@@ -61,7 +61,7 @@ func (j *extentJournal) planCleanerStep(now time.Duration) (step func() error, t
 		return e.mustErase || e != j.logExtent && e.logEnd > j.manifest.logStart && e.logEnd <= j.logStart
 	})
 	if j.manifest.syncedSequence < j.durableSequence {
-		remaining := j.lastCommitTime + idleTime - now
+		remaining := j.confirmationTime - now
 		isManifestDue, timeout = isManifestDue || remaining <= 0, min(timeout, remaining)
 	}
 	if isManifestDue {
@@ -81,9 +81,23 @@ func (j *extentJournal) planCleanerStep(now time.Duration) (step func() error, t
 	return nil, timeout
 }
 
+// Confirm fails with device.ErrNoSpace while the file system is full.
+func (j *extentJournal) Confirm() error {
+	sequence := j.GetDurableSequence()
+	return j.waitUntil(func() bool {
+		if j.manifest.syncedSequence >= sequence {
+			return true
+		}
+		j.confirmationTime = 0
+		j.cleanerSignal.Notify()
+		return false
+	})
+}
+
 func (j *extentJournal) saveManifest() error {
 	var content manifest
 	j.runLocked(func() {
+		j.confirmationTime = j.config.Scheduler.Now() + idleTime
 		content = manifest{journalID: j.journalID, logStart: j.logStart, syncedSequence: j.durableSequence}
 	})
 	if err := writeManifest(j.manifestFile, content); err != nil {

@@ -36,6 +36,8 @@ type Config struct {
 	// CommitWindow is the longest wait for concurrent records to share a sync. A negative value
 	// turns waiting off, which trades padding for latency (journal/ssd-journal-commit-window.md).
 	CommitWindow time.Duration
+	// MustExist makes Open fail with ErrCorrupt instead of creating a journal.
+	MustExist bool
 	// OnFailure is called once, when a background read, write or sync fails for any reason but
 	// lack of space. No later record becomes durable.
 	OnFailure func(error)
@@ -78,7 +80,8 @@ type extentJournal struct {
 	window          commitWindow
 	nextSequence    Sequence
 	durableSequence Sequence
-	lastCommitTime  time.Duration
+	// confirmationTime is when the manifest is due, if it lacks a durable record.
+	confirmationTime time.Duration
 	// releasedSequence is the highest argument of ReleaseLog; logStart is the same, limited to
 	// durable records.
 	releasedSequence Sequence

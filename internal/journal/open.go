@@ -53,7 +53,7 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 	if err != nil {
 		return err
 	}
-	if err := j.openManifest(len(names) > 0); err != nil {
+	if err := j.openManifest(len(names) > 0 || j.config.MustExist); err != nil {
 		return err
 	}
 	j.journalID, j.logStart = j.manifest.journalID, j.manifest.logStart
@@ -95,14 +95,14 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 	return j.updateCapacity()
 }
 
-// openManifest creates a manifest if there is neither a valid one nor any extent.
-func (j *extentJournal) openManifest(hasExtents bool) (err error) {
+// openManifest creates a manifest if there is no valid one, unless mustExist.
+func (j *extentJournal) openManifest(mustExist bool) (err error) {
 	if j.manifestFile, err = j.config.Disk.Open(manifestName); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %s is missing", ErrCorrupt, manifestName)
 	} else if err == nil {
 		j.manifest, err = readManifest(j.manifestFile)
 	}
-	if hasExtents || !errors.Is(err, ErrCorrupt) {
+	if mustExist || !errors.Is(err, ErrCorrupt) {
 		return err
 	}
 	if j.manifestFile != nil {

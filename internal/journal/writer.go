@@ -149,13 +149,14 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 			return
 		}
 		if j.durableSequence == j.manifest.syncedSequence {
+			j.confirmationTime = j.config.Scheduler.Now() + idleTime
 			j.cleanerSignal.Notify()
 		}
 		j.completeFrame(destination, &frame.frameBuilder)
 		for _, payload := range frame.replaced {
 			j.releasePayload(payload)
 		}
-		j.durableSequence, j.lastCommitTime = frame.getEndSequence()-1, j.config.Scheduler.Now()
+		j.durableSequence = frame.getEndSequence() - 1
 		j.queuedSize -= frame.queuedSize
 		j.isWriterOutOfSpace = false
 		j.window.completeFrame(&frame.timing)

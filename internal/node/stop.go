@@ -1,11 +1,14 @@
 package node
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 const (
 	// handoverTimeout exceeds the time for which a seal can defer a handover.
 	handoverTimeout = 5 * time.Second
-	// saveTimeout bounds the last save of the counters.
+	// saveTimeout bounds the last save of the counters and of the journal's manifest.
 	saveTimeout = 2 * time.Second
 )
 
@@ -26,11 +29,11 @@ func (p *process) stop() {
 	}
 	p.stopGateway()
 	saved := make(chan error, 1)
-	go func() { saved <- running.counters.save() }()
+	go func() { saved <- errors.Join(running.counters.save(), running.Host.ConfirmJournal()) }()
 	select {
 	case err := <-saved:
 		if err != nil {
-			p.logger.Warn("cannot save the device counters", "error", err)
+			p.logger.Warn("cannot save the device counters or the journal's manifest", "error", err)
 		}
 	case <-time.After(saveTimeout):
 	}

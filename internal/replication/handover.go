@@ -41,3 +41,6 @@ func (r *replica) hasSuccessor() bool {
 	return len(liveVoters) >= clustermap.QuorumSize &&
 		slices.ContainsFunc(liveVoters, func(f *follower) bool { return !f.peer.declinesLeadership.Load() })
 }
+
+// ConfirmJournal is journal.Journal.Confirm, for a node that stops.
+func (h *Host) ConfirmJournal() error { return h.journal.Confirm() }
