@@ -3,6 +3,8 @@ package journal
 import (
 	"errors"
 	"testing"
+
+	"stripeseal/internal/device"
 )
 
 func TestLostEndOfTheJournalIsCorruption(t *testing.T) {
@@ -37,4 +39,25 @@ func TestLostEndOfTheJournalIsCorruption(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestManifestThatIsTruncatedToOneCopyStaysUsable(t *testing.T) {
+	runSimulation(t, 1, func(h *harness) {
+		h.commitRecords(1, 3, 100)
+		h.process.Kill()
+		disk := h.disk.Attach(h.main)
+		file, err := disk.Open(manifestName)
+		h.requireNoError(err)
+		block := device.AllocateBuffer(device.BlockSize)
+		h.requireNoError(errors.Join(file.ReadAt(block, 0, device.CauseJournal), disk.Remove(manifestName)))
+		file, err = disk.Create(manifestName, device.BlockSize)
+		h.requireNoError(err)
+		h.requireNoError(errors.Join(file.WriteAt(block, 0, device.CauseJournal), file.Sync()))
+		h.requireNoError(h.restartJournal())
+		h.commitRecords(4, 4, 100)
+		h.requireNoError(errors.Join(h.Confirm(), h.restartJournal()))
+		if len(h.replayed) != 4 {
+			t.Fatalf("replayed %d records, expected 4", len(h.replayed))
+		}
+	})
 }

@@ -21,6 +21,11 @@ type manifest struct {
 	syncedSequence Sequence
 }
 
+// countManifestCopies is below manifestCopyCount for a file that has been truncated.
+func countManifestCopies(file device.File) int64 {
+	return min(manifestCopyCount, file.Size()/device.BlockSize)
+}
+
 // writeManifest syncs each copy before it writes the next, so that a crash leaves one intact.
 func writeManifest(file device.File, content manifest) error {
 	block := device.AllocateBuffer(device.BlockSize)
@@ -28,7 +33,7 @@ func writeManifest(file device.File, content manifest) error {
 	encoded = wire.AppendUint64(encoded, uint64(content.logStart))
 	encoded = wire.AppendUint64(encoded, uint64(content.syncedSequence))
 	wire.AppendUint32(encoded, wire.Checksum(encoded))
-	for index := range int64(manifestCopyCount) {
+	for index := range countManifestCopies(file) {
 		if err := file.WriteAt(block, index*device.BlockSize, device.CauseJournal); err != nil {
 			return err
 		}
@@ -43,7 +48,7 @@ func writeManifest(file device.File, content manifest) error {
 func readManifest(file device.File) (manifest, error) {
 	var readErr error
 	block := make([]byte, manifestSize)
-	for index := range min(manifestCopyCount, file.Size()/device.BlockSize) {
+	for index := range countManifestCopies(file) {
 		if err := file.ReadAt(block, index*device.BlockSize, device.CauseJournal); err != nil {
 			readErr = err
 			continue
