@@ -17,9 +17,8 @@ import (
 
 const (
 	// keepAliveIdle is long because a node has hundreds of idle connections. Pings detect failures.
-	keepAliveIdle        = 2 * time.Minute
-	maxPendingHandshakes = 1024
-	acceptRetryDelay     = 50 * time.Millisecond
+	keepAliveIdle    = 2 * time.Minute
+	acceptRetryDelay = 50 * time.Millisecond
 
 	// One core copies all bytes of a connection. A Public call therefore uses the first of up to
 	// maxParallelConnections that expects less than maxResponseBacklog bytes of responses.
@@ -279,23 +278,23 @@ func (e *Endpoint) getConnection(key connectionKey) (*outgoingConnection, error)
 }
 
 func (e *Endpoint) acceptConnections() {
-	handshakeSlots := make(chan struct{}, maxPendingHandshakes)
+	var pending pendingHandshakes
 	for {
-		handshakeSlots <- struct{}{}
+		pending.waitForRoom()
 		socket, err := e.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			<-handshakeSlots
 			e.config.Logger.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		removePending := pending.add(socket)
 		go func() {
 			defer socket.Close()
 			connection, err := acceptConnection(e, socket.(*net.TCPConn))
-			<-handshakeSlots
+			removePending()
 			if err != nil {
 				e.config.Logger.Debug("handshake failed", "peer", socket.RemoteAddr(), "error", err)
 			} else if e.addIncoming(socket, connection) {
