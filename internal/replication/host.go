@@ -156,10 +156,15 @@ func (h *Host) recoverState() error {
 	if err != nil {
 		return err
 	}
+	// The boot history is written after the journal has been created.
+	bootFileNames, err := h.config.Disk.List(bootFileName)
+	if err != nil {
+		return err
+	}
 	recovered := recovery{states: map[replicaKey]*raftState{}}
 	h.journal, err = journal.Open(journal.Config{
 		Scheduler: h.scheduler, Disk: h.config.Disk, Capacity: h.config.JournalCapacity,
-		ExtentSize: h.config.JournalExtentSize, OnFailure: h.fail,
+		ExtentSize: h.config.JournalExtentSize, MustExist: len(bootFileNames) > 0, OnFailure: h.fail,
 	}, recovered.replayRecord)
 	if err != nil {
 		return err
