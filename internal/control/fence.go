@@ -22,7 +22,7 @@ const (
 )
 
 // mapQuery asks a node for the changes after KnownVersion. If Asker is set, it asks for them only if they
-// replace that incarnation, or are of a later generation.
+// replace that incarnation, are of a later generation, or may have revoked a credential.
 type mapQuery struct {
 	KnownVersion uint64             `json:"known_version"`
 	Asker        clustermap.Founder `json:"asker,omitzero"`
@@ -31,7 +31,8 @@ type mapQuery struct {
 func (a *Agent) handleMapQuery(_ string, query mapQuery) (*delta, error) {
 	newest := a.getNewestState()
 	asker := newest.GetNode(query.Asker.Node)
-	if asker != nil && asker.Incarnation == query.Asker.Incarnation && !isLaterGeneration(newest.Version, query.KnownVersion) {
+	isUrgent := isLaterGeneration(newest.Version, query.KnownVersion) || newest.access.Version > query.KnownVersion
+	if asker != nil && asker.Incarnation == query.Asker.Incarnation && !isUrgent {
 		return nil, nil
 	}
 	return newest.getDelta(query.KnownVersion), nil
@@ -55,7 +56,8 @@ func (a *Agent) handleFenceNotice(_ string, address string) (struct{}, error) {
 	return struct{}{}, a.fetchMap(address, mapQuery{Asker: clustermap.Founder{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}})
 }
 
-// CheckFence asks other nodes whether this incarnation has been replaced, which calls OnFailure.
+// CheckFence asks other nodes whether this incarnation has been replaced, which calls OnFailure. It also
+// fetches the revocations that the node has missed, without the control group.
 func (a *Agent) CheckFence() {
 	nodes := a.GetMap().Nodes
 	count := min(len(nodes), fenceCheckPeerCount)

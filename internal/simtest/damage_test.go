@@ -381,3 +381,27 @@ func TestRevokedCredentialStaysRevokedWithoutTheControlGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeThatMissedARevocationLearnsItWithoutTheControlGroup(t *testing.T) {
+	const accessKey = "REVOKEDKEY"
+	runDamageScenario(t, 7, func(s *damageScenario) {
+		target := s.Machines[6]
+		credential := clustermap.Credential{SecretKey: simcluster.SecretKey, Verbs: []clustermap.Verb{clustermap.VerbRead}}
+		_, err := s.Administer(control.AdminRequest{Action: control.CreateCredential, AccessKey: accessKey, Credential: credential})
+		s.Require(err)
+		s.Sleep(time.Second)
+		target.Kill()
+		_, err = s.Administer(control.AdminRequest{Action: control.RevokeCredential, AccessKey: accessKey})
+		s.Require(err)
+		for _, machine := range s.Machines[:3] {
+			machine.Kill()
+		}
+		target.Start()
+		for target.Node == nil {
+			s.Sleep(time.Millisecond)
+		}
+		if target.Node.Agent.GetMap().Credentials[accessKey].SecretKey != "" {
+			s.Fatalf("%s serves with the revoked credential", target.Address)
+		}
+	})
+}
