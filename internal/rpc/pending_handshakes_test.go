@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -18,7 +19,7 @@ func TestOldestSilentConnectionMakesRoom(t *testing.T) {
 	pending.waitForRoom()
 	for index, peer := range peers[:2] {
 		_ = peer.SetReadDeadline(time.Now().Add(10 * time.Millisecond)) // It fails for a closed pipe.
-		if _, err := peer.Read(make([]byte, 1)); (err == io.EOF) != (index == 0) {
+		if _, err := peer.Read(make([]byte, 1)); errors.Is(err, io.EOF) != (index == 0) {
 			t.Errorf("a read of connection %d returned %v, expected only connection 0 to be closed", index, err)
 		}
 	}
