@@ -305,24 +305,24 @@ func TestOneBadByteInEveryChunkOfAStripeCostsOnlyTheTilesThatItHits(t *testing.T
 	})
 }
 
+// TestCorruptPayloadIsKeptWhileNoIntactCopyExists damages the three data fragments of a payload.
 func TestCorruptPayloadIsKeptWhileNoIntactCopyExists(t *testing.T) {
 	runDamageScenario(t, 5, func(s *damageScenario) {
+		findTile := func(machine *simcluster.Machine, index int) []device.Location {
+			return machine.SSD.FindBytes(s.tiles[index].Data[:100])
+		}
 		for _, machine := range s.Machines {
-			for _, found := range machine.SSD.FindBytes([]byte("<tile 109>")) {
+			for _, found := range slices.Concat(findTile(machine, 100), findTile(machine, 104), findTile(machine, 109)) {
 				machine.SSD.CorruptBytes(found.Name, found.Offset, 1)
 			}
 		}
 		s.Sleep(3 * time.Minute)
-		keptCount := 0
-		for _, machine := range s.Machines {
-			if slices.ContainsFunc(machine.SSD.FindBytes([]byte("<tile 108>")), func(found device.Location) bool {
-				return strings.HasPrefix(found.Name, journal.SetAsidePrefix)
+		for _, index := range []int{101, 105, 108} {
+			if !slices.ContainsFunc(s.Machines, func(machine *simcluster.Machine) bool {
+				return slices.ContainsFunc(findTile(machine, index), func(found device.Location) bool { return strings.HasPrefix(found.Name, journal.SetAsidePrefix) })
 			}) {
-				keptCount++
+				s.Fatalf("no node has set aside the fragment with the intact tile %d", index)
 			}
-		}
-		if keptCount != 3 {
-			s.Fatalf("%d nodes have set the payload aside, expected 3", keptCount)
 		}
 	})
 }
