@@ -19,11 +19,6 @@ const (
 	maxTargetCount = 16
 )
 
-// PackStripe is Limits.PackStripe with whole keys.
-func PackStripe(groups [][]Tile, g Geometry, maxChunkSize int) []Tile {
-	return Limits{Geometry: g, MaxChunkSize: maxChunkSize}.PackStripe(groups)
-}
-
 // PackStripe returns the tiles of the next stripe in storage order, or nil if all groups together
 // are smaller than GetMinStripeBytes. Each group holds the waiting tiles of one locality prefix in
 // arrival order, and the oldest group is first. It does not modify groups.

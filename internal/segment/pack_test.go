@@ -38,7 +38,7 @@ func newSlides(slideCount, tileCount int, getSize func() int) [][]Tile {
 func packAll(t *testing.T, groups [][]Tile, g Geometry, maxChunkSize int) (stripes [][]Tile) {
 	t.Helper()
 	for {
-		stripe := PackStripe(groups, g, maxChunkSize)
+		stripe := (Limits{Geometry: g, MaxChunkSize: maxChunkSize}).PackStripe(groups)
 		if stripe == nil {
 			if size := getContentSize(slices.Concat(groups...)); size > GetMinStripeBytes(g, maxChunkSize)*101/100 {
 				t.Fatalf("%d bytes were not packed", size)
@@ -112,7 +112,7 @@ func TestPackStripeSeparatesLifetimes(t *testing.T) {
 		{"small groups reach the minimum", [][]Tile{small[0], large, small[1]}, 97, 2},
 		{"small groups are too few", [][]Tile{small[0], large, newSlide("other", 1000, getSize)}, 1048, 2},
 	} {
-		if stripe := PackStripe(test.groups, g, chunkSize); len(stripe) != test.tileCount || countGroups(stripe) != test.groupCount {
+		if stripe := (Limits{Geometry: g, MaxChunkSize: chunkSize}).PackStripe(test.groups); len(stripe) != test.tileCount || countGroups(stripe) != test.groupCount {
 			t.Errorf("%s: %d tiles of %d groups", test.name, len(stripe), countGroups(stripe))
 		}
 	}
@@ -129,7 +129,7 @@ func TestPackStripeAcceptsAnyTileSize(t *testing.T) {
 	}
 	for _, chunkSize := range []int{128 << 10, 2 << 20} {
 		largest := Tile{Key: "key", Size: clustermap.Settings{ChunkSize: chunkSize}.GetMaxTileSize()}
-		if len(PackStripe([][]Tile{{largest}}, Geometry{3, 2}, chunkSize)) != 1 {
+		if len((Limits{Geometry: Geometry{3, 2}, MaxChunkSize: chunkSize}).PackStripe([][]Tile{{largest}})) != 1 {
 			t.Fatalf("a tile of %d bytes was not packed", largest.Size)
 		}
 	}
@@ -146,7 +146,7 @@ func newFrames(count int) []Tile {
 
 func TestSmallTilesWithLongKeys(t *testing.T) {
 	g := Geometry{8, 2}
-	stripe := PackStripe([][]Tile{newFrames(70_000)}, g, 2<<20)
+	stripe := (Limits{Geometry: g, MaxChunkSize: 2 << 20}).PackStripe([][]Tile{newFrames(70_000)})
 	layout := Layout{Geometry: g, ChunkDataSize: g.getChunkDataSize(getContentSize(stripe))}
 	amplification := float64(layout.GetStoredBytes()) / float64(200*len(stripe))
 	t.Logf("%d tiles, amplification %.3f", len(stripe), amplification)
@@ -159,7 +159,7 @@ func BenchmarkPackSmallTiles(b *testing.B) {
 	for name, tiles := range map[string][]Tile{"dicom": newFrames(200_000), "deepzoom": newSlide("slide", 200_000, newSizeSampler(1, 200, 200))} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				PackStripe([][]Tile{tiles}, Geometry{16, 3}, 2<<20)
+				(Limits{Geometry: Geometry{16, 3}, MaxChunkSize: 2 << 20}).PackStripe([][]Tile{tiles})
 			}
 		})
 	}

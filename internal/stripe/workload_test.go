@@ -85,7 +85,7 @@ func newSlideModel(t *testing.T, chunkSize int, isKeyOrderArrival bool) *slideMo
 		tiles = sorted
 	}
 	for geometry := (segment.Geometry{DataCount: 8, ParityCount: 2}); len(tiles) > 0; {
-		stripe := segment.PackStripe([][]segment.Tile{tiles}, geometry, chunkSize)
+		stripe := (segment.Limits{Geometry: geometry, MaxChunkSize: chunkSize}).PackStripe([][]segment.Tile{tiles})
 		if stripe == nil {
 			stripe = slices.Clone(tiles)
 		}
