@@ -7,8 +7,8 @@ import "time"
 type Generation uint32
 
 const (
-	// MaxGeneration is the last generation that replica IDs have room for.
-	MaxGeneration Generation = 1<<12 - 1
+	// MaxGeneration keeps terms below 2^40, because shards use the higher bits for the depth of a split.
+	MaxGeneration Generation = 1<<8 - 1
 
 	generationShift = 32
 )

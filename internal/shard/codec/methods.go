@@ -16,6 +16,8 @@ const (
 	MethodAttribution   rpc.Method = 134
 	// MethodFindPrefixDelete needs feature level 2.
 	MethodFindPrefixDelete rpc.Method = 150
+	// MethodListUnreadable is only called by an operator's command.
+	MethodListUnreadable rpc.Method = 151
 	// MethodRelayed is what a follower makes of a protocol.MethodRelay.
 	MethodRelayed     rpc.Method = 158
 	MethodRelayedBulk            = 159 | rpc.Bulk

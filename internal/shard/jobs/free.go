@@ -129,7 +129,7 @@ func (v chunkVerdicts) Encode() [][]byte { return [][]byte{v} }
 // FindOrphans serves MethodFindOrphans. A write of this or an earlier term that is neither open nor
 // applied can never commit, so the answer stays true even if this leader has been deposed.
 func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
-	verdicts := make(chunkVerdicts, len(query.ids))
+	verdicts, clusterMap := make(chunkVerdicts, len(query.ids)), r.term.Maps.GetMap()
 	return verdicts, r.term.ReadConfirmed(func() error {
 		r.runner.lockShared()
 		defer r.runner.unlockShared()
@@ -137,7 +137,9 @@ func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 			if r.locks.isOpen(id.Write) || id.Write.Term > r.term.Number || id.Segment.Shard != r.term.ID {
 				continue
 			}
-			verdicts[index] = chunkOrphaned
+			if clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) {
+				verdicts[index] = chunkOrphaned
+			}
 			if holder := r.state.FindSegment(id.Segment); holder != nil && !r.locks.isFreeable(holder) && int(id.Position) < len(holder.Layout.Chunks) {
 				if chunk := holder.Layout.Chunks[id.Position]; chunk.Node == query.node && chunk.Write == id.Write {
 					verdicts[index] = chunkReferenced

@@ -31,6 +31,7 @@ const (
 	jobSplit
 	jobCatalogCleanup
 	jobKeyFilter
+	jobLossMarking
 	jobKindCount
 )
 
@@ -56,6 +57,7 @@ var jobRules = [jobKindCount]struct {
 	jobSplit:          {"split", 1, []jobKind{jobPurge}},
 	jobCatalogCleanup: {"catalog cleanup", 1, nil},
 	jobKeyFilter:      {"key filter scan", 1, nil},
+	jobLossMarking:    {"loss marking", 1, nil},
 }
 
 // task is the I/O that a job has planned.

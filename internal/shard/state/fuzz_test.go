@@ -36,6 +36,7 @@ func listSampleOperations() []Operation {
 			Records: []ImportedRecord{{Key: key, Exists: true, Entry: tileindex.Entry{Location: tileindex.Location{Segment: id}, Info: tile.Info{Size: 9000}}}},
 		},
 		&PrefixDeleteOperation{Key: tile.NewCatalogKey("bucket", "slide/")},
+		&LoseOperation{Tiles: RelocateOperation{Moves: []Move{{Key: key, Source: tileindex.Location{PayloadIndex: 4}}}}},
 	}
 }
 

@@ -37,6 +37,8 @@ const (
 	insertKind
 	// prefixDeleteKind needs feature level 2.
 	prefixDeleteKind = 50
+	// loseKind needs feature level 2.
+	loseKind = 60
 )
 
 // ReadOperation reads what Operation.Append wrote.
@@ -58,6 +60,8 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return readImportOperation(reader)
 	case prefixDeleteKind:
 		return &PrefixDeleteOperation{Key: tile.RoutingKey(reader.Text())}
+	case loseKind:
+		return readLoseOperation(reader)
 	case mapVersionKind:
 		return &MapVersionOperation{Version: reader.Uvarint()}
 	case inheritBudgetKind:

@@ -15,7 +15,7 @@ import (
 )
 
 // Location is where a tile's content is: in a staged payload, in a segment, or nowhere if the tile
-// is empty. No two tiles ever have the same location, unless both are empty.
+// is empty or lost. No two other tiles ever have the same location.
 type Location struct {
 	PayloadIndex uint64
 	Segment      chunkstore.SegmentID
@@ -67,6 +67,9 @@ type Entry struct {
 	Location Location
 	Info     tile.Info
 }
+
+// IsLost reports that the content was lost together with a quorum of the shard.
+func (e *Entry) IsLost() bool { return e.Info.Size > 0 && e.Location == Location{} }
 
 // Append appends the stored encoding.
 func (e *Entry) Append(buffer []byte) []byte {

@@ -1,0 +1,158 @@
+package jobs
+
+import (
+	"errors"
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// A page of ListUnreadable ends at these numbers of index entries, and of tiles that may be unreadable.
+	maxScannedCount   = 1 << 20
+	maxCandidateCount = 2048
+	// lostPayloadBatchCount bounds the payloads whose tiles are in memory at a time.
+	lostPayloadBatchCount = 256
+)
+
+// prepareLossMarking returns the job that marks the tiles of lost payloads, or nil. Otherwise they would
+// count as staged forever, and fail every seal, split and purge that selects them. It needs the runner's lock.
+func (r *relocator) prepareLossMarking(lostPayloads []uint64) func() error {
+	lostPayloads = slices.DeleteFunc(slices.Clone(lostPayloads), func(index uint64) bool {
+		_, isStaged := r.state.FindPayloadRef(index)
+		return !isStaged
+	})
+	if len(lostPayloads) == 0 {
+		return nil
+	}
+	return func() error {
+		for batch := range slices.Chunk(lostPayloads, lostPayloadBatchCount) {
+			if err := r.markLostTiles(batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// markLostTiles restages the tiles that can still be read, since a removed replica may have their parts.
+func (r *relocator) markLostTiles(payloadIndexes []uint64) error {
+	tiles, err := r.listStagedTiles(payloadIndexes)
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(tiles, relocateSliceCount) {
+		marking := &state.LoseOperation{}
+		for _, staged := range batch {
+			if r.isStagedTileUnreadable(staged) {
+				marking.Tiles.Moves = append(marking.Tiles.Moves, state.Move{Key: staged.key, Source: staged.source})
+			}
+		}
+		readable := slices.DeleteFunc(slices.Clone(batch), func(staged *liveTile) bool { return staged.data == nil })
+		if err := errors.Join(r.restageTiles(readable, device.CauseRepair), r.term.CommitWithRetry(marking, nil)); err != nil {
+			return err
+		}
+		r.term.Logger.Warn("marked staged tiles as lost; `stripeseal unreadable` lists them", "shard", r.term.ID, "count", len(marking.Tiles.Moves))
+	}
+	return nil
+}
+
+// isStagedTileUnreadable sets the tile's data if it can. It is false for a tile whose payload has been released.
+func (r *relocator) isStagedTileUnreadable(staged *liveTile) bool {
+	ref, isStaged := r.findPayload(staged.source.PayloadIndex)
+	if !isStaged || readPayloadRanges(r.term.Replica, ref, []*liveTile{staged}, device.CauseRepair) == nil {
+		return false
+	}
+	_, isStaged = r.findPayload(staged.source.PayloadIndex)
+	return isStaged
+}
+
+// brokenSegment lacks more chunks than it has parity.
+type brokenSegment struct {
+	chunkDataSize int
+	// isMissing is indexed by position.
+	isMissing []bool
+}
+
+func (s *brokenSegment) hasLost(entry *tileindex.Entry) bool {
+	offset := entry.Location.Offset
+	return slices.Contains(s.isMissing[offset/s.chunkDataSize:(offset+entry.Info.Size-1)/s.chunkDataSize+1], true)
+}
+
+// findBrokenSegments returns an error while chunks that the leader has not asked about decide whether a segment is broken.
+func (j *Set) findBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.SegmentID]*brokenSegment, error) {
+	j.runner.lockShared()
+	defer j.runner.unlockShared()
+	broken := map[chunkstore.SegmentID]*brokenSegment{}
+	for visited := range j.state.VisitSegments {
+		layout, missingCount, unverifiedCount := visited.Layout, 0, 0
+		isMissing := make([]bool, len(layout.Chunks))
+		j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
+			if health >= chunkOffline {
+				isMissing[position] = true
+				missingCount++
+			} else if health == chunkUnverified {
+				unverifiedCount++
+			}
+		})
+		switch {
+		case visited.LiveBytes == 0 || missingCount+unverifiedCount <= layout.ParityCount:
+		case unverifiedCount > 0:
+			return nil, protocol.NewError(protocol.StatusUnavailable, "shard %d is still verifying its chunks", j.term.ID)
+		default:
+			broken[layout.ID] = &brokenSegment{chunkDataSize: layout.ChunkDataSize, isMissing: isMissing}
+		}
+	}
+	return broken, nil
+}
+
+// ListUnreadable returns the unreadable tiles in the first part of keys, and the start of the rest, if there is one.
+func (j *Set) ListUnreadable(clusterMap *clustermap.Map, keys tile.Range) (unreadable []tile.RoutingKey, next tile.RoutingKey, err error) {
+	broken, err := j.findBrokenSegments(clusterMap)
+	if err != nil {
+		return nil, "", err
+	}
+	checksStaged := j.term.Replica.GetStatus().MinPayloadCopies == 0
+	// A split gives lost tiles to shards that were never recovered.
+	hasRecovery := slices.ContainsFunc(clusterMap.Shards, func(shard clustermap.Shard) bool { return shard.Recovery.Generation > 0 })
+	if len(broken) == 0 && !checksStaged && !hasRecovery {
+		return nil, "", nil
+	}
+	var staged []*liveTile
+	err = j.term.Index.Read(keys, func(index *tileindex.Reader) {
+		scannedCount := 0
+		for isValid := index.Seek(keys.Start); isValid; isValid = index.Next() {
+			key := index.GetKey()
+			if scannedCount == maxScannedCount || len(unreadable)+len(staged) == maxCandidateCount {
+				next = key
+				return
+			}
+			scannedCount++
+			if key.IsCatalog() {
+				continue
+			}
+			switch entry := index.GetEntry(); {
+			case entry.IsLost(), broken[entry.Location.Segment] != nil && broken[entry.Location.Segment].hasLost(&entry):
+				unreadable = append(unreadable, key)
+			case checksStaged && entry.Location.IsStaged():
+				staged = append(staged, newLiveTile(key, entry))
+			}
+		}
+	})
+	for _, candidate := range staged {
+		if j.relocator.isStagedTileUnreadable(candidate) {
+			unreadable = append(unreadable, candidate.key)
+		} else if candidate.data == nil {
+			// The payload was released after the scan, perhaps because the tile is now marked as lost.
+			return nil, "", protocol.NewError(protocol.StatusUnavailable, "the staged tiles of shard %d are changing", j.term.ID)
+		}
+		candidate.data = nil
+	}
+	return unreadable, next, err
+}
