@@ -151,6 +151,8 @@ func (m *listMerge) planRound() listRound {
 	unscannedSize := missingCount
 	if m.sampledSourceCount > 0 {
 		unscannedSize = float64(max(m.sampledItemCount, 1)) / float64(m.sampledSourceCount)
+		// A run of emptied localities says nothing of those after it, so a round at most doubles the sample.
+		unscannedSize = max(unscannedSize, min(1, missingCount/float64(m.sampledSourceCount)))
 	}
 	var expectedCount float64
 	sourceCount, unfoldedCount := 0, 0

@@ -73,7 +73,7 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 		if err != nil {
 			return err
 		}
-		scan := keyScan{base: tile.NewCatalogKey(request.Bucket, ""), prefix: request.Prefix, from: request.From}
+		scan := keyScan{base: tile.NewCatalogKey(request.Bucket, ""), prefix: request.Prefix, from: request.From, gaps: &l.term.Caches.Gaps}
 		response.Cursor, err = scanKeys(l.term.Index, sender, scan, func(_ *tileindex.Reader, prefix string) (string, bool) {
 			if len(response.Prefixes) >= request.Limit {
 				return "", true

@@ -16,6 +16,8 @@ type keyScan struct {
 	base   tile.RoutingKey
 	prefix string
 	from   string
+	// gaps is nil, unless callers may repeat the scan while they delete.
+	gaps *tileindex.GapCache
 }
 
 func newTileScan(bucket string, selection protocol.Selection) keyScan {
@@ -38,8 +40,8 @@ func scanKeys(source tileindex.Index, sender caller, scan keyScan, visit func(in
 		keys.End = sender.keys.End
 		cursor = protocol.Cursor{HasMore: true, From: string(keys.End[len(scan.base):])}
 	}
-	err := source.Read(keys, func(index *tileindex.Reader) {
-		for isValid := index.Seek(keys.Start); isValid; {
+	err := scan.gaps.ReadFirst(source, keys, func(index *tileindex.Reader) {
+		for isValid := true; isValid; {
 			key := string(index.GetKey()[len(scan.base):])
 			skipTo, isFull := visit(index, key)
 			switch {
@@ -67,7 +69,7 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 		}
 	}
 	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections)), HasLocations: request.HasLocations}
-	return response, r.term.ReadInRange(sender.keys, func() (err error) {
+	err := r.term.ReadInRange(sender.keys, func() (err error) {
 		remainingCount := protocol.MaxScanCount
 		for index, selection := range request.Selections {
 			if response.Pages[index], err = r.scanSelection(sender, request, selection, min(request.Limit, remainingCount)); err != nil {
@@ -77,10 +79,33 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 		}
 		return nil
 	})
+	if err == nil {
+		r.cleanEmptyLocalities(request, response)
+	}
+	return response, err
+}
+
+// cleanEmptyLocalities has the catalog records of the localities that a listing has found empty removed
+// now, because each would cost every later listing a scan. This includes those that a former leader has left behind.
+func (r *tileReader) cleanEmptyLocalities(request *protocol.ScanRequest, response *protocol.ScanResponse) {
+	var empty []tile.RoutingKey
+	for index, selection := range request.Selections {
+		isWhole := max(selection.Prefix, selection.From) <= selection.LocalityPrefix
+		if page := response.Pages[index]; isWhole && len(page.Items) == 0 && !page.HasMore {
+			empty = append(empty, selection.GetStart(request.Bucket))
+		}
+	}
+	if len(empty) > 0 {
+		r.catalog.NoteEmpty(empty)
+		r.jobs.StartCatalogCleanup()
+	}
 }
 
 func (r *tileReader) scanSelection(sender caller, request *protocol.ScanRequest, selection protocol.Selection, limit int) (page protocol.Page, err error) {
 	scan := newTileScan(request.Bucket, selection)
+	if len(request.Selections) <= tileindex.MaxGapCount/2 {
+		scan.gaps = &r.term.Caches.Gaps
+	}
 	page.Cursor, err = scanKeys(r.term.Index, sender, scan, func(index *tileindex.Reader, key string) (string, bool) {
 		if len(page.Items) >= limit {
 			return "", true
@@ -101,9 +126,5 @@ func (r *tileReader) scanSelection(sender caller, request *protocol.ScanRequest,
 		page.Items = append(page.Items, item)
 		return "", false
 	})
-	if len(page.Items) == 0 && !page.HasMore {
-		// This removes the catalog records that a former leader has left behind.
-		r.catalog.NoteShrunk([]tile.RoutingKey{scan.base + tile.RoutingKey(selection.LocalityPrefix)}, r.term.Now())
-	}
 	return page, err
 }

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/device"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
+	"stripeseal/internal/tile"
 )
 
 // putTilesNamed stores count tiles of size bytes, whose keys getKey returns.
@@ -118,6 +119,78 @@ func TestIdleLifecycleRuleVisitsNothing(t *testing.T) {
 		}
 		if c.Sleep(25 * time.Second); countTiles() != 0 {
 			c.Fatalf("the late tile has not expired")
+		}
+	})
+}
+
+func TestExpiryAfterAShardOutageVisitsOnlyTheFailedShards(t *testing.T) {
+	const tileCount = 3000
+	visitCount := 0
+	options := newCountingOptions(&visitCount)
+	options.NodeCount, options.ShardCount = 12, 12
+	simcluster.Run(t, options, func(c *simcluster.Cluster) {
+		store := c.Initialize()
+		putTilesNamed(c, store, tileCount, 8, func(index int) string { return getRandomName(index, 32) + "/data" })
+		c.Sleep(2 * time.Second)
+		cutoff := c.Main.WallTime()
+		c.Sleep(2 * time.Second)
+		putTilesNamed(c, store, tileCount, 8, func(index int) string { return getRandomName(index, 32) + "/kept" })
+		// Three nodes of a shard's five stop it, and the catalog's shard has none of them.
+		clusterMap := c.Machines[0].Node.Agent.GetMap()
+		catalogNodes := clusterMap.FindShard(tile.NewCatalogKey(simcluster.Bucket, "")).Nodes
+		var stopped []*simcluster.Machine
+		for _, shard := range clusterMap.Shards {
+			others := slices.DeleteFunc(slices.Clone(shard.Nodes), func(id clustermap.NodeID) bool { return slices.Contains(catalogNodes, id) })
+			for index := 0; len(others) == clustermap.VoterCount && len(stopped) < clustermap.QuorumSize; index++ {
+				stopped = append(stopped, c.Machines[slices.Index(c.GetAddresses(), clusterMap.GetNode(others[index]).Address)])
+			}
+		}
+		for _, machine := range stopped {
+			machine.KillProcess()
+		}
+		expirer := store.NewExpirer(simcluster.Bucket, "")
+		firstCount, err := expirer.RunRound(background, cutoff, c.Main.WallTime())
+		if err == nil || firstCount < tileCount/2 {
+			c.Fatalf("the round during the outage deleted %d tiles, with error %v", firstCount, err)
+		}
+		for _, machine := range stopped {
+			machine.Start()
+		}
+		c.WaitUntilHealthy()
+		c.Sleep(10 * time.Second)
+		visitCount = 0
+		secondCount, err := expirer.RunRound(background, cutoff, c.Main.WallTime())
+		// The catalog costs one visit for each directory. One in a failed shard costs two, and five for its delete.
+		if c.Require(err); firstCount+secondCount != tileCount || visitCount > tileCount*11/10+7*secondCount {
+			c.Fatalf("the rounds deleted %d and %d tiles, and the second visited %d index entries", firstCount, secondCount, visitCount)
+		}
+	})
+}
+
+func TestEmptyingABucketPageByPageIsLinear(t *testing.T) {
+	const pageSize, pageCount = 100, 60
+	visitCount := 0
+	simcluster.Run(t, newCountingOptions(&visitCount), func(c *simcluster.Cluster) {
+		store := c.Initialize()
+		putTilesNamed(c, store, pageSize*pageCount, 8, func(index int) string { return getRandomName(index, 32) + "/data" })
+		c.Sleep(2 * time.Second)
+		visitCount = 0
+		for number := range pageCount {
+			page, err := store.List(background, simcluster.Bucket, client.ListOptions{Limit: pageSize})
+			if c.Require(err); len(page.Tiles) != pageSize {
+				c.Fatalf("page %d has %d tiles", number, len(page.Tiles))
+			}
+			var keys []string
+			for _, listed := range page.Tiles {
+				keys = append(keys, listed.Key)
+			}
+			for _, result := range store.DeleteBatch(background, simcluster.Bucket, keys) {
+				c.Require(result.Err)
+			}
+		}
+		// Five replicas look up each tile and each catalog record for its removal.
+		if visitCount > 25*pageSize*pageCount {
+			c.Fatalf("%d tiles cost %d visits of index entries", pageSize*pageCount, visitCount)
 		}
 	})
 }

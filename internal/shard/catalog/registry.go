@@ -25,8 +25,11 @@ const (
 	// catalogLinger is how long a locality stays in the catalog after its last delete.
 	catalogLinger  = 5 * time.Second
 	catalogTimeout = 2 * time.Second
-	// maxTrackedLocalities bounds each map of a Registry.
+	// maxTrackedLocalities bounds the registrations that no put has pinned.
 	maxTrackedLocalities = 1 << 15
+	// maxShrunkLocalities bounds the localities that wait for a check. From maxLingeringLocalities on, none lingers.
+	maxShrunkLocalities    = 1 << 18
+	maxLingeringLocalities = 1 << 14
 	// catalogBatchCount bounds the records of one CatalogOperation.
 	catalogBatchCount = 1024
 )
@@ -104,10 +107,17 @@ func (r *Registry) NoteShrunk(localities []tile.RoutingKey, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, locality := range localities {
-		if _, isTracked := r.shrunkAt[locality]; !isTracked && len(r.shrunkAt) < maxTrackedLocalities {
+		if earlier, isTracked := r.shrunkAt[locality]; isTracked {
+			r.shrunkAt[locality] = min(earlier, now)
+		} else if len(r.shrunkAt) < maxShrunkLocalities {
 			r.shrunkAt[locality] = now
 		}
 	}
+}
+
+// NoteEmpty makes the check of localities due at once.
+func (r *Registry) NoteEmpty(localities []tile.RoutingKey) {
+	r.NoteShrunk(localities, r.term.Now()-catalogLinger)
 }
 
 // takeGeneration returns a generation above all earlier ones. The caller holds the registry's mutex.
@@ -242,8 +252,9 @@ func (r *Registry) takeShrunk(deadline time.Duration) []tile.RoutingKey {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var due []tile.RoutingKey
+	isCrowded := len(r.shrunkAt) >= maxLingeringLocalities
 	for locality, shrunkAt := range r.shrunkAt {
-		if shrunkAt <= deadline {
+		if shrunkAt <= deadline || isCrowded {
 			due = append(due, locality)
 			delete(r.shrunkAt, locality)
 		}

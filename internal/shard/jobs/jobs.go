@@ -94,6 +94,13 @@ func (j *Set) Schedule() {
 	j.Splitter.scheduleSplit(clusterMap)
 }
 
+// StartCatalogCleanup starts the checks of localities that are due, unless one runs.
+func (j *Set) StartCatalogCleanup() {
+	j.runner.lock()
+	defer j.runner.unlock()
+	j.startPrepared(jobCatalogCleanup, j.catalog.PrepareCleanup)
+}
+
 // FinishApply starts the work that applied entries have caused.
 func (j *Set) FinishApply(applied *state.Applied) {
 	j.runner.lock()

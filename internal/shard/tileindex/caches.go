@@ -7,6 +7,7 @@ type Caches struct {
 	Entries    *EntryCache
 	Prefetched PrefetchedRecords
 	Filters    KeyFilters
+	Gaps       GapCache
 }
 
 // Commit commits batch, whose changes of the index must all be in records. A follower has a nil receiver.
@@ -14,7 +15,9 @@ func (c *Caches) Commit(records []Record, batch kv.Batch) error {
 	if c == nil {
 		return batch.Commit()
 	}
+	c.Gaps.beginCommit(records)
 	err := c.Entries.commitChange(records, batch.Commit)
+	c.Gaps.endCommit()
 	c.Prefetched.removeChanged(records)
 	c.Filters.addRecords(records)
 	return err

@@ -1,0 +1,104 @@
+package tileindex
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"stripeseal/internal/tile"
+)
+
+// MaxGapCount bounds a GapCache.
+const MaxGapCount = 16
+
+// GapCache has key ranges in which a leader's index has no entry. A seek steps over every deleted
+// entry that the store has not compacted yet, so without it a caller that lists and deletes the first
+// page again and again would pay for all earlier pages each time.
+type GapCache struct {
+	mutex sync.Mutex
+	// gaps has the most recently started last.
+	gaps []*gap
+	// committing is the records of the commit in progress.
+	committing []Record
+}
+
+// gap has no entry from start to knownEnd. No entry below limit has been added since the gap's seek began.
+type gap struct{ start, knownEnd, limit tile.RoutingKey }
+
+// trim takes records in key order.
+func (g *gap) trim(records []Record) {
+	index, _ := slices.BinarySearchFunc(records, g.start, func(candidate Record, key tile.RoutingKey) int { return cmp.Compare(candidate.Key, key) })
+	for ; index < len(records) && records[index].Key < g.limit; index++ {
+		if records[index].Exists {
+			g.limit = records[index].Key
+			g.knownEnd = min(g.knownEnd, g.limit)
+			return
+		}
+	}
+}
+
+// ReadFirst is index.Read with a reader at the first entry of keys, which is bounded. It does not call read
+// if there is none. A nil receiver skips nothing.
+func (c *GapCache) ReadFirst(index Index, keys tile.Range, read func(reader *Reader)) error {
+	var started *gap
+	if c != nil {
+		keys.Start, started = c.beginSeek(keys)
+	}
+	firstKey := keys.End
+	if keys.Start < keys.End {
+		err := index.Read(keys, func(reader *Reader) {
+			if !reader.Seek(keys.Start) {
+				return
+			}
+			if c != nil {
+				firstKey = reader.GetKey()
+			}
+			read(reader)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if c != nil {
+		c.endSeek(started, firstKey)
+	}
+	return nil
+}
+
+// beginSeek returns the key from which a seek in keys, which is bounded, may start. The caller creates
+// its iterator afterwards, and passes the result to endSeek.
+func (c *GapCache) beginSeek(keys tile.Range) (from tile.RoutingKey, started *gap) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	started = &gap{start: keys.Start, knownEnd: keys.Start, limit: keys.End}
+	for _, known := range c.gaps {
+		if known.start <= keys.Start {
+			started.knownEnd = max(started.knownEnd, min(known.knownEnd, keys.End))
+		}
+	}
+	started.trim(c.committing)
+	c.gaps = append(c.gaps, started)
+	if len(c.gaps) > MaxGapCount {
+		c.gaps = slices.Delete(c.gaps, 0, 1)
+	}
+	return started.knownEnd, started
+}
+
+// endSeek records that the seek has found no entry before end.
+func (c *GapCache) endSeek(started *gap, end tile.RoutingKey) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	started.knownEnd = min(end, started.limit)
+}
+
+// beginCommit precedes the commit of records, which are in key order, and endCommit follows it.
+func (c *GapCache) beginCommit(records []Record) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.committing = records
+	for _, known := range c.gaps {
+		known.trim(records)
+	}
+}
+
+func (c *GapCache) endCommit() { c.beginCommit(nil) }
