@@ -278,8 +278,8 @@ def measure_shuffle(run_count: int) -> None:
         variants: dict[str, Callable[[int], tuple[float, list[list[str]]]]] = {
             "Uniform sample": read_uniformly,
             "512 KiB, 8 workers": partial(read_epoch, 512 << 10, 8),
-            "512 KiB, 1 worker": partial(read_epoch, 512 << 10, 1),
-            "256 KiB, 8 workers": partial(read_epoch, 256 << 10, 8),
+            "512 KiB, 16 workers": partial(read_epoch, 512 << 10, 16),
+            "1 MiB, 8 workers": partial(read_epoch, 1 << 20, 8),
         }
         rates: dict[str, list[float]] = {name: [] for name in variants}
         mixing: dict[str, str] = {}
