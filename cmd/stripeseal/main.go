@@ -24,6 +24,7 @@ type commandLine struct {
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`
+	Settings   settingsCommand   `cmd:"" help:"Show or change the repair delay, the reclaim time and the scrub period."`
 	Upgrade    upgradeCommand    `cmd:"" help:"Complete a rolling upgrade."`
 	Recover    recoverCommand    `cmd:"" help:"Restore the groups that have lost three or more of their five SSDs."`
 	Init       initCommand       `cmd:"" help:"Create a deployed cluster and its certificates."`

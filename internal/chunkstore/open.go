@@ -14,7 +14,6 @@ import (
 
 const (
 	defaultMaxChunkSize = 2 << 20
-	defaultScrubPeriod  = 14 * 24 * time.Hour
 	// chunkSizeLimit leaves room for a chunk's framing in an rpc body.
 	chunkSizeLimit   = rpc.MaxBodySize / 2
 	maxClusterIDSize = 1024
@@ -32,8 +31,8 @@ type Config struct {
 	Disks []DiskConfig
 	// MaxChunkSize includes the header. The default is 2 MiB.
 	MaxChunkSize int
-	// ScrubPeriod is the time in which every chunk is verified once. The default is two weeks.
-	ScrubPeriod time.Duration
+	// GetScrubPeriod returns the time in which every chunk is verified once. See planScrubPeriod for 0 and nil.
+	GetScrubPeriod func() time.Duration
 	// IsPacingDisabled schedules compaction and repair like seal writes. They finish sooner on a
 	// busy disk, and reads wait longer. It is for measuring that cost; see
 	// journal/disk-scheduler.md.
@@ -61,7 +60,9 @@ type Config struct {
 func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.MaxChunkSize = cmp.Or(config.MaxChunkSize, defaultMaxChunkSize)
-	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, defaultScrubPeriod)
+	if config.GetScrubPeriod == nil {
+		config.GetScrubPeriod = func() time.Duration { return 0 }
+	}
 	if size := config.MaxChunkSize; size < 0 || size > chunkSizeLimit || size%device.BlockSize != 0 {
 		return nil, fmt.Errorf("MaxChunkSize is %d, but must be a multiple of %d up to %d", size, device.BlockSize, chunkSizeLimit)
 	}

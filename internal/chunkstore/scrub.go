@@ -18,17 +18,49 @@ const (
 	// scrubWindowCount is the number of ranges of a disk, each found by one scan of the table.
 	scrubWindowCount    = 256
 	scrubCommitInterval = time.Minute
+
+	minDefaultScrubPeriod = 14 * 24 * time.Hour
+	// defaultScrubBytesPerYear is a tenth of the rated workload of a nearline drive.
+	defaultScrubBytesPerYear = 55e12
+	year                     = 365 * 24 * time.Hour
 )
+
+// planScrubPeriod returns configured, or else the default for a disk that stores storedBytes.
+func planScrubPeriod(configured time.Duration, storedBytes int64) time.Duration {
+	return cmp.Or(configured, max(minDefaultScrubPeriod, time.Duration(float64(storedBytes)/defaultScrubBytesPerYear*float64(year))))
+}
+
+func (d *capacityDisk) getScrubPeriod() time.Duration {
+	configured := d.store.config.GetScrubPeriod()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return planScrubPeriod(configured, d.table.storedBytes)
+}
+
+// waitForScrubPass returns once a period has passed since startedAt, or false if the disk has stopped.
+// The period can change meanwhile.
+func (d *capacityDisk) waitForScrubPass(startedAt time.Time) bool {
+	scheduler := d.store.config.Scheduler
+	for waitingSince := scheduler.Now(); ; {
+		remaining := d.getScrubPeriod() - max(scheduler.WallTime().Sub(startedAt), scheduler.Now()-waitingSince)
+		if d.stopped.Wait(context.Background(), scheduler, min(remaining, scrubCommitInterval)) {
+			return false
+		}
+		if remaining <= scrubCommitInterval {
+			return true
+		}
+	}
+}
 
 // runScrub verifies all chunks in offset order, once in each period.
 func (d *capacityDisk) runScrub() {
-	scheduler, period := d.store.config.Scheduler, d.store.config.ScrubPeriod
+	scheduler := d.store.config.Scheduler
 	d.mutex.Lock()
 	position := d.table.scrub
 	d.mutex.Unlock()
 	for d.getState() == DiskOK {
 		if position.block == d.label.getBlockCount() {
-			if d.stopped.Wait(context.Background(), scheduler, min(time.Unix(position.startedAt, 0).Add(period).Sub(scheduler.WallTime()), period)) {
+			if !d.waitForScrubPass(time.Unix(position.startedAt, 0)) {
 				return
 			}
 			position.block = 0
@@ -40,7 +72,7 @@ func (d *capacityDisk) runScrub() {
 		d.scrubFrom(position)
 		position.block = d.label.getBlockCount()
 		// The start time has a resolution of one second, which a shorter period must not spin on.
-		sched.Sleep(scheduler, min(period, time.Second)-(scheduler.Now()-startedAt))
+		sched.Sleep(scheduler, min(d.getScrubPeriod(), time.Second)-(scheduler.Now()-startedAt))
 	}
 }
 
@@ -51,7 +83,7 @@ func (d *capacityDisk) scrubFrom(position scrubPosition) {
 	for position.block < d.label.getBlockCount() {
 		end := min(position.block+d.label.getBlockCount()/scrubWindowCount+1, d.label.getBlockCount())
 		entries, storedBytes := d.listSlots(position.block, end)
-		bytesPerSecond := max(float64(storedBytes)/(scrubTimeShare*d.store.config.ScrubPeriod.Seconds()), minScrubBytesPerSecond)
+		bytesPerSecond := max(float64(storedBytes)/(scrubTimeShare*d.getScrubPeriod().Seconds()), minScrubBytesPerSecond)
 		for _, entry := range entries {
 			sched.Sleep(scheduler, nextReadAt-scheduler.Now())
 			nextReadAt = scheduler.Now() + time.Duration(float64(getStoredSize(int(entry.length)))/bytesPerSecond*float64(time.Second))

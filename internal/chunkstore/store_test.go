@@ -142,7 +142,7 @@ func TestMetadataErrorCallsOnFailure(t *testing.T) {
 func TestScrubFindsCorruptChunkAndResumes(t *testing.T) {
 	runSimulation(t, 7, 1, func(n *testNode) {
 		const chunkCount = 1000
-		n.diskSize, n.config.ScrubPeriod = 256<<20, time.Hour
+		n.diskSize, n.config.GetScrubPeriod = 256<<20, func() time.Duration { return time.Hour }
 		n.start()
 		n.writeRange(0, chunkCount)
 		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(900)+5000, 1)
@@ -223,4 +223,13 @@ func TestOrphansAreFreedOnlyOnAnAnswer(t *testing.T) {
 		n.requireMissingCount(makeIDs(0, 20), 10)
 		n.requireNoLeak()
 	})
+}
+
+func TestDefaultScrubPeriodKeepsWithinTheRatedWorkload(t *testing.T) {
+	const day = 24 * time.Hour
+	for storedBytes, expected := range map[int64]time.Duration{125e9: 14 * day, 11e12: 73 * day} {
+		if period := planScrubPeriod(0, storedBytes); period.Round(day) != expected {
+			t.Errorf("the period for %d bytes is %v, expected %v", storedBytes, period, expected)
+		}
+	}
 }

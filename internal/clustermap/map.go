@@ -51,6 +51,8 @@ type Node struct {
 	State      NodeState `json:"state"`
 	// IsDraining marks a node whose replicas and chunks are being moved to other nodes.
 	IsDraining bool `json:"is_draining,omitempty"`
+	// HoldTime is what remains of a maintenance hold, during which a node that is down does not become lost.
+	HoldTime time.Duration `json:"hold_time,omitempty"`
 	// Incarnation is chosen at random when the node's SSD is formatted.
 	Incarnation uint64 `json:"incarnation"`
 	// StorageEpoch changes whenever the node may have lost a chunk. See chunkstore.Client.
@@ -93,6 +95,8 @@ type Settings struct {
 	RepairDelay time.Duration `json:"repair_delay"`
 	// ReclaimTime is the time T of the reclaim bound.
 	ReclaimTime time.Duration `json:"reclaim_time"`
+	// ScrubPeriod is the time in which every chunk is verified once. With 0, it depends on the disk.
+	ScrubPeriod time.Duration `json:"scrub_period,omitempty"`
 	// Level is the feature level in force; see GetLevel.
 	Level Level `json:"level,omitempty"`
 }

@@ -46,6 +46,15 @@ func ValidateLayout(nodeCount, shardCount int, settings clustermap.Settings) err
 	case settings.ChunkSize < minChunkSize || settings.ChunkSize > maxChunkSize || settings.ChunkSize%device.BlockSize != 0:
 		return fmt.Errorf("--chunk-size of %d bytes must be a multiple of %v from %v to %v",
 			settings.ChunkSize, bytesize.Size(device.BlockSize), bytesize.Size(minChunkSize), bytesize.Size(maxChunkSize))
+	}
+	return validateSettings(settings)
+}
+
+// validateSettings checks the settings that can change.
+func validateSettings(settings clustermap.Settings) error {
+	switch {
+	case settings.ScrubPeriod != 0 && settings.ScrubPeriod < minScrubPeriod:
+		return fmt.Errorf("--scrub-period %v must be at least %v", settings.ScrubPeriod, minScrubPeriod)
 	case settings.RepairDelay <= 0:
 		return fmt.Errorf("--repair-delay %v must be positive", settings.RepairDelay)
 	case settings.ReclaimTime < time.Second:

@@ -80,7 +80,7 @@ func planJoin(current *state, request *joinRequest) (*delta, error) {
 func planNodeState(node clustermap.Node, last *heartbeat, silence time.Duration, settings clustermap.Settings) clustermap.Node {
 	switch {
 	case node.State == clustermap.NodeRemoved:
-	case silence >= downTimeout+settings.RepairDelay:
+	case silence >= downTimeout+settings.RepairDelay && node.HoldTime == 0:
 		node.State = clustermap.NodeLost
 	case silence >= downTimeout:
 		if node.State == clustermap.NodeUp {
@@ -126,6 +126,10 @@ func planAdminChange(current *state, request *AdminRequest) (*delta, error) {
 		return planCredentialCreation(current, request.AccessKey, request.Credential)
 	case RevokeCredential:
 		return planCredentialRevocation(current, request.AccessKey)
+	case HoldNodes:
+		return planHold(current, request.Nodes, request.HoldTime)
+	case ChangeSettings:
+		return planSettings(current, request.Settings)
 	case ListCredentials:
 		return current.newDelta(), nil
 	}

@@ -179,6 +179,6 @@ func planLevelChange(current, pinned *state, level clustermap.Level) (*delta, er
 			return nil, newInvalidError("the feature level is unchanged, because node %d (%s) has joined meanwhile; the other nodes can no longer be rolled back; finalize again", node.ID, node.Address)
 		}
 	}
-	changes.Format, changes.Settings.Level, changes.raisesLevel = level, level, true
+	changes.Format, changes.Settings.Level, changes.changesSettings = level, level, true
 	return changes, nil
 }

@@ -101,10 +101,15 @@ const (
 	CreateCredential AdminAction = "create_credential"
 	RevokeCredential AdminAction = "revoke_credential"
 	ListCredentials  AdminAction = "list_credentials"
+	HoldNodes        AdminAction = "hold_nodes"
+	ChangeSettings   AdminAction = "change_settings"
 	FinalizeUpgrade  AdminAction = "finalize_upgrade"
 )
 
-// AdminRequest changes a node, a credential or the feature level. It needs a cluster-wide admin credential.
+// AutomaticScrubPeriod in AdminRequest.Settings restores the default.
+const AutomaticScrubPeriod time.Duration = -1
+
+// AdminRequest changes nodes, a credential, the settings or the feature level. It needs a cluster-wide admin credential.
 type AdminRequest struct {
 	// ID is set by Administer, and deduplicates its attempts.
 	ID         protocol.RequestID    `json:"id"`
@@ -113,6 +118,11 @@ type AdminRequest struct {
 	AccessKey  string                `json:"access_key,omitempty"`
 	Credential clustermap.Credential `json:"credential,omitzero"`
 	Level      clustermap.Level      `json:"level,omitempty"`
+	// Nodes and HoldTime are for HoldNodes. A HoldTime of 0 releases the nodes.
+	Nodes    []clustermap.NodeID `json:"nodes,omitempty"`
+	HoldTime time.Duration       `json:"hold_time,omitempty"`
+	// Settings has the durations that ChangeSettings replaces.
+	Settings clustermap.Settings `json:"settings,omitzero"`
 }
 
 // AdminResponse has the credentials after the request, without their secret keys.

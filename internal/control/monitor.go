@@ -77,6 +77,7 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 func (l *leader) runMonitor() {
 	scheduler := l.config.Scheduler
 	countersCommittedAt, observedAt := scheduler.Now(), scheduler.Now()
+	holds := holdCountdown{countedAt: scheduler.Now()}
 	planNodes := func(current *state) (command, error) {
 		if current.Version == 0 {
 			return l.planFirstMap()
@@ -84,7 +85,7 @@ func (l *leader) runMonitor() {
 		// Time in which this process did not run is not silence of the other nodes.
 		stall := max(0, scheduler.Now()-observedAt-2*monitorInterval)
 		observedAt = scheduler.Now()
-		return command{Delta: l.planNodeStates(current, stall)}, nil
+		return command{Delta: l.planNodeStates(current, stall, holds.takeElapsed(current.Nodes, observedAt))}, nil
 	}
 	planShards := func(current *state) (command, error) {
 		return command{Delta: planPlacement(current, l.getRecentReports())}, nil
@@ -124,28 +125,34 @@ func (l *leader) planFirstMap() (command, error) {
 	return command{Delta: cached.getDelta(0)}, nil
 }
 
-// planNodeStates first subtracts stall from the silence of every node.
-func (l *leader) planNodeStates(current *state, stall time.Duration) *delta {
+// planNodeStates first subtracts stall from the silence of every node, and holdElapsed from its hold.
+func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration) *delta {
 	changes, now := current.newDelta(), l.config.Scheduler.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, record := range current.nodeRecords {
-		observed := l.getSession(current, record.ID)
+	planned, isNodeLost := make([]clustermap.Node, len(current.Nodes)), false
+	for index, node := range current.Nodes {
+		observed := l.getSession(current, node.ID)
 		if stall > 0 {
 			observed.last, observed.silentSince = nil, min(observed.silentSince+stall, now)
 		}
-		node := planNodeState(record.Node, observed.last, now-observed.silentSince, current.Settings)
+		planned[index] = planNodeState(node, observed.last, now-observed.silentSince, current.Settings)
+		isNodeLost = isNodeLost || node.State != clustermap.NodeLost && planned[index].State == clustermap.NodeLost
+	}
+	for index, record := range current.nodeRecords {
+		node, observed := planned[index], l.getSession(current, record.ID)
+		node.HoldTime = planHoldTime(node, holdElapsed, isNodeLost)
 		if node.State != record.State {
 			l.config.Logger.Info("node state changed", "id", node.ID, "address", node.Address, "from", record.State, "to", node.State)
 		}
-		isFillChanged := node.FillPercent != record.FillPercent
+		isFillChanged, isHoldChanged := node.FillPercent != record.FillPercent, node.HoldTime != record.HoldTime
 		silence := planSilence(record.Silence, node.State, now-observed.silentSince, current.Settings)
 		isSilenceChanged := silence != record.Silence
-		record.FillPercent, record.Silence = node.FillPercent, silence
+		record.FillPercent, record.HoldTime, record.Silence = node.FillPercent, node.HoldTime, silence
 		if node != record.Node {
 			record.Node = node
 			changes.setNode(record)
-		} else if isFillChanged || isSilenceChanged {
+		} else if isFillChanged || isHoldChanged || isSilenceChanged {
 			record.Version = changes.Version
 			changes.Nodes = append(changes.Nodes, record)
 		}

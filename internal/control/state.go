@@ -60,12 +60,12 @@ type delta struct {
 	Access    *accessRecord       `json:"access,omitempty"`
 	// BucketPages needs feature level 2.
 	BucketPages []bucketPage `json:"bucket_pages,omitempty"`
-	// raisesLevel marks a planned change of Settings.Level, which has no record.
-	raisesLevel bool
+	// changesSettings marks a planned change of Settings, which have no record.
+	changesSettings bool
 }
 
 func (d *delta) isEmpty() bool {
-	return len(d.Nodes) == 0 && len(d.Shards) == 0 && d.Access == nil && len(d.BucketPages) == 0 && !d.raisesLevel
+	return len(d.Nodes) == 0 && len(d.Shards) == 0 && d.Access == nil && len(d.BucketPages) == 0 && !d.changesSettings
 }
 
 func (d *delta) setNode(record nodeRecord) {

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
@@ -199,8 +200,9 @@ func (n *Node) openStorage() (err error) {
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
 		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable,
-		GetLevel:    func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
-		ScrubPeriod: config.ScrubPeriod, FindOrphans: n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+		GetLevel:       func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
+		GetScrubPeriod: func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
+		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}

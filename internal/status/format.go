@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -120,6 +121,9 @@ func (s *Status) FormatNotes(node *Node) string {
 	}
 	if node.Refusal != "" {
 		notes = append(notes, "refuses writes")
+	}
+	if node.HoldTime > 0 {
+		notes = append(notes, fmt.Sprint("held for ", node.HoldTime.Round(time.Second)))
 	}
 	if node.IsRebuilding {
 		notes = append(notes, "rebuilding slot tables")

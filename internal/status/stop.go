@@ -55,6 +55,18 @@ func (s *Status) explainHealth() error {
 	return fmt.Errorf("%w, but %s: %s", ErrNotHealthy, s.Health, problems)
 }
 
+// SelectNodes returns the nodes with ids and those of racks.
+func (s *Status) SelectNodes(ids []clustermap.NodeID, racks []string) ([]clustermap.NodeID, error) {
+	if len(s.Nodes) == 0 {
+		return nil, s.explainHealth()
+	}
+	current := &clustermap.Map{}
+	for _, node := range s.Nodes {
+		current.Nodes = append(current.Nodes, node.Node)
+	}
+	return selectNodes(current, ids, racks)
+}
+
 func selectNodes(current *clustermap.Map, ids []clustermap.NodeID, racks []string) ([]clustermap.NodeID, error) {
 	selected := slices.Clone(ids)
 	for _, id := range ids {

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+)
+
+type holdSelection struct {
+	connectionFlags
+	IDs   []clustermap.NodeID `arg:"" optional:"" name:"id" help:"IDs of the nodes, as status shows them."`
+	Racks []string            `name:"rack" placeholder:"RACK" help:"All nodes of this rack as well."`
+}
+
+func (s *holdSelection) setHold(ctx context.Context, holdTime time.Duration) ([]clustermap.NodeID, error) {
+	if len(s.IDs)+len(s.Racks) == 0 {
+		return nil, errors.New("a node ID or --rack is required")
+	}
+	current, err := s.getStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := current.SelectNodes(s.IDs, s.Racks)
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.administer(ctx, control.AdminRequest{Action: control.HoldNodes, Nodes: ids, HoldTime: holdTime})
+	return ids, err
+}
+
+type nodeHoldCommand struct {
+	holdSelection
+	For time.Duration `required:"" placeholder:"DURATION" help:"Time after which the hold expires, at most 168h."`
+}
+
+func (c *nodeHoldCommand) Run(ctx context.Context) error {
+	if c.For <= 0 {
+		return fmt.Errorf("--for %v must be positive", c.For)
+	}
+	ids, err := c.setHold(ctx, c.For)
+	if err == nil {
+		fmt.Printf("A stop of the nodes %v starts no repair for %v, unless another node is lost.\n", ids, c.For)
+	}
+	return err
+}
+
+type nodeReleaseCommand struct{ holdSelection }
+
+func (c *nodeReleaseCommand) Run(ctx context.Context) error {
+	ids, err := c.setHold(ctx, 0)
+	if err == nil {
+		fmt.Printf("The nodes %v have no hold.\n", ids)
+	}
+	return err
+}
+
+type settingsCommand struct {
+	connectionFlags
+	RepairDelay    *time.Duration `placeholder:"DURATION" help:"Time for which a node is down before its data is rebuilt."`
+	ReclaimTime    *time.Duration `placeholder:"DURATION" help:"Time within which compaction reclaims dead space."`
+	ScrubPeriod    *time.Duration `placeholder:"DURATION" xor:"scrub" help:"Time in which every chunk is verified once."`
+	AutomaticScrub bool           `xor:"scrub" help:"Restore the default scrub period: two weeks, or what keeps a disk's scrub within 55 TB a year."`
+}
+
+func (c *settingsCommand) Run(ctx context.Context) error {
+	var changed clustermap.Settings
+	for _, flag := range []struct {
+		name          string
+		given, target *time.Duration
+	}{
+		{"--repair-delay", c.RepairDelay, &changed.RepairDelay},
+		{"--reclaim-time", c.ReclaimTime, &changed.ReclaimTime},
+		{"--scrub-period", c.ScrubPeriod, &changed.ScrubPeriod},
+	} {
+		if flag.given == nil {
+			continue
+		}
+		if *flag.given <= 0 {
+			return fmt.Errorf("%s %v must be positive", flag.name, *flag.given)
+		}
+		*flag.target = *flag.given
+	}
+	if c.AutomaticScrub {
+		changed.ScrubPeriod = control.AutomaticScrubPeriod
+	}
+	if changed != (clustermap.Settings{}) {
+		if _, err := c.administer(ctx, control.AdminRequest{Action: control.ChangeSettings, Settings: changed}); err != nil {
+			return err
+		}
+	}
+	current, err := c.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if len(current.Nodes) == 0 {
+		return fmt.Errorf("the cluster is unavailable: %s", strings.Join(current.Problems, "; "))
+	}
+	scrubPeriod := "automatic"
+	if current.Settings.ScrubPeriod != 0 {
+		scrubPeriod = current.Settings.ScrubPeriod.String()
+	}
+	fmt.Printf("Repair delay:  %v\nReclaim time:  %v\nScrub period:  %s\n", current.Settings.RepairDelay, current.Settings.ReclaimTime, scrubPeriod)
+	return nil
+}
