@@ -17,6 +17,9 @@ const (
 	auditPageSize = 8192
 	// auditRetryTicks separates audits while a payload has too few copies.
 	auditRetryTicks = 10
+	// replacementTimeout is how long after Settings.RepairDelay an audit waits for a silent voter's
+	// successor. That needs one fragment of each payload, where the survivors need three whole copies.
+	replacementTimeout = 30 * time.Second
 )
 
 // voterCondition is what an audit's result depends on for one voter.
@@ -25,6 +28,8 @@ type voterCondition struct {
 	bootID uint64 // 0 unless the voter is live
 	// mayReturn is set for a voter that has been silent for less than Settings.RepairDelay.
 	mayReturn bool
+	// awaitsReplacement follows it for replacementTimeout, if the cluster has a node to replace the voter.
+	awaitsReplacement bool
 }
 
 // auditState tracks the leader's checks of who holds the retained payloads.
@@ -61,6 +66,10 @@ func (r *replica) pollAudit(current *clustermap.Map, tick int64) {
 	if a.isClean() || a.isRunning || tick < a.retryTick || table.outgoing != 0 {
 		return
 	}
+	// One audit after the last replacement reads each payload once for all new voters.
+	if slices.ContainsFunc(table.members, member.isLearner) && slices.ContainsFunc(a.conditions[:], func(c voterCondition) bool { return c.awaitsReplacement }) {
+		return
+	}
 	a.isRunning = true
 	run := &audit{replica: r, leader: l, table: table, state: *a, configIndex: r.configIndex, minCopies: clustermap.PayloadCopyCount}
 	r.host.scheduler.Go(run.execute)
@@ -78,11 +87,23 @@ func (t *memberTable) getVoterConditions(current *clustermap.Map, tick int64) (c
 		} else if !p.isLive.Load() && p != p.host.self {
 			silence := time.Duration(tick-p.livenessTick.Load()) * tickInterval
 			condition.mayReturn = current == nil || silence < current.Settings.RepairDelay
+			condition.awaitsReplacement = !condition.mayReturn && silence < current.Settings.RepairDelay+replacementTimeout && hasReplacement(current, p.node)
 		}
 		conditions[count] = condition
 		count++
 	}
 	return conditions
+}
+
+// hasReplacement reports whether a group can have all its voters without the node silent.
+func hasReplacement(current *clustermap.Map, silent clustermap.NodeID) bool {
+	count := 0
+	for index := range current.Nodes {
+		if node := &current.Nodes[index]; node.ID != silent && node.State == clustermap.NodeUp && !node.IsDraining {
+			count++
+		}
+	}
+	return count >= clustermap.VoterCount
 }
 
 // audit is one run: it queries the live voters and copies the payloads that have too few holders.
@@ -106,7 +127,7 @@ func (a *audit) execute() {
 	for _, condition := range a.state.conditions {
 		if condition.bootID != 0 {
 			a.answering = append(a.answering, a.table.findIndex(condition.id))
-		} else if condition.mayReturn && !a.state.isForced {
+		} else if condition.mayReturn && !a.state.isForced || condition.awaitsReplacement {
 			a.assumedCount++
 		}
 	}

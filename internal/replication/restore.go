@@ -19,6 +19,8 @@ const (
 	// least minRestoreSize, for its sync. See journal/failover.md.
 	restoreBytesPerSecond = 32 << 20
 	minRestoreSize        = 128 << 10
+	// minPayloadCost is the least size that a payload counts as, for one SSD read on each of three nodes.
+	minPayloadCost = 32 << 10
 )
 
 // planRestore returns what each voter must store so that a payload has copyCount copies. tags is what
@@ -51,7 +53,7 @@ func (a *audit) restorePayloads(references []PayloadRef, holdings [][]partTag) {
 	for _, reference := range references {
 		size += reference.Size
 	}
-	h.waitForRestoreTurn(size)
+	h.waitForRestoreTurn(max(size, len(references)*minPayloadCost))
 	h.restoreBytes.Acquire(context.Background(), int64(size), sched.Forever)
 	defer h.restoreBytes.Release(int64(size))
 	candidates := slices.DeleteFunc(slices.Clone(a.answering), func(index int) bool {
