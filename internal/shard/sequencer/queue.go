@@ -14,7 +14,7 @@ import (
 
 const (
 	// targetEntriesInFlight is how many small entries may be unapplied. Later operations share an entry.
-	targetEntriesInFlight = 4
+	targetEntriesInFlight = 16
 	// While those are late, further entries follow at half the usual time of one, up to maxEntriesInFlight.
 	// A write would otherwise wait for the end of one stall, and then for its own commit.
 	maxEntriesInFlight = 32
