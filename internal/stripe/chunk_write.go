@@ -54,6 +54,8 @@ type stripeWrite struct {
 	placement *placement
 	id        chunkstore.WriteID
 	cause     device.Cause
+	// chunkRate, unless 0, is the bytes a second at which each chunk is sent.
+	chunkRate int64
 	// isHedged duplicates a slow write on a spare node.
 	isHedged bool
 	// mayHoldChunks means that the transport may still read chunks, for a failed or overtaken request.
@@ -205,10 +207,11 @@ func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite, spares *plac
 // sendChunk sets the result of write.
 func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	s, position := w.store, write.position
-	send := s.Chunks.Write
+	chunks := s.getChunkClient(w.chunkRate)
+	send := chunks.Write
 	if w.cause == device.CauseSeal && position < w.layout.DataCount {
 		// New slides are the most viewed. See journal/devices.md.
-		send = s.Chunks.WriteThrough
+		send = chunks.WriteThrough
 	}
 	startedAt := s.Scheduler.Now()
 	write.err = s.callNode(write.node.ID, func() (err error) {

@@ -38,6 +38,8 @@ type fetchRequest struct {
 	priority     chunkstore.Priority
 	flow         chunkstore.Flow
 	cause        device.Cause
+	// bytesPerSecond, unless 0, paces the targets together, and the inputs of a decode together.
+	bytesPerSecond int64
 	// route is nil unless an earlier fetch was cut off from too many chunks.
 	route *relayRoute
 }
@@ -148,6 +150,10 @@ func (f *fetch) readSources() *relayRoute {
 	startedTargetCount := len(f.isStarted) - len(sources)
 	startedAt := f.store.Scheduler.Now()
 	hedgeAt := startedAt + f.getHedgeDelay()
+	sourceRate := f.bytesPerSecond / int64(f.layout.DataCount)
+	if sourceRate > 0 {
+		hedgeAt += time.Duration(f.length) * time.Second / time.Duration(sourceRate)
+	}
 	for isHedged := f.isExhaustive; ; {
 		progress := f.getProgress()
 		if (f.isComplete(progress) || f.isImpossible(progress, isHedged)) && (!f.isExhaustive || len(sources) == 0) {
@@ -159,7 +165,7 @@ func (f *fetch) readSources() *relayRoute {
 			startCount = len(sources)
 		}
 		for ; startCount > 0 && len(sources) > 0; startCount-- {
-			f.startRead(sources[0])
+			f.startRead(sources[0], sourceRate)
 			sources = sources[1:]
 		}
 		if isHedged {
@@ -173,13 +179,13 @@ func (f *fetch) readSources() *relayRoute {
 	}
 }
 
-func (f *fetch) startRead(position int) {
+func (f *fetch) startRead(position int, bytesPerSecond int64) {
 	f.isStarted[position] = true
 	f.mutex.Lock()
 	f.progress.pendingCount++
 	f.mutex.Unlock()
 	f.store.Scheduler.Go(func() {
-		data, err := f.readChunk(position)
+		data, err := f.readChunk(position, bytesPerSecond)
 		targetCount := 0
 		if slices.Contains(f.targets, position) {
 			targetCount = 1
@@ -201,7 +207,7 @@ func (f *fetch) startRead(position int) {
 	})
 }
 
-func (f *fetch) readChunk(position int) (data []byte, err error) {
+func (f *fetch) readChunk(position int, bytesPerSecond int64) (data []byte, err error) {
 	s, id := f.store, f.layout.GetChunkID(position)
 	node := f.clusterMap.GetNode(f.layout.Chunks[position].Node)
 	if node == nil || node.State == clustermap.NodeRemoved {
@@ -220,7 +226,7 @@ func (f *fetch) readChunk(position int) (data []byte, err error) {
 	if f.isRelayed(position) {
 		err = read(s.Chunks.NewRelayed(f.route.node.Address))
 	} else {
-		err = s.callNode(node.ID, func() error { return read(s.Chunks) })
+		err = s.callNode(node.ID, func() error { return read(s.getChunkClient(bytesPerSecond)) })
 	}
 	if err != nil {
 		return nil, err
