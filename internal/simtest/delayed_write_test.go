@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/node"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
 
@@ -107,4 +109,33 @@ func TestSlowClockCostsOneRetry(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A key that does not exist has no record for a split to copy, so the child must learn of its delete otherwise.
+func TestDelayedPutDoesNotUndoDeleteDuringSplit(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 60 }}
+	runScenario(t, options, func(r *trial) {
+		gateway := r.dialWriter("writer:1")
+		for index := range 100 {
+			r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("present-%d/0", index), 100)))
+		}
+		var keys []string
+		var callers []*remoteCaller
+		for remainingCount := 200; remainingCount > 0; {
+			remote := r.abandonBehindProxy(false)()
+			remote.timing = router.CallerTiming{StartedAt: r.Main.Now() - minCallerTimeout, Deadline: r.Main.Now()}
+			key := fmt.Sprintf("absent-%d/0", len(keys))
+			keys, callers = append(keys, key), append(callers, remote)
+			r.Sleep(time.Millisecond)
+			r.Require(r.observer.deleteTiles(background, key))
+			if len(r.Machines[0].Node.Agent.GetMap().Shards) > 1 {
+				remainingCount--
+			}
+		}
+		// The checker finds any effect of these calls, because they are not recorded.
+		sched.RunLimited(r.Main, len(keys), 64, func(index int) {
+			_, _ = gateway.Put(router.WithCaller(background, callers[index]), simcluster.Bucket, r.newTile(keys[index], 100))
+			_ = r.observer.headTile(background, keys[index])
+		})
+	})
 }

@@ -85,13 +85,14 @@ type splitCopy struct {
 	isOverrun   bool
 }
 
-// noteChanges records the records that applied entries have changed. The caller holds the runner's lock.
+// noteChanges records the records that applied entries have named. The child's change log needs even
+// the delete of a key that did not exist. The caller holds the runner's lock.
 func (s *Splitter) noteChanges(records []tileindex.Record) {
 	if s.copy == nil {
 		return
 	}
 	for index := range records {
-		if changed := &records[index]; changed.IsChanged && s.copy.keys.Contains(changed.Key) {
+		if changed := &records[index]; s.copy.keys.Contains(changed.Key) {
 			s.copy.isOverrun = s.copy.isOverrun || len(s.copy.changedKeys) >= maxChangedKeys
 			if !s.copy.isOverrun {
 				s.copy.changedKeys[changed.Key] = struct{}{}

@@ -120,6 +120,11 @@ func (c *ChangeLog) addEntry(entry replication.Entry, operations []state.Operati
 					c.addKey(changed.Key, origin, entry.ReceivedBy)
 				}
 			}
+		case *state.SplitOperation:
+			// The imports lack the keys that the parent has deleted before its copy began.
+			if applied.Step == state.StepBeginImport {
+				c.keysCoveredFrom = max(c.keysCoveredFrom, origin.StartedAt)
+			}
 		case *state.ImportOperation:
 			// A child learns its parent's changes from imports, but not its prefix deletes.
 			if applied.Sequence != 0 {
