@@ -21,7 +21,7 @@ import (
 //
 // A text starts with the varint 2*length+isPacked. A packed text has two characters of
 // packedAlphabet in each byte, low nibble first. The tables are part of the format, and may only
-// be appended to. Tags from 0xf0 are reserved for the first byte of later versions.
+// be appended to. A manifest, with the tag 0xf0, precedes the fields. Higher tags are reserved.
 const (
 	tagHeader         = 0x01
 	tagChecksum       = 0x08

@@ -69,11 +69,14 @@ func (c *Client) CreateBucket(ctx context.Context, name string) error {
 	return c.changeBucket(ctx, protocol.BucketRequest{Action: protocol.BucketCreate, Name: name})
 }
 
-// DeleteBucket deletes an empty bucket. A concurrent put either fails with ErrNoSuchBucket, or makes
-// DeleteBucket fail with ErrBucketNotEmpty. It needs a leader in every shard.
+// DeleteBucket deletes an empty bucket, and aborts its uploads. A concurrent put either fails with
+// ErrNoSuchBucket, or makes DeleteBucket fail with ErrBucketNotEmpty. It needs a leader in every shard.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	// Puts wait while the bucket is closed, so a bucket in use is not closed at all.
 	if err := c.checkBucketEmpty(ctx, name); err != nil {
+		return err
+	}
+	if err := c.abortAllUploads(ctx, name, ""); err != nil {
 		return err
 	}
 	closed, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketClose, Name: name})
@@ -90,6 +93,9 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	})
 	if err == nil {
 		err = c.checkBucketEmpty(ctx, name)
+	}
+	if err == nil {
+		err = c.abortAllUploads(ctx, name, "")
 	}
 	if err == nil {
 		err = c.changeBucket(ctx, request)

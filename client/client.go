@@ -69,7 +69,7 @@ func (c *Client) getMapWithBucket(ctx context.Context, bucket string) (*clusterm
 	if clusterMap := c.maps.GetMap(); hasBucket(clusterMap, bucket) {
 		return clusterMap, nil
 	}
-	if err := validateBucketName(bucket); err != nil {
+	if err := validateBucketName(tile.GetOwnerBucket(bucket)); err != nil {
 		return nil, err
 	}
 	clusterMap, err := c.refreshMap(ctx)
@@ -90,7 +90,7 @@ func hasBucket(clusterMap *clustermap.Map, bucket string) bool {
 	if clusterMap == nil {
 		return false
 	}
-	_, exists := clusterMap.Buckets[bucket]
+	_, exists := clusterMap.Buckets[tile.GetOwnerBucket(bucket)]
 	return exists
 }
 

@@ -23,7 +23,7 @@ const (
 // modifiedBefore, or all of them if it is zero. It is not atomic: after an error at least
 // deletedCount tiles are deleted, and it can be called again.
 func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifiedBefore time.Time) (deletedCount int, err error) {
-	if err := validatePrefix(prefix); err != nil {
+	if err := validatePrefix(bucket, prefix); err != nil {
 		return 0, err
 	}
 	deletion := c.newPrefixDelete(bucket, prefix, modifiedBefore)

@@ -13,7 +13,7 @@ import (
 // name, and needs the same verb. False is no proof: the record of deletions is bounded, and ends with
 // a restart.
 func (c *Client) IsDirectoryKnown(ctx context.Context, bucket, prefix string) (bool, error) {
-	if err := validatePrefix(prefix); err != nil {
+	if err := validatePrefix(bucket, prefix); err != nil {
 		return false, err
 	}
 	request := protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: 1}

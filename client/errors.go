@@ -18,13 +18,16 @@ import (
 var (
 	errWrongShard = newRefusal(ErrUnavailable, "the cluster map is out of date")
 	errCannotSeal = newRefusal(ErrUnavailable, "no stripe can be written")
+	errLarge      = fmt.Errorf("%w: %w; stream it with OpenRange", ErrInvalid, ErrLargeObject)
 )
 
 func newRefusal(cause error, message string) error {
 	return fmt.Errorf("%w: %w: %s", ErrRefused, cause, message)
 }
 
-func newNoSuchBucketError(bucket string) error { return fmt.Errorf("%w: %q", ErrNoSuchBucket, bucket) }
+func newNoSuchBucketError(bucket string) error {
+	return fmt.Errorf("%w: %q", ErrNoSuchBucket, tile.GetOwnerBucket(bucket))
+}
 
 func newMalformedResponseError(shard clustermap.ShardID) error {
 	return newRefusal(ErrUnavailable, fmt.Sprintf("shard %d sent a malformed response", shard))
@@ -89,15 +92,15 @@ func validateBucketName(name string) error {
 	return nil
 }
 
-func validateKey(key string) error {
-	if key == "" || len(key) > tile.MaxKeyLength {
+func validateKey(bucket, key string) error {
+	if key == "" || len(key) > tile.GetMaxKeyLength(bucket) {
 		return fmt.Errorf("%w: key has %d bytes, expected 1 to %d", ErrInvalid, len(key), tile.MaxKeyLength)
 	}
 	return nil
 }
 
-func validatePrefix(prefix string) error {
-	if len(prefix) > tile.MaxKeyLength {
+func validatePrefix(bucket, prefix string) error {
+	if len(prefix) > tile.GetMaxKeyLength(bucket) {
 		return fmt.Errorf("%w: prefix has %d bytes, expected at most %d", ErrInvalid, len(prefix), tile.MaxKeyLength)
 	}
 	return nil

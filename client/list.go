@@ -19,7 +19,7 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (
 	if options.Limit < 0 || len(options.Delimiter) > tile.MaxKeyLength {
 		return ListPage{}, fmt.Errorf("%w: Limit %d is negative, or Delimiter of %d bytes exceeds %d", ErrInvalid, options.Limit, len(options.Delimiter), tile.MaxKeyLength)
 	}
-	if err := validatePrefix(options.Prefix); err != nil {
+	if err := validatePrefix(bucket, options.Prefix); err != nil {
 		return ListPage{}, err
 	}
 	options.Limit = min(cmp.Or(options.Limit, defaultListLimit), 1<<30)

@@ -67,13 +67,13 @@ type listScan struct {
 
 func newListMerge(options ListOptions) *listMerge {
 	merge := &listMerge{ListOptions: options}
-	startAfter := options.StartAfter[:min(len(options.StartAfter), tile.MaxKeyLength)]
+	startAfter := options.StartAfter[:min(len(options.StartAfter), tile.MaxStoredKeyLength)]
 	switch commonPrefix, isFolded := merge.foldKey(startAfter); {
 	case isFolded:
 		merge.seekCatalog(tile.GetPrefixEnd(commonPrefix))
 	case startAfter == "" || startAfter < options.Prefix:
 		merge.catalog = protocol.Cursor{HasMore: true, From: options.Prefix}
-	case len(startAfter) == tile.MaxKeyLength:
+	case len(startAfter) == tile.MaxStoredKeyLength:
 		merge.seekCatalog(tile.GetPrefixEnd(startAfter))
 	default:
 		merge.seekCatalog(startAfter + "\x00")

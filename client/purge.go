@@ -23,8 +23,18 @@ type PurgeResult struct {
 }
 
 // Purge physically erases the deleted and overwritten tiles under prefix, and returns once every
-// reachable node has done so. It deletes no live tile. Only ctx limits how long it takes.
+// reachable node has done so. It deletes no live tile, but aborts the uploads under prefix. Only ctx
+// limits how long it takes.
 func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
+	if err := validatePrefix(bucket, prefix); err != nil {
+		return PurgeResult{}, err
+	}
+	if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
+		return PurgeResult{}, err
+	}
+	if err := c.abortAllUploads(ctx, bucket, prefix); err != nil {
+		return PurgeResult{}, err
+	}
 	for attempt := 1; ; attempt++ {
 		result, err := c.purgeOnce(ctx, bucket, prefix)
 		if err != nil || len(result.PendingNodes) == 0 || attempt == purgeAttemptCount {
@@ -46,12 +56,6 @@ func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult,
 }
 
 func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
-	if err := validatePrefix(prefix); err != nil {
-		return PurgeResult{}, err
-	}
-	if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
-		return PurgeResult{}, err
-	}
 	request := protocol.PurgeRequest{ID: router.NewRequestID(c.scheduler), Bucket: bucket, Prefix: prefix}
 	var result PurgeResult
 	var running []clustermap.ShardID

@@ -113,7 +113,7 @@ func (r *singleRead) getRequest() *protocol.ReadRequest {
 // findShard reports whether the key is valid and the cached map has the bucket.
 func (r *singleRead) findShard(c *Client) bool {
 	clusterMap := c.maps.GetMap()
-	if !hasBucket(clusterMap, r.bucket) || validateKey(r.keys[0]) != nil {
+	if !hasBucket(clusterMap, r.bucket) || validateKey(r.bucket, r.keys[0]) != nil {
 		return false
 	}
 	r.shard = clusterMap.FindShard(tile.NewRoutingKey(r.bucket, r.keys[0])).ID
@@ -163,7 +163,7 @@ func (c *Client) readBatch(ctx context.Context, batch protocol.ReadRequest) []Re
 	entries := make([]batchEntry, 0, len(batch.Keys))
 	for index, key := range batch.Keys {
 		results[index].Info.Key = key
-		if results[index].Err = validateKey(key); results[index].Err == nil {
+		if results[index].Err = validateKey(batch.Bucket, key); results[index].Err == nil {
 			entries = append(entries, batchEntry{index, tile.NewRoutingKey(batch.Bucket, key)})
 		}
 	}
@@ -252,18 +252,29 @@ func convertReadResult(read *protocol.ReadResult, isInfoOnly bool, result *Resul
 		result.Err = errChecksumMismatch
 		return false
 	}
-	if result.Info, result.Err = convertInfo(result.Info.Key, &read.Info); result.Err == nil {
+	result.Info, result.Err = convertInfo(result.Info.Key, &read.Info)
+	if result.Info.IsLarge() && !isInfoOnly {
+		result.Err = errLarge
+	}
+	if result.Err == nil {
 		result.Data = read.Data
 	}
 	return true
 }
 
 func convertInfo(key string, stored *tile.Info) (Info, error) {
-	attributes, err := decodeAttributes(stored.Attributes)
+	encodedManifest, encodedAttributes := tile.SplitManifest(stored.Attributes)
+	object, err := decodeManifest(encodedManifest)
+	if err != nil {
+		return Info{Key: key}, err
+	}
+	attributes, err := decodeAttributes(encodedAttributes)
 	if err != nil {
 		return Info{Key: key}, fmt.Errorf("decode attributes: %w", err)
 	}
-	return Info{Key: key, Size: stored.Size, MD5: stored.MD5, ModifiedAt: convertTime(stored.ModifiedAt), Attributes: attributes}, nil
+	info := Info{Key: key, Size: stored.Size, MD5: stored.MD5, ModifiedAt: convertTime(stored.ModifiedAt), Attributes: attributes}
+	info.setManifest(object)
+	return info, nil
 }
 
 func convertTime(unixMilliseconds int64) time.Time { return time.UnixMilli(unixMilliseconds).UTC() }

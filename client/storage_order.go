@@ -48,7 +48,7 @@ func (c *Client) HeadBatch(ctx context.Context, bucket string, keys []string) []
 // startAfter. Pages are ranges of keys, so they hold each tile once while compaction moves tiles.
 // A slide is divided only if it exceeds a page.
 func (c *Client) ListStorageOrder(ctx context.Context, bucket, prefix, startAfter string) (StoragePage, error) {
-	if err := validatePrefix(prefix); err != nil {
+	if err := validatePrefix(bucket, prefix); err != nil {
 		return StoragePage{}, err
 	}
 	options := ListOptions{Prefix: prefix, StartAfter: startAfter, Limit: protocol.MaxScanCount - 1}

@@ -22,8 +22,17 @@ var (
 	ErrConditionFailed = errors.New("condition failed")
 	// ErrInvalid means that an argument is malformed or exceeds a limit. It had no effect.
 	ErrInvalid = errors.New("invalid argument")
-	// ErrTooLarge means that a tile exceeds the cluster's limit. It also matches ErrInvalid.
+	// ErrTooLarge means that a tile or an object exceeds the cluster's limit. It also matches ErrInvalid.
 	ErrTooLarge = errors.New("tile is too large")
+	// ErrLargeObject means that Get or GetBatch found a large object. Its Info is returned, for OpenRange.
+	// It also matches ErrInvalid.
+	ErrLargeObject = errors.New("the object is too large for one response")
+	// ErrChanged means that an object was replaced or deleted while it was read. It also matches ErrUnavailable.
+	ErrChanged = errors.New("the object was replaced or deleted during the read")
+	// ErrNoSuchUpload means that a multipart upload does not exist, or is completed or aborted.
+	ErrNoSuchUpload = errors.New("multipart upload not found")
+	// ErrPartTooSmall means that a part other than the last is below MinPartSize. It also matches ErrInvalid.
+	ErrPartTooSmall = errors.New("part is too small")
 	// ErrDenied means that the credential is wrong or its scope excludes the request.
 	ErrDenied = errors.New("access denied")
 	// ErrRefused means that the cluster cannot serve the request now. A refused write has no
@@ -57,11 +66,37 @@ type Attributes struct {
 
 // Info describes a stored tile.
 type Info struct {
-	Key        string
-	Size       int
+	Key  string
+	Size int
+	// MD5 is that of the content, or of the MD5s of its parts if GetPartCount is not 0.
 	MD5        [md5.Size]byte
 	ModifiedAt time.Time
 	Attributes Attributes
+
+	manifest *manifest
+}
+
+// IsLarge reports whether the content needs OpenRange or OpenObject.
+func (i *Info) IsLarge() bool { return i.manifest.hasPieces() }
+
+// GetPartCount returns the number of parts of the multipart upload that wrote the object, or 0.
+func (i *Info) GetPartCount() int {
+	if i.manifest == nil {
+		return 0
+	}
+	return i.manifest.partCount
+}
+
+// IsFromUpload reports whether the multipart upload uploadID wrote the object.
+func (i *Info) IsFromUpload(uploadID string) bool {
+	return i.manifest != nil && i.manifest.uploadID == uploadID
+}
+
+func (i *Info) setManifest(stored *manifest) {
+	i.manifest = stored
+	if stored.hasPieces() {
+		i.Size = stored.getSize()
+	}
 }
 
 // Condition is a precondition of a write. The zero value always holds.
@@ -82,6 +117,8 @@ type Tile struct {
 	Condition  Condition
 	// MD5 is the MD5 of Data, if the caller has already computed it.
 	MD5 *[md5.Size]byte
+
+	manifest *manifest
 }
 
 // Result is the outcome for one key of a batch.

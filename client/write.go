@@ -77,6 +77,9 @@ func (c *Client) SetAttributes(ctx context.Context, bucket, key string, attribut
 		if condition.IfAbsent || (condition.IfMD5 != nil && *condition.IfMD5 != info.MD5) {
 			return Info{}, ErrConditionFailed
 		}
+		if err := checkRoomForManifest(&attributes); err != nil && info.manifest != nil {
+			return Info{}, err
+		}
 		change := Tile{Key: key, Attributes: attributes, Condition: Condition{IfMD5: &info.MD5}}
 		result := c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{change})[0]
 		if result.Err == nil {
@@ -106,7 +109,7 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 	for index := range tiles {
 		source, result := &tiles[index], &batch.results[index]
 		result.Info.Key = source.Key
-		if batch.mutations[index], result.Err = newMutation(kind, source, maxTileSize); result.Err == nil {
+		if batch.mutations[index], result.Err = newMutation(kind, bucket, source, maxTileSize); result.Err == nil {
 			entries = append(entries, batchEntry{index, tile.NewRoutingKey(bucket, source.Key)})
 			totalSize += len(source.Data)
 		}
@@ -146,16 +149,16 @@ func (c *Client) sendSequence(ctx context.Context, batch *mutationBatch, request
 }
 
 // newMutation validates source. It leaves the checksums unset.
-func newMutation(kind protocol.MutationKind, source *Tile, maxTileSize int) (protocol.Mutation, error) {
+func newMutation(kind protocol.MutationKind, bucket string, source *Tile, maxTileSize int) (protocol.Mutation, error) {
 	mutation := protocol.Mutation{Kind: kind, Key: source.Key, Data: source.Data}
-	mutation.Info = tile.Info{Size: len(source.Data), Attributes: appendAttributes(nil, &source.Attributes)}
+	mutation.Info = tile.Info{Size: len(source.Data), Attributes: appendAttributes(source.manifest.appendTo(nil), &source.Attributes)}
 	switch condition := source.Condition; {
 	case len(source.Data) > maxTileSize:
 		return mutation, fmt.Errorf("%w: %w: it has %d bytes, and the limit is %d", ErrInvalid, ErrTooLarge, len(source.Data), maxTileSize)
 	case len(mutation.Info.Attributes) > tile.MaxAttributesSize:
 		return mutation, fmt.Errorf("%w: attributes have %d bytes, and the limit is %d", ErrInvalid, len(mutation.Info.Attributes), tile.MaxAttributesSize)
 	// An earlier release stored such keys, so they can still be read and deleted.
-	case kind == protocol.MutationPut && !utf8.ValidString(source.Key):
+	case kind == protocol.MutationPut && !utf8.ValidString(source.Key) && !tile.IsInternalBucket(bucket):
 		return mutation, fmt.Errorf("%w: the key is not valid UTF-8", ErrInvalid)
 	case condition.IfAbsent && condition.IfMD5 != nil:
 		return mutation, fmt.Errorf("%w: a Condition has both IfAbsent and IfMD5", ErrInvalid)
@@ -164,7 +167,7 @@ func newMutation(kind protocol.MutationKind, source *Tile, maxTileSize int) (pro
 	case condition.IfMD5 != nil:
 		mutation.Condition, mutation.ExpectedMD5 = protocol.ConditionMD5, *condition.IfMD5
 	}
-	return mutation, validateKey(source.Key)
+	return mutation, validateKey(bucket, source.Key)
 }
 
 // sendMutations sends one request. Unless it fails as a whole, it sets the results of its entries.
@@ -203,6 +206,7 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 		if result.Err == nil {
 			result.Info.Size, result.Info.MD5 = mutations[index].Info.Size, mutations[index].Info.MD5
 			result.Info.ModifiedAt, result.Info.Attributes = convertTime(response.ModifiedAt), batch.tiles[entry.index].Attributes
+			result.Info.setManifest(batch.tiles[entry.index].manifest)
 		}
 	}
 	return nil

@@ -69,10 +69,34 @@ type Credential struct {
 // Allows reports whether the scope includes verb on key.
 // Cluster-wide operations pass an empty bucket and key.
 func (c *Credential) Allows(verb Verb, bucket, key string) bool {
+	if tile.IsInternalBucket(bucket) {
+		return c.allowsInternal(verb, bucket, key)
+	}
 	return slices.Contains(c.Verbs, verb) && (c.Bucket == "" || c.Bucket == bucket) && tile.Scope(c.Prefix).Contains(key)
 }
 
 // AllowsPrefix reports whether the scope includes verb on every key that starts with prefix.
 func (c *Credential) AllowsPrefix(verb Verb, bucket, prefix string) bool {
-	return c.Allows(verb, bucket, prefix) && tile.Scope(c.Prefix).ContainsPrefix(prefix)
+	_, _, isOfOneUpload := tile.ParseUploadKey(prefix)
+	isOfOneUpload = isOfOneUpload && tile.IsInternalBucket(bucket)
+	return c.Allows(verb, bucket, prefix) && (isOfOneUpload || tile.Scope(c.Prefix).ContainsPrefix(prefix))
+}
+
+// allowsInternal applies the scope to the object that a key of an internal bucket belongs to. A writer
+// also manages the uploads whose IDs it knows, and an administrator cleans up all. Neither may read pieces.
+func (c *Credential) allowsInternal(verb Verb, bucket, internalKey string) bool {
+	owner := tile.GetOwnerBucket(bucket)
+	key, _, isOfOneUpload := tile.ParseUploadKey(internalKey)
+	if !isOfOneUpload {
+		key = internalKey
+	}
+	switch {
+	case tile.IsInternalBucket(owner):
+		return false
+	case verb == VerbWrite:
+		return isOfOneUpload && c.Allows(verb, owner, key)
+	case verb == VerbAdmin, verb == VerbRead && bucket == owner+tile.PiecesSuffix:
+		return c.Allows(verb, owner, key)
+	}
+	return c.Allows(verb, owner, key) || c.Allows(VerbAdmin, owner, key) || isOfOneUpload && c.Allows(VerbWrite, owner, key)
 }

@@ -58,7 +58,7 @@ func readKeys(reader *wire.Reader, maxCount int) []string {
 	keys := make([]string, reader.Int(min(maxCount, reader.Len())))
 	previous := ""
 	for index := range keys {
-		if previous = reader.Key(previous); len(previous) > tile.MaxKeyLength {
+		if previous = reader.Key(previous); len(previous) > tile.MaxStoredKeyLength {
 			reader.Fail()
 			return nil
 		}

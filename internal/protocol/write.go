@@ -70,7 +70,7 @@ func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
 func (m *Mutation) ReadHeader(reader *wire.Reader, previousKey string) {
 	flags := reader.Byte()
 	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf), Condition(flags>>4), reader.Key(previousKey)
-	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || len(m.Key) > tile.MaxKeyLength {
+	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || len(m.Key) > tile.MaxStoredKeyLength {
 		reader.Fail()
 	}
 	if m.Condition == ConditionMD5 {

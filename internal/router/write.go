@@ -131,6 +131,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 		}
 		hasJustFetched = false
 		if chosen := w.chooseFence(&fences); !w.isAmbiguous && chosen.Fence != w.fence.Fence {
+			if err := runFenceCheck(w.ctx); err != nil {
+				return nil, err
+			}
 			// The order matters: any write that the caller starts after giving up is after the fence.
 			waitingAt, err := w.confirmCaller(chosen.receivedAt)
 			if err != nil {

@@ -46,6 +46,7 @@ func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketReq
 
 // checkBucket returns nil if a put of key to bucket may be accepted. It refuses only on a current map.
 func (w *tileWriter) checkBucket(clusterMap *clustermap.Map, bucket string, key tile.RoutingKey) error {
+	bucket = tile.GetOwnerBucket(bucket)
 	if w.checkBucketInMap(clusterMap, bucket, key) == nil {
 		return nil
 	}

@@ -51,7 +51,7 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 		}
 	}
 	if request.IsForDelete {
-		key := tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxKeyLength)])
+		key := tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxStoredKeyLength)])
 		if err := l.logPrefixDelete(sender.clusterMap, key); err != nil {
 			return nil, err
 		}
@@ -59,7 +59,7 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 	response := &protocol.CatalogResponse{}
 	return response, l.term.ReadInRange(sender.keys, func() error {
 		err := l.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
-			for _, ancestor := range protocol.ListAncestors(start[:min(len(start), tile.MaxKeyLength+1)]) {
+			for _, ancestor := range protocol.ListAncestors(start[:min(len(start), tile.MaxStoredKeyLength+1)]) {
 				key := tile.NewCatalogKey(request.Bucket, ancestor)
 				isCandidate := !sender.keys.Contains(key)
 				if !isCandidate {

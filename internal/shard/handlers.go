@@ -140,7 +140,7 @@ func describeError(replica replication.Replica, err error) protocol.Header {
 
 func validateBucket(bucket string) error {
 	const maxBucketLength = 63
-	isValid := bucket != "" && len(bucket) <= maxBucketLength
+	isValid := bucket != "" && len(tile.GetOwnerBucket(bucket)) <= maxBucketLength
 	for index := range len(bucket) {
 		isValid = isValid && bucket[index] > ' '
 	}

@@ -116,7 +116,7 @@ func (r *tileReader) scanSelection(sender caller, request *protocol.ScanRequest,
 			if end := tile.GetPrefixEnd(commonPrefix); end != "" {
 				return end, false
 			}
-			return strings.Repeat("\xff", tile.MaxKeyLength+1), false
+			return strings.Repeat("\xff", tile.MaxStoredKeyLength+1), false
 		}
 		entry := index.GetEntry()
 		item := protocol.Item{Key: key, Info: entry.Info}

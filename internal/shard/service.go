@@ -27,6 +27,7 @@ import (
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/stripe"
+	"stripeseal/internal/tile"
 )
 
 const (
@@ -52,6 +53,8 @@ type Config struct {
 	Stripes   stripe.Store
 	Clock     *clock.Clock
 	Chunks    chunkstore.Client
+	// OnManifestsRemoved, unless nil, is called by leaders. It must not block.
+	OnManifestsRemoved func([]tile.RemovedManifest)
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
 	// Governor is nil if nothing is paced.

@@ -115,9 +115,9 @@ func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) 
 			return nil, err
 		}
 		switch {
-		case mutation.Key == "":
-			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d is empty", index)
-		case mutation.Kind == protocol.MutationPut && !utf8.ValidString(mutation.Key):
+		case mutation.Key == "" || len(mutation.Key) > tile.GetMaxKeyLength(request.Bucket):
+			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d has %d bytes, expected 1 to %d", index, len(mutation.Key), tile.GetMaxKeyLength(request.Bucket))
+		case mutation.Kind == protocol.MutationPut && !utf8.ValidString(mutation.Key) && !tile.IsInternalBucket(request.Bucket):
 			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d is not valid UTF-8", index)
 		case len(mutation.Data) > maxTileSize:
 			return nil, protocol.NewError(protocol.StatusInvalid, "tile of %d bytes exceeds the limit of %d", len(mutation.Data), maxTileSize)

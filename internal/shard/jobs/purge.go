@@ -49,9 +49,14 @@ type purgeTarget struct {
 	prefix string
 }
 
+// listBuckets includes the internal buckets, whose keys start with those of their objects.
+func (t purgeTarget) listBuckets() []string {
+	return []string{t.bucket, t.bucket + tile.UploadsSuffix, t.bucket + tile.PiecesSuffix}
+}
+
 func (t purgeTarget) matches(key tile.RoutingKey) bool {
 	bucket, name := key.Split()
-	return bucket == t.bucket && strings.HasPrefix(name, t.prefix)
+	return tile.GetOwnerBucket(bucket) == t.bucket && strings.HasPrefix(name, t.prefix)
 }
 
 // mayMatch reports whether a segment can hold a matching tile, without reading its directory.
@@ -59,7 +64,7 @@ func (t purgeTarget) mayMatch(record state.SegmentRecord) bool {
 	locality := record.FirstKey.GetLocality()
 	bucket, prefix := locality.Split()
 	return locality != record.LastKey.GetLocality() ||
-		(bucket == t.bucket && (strings.HasPrefix(prefix, t.prefix) || strings.HasPrefix(t.prefix, prefix)))
+		(tile.GetOwnerBucket(bucket) == t.bucket && (strings.HasPrefix(prefix, t.prefix) || strings.HasPrefix(t.prefix, prefix)))
 }
 
 // PollPurge starts a purge, or returns its progress.
@@ -109,8 +114,10 @@ func (p *Purger) runPurge(target purgeTarget) ([]clustermap.NodeID, error) {
 	if err := p.purgeSegments(target); err != nil {
 		return nil, err
 	}
-	if err := p.catalog.Purge(target.bucket, target.prefix); err != nil {
-		return nil, err
+	for _, bucket := range target.listBuckets() {
+		if err := p.catalog.Purge(bucket, target.prefix); err != nil {
+			return nil, err
+		}
 	}
 	// Every node is asked, since segments that are already removed may have left chunks anywhere.
 	chunks := chunksByNode{}
@@ -225,8 +232,9 @@ func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShar
 	if err != nil {
 		return false, err
 	}
+	buckets := target.listBuckets()
 	matches := slices.DeleteFunc(directory, func(member segment.Tile) bool {
-		return !member.Key.MayHavePrefix(target.bucket, target.prefix, member.IsKeyPartial)
+		return !slices.ContainsFunc(buckets, func(bucket string) bool { return member.Key.MayHavePrefix(bucket, target.prefix, member.IsKeyPartial) })
 	})
 	if isShared {
 		return len(matches) > 0, nil

@@ -39,7 +39,7 @@ func (p *Sequencer) RaiseFloor(locality tile.RoutingKey, sequence uint64) {
 func (p *Sequencer) isBelowFloor(precondition *WritePrecondition) bool {
 	return precondition.Fence.Index < p.maxFloor && slices.ContainsFunc(precondition.PutLocalities, func(pinned *tileindex.WrittenLocality) bool {
 		floor, _ := p.floors.find(xxh3.HashString(string(pinned.Key)))
-		bucketFloor, _ := p.floors.find(xxh3.HashString(precondition.Bucket))
+		bucketFloor, _ := p.floors.find(xxh3.HashString(tile.GetOwnerBucket(precondition.Bucket)))
 		return precondition.Fence.Index < max(floor, bucketFloor) || !p.floors.covers(precondition.Fence)
 	})
 }

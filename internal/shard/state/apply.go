@@ -27,6 +27,7 @@ type Applied struct {
 	// ShrunkLocalities has the locality of each run of deleted tiles.
 	ShrunkLocalities   []tile.RoutingKey
 	RemovedCatalogKeys []tile.RoutingKey
+	RemovedManifests   []tile.RemovedManifest
 	PutCount           int64
 	// HasDeadSegment reports that a segment has lost its last tile.
 	HasDeadSegment bool

@@ -54,7 +54,8 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 			mutation.Info.ModifiedAt = o.ModifiedAt
 			c.putTile(target, tileindex.Entry{Location: stored, Info: mutation.Info})
 		case protocol.MutationSetAttributes:
-			target.Entry.Info.Attributes, target.Entry.Info.ModifiedAt, target.IsChanged = mutation.Info.Attributes, o.ModifiedAt, true
+			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, mutation.Info.Attributes)
+			target.Entry.Info.ModifiedAt, target.IsChanged = o.ModifiedAt, true
 			if target.Entry.Location.IsStaged() {
 				c.payloads[target.Entry.Location.PayloadIndex].entries = nil
 			}
@@ -74,7 +75,8 @@ func CheckCondition(mutation *protocol.Mutation, target *tileindex.Record) proto
 	case !target.Exists && (mutation.Condition == protocol.ConditionMD5 || mutation.Kind == protocol.MutationSetAttributes):
 		return protocol.OutcomeNotFound
 	case target.Exists && mutation.Condition == protocol.ConditionAbsent,
-		mutation.Condition == protocol.ConditionMD5 && target.Entry.Info.MD5 != mutation.ExpectedMD5:
+		mutation.Condition == protocol.ConditionMD5 && target.Entry.Info.MD5 != mutation.ExpectedMD5,
+		mutation.Kind == protocol.MutationSetAttributes && len(tile.ReplaceAttributes(target.Entry.Info.Attributes, mutation.Info.Attributes)) > tile.MaxAttributesSize:
 		return protocol.OutcomeConditionFailed
 	}
 	return protocol.OutcomeOK
@@ -82,7 +84,7 @@ func CheckCondition(mutation *protocol.Mutation, target *tileindex.Record) proto
 
 func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) {
 	if target.Exists {
-		c.updateLiveTotals(&target.Entry, -1)
+		c.removeEntry(target)
 	}
 	target.Entry, target.Exists, target.IsChanged = entry, true, true
 	c.updateLiveTotals(&target.Entry, 1)
@@ -93,8 +95,16 @@ func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) 
 	}
 }
 
-func (c *applyContext) deleteTile(target *tileindex.Record) {
+// removeEntry accounts for the end of the current version of a tile.
+func (c *applyContext) removeEntry(target *tileindex.Record) {
 	c.updateLiveTotals(&target.Entry, -1)
+	if manifest, _ := tile.SplitManifest(target.Entry.Info.Attributes); manifest != nil {
+		c.applied.RemovedManifests = append(c.applied.RemovedManifests, tile.RemovedManifest{Key: target.Key, Manifest: manifest})
+	}
+}
+
+func (c *applyContext) deleteTile(target *tileindex.Record) {
+	c.removeEntry(target)
 	target.Exists, target.IsChanged = false, true
 	// Keys of different localities differ in their hash, so the prefix test is exact.
 	if last := len(c.applied.ShrunkLocalities) - 1; last < 0 || !strings.HasPrefix(string(target.Key), string(c.applied.ShrunkLocalities[last])) {

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+	"stripeseal/internal/tile"
+)
+
+// An upload is open while its record exists. Its pieces are freed only once it is closed and its key
+// does not refer to them. Two rules make that final, although the record and the key are in different shards:
+//
+//   - A commit reads the record after it has received its fence, for every new fence.
+//   - A collector writes to the key after the record is gone, which makes all earlier fences stale.
+//     Only then does it read the key.
+
+// Limits of large objects.
+const (
+	MaxObjectSize = 1 << 40
+	MaxPartCount  = 10_000
+	// MinPartSize applies to every part but the last.
+	MinPartSize = 5 << 20
+)
+
+// The byte of an upload ID after its time.
+const (
+	uploadKindMultipart = "00"
+	// uploadKindStream is that of a PutObject, which only its own process can continue.
+	uploadKindStream = "01"
+
+	uploadTimeDigitCount = 12
+)
+
+// GetMaxObjectSize returns MaxObjectSize, or the limit of a tile until the cluster's upgrade to feature level 2 is finalized.
+func (c *Client) GetMaxObjectSize() int {
+	if clusterMap := c.maps.GetMap(); clusterMap != nil && clusterMap.HasLevel(clustermap.Level2) {
+		return MaxObjectSize
+	}
+	return c.GetMaxTileSize()
+}
+
+func (c *Client) hasLargeObjects() bool { return c.GetMaxObjectSize() == MaxObjectSize }
+
+// refreshLevel is hasLargeObjects, which does not rely on a cached map to say no.
+func (c *Client) refreshLevel(ctx context.Context) (hasLargeObjects bool, err error) {
+	if !c.hasLargeObjects() {
+		_, err = c.refreshMap(ctx)
+	}
+	return c.hasLargeObjects(), err
+}
+
+// CheckLargeObjects returns an ErrTooLarge until the cluster's upgrade to feature level 2 is finalized.
+func (c *Client) CheckLargeObjects(ctx context.Context) error {
+	isEnabled, err := c.refreshLevel(ctx)
+	if err == nil && !isEnabled {
+		return newTooLargeError("objects above %d bytes and multipart uploads need 'stripeseal upgrade finalize'", c.GetMaxTileSize())
+	}
+	return err
+}
+
+func newTooLargeError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w: %s", ErrInvalid, ErrTooLarge, fmt.Sprintf(format, arguments...))
+}
+
+func (c *Client) newGroupID() string { return fmt.Sprintf("%016x", c.scheduler.Random()) }
+
+// newUploadID returns an ID that sorts by its time of creation.
+func (c *Client) newUploadID(kind string) string {
+	milliseconds := c.scheduler.WallTime().UnixMilli() & (1<<(4*uploadTimeDigitCount) - 1)
+	return fmt.Sprintf("%0*x%s%02x%s", uploadTimeDigitCount, milliseconds, kind, byte(c.scheduler.Random()), c.newGroupID())
+}
+
+func getUploadKind(id string) string { return id[uploadTimeDigitCount:][:len(uploadKindStream)] }
+
+func getUploadTime(id string) time.Time {
+	return convertTime(int64(binary.BigEndian.Uint64(appendID(nil, "0000"+id[:uploadTimeDigitCount]))))
+}
+
+// newMultipartRef validates an ID that a caller has supplied.
+func newMultipartRef(bucket, key, id string) (uploadRef, error) {
+	decoded, err := hex.DecodeString(id)
+	if err != nil || len(id) != tile.UploadIDLength || hex.EncodeToString(decoded) != id || getUploadKind(id) != uploadKindMultipart {
+		return uploadRef{}, ErrNoSuchUpload
+	}
+	return uploadRef{bucket, key, id}, validateKey(bucket, key)
+}
+
+// detachContext returns the context for the writes that no caller can observe. They need no evidence
+// that a gateway's caller still waits.
+func detachContext(ctx context.Context) context.Context { return router.WithCaller(ctx, nil) }
+
+// maxManifestSize bounds an encoded manifest.
+const maxManifestSize = 256
+
+// openUpload writes the record of a new upload, which keeps the attributes of target.
+func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Tile) (uploadRef, error) {
+	if _, err := newMutation(protocol.MutationPut, bucket, &target, 0); err != nil {
+		return uploadRef{}, err
+	}
+	if err := checkRoomForManifest(&target.Attributes); err != nil {
+		return uploadRef{}, err
+	}
+	if tile.IsInternalBucket(bucket) {
+		return uploadRef{}, validateBucketName(bucket)
+	}
+	if err := c.CheckLargeObjects(ctx); err != nil {
+		return uploadRef{}, err
+	}
+	upload := uploadRef{bucket, target.Key, c.newUploadID(kind)}
+	record := Tile{Key: upload.getRecordKey(), Attributes: target.Attributes, manifest: &manifest{uploadID: upload.id}}
+	return upload, c.writeInternal(ctx, upload.getRecordBucket(), protocol.MethodWrite, []Tile{record})
+}
+
+func checkRoomForManifest(attributes *Attributes) error {
+	const limit = tile.MaxAttributesSize - maxManifestSize
+	if size := len(appendAttributes(nil, attributes)); size > limit {
+		return fmt.Errorf("%w: attributes have %d bytes, and the limit for a large object is %d", ErrInvalid, size, limit)
+	}
+	return nil
+}
+
+// readUpload returns the record of an open upload, or ErrNoSuchUpload.
+func (c *Client) readUpload(ctx context.Context, upload uploadRef) (Info, error) {
+	record, err := c.Head(ctx, upload.getRecordBucket(), upload.getRecordKey())
+	if errors.Is(err, ErrNotFound) {
+		return record, ErrNoSuchUpload
+	}
+	return record, err
+}
+
+// renewUpload postpones the expiry of an upload, if it is open. A later call makes up for a failure.
+func (c *Client) renewUpload(ctx context.Context, upload uploadRef, attributes Attributes) {
+	record := Tile{Key: upload.getRecordKey(), Attributes: attributes}
+	c.writeBatch(detachContext(ctx), upload.getRecordBucket(), protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{record})
+}
+
+// closeUpload deletes the record. Its shard's leader then frees what the upload's key does not refer to.
+func (c *Client) closeUpload(ctx context.Context, upload uploadRef) error {
+	return c.Delete(detachContext(ctx), upload.getRecordBucket(), upload.getRecordKey())
+}
+
+// commitUpload puts target, which refers to the upload, unless the upload has been closed.
+func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile) (Info, error) {
+	var checkError error
+	info, err := c.Put(router.WithFenceCheck(ctx, func() error {
+		_, checkError = c.readUpload(ctx, upload)
+		return checkError
+	}), upload.bucket, target)
+	if err != nil && checkError != nil {
+		return info, checkError
+	}
+	return info, err
+}
+
+// writeTable stores the extents of an object's parts, and returns its manifest.
+func (c *Client) writeTable(ctx context.Context, upload uploadRef, extents []extent) (*manifest, error) {
+	result := &manifest{uploadID: upload.id, table: c.newGroupID(), pieceSize: c.getPieceSize()}
+	var pages []Tile
+	end := 0
+	for page := range slices.Chunk(extents, tablePageSize) {
+		pages = append(pages, Tile{Key: upload.getPieceKey(result.table, len(pages)), Attributes: newExtentAttributes(page)})
+		end += sumExtentSizes(page)
+		result.pageEnds = append(result.pageEnds, end)
+	}
+	return result, c.writeInternal(ctx, upload.getPieceBucket(), protocol.MethodWrite, pages)
+}
+
+func sumExtentSizes(extents []extent) (size int) {
+	for _, part := range extents {
+		size += part.size
+	}
+	return size
+}
+
+// readTablePage returns the extents of one page of an object's table, or ErrChanged.
+func (c *Client) readTablePage(ctx context.Context, upload uploadRef, object *manifest, index int) ([]extent, error) {
+	page, err := c.Head(ctx, upload.getPieceBucket(), upload.getPieceKey(object.table, index))
+	if err != nil {
+		return nil, convertPieceError(err)
+	}
+	return decodeExtents(&page.Attributes)
+}
+
+var errChanged = fmt.Errorf("%w: %w: %w", ErrRefused, ErrUnavailable, ErrChanged)
+
+// convertPieceError keeps a missing piece from passing for a missing object.
+func convertPieceError(err error) error {
+	if errors.Is(err, ErrNotFound) {
+		return errChanged
+	}
+	return err
+}
