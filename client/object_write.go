@@ -129,7 +129,7 @@ func (r *pieceReader) readBatch(batch [][]byte, batchSize int) ([][]byte, error)
 		for !r.isAtEnd && len(piece) < r.pieceSize {
 			count, err := r.source.Read(piece[len(piece):r.pieceSize])
 			piece = piece[:len(piece)+count]
-			r.isAtEnd = err == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure.
+			r.isAtEnd = err == io.EOF // A wrapped io.EOF is a failure.
 			if err != nil && !r.isAtEnd {
 				return nil, fmt.Errorf("read the content: %w", err)
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/bench"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/localcluster/clustertest"
@@ -64,7 +66,7 @@ func TestImportExportDeleteAndPurge(t *testing.T) {
 	t.Parallel()
 	directory, inputDirectory, outputDirectory := t.TempDir(), t.TempDir(), t.TempDir()
 	cluster := clustertest.Start(t, localcluster.Options{Directory: directory, ChunkSize: 128 << 10, JournalSize: 128 << 20})
-	files := map[string][]byte{"slide.dzi": []byte("<Image/>"), "empty": {}}
+	files := map[string][]byte{"slide.dzi": []byte("<Image/>"), "empty": {}, "slide.svs": []byte(fmt.Sprint(rand.Perm(3_000_000)))}
 	for index := range 1500 {
 		files[fmt.Sprintf("slide_files/%d/%d_0.jpeg", index%4, index)] = bytes.Repeat(fmt.Appendf(nil, "%d,", index), index)
 	}
@@ -74,11 +76,12 @@ func TestImportExportDeleteAndPurge(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if err := os.WriteFile(filepath.Join(inputDirectory, "large\n.svs"), make([]byte, 5<<20), 0o644); err != nil {
+	oversized := filepath.Join(inputDirectory, "large\n.svs")
+	if err := errors.Join(os.WriteFile(oversized, nil, 0o644), os.Truncate(oversized, client.MaxObjectSize+1)); err != nil {
 		t.Fatal(err)
 	}
 	requireSubstring(t, runDataCommand(t, 1, "import", "--dir", directory, inputDirectory, "slides/study"), `large\n.svs": tile is too large`)
-	requireSubstring(t, runDataCommand(t, 0, "export", "--dir", directory, "slides/study", outputDirectory), "exported 1502 files")
+	requireSubstring(t, runDataCommand(t, 0, "export", "--dir", directory, "slides/study", outputDirectory), "exported 1503 files")
 	for name, expected := range files {
 		if content, err := os.ReadFile(filepath.Join(outputDirectory, name)); err != nil || !bytes.Equal(content, expected) {
 			t.Fatalf("%s: %d bytes and error %v, expected %d bytes", name, len(content), err, len(expected))
@@ -87,7 +90,7 @@ func TestImportExportDeleteAndPurge(t *testing.T) {
 
 	selection := []string{"--dir", directory, "--bucket", "slides", "--prefix", "study/"}
 	requireSubstring(t, runDataCommand(t, 1, "delete", "--dir", directory, "--bucket", "slides", "--prefix", ""), "--all")
-	requireSubstring(t, runDataCommand(t, 0, append([]string{"delete"}, selection...)...), "deleted 1502 tiles")
+	requireSubstring(t, runDataCommand(t, 0, append([]string{"delete"}, selection...)...), "deleted 1503 tiles")
 	if err := cluster.KillNode(4); err != nil {
 		t.Fatal(err)
 	}

@@ -98,6 +98,7 @@ type Node struct {
 	counters    *counterWriter
 	ssdWatchdog *device.Watchdog
 	setAside    *setAsideCollector
+	collector   *client.Collector
 	// clientServer has the handlers that need a confirmed map.
 	clientServer *rpc.DeferredServer
 }
@@ -130,6 +131,8 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
 	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
+	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent)
+	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)
 	if err := node.openStorage(); err != nil {
 		return nil, err
@@ -151,11 +154,12 @@ func Start(config Config) (*Node, error) {
 		config.OnJoined(node.Agent)
 	}
 	clientServer.Register(config.Server)
-	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent)
 	node.counters = startCounterWriter(&node.config)
 	rpc.HandleJSON(config.Server, status.MethodGetReport, node.handleGetReport)
 	node.Agent.Start(node)
 	config.Scheduler.Go(node.runLifecycle)
+	config.Scheduler.Go(node.runSweeper)
+	config.Scheduler.Go(node.collector.Run)
 	config.Scheduler.Go(node.runMapWatcher)
 	config.Scheduler.Go(node.setAside.run)
 	config.Logger.Info("node is serving", "id", node.Identity.NodeID, "address", config.Location.Address)
@@ -194,7 +198,7 @@ func (n *Node) openStorage() (err error) {
 		Memory:         memory,
 		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },
 		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
-		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad,
+		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, OnManifestsRemoved: n.collector.NoteRemovals,
 	})
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,

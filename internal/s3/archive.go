@@ -160,7 +160,7 @@ func (e *extraction) storeEntries(stream io.Reader) error {
 func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	name := path.Clean(header.Name)
 	tile := client.Tile{Key: e.request.key + name, Attributes: e.attributes}
-	switch limit := e.request.getTileLimit(); {
+	switch limit := int64(e.request.server.store.GetMaxObjectSize()); {
 	case header.Typeflag != tar.TypeReg:
 		return newNotImplemented("the entry %.200q is not a regular file; its type %q", name, header.Typeflag)
 	case path.IsAbs(name) || name == "." || strings.HasPrefix(name+"/", "../"):
@@ -173,6 +173,11 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	if err := checkKey(tile.Key); err != nil {
 		return err
 	}
+	tile.Attributes.ContentType = mime.TypeByExtension(path.Ext(name))
+	e.fileCount++
+	if header.Size > e.request.getTileLimit() {
+		return e.storeLargeEntry(tile, content)
+	}
 	if header.Size > unreservedSize {
 		e.request.extendReadDeadline(header.Size)
 	}
@@ -180,7 +185,6 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	if _, err := io.ReadFull(content, tile.Data); err != nil {
 		return convertReadError(err, "InvalidArchive")
 	}
-	tile.Attributes.ContentType = mime.TypeByExtension(path.Ext(name))
 	e.batchSize += len(tile.Key) + len(tile.Data) + entryOverhead
 	e.batch = append(e.batch, tile)
 	e.fileCount++

@@ -3,7 +3,6 @@ package s3
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 )
@@ -40,7 +39,7 @@ func (t *tarResponse) sendMembers(members *memberBuffer) error {
 	}
 	if len(whole) > 0 {
 		t.appendFraming("%x\r\n", len(whole))
-		if err := t.sendBytes(t.output, whole); err != nil {
+		if err := t.request.connection.sendBytes(t.output, whole); err != nil {
 			return err
 		}
 		t.output = t.output[:0]
@@ -48,7 +47,7 @@ func (t *tarResponse) sendMembers(members *memberBuffer) error {
 	}
 	t.appendChunk(last[:tarBlockSize])
 	t.withheld = append(t.withheld[:0], last[tarBlockSize:]...)
-	return t.sendBytes(t.output)
+	return t.request.connection.sendBytes(t.output)
 }
 
 // finish sends the end marker.
@@ -58,7 +57,7 @@ func (t *tarResponse) finish() error {
 		return err
 	}
 	t.appendChunk(nil)
-	if err := t.sendBytes(t.output); err != nil || t.isChunked() {
+	if err := t.request.connection.sendBytes(t.output); err != nil || t.isChunked() {
 		return err
 	}
 	return t.setResetOnClose(false)
@@ -108,22 +107,6 @@ func (t *tarResponse) startResponse() error {
 	}
 	t.output = header.AppendBytes(t.output)
 	r.connection.hasStreamed = true
-	return nil
-}
-
-func (t *tarResponse) sendBytes(buffers ...[]byte) error {
-	current := t.request.connection
-	current.markActive()
-	current.waitCount.Add(1)
-	defer current.waitCount.Add(-1)
-	for _, buffer := range buffers {
-		for part := range slices.Chunk(buffer, maxWriteSize) {
-			_ = current.SetWriteDeadline(time.Now().Add(t.request.server.config.Timeout)) // The write reports a closed socket.
-			if _, err := current.callerStream.Write(part); err != nil {
-				return fmt.Errorf("send the archive: %w", err)
-			}
-		}
-	}
 	return nil
 }
 

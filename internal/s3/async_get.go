@@ -126,17 +126,41 @@ func (c *connection) startGet(input []byte) bool {
 
 // finishGet sends the response without blocking.
 func (c *connection) finishGet(result *client.Result) {
+	if errors.Is(result.Err, client.ErrLargeObject) {
+		go c.finishLargeGet()
+		return
+	}
+	c.sendResponse(func(r *request) error {
+		if result.Err != nil {
+			return result.Err
+		}
+		return r.setTileResponse(result.Data, &result.Info)
+	})
+}
+
+// finishLargeGet streams the response with blocking writes, which report any failure of the socket.
+func (c *connection) finishLargeGet() {
+	_ = c.SetWriteDeadline(time.Now().Add(c.request.server.config.Timeout))
+	_ = c.socket.sendQueued(c.socket.takeQueued())
+	c.sendResponse((*request).getLargeObject)
+}
+
+// sendResponse runs step, and sends its response unless step has streamed it.
+func (c *connection) sendResponse(step func(*request) error) {
 	scratch := exchangeScratches.Get().(*exchangeScratch)
 	defer scratch.release()
 	r, response := &c.request, &scratch.exchange.Response
 	response.Header.DisableNormalizing()
 	response.Header.SetNoDefaultContentType(true)
 	r.recordOutcome(r.runStep(&scratch.exchange, func(r *request) error {
-		if r.applyCORS(r.Method, ""); result.Err != nil {
-			return result.Err
-		}
-		return r.setTileResponse(result.Data, &result.Info)
+		r.applyCORS(r.Method, "")
+		return step(r)
 	}))
+	if c.hasStreamed {
+		c.hasStreamed = false
+		c.endResponse(nil)
+		return
+	}
 	if r.server.isShuttingDown.Load() {
 		response.SetConnectionClose()
 	}

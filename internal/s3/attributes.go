@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/md5"
 	"encoding/hex"
+	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -93,27 +94,31 @@ func (r *request) setAttributeHeaders(attributes *client.Attributes) {
 
 // setCacheHeaders sets the headers that both a 200 and a 304 response have.
 func (r *request) setCacheHeaders(info *client.Info) {
-	r.setETag(&info.MD5)
+	r.setETag(&info.MD5, info.GetPartCount())
 	r.exchange.Response.Header.SetLastModified(info.ModifiedAt)
 	r.setHeader("Cache-Control", cmp.Or(r.Query.Get("response-cache-control"), info.Attributes.CacheControl))
 	r.setHeader("Expires", cmp.Or(r.Query.Get("response-expires"), info.Attributes.Expires))
 }
 
-func (r *request) setETag(digest *[md5.Size]byte) {
-	r.scratch = appendETag(r.scratch[:0], digest)
+func (r *request) setETag(digest *[md5.Size]byte, partCount int) {
+	r.scratch = appendETag(r.scratch[:0], digest, partCount)
 	r.exchange.Response.Header.SetBytesV("ETag", r.scratch)
 }
 
-func appendETag(buffer []byte, digest *[md5.Size]byte) []byte {
-	return append(hex.AppendEncode(append(buffer, '"'), digest[:]), '"')
+// appendETag takes a partCount of 0 unless a multipart upload has written the object.
+func appendETag(buffer []byte, digest *[md5.Size]byte, partCount int) []byte {
+	return append(appendPartCount(hex.AppendEncode(append(buffer, '"'), digest[:]), partCount), '"')
 }
 
-// parseETag returns the MD5 of a strong ETag, with or without quotes.
-func parseETag(text string) (digest [md5.Size]byte, isValid bool) {
-	text = strings.Trim(text, `" `)
-	if len(text) != hex.EncodedLen(md5.Size) {
-		return digest, false
+// parseETag returns the fields of a strong ETag, with or without quotes.
+func parseETag(text string) (digest [md5.Size]byte, partCount int, isValid bool) {
+	text, countText, hasCount := strings.Cut(strings.Trim(text, `" `), "-")
+	if hasCount {
+		partCount, _ = strconv.Atoi(countText)
+	}
+	if len(text) != hex.EncodedLen(md5.Size) || hasCount && partCount <= 0 {
+		return digest, 0, false
 	}
 	_, err := hex.Decode(digest[:], []byte(text))
-	return digest, err == nil
+	return digest, partCount, err == nil
 }

@@ -32,8 +32,8 @@ type bodyDescription struct {
 	contentMD5   string
 	checksumText string
 	algorithm    *checksumAlgorithm
-	// hasTrailer means that checksumText follows the body.
-	hasTrailer bool
+	// hasChecksum means that the caller sends checksumText, and hasTrailer that it follows the body.
+	hasChecksum, hasTrailer bool
 
 	// checksum is set by readBody, if there is an algorithm.
 	checksum []byte
@@ -90,8 +90,15 @@ func (r *request) parseDigests() (err error) {
 			if r.body.algorithm, err = findChecksumAlgorithm(algorithmName); err != nil {
 				return err
 			}
-			r.body.checksumText, r.body.hasTrailer = header.Value, hasTrailer
+			r.body.checksumText, r.body.hasChecksum, r.body.hasTrailer = header.Value, true, hasTrailer
 		}
+	}
+	return nil
+}
+
+func (r *request) checkContentLength() error {
+	if r.body.size == 0 && !r.hasContentLength() {
+		return newError(http.StatusLengthRequired, "MissingContentLength", "a PUT needs Content-Length or Transfer-Encoding: chunked")
 	}
 	return nil
 }
@@ -112,28 +119,38 @@ func (r *request) readBody() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	var trailers sigv4.Fields
+	var payloadHash []byte
 	if r.authorization.IsChunked() {
-		if data, err = r.decodeChunks(data); err != nil {
-			return nil, err
-		}
+		data, trailers, err = r.connection.verifier.DecodeChunks(&r.authorization, data)
 	} else if r.authorization.PayloadHash != sigv4.UnsignedPayload {
-		digest := sha256.Sum256(data)
-		r.scratch = hex.AppendEncode(r.scratch[:0], digest[:])
-		if !strings.EqualFold(string(r.scratch), r.authorization.PayloadHash) {
-			return nil, newBadRequest("XAmzContentSHA256Mismatch", "the SHA-256 of the body differs from x-amz-content-sha256")
-		}
+		payloadHash = new(sha256.Sum256(data))[:]
+	}
+	if err == nil {
+		err = r.checkBodyEnd(int64(len(data)), trailers)
+	}
+	if err != nil {
+		return nil, err
 	}
 	r.body.md5 = new(md5.Sum(data))
-	if r.body.contentMD5 != "" && !r.matchesBase64(r.body.md5[:], r.body.contentMD5) {
-		return nil, newBadRequest("BadDigest", "the MD5 of the body differs from Content-MD5")
-	}
 	if r.body.algorithm != nil {
 		r.body.checksum = r.body.algorithm.compute(data)
-		if !r.matchesBase64(r.body.checksum, r.body.checksumText) {
-			return nil, newBadRequest("BadDigest", "the %s of the body differs from %s", r.body.algorithm.name, r.body.algorithm.header)
-		}
 	}
-	return data, nil
+	return data, r.checkDigests(payloadHash)
+}
+
+// checkDigests compares payloadHash, unless it is nil, and the digests in r.body with the headers.
+func (r *request) checkDigests(payloadHash []byte) error {
+	r.scratch = hex.AppendEncode(r.scratch[:0], payloadHash)
+	switch body := &r.body; {
+	case payloadHash != nil && !strings.EqualFold(string(r.scratch), r.authorization.PayloadHash):
+		return newBadRequest("XAmzContentSHA256Mismatch", "the SHA-256 of the body differs from x-amz-content-sha256")
+	case body.contentMD5 != "" && !r.matchesBase64(body.md5[:], body.contentMD5):
+		return newBadRequest("BadDigest", "the MD5 of the body differs from Content-MD5")
+	case body.hasChecksum && !r.matchesBase64(body.checksum, body.checksumText):
+		return newBadRequest("BadDigest", "the %s of the body differs from %s", body.algorithm.name, body.algorithm.header)
+	}
+	return nil
 }
 
 func (r *request) matchesBase64(digest []byte, text string) bool {
@@ -141,19 +158,17 @@ func (r *request) matchesBase64(digest []byte, text string) bool {
 	return string(r.scratch) == text
 }
 
-func (r *request) decodeChunks(encoded []byte) ([]byte, error) {
-	data, trailers, err := r.connection.verifier.DecodeChunks(&r.authorization, encoded)
+// checkBodyEnd takes the decoded size of the body, and sets r.body.checksumText from trailers.
+func (r *request) checkBodyEnd(size int64, trailers sigv4.Fields) error {
 	switch {
-	case err != nil:
-		return nil, err
-	case int64(len(data)) != r.body.size:
-		return nil, newBadRequest("IncompleteBody", "the body has %d bytes, but x-amz-decoded-content-length is %d", len(data), r.body.size)
+	case r.body.size != chunkedLength && size != r.body.size:
+		return newBadRequest("IncompleteBody", "the body has %d bytes, but its declared size is %d", size, r.body.size)
 	case r.body.hasTrailer && len(trailers) == 1 && trailers[0].Name == r.body.algorithm.header:
 		r.body.checksumText = trailers[0].Value
 	case r.body.hasTrailer || len(trailers) > 0:
-		return nil, newBadRequest("MalformedTrailerError", "the trailers differ from x-amz-trailer")
+		return newBadRequest("MalformedTrailerError", "the trailers differ from x-amz-trailer")
 	}
-	return data, nil
+	return nil
 }
 
 // readEncodedBody reads the body as it was sent, apart from HTTP chunking.

@@ -6,14 +6,13 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/base64"
-	"encoding/binary"
+	"hash"
 	"hash/crc32"
 	"strings"
 
 	"github.com/minio/crc64nvme"
 
 	"stripeseal/client"
-	"stripeseal/internal/wire"
 )
 
 const checksumHeaderPrefix = "x-amz-checksum-"
@@ -22,17 +21,28 @@ const checksumHeaderPrefix = "x-amz-checksum-"
 type checksumAlgorithm struct {
 	name    string
 	header  string
-	compute func(data []byte) []byte
+	newHash func() hash.Hash
+	// polynomial is 0 unless the algorithm is a CRC.
+	polynomial uint64
 }
 
-var checksumAlgorithms = []checksumAlgorithm{
-	{"CRC32", "x-amz-checksum-crc32", func(data []byte) []byte { return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)) }},
-	{"CRC32C", "x-amz-checksum-crc32c", func(data []byte) []byte { return binary.BigEndian.AppendUint32(nil, wire.Checksum(data)) }},
-	{"CRC64NVME", "x-amz-checksum-crc64nvme", func(data []byte) []byte { return binary.BigEndian.AppendUint64(nil, crc64nvme.Checksum(data)) }},
-	{"MD5", "x-amz-checksum-md5", func(data []byte) []byte { sum := md5.Sum(data); return sum[:] }},
-	{"SHA1", "x-amz-checksum-sha1", func(data []byte) []byte { sum := sha1.Sum(data); return sum[:] }},
-	{"SHA256", "x-amz-checksum-sha256", func(data []byte) []byte { sum := sha256.Sum256(data); return sum[:] }},
-	{"SHA512", "x-amz-checksum-sha512", func(data []byte) []byte { sum := sha512.Sum512(data); return sum[:] }},
+var (
+	castagnoliTable    = crc32.MakeTable(crc32.Castagnoli)
+	checksumAlgorithms = []checksumAlgorithm{
+		{"CRC32", "x-amz-checksum-crc32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
+		{"CRC32C", "x-amz-checksum-crc32c", func() hash.Hash { return crc32.New(castagnoliTable) }, crc32.Castagnoli},
+		{"CRC64NVME", "x-amz-checksum-crc64nvme", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
+		{"MD5", "x-amz-checksum-md5", md5.New, 0},
+		{"SHA1", "x-amz-checksum-sha1", sha1.New, 0},
+		{"SHA256", "x-amz-checksum-sha256", sha256.New, 0},
+		{"SHA512", "x-amz-checksum-sha512", sha512.New, 0},
+	}
+)
+
+func (a *checksumAlgorithm) compute(data []byte) []byte {
+	checksum := a.newHash()
+	checksum.Write(data)
+	return checksum.Sum(nil)
 }
 
 // findChecksumAlgorithm ignores the case of name. An unknown name is a 501 error.
@@ -47,12 +57,9 @@ func findChecksumAlgorithm(name string) (*checksumAlgorithm, error) {
 
 // setChecksumHeaders returns the stored checksum, if there is one that S3 defines.
 func (r *request) setChecksumHeaders(attributes *client.Attributes) {
-	if attributes.ChecksumAlgorithm == "" {
-		return
-	}
-	if algorithm, err := findChecksumAlgorithm(attributes.ChecksumAlgorithm); err == nil {
-		r.scratch = base64.StdEncoding.AppendEncode(r.scratch[:0], attributes.Checksum)
-		r.exchange.Response.Header.SetBytesV(algorithm.header, r.scratch)
-		r.setHeader("x-amz-checksum-type", "FULL_OBJECT")
+	if checksum, partCount := parseStoredChecksum(attributes); checksum.algorithm != nil {
+		r.scratch = appendPartCount(base64.StdEncoding.AppendEncode(r.scratch[:0], attributes.Checksum), partCount)
+		r.exchange.Response.Header.SetBytesV(checksum.algorithm.header, r.scratch)
+		r.setHeader("x-amz-checksum-type", checksum.kind)
 	}
 }

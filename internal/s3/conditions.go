@@ -43,7 +43,7 @@ func (c readConditions) evaluate(info *client.Info) int {
 
 func matchesETag(list string, info *client.Info) bool {
 	for text := range strings.SplitSeq(list, ",") {
-		if digest, isValid := parseETag(text); isValid && digest == info.MD5 {
+		if digest, partCount, isValid := parseETag(text); isValid && digest == info.MD5 && partCount == info.GetPartCount() {
 			return true
 		}
 	}
@@ -66,7 +66,7 @@ func (r *request) parseWriteCondition() (client.Condition, error) {
 		return condition, newNotImplemented("If-Unmodified-Since on a write")
 	case r.Headers.Has("content-range"):
 		return condition, newNotImplemented("writing a range")
-	case ifNoneMatch == "*" && r.Method == http.MethodPut:
+	case ifNoneMatch == "*" && r.Method != http.MethodDelete:
 		condition.IfAbsent = true
 	case ifNoneMatch != "":
 		return condition, newNotImplemented("If-None-Match on a write, other than * on a PUT,")
@@ -81,7 +81,7 @@ func parseIfMatch(text string) (client.Condition, error) {
 	if text == "*" || strings.Contains(text, ",") {
 		return client.Condition{}, newNotImplemented("If-Match on a write, other than one ETag,")
 	}
-	digest, isValid := parseETag(text)
+	digest, _, isValid := parseETag(text)
 	if !isValid {
 		return client.Condition{}, errPreconditionFailed
 	}

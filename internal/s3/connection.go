@@ -3,8 +3,10 @@ package s3
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,6 +100,22 @@ func (c *connection) Write(buffer []byte) (int, error) {
 	c.waitCount.Add(1)
 	defer c.waitCount.Add(-1)
 	return c.callerStream.Write(buffer)
+}
+
+// sendBytes sends a part of a streamed response.
+func (c *connection) sendBytes(buffers ...[]byte) error {
+	c.markActive()
+	c.waitCount.Add(1)
+	defer c.waitCount.Add(-1)
+	for _, buffer := range buffers {
+		for part := range slices.Chunk(buffer, maxWriteSize) {
+			_ = c.SetWriteDeadline(time.Now().Add(c.request.server.config.Timeout)) // The write reports a closed socket.
+			if _, err := c.callerStream.Write(part); err != nil {
+				return fmt.Errorf("send the response: %w", err)
+			}
+		}
+	}
+	return nil
 }
 
 func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {

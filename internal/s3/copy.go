@@ -35,18 +35,27 @@ func parseCopySource(header string) (source copySource, err error) {
 	return source, checkKey(source.key)
 }
 
-// copyTile serves CopyObject. target has the key, the condition and the request's attributes.
-func (r *request) copyTile(header string, target client.Tile) error {
+// parseCopyRequest returns the source that header names with its conditions, if the caller may read it.
+func (r *request) parseCopyRequest(header string) (copySource, error) {
 	source, err := parseCopySource(header)
 	if err != nil {
-		return err
-	}
-	if err := r.checkScope(clustermap.VerbRead, source.bucket, source.key); err != nil {
-		return err
+		return source, err
 	}
 	source.conditions = readConditions{
 		ifMatch: r.Headers.Get("x-amz-copy-source-if-match"), ifNoneMatch: r.Headers.Get("x-amz-copy-source-if-none-match"),
 		ifModifiedSince: r.Headers.Get("x-amz-copy-source-if-modified-since"), ifUnmodifiedSince: r.Headers.Get("x-amz-copy-source-if-unmodified-since"),
+	}
+	return source, r.checkScope(clustermap.VerbRead, source.bucket, source.key)
+}
+
+// copyTile serves CopyObject. target has the key, the condition and the request's attributes.
+func (r *request) copyTile(header string, target client.Tile) error {
+	source, err := r.parseCopyRequest(header)
+	if err != nil {
+		return err
+	}
+	if r.Headers.Get("x-amz-copy-source-range") != "" {
+		return newNotImplemented("x-amz-copy-source-range, other than on UploadPartCopy,")
 	}
 	if name := r.Headers.Get("x-amz-checksum-algorithm"); name != "" {
 		if source.algorithm, err = findChecksumAlgorithm(name); err != nil {
@@ -73,17 +82,18 @@ func (r *request) copyTile(header string, target client.Tile) error {
 		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyObjectResult"`
 		LastModified string
 		ETag         string
-	}{LastModified: formatXMLTime(info.ModifiedAt), ETag: string(appendETag(nil, &info.MD5))})
+	}{LastModified: formatXMLTime(info.ModifiedAt), ETag: string(appendETag(nil, &info.MD5, info.GetPartCount()))})
 }
 
-// loadSource checks the source's conditions. The returned Info has the checksum of the copy.
+// loadSource checks the source's conditions. The returned Info has the checksum of the copy. A large
+// object has no data.
 func (r *request) loadSource(source copySource, needsData bool) (data []byte, info client.Info, err error) {
 	if needsData || source.algorithm != nil {
 		data, info, err = r.server.store.Get(r.connection.ctx, source.bucket, source.key)
 	} else {
 		info, err = r.server.store.Head(r.connection.ctx, source.bucket, source.key)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrLargeObject) {
 		return nil, info, err
 	}
 	if source.conditions.evaluate(&info) != http.StatusOK {
@@ -91,6 +101,10 @@ func (r *request) loadSource(source copySource, needsData bool) (data []byte, in
 	}
 	if source.algorithm != nil {
 		info.Attributes.ChecksumAlgorithm, info.Attributes.Checksum = source.algorithm.name, source.algorithm.compute(data)
+	}
+	if source.algorithm != nil && info.IsLarge() {
+		info.Attributes.Checksum, err = r.computeSourceChecksum(source, &info)
+		return nil, info, err
 	}
 	return data, info, r.connection.reserveTileMemory(int64(len(data)))
 }
@@ -104,7 +118,17 @@ func (r *request) copyData(source copySource, target client.Tile, isReplace bool
 		target.Attributes = info.Attributes
 	}
 	target.Attributes.ChecksumAlgorithm, target.Attributes.Checksum = info.Attributes.ChecksumAlgorithm, info.Attributes.Checksum
-	target.Data, target.MD5 = data, &info.MD5
+	// The copy has no parts, so the digests of the source's parts do not describe it.
+	if _, partCount := parseStoredChecksum(&target.Attributes); partCount > 0 {
+		target.Attributes.ChecksumAlgorithm, target.Attributes.Checksum = "", nil
+	}
+	if info.IsLarge() {
+		return r.copyLargeObject(source, &info, target)
+	}
+	target.Data = data
+	if info.GetPartCount() == 0 {
+		target.MD5 = &info.MD5
+	}
 	return r.server.store.Put(r.connection.ctx, r.bucket, target)
 }
 

@@ -54,6 +54,8 @@ var errorMappings = []struct {
 	{client.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{client.ErrRefused, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{client.ErrNotFound, http.StatusNotFound, "NoSuchKey"},
+	{client.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
+	{client.ErrPartTooSmall, http.StatusBadRequest, "EntityTooSmall"},
 	{client.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
 	{client.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
 	{client.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},

@@ -18,6 +18,8 @@ const fakeMaxTileSize = 1 << 20
 
 // fakeStore is an in-memory Store and clustermap.Source.
 type fakeStore struct {
+	// ObjectStore is nil, as at feature level 1. The tests of large objects use a cluster.
+	ObjectStore
 	clusterMap atomic.Pointer[clustermap.Map]
 	// pendingMap replaces clusterMap on a refresh.
 	pendingMap   atomic.Pointer[clustermap.Map]
@@ -46,6 +48,10 @@ func (f *fakeStore) RefreshMap(context.Context) (*clustermap.Map, error) {
 }
 
 func (f *fakeStore) GetMaxTileSize() int { return fakeMaxTileSize }
+
+func (f *fakeStore) GetMaxObjectSize() int { return fakeMaxTileSize }
+
+func (f *fakeStore) CheckLargeObjects(context.Context) error { return client.ErrTooLarge }
 
 func (f *fakeStore) setFailure(err error) {
 	f.mutex.Lock()

@@ -38,6 +38,14 @@ type listResponse struct {
 	Entries []byte `xml:",innerxml"`
 }
 
+func (r *request) newListResponse(limit int) (*listResponse, error) {
+	response := &listResponse{Name: r.bucket, MaxKeys: limit, EncodingType: r.Query.Get("encoding-type")}
+	if response.EncodingType != "" && response.EncodingType != "url" {
+		return nil, newBadRequest("InvalidArgument", "encoding-type must be url")
+	}
+	return response, nil
+}
+
 func (l *listResponse) appendKey(buffer []byte, key string) []byte {
 	if l.EncodingType == "" {
 		return appendKeyText(buffer, key)
@@ -64,9 +72,9 @@ func (r *request) listTiles() error {
 	if !r.scope.AllowsPrefix(clustermap.VerbList, r.bucket, options.Prefix) {
 		return errOutOfScope
 	}
-	response := &listResponse{Name: r.bucket, MaxKeys: options.Limit, EncodingType: r.Query.Get("encoding-type")}
-	if response.EncodingType != "" && response.EncodingType != "url" {
-		return newBadRequest("InvalidArgument", "encoding-type must be url")
+	response, err := r.newListResponse(options.Limit)
+	if err != nil {
+		return err
 	}
 	var page client.ListPage
 	if options.Limit == 0 {
@@ -103,7 +111,7 @@ func (l *listResponse) addPage(page client.ListPage, hasOwner bool) {
 		info := &page.Tiles[index]
 		buffer = l.appendKey(append(buffer, "<Contents><Key>"...), info.Key)
 		buffer = appendXMLTime(append(buffer, "</Key><LastModified>"...), info.ModifiedAt)
-		buffer = hex.AppendEncode(append(buffer, "</LastModified><ETag>&#34;"...), info.MD5[:])
+		buffer = appendPartCount(hex.AppendEncode(append(buffer, "</LastModified><ETag>&#34;"...), info.MD5[:]), info.GetPartCount())
 		buffer = strconv.AppendInt(append(buffer, "&#34;</ETag><Size>"...), int64(info.Size), 10)
 		buffer = append(buffer, "</Size><StorageClass>STANDARD</StorageClass>"...)
 		if hasOwner {

@@ -86,6 +86,9 @@ func (r *request) parseLines(text string) (err error) {
 	if r.bucket, r.key = r.HostBucket, r.Path[1:]; r.bucket == "" {
 		r.bucket, r.key, _ = strings.Cut(r.key, "/")
 	}
+	if strings.Contains(r.bucket, "/") {
+		return newBadRequest("InvalidBucketName", "the Host header has a slash")
+	}
 	return checkKey(r.key)
 }
 

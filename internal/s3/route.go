@@ -48,9 +48,17 @@ var operations = []operation{
 	{bucketResource, http.MethodGet, archiveParameter, prefixArchiveParameters, "", nil, (*request).getPrefixArchive},
 	{bucketResource, http.MethodPost, archiveParameter, keyArchiveParameters, "", limitTo(maxKeyListSize), (*request).getKeyArchive},
 
+	{tileResource, http.MethodPost, uploadsParameter, nil, clustermap.VerbWrite, nil, (*request).createUpload},
+	{tileResource, http.MethodPut, uploadIDParameter, []string{partNumberParameter}, clustermap.VerbWrite, (*request).getPutLimit, (*request).uploadPart},
+	{tileResource, http.MethodPost, uploadIDParameter, nil, clustermap.VerbWrite, limitTo(maxCompleteDocumentSize), (*request).completeUpload},
+	{tileResource, http.MethodDelete, uploadIDParameter, nil, clustermap.VerbWrite, nil, (*request).abortUpload},
+	{tileResource, http.MethodGet, uploadIDParameter, listPartsParameters, clustermap.VerbWrite, nil, (*request).listParts},
+	{bucketResource, http.MethodGet, uploadsParameter, listUploadsParameters, "", nil, (*request).listUploads},
+
+	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging},
 	{tileResource, http.MethodGet, "", nil, clustermap.VerbRead, nil, (*request).getTile},
 	{tileResource, http.MethodPut, extractParameter, nil, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
-	{tileResource, http.MethodPut, "", nil, clustermap.VerbWrite, (*request).getTileLimit, (*request).putTile},
+	{tileResource, http.MethodPut, "", nil, clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
 	{tileResource, http.MethodHead, "", nil, clustermap.VerbRead, nil, (*request).getTile},
 	{tileResource, http.MethodDelete, "", nil, clustermap.VerbDelete, nil, (*request).deleteTile},
 
@@ -85,8 +93,8 @@ func (r *request) route() error {
 	if r.Path == "/" && r.bucket == "" {
 		resource = serviceResource
 	}
-	if r.Query.Has("uploads") || r.Query.Has("uploadId") {
-		return newNotImplemented("a tile holds at most %d bytes, and multipart upload", r.getTileLimit())
+	if err := r.checkMultipartLevel(); err != nil {
+		return err
 	}
 	for index := range operations {
 		candidate := &operations[index]
@@ -128,7 +136,6 @@ var unsupportedHeaders = []struct {
 }{
 	{"x-amz-acl", []string{"private", "bucket-owner-full-control"}},
 	{"x-amz-bucket-object-lock-enabled", []string{"false", "False"}},
-	{"x-amz-copy-source-range", nil},
 	{"x-amz-copy-source-server-side-encryption", nil},
 	{"x-amz-expected-bucket-owner", nil},
 	{"x-amz-grant-", nil},

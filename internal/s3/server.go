@@ -2,7 +2,7 @@
 //
 // A request is prepared from its headers alone (parsed, authenticated, routed, authorized and
 // checked for size), so a refusal never waits for the body. Its handler then reads and verifies
-// the whole body before it calls the client. docs/s3.md lists the supported operations.
+// the whole body before any of it becomes visible. docs/s3.md lists the supported operations.
 package s3
 
 import (
@@ -44,6 +44,7 @@ const (
 
 // Store is the part of *client.Client that the gateway uses.
 type Store interface {
+	ObjectStore
 	Put(ctx context.Context, bucket string, tile client.Tile) (client.Info, error)
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	Get(ctx context.Context, bucket, key string) ([]byte, client.Info, error)

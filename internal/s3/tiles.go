@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -11,13 +12,16 @@ import (
 // getTile serves GetObject and HeadObject.
 func (r *request) getTile() error {
 	data, info, err := r.loadTile(r.getReadConditions())
+	if errors.Is(err, client.ErrLargeObject) {
+		return r.getLargeObject()
+	}
 	if err != nil {
 		return err
 	}
 	return r.setTileResponse(data, &info)
 }
 
-// setTileResponse makes the response refer to data.
+// setTileResponse makes the response refer to data. If a GET has no data, it streams the content.
 func (r *request) setTileResponse(data []byte, info *client.Info) error {
 	switch r.getReadConditions().evaluate(info) {
 	case http.StatusPreconditionFailed:
@@ -36,10 +40,19 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 		rangeHeader = ""
 	}
 	start, end, status := parseRange(rangeHeader, info.Size)
-	switch {
-	case status == http.StatusRequestedRangeNotSatisfiable:
+	if status == http.StatusRequestedRangeNotSatisfiable {
 		r.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
 		return newError(status, "InvalidRange", "the range selects none of the %d bytes", info.Size)
+	}
+	var content *client.RangeReader
+	if r.Method == http.MethodGet && len(data) < info.Size {
+		var err error
+		if content, err = r.openRange(r.bucket, info, start, end); err != nil {
+			return err
+		}
+		defer content.Close()
+	}
+	switch {
 	case status == http.StatusPartialContent:
 		r.exchange.Response.Header.SetContentRange(start, end-1, info.Size)
 	case r.Headers.Get("x-amz-checksum-mode") == "ENABLED":
@@ -49,9 +62,12 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setCacheHeaders(info)
 	r.setAttributeHeaders(&info.Attributes)
-	if r.Method == http.MethodHead {
+	switch {
+	case r.Method == http.MethodHead:
 		r.exchange.Response.Header.SetContentLength(end - start)
-	} else {
+	case content != nil:
+		return r.sendContent(content, end-start)
+	default:
 		r.exchange.Response.SetBodyRaw(data[start:end])
 	}
 	return nil
@@ -83,8 +99,11 @@ func (r *request) putTile() (err error) {
 	if source, isCopy := r.Headers.Lookup("x-amz-copy-source"); isCopy {
 		return r.copyTile(source, tile)
 	}
-	if r.body.size == 0 && !r.hasContentLength() {
-		return newError(http.StatusLengthRequired, "MissingContentLength", "a PUT needs Content-Length or Transfer-Encoding: chunked")
+	if err = r.checkContentLength(); err != nil {
+		return err
+	}
+	if r.mayExceedTile() {
+		return r.putLargeObject(tile)
 	}
 	if tile.Data, err = r.readBody(); err != nil {
 		return err
@@ -99,7 +118,7 @@ func (r *request) putTile() (err error) {
 	if _, err = r.server.store.Put(r.connection.ctx, r.bucket, tile); err != nil {
 		return err
 	}
-	r.setETag(tile.MD5)
+	r.setETag(tile.MD5, 0)
 	r.setChecksumHeaders(&tile.Attributes)
 	return nil
 }

@@ -76,7 +76,7 @@ func (r *request) authenticateToken(text string) error {
 		return newTokenError("has an invalid signature")
 	case time.Now().After(token.ExpiresAt):
 		return newTokenError("has expired")
-	case r.bucket != token.Bucket || !r.isArchiveRead() && (!r.isRead() || r.key == "" || !tile.Scope(token.Prefix).Contains(r.key)):
+	case r.bucket != token.Bucket || !r.isArchiveRead() && (!r.isRead() || r.key == "" || r.Query.Has(uploadIDParameter) || !tile.Scope(token.Prefix).Contains(r.key)):
 		return newTokenError("permits only reads of the tiles under its prefix")
 	}
 	for _, parameter := range r.Query {

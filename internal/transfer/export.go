@@ -1,11 +1,13 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -101,7 +103,7 @@ func (e *exporter) downloadBatch(ctx context.Context, batch download) error {
 	// Consecutive keys share a directory, which is resolved once.
 	for start, end := 0, 1; end <= len(results); end++ {
 		if end == len(results) || batch.files[end].directory != batch.files[start].directory {
-			if err := e.writeFiles(download{batch.keys[start:end], batch.files[start:end]}, results[start:end]); err != nil {
+			if err := e.writeFiles(ctx, download{batch.keys[start:end], batch.files[start:end]}, results[start:end]); err != nil {
 				storeError = err
 			}
 			start = end
@@ -111,7 +113,7 @@ func (e *exporter) downloadBatch(ctx context.Context, batch download) error {
 }
 
 // writeFiles writes tiles of one directory, and returns the last error that must end the export.
-func (e *exporter) writeFiles(batch download, results []client.Result) (storeError error) {
+func (e *exporter) writeFiles(ctx context.Context, batch download, results []client.Result) (storeError error) {
 	directory, directoryError := e.openDirectory(path.Clean(batch.files[0].directory))
 	if directoryError == nil {
 		defer directory.Close()
@@ -125,9 +127,11 @@ func (e *exporter) writeFiles(batch download, results []client.Result) (storeErr
 			storeError = fmt.Errorf("read %q: %w", key, result.Err)
 			continue
 		}
-		err := cmp.Or(result.Err, directoryError)
-		if err == nil {
-			err = writeFile(directory, batch.files[index].name, result.Data)
+		err := cmp.Or(directoryError, result.Err)
+		if errors.Is(err, client.ErrLargeObject) {
+			err = e.downloadLargeObject(ctx, directory, batch.files[index].name, result.Info)
+		} else if err == nil {
+			err = writeFile(directory, batch.files[index].name, bytes.NewReader(result.Data))
 		}
 		if err != nil {
 			e.addFailure(key, err)
@@ -135,7 +139,7 @@ func (e *exporter) writeFiles(batch download, results []client.Result) (storeErr
 		}
 		writtenKeys = append(writtenKeys, key)
 		records = append(records, newManifestRecord(batch.files[index], &result.Info))
-		writtenBytes += int64(len(result.Data))
+		writtenBytes += int64(result.Info.Size)
 	}
 	if len(records) == 0 {
 		return storeError
@@ -171,7 +175,7 @@ func (e *exporter) openDirectory(name string) (*os.Root, error) {
 }
 
 // writeFile creates a new file, so that it cannot write through a symbolic or hard link.
-func writeFile(directory *os.Root, name string, content []byte) error {
+func writeFile(directory *os.Root, name string, content io.WriterTo) error {
 	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL | syscall.O_NONBLOCK
 	file, err := directory.OpenFile(name, flags, 0o666)
 	if errors.Is(err, fs.ErrExist) {
@@ -180,7 +184,7 @@ func writeFile(directory *os.Root, name string, content []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
+	_, err = content.WriteTo(file)
 	if closeError := file.Close(); err == nil {
 		err = closeError
 	}
@@ -191,8 +195,9 @@ func writeFile(directory *os.Root, name string, content []byte) error {
 }
 
 // replaceFile keeps an existing regular file until its replacement is completely written.
-func replaceFile(directory *os.Root, name string, content []byte) error {
+func replaceFile(directory *os.Root, name string, content io.WriterTo) error {
 	switch info, err := directory.Lstat(name); {
+	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
 	case info.IsDir():

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -36,11 +37,11 @@ type sourceFile struct {
 	record *manifestRecord
 }
 
-func (f *sourceFile) getAttributes(content []byte) client.Attributes {
+func (f *sourceFile) getAttributes(computeMD5 func() [md5.Size]byte) client.Attributes {
 	if f.record == nil {
 		return client.Attributes{ContentType: getContentType(f.key)}
 	}
-	return f.record.getAttributes(content)
+	return f.record.getAttributes(computeMD5)
 }
 
 type importer struct {
@@ -121,8 +122,8 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		return err
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("not a regular file (mode %v)", info.Mode())
-	case info.Size() > int64(i.store.GetMaxTileSize()):
-		return fmt.Errorf("%w: %d bytes exceed the limit of %d", client.ErrTooLarge, info.Size(), i.store.GetMaxTileSize())
+	case info.Size() > int64(i.store.GetMaxObjectSize()):
+		return fmt.Errorf("%w: %d bytes exceed the limit of %d", client.ErrTooLarge, info.Size(), i.store.GetMaxObjectSize())
 	case record != nil && record.Key != nil:
 		key = prefix + *record.Key
 	case strings.HasPrefix(info.Name(), escapedPrefix):
@@ -130,6 +131,12 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 	}
 	if key == "" && info.Size() == 0 {
 		return nil // The root of a bucket has no directory marker.
+	}
+	file := sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record}
+	if file.size > i.store.GetMaxTileSize() {
+		i.addProgress(1, 0, 0)
+		i.uploads.Go(func() error { return i.uploadLargeFile(ctx, file) })
+		return nil
 	}
 	// A slide that is large enough for its own stripe ends its batch. Smaller ones are merged, so
 	// that each shard gets a few large requests.
@@ -142,7 +149,7 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		i.slideByteCount = 0
 	}
 	i.slideByteCount += int(info.Size())
-	i.batch = append(i.batch, sourceFile{path: entryPath, key: key, size: int(info.Size()), record: record})
+	i.batch = append(i.batch, file)
 	i.batchByteCount += int(info.Size())
 	return nil
 }
@@ -171,7 +178,7 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 	}
 	runConcurrently(len(files), func(index int) {
 		errs[index] = readFile(files[index].path, tiles[index].Data)
-		tiles[index].Attributes = files[index].getAttributes(tiles[index].Data)
+		tiles[index].Attributes = files[index].getAttributes(func() [md5.Size]byte { return md5.Sum(tiles[index].Data) })
 	})
 	readCount := 0
 	for index, err := range errs {
@@ -192,7 +199,6 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 
 // uploadTiles repeats the tiles that fail transiently, which is safe because their content is the same.
 func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []client.Tile) (wasRepeated bool, err error) {
-	const retryTimeout, retryDelay = time.Minute, 200 * time.Millisecond
 	for deadline := time.Now().Add(retryTimeout); len(tiles) > 0; wasRepeated = true {
 		var failedFiles []sourceFile
 		var failedTiles []client.Tile
@@ -213,8 +219,7 @@ func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []
 		if files, tiles = failedFiles, failedTiles; lastError == nil {
 			break
 		}
-		isTransient := errors.Is(lastError, client.ErrOverloaded) || errors.Is(lastError, client.ErrUnavailable) || errors.Is(lastError, client.ErrUnknownOutcome)
-		if !isTransient || time.Now().After(deadline) {
+		if !isTransient(lastError) || time.Now().After(deadline) {
 			return wasRepeated, fmt.Errorf("upload %q: %w", files[len(files)-1].path, lastError)
 		}
 		time.Sleep(retryDelay)

@@ -64,9 +64,9 @@ func (r manifestRecord) isImplied() bool {
 	return reflect.DeepEqual(r, manifestRecord{Version: manifestVersion, File: r.File, ContentType: getContentType(r.File)})
 }
 
-// getAttributes omits the checksum if the file, which has content, was edited after the export.
-func (r manifestRecord) getAttributes(content []byte) client.Attributes {
-	if r.MD5 != "" && r.MD5 != fmt.Sprintf("%x", md5.Sum(content)) {
+// getAttributes omits the checksum if the file was edited after the export.
+func (r manifestRecord) getAttributes(computeMD5 func() [md5.Size]byte) client.Attributes {
+	if r.MD5 != "" && r.MD5 != fmt.Sprintf("%x", computeMD5()) {
 		r.ChecksumAlgorithm, r.Checksum = "", nil
 	}
 	return client.Attributes{

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/sched"
@@ -21,6 +22,9 @@ const (
 	// batchConcurrency batches are in memory at a time, each with fileConcurrency open files.
 	batchConcurrency = 8
 	fileConcurrency  = 4
+
+	retryTimeout = time.Minute
+	retryDelay   = 200 * time.Millisecond
 )
 
 // Store is the part of client.Client that a transfer uses.
@@ -28,6 +32,9 @@ type Store interface {
 	CreateBucket(ctx context.Context, name string) error
 	GetBucket(ctx context.Context, name string) (client.Bucket, error)
 	GetMaxTileSize() int
+	GetMaxObjectSize() int
+	PutObject(ctx context.Context, bucket string, source client.Object) (client.Info, error)
+	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
 	List(ctx context.Context, bucket string, options client.ListOptions) (client.ListPage, error)
@@ -100,6 +107,10 @@ func (t *tracker) addFailure(name string, err error) {
 // isTileError reports whether err concerns one tile. Any other error of the store ends a transfer.
 func isTileError(err error) bool {
 	return errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound)
+}
+
+func isTransient(err error) bool {
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome)
 }
 
 // runConcurrently calls process for the indexes below count. Each goroutine has a contiguous range,

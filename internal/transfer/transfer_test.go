@@ -22,6 +22,8 @@ const testMaxTileSize = 1 << 20
 
 // memoryStore is a Store with one bucket and short listing pages.
 type memoryStore struct {
+	// Store is nil, since there are no large objects, as at feature level 1.
+	Store
 	mutex     sync.Mutex
 	hasBucket bool
 	tiles     map[string]client.Tile
@@ -40,6 +42,8 @@ func newMemoryStore(contents map[string]string) *memoryStore {
 }
 
 func (s *memoryStore) GetMaxTileSize() int { return testMaxTileSize }
+
+func (s *memoryStore) GetMaxObjectSize() int { return testMaxTileSize }
 
 func (s *memoryStore) CreateBucket(context.Context, string) error { s.hasBucket = true; return nil }
 
@@ -69,7 +73,7 @@ func (s *memoryStore) Upload(_ context.Context, _ string, tiles []client.Tile) [
 func (s *memoryStore) GetBatch(_ context.Context, _ string, keys []string) (results []client.Result) {
 	for _, key := range keys {
 		stored := s.tiles[key]
-		results = append(results, client.Result{Data: stored.Data, Info: client.Info{MD5: md5.Sum(stored.Data), Attributes: stored.Attributes}})
+		results = append(results, client.Result{Data: stored.Data, Info: client.Info{Size: len(stored.Data), MD5: md5.Sum(stored.Data), Attributes: stored.Attributes}})
 	}
 	return results
 }

@@ -1,0 +1,42 @@
+package s3
+
+import (
+	"io"
+
+	"stripeseal/client"
+)
+
+// largeEntry is the content of a tar entry that exceeds a tile.
+type largeEntry struct {
+	request *request
+	content io.Reader
+}
+
+// Read implements io.Reader.
+func (l largeEntry) Read(buffer []byte) (int, error) {
+	l.request.connection.markActive()
+	l.request.extendReadDeadline(int64(len(buffer)))
+	count, err := l.content.Read(buffer)
+	if err != nil && err != io.EOF { // A wrapped io.EOF is a failure.
+		return 0, convertReadError(err, "InvalidArchive")
+	}
+	return count, err
+}
+
+// storeLargeEntry first stores the earlier entries, one of which may have the same key. It then has
+// the memory of their batch.
+func (e *extraction) storeLargeEntry(target client.Tile, content io.Reader) error {
+	if err := e.storeBatch(); err != nil {
+		return err
+	}
+	if err := e.upload.Wait(); err != nil {
+		return err
+	}
+	r := e.request
+	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, client.Object{Key: target.Key, Content: largeEntry{r, content}, Attributes: target.Attributes})
+	if err == nil {
+		e.storedCount++
+		e.storedSize += info.Size
+	}
+	return err
+}

@@ -1,0 +1,295 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"hash"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"stripeseal/client"
+)
+
+const (
+	uploadsParameter    = "uploads"
+	uploadIDParameter   = "uploadId"
+	partNumberParameter = "partNumber"
+	// maxCompleteDocumentSize allows 400 bytes for each part.
+	maxCompleteDocumentSize = 400 * client.MaxPartCount
+)
+
+// checkMultipartLevel refuses multipart operations until the cluster's upgrade is finalized.
+func (r *request) checkMultipartLevel() error {
+	if !r.Query.Has(uploadsParameter) && !r.Query.Has(uploadIDParameter) {
+		return nil
+	}
+	err := r.server.store.CheckLargeObjects(r.connection.ctx)
+	if errors.Is(err, client.ErrTooLarge) {
+		return newNotImplemented("a tile holds at most %d bytes, and until 'stripeseal upgrade finalize', multipart upload", r.getTileLimit())
+	}
+	return err
+}
+
+// createUpload serves CreateMultipartUpload.
+func (r *request) createUpload() error {
+	attributes, err := r.parseAttributes()
+	if err != nil {
+		return err
+	}
+	checksum, err := parseUploadChecksum(r.Headers.Get("x-amz-checksum-algorithm"), r.Headers.Get("x-amz-checksum-type"))
+	if err != nil {
+		return err
+	}
+	checksum.storeIn(&attributes)
+	uploadID, err := r.server.store.CreateUpload(r.connection.ctx, r.bucket, r.key, attributes)
+	if err != nil {
+		return err
+	}
+	r.setHeader("x-amz-checksum-algorithm", checksum.getName())
+	r.setHeader("x-amz-checksum-type", checksum.kind)
+	return writeXML(r.exchange, struct {
+		XMLName  xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ InitiateMultipartUploadResult"`
+		Bucket   string
+		Key      keyText
+		UploadID string `xml:"UploadId"`
+	}{Bucket: r.bucket, Key: newKeyText(r.key), UploadID: uploadID})
+}
+
+func (r *request) getUploadID() string { return r.Query.Get(uploadIDParameter) }
+
+func (r *request) loadUpload() (client.MultipartUpload, uploadChecksum, error) {
+	upload, err := r.server.store.GetUpload(r.connection.ctx, r.bucket, r.key, r.getUploadID())
+	if err != nil {
+		return upload, uploadChecksum{}, err
+	}
+	checksum, err := loadUploadChecksum(&upload.Attributes)
+	return upload, checksum, err
+}
+
+// uploadPart serves UploadPart and UploadPartCopy.
+func (r *request) uploadPart() error {
+	number, err := strconv.Atoi(r.Query.Get(partNumberParameter))
+	if err != nil || number < 1 || number > client.MaxPartCount {
+		return newBadRequest("InvalidArgument", "%s must be an integer from 1 to %d", partNumberParameter, client.MaxPartCount)
+	}
+	_, checksum, err := r.loadUpload()
+	if err != nil {
+		return err
+	}
+	if source, isCopy := r.Headers.Lookup("x-amz-copy-source"); isCopy {
+		return r.copyPart(source, number, checksum.algorithm)
+	}
+	if err := r.checkContentLength(); err != nil {
+		return err
+	}
+	switch {
+	case r.body.algorithm == nil:
+		r.body.algorithm = checksum.algorithm
+	case checksum.algorithm != nil && checksum.algorithm != r.body.algorithm:
+		return newBadRequest("InvalidRequest", "the part has a %s checksum, but the upload was created with %s", r.body.algorithm.name, checksum.algorithm.name)
+	}
+	body, err := r.openBodyStream()
+	if err != nil {
+		return err
+	}
+	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, client.Object{Key: r.key, Content: body, Verify: body.verify})
+	if err != nil {
+		return err
+	}
+	r.setETag(&part.MD5, 0)
+	if r.body.algorithm != nil {
+		r.setHeader(r.body.algorithm.header, formatChecksum(part.Checksum, 0))
+	}
+	return nil
+}
+
+// copyPart computes the checksum of algorithm, unless that is nil.
+func (r *request) copyPart(header string, number int, algorithm *checksumAlgorithm) error {
+	source, err := r.parseCopyRequest(header)
+	if err != nil {
+		return err
+	}
+	_, info, err := r.loadSource(source, false)
+	if err != nil {
+		return err
+	}
+	start, end, err := parseCopyRange(r.Headers.Get("x-amz-copy-source-range"), info.Size)
+	if err != nil {
+		return err
+	}
+	content, err := r.openSourceRange(source, &info, start, end)
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	object := client.Object{Key: r.key, Content: content}
+	if algorithm != nil {
+		addChecksum(&object, algorithm.newHash())
+	}
+	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, object)
+	if err != nil {
+		return err
+	}
+	return writeXML(r.exchange, struct {
+		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CopyPartResult"`
+		LastModified string
+		ETag         string
+		Checksum     *checksumElement
+	}{LastModified: formatXMLTime(part.ModifiedAt), ETag: string(appendETag(nil, &part.MD5, 0)), Checksum: newChecksumElement(algorithm, part.Checksum, 0)})
+}
+
+// addChecksum makes object store the checksum of its content.
+func addChecksum(object *client.Object, checksum hash.Hash) {
+	object.Content = io.TeeReader(object.Content, checksum)
+	object.Verify = func(info *client.Info) error {
+		info.Attributes.Checksum = checksum.Sum(nil)
+		return nil
+	}
+}
+
+// parseCopyRange is stricter than parseRange: a range needs both ends, inside the source.
+func parseCopyRange(header string, size int) (start, end int, err error) {
+	if header == "" {
+		return 0, size, nil
+	}
+	specification, isBytes := strings.CutPrefix(header, "bytes=")
+	firstText, lastText, _ := strings.Cut(specification, "-")
+	first, hasFirst := parseOffset(firstText, size)
+	last, hasLast := parseOffset(lastText, size)
+	switch {
+	case !isBytes || !hasFirst || !hasLast || first > last:
+		return 0, 0, newBadRequest("InvalidArgument", "x-amz-copy-source-range must be bytes=FIRST-LAST")
+	case last >= size:
+		return 0, 0, newError(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "x-amz-copy-source-range exceeds the source of %d bytes", size)
+	}
+	return first, last + 1, nil
+}
+
+// completedPart is an element of a CompleteMultipartUpload request.
+type completedPart struct {
+	PartNumber int
+	ETag       string
+	Checksums  []checksumElement `xml:",any"`
+}
+
+func (p *completedPart) matches(stored *client.Part) bool {
+	digest, partCount, isValid := parseETag(p.ETag)
+	return isValid && partCount == 0 && digest == stored.MD5 && !slices.ContainsFunc(p.Checksums, func(element checksumElement) bool {
+		return strings.HasPrefix(element.XMLName.Local, checksumElementPrefix) && element.Value != "" && element.Value != formatChecksum(stored.Checksum, 0)
+	})
+}
+
+// selectParts returns the stored parts, which are in ascending order, that requested names.
+func selectParts(requested []completedPart, stored []client.Part) ([]client.Part, error) {
+	selected := make([]client.Part, len(requested))
+	for index := range requested {
+		number := requested[index].PartNumber
+		if index > 0 && number <= requested[index-1].PartNumber {
+			return nil, newBadRequest("InvalidPartOrder", "part %d follows part %d", number, requested[index-1].PartNumber)
+		}
+		position, isStored := slices.BinarySearchFunc(stored, number, func(part client.Part, number int) int { return part.Number - number })
+		if !isStored || !requested[index].matches(&stored[position]) {
+			return nil, newBadRequest("InvalidPart", "part %d was not uploaded, or has another ETag or checksum", number)
+		}
+		selected[index] = stored[position]
+	}
+	return selected, nil
+}
+
+// completeUpload serves CompleteMultipartUpload.
+func (r *request) completeUpload() error {
+	// The checksum header of this request is that of the object, not of the body.
+	expected := expectedChecksum{r.body.algorithm, r.body.checksumText}
+	r.body.algorithm, r.body.hasChecksum = nil, false
+	if r.body.hasTrailer {
+		return newNotImplemented("a trailer on CompleteMultipartUpload")
+	}
+	var document struct {
+		XMLName xml.Name        `xml:"CompleteMultipartUpload"`
+		Parts   []completedPart `xml:"Part"`
+	}
+	if err := r.readXML(&document); err != nil {
+		return err
+	}
+	if len(document.Parts) == 0 {
+		return newMalformedXML("the request has no Part")
+	}
+	info, err := r.commitParts(document.Parts, expected)
+	if errors.Is(err, client.ErrNoSuchUpload) {
+		info, err = r.findCompletedUpload()
+	}
+	if err != nil {
+		return err
+	}
+	checksum, partCount := parseStoredChecksum(&info.Attributes)
+	return writeXML(r.exchange, struct {
+		XMLName      xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ CompleteMultipartUploadResult"`
+		Location     keyText
+		Bucket       string
+		Key          keyText
+		ETag         string
+		Checksum     *checksumElement
+		ChecksumType string `xml:",omitempty"`
+	}{
+		Location: newKeyText(r.getEscapedPath()), Bucket: r.bucket, Key: newKeyText(r.key), ETag: string(appendETag(nil, &info.MD5, info.GetPartCount())),
+		Checksum: newChecksumElement(checksum.algorithm, info.Attributes.Checksum, partCount), ChecksumType: checksum.kind,
+	})
+}
+
+func (r *request) getEscapedPath() string {
+	path, _, _ := strings.Cut(string(r.exchange.Request.Header.RequestURI()), "?")
+	return path
+}
+
+func (r *request) commitParts(requested []completedPart, expected expectedChecksum) (info client.Info, err error) {
+	condition, err := r.parseWriteCondition()
+	if err != nil {
+		return info, err
+	}
+	upload, checksum, err := r.loadUpload()
+	if err != nil {
+		return info, err
+	}
+	// An earlier attempt may have committed without closing the upload. Its condition would now fail.
+	if condition != (client.Condition{}) {
+		if info, err := r.findCompletedUpload(); err == nil {
+			return info, nil
+		}
+	}
+	stored, err := r.server.store.ListParts(r.connection.ctx, r.bucket, r.key, upload.ID, 0, client.MaxPartCount)
+	if err != nil {
+		return info, err
+	}
+	parts, err := selectParts(requested, stored)
+	if err != nil {
+		return info, err
+	}
+	size := 0
+	for _, part := range parts {
+		size += part.Size
+	}
+	if text := r.Headers.Get("x-amz-mp-object-size"); text != "" && text != strconv.Itoa(size) {
+		return info, newBadRequest("InvalidRequest", "the parts have %d bytes, which differs from x-amz-mp-object-size", size)
+	}
+	if err := checksum.combineInto(&upload.Attributes, parts, expected); err != nil {
+		return info, err
+	}
+	return r.server.store.CompleteUpload(r.connection.ctx, r.bucket, r.key, upload.ID, parts, upload.Attributes, condition)
+}
+
+// findCompletedUpload answers the retry of a request whose response was lost.
+func (r *request) findCompletedUpload() (client.Info, error) {
+	info, err := r.server.store.Head(r.connection.ctx, r.bucket, r.key)
+	if errors.Is(err, client.ErrNotFound) || err == nil && !info.IsFromUpload(r.getUploadID()) {
+		return info, client.ErrNoSuchUpload
+	}
+	return info, err
+}
+
+// abortUpload serves AbortMultipartUpload.
+func (r *request) abortUpload() error {
+	return r.setNoContent(r.server.store.AbortUpload(r.connection.ctx, r.bucket, r.key, r.getUploadID()))
+}
