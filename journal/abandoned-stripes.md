@@ -63,3 +63,12 @@ were direct, against three quarters before.
 
 The chunks of a leader that was killed are counted only when their nodes find them, after about 12 s, and not at all if those nodes restart first.
 A failed request discards its complete stripes if more than 4 MiB is left to stage; they could be kept for the retry.
+
+## The margin, over more seeds
+
+Any change of the product redraws the test's schedule, and twice that gave 2.01x. Four seeds of the eight cases with random deletes showed that this was no accident:
+
+| Compaction stops at; overdue compaction at; seals in flight at | Worst window of each seed |
+|---|---|
+| 1.86; 1.95; 2.00 | 1.90, 1.97, **2.03**, 1.93 |
+| 1.84; 1.90; 1.94 (kept) | 1.90, 1.88, 1.93, 1.88 |

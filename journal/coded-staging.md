@@ -55,3 +55,28 @@ byte, and the mean wait for the slowest of five:
 
 The limit on the padding rises from 256 B to 1,280 B through the window, which beat a fixed limit and one that follows the frame's size. A probe keeps 2 ms: at 5 ms,
 probes alone raised the mean latency of four closed-loop writers above the test's limit.
+
+## Bytes and speed on one machine
+
+`test/measure/wear.sh`, RAM-backed, version 1 and coded staging alternately on a machine whose host withheld CPU time in five of the six runs. Journal bytes are for each written byte.
+
+| Load through S3 | Version 1: journal; puts/s | Coded: journal; puts/s |
+|---|---|---|
+| 24 throttled nodes, peak share, 8 scanners | 3.62, 3.61, 3.53 | 2.39, 2.13, 2.26 |
+| 12 nodes, 512 clients | 3.19, 3.20, 3.21; 35,500, 42,300, 49,300 | 1.94, 1.93, 2.04; 28,500, 43,500, 54,400 |
+| 16 clients | 3.54, 3.41, 3.47; 3,430, 4,620, 4,490 | 2.09, 2.23, 2.29; 2,620, 3,060, 3,380 |
+| 1 client | 4.29, 4.27, 4.24; 579, 811, 868 | 4.03, 3.92, 3.93; 580, 844, 883 |
+
+So a few closed-loop clients lose a quarter of their rate to the longer window. With 200 scanners the journal takes 2.00 in each of six runs: 1.67 of fragments, and the rest padding and headers.
+
+**Tried and dropped: a window for the writers of one shard,** with 8 entries in flight instead of 4. Flat keys on 24 nodes fell from 3.64, 3.61, 3.57 to 3.19, 3.32, 3.19 on all devices. But 16 clients
+on one slide fell from 7,150, 6,790, 6,920 puts a second to 2,800, 2,730, 2,650. A large cluster spreads flat keys over many shards, which opens the window anyway. On five nodes, where
+they stay in one shard, the journal takes 3.23 (480 s, one run).
+
+**Low rates gain little.** At 42 puts a second for each node the journal takes 4.03, and at 3 also 4.03 (version 1: 4.12 and 4.89), because each fragment gets a block of its own. An open window
+would give about 2.8 at 42, by the model. No evidence at a journal tells those writers from four closed-loop ones; a gateway could, from the time between a response and the next request. Not built.
+
+**The second index write stays.** With wrapped journals (1 GiB, 480 s, five nodes at the peak share, one run) the index took 0.17 and journal moves nothing; flat keys 0.23. Keeping staged entries out of
+the index would save under 0.1, and would make a restart replay the log back to the oldest staged tile.
+
+**Sectors of 512 B** were rejected before (ssd-journal-commit-window.md), and the reason holds: flash is mapped in 4 KiB.

@@ -13,11 +13,11 @@ const (
 	sampleDivisor = 64
 	// clusterPercent and overduePercent replace budgetPercent in an Allowance. The rest up to 200 is a
 	// margin for the error of the estimate, which is largest if few stripes are stored.
-	clusterPercent = 186
-	overduePercent = 195
+	clusterPercent = 184
+	overduePercent = 190
 	// From mostlySpentPercent, the stripes in flight are limited to what could be lost within maxPercent.
 	mostlySpentPercent = 180
-	maxPercent         = 200
+	maxPercent         = 194
 	// Abandoned chunks are recent until seals of abandonedDivisor times their size have followed, or one turnover.
 	abandonedDivisor = 16
 	// While the budget lasts, seals are not limited for abandoned chunks of up to 1/toleratedDivisor of the

@@ -29,9 +29,9 @@ func newBudgetFixture(t *testing.T, stepTime time.Duration) *budgetFixture {
 		f.traffic.StoredBytes = min(f.traffic.SealBytes, testTurnover*12/10)
 		f.traffic.PutBytes++
 		f.now += stepTime
-		f.checkPercent("whole-study expiry", 0, 66)
+		f.checkPercent("whole-study expiry", 0, 64)
 	}
-	f.checkPercent("three turnovers", 65, 66)
+	f.checkPercent("three turnovers", 63, 64)
 	return f
 }
 
@@ -54,17 +54,17 @@ func (f *budgetFixture) restart() {
 func TestClusterBudgetCoversOneTurnover(t *testing.T) {
 	f := newBudgetFixture(t, time.Second)
 	f.traffic.CompactionBytes += testTurnover / 4
-	f.checkPercent("after compaction", 40, 41)
+	f.checkPercent("after compaction", 38, 39)
 	f.restart()
 	f.traffic.CompactionBytes += testTurnover / 4
-	f.checkPercent("after a restart that lost some compaction", 15, 17)
+	f.checkPercent("after a restart that lost some compaction", 13, 15)
 	f.traffic.SealBytes += testTurnover / 10
 	f.traffic.AbandonedBytes = testTurnover / 10
-	f.checkPercent("after abandoned seals", 5, 7)
+	f.checkPercent("after abandoned seals", 3, 5)
 
 	f.budget, f.traffic = ClusterBudget{}, DiskTraffic{StoredBytes: f.traffic.StoredBytes}
 	f.totals.LiveBytes /= 2
-	f.checkPercent("restart without a record and with half dead", 30, 33)
+	f.checkPercent("restart without a record and with half dead", 28, 32)
 }
 
 func TestAWeekendDoesNotStopASlowLoad(t *testing.T) {

@@ -9,7 +9,7 @@
 // as many bytes as the shard stored at its recent peak. After a turnover without compaction, the
 // rate is 1.98.
 //
-// A ClusterBudget limits each turnover of the whole cluster to 1.86, or to 1.95 for rule 2 from T/2.
+// A ClusterBudget limits each turnover of the whole cluster to 1.84, or to 1.9 for rule 2 from T/2.
 // It gives way only once the load has stopped, since the turnover would then never end.
 //
 // # Reclaim bound
