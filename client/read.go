@@ -19,6 +19,7 @@ import (
 const maxKeysPerRead = 1024
 
 var (
+	errTileLost         = newRefusal(ErrUnavailable, "the content of the tile was lost with three SSDs of its shard; put it again or delete it")
 	errTileUnavailable  = newRefusal(ErrUnavailable, "too few chunks or replicas of the tile are readable")
 	errChecksumMismatch = newRefusal(ErrUnavailable, "the content that was received does not match its checksum")
 )
@@ -244,6 +245,9 @@ func convertReadResult(read *protocol.ReadResult, isInfoOnly bool, result *Resul
 	switch {
 	case read.Outcome == protocol.OutcomeNotFound:
 		result.Err = ErrNotFound
+		return true
+	case read.Outcome == protocol.OutcomeLost:
+		result.Err = errTileLost
 		return true
 	case read.Outcome != protocol.OutcomeOK:
 		result.Err = errTileUnavailable

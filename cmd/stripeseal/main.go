@@ -27,6 +27,7 @@ type commandLine struct {
 	Settings   settingsCommand   `cmd:"" help:"Show or change the repair delay, the reclaim time and the scrub period."`
 	Upgrade    upgradeCommand    `cmd:"" help:"Complete a rolling upgrade."`
 	Recover    recoverCommand    `cmd:"" help:"Restore the groups that have lost three or more of their five SSDs."`
+	Unreadable unreadableCommand `cmd:"" help:"List the slides that have unreadable tiles."`
 	Init       initCommand       `cmd:"" help:"Create a deployed cluster and its certificates."`
 	JoinToken  joinTokenCommand  `cmd:"" help:"Print a token that adds a machine or renews its certificate."`
 	Join       joinCommand       `cmd:"" help:"Write this machine's configuration and certificate from a join token."`

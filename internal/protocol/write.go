@@ -138,6 +138,8 @@ const (
 	OutcomeUnavailable
 	// OutcomeDeferred is a read that did not fit the response. The client asks again.
 	OutcomeDeferred
+	// OutcomeLost is a tile that exists, but whose content a forced recovery could not restore.
+	OutcomeLost
 )
 
 // WriteResponse is the result of a WriteRequest.

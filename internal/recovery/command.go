@@ -24,12 +24,14 @@ type Command struct {
 	Output    io.Writer
 }
 
-// callAnyNode returns the answer of the first node that serves, and its address.
+// callAnyNode returns the answer of the first node that serves, and its address. It waits for nodes that are starting.
 func callAnyNode[Out any](ctx context.Context, c *Command, method rpc.Method, timeout time.Duration, request any) (response Out, address string, err error) {
-	for _, address = range c.Addresses {
-		response, err = rpc.CallJSON[Out](ctx, c.Transport, address, method, timeout, request)
-		if _, isAnswer := errors.AsType[rpc.RemoteError](err); err == nil || isAnswer || ctx.Err() != nil {
-			return response, address, err
+	for deadline := c.Scheduler.Now() + settleTime; c.Scheduler.Now() < deadline; sched.Sleep(c.Scheduler, pollInterval) {
+		for _, address = range c.Addresses {
+			response, err = rpc.CallJSON[Out](ctx, c.Transport, address, method, timeout, request)
+			if _, isAnswer := errors.AsType[rpc.RemoteError](err); err == nil || isAnswer || ctx.Err() != nil {
+				return response, address, err
+			}
 		}
 	}
 	return response, "", fmt.Errorf("none of the %d nodes serves with this credential and this release: %w", len(c.Addresses), err)
@@ -77,6 +79,12 @@ func (c *Command) reportLosses(ctx context.Context, coordinator string, done *Pl
 	}
 	if _, err := io.WriteString(c.Output, formatResult(done, recovered)); err != nil {
 		return err
+	}
+	if err := c.PrintUnreadable(ctx, false); err != nil {
+		// Shards that are not recovered, or nodes that still read their capacity disks, delay only this list.
+		if _, err := fmt.Fprintf(c.Output, "Run `stripeseal unreadable` later, because %v\n", err); err != nil {
+			return err
+		}
 	}
 	_, err := rpc.CallJSON[struct{}](ctx, c.Transport, coordinator, methodMarkReported, executionTimeout, recovered)
 	return err

@@ -11,18 +11,20 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
 
 // The JSON methods of this package.
 const (
-	methodSurvey       rpc.Method = 170              // surveyRequest, nodeSurvey
-	methodSalvage      rpc.Method = 171              // shard IDs, no response
-	methodForce        rpc.Method = 172              // forceRequest, no response
-	methodPlan                    = 173 | rpc.Public // no request, Plan
-	methodExecute                 = 174 | rpc.Public // executeRequest, Plan
-	methodMarkReported            = 175 | rpc.Public // groups, no response
+	methodSurvey         rpc.Method = 170              // surveyRequest, nodeSurvey
+	methodSalvage        rpc.Method = 171              // shard IDs, no response
+	methodForce          rpc.Method = 172              // forceRequest, no response
+	methodPlan                      = 173 | rpc.Public // no request, Plan
+	methodExecute                   = 174 | rpc.Public // executeRequest, Plan
+	methodMarkReported              = 175 | rpc.Public // groups, no response
+	methodListUnreadable            = 176 | rpc.Public // routing key, page
 )
 
 const (
@@ -54,6 +56,7 @@ type Config struct {
 // Service is one node's part in recoveries: as a participant, and as the coordinator for a command.
 type Service struct {
 	Config
+	router *router.Router
 	// executionLock makes a repeated command wait for the execution of an interrupted one.
 	executionLock, setAsideLock *sched.Semaphore
 }
@@ -66,10 +69,14 @@ type executeRequest struct {
 
 // Serve adds the handlers.
 func Serve(config Config) {
-	s := &Service{Config: config, executionLock: sched.NewSemaphore(config.Scheduler, 1), setAsideLock: sched.NewSemaphore(config.Scheduler, 1)}
+	s := &Service{
+		Config: config, router: router.New(config.Scheduler, config.Transport, config.Agent),
+		executionLock: sched.NewSemaphore(config.Scheduler, 1), setAsideLock: sched.NewSemaphore(config.Scheduler, 1),
+	}
 	rpc.HandleJSON(config.Server, methodSurvey, s.handleSurvey)
 	rpc.HandleJSON(config.Server, methodSalvage, s.handleSalvage)
 	rpc.HandleJSON(config.Server, methodForce, s.handleForce)
+	rpc.HandleJSON(config.ClientServer, methodListUnreadable, s.handlePage)
 	handleAdmin(s, methodPlan, func(struct{}) (*Plan, error) {
 		_, plan, err := s.planRecovery(selectAll)
 		return plan, err

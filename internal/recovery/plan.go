@@ -54,6 +54,10 @@ type Group struct {
 	Problem string `json:"problem,omitempty"`
 }
 
+func (g *Group) hasSource() bool {
+	return isControl(g.Shard) || len(g.Copies) > 0 && g.Copies[0].HasState
+}
+
 // Plan is what a recovery would do.
 type Plan struct {
 	// Groups is in ID order, so the control group comes first.
@@ -175,7 +179,7 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Recovery.IntactUntil = s.time.Add(-*copies[0].Age).UTC().Truncate(time.Second)
 	}
 	switch {
-	case record.ID != clustermap.ControlShard && (len(copies) == 0 || !copies[0].HasState):
+	case !group.hasSource():
 		group.Problem = fmt.Sprintf("no node that serves has its index; start one of the nodes %v with its SSD", record.Nodes)
 	case len(group.Members) < clustermap.VoterCount || !isUsable(group.Members[clustermap.QuorumSize-1]):
 		group.Problem = fmt.Sprintf("it needs %d running nodes; start the failed ones with empty SSDs", clustermap.QuorumSize)

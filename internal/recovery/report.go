@@ -51,7 +51,7 @@ func writeGroups(text *strings.Builder, groups []Group) {
 	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "GROUP\tCONTINUES FROM\tNEW MEMBERS\tCHANGES MAY BE LOST SINCE")
 	for _, group := range groups {
-		if group.Problem == "" {
+		if group.hasSource() {
 			fmt.Fprintf(table, "%s\t%s\t%v\t%s\n", formatGroupName(group.Shard), formatSource(&group), group.Members, formatLossStart(group.Recovery))
 		}
 	}
@@ -115,5 +115,6 @@ func formatResult(done *Plan, recovered []clustermap.Shard) string {
 		text.WriteString("\n")
 	}
 	writeLosses(&text, ids)
+	text.WriteString("\nSlides with tiles that are unreadable now. Tiles in stripes return with their capacity disks, so run\n`stripeseal unreadable` again once all nodes are up and have rebuilt their slot tables.\n")
 	return text.String()
 }

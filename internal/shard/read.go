@@ -100,7 +100,7 @@ func (r *tileReader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead,
 		case isInfoOnly || entry.Info.Size == 0:
 			*read.result = protocol.ReadResult{Info: entry.Info}
 		case entry.IsLost():
-			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.Info}
+			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeLost}
 		case entry.Location == read.location:
 		case len(remaining) > 0 && totalBytes+entry.Info.Size > protocol.MaxReadBytes:
 			read.result.Outcome = protocol.OutcomeDeferred

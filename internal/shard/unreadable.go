@@ -5,6 +5,8 @@ import (
 	"context"
 	"time"
 
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -42,8 +44,9 @@ func (l *leader) listUnreadable(sender caller, query *unreadableQuery) (codec.En
 }
 
 // ListUnreadable returns the unreadable tiles from start up to next, which is empty after the last key of the cluster.
-func (s *Service) ListUnreadable(start tile.RoutingKey, timeout time.Duration) (keys []tile.RoutingKey, next tile.RoutingKey, err error) {
-	reader, err := s.Router.Call(context.Background(), s.Maps.GetMap().FindShard(start).ID, codec.MethodListUnreadable, timeout, wire.AppendBytes(nil, start))
+// The caller must be a node.
+func ListUnreadable(shards *router.Router, current *clustermap.Map, start tile.RoutingKey, timeout time.Duration) (keys []tile.RoutingKey, next tile.RoutingKey, err error) {
+	reader, err := shards.Call(context.Background(), current.FindShard(start).ID, codec.MethodListUnreadable, timeout, wire.AppendBytes(nil, start))
 	if err != nil {
 		return nil, "", err
 	}

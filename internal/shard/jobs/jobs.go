@@ -80,15 +80,16 @@ func (j *Set) Schedule() {
 	if clusterMap == nil {
 		return
 	}
-	isUnderPressure := j.term.Replica.GetStatus().IsStagingUnderPressure
+	status := j.term.Replica.GetStatus()
 	j.runner.lock()
 	defer j.runner.unlock()
-	j.Sealer.updateSealThreshold(clusterMap, isUnderPressure)
+	j.Sealer.updateSealThreshold(clusterMap, status.IsStagingUnderPressure)
 	j.Sealer.scheduleSeal()
 	j.Reclaimer.scheduleFree(clusterMap)
 	j.Reclaimer.scheduleReferenceGrowth()
 	j.repairer.scheduleRepair(clusterMap)
 	j.compactor.scheduleCompaction(clusterMap)
+	j.startPrepared(jobLossMarking, func() func() error { return j.relocator.prepareLossMarking(status.LostPayloads) })
 	j.startPrepared(jobCatalogCleanup, j.catalog.PrepareCleanup)
 	j.term.Caches.Filters.RemoveIdle(j.term.Now())
 	j.Splitter.scheduleSplit(clusterMap)

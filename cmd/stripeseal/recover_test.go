@@ -1,0 +1,146 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/localcluster"
+	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/node"
+	"stripeseal/internal/status"
+)
+
+// recordedCluster is a cluster with sealed, staged and deleted tiles, and the record of them.
+type recordedCluster struct {
+	*localcluster.Cluster
+	t         *testing.T
+	directory string
+	client    *client.Client
+	// contents has nil for a deleted tile.
+	contents    map[string][]byte
+	stagedBytes int64
+}
+
+func startRecordedCluster(t *testing.T, nodeCount int) *recordedCluster {
+	c := &recordedCluster{t: t, directory: t.TempDir(), contents: map[string][]byte{}}
+	c.Cluster = clustertest.Start(t, localcluster.Options{Directory: c.directory, NodeCount: nodeCount, ShardCount: 3, ChunkSize: 64 << 10, IsVolatile: true})
+	var err error
+	c.client, err = client.Dial(t.Context(), c.GetClientConfig())
+	requireNoError(t, err)
+	t.Cleanup(func() { c.client.Close() })
+	requireNoError(t, c.client.CreateBucket(t.Context(), "slides"))
+	clustertest.WaitForHealth(t, c.Cluster, status.HealthOK, time.Minute)
+	for slide := range 12 {
+		var tiles []client.Tile
+		for index := range 100 {
+			key := fmt.Sprintf("slide-%d/%d", slide, index)
+			c.contents[key] = bytes.Repeat([]byte(key), 500)
+			tiles = append(tiles, client.Tile{Key: key, Data: c.contents[key]})
+		}
+		for _, result := range c.client.PutBatch(t.Context(), "slides", tiles) {
+			requireNoError(t, result.Err)
+		}
+		requireNoError(t, c.client.Delete(t.Context(), "slides", tiles[0].Key))
+		c.contents[tiles[0].Key] = nil
+	}
+	// The last changes reach the standbys within a tick, and the seals end.
+	waitUntil(t, "the staged bytes are constant", func() bool {
+		previous := c.stagedBytes
+		time.Sleep(2 * time.Second)
+		c.stagedBytes = clustertest.WaitForHealth(t, c.Cluster, status.HealthOK, time.Minute).StagedBytes
+		return c.stagedBytes == previous
+	})
+	return c
+}
+
+// killNodes kills the first count nodes, which are members of the control group and of shard 1.
+func (c *recordedCluster) killNodes(count int, damage func(stateDirectory string)) {
+	for index := range count {
+		requireNoError(c.t, c.KillNode(index))
+		damage(node.GetStateDirectory(c.Nodes[index].Directory))
+	}
+}
+
+func (c *recordedCluster) startNodes(count int) {
+	for index := range count {
+		requireSuccess(c.t, "cluster", "start-node", "--dir", c.directory, strconv.Itoa(index))
+	}
+}
+
+// verifyTiles requires right answers, and errors for exactly the listed tiles. It returns their size.
+func (c *recordedCluster) verifyTiles() (lostBytes int64) {
+	t := c.t
+	clustertest.WaitForHealth(t, c.Cluster, status.HealthOK, time.Minute)
+	var unreadable []string
+	keys := slices.Sorted(maps.Keys(c.contents))
+	for index, result := range c.client.GetBatch(t.Context(), "slides", keys) {
+		key, expected, data, err := keys[index], c.contents[keys[index]], result.Data, result.Err
+		switch isNotFound := errors.Is(err, client.ErrNotFound); {
+		case err != nil && !isNotFound && expected != nil:
+			unreadable, lostBytes = append(unreadable, key), lostBytes+int64(len(expected))
+		case isNotFound != (expected == nil) || !bytes.Equal(data, expected):
+			t.Fatalf("tile %s has %d bytes and error %v, expected %d bytes", key, len(data), err, len(expected))
+		}
+	}
+	listing := requireSuccess(t, "unreadable", "--dir", c.directory, "--tiles")
+	isUnlisted := func(key string) bool { return !strings.Contains(listing, strconv.Quote(key)) }
+	if strings.Count(listing, `"slide-`) != len(unreadable) || slices.ContainsFunc(unreadable, isUnlisted) {
+		t.Fatalf("the unreadable tiles are %q, but the listing is:\n%s", unreadable, listing)
+	}
+	for _, key := range unreadable {
+		_, err := c.client.Put(t.Context(), "slides", client.Tile{Key: key, Data: c.contents[key]})
+		requireNoError(t, err)
+	}
+	requireSubstring(t, requireSuccess(t, "unreadable", "--dir", c.directory), "No tile is known to be unreadable")
+	requireSuccess(t, "credential", "list", "--dir", c.directory)
+	return lostBytes
+}
+
+func TestRecoverFromThreeLostSSDs(t *testing.T) {
+	c := startRecordedCluster(t, 5)
+	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory, "--yes"), "Every group has a quorum")
+	c.killNodes(3, func(state string) { requireNoError(t, os.RemoveAll(state)) })
+	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory), "Nothing has been changed")
+	output := requireSuccess(t, "recover", "--dir", c.directory, "--yes")
+	for _, expected := range []string{"Recovered groups: 4", "CAN RETURN", `"slide-`} {
+		requireSubstring(t, output, expected)
+	}
+	if lostBytes := c.verifyTiles(); lostBytes == 0 || lostBytes > c.stagedBytes {
+		t.Fatalf("%d bytes are lost, expected some of the %d staged bytes", lostBytes, c.stagedBytes)
+	}
+}
+
+func TestRecoverFromSetAsideState(t *testing.T) {
+	c := startRecordedCluster(t, 7)
+	c.killNodes(5, func(state string) { requireNoError(t, os.Remove(filepath.Join(state, "journal.manifest"))) })
+	c.startNodes(5)
+	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory, "--yes"), "set-aside-1")
+	if lostBytes := c.verifyTiles(); lostBytes > 0 {
+		t.Fatalf("%d bytes are lost, although the set-aside journals have every fragment", lostBytes)
+	}
+}
+
+func TestOldMembersReturnAfterARecovery(t *testing.T) {
+	c := startRecordedCluster(t, 8)
+	c.killNodes(3, func(string) {})
+	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory, "--yes"), "fenced for good")
+	for slide := range 12 {
+		key := fmt.Sprintf("slide-%d/1", slide)
+		requireNoError(t, c.client.Delete(t.Context(), "slides", key))
+		c.contents[key] = nil
+	}
+	c.startNodes(3)
+	if lostBytes := c.verifyTiles(); lostBytes > c.stagedBytes {
+		t.Fatalf("%d bytes are lost, but only %d were staged", lostBytes, c.stagedBytes)
+	}
+}

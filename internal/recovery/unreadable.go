@@ -1,0 +1,110 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// pageTimeout bounds one page of a shard's listing, with the wait for its leader to verify its chunks.
+	pageTimeout = 15 * time.Second
+	// listConcurrency is the number of shards that are listed at a time.
+	listConcurrency = 32
+)
+
+// page is a result of shard.ListUnreadable.
+type page struct {
+	Keys []tile.RoutingKey `json:"keys"`
+	Next tile.RoutingKey   `json:"next"`
+}
+
+func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response page, err error) {
+	if err := s.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
+		return response, err
+	}
+	response.Keys, response.Next, err = shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
+	return response, err
+}
+
+// VisitUnreadable visits, one at a time, the tiles whose staged content is lost or whose stripe lacks more chunks
+// than its parity. After an error, it has visited those of the other shards.
+func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key string)) error {
+	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, protocol.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
+	if err != nil {
+		return err
+	}
+	if response.Map == nil {
+		return fmt.Errorf("get the cluster map from %s: %s", address, response.Message)
+	}
+	// The node that has just answered comes first, so that dead ones delay no page.
+	sender := &Command{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: append([]string{address}, c.Addresses...)}
+	var mutex sync.Mutex
+	shards := response.Map.Shards
+	failures := make([]error, len(shards))
+	sched.RunLimited(c.Scheduler, len(shards), listConcurrency, func(index int) {
+		failures[index] = sender.visitShard(ctx, &shards[index], func(key tile.RoutingKey) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			visit(key.Split())
+		})
+	})
+	return errors.Join(failures...)
+}
+
+func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit func(tile.RoutingKey)) error {
+	for start := group.Range.Start; ; {
+		listed, _, err := callAnyNode[page](ctx, c, methodListUnreadable, 2*pageTimeout, start)
+		if err != nil {
+			return fmt.Errorf("the list lacks shard %d: %w", group.ID, err)
+		}
+		for _, key := range listed.Keys {
+			visit(key)
+		}
+		if listed.Next == "" || !group.Range.Contains(listed.Next) {
+			return nil
+		}
+		start = listed.Next
+	}
+}
+
+// PrintUnreadable prints the slides that have unreadable tiles, or each such tile if listsTiles.
+func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
+	type slide struct{ bucket, prefix string }
+	tileCounts := map[slide]int{}
+	var writeErr error
+	listErr := c.VisitUnreadable(ctx, func(bucket, key string) {
+		tileCounts[slide{bucket, tile.GetLocalityPrefix(key)}]++
+		if listsTiles && writeErr == nil {
+			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q\n", bucket, key)
+		}
+	})
+	table := tabwriter.NewWriter(c.Output, 0, 0, 2, ' ', 0)
+	switch {
+	case listsTiles:
+	case len(tileCounts) > 0:
+		fmt.Fprintln(table, "BUCKET\tSLIDE\tUNREADABLE TILES")
+		compareSlides := func(a, b slide) int {
+			return cmp.Or(strings.Compare(a.bucket, b.bucket), strings.Compare(a.prefix, b.prefix))
+		}
+		for _, listed := range slices.SortedFunc(maps.Keys(tileCounts), compareSlides) {
+			fmt.Fprintf(table, "%s\t%q\t%d\n", listed.bucket, listed.prefix, tileCounts[listed])
+		}
+	case listErr == nil:
+		fmt.Fprintln(table, "No tile is known to be unreadable.")
+	}
+	return errors.Join(listErr, writeErr, table.Flush())
+}

@@ -1,0 +1,134 @@
+package simtest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+// reportRejector is the output of an operator who gets the plan, but not the report.
+type reportRejector struct{}
+
+func (reportRejector) Write(text []byte) (int, error) {
+	if bytes.Contains(text, []byte("Recovered groups")) {
+		return 0, errInjected
+	}
+	return len(text), nil
+}
+
+func (s *recoveryScenario) listChunkIDs(machine *simcluster.Machine) (ids []chunkstore.ChunkID) {
+	for _, chunk := range (&trial{Cluster: s.Cluster}).listChunks(machine) {
+		ids = append(ids, chunk.ID)
+	}
+	return ids
+}
+
+func (s *recoveryScenario) countChunks() (count int) {
+	for _, machine := range s.Machines {
+		count += len(s.listChunkIDs(machine))
+	}
+	return count
+}
+
+// The two survivors were down while a slide was sealed and a tile was deleted.
+func TestChunksOfLostEntriesStayUntilTheReport(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1}, func(s *recoveryScenario) {
+		stagedBytes, members := s.GetStatus().StagedBytes, s.chooseMembers(1, 5)
+		survivors, lost := members[:2], members[2:]
+		for _, machine := range survivors {
+			machine.Kill()
+		}
+		s.Sleep(5 * time.Second)
+		countBefore := s.countChunks()
+		s.putTiles(s.newTiles("late", 200))
+		s.Require(s.client.Delete(background, simcluster.Bucket, "old-0/000"))
+		s.Sleep(3 * time.Second)
+		for _, machine := range lost {
+			machine.Kill()
+			machine.WipeSSD()
+		}
+		startIfStopped(members...)
+		count := s.countChunks()
+		if count <= countBefore {
+			s.Fatalf("the disks have %d chunks, expected more than %d", count, countBefore)
+		}
+		command := s.newCommand(nil)
+		command.Output = reportRejector{}
+		if err := command.Recover(background, true); !errors.Is(err, errInjected) {
+			s.Fatalf("recover returned %v, expected the error of its output", err)
+		}
+		s.Sleep(time.Minute)
+		if remaining := s.countChunks(); remaining != count {
+			s.Fatalf("the disks have %d chunks before the report, expected all %d", remaining, count)
+		}
+		s.runRecovery(true, "shard 1: changes may be lost since its node last ran with a leader", "CAN RETURN")
+		s.Sleep(30 * time.Second)
+		if remaining := s.countChunks(); remaining != countBefore {
+			s.Fatalf("the disks have %d chunks after the report, expected the %d that the index refers to", remaining, countBefore)
+		}
+		for _, lostTile := range s.newTiles("late", 200) {
+			s.allowed[lostTile.Key] = [][]byte{nil}
+		}
+		s.verifyRecovered(stagedBytes)
+	})
+}
+
+func TestFencedNodeFreesNoChunk(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1}, func(s *recoveryScenario) {
+		absent := s.chooseMembers(1, 3)
+		holder := s.Machines[slices.IndexFunc(s.Machines, func(machine *simcluster.Machine) bool {
+			return !slices.Contains(absent, machine) && len(s.listChunkIDs(machine)) > 0
+		})]
+		chunks := chunkstore.NewNodeClient(s.Network.Attach(s.Main, "fenced:1", ""), absent[0].Node.Identity.Incarnation)
+		s.Require(chunks.Free(holder.Address, []chunkstore.ChunkID{{}}))
+		s.failUnderLoad(absent, func(*simcluster.Machine) {})
+		s.runRecovery(true, "fenced for good")
+		ids := s.listChunkIDs(holder)
+		if err := chunks.Free(holder.Address, ids); err == nil || len(s.listChunkIDs(holder)) != len(ids) {
+			s.Fatalf("a free by a fenced node returned %v, and left %d of %d chunks", err, len(s.listChunkIDs(holder)), len(ids))
+		}
+	})
+}
+
+func TestShardWithLostTilesSplits(t *testing.T) {
+	options := simcluster.Options{ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 900 }}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		stagedBytes, lost := s.GetStatus().StagedBytes, s.chooseMembers(1, 3)
+		s.failUnderLoad(lost, (*simcluster.Machine).WipeSSD)
+		startIfStopped(lost...)
+		s.runRecovery(true, "UNREADABLE TILES")
+		s.writeSlides("more")
+		s.WaitForStatus("a split", time.Minute, func(*status.Status) bool { return len(s.findNewestMap().Shards) > 1 })
+		s.verifyRecovered(stagedBytes)
+	})
+}
+
+func TestTilesOfStripesBeyondTheirParityAreListed(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.CacheSize, config.PayloadCacheSize = 1, -1 }}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		emptied := s.chooseMembers(1, 3)
+		for _, machine := range emptied {
+			machine.Kill()
+			machine.WipeCapacityDisks()
+		}
+		startIfStopped(emptied...)
+		s.Sleep(10 * time.Second)
+		unreadable := s.requireListed()
+		if len(unreadable) == 0 {
+			s.Fatalf("no tile is unreadable without three of five capacity disks")
+		}
+		for number := range 6 {
+			_, err := s.client.DeletePrefix(background, simcluster.Bucket, fmt.Sprint("old-", number, "/"), time.Time{})
+			s.Require(err)
+		}
+		s.WaitUntilHealthy()
+	})
+}
