@@ -6,7 +6,7 @@ import "stripeseal/internal/clustermap"
 // groups can take that room. The entry then blocks all later ones, including the seals and deletes
 // that would free space. Only a leader that lacks the entry can drop it.
 
-// blockedEntryTicks is below abstainTicks, so that a second holder of the entry gives up too while
+// blockedEntryTicks is below campaignBackoffTicks, so that a second holder of the entry gives up too while
 // the first still abstains.
 const blockedEntryTicks = 10
 

@@ -159,7 +159,7 @@ func (r *replica) finishRecovery(recovery *tailRecovery, undecodable []codedEntr
 	e.recoveryFailureCount++
 	if e.recoveryFailureCount >= maxRecoveryFailureCount {
 		r.logger.Warn("declining leadership: the payload of an entry that may be committed is unavailable", "term", r.term, "index", removedIndex)
-		e.abstainTick = r.host.tick.Load() + abstainTicks
+		e.abstainTick = r.host.tick.Load() + campaignBackoffTicks
 		r.withdrawReports(removedIndex - 1)
 	}
 }

@@ -24,8 +24,8 @@ const (
 	voteSyncFactor = 2
 	// maxVoteWait limits that time, because the sync may have spanned a pause of the process.
 	maxVoteWait = 2 * time.Second
-	// preVoteLeniencyTicks covers the skew between the timeouts of a leader's followers.
-	preVoteLeniencyTicks = 2
+	// preVoteToleranceTicks covers the skew between the timeouts of a leader's followers.
+	preVoteToleranceTicks = 2
 	// suspicionTicks leaves an idle leader's next batch 200 ms to be late.
 	suspicionTicks = 3
 	// verificationGraceTicks is how long a restarted replica waits for the reports of all voters.
@@ -157,7 +157,7 @@ func (r *replica) mayVoteFor(term uint64, last entryID) bool {
 
 func (r *replica) noteLeaderContact(m *message) {
 	if m.term >= r.term {
-		r.election.contactTick = r.host.getPeer(m.from.getNode()).heardTick.Load()
+		r.election.contactTick = r.host.getPeer(m.from.getNode()).lastReceiveTick.Load()
 	}
 }
 
@@ -179,7 +179,7 @@ func (r *replica) pollFollower(tick int64) {
 		if r.election.campaignTime == sched.Forever && r.canCampaign() {
 			r.scheduleCampaign(r.getStaggerDelay())
 		}
-	case r.getLeaderSilence(tick) >= r.host.timeoutTicks.Load() || r.host.getPeer(r.leaderID.getNode()).isUnreachable():
+	case r.getTicksSinceLeaderMessage(tick) >= r.host.timeoutTicks.Load() || r.host.getPeer(r.leaderID.getNode()).isUnreachable():
 		r.forgetLeader()
 	case r.payloads.hasLostCopy:
 		r.sendMessage(message{kind: kindAuditRequest, to: r.leaderID})
@@ -194,11 +194,11 @@ func (r *replica) pollFollower(tick int64) {
 func (r *replica) suspectLeader() {
 	if r.leaderID != 0 {
 		e, p := &r.election, r.host.getPeer(r.leaderID.getNode())
-		e.contactTick = min(e.contactTick, max(p.heardTick.Load()-suspicionTicks, p.batchTick.Load()))
+		e.contactTick = min(e.contactTick, max(p.lastReceiveTick.Load()-suspicionTicks, p.batchTick.Load()))
 	}
 }
 
-func (r *replica) getLeaderSilence(tick int64) int64 { return tick - r.election.contactTick }
+func (r *replica) getTicksSinceLeaderMessage(tick int64) int64 { return tick - r.election.contactTick }
 
 // forgetLeader lets the replica vote again: Raft ignores vote requests while it knows a leader.
 func (r *replica) forgetLeader() {
@@ -262,7 +262,7 @@ func (r *replica) campaignIfDue() {
 func (r *replica) handleVoteRequest(m *message) {
 	if r.role == raft.StateFollower && r.leaderID != 0 {
 		r.suspectLeader()
-		isSuspect := r.getLeaderSilence(r.host.tick.Load()) >= r.host.timeoutTicks.Load()-preVoteLeniencyTicks
+		isSuspect := r.getTicksSinceLeaderMessage(r.host.tick.Load()) >= r.host.timeoutTicks.Load()-preVoteToleranceTicks
 		if isSuspect || m.from == r.leaderID && m.term > r.term || r.host.getPeer(r.leaderID.getNode()).isSendFailing.Load() {
 			r.forgetLeader()
 		}

@@ -21,8 +21,8 @@ const (
 	probingStallTicks = 2
 	// caughtUpTicks is how far a follower may lag and still count as caught up.
 	caughtUpTicks = 5
-	// abstainTicks is how long a leader that cannot serve lets others campaign.
-	abstainTicks = 20
+	// campaignBackoffTicks is how long a leader that cannot serve lets others campaign.
+	campaignBackoffTicks = 20
 )
 
 // admission is a proposal that is not applied yet.
@@ -92,7 +92,7 @@ func (r *replica) stepDown() {
 // abstainFromLeading steps down and lets the other voters campaign first.
 func (r *replica) abstainFromLeading(reason string) {
 	r.logger.Warn("stepping down", "term", r.term, "reason", reason)
-	r.election.abstainTick = r.host.tick.Load() + abstainTicks
+	r.election.abstainTick = r.host.tick.Load() + campaignBackoffTicks
 	r.stepDown()
 }
 

@@ -40,8 +40,8 @@ type peer struct {
 	space              atomic.Uint64
 	isSendFailing      atomic.Bool
 	declinesLeadership atomic.Bool
-	// batchTick is when the last batch arrived. heardTick adds the ticks that the peer then skipped.
-	batchTick, heardTick atomic.Int64
+	// batchTick is when the last batch arrived. lastReceiveTick adds the ticks that the peer then skipped.
+	batchTick, lastReceiveTick atomic.Int64
 	// neededTick is when a replica of this node last depended on the peer.
 	neededTick atomic.Int64
 	// lateConfirmTick is when the peer last failed to answer a confirmation in time.
@@ -51,21 +51,21 @@ type peer struct {
 
 	mutex sync.Mutex
 	// marks has the highest mark of each incarnation; the last heard incarnation comes last.
-	marks          []mark
-	checkedMark    mark
-	hearsThisNode  bool
-	requestedTick  int64
-	challengeTick  int64
-	isHeartbeatDue bool
-	messages       []byte
-	payloads       [][]byte
-	payloadSize    int
+	marks                   []mark
+	checkedMark             mark
+	isReceivingFromThisNode bool
+	requestedTick           int64
+	challengeTick           int64
+	isHeartbeatDue          bool
+	messages                []byte
+	payloads                [][]byte
+	payloadSize             int
 }
 
 func newPeer(host *Host, node clustermap.NodeID) *peer {
 	p := &peer{host: host, node: node, requestedTick: neverTick, challengeTick: neverTick}
 	p.batchTick.Store(neverTick)
-	p.heardTick.Store(neverTick)
+	p.lastReceiveTick.Store(neverTick)
 	p.neededTick.Store(neverTick)
 	p.lateConfirmTick.Store(neverTick)
 	p.livenessTick.Store(host.tick.Load())
@@ -99,13 +99,13 @@ func (p *peer) isUnreachable() bool {
 	return p.isSendFailing.Load() && p.host.tick.Load()-p.batchTick.Load() >= unreachableTicks
 }
 
-func (p *peer) isHeard() bool {
-	return p.host.tick.Load()-p.heardTick.Load() < p.host.timeoutTicks.Load() && !p.isUnreachable()
+func (p *peer) hasReceived() bool {
+	return p.host.tick.Load()-p.lastReceiveTick.Load() < p.host.timeoutTicks.Load() && !p.isUnreachable()
 }
 
 // updateLiveness is called with the mutex held.
 func (p *peer) updateLiveness() {
-	if isLive := p.hearsThisNode && p.isHeard(); isLive != p.isLive.Load() {
+	if isLive := p.isReceivingFromThisNode && p.hasReceived(); isLive != p.isLive.Load() {
 		p.livenessTick.Store(p.host.tick.Load())
 		p.isLive.Store(isLive)
 		p.host.noteActivity()
@@ -152,18 +152,18 @@ func (p *peer) acceptBatch(received *batch) bool {
 		}
 		return false
 	}
-	if !p.isHeard() || p.bootID.Load() != received.mark.bootID {
-		p.hearsThisNode = false
+	if !p.hasReceived() || p.bootID.Load() != received.mark.bootID {
+		p.isReceivingFromThisNode = false
 		p.updateLiveness()
 		p.incarnation.Store(received.mark.incarnation)
 		p.bootID.Store(received.mark.bootID)
 		p.scheduleHeartbeat()
 	}
 	p.batchTick.Store(tick)
-	p.heardTick.Store(tick + received.skippedTickCount)
+	p.lastReceiveTick.Store(tick + received.skippedTickCount)
 	p.space.Store(uint64(received.space))
 	if heard := &received.heartbeat; received.hasHeartbeat {
-		p.hearsThisNode = heard.hearsRecipient && heard.recipientMark.bootID == p.host.boots.getCurrent().bootID
+		p.isReceivingFromThisNode = heard.hearsRecipient && heard.recipientMark.bootID == p.host.boots.getCurrent().bootID
 		p.declinesLeadership.Store(heard.declinesLeadership)
 		p.updateLiveness()
 	}
@@ -270,7 +270,7 @@ func (p *peer) sendBatch() {
 	if sent.hasHeartbeat {
 		tick := h.tick.Load()
 		sent.heartbeat = heartbeat{
-			address: h.self.getAddress(), isRequest: tick-p.neededTick.Load() < heartbeatLingerTicks, hearsRecipient: p.isHeard(),
+			address: h.self.getAddress(), isRequest: tick-p.neededTick.Load() < heartbeatLingerTicks, hearsRecipient: p.hasReceived(),
 			declinesLeadership: tick < h.declineLeadershipTick.Load(), checkedMark: p.checkedMark,
 		}
 		if len(p.marks) > 0 {

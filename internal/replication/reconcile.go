@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// settleTicks is how long a node must be live before it is handed a leadership.
-	settleTicks = 10
+	// minLiveTicks is how long a node must be live before it is handed a leadership.
+	minLiveTicks = 10
 	// transferTimeoutTicks bounds each phase of a transfer; transferRetryTicks follows a failed one.
 	transferTimeoutTicks = 4
 	transferRetryTicks   = 30
@@ -239,7 +239,7 @@ func (r *replica) startTransfer(nodes []clustermap.NodeID, tick int64) {
 	for _, node := range nodes {
 		for _, f := range r.leader.followers {
 			if p := f.peer; p.node == node && f.isVoter && r.isCaughtUp(f) && tick >= max(t.retryTick, f.slowTick) &&
-				tick-p.livenessTick.Load() >= settleTicks && !p.declinesLeadership.Load() {
+				tick-p.livenessTick.Load() >= minLiveTicks && !p.declinesLeadership.Load() {
 				t.target, t.startTick, t.phaseTick = f, tick, tick
 				r.dispatchAppends()
 				return

@@ -128,7 +128,7 @@ func TestBatchForAnotherNodeIsDropped(t *testing.T) {
 		successor.address = removed.address
 		c.startNode(successor)
 		c.sleepFor(time.Second)
-		if p := successor.host.getPeer(1); p.isHeard() {
+		if p := successor.host.getPeer(1); p.hasReceived() {
 			t.Error("node 6 has taken the batches for node 5 as its own")
 		}
 	})

@@ -74,7 +74,7 @@ func (h *Host) planPeriod(tick int64, now time.Duration) *tickPeriod {
 	period := &tickPeriod{firstTick: tick, tickCount: idleTickCount - int64(phase/tickInterval), startTime: now + tickInterval/2 - phase%tickInterval, isIdle: true}
 	for _, p := range h.peers.list() {
 		if p.isLive.Load() {
-			period.tickCount = max(min(period.tickCount, p.heardTick.Load()+h.timeoutTicks.Load()-tick), 1)
+			period.tickCount = max(min(period.tickCount, p.lastReceiveTick.Load()+h.timeoutTicks.Load()-tick), 1)
 		}
 	}
 	return period

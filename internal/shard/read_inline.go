@@ -75,7 +75,8 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.
 		read := &reads[index]
 		key = reader.Key(key)
 		read.key = tile.NewRoutingKey(bucket, key)
-		if read.entry = current.term.Caches.Entries.FindEntry(read.key); read.entry == nil || sender.checkAccess(clustermap.VerbRead, bucket, key, read.key) != nil {
+		read.entry = current.term.Caches.Entries.FindEntry(read.key)
+		if read.entry == nil || sender.checkAccess(clustermap.VerbRead, bucket, key, read.key) != nil {
 			return nil
 		}
 		totalBytes += read.entry.Info.Size

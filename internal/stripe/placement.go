@@ -40,11 +40,11 @@ func (s *store) fitGeometry(nodes []clustermap.Node, cause device.Cause, worstRa
 		fillLimits = fillLimits[1:]
 	}
 	for _, fillLimit := range fillLimits {
-		hasRoom := func(node *clustermap.Node) bool {
+		hasCapacity := func(node *clustermap.Node) bool {
 			return node.FillPercent < fillLimit && isEligible(node) && !s.health.wasFull(node, cause)
 		}
-		if widest, isPossible := segment.ChooseGeometry(memberCount, countDestinations(nodes, rackLimit, hasRoom)); isPossible {
-			return newFreeSpace(nodes, hasRoom).narrowGeometry(memberCount, widest), true
+		if widest, isPossible := segment.ChooseGeometry(memberCount, countDestinations(nodes, rackLimit, hasCapacity)); isPossible {
+			return newFreeSpace(nodes, hasCapacity).narrowGeometry(memberCount, widest), true
 		}
 	}
 	// Only a write shows which of the nodes that were full have room again.

@@ -89,12 +89,12 @@ func getRackLimit(nodes []clustermap.Node, maxFillPercent int) int {
 // PredictMargin returns the fewest parity chunks that a stripe has left without the stopped nodes, if
 // it is written before the map changes. It is negative if such a stripe could be unreadable.
 func PredictMargin(nodes []clustermap.Node, isStopped func(node *clustermap.Node) bool) int {
-	hasRoom := func(node *clustermap.Node) bool {
+	hasCapacity := func(node *clustermap.Node) bool {
 		return node.State == clustermap.NodeUp && !node.IsDraining && node.FillPercent < nearlyFullPercent
 	}
 	// The narrowest stripe has the fewest parity chunks.
 	memberCount := countMembers(nodes)
-	widest, _ := segment.ChooseGeometry(memberCount, max(countDestinations(nodes, noRackLimit, hasRoom), clustermap.VoterCount))
-	geometry := newFreeSpace(nodes, hasRoom).narrowGeometry(memberCount, widest)
+	widest, _ := segment.ChooseGeometry(memberCount, max(countDestinations(nodes, noRackLimit, hasCapacity), clustermap.VoterCount))
+	geometry := newFreeSpace(nodes, hasCapacity).narrowGeometry(memberCount, widest)
 	return geometry.ParityCount - countDestinations(nodes, getRackLimit(nodes, nearlyFullPercent), isStopped)
 }

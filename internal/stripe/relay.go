@@ -30,9 +30,9 @@ func isUnreachable(err error) bool {
 	return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost)
 }
 
-// listCutOff returns the positions on nodes that are up and do not answer, if the fetch needs them
+// listUnreachable returns the positions on nodes that are up and do not answer, if the fetch needs them
 // and they are enough for it.
-func (f *fetch) listCutOff() (positions []int) {
+func (f *fetch) listUnreachable() (positions []int) {
 	if f.route != nil || f.isComplete(f.getProgress()) {
 		return nil
 	}
@@ -56,7 +56,7 @@ func (f *fetch) listCutOff() (positions []int) {
 
 // findRoute returns nil unless the fetch needs a relay, and another node answers within timeout.
 func (f *fetch) findRoute(timeout time.Duration) *relayRoute {
-	s, nodes, positions := f.store, f.clusterMap.Nodes, f.listCutOff()
+	s, nodes, positions := f.store, f.clusterMap.Nodes, f.listUnreachable()
 	if len(positions) == 0 {
 		return nil
 	}

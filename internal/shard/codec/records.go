@@ -64,7 +64,8 @@ func DecodeVersioned(name string, value []byte, decode func(reader *wire.Reader)
 	if version := reader.Byte(); version > FormatVersion {
 		return fmt.Errorf("%s has format version %d, but this release reads up to %d", name, version, FormatVersion)
 	}
-	if decode(reader); reader.Err() != nil {
+	decode(reader)
+	if reader.Err() != nil {
 		return fmt.Errorf("decode %s: %w", name, reader.Err())
 	}
 	return nil

@@ -103,8 +103,11 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 		if slide == "" || !strings.HasPrefix(string(added.key), string(slide)) || len(added.slide) > len(slide) {
 			slide = added.getSlide()
 			var isKnown bool
-			if groupIndex, isKnown = groupIndexes[slide]; !isKnown {
-				groupIndex, groupIndexes[slide], groups = len(groups), len(groups), append(groups, nil)
+			groupIndex, isKnown = groupIndexes[slide]
+			if !isKnown {
+				groupIndex = len(groups)
+				groupIndexes[slide] = len(groups)
+				groups = append(groups, nil)
 			}
 		}
 		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size, Index: index})
@@ -122,7 +125,8 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 				packed[index].partialKey = member.Key
 			}
 		}
-		stripes, restCount = append(stripes, packed), restCount-len(packed)
+		stripes = append(stripes, packed)
+		restCount -= len(packed)
 		for index, group := range groups {
 			groups[index] = slices.DeleteFunc(group, func(member segment.Tile) bool { return isPacked[member.Index] })
 		}
@@ -237,7 +241,8 @@ func (r *relocator) restageTiles(tiles []*liveTile, cause device.Cause) error {
 			if err := verifyTiles(tiles[:1]); err != nil {
 				return err
 			}
-			payload, offset = append(payload, tiles[0].data), offset+tiles[0].size
+			payload = append(payload, tiles[0].data)
+			offset += tiles[0].size
 		}
 		if err := r.term.CommitWithRetry(relocation, payload); err != nil {
 			return err

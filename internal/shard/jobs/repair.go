@@ -59,7 +59,9 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 			case chunkOffline:
 				found.margin--
 			case chunkLost:
-				found.positions, found.margin, found.isDraining = append(found.positions, position), found.margin-1, false
+				found.positions = append(found.positions, position)
+				found.margin--
+				found.isDraining = false
 			case chunkDraining:
 				found.positions = append(found.positions, position)
 			}

@@ -24,7 +24,8 @@ func newSealSelection(tiles []*liveTile) *sealSelection {
 			selected = &selectedPayload{}
 			selection.payloads[member.source.PayloadIndex] = selected
 		}
-		selected.size, selected.offsets = selected.size+member.size, append(selected.offsets, member.source.Offset)
+		selected.size += member.size
+		selected.offsets = append(selected.offsets, member.source.Offset)
 	}
 	for _, selected := range selection.payloads {
 		slices.Sort(selected.offsets)

@@ -112,10 +112,12 @@ func (s *childCopy) readRecords(keys []tile.RoutingKey) (records []state.Importe
 	err = s.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 		for _, key := range keys {
 			read := tileindex.ReadRecord(index, key)
-			if size += len(key) + len(read.Entry.Info.Attributes); read.Entry.Location.IsStaged() {
+			size += len(key) + len(read.Entry.Info.Attributes)
+			if read.Entry.Location.IsStaged() {
 				size += read.Entry.Info.Size
 			}
-			if segments[read.Entry.Location.Segment] = struct{}{}; len(records) > 0 && (size > importSliceBytes || len(segments) > importSliceSegmentCount) {
+			segments[read.Entry.Location.Segment] = struct{}{}
+			if len(records) > 0 && (size > importSliceBytes || len(segments) > importSliceSegmentCount) {
 				return
 			}
 			records = append(records, state.ImportedRecord{Key: key, Exists: read.Exists, Entry: read.Entry, CatalogAt: read.Generation})

@@ -68,7 +68,8 @@ func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint
 	if load == writeLoad && !isInSlide(key) {
 		t.flatWriteCount++
 	}
-	if t.sampleCount++; len(t.samples) < loadSampleCount {
+	t.sampleCount++
+	if len(t.samples) < loadSampleCount {
 		t.samples = append(t.samples, key)
 	} else if index := random() % t.sampleCount; index < loadSampleCount {
 		t.samples[index] = key
@@ -95,12 +96,14 @@ func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCoun
 	}
 	slices.Sort(samples)
 	if busiest := samples[len(samples)/2].GetLocality(); keys.Start > busiest || strings.HasPrefix(string(keys.End), string(busiest)) {
-		if windowLimit *= resplitFactor; load < windowLimit {
+		windowLimit *= resplitFactor
+		if load < windowLimit {
 			return nil
 		}
 	}
 	if len(previous) > 0 && isBalanced(samples, previous...) {
-		if t.agreedCount++; t.agreedCount >= slideWindowCount || !isInSlide(previous[0]) {
+		t.agreedCount++
+		if t.agreedCount >= slideWindowCount || !isInSlide(previous[0]) {
 			return shortenSplitKeys(samples, previous)
 		}
 		t.candidates = previous

@@ -51,7 +51,8 @@ func (r *relocator) readStagedTiles(tiles []*liveTile, cause device.Cause) ([]*l
 			continue
 		}
 		index := staged.source.PayloadIndex
-		if uncached[index] = append(uncached[index], staged); len(uncached[index]) > 1 {
+		uncached[index] = append(uncached[index], staged)
+		if len(uncached[index]) > 1 {
 			continue
 		}
 		if ref, isStaged := r.findPayload(index); isStaged {
@@ -90,7 +91,8 @@ func readPayloadRanges(replica replication.Replica, ref replication.PayloadRef, 
 		if staged.data != nil {
 			continue
 		}
-		if staged.data, err = replica.ReadPayload(ref, staged.source.Offset, staged.size, staged.checksum, cause); err != nil {
+		staged.data, err = replica.ReadPayload(ref, staged.source.Offset, staged.size, staged.checksum, cause)
+		if err != nil {
 			return err
 		}
 	}

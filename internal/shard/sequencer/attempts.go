@@ -89,7 +89,8 @@ func (p *Sequencer) findAttempt(precondition *WritePrecondition) (*Submission, e
 	isRemembered := p.results.covers(precondition.Fence)
 	if !isApplied && precondition.Fence.Term < p.Term {
 		var err error
-		if result, isApplied, isRemembered, err = p.findEarlierResult(precondition); err != nil {
+		result, isApplied, isRemembered, err = p.findEarlierResult(precondition)
+		if err != nil {
 			return nil, protocol.NewError(protocol.StatusInterrupted, "read the result log: %v", err)
 		}
 	}
@@ -142,7 +143,8 @@ func (p *Sequencer) Refuse(precondition *WritePrecondition, cause error) (state.
 		} else if earlier == nil {
 			break
 		}
-		if earlier.done.Wait(context.Background(), p.Scheduler, sched.Forever); earlier.err == nil {
+		earlier.done.Wait(context.Background(), p.Scheduler, sched.Forever)
+		if earlier.err == nil {
 			return earlier.result, nil
 		}
 		cause = earlier.err

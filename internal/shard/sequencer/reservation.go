@@ -103,7 +103,8 @@ func (r *Reservations) Reserve(scheduler sched.Scheduler, refused *WritePrecondi
 	}
 	duration := minReservationDuration << min(refusalCount-refusalsBeforeReservation, maxReservationDoublings)
 	r.RunWhenFree(scheduler, refused.IsBlockedBy, scheduler.Now()+AdmissionTimeout, func() {
-		if r.removeOwn(refused); !slices.ContainsFunc(r.held, refused.IsBlockedBy) {
+		r.removeOwn(refused)
+		if !slices.ContainsFunc(r.held, refused.IsBlockedBy) {
 			added.expiresAt, r.held = scheduler.Now()+duration, append(r.held, added)
 		}
 	})

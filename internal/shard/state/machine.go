@@ -60,7 +60,8 @@ func (t *Totals) read(reader *wire.Reader) {
 	}
 	t.Ledger = compaction.ReadLedger(reader)
 	// The record of an earlier release ends here.
-	if t.results = (resultLog{floor: t.position, previousEnd: t.position}); reader.Len() > 0 {
+	t.results = (resultLog{floor: t.position, previousEnd: t.position})
+	if reader.Len() > 0 {
 		t.results = readResultLog(reader)
 	}
 	if reader.Len() > 0 {

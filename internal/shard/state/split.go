@@ -133,7 +133,8 @@ func (o *SplitOperation) apply(c *applyContext) WriteResult {
 		c.keepOwnBudget(o.References)
 		for _, reference := range o.References {
 			holder := c.segments[reference.Segment]
-			holder.References, holder.AttributedBytes = append(slices.Clone(holder.References), reference), holder.AttributedBytes-reference.Bytes
+			holder.References = append(slices.Clone(holder.References), reference)
+			holder.AttributedBytes -= reference.Bytes
 			c.markChanged(holder)
 		}
 		c.setRangeState(o.Target)

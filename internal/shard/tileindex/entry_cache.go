@@ -93,7 +93,8 @@ func (s *entrySet) chooseVictim() int {
 		}
 	}
 	for range entryWayCount {
-		if s.hand = (s.hand + 1) % entryWayCount; s.tags[s.hand].And(^uint32(referencedBit))&referencedBit == 0 {
+		s.hand = (s.hand + 1) % entryWayCount
+		if s.tags[s.hand].And(^uint32(referencedBit))&referencedBit == 0 {
 			break
 		}
 	}
