@@ -33,6 +33,7 @@ read -ra arguments <<<"$3"
 	"${arguments[@]}" >"$work_directory/report" 2>"$work_directory/progress" || tail -1 "$work_directory/progress"
 jq -r --arg run "$3 $event" --argjson disk_count $disk_count '.run.operations as $all | [
 	"[\($run)] viewport p50 \($all.viewport.p50_ms | round) p99 \($all.viewport.p99_ms | round) ms",
+	"by second \($all.viewport.timeline | map(.p99_ms | round | tostring) | join(" "))",
 	"failed \($all.viewport.refused + $all.viewport.errors)", "scan p99 \($all.scan.p99_ms | round)", "put p99 \($all.put.p99_ms | round)",
 	($all.sample // empty | "samples \(.tiles_per_second | round)/s (disk time \(.tiles_per_second * 0.805 / $disk_count | round)%, refused \(.refused))"),
 	($all.bulk_scan // empty | "bulk scans \(.tiles_per_second | round)/s"),
