@@ -1,0 +1,50 @@
+# Bulk traffic and the write tail
+
+**Problem.** On 24 separate machines, put p99 was about 40 ms at the peak share, and 120 ms or more once two lost nodes were rebuilt.
+
+## Method
+
+24 throttled nodes and six clients, each a 4-core virtual machine on a network that is tunnelled in software. `bench peak --peak-multiple 1` went
+through the S3 endpoints of the surviving nodes, with 204 scanners, 4 GiB of data and `cache_size = "16MiB"`. The cluster had 48 shards with most of a stripe
+staged in each, so that seals ran at their steady rate from the first second. Two adjacent nodes were stopped for good with SIGSTOP, and the repair delay was 10 s.
+Every node's histograms were read every 2 s, and each client timed 100 TCP handshakes a second with closed ports. A client's figure is the median of the six.
+
+## The trace
+
+p50 / p99 in ms, before the changes below (one run, with coded staging):
+
+| Stage | Steady | Failover (4 s) | Degraded | Restores and repair | Repair alone | At 5% of the load |
+|---|---|---|---|---|---|---|
+| S3 PUT at the gateway | 14.1 / 38 | 15.1 / 297 | 14.8 / 47 | 17.9 / 136 | 15.0 / 67 | 9.5 / 27 |
+| The write at its leader | 9.8 / 27 | 10.6 / 50 | 10.4 / 35 | 12.6 / 91 | 10.8 / 47 | 5.0 / 15 |
+| Admission | 0.3 / 7.3 | 0.3 / 21 | 0.3 / 9.1 | 0.4 / 20 | 0.4 / 11 | 0.3 / 1.7 |
+| Commit | 9.0 / 23 | 9.5 / 29 | 9.3 / 29 | 10.7 / 49 | 9.4 / 38 | 5.1 / 15 |
+| Apply | 0.3 / 2.7 | 0.3 / 3.0 | 0.3 / 2.9 | 0.3 / 9.1 | 0.3 / 4.6 | 0.3 / 0.7 |
+| One follower's round trip | 6.1 / 17 | 6.3 / 19 | 6.3 / 20 | 6.8 / 30 | 6.1 / 24 | 3.7 / 11 |
+| Journal queue; sync (p99) | 6.6; 4.8 | 6.7; 5.0 | 6.7; 4.9 | 8.1; 6.7 | 6.9; 5.3 | 2.8; 3.9 |
+| Bytes sent by a node, MB/s | 20 | 26 | 33 | 52 | 38 | 0.9 |
+
+**The floor.** One bare round trip took 2.6 / 9.0 ms in that run, and 2.3 / 5.6 ms at 5% of the load. An S3 put needs three, a commit window and a sync: 12 ms at the median.
+The tunnel takes about half of a machine's two busy cores, in proportion to its bytes, and the host withheld 0.2 cores from the mean machine and over 1 from the worst.
+
+In the failover, the time is the gateway's wait for a silent leader. In the repair, nearly all writes above 50 ms were on the six neighbors of the lost nodes.
+Snapshots were about 1 MB each here, too small to show.
+
+## Changes
+
+| Cause | Change | By itself |
+|---|---|---|
+| A shard had four small entries in flight, and a commit takes 9 ms | 16 | Admission p99 from 7.3, 8.1, 8.4 ms to 2.0, 1.9, 2.1 (not alternating) |
+| Restores began 3 s before the replacement voters existed, so three whole copies replaced each payload's fragments | The audit waits up to 30 s for the replacements, and runs once for both | The busiest SSD's repair writes from 31 and 43 MB/s to 5 and 5 |
+| A rebuild received 16 chunks at once, and a seal sent each chunk at the link's speed | `SO_MAX_PACING_RATE` on a separate connection, at both ends | Worst 5 s of the repair from 205 to 99 ms (one pair, with the paced scans below) |
+
+The dialer sets the acceptor's rate with a one-way message, which an older node ignores. Reading chunks in slices would have needed no kernel feature, but costs a seek for each slice.
+
+## Not kept, and not built
+
+- **Pacing the decodes of scans.** At 64 MB/s for each decode, the gain was within the noise. At 32 MB/s scans queued for the decode memory, one stalled for 5 s, and 12 were refused.
+- **Counting a restored payload as 32 KiB** was meant to spare the neighbors' processors. It showed no gain, and was removed.
+- **Answering an insert at its commit.** The apply is 0.3 ms at the median and under 3 ms at p99 outside a repair, so at most a tenth of the tail, and reads would have to wait for it.
+- **Rebuilding on the destination** instead of the leader. It would even out a small test, whose slides fall on few shards. At full scale the shards are even already.
+- **Snapshots as ingested tables.** These runs cannot measure it. Their calls are paced, at 16 MiB/s each.
+- **Two cores.** Twelve 2-core machines were 75 to 95% busy at the peak share through S3, with a p99 of 150 ms or more.
