@@ -52,8 +52,8 @@ Two such clusters at once on an otherwise idle machine needed nearly all its pro
 With 4,096 samples and 24 scans it was 3 to 5 s, with a node down 1.2 to 2.1 s, and during a repair 0.4 to 1.4 s. The put p99 was similar each time. Nothing shares processors fairly.
 Warm S3 GETs on one unthrottled cluster were 137,000, 147,000 and 166,000 a second before, and 141,000, 159,000 and 159,000 after.
 
-In the simulation, which has no processor limit (`TestViewportsGoAheadOfBulkReads`), the p99 was 51 ms beside a sampler, 63 with scans too, 72 with a node down, 61 during a repair,
-and 79 beside another credential's viewports that saturate the disks.
+In the simulation, which has no processor limit (`TestViewportsGoAheadOfBulkReads`), the p99 was 42 ms beside a sampler, 67 with scans too, 61 with a node down, 57 during a repair,
+and 70 beside another credential's viewports that saturate the disks.
 
 ## What failed
 
