@@ -82,7 +82,7 @@ func ClassifyCallError(err error) Status {
 	return StatusInterrupted
 }
 
-// Fence is a position in a shard's log. A write is applied only in the fence's term, and only if
+// Fence is a position in a shard's order of writes. A write is applied only in the fence's term, and only if
 // none of its keys has changed after the fence. The sender must have received the fence at a time
 // when its caller still waited. The zero Fence is always stale.
 type Fence struct {

@@ -36,11 +36,10 @@ type Conn struct {
 
 // transfer holds the arguments and results of a call, so that its closure is allocated only once.
 type transfer struct {
-	attempt  func(descriptor uintptr) (isDone bool)
-	buffer   []byte
-	size     int
-	err      error
-	deadline lazyDeadline
+	attempt func(descriptor uintptr) (isDone bool)
+	buffer  []byte
+	size    int
+	err     error
 	// recentSize is the bytes transferred since progressAt.
 	recentSize int
 	progressAt atomic.Int64
@@ -52,7 +51,6 @@ func NewConn(tcp *net.TCPConn) (*Conn, error) {
 	c := &Conn{Conn: tcp, raw: raw}
 	c.read.attempt, c.write.attempt = c.attemptRead, c.attemptWrite
 	c.tryWrite = func(descriptor uintptr) { c.attemptWrite(descriptor) }
-	c.read.deadline.setTimer, c.write.deadline.setTimer = tcp.SetReadDeadline, tcp.SetWriteDeadline
 	return c, err
 }
 
@@ -78,21 +76,13 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	if c.watch.isActive {
 		err = c.readWatched()
 	} else {
-		err = c.repeatWhenReadable(c.read.attempt)
+		err = c.raw.Read(c.read.attempt)
 	}
 	size, err := c.finishTransfer("read", &c.read, err)
 	if size == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return size, err
-}
-
-func (c *Conn) repeatWhenReadable(attempt func(descriptor uintptr) (isDone bool)) error {
-	err := c.raw.Read(attempt)
-	for err != nil && c.read.deadline.extendAfter(err) {
-		err = c.raw.Read(attempt)
-	}
-	return err
 }
 
 // TryWrite writes the prefix of buffer that needs no waiting. It ignores the deadline.
@@ -105,9 +95,6 @@ func (c *Conn) TryWrite(buffer []byte) (int, error) {
 func (c *Conn) Write(buffer []byte) (int, error) {
 	c.write.buffer = buffer
 	err := c.raw.Write(c.write.attempt)
-	for err != nil && c.write.deadline.extendAfter(err) {
-		err = c.raw.Write(c.write.attempt)
-	}
 	return c.finishTransfer("write", &c.write, err)
 }
 

@@ -20,7 +20,7 @@ type watch struct {
 // end of stream that arrives together with the last bytes is noticed only at the next event.
 func (c *Conn) Watch(consume func() (isDone bool)) error {
 	defer func() { c.watch = watch{} }()
-	return c.repeatWhenReadable(func(descriptor uintptr) bool {
+	return c.raw.Read(func(descriptor uintptr) bool {
 		c.watch = watch{isActive: true, descriptor: descriptor}
 		return consume()
 	})

@@ -26,7 +26,7 @@ func (r *replica) queueApply(m *raftpb.Message) {
 		r.applyQueueTick = r.host.tick.Load()
 	}
 	if r.leader != nil || r.key.shard == clustermap.ControlShard || r.getApplyBacklog() > maxDeferredApplySize ||
-		!r.host.getSpace().hasRoom(0, pressureLimit) ||
+		!r.host.getSpace().hasCapacity(0, pressureLimit) ||
 		slices.ContainsFunc(m.GetEntries(), func(entry *raftpb.Entry) bool { return !isProposal(entry) }) {
 		r.applySignal.Notify()
 	}

@@ -36,7 +36,7 @@ func (r *replica) findBlockedEntry() uint64 {
 		fullCount, size := 0, parseEntry(entry).Payload.Size
 		for index, f := range r.leader.followers {
 			if size > 0 && f.isVoter && table.isLive(f.memberIndex) && f.match < entry.GetIndex() {
-				if missingSizes[index] += size; !f.peer.getSpace().hasRoom(missingSizes[index], hardLimit) {
+				if missingSizes[index] += size; !f.peer.getSpace().hasCapacity(missingSizes[index], hardLimit) {
 					fullCount++
 				}
 			}

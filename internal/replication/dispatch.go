@@ -105,7 +105,7 @@ func (f *follower) dropHeld(count int) {
 // selectActiveFollowers prefers voters with room, then fast ones, then the nearest in the ring. It
 // returns the widest code up to dataCountLimit that needs only fast ones, and whether enough voters
 // have room for a payload of size bytes under limit.
-func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit int) (dataCount int, hasRoom bool) {
+func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit int) (dataCount int, hasCapacity bool) {
 	const (
 		rankFast = iota
 		rankSlow
@@ -119,7 +119,7 @@ func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit in
 		switch {
 		case f.isLearner() || !table.isLive(f.memberIndex):
 			ranks[index] = rankUnusable
-		case !f.peer.getSpace().hasRoom(size, limit):
+		case !f.peer.getSpace().hasCapacity(size, limit):
 			ranks[index] = rankFull
 		case f.isProbing || tick < f.slowTick || f.peer.isSendFailing.Load() || f.match < max(f.lateIndex, r.leader.recentCommits[caughtUpTicks-1]):
 			ranks[index] = rankSlow
@@ -129,12 +129,12 @@ func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit in
 	}
 	var selected memberSet
 	dataCount = max(min(dataCountLimit, 1+fastCount-toleratedFailureCount), 1)
-	hasRoom = true
+	hasCapacity = true
 	for rank := uint8(rankFast); rank < rankUnusable; rank++ {
 		for index := range r.leader.followers {
 			if ranks[index] == rank && 1+selected.getCount() < dataCount+toleratedFailureCount {
 				selected |= 1 << index
-				hasRoom = hasRoom && rank != rankFull
+				hasCapacity = hasCapacity && rank != rankFull
 			}
 		}
 	}
@@ -146,7 +146,7 @@ func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit in
 		}
 		f.isActive = isActive
 	}
-	return dataCount, hasRoom
+	return dataCount, hasCapacity
 }
 
 // getHedgeDelay follows the slower active follower, but only up to a multiple of the faster one's
@@ -205,7 +205,7 @@ func (r *replica) dispatchAppends() {
 // An entry that is not a proposal of this term goes to all at once.
 func (r *replica) hedgeAppends(now, delay time.Duration) {
 	l, table := r.leader, r.table.Load()
-	index, isAdmitted := slices.BinarySearchFunc(l.admissions, r.commit+1, func(a admission, target uint64) int { return cmp.Compare(a.index, target) })
+	index, isAdmitted := slices.BinarySearchFunc(l.admissions, r.commit+1, func(a admittedProposal, target uint64) int { return cmp.Compare(a.index, target) })
 	var hedgeTime time.Duration
 	if isAdmitted {
 		hedgeTime = max(l.admissions[index].time, l.coded.lastCopyTime)

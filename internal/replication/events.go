@@ -73,7 +73,7 @@ func (h *Host) processBatch(reader *wire.Reader) error {
 		if messages.Err() != nil {
 			return messages.Err()
 		}
-		if m.kind != kindClaim {
+		if m.kind != kindLeaderHeartbeat {
 			h.noteActivity()
 		}
 		switch r := h.findReplica(replicaKey{m.shard, m.to}); {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
@@ -37,6 +38,8 @@ type Config struct {
 	Transport         rpc.Transport
 	Application       Application
 	Maps              clustermap.Source
+	// Governor is nil if nothing is paced.
+	Governor *admission.Governor
 	// OnFailure is called once, in a task of its own, when the SSD has failed, is corrupt or was
 	// rolled back. The Host sends nothing afterwards.
 	OnFailure func(error)
@@ -73,8 +76,6 @@ type Host struct {
 	structureLock *sched.Semaphore
 	snapshotSlots *sched.Semaphore
 	restoreBytes  *sched.Semaphore
-	// nextRestoreTime is when the next copy of a payload may start.
-	nextRestoreTime atomic.Int64
 
 	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal sched.Signal
 

@@ -25,8 +25,8 @@ const (
 	campaignBackoffTicks = 20
 )
 
-// admission is a proposal that is not applied yet.
-type admission struct {
+// admittedProposal is a proposal that is not applied yet.
+type admittedProposal struct {
 	index uint64
 	size  int64
 	time  time.Duration
@@ -39,7 +39,7 @@ type leaderState struct {
 	term uint64
 	// followers is in memberTable.followerOrder.
 	followers  []*follower
-	admissions []admission
+	admissions []admittedProposal
 	// recentCommits has the commit index at each of the last ticks, the latest first.
 	recentCommits [caughtUpTicks]uint64
 	lastTick      int64
@@ -149,7 +149,7 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 		return 0, ErrNotLeader
 	}
 	r.host.pendingSize.Add(size)
-	r.leader.admissions = append(r.leader.admissions, admission{index: reference.Index, size: size, time: r.host.scheduler.Now()})
+	r.leader.admissions = append(r.leader.admissions, admittedProposal{index: reference.Index, size: size, time: r.host.scheduler.Now()})
 	if payloadSize > 0 {
 		r.offerProposedPayload(reference, proposal.Payload, dataCount)
 	}
@@ -188,7 +188,7 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 		limit, pendingLimit = reserveLimit, 2*pendingLimit
 	}
 	if pendingSize > 0 && pendingSize+size > pendingLimit || h.config.Store.IsOverloaded() ||
-		!space.hasRoom(0, logLimit) && h.isCheckpointDue(usage) {
+		!space.hasCapacity(0, logLimit) && h.isCheckpointDue(usage) {
 		return 0, ErrOverloaded
 	}
 	if payloadSize == 0 {
@@ -196,8 +196,8 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 		r.selectActiveFollowers(0, limit, r.leader.dataCount)
 		return 1, nil
 	}
-	dataCount, hasRoom := r.selectActiveFollowers(payloadSize, limit, r.getDataCountLimit())
-	if !hasRoom || !space.hasRoom(payloadSize, limit) {
+	dataCount, hasCapacity := r.selectActiveFollowers(payloadSize, limit, r.getDataCountLimit())
+	if !hasCapacity || !space.hasCapacity(payloadSize, limit) {
 		return 0, ErrStagingFull
 	}
 	return dataCount, nil
@@ -250,7 +250,7 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 	}
 	for _, f := range l.followers {
 		r.sendCommitted(f)
-		r.sendMessage(message{kind: kindClaim, to: f.id, term: r.term, commit: min(f.match, r.commit)})
+		r.sendMessage(message{kind: kindLeaderHeartbeat, to: f.id, term: r.term, commit: min(f.match, r.commit)})
 		if table.isLive(f.memberIndex) {
 			r.probeIfStalled(f, tick)
 		}

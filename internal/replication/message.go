@@ -60,7 +60,7 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
-// messageKind is a raftpb.MessageType, or one of the kinds from kindClaim up.
+// messageKind is a raftpb.MessageType, or one of the kinds from kindLeaderHeartbeat up.
 type messageKind uint8
 
 const (
@@ -74,8 +74,8 @@ const (
 )
 
 const (
-	// kindClaim is a Raft heartbeat that gets no response.
-	kindClaim messageKind = 64 + iota
+	// kindLeaderHeartbeat is a Raft heartbeat that gets no response.
+	kindLeaderHeartbeat messageKind = 64 + iota
 	// kindResign ends the sender's leadership of term.
 	kindResign
 	// kindConfirm asks whether the recipient's term is at most term. hint identifies the check.

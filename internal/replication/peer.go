@@ -225,7 +225,7 @@ func (p *peer) getMarks() []mark {
 
 // enqueue adds a message to the batch. The caller ends its event with Host.flushPeers.
 func (p *peer) enqueue(sent *message) {
-	if sent.kind != kindClaim {
+	if sent.kind != kindLeaderHeartbeat {
 		p.host.noteActivity()
 	}
 	p.mutex.Lock()

@@ -41,7 +41,7 @@ func (r *replica) handleAppend(m *message) {
 	if usage.Queued > maxBacklogSize || r.getApplyBacklog() > maxBacklogSize {
 		return
 	}
-	if len(m.payloads) > 0 && !packSpace(usage).hasRoom(wire.SumLengths(m.payloads), hardLimit) {
+	if len(m.payloads) > 0 && !packSpace(usage).hasCapacity(wire.SumLengths(m.payloads), hardLimit) {
 		// The committed entries need no payload, and may be the seals that make room.
 		if m.commit <= m.index {
 			return

@@ -16,14 +16,14 @@ func (r *replica) findRefusal() error {
 			continue
 		}
 		liveCount++
-		if !f.peer.getSpace().hasRoom(1, clientLimit) {
+		if !f.peer.getSpace().hasCapacity(1, clientLimit) {
 			fullCount++
 		}
 	}
 	switch {
 	case r.host.config.Store.IsOverloaded():
 		return errIndexStalled
-	case !r.host.getSpace().hasRoom(1, clientLimit):
+	case !r.host.getSpace().hasCapacity(1, clientLimit):
 		return errLeaderJournal
 	case fullCount > 0 && liveCount-fullCount < toleratedFailureCount:
 		return errFollowerJournals

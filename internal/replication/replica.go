@@ -235,7 +235,7 @@ func (r *replica) receiveMessage(m *message) {
 	case m.kind == kindAppend && r.state == stateInstalling:
 		r.sendMessage(message{kind: kindSnapshotRequest, to: m.from, term: m.term})
 	case !r.election.isVerified:
-		if m.kind == kindClaim {
+		if m.kind == kindLeaderHeartbeat {
 			r.election.claimant = m.from
 		}
 		r.queryState(m.from)
@@ -250,7 +250,7 @@ func (r *replica) handleMessage(m *message) {
 		r.handleAppend(m)
 	case kindAppendResponse:
 		r.handleAppendResponse(m)
-	case kindClaim:
+	case kindLeaderHeartbeat:
 		r.handleClaim(m)
 	case kindResign:
 		if m.from == r.leaderID && m.term == r.term {

@@ -3,8 +3,8 @@ package replication
 import (
 	"context"
 	"slices"
-	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
@@ -15,10 +15,8 @@ import (
 const (
 	// maxRestoreBytes bounds the payloads that a node is restoring.
 	maxRestoreBytes = 16 << 20
-	// A node that serves clients restores restoreBytesPerSecond of payloads. Each call counts as at
-	// least minRestoreSize, for its sync. See journal/failover.md.
-	restoreBytesPerSecond = 32 << 20
-	minRestoreSize        = 128 << 10
+	// Each call counts as at least minRestoreSize, for its sync.
+	minRestoreSize = 128 << 10
 	// minPayloadCost is the least size that a payload counts as, for one SSD read on each of three nodes.
 	minPayloadCost = 32 << 10
 )
@@ -53,14 +51,15 @@ func (a *audit) restorePayloads(references []PayloadRef, holdings [][]partTag) {
 	for _, reference := range references {
 		size += reference.Size
 	}
-	h.waitForRestoreTurn(max(size, len(references)*minPayloadCost))
+	// After the loss of a node, every shard that it had would otherwise restore all its staged tiles at once.
+	h.config.Governor.Wait(admission.Restore, int64(max(size, minRestoreSize, len(references)*minPayloadCost)))
 	h.restoreBytes.Acquire(context.Background(), int64(size), sched.Forever)
 	defer h.restoreBytes.Release(int64(size))
 	candidates := slices.DeleteFunc(slices.Clone(a.answering), func(index int) bool {
 		if a.table.self.contains(index) {
-			return !h.getSpace().hasRoom(size, reserveLimit)
+			return !h.getSpace().hasCapacity(size, reserveLimit)
 		}
-		return !a.table.peers[index].getSpace().hasRoom(size, reserveLimit)
+		return !a.table.peers[index].getSpace().hasCapacity(size, reserveLimit)
 	})
 	var needed []PayloadRef
 	var neededHoldings, plans [][]partTag
@@ -122,17 +121,6 @@ func (a *audit) storeParts(memberIndex int, parts []offeredPart) (tags []partTag
 	return tags
 }
 
-// waitForRestoreTurn paces the restores. After the loss of a node, every shard that it had would
-// otherwise restore all its staged tiles at once.
-func (h *Host) waitForRestoreTurn(size int) {
-	if !h.isActive(h.tick.Load()) {
-		return
-	}
-	now, cost := h.scheduler.Now(), time.Duration(max(size, minRestoreSize))*time.Second/restoreBytesPerSecond
-	raiseTo(&h.nextRestoreTime, int64(now))
-	sched.Sleep(h.scheduler, time.Duration(h.nextRestoreTime.Add(int64(cost)))-cost-now)
-}
-
 func (h *Host) handleStoreParts(key replicaKey, reader *wire.Reader) ([]byte, error) {
 	parts := make([]offeredPart, reader.Int(maxCallPayloadCount))
 	for index := range parts {
@@ -153,7 +141,7 @@ func (h *Host) storeRestoredParts(key replicaKey, parts []offeredPart) (tags []b
 	if r == nil {
 		return nil, errReplicaMissing
 	}
-	if !packSpace(h.refreshUsage()).hasRoom(sumPartSizes(parts), reserveLimit) {
+	if !packSpace(h.refreshUsage()).hasCapacity(sumPartSizes(parts), reserveLimit) {
 		return nil, ErrStagingFull
 	}
 	var sequence journal.Sequence

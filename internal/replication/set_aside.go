@@ -116,7 +116,7 @@ func (h *Host) SalvagePayloads(state *SetAsideState, shard clustermap.ShardID) e
 		if h.journal.HasPayload(payload.ID) {
 			return nil
 		}
-		if !packSpace(h.refreshUsage()).hasRoom(wire.SumLengths(payload.Parts), reserveLimit) {
+		if !packSpace(h.refreshUsage()).hasCapacity(wire.SumLengths(payload.Parts), reserveLimit) {
 			return fmt.Errorf("salvage the payloads of shard %d from %s: %w", shard, state.Name, ErrStagingFull)
 		}
 		sequence = h.journal.Append(journal.Record{Log: emptyRecord, Cause: device.CauseRepair, Payloads: []journal.Payload{payload}})

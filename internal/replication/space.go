@@ -49,7 +49,7 @@ func getRetainedLogSize(usage journal.Usage) int64 { return max(usage.ExtentSize
 
 func (s journalSpace) isUnderPressure() bool { return s&1 != 0 }
 
-func (s journalSpace) hasRoom(size int, limit int64) bool {
+func (s journalSpace) hasCapacity(size int, limit int64) bool {
 	capacity, used := int64(s>>(spaceFieldBits+1))*spaceUnit, int64(s>>1&spaceFieldMask)*spaceUnit
 	return used+int64(size) <= capacity/16*limit
 }

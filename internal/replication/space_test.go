@@ -16,7 +16,7 @@ func TestEveryRefusalCausesSealsOrACheckpoint(t *testing.T) {
 			for logSize := int64(0); logSize <= used; logSize += extentSize {
 				usage := journal.Usage{Capacity: capacity, Used: used, SinceLogRelease: logSize, ExtentSize: extentSize}
 				space := packSpace(usage)
-				if !space.hasRoom(MaxPayloadSize, clientLimit) && !space.isUnderPressure() && !h.isCheckpointDue(usage) {
+				if !space.hasCapacity(MaxPayloadSize, clientLimit) && !space.isUnderPressure() && !h.isCheckpointDue(usage) {
 					t.Errorf("usage %+v refuses a put, and causes no work", usage)
 				}
 				if used <= capacity/2 && space.isUnderPressure() {

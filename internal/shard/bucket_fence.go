@@ -33,7 +33,8 @@ func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketReq
 	}
 	clusterMap := sender.clusterMap
 	if clusterMap.Version < request.MapVersion {
-		if clusterMap, err = w.term.RefreshMap(); err != nil {
+		clusterMap, err = w.term.RefreshMap()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -19,7 +19,7 @@ import (
 type catalogChange struct {
 	*state.CatalogOperation
 	// since is the sender's position in the DeletionLog.
-	since protocol.Fence
+	since codec.DeletionPosition
 }
 
 // Decode reads what commitCatalogChange wrote.
@@ -27,7 +27,7 @@ func (c *catalogChange) Decode(reader *wire.Reader) {
 	if reader.Byte() != state.CatalogKind {
 		reader.Fail()
 	}
-	c.CatalogOperation, c.since = state.ReadCatalogOperation(reader), protocol.ReadFence(reader)
+	c.CatalogOperation, c.since = state.ReadCatalogOperation(reader), codec.DeletionPosition(protocol.ReadFence(reader))
 }
 
 // changeCatalog serves MethodChangeCatalog.

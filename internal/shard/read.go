@@ -71,10 +71,12 @@ func (r *tileReader) read(sender caller, request *protocol.ReadRequest) (codec.E
 	return response, r.term.ReadInRange(sender.keys, func() error {
 		for range maxLookupCount {
 			var err error
-			if reads, err = r.lookUpTiles(reads, request.IsInfoOnly); err != nil || len(reads) == 0 {
+			reads, err = r.lookUpTiles(reads, request.IsInfoOnly)
+			if err != nil || len(reads) == 0 {
 				return err
 			}
-			if reads, err = r.readContents(account.reader, reads); err != nil || len(reads) == 0 {
+			reads, err = r.readContents(account.reader, reads)
+			if err != nil || len(reads) == 0 {
 				return err
 			}
 		}
@@ -107,7 +109,8 @@ func (r *tileReader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead,
 		default:
 			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.Info}
 			read.location = entry.Location
-			remaining, totalBytes = append(remaining, read), totalBytes+entry.Info.Size
+			remaining = append(remaining, read)
+			totalBytes += entry.Info.Size
 		}
 	}
 	return remaining, nil
@@ -130,7 +133,8 @@ func (r *tileReader) findEntries(reads []tileRead) error {
 			if read := &reads[index]; read.entry == nil {
 				if entry, isFound := reader.FindEntry(read.key); isFound {
 					added := &tileindex.CachedEntry{Key: read.key, Entry: entry}
-					read.entry, loaded = &added.Entry, append(loaded, added)
+					read.entry = &added.Entry
+					loaded = append(loaded, added)
 				}
 			}
 		}

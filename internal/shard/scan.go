@@ -72,7 +72,8 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	err := r.term.ReadInRange(sender.keys, func() (err error) {
 		remainingCount := protocol.MaxScanCount
 		for index, selection := range request.Selections {
-			if response.Pages[index], err = r.scanSelection(sender, request, selection, min(request.Limit, remainingCount)); err != nil {
+			response.Pages[index], err = r.scanSelection(sender, request, selection, min(request.Limit, remainingCount))
+			if err != nil {
 				return err
 			}
 			remainingCount -= len(response.Pages[index].Items)

@@ -70,7 +70,8 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 }
 
 func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest, maxBytes int, precondition *sequencer.WritePrecondition, commit committer) (_ state.WriteResult, err error) {
-	if precondition.Keys, err = validateWrite(sender, request, maxBytes); err != nil {
+	precondition.Keys, err = validateWrite(sender, request, maxBytes)
+	if err != nil {
 		return state.WriteResult{}, err
 	}
 	w.jobs.Splitter.WaitForCopy(precondition.Keys)
@@ -155,7 +156,8 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 	}
 	for {
 		var now clock.Reading
-		if now, err = w.term.ReadClusterTime(); err != nil {
+		now, err = w.term.ReadClusterTime()
+		if err != nil {
 			return state.WriteResult{}, false, err
 		}
 		write.ModifiedAt = now.Timestamp.UnixMilli()

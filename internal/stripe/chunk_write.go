@@ -26,8 +26,8 @@ const (
 	minWriteHedgeDelay = 250 * time.Millisecond
 	// writeCheckInterval is how often a hedged write is compared with the others.
 	writeCheckInterval = 50 * time.Millisecond
-	// maxWriteSilence of a node fails a hedged write that has no spare node.
-	maxWriteSilence = 250 * time.Millisecond
+	// maxWriteUnresponsiveDuration of a node fails a hedged write that has no spare node.
+	maxWriteUnresponsiveDuration = 250 * time.Millisecond
 )
 
 var errNodeSilent = errors.New("node does not answer")
@@ -147,7 +147,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 		if len(pending) > 0 && w.isHedged && (w.hasFullNode.Load() || w.isSlow(elapsed, writeCheckInterval)) {
 			silence = sched.Forever
 			for _, awaited := range pending {
-				silence = min(silence, s.measureSilence(awaited))
+				silence = min(silence, s.getUnresponsiveDuration(awaited))
 			}
 		}
 		node = nil
@@ -164,7 +164,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 			s.health.recordSlowWrite(pending[len(pending)-1].ID)
 		case node == nil && len(pending) == 0:
 			return result
-		case node == nil && silence >= maxWriteSilence:
+		case node == nil && silence >= maxWriteUnresponsiveDuration:
 			return w.abandonRace(race, chunkWrite{position: position, node: pending[0], err: errNodeSilent})
 		}
 	}
@@ -226,7 +226,7 @@ func (w *stripeWrite) sendChunk(write *chunkWrite) {
 		w.hasFullNode.Store(true)
 		s.health.recordFull(write.node, w.cause)
 	} else if write.err == nil {
-		s.health.recordRoom(write.node, w.cause)
+		s.health.clearFullState(write.node, w.cause)
 	}
 }
 

@@ -83,7 +83,7 @@ func (f *fetch) countSilent(positions []int) (count int) {
 		f.mutex.Lock()
 		isPending := f.isStarted[position] && f.ranges[position] == nil && f.failures[position] == nil && !f.isRelayed(position)
 		f.mutex.Unlock()
-		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.measureSilence(node) >= probeHedgeDelay {
+		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.getUnresponsiveDuration(node) >= probeHedgeDelay {
 			count++
 		}
 	}

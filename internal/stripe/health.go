@@ -100,8 +100,8 @@ func (h *health) recordFull(full *clustermap.Node, cause device.Cause) {
 	})
 }
 
-// recordRoom notes a stored chunk. A write that was concurrent with a refusal proves no room.
-func (h *health) recordRoom(target *clustermap.Node, cause device.Cause) {
+// clearFullState notes a stored chunk. A write that was concurrent with a refusal proves no room.
+func (h *health) clearFullState(target *clustermap.Node, cause device.Cause) {
 	h.updateNode(target.ID, func(node *nodeHealth, now time.Duration) {
 		for level := chunkstore.GetReserveLevel(cause); level < chunkstore.ReserveLevelCount; level++ {
 			if now >= node.fullUntil[level] || target.StorageEpoch != node.fullEpoch {

@@ -14,9 +14,9 @@ const (
 	firstProbePollDelay = 250 * time.Microsecond
 )
 
-// measureSilence returns how long node has not answered a probe or any other request. It starts a
+// getUnresponsiveDuration returns how long node has not answered a probe or any other request. It starts a
 // probe unless one is running or recent, and never blocks.
-func (s *store) measureSilence(node *clustermap.Node) (silence time.Duration) {
+func (s *store) getUnresponsiveDuration(node *clustermap.Node) (silence time.Duration) {
 	needsProbe := false
 	s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
 		if observed.isProbing {
@@ -54,7 +54,7 @@ func (s *store) probeQuietNodes(writes []chunkWrite) error {
 				continue
 			}
 			isPending = true
-			if s.measureSilence(write.node) >= maxWriteSilence || observed.failingUntil-avoidanceTime > startedAt {
+			if s.getUnresponsiveDuration(write.node) >= maxWriteUnresponsiveDuration || observed.failingUntil-avoidanceTime > startedAt {
 				return fmt.Errorf("%w: probe node %d: %w", ErrTooFewNodes, write.node.ID, errNodeSilent)
 			}
 		}

@@ -251,7 +251,7 @@ func (s *store) finishAttempt(e *extent, layout *segment.Layout, data []byte, is
 		s.cache.removeExtent(e)
 	} else {
 		e.data, e.isDecoded = data, isDecoded
-		s.cache.admitExtent(e, false)
+		s.cache.admitExtent(e)
 		if e.usage != nil {
 			e.usage.controller.recordReadAhead(e.usage.aheadBytes)
 		}

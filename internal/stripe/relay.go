@@ -69,11 +69,11 @@ func (f *fetch) findRoute(timeout time.Duration) *relayRoute {
 				continue
 			}
 			observed := s.health.getNode(node.ID)
-			if max(observed.respondedAt, observed.reachedAt) > f.startedAt && s.measureSilence(node) < probeHedgeDelay {
+			if max(observed.respondedAt, observed.reachedAt) > f.startedAt && s.getUnresponsiveDuration(node) < probeHedgeDelay {
 				return &relayRoute{node: node, positions: positions}
 			}
 			if offset < relayProbeCount {
-				s.measureSilence(node)
+				s.getUnresponsiveDuration(node)
 			}
 		}
 		if s.Scheduler.Now() >= deadline {

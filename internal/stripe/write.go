@@ -85,10 +85,6 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	if written.MayHoldTiles = stripe.mayHoldChunks.Load(); !written.MayHoldTiles {
 		s.parityBuffers.Put(buffer)
 	}
-	// Staged tiles were served from memory until now, and the newest tiles are the likeliest to be read.
-	if cause == device.CauseSeal && urgency == Paced {
-		s.cache.addSealed(layout, chunks)
-	}
 	return written, nil
 }
 
@@ -101,7 +97,7 @@ func (s *store) probeFailingNodes(writes []chunkWrite, cause device.Cause, urgen
 			continue
 		}
 		if urgency == Immediate && !s.health.getNode(write.node.ID).hasAnsweredSinceFailure() {
-			s.measureSilence(write.node)
+			s.getUnresponsiveDuration(write.node)
 			return fmt.Errorf("%w: node %d has just failed", ErrTooFewNodes, write.node.ID)
 		}
 		if err := s.callNode(write.node.ID, func() error { return s.probeNode(write.node) }); err != nil {

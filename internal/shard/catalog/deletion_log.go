@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -27,16 +28,17 @@ type DeletionLog struct {
 func (d *DeletionLog) Add(prefix tile.RoutingKey) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.prefixes = append(d.prefixes, prefix); len(d.prefixes) > maxDeletionLogCount {
+	d.prefixes = append(d.prefixes, prefix)
+	if len(d.prefixes) > maxDeletionLogCount {
 		d.prefixes, d.forgottenCount = d.prefixes[1:], d.forgottenCount+1
 	}
 }
 
 // FindOverlap compares catalog keys with the prefixes that were logged from position since, in term.
-func (d *DeletionLog) FindOverlap(keys []tile.RoutingKey, since protocol.Fence, term uint64) *Receipt {
+func (d *DeletionLog) FindOverlap(keys []tile.RoutingKey, since codec.DeletionPosition, term uint64) *Receipt {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	receipt := &Receipt{position: protocol.Fence{Term: term, Index: d.forgottenCount + uint64(len(d.prefixes))}}
+	receipt := &Receipt{position: codec.DeletionPosition{Term: term, Index: d.forgottenCount + uint64(len(d.prefixes))}}
 	receipt.mayBeDeleted = since.Term != term || since.Index < d.forgottenCount || since.Index > receipt.position.Index ||
 		slices.ContainsFunc(d.prefixes[since.Index-d.forgottenCount:], func(prefix tile.RoutingKey) bool {
 			return slices.ContainsFunc(keys, func(key tile.RoutingKey) bool {
@@ -49,7 +51,7 @@ func (d *DeletionLog) FindOverlap(keys []tile.RoutingKey, since protocol.Fence, 
 // Receipt is the response of MethodChangeCatalog.
 type Receipt struct {
 	mayBeDeleted bool
-	position     protocol.Fence
+	position     codec.DeletionPosition
 }
 
 // Encode returns the response's slices.
@@ -60,7 +62,7 @@ func (r *Receipt) Encode() [][]byte {
 // deletionCursor is a position in the DeletionLog of a catalog shard. Every fence from sequence on
 // was given out after that position was read.
 type deletionCursor struct {
-	position protocol.Fence
+	position codec.DeletionPosition
 	sequence uint64
 }
 
@@ -73,7 +75,7 @@ func (r *Registry) commitCatalogChange(holder clustermap.ShardID, change *state.
 	if err != nil || change.IsRemoval {
 		return err
 	}
-	receipt := Receipt{mayBeDeleted: reader.Bool(), position: protocol.ReadFence(reader)}
+	receipt := Receipt{mayBeDeleted: reader.Bool(), position: codec.DeletionPosition(protocol.ReadFence(reader))}
 	if reader.Err() != nil {
 		return reader.Err()
 	}
@@ -89,7 +91,7 @@ func (r *Registry) commitCatalogChange(holder clustermap.ShardID, change *state.
 
 // advanceCursor returns a cursor at position. Concurrent registrations share the first one, because
 // each new sequence would raise the floor again, and so reject the retries of the earlier puts.
-func (r *Registry) advanceCursor(holder clustermap.ShardID, position protocol.Fence) deletionCursor {
+func (r *Registry) advanceCursor(holder clustermap.ShardID, position codec.DeletionPosition) deletionCursor {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.cursors[holder].position != position {

@@ -121,9 +121,9 @@ func (r *Registry) NoteEmpty(localities []tile.RoutingKey) {
 }
 
 // takeGeneration returns a generation above all earlier ones. The caller holds the registry's mutex.
-func (r *Registry) takeGeneration() protocol.Fence {
+func (r *Registry) takeGeneration() codec.CatalogGeneration {
 	r.lastGeneration++
-	return protocol.Fence{Term: r.term.GetInheritedTerm(), Index: r.lastGeneration}
+	return codec.CatalogGeneration{Term: r.term.GetInheritedTerm(), Index: r.lastGeneration}
 }
 
 // PinLocalities makes sure that the catalog has the localities of keys. The caller unpins the
@@ -152,7 +152,8 @@ func (r *Registry) PinLocalities(keys []tile.RoutingKey) ([]*tileindex.WrittenLo
 				own = &sequencer.PendingCall{}
 				awaited = append(awaited, own)
 			}
-			added.attempt, unregistered = own, append(unregistered, added)
+			added.attempt = own
+			unregistered = append(unregistered, added)
 		}
 	}
 	generation := r.takeGeneration()
@@ -169,7 +170,7 @@ func (r *Registry) PinLocalities(keys []tile.RoutingKey) ([]*tileindex.WrittenLo
 }
 
 // register adds the records of pinned localities, and ends their attempt.
-func (r *Registry) register(registrations []*registration, generation protocol.Fence) error {
+func (r *Registry) register(registrations []*registration, generation codec.CatalogGeneration) error {
 	// A locality that has a tile needs no request, so a catalog outage stops only new ones.
 	empty, err := r.selectEmpty(registrations)
 	if err == nil {

@@ -12,7 +12,6 @@ import (
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
@@ -75,7 +74,7 @@ type Splitter struct {
 type splitCopy struct {
 	*environment
 	splitter *Splitter
-	attempt  protocol.Fence
+	attempt  codec.SplitAttempt
 	// children is in key order, and keys is the union of their ranges.
 	children []*childCopy
 	keys     tile.Range
@@ -183,7 +182,7 @@ func callSplitStep(term *leadership.Term, shard clustermap.ShardID, step *state.
 func (s *Splitter) newSplitCopy(children []clustermap.Shard) *splitCopy {
 	s.attemptCount++
 	created := &splitCopy{
-		environment: s.environment, splitter: s, attempt: protocol.Fence{Term: s.term.GetInheritedTerm(), Index: s.attemptCount},
+		environment: s.environment, splitter: s, attempt: codec.SplitAttempt{Term: s.term.GetInheritedTerm(), Index: s.attemptCount},
 		keys:        tile.Range{Start: children[0].Range.Start, End: children[len(children)-1].Range.End},
 		changedKeys: map[tile.RoutingKey]struct{}{},
 	}
@@ -359,7 +358,7 @@ func (s *Splitter) finishSplit() error {
 }
 
 // DropRecords removes the index records in keys, during the split attempt.
-func DropRecords(term *leadership.Term, keys tile.Range, attempt protocol.Fence) error {
+func DropRecords(term *leadership.Term, keys tile.Range, attempt codec.SplitAttempt) error {
 	return visitKeySlices(term, keys, func(slice []tile.RoutingKey) error {
 		dropped := &state.ImportOperation{Attempt: attempt, Records: make([]state.ImportedRecord, len(slice))}
 		for index, key := range slice {

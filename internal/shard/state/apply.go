@@ -78,6 +78,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 	for index, entry := range entries {
 		results[index] = c.applyEntry(entry, commands[index])
 	}
+	c.checkInvariants()
 	c.storeResults(commands, results, position)
 	c.storeReclaimTimes()
 	c.storeUsage()
@@ -133,7 +134,7 @@ func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 	c.totals.LiveBytes += int64(size)
 	switch {
 	case entry.Location.IsStaged():
-		payload := c.payloads[entry.Location.PayloadIndex]
+		payload := c.getPayload(entry.Location.PayloadIndex)
 		payload.LiveBytes += size
 		payload.LiveCount += sign
 		c.totals.StagedBytes += size
@@ -144,10 +145,11 @@ func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 			payload.removeEntry(entry.Location.Offset)
 		}
 		if !payload.isChanged {
-			payload.isChanged, c.changedPayloads = true, append(c.changedPayloads, payload)
+			payload.isChanged = true
+			c.changedPayloads = append(c.changedPayloads, payload)
 		}
 	case entry.Location.IsSealed():
-		holder := c.segments[entry.Location.Segment]
+		holder := c.getSegment(entry.Location.Segment)
 		if sign < 0 {
 			holder.LastDeleteAt = c.now
 			if !compaction.IsDue(holder.AttributedBytes, holder.LiveBytes) {
@@ -162,7 +164,8 @@ func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 
 func (c *applyContext) markChanged(holder *Segment) {
 	if !holder.isChanged {
-		holder.isChanged, c.changedSegments = true, append(c.changedSegments, holder)
+		holder.isChanged = true
+		c.changedSegments = append(c.changedSegments, holder)
 	}
 }
 

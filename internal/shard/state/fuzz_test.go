@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -29,10 +30,10 @@ func listSampleOperations() []Operation {
 		&MapVersionOperation{Version: 7},
 		&ReplaceChunksOperation{Layout: record.Layout},
 		&RemoveSegmentsOperation{IDs: []chunkstore.SegmentID{id}},
-		&CatalogOperation{Generation: fence, Keys: []tile.RoutingKey{tile.NewCatalogKey("bucket", "slide/")}},
-		&SplitOperation{Step: StepHandOff, Target: RangeState{Keys: tile.Range{End: key}, Attempt: fence}, References: []SegmentReference{{Segment: id, ReferencingShard: 2, Bytes: 9}}},
+		&CatalogOperation{Generation: codec.CatalogGeneration(fence), Keys: []tile.RoutingKey{tile.NewCatalogKey("bucket", "slide/")}},
+		&SplitOperation{Step: StepHandOff, Target: RangeState{Keys: tile.Range{End: key}, Attempt: codec.SplitAttempt(fence)}, References: []SegmentReference{{Segment: id, ReferencingShard: 2, Bytes: 9}}},
 		&ImportOperation{
-			Attempt: fence, Sequence: 1, Segments: []SegmentRecord{record},
+			Attempt: codec.SplitAttempt(fence), Sequence: 1, Segments: []SegmentRecord{record},
 			Records: []ImportedRecord{{Key: key, Exists: true, Entry: tileindex.Entry{Location: tileindex.Location{Segment: id}, Info: tile.Info{Size: 9000}}}},
 		},
 		&PrefixDeleteOperation{Key: tile.NewCatalogKey("bucket", "slide/")},

@@ -226,7 +226,7 @@ func (o *RemoveSegmentsOperation) Append(buffer []byte) []byte {
 // CatalogOperation adds catalog records, or removes those that were added before generation.
 type CatalogOperation struct {
 	IsRemoval  bool
-	Generation protocol.Fence
+	Generation codec.CatalogGeneration
 	Keys       []tile.RoutingKey
 
 	records []*tileindex.Record
@@ -239,7 +239,7 @@ func (o *CatalogOperation) Append(buffer []byte) []byte {
 
 // ReadCatalogOperation reads the fields that follow the kind.
 func ReadCatalogOperation(reader *wire.Reader) *CatalogOperation {
-	return &CatalogOperation{IsRemoval: reader.Bool(), Generation: protocol.ReadFence(reader), Keys: codec.ReadRoutingKeys(reader)}
+	return &CatalogOperation{IsRemoval: reader.Bool(), Generation: codec.CatalogGeneration(protocol.ReadFence(reader)), Keys: codec.ReadRoutingKeys(reader)}
 }
 
 // MapVersionOperation raises the least version of the map with which a leader may accept a put.

@@ -35,7 +35,7 @@ type RangeState struct {
 	// Peer is the parent while importing, and one of the children while handing off.
 	Peer clustermap.ShardID
 	// Attempt identifies one copy by one leader of the parent, and sequence counts its imports.
-	Attempt  protocol.Fence
+	Attempt  codec.SplitAttempt
 	Sequence uint64
 }
 
@@ -49,7 +49,7 @@ func readRangeState(reader *wire.Reader) RangeState {
 	return RangeState{
 		Keys:  tile.Range{Start: tile.RoutingKey(reader.Text()), End: tile.RoutingKey(reader.Text())},
 		Depth: reader.Uvarint(), Phase: splitPhase(reader.Int(int(PhaseHandingOff))), Peer: clustermap.ShardID(reader.Uvarint()),
-		Attempt: protocol.ReadFence(reader), Sequence: reader.Uvarint(),
+		Attempt: codec.SplitAttempt(protocol.ReadFence(reader)), Sequence: reader.Uvarint(),
 	}
 }
 
@@ -132,7 +132,7 @@ func (o *SplitOperation) apply(c *applyContext) WriteResult {
 	case StepHandOff:
 		c.keepOwnBudget(o.References)
 		for _, reference := range o.References {
-			holder := c.segments[reference.Segment]
+			holder := c.getSegment(reference.Segment)
 			holder.References = append(slices.Clone(holder.References), reference)
 			holder.AttributedBytes -= reference.Bytes
 			c.markChanged(holder)
@@ -166,13 +166,13 @@ type ImportedRecord struct {
 	Key       tile.RoutingKey
 	Exists    bool
 	Entry     tileindex.Entry
-	CatalogAt protocol.Fence
+	CatalogAt codec.CatalogGeneration
 }
 
 // ImportOperation sets index records: those that a child copies from its parent, or, with sequence
 // 0, those that a shard drops because they are from an earlier attempt or have been handed off.
 type ImportOperation struct {
-	Attempt  protocol.Fence
+	Attempt  codec.SplitAttempt
 	Sequence uint64
 	Segments []SegmentRecord
 	Records  []ImportedRecord
@@ -199,13 +199,13 @@ func (o *ImportOperation) Append(buffer []byte) []byte {
 }
 
 func readImportOperation(reader *wire.Reader) *ImportOperation {
-	o := &ImportOperation{Attempt: protocol.ReadFence(reader), Sequence: reader.Uvarint(), Segments: codec.ReadSlice(reader, readSegmentRecord)}
+	o := &ImportOperation{Attempt: codec.SplitAttempt(protocol.ReadFence(reader)), Sequence: reader.Uvarint(), Segments: codec.ReadSlice(reader, readSegmentRecord)}
 	var previous tile.RoutingKey
 	o.Records = codec.ReadSlice(reader, func(reader *wire.Reader) ImportedRecord {
 		previous = tile.RoutingKey(reader.Key(string(previous)))
 		record := ImportedRecord{Key: previous, Exists: reader.Bool()}
 		if record.Exists && record.Key.IsCatalog() {
-			record.CatalogAt = protocol.ReadFence(reader)
+			record.CatalogAt = codec.CatalogGeneration(protocol.ReadFence(reader))
 		} else if record.Exists {
 			record.Entry = tileindex.Entry{Location: tileindex.ReadLocation(reader), Info: tile.ReadInfo(reader)}
 		}

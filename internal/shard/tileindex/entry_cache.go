@@ -28,7 +28,6 @@ const (
 )
 
 // EntryTable is a node's set-associative table of index entries that were recently read or staged.
-// A key has two sets. With one, a table that is two thirds full would miss a quarter of a cyclic scan.
 type EntryTable struct {
 	sets        []entrySet
 	lastOwnerID atomic.Uint64
@@ -57,11 +56,10 @@ func NewEntryTable(size int64) *EntryTable {
 	return &EntryTable{sets: make([]entrySet, max(size/typicalEntrySize/entryWayCount, 1))}
 }
 
-func (t *EntryTable) getSets(key tile.RoutingKey) (sets [2]*entrySet, tag uint32) {
+func (t *EntryTable) getSet(key tile.RoutingKey) (set *entrySet, tag uint32) {
 	hash := xxh3.HashString(string(key))
-	first, _ := bits.Mul64(hash, uint64(len(t.sets)))
-	second, _ := bits.Mul64(hash<<32, uint64(len(t.sets)))
-	return [2]*entrySet{&t.sets[first], &t.sets[second]}, uint32(hash>>32^hash) &^ referencedBit
+	index, _ := bits.Mul64(hash, uint64(len(t.sets)))
+	return &t.sets[index], uint32(hash) &^ referencedBit
 }
 
 // findWay returns the entry of key, or nil. A set has at most one for each owner.
@@ -74,15 +72,6 @@ func (s *entrySet) findWay(tag uint32, ownerID uint64, key tile.RoutingKey) (int
 		}
 	}
 	return 0, nil
-}
-
-func (s *entrySet) countEmptyWays() (count int) {
-	for way := range s.entries {
-		if s.entries[way].Load() == nil {
-			count++
-		}
-	}
-	return count
 }
 
 // chooseVictim returns an empty way, or else the next one that is not referenced. It requires the mutex.
@@ -121,20 +110,19 @@ func (t *EntryTable) NewCache() *EntryCache {
 
 // FindEntry returns nil if key is not cached, or if its entry is damaged. The result must not be modified.
 func (c *EntryCache) FindEntry(key tile.RoutingKey) *Entry {
-	sets, tag := c.table.getSets(key)
-	for _, set := range sets {
-		if way, cached := set.findWay(tag, c.ownerID, key); cached != nil {
-			if cached.Entry.ComputeChecksum() != cached.checksum {
-				set.entries[way].CompareAndSwap(cached, nil)
-				continue
-			}
-			if set.tags[way].Load()&referencedBit == 0 {
-				set.tags[way].Or(referencedBit)
-			}
-			return &cached.Entry
-		}
+	set, tag := c.table.getSet(key)
+	way, cached := set.findWay(tag, c.ownerID, key)
+	if cached == nil {
+		return nil
 	}
-	return nil
+	if cached.Entry.ComputeChecksum() != cached.checksum {
+		set.entries[way].CompareAndSwap(cached, nil)
+		return nil
+	}
+	if set.tags[way].Load()&referencedBit == 0 {
+		set.tags[way].Or(referencedBit)
+	}
+	return &cached.Entry
 }
 
 // GetVersion returns the argument of AddEntries. It must be called before the index is opened.
@@ -157,11 +145,7 @@ func (c *EntryCache) storeEntry(added *CachedEntry) {
 		return
 	}
 	added.ownerID, added.checksum = c.ownerID, added.Entry.ComputeChecksum()
-	sets, tag := c.table.getSets(added.Key)
-	set := sets[0]
-	if emptyCount := set.countEmptyWays(); emptyCount <= 1 && sets[1].countEmptyWays() > emptyCount {
-		set = sets[1]
-	}
+	set, tag := c.table.getSet(added.Key)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if _, cached := set.findWay(tag, c.ownerID, added.Key); cached == nil {
@@ -172,15 +156,10 @@ func (c *EntryCache) storeEntry(added *CachedEntry) {
 }
 
 // removeEntry reports whether key was cached. Only storeEntry could add it concurrently.
-// Concurrent lookups may have added it to both of its sets.
 func (c *EntryCache) removeEntry(key tile.RoutingKey) (wasCached bool) {
-	sets, tag := c.table.getSets(key)
-	for _, set := range sets {
-		if way, cached := set.findWay(tag, c.ownerID, key); cached != nil && set.entries[way].CompareAndSwap(cached, nil) {
-			wasCached = true
-		}
-	}
-	return wasCached
+	set, tag := c.table.getSet(key)
+	way, cached := set.findWay(tag, c.ownerID, key)
+	return cached != nil && set.entries[way].CompareAndSwap(cached, nil)
 }
 
 // commitChange calls commit, which writes records to the index. It then caches the tiles that were

@@ -95,8 +95,8 @@ func TestEntryCacheKeepsReferencedEntry(t *testing.T) {
 	}
 }
 
-func TestEntryCacheHoldsTwoThirdsOfItsCapacityAndRemovesEveryCopy(t *testing.T) {
-	const keyCount = DefaultEntryCacheSize / typicalEntrySize * 2 / 3
+func TestEntryCacheHoldsAThirdOfItsCapacityAndRemovesDeletedKeys(t *testing.T) {
+	const keyCount = DefaultEntryCacheSize / typicalEntrySize / 3
 	cache := NewEntryTable(DefaultEntryCacheSize).NewCache()
 	deletes := make([]Record, keyCount)
 	countCached := func() (count int) {
@@ -114,7 +114,7 @@ func TestEntryCacheHoldsTwoThirdsOfItsCapacityAndRemovesEveryCopy(t *testing.T) 
 	if count := countCached(); count < keyCount*98/100 {
 		t.Errorf("%d of %d entries are cached, expected 98%%", count, keyCount)
 	}
-	// A second lookup adds many keys to their other set.
+	// A second lookup must add no copy.
 	for index := range deletes {
 		addTestEntry(cache, 0, deletes[index].Key)
 	}

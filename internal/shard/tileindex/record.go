@@ -18,7 +18,7 @@ type Record struct {
 	IsInserted bool
 	// Entry is the value of a tile, and generation that of a catalog record.
 	Entry      Entry
-	Generation protocol.Fence
+	Generation codec.CatalogGeneration
 }
 
 // ReadRecord looks up key.
@@ -27,8 +27,8 @@ func ReadRecord(index *Reader, key tile.RoutingKey) Record {
 	value, isFound := index.FindValue(key)
 	loaded.Exists = isFound
 	if isFound && key.IsCatalog() {
-		var generation protocol.Fence
-		if err := codec.DecodeVersioned("catalog record", value, func(reader *wire.Reader) { generation = protocol.ReadFence(reader) }); err != nil {
+		var generation codec.CatalogGeneration
+		if err := codec.DecodeVersioned("catalog record", value, func(reader *wire.Reader) { generation = codec.CatalogGeneration(protocol.ReadFence(reader)) }); err != nil {
 			index.err = err
 		}
 		loaded.Generation = generation
