@@ -65,7 +65,11 @@ func (c *Client) ListStorageOrder(ctx context.Context, bucket, prefix, startAfte
 				tiles = removeDividedSlide(tiles, item.Key)
 				return StoragePage{Runs: groupRuns(tiles), NextStartAfter: tiles[len(tiles)-1].Key}, nil
 			}
-			tiles = append(tiles, locatedTile{TileSize{item.Key, item.Info.Size}, item.Segment, item.Offset})
+			info, err := convertInfo(item.Key, &item.Info)
+			if err != nil {
+				return StoragePage{}, err
+			}
+			tiles = append(tiles, locatedTile{TileSize{item.Key, info.Size}, item.Segment, item.Offset})
 		}
 		if len(items) <= options.Limit {
 			return StoragePage{Runs: groupRuns(tiles)}, nil

@@ -32,22 +32,36 @@ type memberBuffer struct {
 	// lastOffset is where the last member starts.
 	lastOffset int
 	records    map[string]string
+	// largeMembers have only their headers in the buffer.
+	largeMembers []largeMember
+}
+
+// largeMember is a large object whose headers are from start to end of a memberBuffer.
+type largeMember struct {
+	info       client.Info
+	start, end int
 }
 
 func (b *memberBuffer) reset(expectedSize int) {
 	b.Reset()
 	b.Grow(expectedSize)
+	b.largeMembers = nil
 }
 
+// addMember takes no data for a large object. Its member has no checksumRecord, which would have to precede the content.
 func (b *memberBuffer) addMember(info *client.Info, data []byte) error {
-	b.setRecords(info, data)
+	isLarge := len(data) < info.Size
+	b.setRecords(info)
+	if !isLarge {
+		b.records[checksumRecord] = hex.EncodeToString(binary.BigEndian.AppendUint32(nil, wire.Checksum(data)))
+	}
 	header := tar.Header{
-		Typeflag: tar.TypeReg, Name: info.Key, Size: int64(len(data)), Mode: 0o644,
+		Typeflag: tar.TypeReg, Name: info.Key, Size: int64(info.Size), Mode: 0o644,
 		ModTime: info.ModifiedAt.Truncate(time.Second), PAXRecords: b.records, Format: tar.FormatPAX,
 	}
 	isDirectory := strings.HasSuffix(info.Key, "/")
 	// GNU tar would parse the content of a directory as further members.
-	if isDirectory && len(data) > 0 || strings.Contains(info.Key, "\x00") {
+	if isDirectory && info.Size > 0 || strings.Contains(info.Key, "\x00") {
 		return newBadRequest("InvalidArgument", "tar cannot hold a name with a NUL, or content under a name that ends with a slash")
 	}
 	if isDirectory {
@@ -58,6 +72,10 @@ func (b *memberBuffer) addMember(info *client.Info, data []byte) error {
 	if err := writer.WriteHeader(&header); err != nil {
 		return err
 	}
+	if isLarge {
+		b.largeMembers = append(b.largeMembers, largeMember{*info, b.lastOffset, b.Len()})
+		return nil
+	}
 	if _, err := writer.Write(data); err != nil {
 		return err
 	}
@@ -65,15 +83,14 @@ func (b *memberBuffer) addMember(info *client.Info, data []byte) error {
 }
 
 // setRecords stores the headers that a GetObject of the tile would return.
-func (b *memberBuffer) setRecords(info *client.Info, data []byte) {
+func (b *memberBuffer) setRecords(info *client.Info) {
 	if b.records == nil {
 		b.records = map[string]string{}
 	}
 	clear(b.records)
-	b.records[checksumRecord] = hex.EncodeToString(binary.BigEndian.AppendUint32(nil, wire.Checksum(data)))
 	attributes := &info.Attributes
 	for _, record := range [...]struct{ name, value string }{
-		{headerRecordPrefix + "etag", hex.EncodeToString(info.MD5[:])},
+		{headerRecordPrefix + "etag", string(appendPartCount(hex.AppendEncode(nil, info.MD5[:]), info.GetPartCount()))},
 		{headerRecordPrefix + "content-type", attributes.ContentType},
 		{headerRecordPrefix + "content-encoding", attributes.ContentEncoding},
 		{headerRecordPrefix + "content-disposition", attributes.ContentDisposition},
@@ -90,10 +107,7 @@ func (b *memberBuffer) setRecords(info *client.Info, data []byte) {
 			b.records[headerRecordPrefix+metadataPrefix+name] = value
 		}
 	}
-	if attributes.ChecksumAlgorithm == "" {
-		return
-	}
-	if algorithm, err := findChecksumAlgorithm(attributes.ChecksumAlgorithm); err == nil {
-		b.records[headerRecordPrefix+algorithm.header] = base64.StdEncoding.EncodeToString(attributes.Checksum)
+	if checksum, partCount := parseStoredChecksum(attributes); checksum.algorithm != nil {
+		b.records[headerRecordPrefix+checksum.algorithm.header] = string(appendPartCount(base64.StdEncoding.AppendEncode(nil, attributes.Checksum), partCount))
 	}
 }

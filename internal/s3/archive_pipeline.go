@@ -10,9 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/tile"
 )
 
-// See journal/batch-reads.md for the measurements behind these values.
+// See journal/batch-reads.md for these values.
 const (
 	// readBatchSize is the size of the members of one GetBatch, unless a single one is larger.
 	readBatchSize = 2 << 20
@@ -38,7 +39,7 @@ type archiveBatch struct {
 func planArchiveBatches(tiles []client.TileSize) []archiveBatch {
 	var batches []archiveBatch
 	for _, planned := range tiles {
-		size := planned.Size + memberOverhead
+		size := min(planned.Size, tile.MaxSize) + memberOverhead // A large object is streamed.
 		if len(batches) == 0 || batches[len(batches)-1].size+size > readBatchSize {
 			batches = append(batches, archiveBatch{})
 		}
@@ -73,6 +74,8 @@ type archivePipeline struct {
 	reads        []*batchRead
 	// pendingSize is the total size of reads.
 	pendingSize int
+	// hasRangeMemory means that the memory for reading a large object is reserved.
+	hasRangeMemory bool
 }
 
 // sendArchive returns the error that ended the response, also after its start.
@@ -96,7 +99,7 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 			return err
 		}
 		for len(p.reads) > 0 && p.pendingSize+batch.size > (pipelineDepth+1)*readBatchSize {
-			if err := p.sendOldest(); err != nil {
+			if err := p.sendOldest(ctx); err != nil {
 				return err
 			}
 		}
@@ -108,7 +111,7 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 		p.pendingSize += batch.size
 	}
 	for len(p.reads) > 0 {
-		if err := p.sendOldest(); err != nil {
+		if err := p.sendOldest(ctx); err != nil {
 			return err
 		}
 	}
@@ -130,7 +133,7 @@ func (p *archivePipeline) readBatch(ctx context.Context, batch archiveBatch, mem
 		if p.skipsMissing && errors.Is(result.Err, client.ErrNotFound) {
 			continue
 		}
-		if result.Err == nil {
+		if result.Err == nil || errors.Is(result.Err, client.ErrLargeObject) {
 			result.Err = members.addMember(&result.Info, result.Data)
 		}
 		if result.Err != nil {
@@ -140,7 +143,7 @@ func (p *archivePipeline) readBatch(ctx context.Context, batch archiveBatch, mem
 	return nil
 }
 
-func (p *archivePipeline) sendOldest() error {
+func (p *archivePipeline) sendOldest(ctx context.Context) error {
 	read := p.reads[0]
 	p.reads = p.reads[1:]
 	p.pendingSize -= read.size
@@ -151,5 +154,28 @@ func (p *archivePipeline) sendOldest() error {
 	if err := p.access.checkValidity(); err != nil {
 		return err
 	}
-	return p.stream.sendMembers(read.members)
+	offset := 0
+	for _, large := range read.members.largeMembers {
+		if err := p.stream.sendMembers(read.members.Bytes()[offset:large.end], large.start-offset); err != nil {
+			return err
+		}
+		if err := p.sendLargeContent(ctx, large.info); err != nil {
+			return describeKeyError(large.info.Key, err)
+		}
+		offset = large.end
+	}
+	return p.stream.sendMembers(read.members.Bytes()[offset:], read.members.lastOffset-offset)
+}
+
+func (p *archivePipeline) sendLargeContent(ctx context.Context, info client.Info) error {
+	if !p.hasRangeMemory {
+		if err := p.request.connection.reserveRequestMemory(client.RangeReadMemory); err != nil {
+			return err
+		}
+		p.hasRangeMemory = true
+	}
+	content := p.request.server.store.OpenRange(ctx, p.request.bucket, info, 0, info.Size)
+	_, err := content.WriteTo(p.stream)
+	p.stream.padMember(info.Size)
+	return errors.Join(err, content.Close())
 }

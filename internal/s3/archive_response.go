@@ -29,11 +29,29 @@ type tarResponse struct {
 func (t *tarResponse) isChunked() bool { return t.request.exchange.Request.Header.IsHTTP11() }
 
 // sendMembers sends all members but the last as a chunk of their own, which a client can parse without a copy.
-func (t *tarResponse) sendMembers(members *memberBuffer) error {
-	if members.Len() == 0 {
+// The last member starts at lastOffset.
+func (t *tarResponse) sendMembers(members []byte, lastOffset int) error {
+	if len(members) == 0 {
 		return nil
 	}
-	whole, last := members.Bytes()[:members.lastOffset], members.Bytes()[members.lastOffset:]
+	return t.sendParts(members[:lastOffset], members[lastOffset:], tarBlockSize)
+}
+
+// Write sends content of the last member, and withholds its final byte.
+func (t *tarResponse) Write(content []byte) (int, error) {
+	if len(content) == 0 {
+		return 0, nil
+	}
+	return len(content), t.sendParts(content[:len(content)-1], content[len(content)-1:], 0)
+}
+
+// padMember follows the last Write of a member of size bytes.
+func (t *tarResponse) padMember(size int) {
+	t.withheld = append(t.withheld, make([]byte, -size&(tarBlockSize-1))...)
+}
+
+// sendParts sends whole and the first sentSize bytes of last, and withholds the rest.
+func (t *tarResponse) sendParts(whole, last []byte, sentSize int) error {
 	if err := t.startOutput(); err != nil {
 		return err
 	}
@@ -45,8 +63,10 @@ func (t *tarResponse) sendMembers(members *memberBuffer) error {
 		t.output = t.output[:0]
 		t.appendFraming("\r\n")
 	}
-	t.appendChunk(last[:tarBlockSize])
-	t.withheld = append(t.withheld[:0], last[tarBlockSize:]...)
+	if sentSize > 0 {
+		t.appendChunk(last[:sentSize])
+	}
+	t.withheld = append(t.withheld[:0], last[sentSize:]...)
 	return t.request.connection.sendBytes(t.output)
 }
 

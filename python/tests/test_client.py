@@ -31,6 +31,15 @@ def test_reads_return_uploaded_content(client: Client) -> None:
     assert list(client.list_keys("slide_files/")) == sorted(tiles)
 
 
+def test_large_objects_are_members_too(client: Client) -> None:
+    sizes = {"a": 5, "b": (9 << 20) + 1, "c": 5 << 20, "d": 0}
+    tiles = {key: random.Random(key).randbytes(size) for key, size in sizes.items()}
+    client.upload(tiles)
+    assert [tile.data for tile in client.get_batch(tiles)] == list(tiles.values())
+    assert {tile.key: tile.data for tile in client.scan("")} == tiles
+    assert dict(pair for run in client.list_storage_order("") for pair in run) == sizes
+
+
 def test_scan_covers_several_pages(client: Client) -> None:
     tiles = {f"{'d' * 990}/{index % 2}x/{index}": b"%d" % index for index in range(24_000)}
     client.upload(tiles)

@@ -12,7 +12,8 @@ from stripeseal._errors import RetryableError
 BLOCK_SIZE = 512
 END_MARKER = bytes(2 * BLOCK_SIZE)
 _MIN_MEMBER_SIZE = 3 * BLOCK_SIZE
-# The size in a PAX header, and the value of its first record: "37 SCHILY.xattr.user.crc32c=XXXXXXXX".
+_CHECKSUM_RECORD = b"37 SCHILY.xattr.user.crc32c="
+# The size in a PAX header, and the value of _CHECKSUM_RECORD, which is the first.
 _MEMBER_START = struct.Struct("124x 11s 377x 28x 8s")
 # The name and the size in a tar header.
 _HEADER = struct.Struct("100s 24x 11s")
@@ -76,7 +77,9 @@ def _parse_members(buffer: bytes, tiles: list[Tile]) -> tuple[int, int]:
         key = name.partition(b"\0")[0].decode()
         if b" path=" in records:
             key = dict(_parse_records(records)).get("path", key)
-        if compute_checksum(data) != int(checksum, 16) or member_end <= offset:
+        # The member of a large object has no checksum record.
+        is_corrupt = b"%08x" % compute_checksum(data) != checksum and records.startswith(_CHECKSUM_RECORD)
+        if is_corrupt or member_end <= offset:
             raise RetryableError(f"the content of {key!r} does not match its CRC32C")
         tiles.append(Tile(key, data, records))
         offset = member_end
