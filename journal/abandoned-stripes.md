@@ -38,7 +38,15 @@ and then showed 1.98 to 2.03 even without a fault. With 48 stripes stored, compa
 | A margin of four chunks, at most a fifth of the turnover's credit | | 1.95 | 2.02 |
 | Twice that margin after a failure | | 1.91 (1 seed) | 1.82 |
 
-The worst of the test's 16 cases is now 1.96. The margin is 8 MiB for each node with default chunks, so a large cluster loses nothing. A small one reclaims less
+That passed the test's seed, with 1.96 at worst, but not others. Abandoned uploads with random deletes on 5 nodes, seeds 2 to 30:
+
+| Margin | Seeds above 2.0 | Worst | Dead bytes for each live one, at the end |
+|---|---|---|---|
+| Four chunks, a fifth | 7 | 2.17 | 1.39 to 1.60 |
+| Dropped: 32 chunks and two thirds, only after a failure. It changed no result. | 7 | 2.17 | 1.39 to 1.60 |
+| **16 chunks, a third** | 0 | 1.95 | 1.32 to 1.45 |
+
+The margin is 32 MiB for each node with default chunks, so a large cluster loses nothing. A small one reclaims less
 until its load stops.
 
 ## The 2.39x of the independent check

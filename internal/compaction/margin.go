@@ -1,9 +1,9 @@
 package compaction
 
 const (
-	marginChunkCount = 4
+	marginChunkCount = 16
 	// The margin is at most 1/marginDivisor of what the seals of a turnover leave for compaction.
-	marginDivisor = 5
+	marginDivisor = 3
 )
 
 // GetMargin returns the part of an Allowance that compaction must leave unspent. Compaction goes on until
