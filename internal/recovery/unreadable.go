@@ -41,7 +41,7 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 }
 
 // VisitUnreadable visits, one at a time, the tiles whose staged content is lost or whose stripe lacks more chunks
-// than its parity. After an error, it has visited those of the other shards.
+// than its parity. A large object stands for its pieces. After an error, it has visited those of the other shards.
 func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key string)) error {
 	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, protocol.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
 	if err != nil {
@@ -53,13 +53,22 @@ func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key st
 	// The node that has just answered comes first, so that dead ones delay no page.
 	sender := &Command{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: append([]string{address}, c.Addresses...)}
 	var mutex sync.Mutex
+	visitedObjects := map[[2]string]bool{}
 	shards := response.Map.Shards
 	failures := make([]error, len(shards))
 	sched.RunLimited(c.Scheduler, len(shards), listConcurrency, func(index int) {
 		failures[index] = sender.visitShard(ctx, &shards[index], func(key tile.RoutingKey) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			visit(key.Split())
+			bucket, name := key.Split()
+			if object, _, isPiece := tile.ParseUploadKey(name); isPiece && tile.IsInternalBucket(bucket) {
+				bucket, name = tile.GetOwnerBucket(bucket), object
+				if visitedObjects[[2]string{bucket, name}] {
+					return
+				}
+				visitedObjects[[2]string{bucket, name}] = true
+			}
+			visit(bucket, name)
 		})
 	})
 	return errors.Join(failures...)

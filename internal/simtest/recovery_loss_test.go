@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
@@ -130,5 +132,26 @@ func TestTilesOfStripesBeyondTheirParityAreListed(t *testing.T) {
 			s.Require(err)
 		}
 		s.WaitUntilHealthy()
+	})
+}
+
+func TestLargeObjectWithLostPiecesIsListedOnceByItsKey(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 5}, func(s *recoveryScenario) {
+		content := bytes.Repeat([]byte("large"), 400_000)
+		_, err := s.client.PutObject(background, simcluster.Bucket, client.Object{Key: "scans/1.tiff", Content: bytes.NewReader(content)})
+		s.Require(err)
+		emptied := s.chooseMembers(1, 3)
+		s.failUnderLoad(emptied, (*simcluster.Machine).WipeCapacityDisks)
+		startIfStopped(emptied...)
+		s.Sleep(10 * time.Second)
+		var objects []string
+		s.Require(s.newCommand(nil).VisitUnreadable(background, func(bucket, key string) {
+			if strings.HasPrefix(key, "scans/") {
+				objects = append(objects, bucket+" "+key)
+			}
+		}))
+		if expected := []string{simcluster.Bucket + " scans/1.tiff"}; !slices.Equal(objects, expected) {
+			s.Fatalf("the listed objects are %q, expected %q", objects, expected)
+		}
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
 	"stripeseal/internal/node"
 	"stripeseal/internal/recovery"
 	"stripeseal/internal/replication"
@@ -250,13 +251,22 @@ func TestRecoveryRaisesTheFeatureLevel(t *testing.T) {
 	})
 }
 
-// The journals lose their manifests, so all five members of a shard set their state aside. No tile may be lost.
+// No tile may be lost, since the set-aside journals have every fragment.
 func TestRecoveryFromSetAsideState(t *testing.T) {
-	for _, count := range []int{3, 5} {
-		t.Run(fmt.Sprint(count, "-members"), func(t *testing.T) {
+	corruptJournal := func(machine *simcluster.Machine) { machine.SSD.CorruptBytes("journal.manifest", 0, 2*device.BlockSize) }
+	for _, test := range []struct {
+		name   string
+		count  int
+		damage func(*simcluster.Machine)
+	}{
+		{"three-journals", 3, corruptJournal},
+		{"five-journals", 5, corruptJournal},
+		{"four-indexes", 4, func(machine *simcluster.Machine) { machine.Store = kv.NewMemory() }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
 			runRecoveryScenario(t, simcluster.Options{NodeCount: 8}, func(s *recoveryScenario) {
-				damaged := s.chooseMembers(1, count)
-				s.failUnderLoad(damaged, func(machine *simcluster.Machine) { machine.SSD.CorruptBytes("journal.manifest", 0, 2*device.BlockSize) })
+				damaged := s.chooseMembers(1, test.count)
+				s.failUnderLoad(damaged, test.damage)
 				startIfStopped(damaged...)
 				s.runRecovery(true, "Recovered groups")
 				s.verifyRecovered(0)
