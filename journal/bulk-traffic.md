@@ -43,7 +43,7 @@ The dialer sets the acceptor's rate with a one-way message, which an older node 
 ## Not kept, and not built
 
 - **Pacing the decodes of scans.** At 64 MB/s for each decode, the gain was within the noise. At 32 MB/s scans queued for the decode memory, one stalled for 5 s, and 12 were refused.
-- **Counting a restored payload as 32 KiB** was meant to spare the neighbors' processors. It showed no gain, and was removed.
+- **Counting a restored payload as 32 KiB** was meant to spare the neighbors' processors. No gain was isolated. The final runs include it, and it stays as a bound on SSD reads.
 - **Answering an insert at its commit.** The apply is 0.3 ms at the median and under 3 ms at p99 outside a repair, so at most a tenth of the tail, and reads would have to wait for it.
 - **Rebuilding on the destination** instead of the leader. It would even out a small test, whose slides fall on few shards. At full scale the shards are even already.
 - **Snapshots as ingested tables.** These runs cannot measure it. Their calls are paced, at 16 MiB/s each.

@@ -80,3 +80,29 @@ would give about 2.8 at 42, by the model. No evidence at a journal tells those w
 the index would save under 0.1, and would make a restart replay the log back to the oldest staged tile.
 
 **Sectors of 512 B** were rejected before (ssd-journal-commit-window.md), and the reason holds: flash is mapped in 4 KiB.
+
+## On separate machines
+
+24 throttled 4-core machines and six clients on a tunnelled network ([method](bulk-traffic.md#method)), with 23 shards, 2 GiB of data and 204 scanners through S3. The codes alternated, three
+runs each. A run had four phases of 7 to 13 s, each with its cold first second. Bytes are for each byte put; no index flush fell into these phases. No request failed.
+
+| | 3+2 | 2+2 | Copies |
+|---|---|---|---|
+| **Peak mix:** put p50, ms | 17.0, 16.7, 16.4 | 15.0, 16.4, 14.0 | 15.2, 13.6, 13.7 |
+| Put p99, ms | 43, 42, 56 | 42, 45, 31 | 42, 34, 33 |
+| SSD bytes | 2.12, 2.12, 2.13 | 2.36, 2.36, 2.36 | 3.35, 3.37, 3.35 |
+| Node CPU, cores | 0.83, 0.83, 0.84 | 0.79, 0.78, 0.82 | 0.74, 0.76, 0.75 |
+| **Only its puts:** p50, ms | 14.1, 14.3, 14.3 | 14.9, 13.9, 12.7 | 13.2, 12.1, 13.2 |
+| p99, ms | 33, 36, 38 | 33, 35, 29 | 33, 30, 27 |
+| Bytes that the nodes send, nearly without seals | 2.80, 2.74, 2.96 | 2.81, 2.82, 2.81 | 3.25, 3.31, 3.22 |
+| Node CPU, cores | 0.65, 0.65, 0.64 | 0.63, 0.61, 0.61 | 0.57, 0.56, 0.57 |
+| **One follower 30 ms late:** p50, ms | 15.1, 13.9, 14.2 | 14.1, 13.1, 12.9 | 13.0, 12.2, 13.4 |
+| p99, ms | 47, 33, **93** | 51, 34, 42 | 46, 34, 43 |
+| SSD bytes | 2.11, 2.09, 2.12 | 2.33, 2.35, 2.33 | 3.34, 3.33, 3.37 |
+| **Closed loop,** 1,536 connections: puts a second | 36,500, 36,800, 35,500 | 39,500, 39,600, 39,900 | 41,200, **32,000**, 43,300 |
+
+The late follower was the one node that led no shard, a voter of four. Its host also withheld over one core throughout, so 3+2 had a slow voter in every phase: up to 23% of its bytes
+fell back to 2+2, and about 1% of its entries needed a copy entry. The run of 32,000 had one stall of 2.5 s, which was not traced.
+
+3+2 saves 1.2 SSD bytes against copies, for 2.5 ms at the median, 11% more CPU and an eighth of the closed-loop rate. 2+2 keeps four fifths of that saving at about half of each cost.
+The p99 figures overlap, but that of 3+2 is the highest in most runs.
