@@ -1,6 +1,7 @@
-"""Checks boto3 against the gateway at AWS_ENDPOINT_URL. The argument is a directory to upload."""
+"""Checks boto3 against the gateway at AWS_ENDPOINT_URL. The arguments are a directory of tiles and one of large files."""
 
 import hashlib
+import io
 import os
 import ssl
 import sys
@@ -44,6 +45,19 @@ def check_upload(client: Any, source_directory: Path) -> None:
     assert list(list_etags(client).items()) == expected_etags
 
 
+def check_large_files(client: Any, large_directory: Path) -> None:
+    for path in large_directory.iterdir():
+        content = path.read_bytes()
+        client.upload_file(path, BUCKET, "large")
+        client.copy({"Bucket": BUCKET, "Key": "large"}, BUCKET, "copy")
+        download = io.BytesIO()
+        client.download_fileobj(BUCKET, "copy", download)
+        assert download.getvalue() == content, path
+        client.put_object(Bucket=BUCKET, Key="single", Body=content)
+        for key in ("large", "single"):
+            assert client.get_object(Bucket=BUCKET, Key=key)["Body"].read() == content, (path, key)
+
+
 def check_conditions(client: Any) -> None:
     etag = client.put_object(Bucket=BUCKET, Key="lock", Body=b"0123", IfNoneMatch="*", Metadata={"site": "a"})["ETag"]
     check_error(client, "PreconditionFailed", client.put_object, Key="lock", IfNoneMatch="*")
@@ -51,7 +65,6 @@ def check_conditions(client: Any) -> None:
     assert (response["Body"].read(), response["Metadata"]) == (b"23", {"site": "a"})
     check_error(client, "304", client.get_object, Key="lock", IfNoneMatch=etag)
     check_error(client, "BadDigest", client.put_object, Key="absent", Body=b"a", ChecksumCRC32="AAAAAA==")
-    check_error(client, "EntityTooLarge", client.put_object, Key="absent", Body=bytes(64 << 20))
     check_error(client, "NotImplemented", client.put_object, Key="absent", ServerSideEncryption="AES256")
     check_error(client, "NoSuchKey", client.get_object, Key="absent")
 
@@ -77,6 +90,7 @@ def main() -> None:
     client = boto3.client("s3", endpoint_url=os.environ["AWS_ENDPOINT_URL"])
     client.create_bucket(Bucket=BUCKET)
     check_upload(client, Path(sys.argv[1]))
+    check_large_files(client, Path(sys.argv[2]))
     check_conditions(client)
     check_presigned_url_and_cors(client)
     check_lifecycle(client)

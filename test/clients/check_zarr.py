@@ -12,7 +12,7 @@ BUCKET = "zarr"
 
 def check_array(name: str, storage_options: dict[str, str], **layout: Any) -> None:
     url = f"s3://{BUCKET}/{name}.zarr"
-    expected = numpy.random.default_rng(1).integers(1, 256, (3, 1024, 1024), dtype="uint8")
+    expected = numpy.random.default_rng(1).integers(1, 256, (3, 1536, 1536), dtype="uint8")
     array = zarr.create_array(
         url, shape=expected.shape, dtype="uint8", chunks=(3, 128, 128), storage_options=storage_options, **layout
     )
@@ -33,6 +33,7 @@ def main() -> None:
     check_array("version2", storage_options, zarr_format=2)
     check_array("version3", storage_options, zarr_format=3)
     check_array("sharded", storage_options, shards=(3, 512, 512))
+    check_array("large-shards", storage_options, shards=(3, 1536, 1536))
     filesystem.rm(BUCKET, recursive=True)
 
 

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+
+	"stripeseal/internal/rpc/simnet"
+)
+
+// Only the pieces at the ends of two parts exist, so the read fails if it touches any other.
+func TestRangeOfTheLargestObjectReadsOnlyItsPieces(t *testing.T) {
+	runSimulation(t, 1, func(_ *fakeCluster, client *Client, _ *simnet.Network) {
+		ctx, upload := context.Background(), uploadRef{testBucket, "key", client.newUploadID(uploadKindMultipart)}
+		const partSize = MaxObjectSize / MaxPartCount
+		extents := make([]extent, MaxPartCount)
+		for index := range extents {
+			extents[index] = extent{fmt.Sprintf("%016x", index), partSize}
+		}
+		object, err := client.writeTable(ctx, upload, extents)
+		if err != nil {
+			t.Fatal(err)
+		}
+		info, err := client.Put(ctx, testBucket, Tile{Key: upload.key, MD5: &[md5.Size]byte{}, manifest: object})
+		if stored, headError := client.Head(ctx, testBucket, upload.key); errors.Join(err, headError) != nil || stored.Size != partSize*MaxPartCount {
+			t.Fatalf("size = %d with errors %v and %v, expected %d", stored.Size, err, headError, partSize*MaxPartCount)
+		}
+		for _, part := range []int{1, tablePageSize, tablePageSize + 1, MaxPartCount - 1} {
+			before, after := bytes.Repeat([]byte{byte(part)}, partSize%maxPieceSize), bytes.Repeat([]byte{byte(part + 100)}, maxPieceSize)
+			client.PutBatch(ctx, upload.getPieceBucket(), []Tile{
+				{Key: upload.getPieceKey(extents[part-1].group, partSize/maxPieceSize), Data: before}, {Key: upload.getPieceKey(extents[part].group, 0), Data: after},
+			})
+			if content, err := io.ReadAll(client.OpenRange(ctx, testBucket, info, part*partSize-3, 8)); err != nil || !bytes.Equal(content, slices.Concat(before[:3], after[:5])) {
+				t.Fatalf("the bytes around the start of part %d are %v, with error %v", part, content, err)
+			}
+		}
+		if _, err := io.ReadAll(client.OpenRange(ctx, testBucket, info, 0, 1)); !errors.Is(err, ErrChanged) || errors.Is(err, ErrNotFound) {
+			t.Fatalf("a read of a missing piece returned %v, expected ErrChanged", err)
+		}
+	})
+}
+
+func TestPartsBeyondTheLargestObjectAreRefused(t *testing.T) {
+	parts := []Part{{Number: 1, Size: MaxObjectSize, group: "a"}, {Number: 2, Size: 1, group: "b"}}
+	if _, _, err := combineParts(parts); !errors.Is(err, ErrTooLarge) {
+		t.Fatalf("error = %v, expected ErrTooLarge", err)
+	}
+}
