@@ -1,0 +1,49 @@
+# Large objects
+
+## Problem
+
+Everything above 4 MiB was refused: source slides, Zarr shards, and every write of pyarrow, which sends even
+2,000 bytes as a multipart upload. Large objects must keep the promises of tiles, at 1.4x or less.
+
+## Options
+
+Only the third was built. The others were rejected on paper.
+
+| Layout | Commit and freeing | Why not |
+|---|---|---|
+| Manifests that list segments, as new shard state | One log entry | Compaction, repair, splits, loans and purge would each need a second kind of reference. |
+| Pieces as hidden tiles that sort beside their manifest | One log entry, if no split separates them | All large objects of a directory go through one leader, and load splits count requests, not bytes. Every scan and prefix delete must skip pieces, and a lifecycle rule would expire pieces, which are older than their object. |
+| Pieces as tiles of an internal bucket | Two shards | Chosen. No new log operation, and no change to listings, seals, compaction or splits. |
+
+## The race between a commit and a collector
+
+The record of an upload and its key are in different shards. A collector that sees no record and no manifest may free
+the pieces while a delayed commit is in flight. A timeout would make that depend on clocks, and a state
+"completing" in the record only moves the race to its own expiry.
+
+Fences already solve this for abandoned writes. The commit reads the record after each new fence, and the collector
+sends a delete whose condition fails before it reads the key. That write has two mutations, because the leader
+answers a failing write of one key from its index if the fence is stale, and it would then fence nothing.
+Without either half, `TestAbortDuringCompletionLeavesAWholeObjectOrNone` fails. Twelve seeds of random faults
+found neither bug, which is why that test steps the abort through the commit.
+
+## Details that mattered
+
+- Records, part records and part tables are empty tiles with their data in attributes, so `live_bytes` is exactly the content.
+- Each attempt of a part has its own keys. A retry, or a part that is sent again during a completion, can thus change no object.
+- `SetAttributes` keeps the manifest in the shard. In the client it would be a compare-and-swap on the MD5, and two uploads
+  of the same content have the same MD5: it could restore the manifest of freed pieces.
+- Freeing uses a prefix delete with a time in the far future. One without a time fences the whole locality, and the other parts in flight would seal again.
+- A multipart upload that fits a tile becomes one, with a manifest only for its ETag. A plain tile would suit the client of version 1 better,
+  but S3 clients may compare the ETag with that of their parts.
+- A copy rewrites the pieces. Sharing them needs reference counts across shards, and a purge of one key would not erase them.
+- The AWS CLI reads the source's tags before a multipart copy, so GetObjectTagging returns an empty set.
+- Pieces have 256 KiB, because a piece is read whole for its checksum, and a chunk of a Zarr shard has about 100 KB.
+
+## Measurements
+
+Bytes written to all devices, in the simulation with 24 nodes and 2 MiB chunks (`TestLargeObjectsAreSealedDirectly`; its index is in memory):
+
+| Part size | 5 MiB | 8 MiB | 20 MB |
+|---|---|---|---|
+| Bytes for each byte | 1.246 | 1.228 | 1.216 |
