@@ -101,7 +101,7 @@ func (w *objectWorkload) putObject(ctx context.Context, sender *caller) {
 	}
 	operation := history.Operation{Kind: history.Put, Key: key, Value: history.ConvertMD5(digest), Size: len(content), IfAbsent: w.drawBool(0.1)}
 	w.contents[operation.Value] = content
-	calledAt, err := sender.beginCall(), error(client.ErrUnknownOutcome)
+	calledAt, err := sender.beginCall(), client.ErrUnknownOutcome
 	// A killed writer runs this too.
 	defer func() {
 		operation.Call, operation.Return, operation.Outcome = calledAt, w.World.Now(), classifyError(err)
@@ -284,7 +284,9 @@ func (s stalledContent) Read([]byte) (int, error) {
 func (r *trial) startStalledUpload(key string) *caller {
 	writer, stalled := r.newCaller("writer:1"), &sched.Event{}
 	content := io.MultiReader(bytes.NewReader(r.newObjectContent(client.UploadMemory/2)), stalledContent{writer.process, stalled})
-	writer.process.Go(func() { _, _ = writer.client.PutObject(background, simcluster.Bucket, client.Object{Key: key, Content: content}) })
+	writer.process.Go(func() {
+		_, _ = writer.client.PutObject(background, simcluster.Bucket, client.Object{Key: key, Content: content})
+	})
 	stalled.Wait(background, r.Main, sched.Forever)
 	r.waitForLiveBytes(client.UploadMemory / 2)
 	return writer
