@@ -24,7 +24,7 @@ func tuneRuntime(config FileConfig) {
 		runtime.GOMAXPROCS(cmp.Or(config.CPUCount, max(runtime.GOMAXPROCS(0), MinDefaultCPUCount)))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(config.CacheSize*5/4 + config.HeapHeadroom + baseMemory))
+		debug.SetMemoryLimit(int64(config.CacheSize*5/4 + config.CacheSize/16 + config.HeapHeadroom + baseMemory))
 	}
 	if os.Getenv("GOGC") == "" {
 		heap.KeepHeadroom(uint64(config.HeapHeadroom))

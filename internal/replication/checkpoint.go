@@ -58,7 +58,7 @@ func (h *Host) writeCheckpoint() error {
 	h.checkpointCount.Add(1)
 	h.checkpointTick.Store(h.tick.Load())
 	h.logSizeSinceCheckpoint.Store(0)
-	firstSequence := h.saveMarks(lazySyncDelay)
+	firstSequence := h.savePositions(lazySyncDelay)
 	replicas := h.replicas.list()
 	flushed := []byte{formatVersion, recordFlushed}
 	for _, r := range replicas {

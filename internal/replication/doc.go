@@ -37,21 +37,21 @@
 //
 // # Old disks
 //
-// A mark is a node's incarnation, its boot, and the last durable journal record with Raft state.
-// Every batch carries the sender's mark, and each peer keeps the highest one. A peer ignores the
-// messages of a new boot until that boot has found the peer's mark in its own history; a node that
+// A journal position is a node's incarnation, its boot, and the last durable journal record with Raft state.
+// Every batch carries the sender's journal position, and each peer keeps the highest one. A peer ignores the
+// messages of a new boot until that boot has found the peer's journal position in its own history; a node that
 // does not find it fails with ErrRolledBack. A restarted replica takes part only after all other
 // voters have reported their state, or, after 300 ms, its leader or two voters. It then never votes
 // for a log that is behind a live voter's report, nor in a term that the report had reached. A voter
 // that cannot read the payload of an uncommitted entry withdraws that part of its reports.
 //
 // Assumed: a node on an old disk reaches, within those 300 ms, one peer that heard from it after
-// the copy was taken, and that peer has not lost the mark (marks are durable within 2 s). If not,
+// the copy was taken, and that peer has not lost the journal position (positions are durable within 2 s). If not,
 // the old disk counts as one of the two tolerated failures, and the reports of the other voters
 // protect committed entries. A node remembers its last 1024 boots.
 //
 // # Formats
 //
 // Every format starts with its version. They are described at their encoders: batches in
-// message.go, journal records in record.go, store records in descriptor.go, boots in mark.go.
+// message.go, journal records in record.go, store records in descriptor.go, boots in journal_position.go.
 package replication

@@ -35,7 +35,7 @@ const (
 )
 
 // stateReport is a voter's state at some time after this node's boot, and proves that the voter's
-// node has accepted this node's mark.
+// node has accepted this node's journal position.
 type stateReport struct {
 	from replicaID
 	term uint64
@@ -144,7 +144,7 @@ func (r *replica) checkVerification(tick int64) {
 	r.pollFollower(tick)
 }
 
-// mayVoteFor guards against a rollback that no mark has revealed: this replica may have voted in
+// mayVoteFor guards against a rollback that no journal position has revealed: this replica may have voted in
 // any reported term, and acknowledged any reported entry. A dead voter's log is ignored, because it
 // would block the election of the survivors.
 func (r *replica) mayVoteFor(term uint64, last entryID) bool {

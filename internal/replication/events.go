@@ -19,9 +19,9 @@ const (
 	baseTimeoutTicks = 6
 	// maxExtraTimeout limits what late ticks add to the timeout.
 	maxExtraTimeout = 2 * time.Second
-	// markSaveTicks and markSaveDelay together bound the age of the durable marks.
-	markSaveTicks = 10
-	markSaveDelay = time.Second
+	// positionSaveTicks and positionSaveDelay together bound the age of the durable journal positions.
+	positionSaveTicks = 10
+	positionSaveDelay = time.Second
 	// backgroundBytesPerSecond paces each call with a part of a snapshot, or with payloads for a restore or a seal.
 	backgroundBytesPerSecond = 16 << 20
 )
@@ -158,15 +158,15 @@ func (h *Host) startTick() {
 	for _, p := range h.peers.list() {
 		p.startTick(tick)
 	}
-	if tick-h.markSaveTick >= markSaveTicks && h.hasUnsavedMarks.Load() {
-		h.markSaveTick = tick
-		h.saveMarks(markSaveDelay)
+	if tick-h.positionSaveTick >= positionSaveTicks && h.hasUnsavedPositions.Load() {
+		h.positionSaveTick = tick
+		h.savePositions(positionSaveDelay)
 		h.logSizeSinceCheckpoint.Add(1)
 	}
 }
 
-func (h *Host) saveMarks(maxDelay time.Duration) journal.Sequence {
-	return h.journal.Append(journal.Record{Log: h.encodeMarksRecord(), Cause: device.CauseJournal, MaxDelay: maxDelay})
+func (h *Host) savePositions(maxDelay time.Duration) journal.Sequence {
+	return h.journal.Append(journal.Record{Log: h.encodePositionsRecord(), Cause: device.CauseJournal, MaxDelay: maxDelay})
 }
 
 // wakeTimersAt makes the timer task run at deadline at the latest.
@@ -228,7 +228,7 @@ func (h *Host) runCompletions() {
 	}
 }
 
-// syncThrough returns once the record at sequence is durable, cutting short its MaxDelay. The mark
+// syncThrough returns once the record at sequence is durable, cutting short its MaxDelay. The journal position
 // then covers it.
 func (h *Host) syncThrough(sequence journal.Sequence) error {
 	if h.journal.GetDurableSequence() < sequence {
@@ -240,6 +240,6 @@ func (h *Host) syncThrough(sequence journal.Sequence) error {
 			}
 		}
 	}
-	raiseTo(&h.markSequence, uint64(sequence))
+	raiseTo(&h.positionSequence, uint64(sequence))
 	return nil
 }

@@ -23,8 +23,8 @@ func TestGoldenFormats(t *testing.T) {
 	payload := PayloadRef{Term: 3, Index: 9, Size: 15, Checksum: 16}
 	for name, encoded := range map[string][]byte{
 		"log-record":   encodeLogRecord(replicaKey{shard: 4, id: id}, hardState{term: 3, vote: uint64(id), commit: 10}, entryID{term: 2, index: 9}, entries),
-		"record-kinds": {recordLog, recordMarks, recordFlushed},
-		"mark":         mark{incarnation: 5, epoch: 12, bootID: 13, sequence: 14}.appendTo(nil),
+		"record-kinds": {recordLog, recordPositions, recordFlushed},
+		"mark":         journalPosition{incarnation: 5, epoch: 12, bootID: 13, sequence: 14}.appendTo(nil),
 		"descriptor":   append(getKey(4, descriptorSuffix), stored.encode()...),
 		"message":      sent.appendTo([]byte{batchVersion}),
 		"coded-entry":  encodeProposal([]byte("command"), payload, 3),

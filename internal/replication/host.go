@@ -81,9 +81,9 @@ type Host struct {
 
 	tick       tickClock
 	activeTick atomic.Int64
-	// markSaveTick is when the ticker last saved the marks.
-	markSaveTick int64
-	timeoutTicks atomic.Int64
+	// positionSaveTick is when the ticker last saved the journal positions.
+	positionSaveTick int64
+	timeoutTicks     atomic.Int64
 	// declineLeadershipTick is the tick until which leaders do not hand over to this node.
 	declineLeadershipTick atomic.Int64
 	// slowSSDTick is the tick until which all leaders on this node count the SSD as slow.
@@ -95,10 +95,10 @@ type Host struct {
 	// timerDeadline is when the timer task wakes next.
 	timerDeadline atomic.Int64
 
-	// markSequence is the last durable record with Raft state. Other records do not count, or two
-	// idle peers would save each other's marks forever.
-	markSequence    atomic.Uint64
-	hasUnsavedMarks atomic.Bool
+	// positionSequence is the last durable record with Raft state. Other records do not count, or two
+	// idle peers would save each other's journal positions forever.
+	positionSequence    atomic.Uint64
+	hasUnsavedPositions atomic.Bool
 	// payloadSequence is the last record with payloads.
 	payloadSequence        atomic.Uint64
 	space                  atomic.Uint64
@@ -176,10 +176,10 @@ func (h *Host) recoverState() error {
 	if h.boots, err = recordBoot(&h.config, uint64(h.journal.GetDurableSequence())); err != nil {
 		return err
 	}
-	h.markSequence.Store(h.boots.getCurrent().sequence)
-	for _, recorded := range recovered.marks {
+	h.positionSequence.Store(h.boots.getCurrent().sequence)
+	for _, recorded := range recovered.positions {
 		p := h.getPeer(recorded.node)
-		p.marks = append(p.marks, recorded.mark)
+		p.positions = append(p.positions, recorded.journalPosition)
 	}
 	for _, stored := range descriptors {
 		if stored.state != stateRemoved {
@@ -291,9 +291,9 @@ func (h *Host) checkStorage(err error) error {
 	return err
 }
 
-func (h *Host) getMark() mark {
+func (h *Host) getPosition() journalPosition {
 	current := h.boots.getCurrent()
-	current.sequence = h.markSequence.Load()
+	current.sequence = h.positionSequence.Load()
 	return current
 }
 

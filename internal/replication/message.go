@@ -265,9 +265,9 @@ type heartbeat struct {
 	hearsRecipient bool
 	// declinesLeadership is set while the sender's SSD is slow or its replicas are catching up.
 	declinesLeadership bool
-	// recipientMark is the sender's record of the recipient. checkedMark is the recipient's record
+	// recipientPosition is the sender's record of the recipient. checkedPosition is the recipient's record
 	// of the sender that the sender has last found in its history.
-	recipientMark, checkedMark mark
+	recipientPosition, checkedPosition journalPosition
 }
 
 // batch is what one node sends to another: the version, the fields below in order, and then the
@@ -275,7 +275,7 @@ type heartbeat struct {
 type batch struct {
 	// recipient differs from the receiving node if that has the address of a removed one.
 	sender, recipient clustermap.NodeID
-	mark              mark
+	journalPosition   journalPosition
 	space             journalSpace
 	// skippedTickCount is the number of coming ticks at which the idle sender sends nothing.
 	skippedTickCount int64
@@ -286,12 +286,12 @@ type batch struct {
 
 func (b *batch) encode() []byte {
 	buffer := append(make([]byte, 0, 48+len(b.messages)), batchVersion)
-	buffer = b.mark.appendTo(appendUvarints(buffer, uint64(b.sender), uint64(b.recipient)))
+	buffer = b.journalPosition.appendTo(appendUvarints(buffer, uint64(b.sender), uint64(b.recipient)))
 	buffer = wire.AppendBool(appendUvarints(buffer, uint64(b.space), uint64(b.skippedTickCount)), b.hasHeartbeat)
 	if h := &b.heartbeat; b.hasHeartbeat {
 		buffer = wire.AppendBool(wire.AppendBytes(buffer, h.address), h.isRequest)
 		buffer = wire.AppendBool(wire.AppendBool(buffer, h.hearsRecipient), h.declinesLeadership)
-		buffer = h.checkedMark.appendTo(h.recipientMark.appendTo(buffer))
+		buffer = h.checkedPosition.appendTo(h.recipientPosition.appendTo(buffer))
 	}
 	return wire.AppendBytes(buffer, b.messages)
 }
@@ -299,13 +299,13 @@ func (b *batch) encode() []byte {
 // readBatch leaves reader at the payloads.
 func readBatch(reader *wire.Reader) batch {
 	result := batch{
-		sender: readNodeID(reader), recipient: readNodeID(reader), mark: readMark(reader), space: journalSpace(reader.Uvarint()),
+		sender: readNodeID(reader), recipient: readNodeID(reader), journalPosition: readPosition(reader), space: journalSpace(reader.Uvarint()),
 		skippedTickCount: int64(reader.Int(idleTickCount)), hasHeartbeat: reader.Bool(),
 	}
 	if result.hasHeartbeat {
 		result.heartbeat = heartbeat{
 			address: reader.Text(), isRequest: reader.Bool(), hearsRecipient: reader.Bool(), declinesLeadership: reader.Bool(),
-			recipientMark: readMark(reader), checkedMark: readMark(reader),
+			recipientPosition: readPosition(reader), checkedPosition: readPosition(reader),
 		}
 	}
 	result.messages = reader.Bytes()

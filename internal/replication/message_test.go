@@ -9,7 +9,7 @@ import (
 	"stripeseal/internal/rpc"
 )
 
-// A node that accepted the other layout would read the sender's journal mark from the wrong bytes.
+// A node that accepted the other layout would read the sender's journal position from the wrong bytes.
 func TestBatchesWithAndWithoutRecipientRefuseEachOther(t *testing.T) {
 	const versionWithoutRecipient = 1
 	encoded := (&batch{sender: 1, recipient: 2}).encode()

@@ -15,8 +15,8 @@ const (
 	// Larger payloads are sent by a task of their own, so that the copies into the followers' sockets
 	// overlap, and delay neither the next proposal nor the next apply.
 	maxInlinePayloadSize = 32 << 10
-	// maxMarkCount is the number of incarnations of a peer that are remembered.
-	maxMarkCount = 4
+	// maxPositionCount is the number of incarnations of a peer that are remembered.
+	maxPositionCount = 4
 	// heartbeatLingerTicks is how long heartbeats continue after the last need for them.
 	heartbeatLingerTicks = 20
 	// unreachableTicks is the silence after which a peer is dead if sending to it fails too.
@@ -25,7 +25,7 @@ const (
 	neverTick = -1 << 40
 )
 
-// peer is another node: its liveness, its mark and the batch that is being built for it. The peer
+// peer is another node: its liveness, its journal position and the batch that is being built for it. The peer
 // with this node's own ID is never live, and stands for earlier incarnations.
 type peer struct {
 	host *Host
@@ -50,9 +50,9 @@ type peer struct {
 	hasOutput       atomic.Bool
 
 	mutex sync.Mutex
-	// marks has the highest mark of each incarnation; the last heard incarnation comes last.
-	marks                   []mark
-	checkedMark             mark
+	// positions has the highest journal position of each incarnation; the last heard incarnation comes last.
+	positions               []journalPosition
+	checkedPosition         journalPosition
 	isReceivingFromThisNode bool
 	requestedTick           int64
 	challengeTick           int64
@@ -142,41 +142,41 @@ func (p *peer) acceptBatch(received *batch) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	tick := p.host.tick.Load()
-	if received.hasHeartbeat && !p.checkOwnMark(&received.heartbeat, tick) {
+	if received.hasHeartbeat && !p.checkOwnPosition(&received.heartbeat, tick) {
 		return false
 	}
-	if !p.advanceMark(received) {
+	if !p.advancePosition(received) {
 		if p.challengeTick != tick {
 			p.challengeTick = tick
 			p.scheduleHeartbeat()
 		}
 		return false
 	}
-	if !p.hasReceived() || p.bootID.Load() != received.mark.bootID {
+	if !p.hasReceived() || p.bootID.Load() != received.journalPosition.bootID {
 		p.isReceivingFromThisNode = false
 		p.updateLiveness()
-		p.incarnation.Store(received.mark.incarnation)
-		p.bootID.Store(received.mark.bootID)
+		p.incarnation.Store(received.journalPosition.incarnation)
+		p.bootID.Store(received.journalPosition.bootID)
 		p.scheduleHeartbeat()
 	}
 	p.batchTick.Store(tick)
 	p.lastReceiveTick.Store(tick + received.skippedTickCount)
 	p.space.Store(uint64(received.space))
 	if heard := &received.heartbeat; received.hasHeartbeat {
-		p.isReceivingFromThisNode = heard.hearsRecipient && heard.recipientMark.bootID == p.host.boots.getCurrent().bootID
+		p.isReceivingFromThisNode = heard.hearsRecipient && heard.recipientPosition.bootID == p.host.boots.getCurrent().bootID
 		p.declinesLeadership.Store(heard.declinesLeadership)
 		p.updateLiveness()
 	}
 	return true
 }
 
-// checkOwnMark takes the node out of service if the peer remembers a state that it does not have.
-func (p *peer) checkOwnMark(heard *heartbeat, tick int64) bool {
+// checkOwnPosition takes the node out of service if the peer remembers a state that it does not have.
+func (p *peer) checkOwnPosition(heard *heartbeat, tick int64) bool {
 	p.offerAddress(heard.address)
 	if heard.isRequest {
 		p.requestedTick = tick
 	}
-	own, recorded := p.host.getMark(), heard.recipientMark
+	own, recorded := p.host.getPosition(), heard.recipientPosition
 	if recorded.incarnation != own.incarnation {
 		return true
 	}
@@ -184,43 +184,43 @@ func (p *peer) checkOwnMark(heard *heartbeat, tick int64) bool {
 		p.host.fail(fmt.Errorf("%w: node %d has seen boot %d at journal sequence %d", ErrRolledBack, p.node, recorded.epoch, recorded.sequence))
 		return false
 	}
-	if recorded.bootID != own.bootID && recorded != p.checkedMark {
-		p.checkedMark = recorded
+	if recorded.bootID != own.bootID && recorded != p.checkedPosition {
+		p.checkedPosition = recorded
 		p.scheduleHeartbeat()
 	}
 	return true
 }
 
-// advanceMark moves to another boot only once that boot has checked the current mark.
-func (p *peer) advanceMark(received *batch) bool {
-	recorded := p.selectMark(received.mark)
-	isSameBoot := recorded.bootID == received.mark.bootID
-	if !isSameBoot && received.heartbeat.checkedMark != *recorded {
+// advancePosition moves to another boot only once that boot has checked the current journal position.
+func (p *peer) advancePosition(received *batch) bool {
+	recorded := p.selectPosition(received.journalPosition)
+	isSameBoot := recorded.bootID == received.journalPosition.bootID
+	if !isSameBoot && received.heartbeat.checkedPosition != *recorded {
 		return false
 	}
-	if !isSameBoot || received.mark.sequence > recorded.sequence {
-		*recorded = received.mark
-		p.host.hasUnsavedMarks.Store(true)
+	if !isSameBoot || received.journalPosition.sequence > recorded.sequence {
+		*recorded = received.journalPosition
+		p.host.hasUnsavedPositions.Store(true)
 	}
 	return true
 }
 
-// selectMark moves the mark of an incarnation to the end of marks, adding initial if there is none.
-func (p *peer) selectMark(initial mark) *mark {
-	index := slices.IndexFunc(p.marks, func(m mark) bool { return m.incarnation == initial.incarnation })
+// selectPosition moves the journal position of an incarnation to the end of journal positions, adding initial if there is none.
+func (p *peer) selectPosition(initial journalPosition) *journalPosition {
+	index := slices.IndexFunc(p.positions, func(m journalPosition) bool { return m.incarnation == initial.incarnation })
 	if index < 0 {
-		p.marks = append(p.marks[max(0, len(p.marks)+1-maxMarkCount):], initial)
-		p.host.hasUnsavedMarks.Store(true)
-	} else if last := len(p.marks) - 1; index != last {
-		p.marks[index], p.marks[last] = p.marks[last], p.marks[index]
+		p.positions = append(p.positions[max(0, len(p.positions)+1-maxPositionCount):], initial)
+		p.host.hasUnsavedPositions.Store(true)
+	} else if last := len(p.positions) - 1; index != last {
+		p.positions[index], p.positions[last] = p.positions[last], p.positions[index]
 	}
-	return &p.marks[len(p.marks)-1]
+	return &p.positions[len(p.positions)-1]
 }
 
-func (p *peer) getMarks() []mark {
+func (p *peer) getPositions() []journalPosition {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.Clone(p.marks)
+	return slices.Clone(p.positions)
 }
 
 // enqueue adds a message to the batch. The caller ends its event with Host.flushPeers.
@@ -265,16 +265,16 @@ func (p *peer) sendPending() {
 
 func (p *peer) sendBatch() {
 	h := p.host
-	sent := batch{sender: h.config.NodeID, recipient: p.node, mark: h.getMark(), space: h.getSpace(), hasHeartbeat: p.isHeartbeatDue, messages: p.messages}
+	sent := batch{sender: h.config.NodeID, recipient: p.node, journalPosition: h.getPosition(), space: h.getSpace(), hasHeartbeat: p.isHeartbeatDue, messages: p.messages}
 	sent.skippedTickCount = h.tick.getSkippedCount()
 	if sent.hasHeartbeat {
 		tick := h.tick.Load()
 		sent.heartbeat = heartbeat{
 			address: h.self.getAddress(), isRequest: tick-p.neededTick.Load() < heartbeatLingerTicks, hearsRecipient: p.hasReceived(),
-			declinesLeadership: tick < h.declineLeadershipTick.Load(), checkedMark: p.checkedMark,
+			declinesLeadership: tick < h.declineLeadershipTick.Load(), checkedPosition: p.checkedPosition,
 		}
-		if len(p.marks) > 0 {
-			sent.heartbeat.recipientMark = p.marks[len(p.marks)-1]
+		if len(p.positions) > 0 {
+			sent.heartbeat.recipientPosition = p.positions[len(p.positions)-1]
 		}
 	}
 	if address := p.getAddress(); address != "" && p != h.self && h.isConnected() {

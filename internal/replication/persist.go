@@ -178,7 +178,7 @@ func (r *replica) completeWrites(count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, write := range r.writes[:count] {
-		raiseTo(&r.host.markSequence, uint64(write.sequence))
+		raiseTo(&r.host.positionSequence, uint64(write.sequence))
 		r.durableCommit = max(r.durableCommit, write.commit)
 		if write.hasVote {
 			now := r.host.scheduler.Now()

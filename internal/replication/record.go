@@ -16,8 +16,8 @@ const (
 	// recordLog: shard, replica ID, term, vote, commit, the term and index of the entry that
 	// precedes the entries, and the entries. A log without the preceding entry restarts from it.
 	recordLog = iota
-	// recordMarks: any number of (node, mark).
-	recordMarks
+	// recordPositions: any number of (node, journal position).
+	recordPositions
 	// recordFlushed: any number of (shard, replica ID, applied index) that the store has flushed.
 	recordFlushed
 )
@@ -49,11 +49,11 @@ func encodeLogRecord(key replicaKey, state hardState, previous entryID, entries 
 	return appendEntries(appendUvarints(buffer, state.term, state.vote, state.commit, previous.term, previous.index), entries)
 }
 
-func (h *Host) encodeMarksRecord() []byte {
-	h.hasUnsavedMarks.Store(false)
-	buffer := []byte{formatVersion, recordMarks}
+func (h *Host) encodePositionsRecord() []byte {
+	h.hasUnsavedPositions.Store(false)
+	buffer := []byte{formatVersion, recordPositions}
 	for _, p := range h.peers.list() {
-		for _, recorded := range p.getMarks() {
+		for _, recorded := range p.getPositions() {
 			buffer = recorded.appendTo(wire.AppendUvarint(buffer, p.node))
 		}
 	}
@@ -71,17 +71,17 @@ type flushedState struct {
 	appliedIndex uint64
 }
 
-type peerMark struct {
-	node clustermap.NodeID
-	mark mark
+type peerPosition struct {
+	node            clustermap.NodeID
+	journalPosition journalPosition
 }
 
 // recovery is the result of replaying the journal. The replay can start before the last complete
 // checkpoint, whose records then replace what is incomplete.
 type recovery struct {
-	states  map[replicaKey]*raftState
-	marks   []peerMark
-	flushed []flushedState
+	states    map[replicaKey]*raftState
+	positions []peerPosition
+	flushed   []flushedState
 }
 
 func (r *recovery) replayRecord(sequence journal.Sequence, content []byte) error {
@@ -92,9 +92,9 @@ func (r *recovery) replayRecord(sequence journal.Sequence, content []byte) error
 	switch reader.Byte() {
 	case recordLog:
 		r.replayLog(reader)
-	case recordMarks:
-		for r.marks = nil; reader.Len() > 0; {
-			r.marks = append(r.marks, peerMark{node: readNodeID(reader), mark: readMark(reader)})
+	case recordPositions:
+		for r.positions = nil; reader.Len() > 0; {
+			r.positions = append(r.positions, peerPosition{node: readNodeID(reader), journalPosition: readPosition(reader)})
 		}
 	case recordFlushed:
 		for reader.Len() > 0 {

@@ -279,7 +279,7 @@ func TestRollbackIsDetected(t *testing.T) {
 	})
 }
 
-// TestUndetectedRollbackLosesNothing cuts the power before the peers have saved their marks, and
+// TestUndetectedRollbackLosesNothing cuts the power before the peers have saved their journal positions, and
 // keeps one holder of the last put.
 func TestUndetectedRollbackLosesNothing(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {

@@ -13,30 +13,30 @@ import (
 const (
 	bootFileName = "replication-boots"
 	maxBootCount = 1024
-	// lostBootsEpoch is the epoch of a first mark without a bootID, which stands for all boots of a
+	// lostBootsEpoch is the epoch of a first journal position without a bootID, which stands for all boots of a
 	// history that was lost.
 	lostBootsEpoch = 1 << 32
 )
 
-// mark is a point in the history of a node's SSD. The zero mark precedes all others.
-type mark struct {
+// journalPosition is a point in the history of a node's SSD. The zero journal position precedes all others.
+type journalPosition struct {
 	incarnation uint64
 	// epoch counts the boots from 1. bootID is random, and tells apart the boots of a restored copy.
 	epoch, bootID uint64
 	sequence      uint64
 }
 
-func (m mark) appendTo(buffer []byte) []byte {
+func (m journalPosition) appendTo(buffer []byte) []byte {
 	return appendUvarints(wire.AppendUint64(wire.AppendUint64(buffer, m.incarnation), m.bootID), m.epoch, m.sequence)
 }
 
-func readMark(reader *wire.Reader) mark {
-	return mark{incarnation: reader.Uint64(), bootID: reader.Uint64(), epoch: reader.Uvarint(), sequence: reader.Uvarint()}
+func readPosition(reader *wire.Reader) journalPosition {
+	return journalPosition{incarnation: reader.Uint64(), bootID: reader.Uint64(), epoch: reader.Uvarint(), sequence: reader.Uvarint()}
 }
 
-// bootHistory has one mark for each recent boot, with the last journal sequence that the boot
-// recovered. Its file has the version, a count and the marks.
-type bootHistory []mark
+// bootHistory has one journal position for each recent boot, with the last journal sequence that the boot
+// recovered. Its file has the version, a count and the journal positions.
+type bootHistory []journalPosition
 
 // recordBoot durably adds this boot to the history.
 func recordBoot(config *Config, recoveredSequence uint64) (bootHistory, error) {
@@ -44,7 +44,7 @@ func recordBoot(config *Config, recoveredSequence uint64) (bootHistory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", bootFileName, err)
 	}
-	boot := mark{incarnation: config.Incarnation, epoch: 1, bootID: config.Scheduler.Random(), sequence: recoveredSequence}
+	boot := journalPosition{incarnation: config.Incarnation, epoch: 1, bootID: config.Scheduler.Random(), sequence: recoveredSequence}
 	if len(history) > 0 {
 		boot.epoch = history.getCurrent().epoch + 1
 	}
@@ -73,17 +73,17 @@ func loadBootHistory(config *Config, recoveredSequence uint64) (history bootHist
 		return nil, err
 	}
 	for range reader.Int(maxBootCount) {
-		history = append(history, readMark(reader))
+		history = append(history, readPosition(reader))
 	}
 	return history, reader.Err()
 }
 
-func (h bootHistory) getCurrent() mark { return h[len(h)-1] }
+func (h bootHistory) getCurrent() journalPosition { return h[len(h)-1] }
 
-// contains reports whether the SSD has everything that it had at the recorded mark.
+// contains reports whether the SSD has everything that it had at the recorded journal position.
 // currentSequence is the sequence that the current boot has reached.
-func (h bootHistory) contains(recorded mark, currentSequence uint64) bool {
-	if h[0].bootID == 0 && !slices.ContainsFunc(h, func(boot mark) bool { return boot.bootID == recorded.bootID }) {
+func (h bootHistory) contains(recorded journalPosition, currentSequence uint64) bool {
+	if h[0].bootID == 0 && !slices.ContainsFunc(h, func(boot journalPosition) bool { return boot.bootID == recorded.bootID }) {
 		return recorded.sequence <= h[0].sequence
 	}
 	if recorded.epoch < h[0].epoch {
