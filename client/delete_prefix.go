@@ -42,6 +42,8 @@ type prefixDelete struct {
 	bucket, prefix string
 	modifiedBefore int64
 	deletedCount   atomic.Int64
+	// sliceCount counts the requests that have succeeded.
+	sliceCount atomic.Int64
 }
 
 // localityGroup is locality prefixes that start in one shard.
@@ -140,6 +142,20 @@ func (d *prefixDelete) deleteGroups(ctx context.Context, groups []*localityGroup
 	})
 }
 
+// writeSlice repeats a request that is refused as overloaded while others succeed, because they may be the load.
+func (d *prefixDelete) writeSlice(ctx context.Context, write router.Write, response decoder) error {
+	for {
+		countBefore := d.sliceCount.Load()
+		err := d.client.writeShard(ctx, write, response)
+		if err == nil {
+			d.sliceCount.Add(1)
+		}
+		if !errors.Is(err, ErrOverloaded) || d.sliceCount.Load() == countBefore {
+			return err
+		}
+	}
+}
+
 // deleteBatched empties group.batched.
 func (d *prefixDelete) deleteBatched(ctx context.Context, group *localityGroup) error {
 	request := protocol.DeleteLocalitiesRequest{Bucket: d.bucket, Prefix: d.prefix, ModifiedBefore: d.modifiedBefore}
@@ -151,7 +167,7 @@ func (d *prefixDelete) deleteBatched(ctx context.Context, group *localityGroup) 
 	for count := protocol.MaxDeletedLocalityCount; len(group.batched) > 1 && d.client.maps.GetMap().HasLevel(clustermap.Level2); {
 		request.LocalityPrefixes = group.batched[:min(count, len(group.batched))]
 		var response protocol.DeleteLocalitiesResponse
-		err := d.client.writeShard(ctx, write, &response)
+		err := d.writeSlice(ctx, write, &response)
 		if errors.Is(err, errWrongShard) {
 			break // The shard has split, and each locality finds its own.
 		}
@@ -191,7 +207,7 @@ func (d *prefixDelete) deleteSingle(ctx context.Context, locality *singleLocalit
 		err := d.client.runWithMap(ctx, d.bucket, func(clusterMap *clustermap.Map) error {
 			shard := clusterMap.FindShard(request.GetStart(d.bucket)).ID
 			write := router.Write{Shard: shard, Method: protocol.MethodDeletePrefix, Bucket: d.bucket, Timeout: d.client.timeout, Encode: encode}
-			return d.client.writeShard(ctx, write, &response)
+			return d.writeSlice(ctx, write, &response)
 		})
 		d.deletedCount.Add(int64(response.DeletedCount))
 		locality.oldestKeptAt = min(locality.oldestKeptAt, response.OldestKeptAt)

@@ -40,6 +40,8 @@ type fakeCluster struct {
 	editRead            func(result *protocol.ReadResult)
 	isChangeInterrupted bool
 	isControlDown       bool
+	// overloadedShard refuses prefix deletes.
+	overloadedShard clustermap.ShardID
 
 	callCounts map[rpc.Method]int
 	// scannedCount counts the selections, items and catalog records of listings.
@@ -76,8 +78,13 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 			defer c.mutex.Unlock()
 			c.callCounts[method]++
 			reader := wire.NewReader(request.Body)
-			body := serve(reader, c.clusterMap.GetShard(clustermap.ShardID(reader.Uvarint())).Range)
+			shard := clustermap.ShardID(reader.Uvarint())
 			header := protocol.Header{Fence: protocol.Fence{Term: 1, Index: 1}}
+			if shard == c.overloadedShard && method == protocol.MethodDeletePrefix {
+				header.Status = protocol.StatusOverloaded
+				return [][]byte{header.Append(nil)}, nil
+			}
+			body := serve(reader, c.clusterMap.GetShard(shard).Range)
 			if body == nil {
 				header.Status = protocol.StatusWrongShard
 			}
