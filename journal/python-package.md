@@ -1,0 +1,45 @@
+# The Python package
+
+All figures are from one 32-core machine with a load average of 25 to 85 from other work, so they are low and noisy.
+
+## Transport
+
+botocore signs and urllib3 sends. A botocore client was not used: it delivers about 300 requests a second, and knows one endpoint.
+A scan is `?archive=keys` plus key lists, not one stream. Each request can then be retried on another gateway with no record of what was received.
+
+`tarfile` accepts a truncated stream, so the package parses tar itself: 2 µs for a tile of 6 KB, with its CRC32C. Single runs, tiles a second by key list:
+
+| Step | 6 KB | 200 KB | Page faults for a tile of 200 KB |
+|---|---|---|---|
+| Join the response, then parse | 87,000 | 2,100 | 122 |
+| Parse chunk by chunk; size requests by the last tiles | 71,000 | 3,900 | 32 |
+| Also free one block of 30 MiB at import | 94,000 | 6,500 | 0.9 |
+
+The second step alone lost on small tiles. The joined responses had raised glibc's dynamic trim threshold by accident; without them, each freed batch went
+back to the kernel. The third step raises it on purpose. Large tiles stay behind tensorstore, which copies on many C++ threads while we copy and checksum under the GIL.
+
+## The shuffle
+
+| Ranges defined by | Exact while compaction runs | Adjacent on disk | Chosen |
+|---|---|---|---|
+| Segment and offset | No | Yes | |
+| Coordinates in keys | Yes | Not for flat keys or direct seals | |
+| A file of keys, built once in storage order | Yes | Until tiles move | Yes: 3.4 bytes for a tile |
+
+A worker shuffles whole blocks, not a sliding buffer, so a resume computes its block and reads only what remains. The dataset forms the batches itself,
+because only then can all ranks have equal batch counts without dropping or repeating a tile.
+
+A range of 512 KiB should cost about 1.7 seeks, with chunk and batch boundaries, so 48 disks allow about 250,000 tiles a second. Measured: 41,000 to 127,000 with 8 workers.
+
+| Tried, single runs | Tiles a second |
+|---|---|
+| 8 workers, 512 KiB | 99,000 and 121,000 |
+| 12 requests in flight instead of 4 | 100,000 |
+| 16 workers | 113,000 |
+| Ranges of 1 MiB | 111,000 |
+| Ranges of 256 KiB | 62,000 |
+| No garbage collection | 120,000 |
+| A GIL switch interval of 0.3 ms | 105,000 |
+| 1 worker | 32,000, limited by its 26 µs of CPU for a tile, with verification |
+
+Halving the seeks gains little, so the disks are not the limit at 512 KiB. The rate follows the machine's load, but the limit was not isolated: that needs an idle machine.
