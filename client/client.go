@@ -29,13 +29,18 @@ type Client struct {
 	router    *router.Router
 	control   *controlCaller
 	timeout   time.Duration
+	// hotTiles is nil unless the Client is embedded.
+	hotTiles *hotTiles
 	// closeTransport is nil unless the Client owns its transport.
 	closeTransport func() error
 }
 
-// NewEmbedded returns a Client that uses the transport and the cluster map of a node.
-func NewEmbedded(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source) *Client {
-	return newClient(&controlCaller{scheduler: scheduler, transport: transport, maps: maps, timeout: router.DefaultTimeout})
+// NewEmbedded returns a Client that uses the transport and the cluster map of a node. It keeps up
+// to cacheSize bytes of tiles that it reads repeatedly, so the Data of its reads must not be modified.
+func NewEmbedded(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source, cacheSize int64) *Client {
+	embedded := newClient(&controlCaller{scheduler: scheduler, transport: transport, maps: maps, timeout: router.DefaultTimeout})
+	embedded.hotTiles = newHotTiles(cacheSize)
+	return embedded
 }
 
 func newClient(control *controlCaller) *Client {

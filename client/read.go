@@ -103,12 +103,17 @@ type singleRead struct {
 	origin     protocol.ReadOrigin
 	shard      clustermap.ShardID
 	result     Result
+
+	// cache is nil if the read must not use one. With a cached copy, the request is for the Info alone.
+	cache   *hotTiles
+	keyHash uint64
+	cached  *hotTile
 }
 
 func (r *singleRead) getRequest() *protocol.ReadRequest {
 	origin := r.origin
 	origin.IsRefusable = true
-	return &protocol.ReadRequest{Bucket: r.bucket, IsInfoOnly: r.isInfoOnly, Keys: r.keys[:], Origin: origin}
+	return &protocol.ReadRequest{Bucket: r.bucket, IsInfoOnly: r.isInfoOnly || r.cached != nil, Keys: r.keys[:], Origin: origin}
 }
 
 // findShard reports whether the key is valid and the cached map has the bucket.
@@ -117,7 +122,13 @@ func (r *singleRead) findShard(c *Client) bool {
 	if !hasBucket(clusterMap, r.bucket) || validateKey(r.bucket, r.keys[0]) != nil {
 		return false
 	}
-	r.shard = clusterMap.FindShard(tile.NewRoutingKey(r.bucket, r.keys[0])).ID
+	key := tile.NewRoutingKey(r.bucket, r.keys[0])
+	r.shard = clusterMap.FindShard(key).ID
+	// The leader counts a credential's rate only for the contents that it sends.
+	if c.hotTiles != nil && !r.isInfoOnly && clusterMap.Credentials[r.origin.AccessKey].ReadRate == 0 {
+		r.cache, r.keyHash = c.hotTiles, hashRoutingKey(key)
+		r.cached = r.cache.find(r.keyHash)
+	}
 	return true
 }
 
@@ -125,11 +136,26 @@ func (r *singleRead) findShard(c *Client) bool {
 func (r *singleRead) acceptResponse(reader *wire.Reader, err error) bool {
 	r.result.Info.Key = r.keys[0]
 	reads, err := decodeReads(r.shard, r.getRequest(), reader, err)
+	cached := r.cached
+	r.cached = nil // Any further attempt is for the content.
 	if err != nil {
 		r.result.Err = err
 		return !errors.Is(err, errWrongShard)
 	}
-	return convertReadResult(&reads[0], r.isInfoOnly, &r.result)
+	read := &reads[0]
+	if cached != nil && cached.isVersion(&read.Info) {
+		read.Data = cached.data
+	} else if cached != nil && read.Outcome == protocol.OutcomeOK {
+		r.cache.remove(cached)
+		return false
+	}
+	isFinal := convertReadResult(read, r.isInfoOnly, &r.result)
+	if cached != nil && r.result.Err != nil {
+		r.cache.remove(cached)
+	} else if cached == nil && r.result.Err == nil {
+		r.cache.offer(r.keyHash, &read.Info, read.Data)
+	}
+	return isFinal
 }
 
 func (r *singleRead) retryInTask(c *Client, handler func(*Result)) {
