@@ -82,7 +82,11 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.
 		totalBytes += read.entry.Info.Size
 	}
 	response := protocol.ReadResponse{IsInfoOnly: isInfoOnly, Results: scratch.results[:count]}
-	account := sender.getReadAccount(protocol.DecodeReadOrigin(reader))
+	origin := protocol.DecodeReadOrigin(reader)
+	if origin.Locates {
+		return nil
+	}
+	account := sender.getReadAccount(origin)
 	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || account.rate > 0 || !current.reader.findCachedContents(account.reader, scratch, count)) {
 		return nil
 	}
