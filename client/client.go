@@ -31,8 +31,6 @@ type Client struct {
 	timeout   time.Duration
 	// hotTiles is nil unless the Client is embedded.
 	hotTiles *hotTiles
-	// Fetch reads a located tile.
-	Fetch func(accessKey string, key tile.RoutingKey, location []byte, info *tile.Info) ([]byte, error)
 	// closeTransport is nil unless the Client owns its transport.
 	closeTransport func() error
 }

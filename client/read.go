@@ -72,29 +72,12 @@ func (c *Client) StartGet(bucket, key string, handler func(*Result)) {
 // StartGetFor is StartGet for a gateway's caller, whose credential accessKey is charged for the read.
 // The cluster ignores accessKey unless the Client is embedded in a node.
 func (c *Client) StartGetFor(accessKey, bucket, key string, handler func(*Result)) {
-	read := &singleRead{bucket: bucket, keys: [1]string{key}, origin: protocol.ReadOrigin{AccessKey: accessKey, Locates: c.Fetch != nil}}
+	read := &singleRead{bucket: bucket, keys: [1]string{key}, origin: protocol.ReadOrigin{AccessKey: accessKey}}
 	if !read.findShard(c) {
 		read.retryInTask(c, handler)
 		return
 	}
 	c.router.StartCall(nil, read.shard, protocol.MethodRead, c.timeout, func(reader *wire.Reader, err error) {
-		if read.origin.Locates && err == nil {
-			copied := *reader
-			if reads, err := decodeReads(read.shard, read.getRequest(), &copied, nil); err == nil && reads[0].Outcome == protocol.OutcomeLocated {
-				located := reads[0]
-				located.Data, located.Info.Attributes = slices.Clone(located.Data), slices.Clone(located.Info.Attributes)
-				c.scheduler.Go(func() {
-					data, err := c.Fetch(accessKey, tile.NewRoutingKey(bucket, key), located.Data, &located.Info)
-					located.Outcome, located.Data, read.result.Info.Key = protocol.OutcomeOK, data, key
-					if err == nil && convertReadResult(&located, false, &read.result) {
-						handler(&read.result)
-					} else {
-						read.retryInTask(c, handler)
-					}
-				})
-				return
-			}
-		}
 		if read.acceptResponse(reader, err) {
 			handler(&read.result)
 		} else {
@@ -176,7 +159,6 @@ func (r *singleRead) acceptResponse(reader *wire.Reader, err error) bool {
 }
 
 func (r *singleRead) retryInTask(c *Client, handler func(*Result)) {
-	r.origin.Locates = false
 	c.scheduler.Go(func() { handler(&c.readBatch(context.Background(), *r.getRequest())[0]) })
 }
 

@@ -134,7 +134,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
 	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
-	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, getHotSize(config.CacheSize))
+	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, config.CacheSize/hotTileDivisor)
 	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)
 	if err := node.openStorage(); err != nil {
@@ -196,7 +196,7 @@ func (n *Node) openStorage() (err error) {
 		Router:         router.New(config.Scheduler, config.Transport, n.Agent),
 		Transport:      config.Transport,
 		Clock:          n.Clock,
-		Stripes:        n.wrapStripes(stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize - getHotSize(config.CacheSize), Governor: config.governor, Memory: memory})),
+		Stripes:        stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize - config.CacheSize/hotTileDivisor, Governor: config.governor, Memory: memory}),
 		Governor:       config.governor,
 		Memory:         memory,
 		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },

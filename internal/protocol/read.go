@@ -95,8 +95,6 @@ func (r *ReadResponse) AppendParts(parts [][]byte, buffer []byte) [][]byte {
 		if buffer = append(buffer, byte(result.Outcome)); result.Outcome == OutcomeOK {
 			buffer = result.Info.Append(buffer)
 			parts = append(parts, result.Data)
-		} else if result.Outcome == OutcomeLocated {
-			buffer = wire.AppendBytes(result.Info.Append(buffer), result.Data)
 		}
 	}
 	parts[first] = buffer
@@ -111,8 +109,6 @@ func (r *ReadResponse) Decode(reader *wire.Reader) {
 		result := &r.Results[index]
 		if result.Outcome = Outcome(reader.Byte()); result.Outcome == OutcomeOK {
 			result.Info = tile.ReadInfo(reader)
-		} else if result.Outcome == OutcomeLocated {
-			result.Info, result.Data = tile.ReadInfo(reader), reader.Bytes()
 		}
 	}
 	for index := range r.Results {

@@ -22,8 +22,6 @@ type ReadOrigin struct {
 	IsBulk bool
 	// IsRefusable asks for StatusRateLimited beyond the credential's rate, in place of StatusOverloaded.
 	IsRefusable bool
-	// Locates asks for OutcomeLocated.
-	Locates bool
 }
 
 // Append appends the encoding of the origin.
@@ -34,9 +32,6 @@ func (o ReadOrigin) Append(buffer []byte) []byte {
 	}
 	if o.IsRefusable {
 		flags |= originFlagRefusable
-	}
-	if o.Locates {
-		flags |= 4
 	}
 	return wire.AppendBytes(append(buffer, readOriginVersion, flags), o.AccessKey)
 }
@@ -50,7 +45,7 @@ func DecodeReadOrigin(reader *wire.Reader) ReadOrigin {
 		reader.Fail()
 	}
 	flags := reader.Byte()
-	return ReadOrigin{AccessKey: reader.Text(), Locates: flags&4 != 0, IsBulk: flags&originFlagBulk != 0, IsRefusable: flags&originFlagRefusable != 0}
+	return ReadOrigin{AccessKey: reader.Text(), IsBulk: flags&originFlagBulk != 0, IsRefusable: flags&originFlagRefusable != 0}
 }
 
 type readOriginKey struct{}

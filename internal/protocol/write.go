@@ -140,8 +140,6 @@ const (
 	OutcomeDeferred
 	// OutcomeLost is a tile that exists, but whose content a forced recovery could not restore.
 	OutcomeLost
-	// OutcomeLocated has the offset and the layout of a sealed tile in place of its content.
-	OutcomeLocated
 )
 
 // WriteResponse is the result of a WriteRequest.

@@ -20,7 +20,6 @@ import (
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
 )
 
 const (
@@ -75,18 +74,6 @@ func (r *tileReader) read(sender caller, request *protocol.ReadRequest) (codec.E
 			reads, err = r.lookUpTiles(reads, request.IsInfoOnly)
 			if err != nil || len(reads) == 0 {
 				return err
-			}
-			if request.Origin.Locates && len(reads) == 1 && reads[0].location.IsSealed() {
-				r.term.State.RLock()
-				holder := r.term.State.FindSegment(reads[0].location.Segment)
-				if holder != nil {
-					reads[0].result.Outcome = protocol.OutcomeLocated
-					reads[0].result.Data = holder.Layout.Append(wire.AppendUvarint(nil, reads[0].location.Offset))
-				}
-				r.term.State.RUnlock()
-				if holder != nil {
-					return nil
-				}
 			}
 			reads, err = r.readContents(account.reader, reads)
 			if err != nil || len(reads) == 0 {

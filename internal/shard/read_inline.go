@@ -82,11 +82,7 @@ func (s *Service) readInline(incoming rpc.Request, responder rpc.Responder) rpc.
 		totalBytes += read.entry.Info.Size
 	}
 	response := protocol.ReadResponse{IsInfoOnly: isInfoOnly, Results: scratch.results[:count]}
-	origin := protocol.DecodeReadOrigin(reader)
-	if origin.Locates {
-		return nil
-	}
-	account := sender.getReadAccount(origin)
+	account := sender.getReadAccount(protocol.DecodeReadOrigin(reader))
 	if reader.Err() != nil || !isInfoOnly && (totalBytes > maxInlineReadBytes || account.rate > 0 || !current.reader.findCachedContents(account.reader, scratch, count)) {
 		return nil
 	}
