@@ -87,5 +87,6 @@ func TestANameSelectsOneStudy(t *testing.T) {
 	requireError("Put of a Latin-1 key", err, client.ErrInvalid)
 	requireError("SetBucketLifecycle", admin.SetBucketLifecycle(ctx, "slides", []client.LifecycleRule{{Prefix: latinName, Age: time.Hour}}), client.ErrInvalid)
 	requireSubstring(t, runDataCommand(t, 1, "token", "--dir", directory, "slides", latinName), "UTF-8")
+	requireSubstring(t, runDataCommand(t, 1, "token", "--dir", directory, "slides", ""), "--all")
 	requireSubstring(t, runOnBucket(1, "credential", "create", "--verbs", "read", "--prefix", latinName), "UTF-8")
 }

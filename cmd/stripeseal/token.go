@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,12 +12,16 @@ type tokenCommand struct {
 	connectionFlags `embed:""`
 
 	Bucket   string        `arg:"" help:"Bucket that the token can read."`
-	Prefix   string        `arg:"" help:"What the token can read. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
+	Prefix   string        `arg:"" optional:"" help:"What the token can read. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
+	All      bool          `help:"Let the token read the whole bucket, in place of a prefix."`
 	Lifetime time.Duration `default:"1h" help:"Time until the token expires."`
 }
 
 // Run prints the token as a query parameter. It does not contact the cluster.
 func (c *tokenCommand) Run() error {
+	if c.All != (c.Prefix == "") {
+		return errors.New("give either a prefix that is not empty, or --all for the whole bucket")
+	}
 	if c.Lifetime <= 0 {
 		return fmt.Errorf("--lifetime is %v; it must be positive", c.Lifetime)
 	}
