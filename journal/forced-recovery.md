@@ -41,6 +41,9 @@ They cannot be read back: a stripe's geometry and the tiles' checksums are only 
 ## What the tests found
 
 - A leader counted as proof of a quorum. One whose followers had just been killed still leads for 600 ms, so the command said that there was nothing to do. The survey now confirms each leader.
+- A read of a lost tile was retried until the client's timeout, and a test with real processes took minutes. It now has a final outcome.
+- The first fencing test passed without any fence check: three random members asked a survivor, which sent them to the new leader. It needs the old leader among them.
+- Shards keep the depth of a split in the bits above 40 of a term, which limits a group to 255 recoveries.
 
 ## Moved nodes
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -142,5 +143,28 @@ func TestOldMembersReturnAfterARecovery(t *testing.T) {
 	c.startNodes(3)
 	if lostBytes := c.verifyTiles(); lostBytes > c.stagedBytes {
 		t.Fatalf("%d bytes are lost, but only %d were staged", lostBytes, c.stagedBytes)
+	}
+}
+
+func TestAllNodesMoveToNewAddresses(t *testing.T) {
+	c := startRecordedCluster(t, 5)
+	requireNoError(t, c.Down())
+	var err error
+	c.Options.BasePort, err = localcluster.FindFreePorts(2 * len(c.Nodes))
+	requireNoError(t, err)
+	content, err := json.Marshal(c.Cluster)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(c.directory, "cluster.json"), content, 0o600))
+	previousAddress := c.Nodes[0].Address
+	requireSuccess(t, "cluster", "up", "--dir", c.directory, "--detach")
+	c.Cluster = loadCluster(t, c.directory)
+	if c.Nodes[0].Address == previousAddress {
+		t.Fatalf("node 1 still has the address %s", previousAddress)
+	}
+	c.client.Close()
+	c.client, err = client.Dial(t.Context(), c.GetClientConfig())
+	requireNoError(t, err)
+	if lostBytes := c.verifyTiles(); lostBytes > 0 {
+		t.Fatalf("%d bytes are unreadable at the new addresses", lostBytes)
 	}
 }

@@ -277,10 +277,19 @@ func TestRecoveryFromSetAsideState(t *testing.T) {
 
 // The old members keep their SSDs, and are a quorum of the control group and of a shard when they return.
 func TestFencedMembersDoNoHarm(t *testing.T) {
-	for name, returnsAfterPause := range map[string]bool{"restarted": false, "paused": true} {
-		t.Run(name, func(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		isRestarted bool
+		// fenceTime is shorter than an election for nodes that restart.
+		fenceTime time.Duration
+	}{{"restarted", true, 50 * time.Millisecond}, {"paused", false, time.Second}} {
+		t.Run(test.name, func(t *testing.T) {
 			runRecoveryScenario(t, simcluster.Options{NodeCount: 9}, func(s *recoveryScenario) {
-				stagedBytes, absent := s.GetStatus().StagedBytes, s.chooseMembers(0, 3)
+				// With their leader among them, their heartbeats succeed without any other node.
+				before := s.GetStatus()
+				stagedBytes, leader := before.StagedBytes, s.Machines[before.ControlLeader-1]
+				followers := slices.DeleteFunc(s.chooseMembers(0, 5), func(machine *simcluster.Machine) bool { return machine == leader })
+				absent := []*simcluster.Machine{leader, followers[0], followers[1]}
 				for _, machine := range absent {
 					machine.Process.Pause()
 				}
@@ -290,14 +299,14 @@ func TestFencedMembersDoNoHarm(t *testing.T) {
 					s.deleteTile(fmt.Sprintf("old-%d/002", number))
 				}
 				for _, machine := range absent {
-					if returnsAfterPause {
-						machine.Process.Resume()
-					} else {
+					if test.isRestarted {
 						machine.Kill()
 						machine.Start()
+					} else {
+						machine.Process.Resume()
 					}
 				}
-				s.Sleep(time.Second)
+				s.Sleep(test.fenceTime)
 				for _, machine := range absent {
 					if !errors.Is(machine.Failure, replication.ErrRolledBack) {
 						s.Fatalf("the failure of %s is %v, expected ErrRolledBack", machine.Address, machine.Failure)
