@@ -192,7 +192,7 @@ func TestGatewayPutsSurviveRepeatedPrefixDeletes(t *testing.T) {
 // TestGatewayPutsSurviveTwoFailures runs one seed for every eight of TestRandomFaults. A put that has waited
 // for longer than its leader has been a replica cannot be told from an abandoned one, and must be sent again.
 func TestGatewayPutsSurviveTwoFailures(t *testing.T) {
-	const maxDelayedCount = 3 // one for each failure
+	const maxDelayedCount = 12 // one for each writer
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
 		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 5 + 2*(index%3), ShardCount: 1 + index%2}
