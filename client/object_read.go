@@ -68,6 +68,27 @@ func (c *Client) OpenRange(ctx context.Context, bucket string, info Info, offset
 	return reader
 }
 
+// FindPart returns the range of an object that its part with the given index, from 0, has. An object that
+// no multipart upload has written is one part. It contacts the cluster only if there are several.
+func (c *Client) FindPart(ctx context.Context, bucket string, info Info, index int) (offset, length int, err error) {
+	partCount := max(info.GetPartCount(), 1)
+	if index < 0 || index >= partCount {
+		return 0, 0, fmt.Errorf("%w: part index %d is outside the object's %d parts", ErrInvalid, index, partCount)
+	}
+	if partCount == 1 {
+		return 0, info.Size, nil
+	}
+	page, position := index/tablePageSize, index%tablePageSize
+	extents, err := c.readTablePage(ctx, uploadRef{bucket, info.Key, info.manifest.uploadID}, info.manifest, page)
+	if err != nil {
+		return 0, 0, err
+	}
+	if page >= len(info.manifest.pageEnds) || position >= len(extents) {
+		return 0, 0, newMalformedRecordError("part table")
+	}
+	return info.manifest.pageEnds[page] - sumExtentSizes(extents[position:]), extents[position].size, nil
+}
+
 // Read implements io.Reader.
 func (r *RangeReader) Read(buffer []byte) (int, error) {
 	if err := r.fillContents(); err != nil {

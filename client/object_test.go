@@ -26,6 +26,7 @@ func TestRangeOfTheLargestObjectReadsOnlyItsPieces(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		object.partCount = MaxPartCount
 		info, err := client.Put(ctx, testBucket, Tile{Key: upload.key, MD5: &[md5.Size]byte{}, manifest: object})
 		if stored, headError := client.Head(ctx, testBucket, upload.key); errors.Join(err, headError) != nil || stored.Size != partSize*MaxPartCount {
 			t.Fatalf("size = %d with errors %v and %v, expected %d", stored.Size, err, headError, partSize*MaxPartCount)
@@ -35,6 +36,9 @@ func TestRangeOfTheLargestObjectReadsOnlyItsPieces(t *testing.T) {
 			client.PutBatch(ctx, upload.getPieceBucket(), []Tile{
 				{Key: upload.getPieceKey(extents[part-1].group, partSize/maxPieceSize), Data: before}, {Key: upload.getPieceKey(extents[part].group, 0), Data: after},
 			})
+			if offset, length, err := client.FindPart(ctx, testBucket, info, part); err != nil || offset != part*partSize || length != partSize {
+				t.Fatalf("part %d has offset %d and length %d, with error %v", part, offset, length, err)
+			}
 			if content, err := io.ReadAll(client.OpenRange(ctx, testBucket, info, part*partSize-3, 8)); err != nil || !bytes.Equal(content, slices.Concat(before[:3], after[:5])) {
 				t.Fatalf("the bytes around the start of part %d are %v, with error %v", part, content, err)
 			}

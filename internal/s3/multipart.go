@@ -23,7 +23,7 @@ const (
 
 // checkMultipartLevel refuses multipart operations until the cluster's upgrade is finalized.
 func (r *request) checkMultipartLevel() error {
-	if !r.Query.Has(uploadsParameter) && !r.Query.Has(uploadIDParameter) {
+	if !r.Query.Has(uploadsParameter) && !r.Query.Has(uploadIDParameter) && !r.Query.Has(partNumberParameter) {
 		return nil
 	}
 	err := r.server.store.CheckLargeObjects(r.connection.ctx)
@@ -60,6 +60,14 @@ func (r *request) createUpload() error {
 
 func (r *request) getUploadID() string { return r.Query.Get(uploadIDParameter) }
 
+func (r *request) parsePartNumber() (int, error) {
+	number, err := strconv.Atoi(r.Query.Get(partNumberParameter))
+	if err != nil || number < 1 || number > client.MaxPartCount {
+		return 0, newBadRequest("InvalidArgument", "%s must be an integer from 1 to %d", partNumberParameter, client.MaxPartCount)
+	}
+	return number, nil
+}
+
 func (r *request) loadUpload() (client.MultipartUpload, uploadChecksum, error) {
 	upload, err := r.server.store.GetUpload(r.connection.ctx, r.bucket, r.key, r.getUploadID())
 	if err != nil {
@@ -71,9 +79,9 @@ func (r *request) loadUpload() (client.MultipartUpload, uploadChecksum, error) {
 
 // uploadPart serves UploadPart and UploadPartCopy.
 func (r *request) uploadPart() error {
-	number, err := strconv.Atoi(r.Query.Get(partNumberParameter))
-	if err != nil || number < 1 || number > client.MaxPartCount {
-		return newBadRequest("InvalidArgument", "%s must be an integer from 1 to %d", partNumberParameter, client.MaxPartCount)
+	number, err := r.parsePartNumber()
+	if err != nil {
+		return err
 	}
 	_, checksum, err := r.loadUpload()
 	if err != nil {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,6 +23,7 @@ type ObjectStore interface {
 	CheckLargeObjects(ctx context.Context) error
 	PutObject(ctx context.Context, bucket string, source client.Object) (client.Info, error)
 	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader
+	FindPart(ctx context.Context, bucket string, info client.Info, index int) (offset, length int, err error)
 	CreateUpload(ctx context.Context, bucket, key string, attributes client.Attributes) (string, error)
 	GetUpload(ctx context.Context, bucket, key, uploadID string) (client.MultipartUpload, error)
 	UploadPart(ctx context.Context, bucket, uploadID string, number int, source client.Object) (client.Part, error)
@@ -68,6 +71,27 @@ func (r *request) getLargeObject() (err error) {
 		}
 	}
 	return err
+}
+
+// selectPart is selectRange for a read by partNumber. It blocks only for a large object.
+func (r *request) selectPart(info *client.Info) (start, end, status int, err error) {
+	number, err := r.parsePartNumber()
+	switch {
+	case err != nil:
+		return 0, 0, 0, err
+	case r.Headers.Has("range"):
+		return 0, 0, 0, newBadRequest("InvalidRequest", "the request has both Range and %s", partNumberParameter)
+	case number > max(info.GetPartCount(), 1):
+		return 0, 0, 0, newError(http.StatusRequestedRangeNotSatisfiable, "InvalidPartNumber", "the object has no part %d", number)
+	}
+	start, length, err := r.server.store.FindPart(r.connection.ctx, r.bucket, *info, number-1)
+	if info.GetPartCount() > 0 {
+		r.setHeader("x-amz-mp-parts-count", strconv.Itoa(info.GetPartCount()))
+	}
+	if info.Size == 0 {
+		return 0, 0, http.StatusOK, err
+	}
+	return start, start + length, http.StatusPartialContent, err
 }
 
 // getTagging serves GetObjectTagging, with which the AWS CLI starts a multipart copy. No object has tags.

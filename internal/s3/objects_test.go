@@ -286,6 +286,16 @@ func checkMultipart(f *objectFixture) {
 	if output := f.requireContent(upload.key, "", slices.Concat(first, last)); *output.ETag != expectedETag || *output.ContentType != "image/tiff" {
 		f.Fatalf("ETag = %s and Content-Type = %s", *output.ETag, *output.ContentType)
 	}
+	for index, expected := range [][]byte{first, last} {
+		output, err := f.sdk.GetObject(f.Context(), &awss3.GetObjectInput{Bucket: &objectBucket, Key: &upload.key, PartNumber: new(int32(index + 1))})
+		f.requireNoError(err)
+		content, err := io.ReadAll(output.Body)
+		if errors.Join(err, output.Body.Close()) != nil || !bytes.Equal(content, expected) || *output.PartsCount != 2 {
+			f.Fatalf("part %d of %d has %d bytes and error %v, expected %d other bytes", index+1, *output.PartsCount, len(content), err, len(expected))
+		}
+	}
+	_, err = f.sdk.GetObject(f.Context(), &awss3.GetObjectInput{Bucket: &objectBucket, Key: &upload.key, PartNumber: new(int32(3))})
+	f.requireCode(err, "InvalidPartNumber")
 	f.requireCode(upload.sendPart(1, last, ""), "NoSuchUpload")
 	f.requireCode(upload.abortUpload(), "NoSuchUpload")
 	_, err = f.sdk.DeleteObject(f.Context(), &awss3.DeleteObjectInput{Bucket: &objectBucket, Key: &upload.key, IfMatch: &expectedETag})

@@ -56,10 +56,10 @@ var operations = []operation{
 	{bucketResource, http.MethodGet, uploadsParameter, listUploadsParameters, "", nil, (*request).listUploads},
 
 	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging},
-	{tileResource, http.MethodGet, "", nil, clustermap.VerbRead, nil, (*request).getTile},
+	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, (*request).getTile},
 	{tileResource, http.MethodPut, extractParameter, nil, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
 	{tileResource, http.MethodPut, "", nil, clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
-	{tileResource, http.MethodHead, "", nil, clustermap.VerbRead, nil, (*request).getTile},
+	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, (*request).getTile},
 	{tileResource, http.MethodDelete, "", nil, clustermap.VerbDelete, nil, (*request).deleteTile},
 
 	{bucketResource, http.MethodGet, "location", nil, "", nil, (*request).getLocation},

@@ -35,14 +35,9 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 		return err
 	}
 
-	rangeHeader := r.Headers.Get("range")
-	if ifRange := r.Headers.Get("if-range"); ifRange != "" && !matchesETag(ifRange, info) {
-		rangeHeader = ""
-	}
-	start, end, status := parseRange(rangeHeader, info.Size)
-	if status == http.StatusRequestedRangeNotSatisfiable {
-		r.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
-		return newError(status, "InvalidRange", "the range selects none of the %d bytes", info.Size)
+	start, end, status, err := r.selectRange(info)
+	if err != nil {
+		return err
 	}
 	var content *client.RangeReader
 	if r.Method == http.MethodGet && len(data) < info.Size {
@@ -53,6 +48,7 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 		defer content.Close()
 	}
 	switch {
+	case status == http.StatusPartialContent && start == end: // No Content-Range describes an empty last part.
 	case status == http.StatusPartialContent:
 		r.exchange.Response.Header.SetContentRange(start, end-1, info.Size)
 	case r.Headers.Get("x-amz-checksum-mode") == "ENABLED":
@@ -71,6 +67,23 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 		r.exchange.Response.SetBodyRaw(data[start:end])
 	}
 	return nil
+}
+
+// selectRange returns the bytes that the response has, and its status.
+func (r *request) selectRange(info *client.Info) (start, end, status int, err error) {
+	if r.Query.Has(partNumberParameter) {
+		return r.selectPart(info)
+	}
+	rangeHeader := r.Headers.Get("range")
+	if ifRange := r.Headers.Get("if-range"); ifRange != "" && !matchesETag(ifRange, info) {
+		rangeHeader = ""
+	}
+	start, end, status = parseRange(rangeHeader, info.Size)
+	if status == http.StatusRequestedRangeNotSatisfiable {
+		r.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
+		return 0, 0, 0, newError(status, "InvalidRange", "the range selects none of the %d bytes", info.Size)
+	}
+	return start, end, status, nil
 }
 
 // loadTile returns the Info, and the data unless the response will have no body. A revalidation
