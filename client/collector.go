@@ -102,10 +102,12 @@ func (c *Client) SweepUploads(ctx context.Context, bucket string, now time.Time)
 		return nil
 	}
 	return c.sweepPrefix(ctx, bucket, "", func(upload uploadRef, record *Info) bool {
-		if getUploadKind(upload.id) == uploadKindStream {
-			return now.Sub(record.ModifiedAt) > streamTimeout
+		age := now.Sub(record.ModifiedAt)
+		// A wrong clock can date a record in the future, where it would not expire.
+		if age < -streamRenewInterval {
+			c.renewUpload(ctx, upload, record.Attributes)
 		}
-		return now.Sub(record.ModifiedAt) > multipartTimeout
+		return age > multipartTimeout || age > streamTimeout && getUploadKind(upload.id) == uploadKindStream
 	})
 }
 

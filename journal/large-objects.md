@@ -36,6 +36,8 @@ found neither bug, which is why that test steps the abort through the commit.
 - Freeing uses a prefix delete with a time in the far future. One without a time fences the whole locality, and the other parts in flight would seal again.
 - A multipart upload that fits a tile becomes one, with a manifest only for its ETag. A plain tile would suit the client of version 1 better,
   but S3 clients may compare the ETag with that of their parts.
+- Random faults found a leak. A clock jump while too few nodes answered dated an upload's record 400 days ahead, so it did not expire.
+  A sweep now renews such a record. Closing it would let a wrong clock destroy acknowledged parts.
 - A copy rewrites the pieces. Sharing them needs reference counts across shards, and a purge of one key would not erase them.
 - The AWS CLI reads the source's tags before a multipart copy, so GetObjectTagging returns an empty set.
 - Pieces have 256 KiB, because a piece is read whole for its checksum, and a chunk of a Zarr shard has about 100 KB.
@@ -47,3 +49,11 @@ Bytes written to all devices, in the simulation with 24 nodes and 2 MiB chunks (
 | Part size | 5 MiB | 8 MiB | 20 MB |
 |---|---|---|---|
 | Bytes for each byte | 1.246 | 1.228 | 1.216 |
+
+Twelve real nodes (8+2) wrote 1.27 bytes to all devices for each of 9.7 GB, of which 0.03 went to the SSDs.
+
+The comparison with SeaweedFS is in docs/performance.md. Reads miss its rate. A profile of three reads of 1 GiB has 68% of all node CPU time
+in system calls and 6% in CRC32C: a byte is read from the disk and crosses three sockets (chunk to leader, leader to gateway, gateway to client),
+against two there. Gateways that fetch chunks themselves would remove one. That was not tried for large objects.
+
+One PUT of 5 GiB took 10.8 s, and its read was exact while two nodes were killed. The gateway's resident memory peaked at 512 MiB, of which about 250 MiB is any node's.

@@ -313,6 +313,23 @@ func TestAbandonedUploadsExpire(t *testing.T) {
 	})
 }
 
+func TestUploadThatIsDatedInTheFutureExpires(t *testing.T) {
+	t.Parallel()
+	runTrial(t, objectOptions, func(r *trial) {
+		setClockOffsets := func(offset time.Duration) {
+			for _, machine := range r.Machines {
+				machine.Process.WallClockOffset = offset
+			}
+			r.Sleep(30 * time.Second)
+		}
+		setClockOffsets(1000 * time.Hour)
+		r.startStalledUpload("stream").process.Kill()
+		setClockOffsets(0)
+		r.Sleep(abandonedUploadTimeout)
+		r.waitForLiveBytes(0)
+	})
+}
+
 func TestPurgeErasesObjectsAndCrashedUploads(t *testing.T) {
 	t.Parallel()
 	runTrial(t, objectOptions, func(r *trial) {
