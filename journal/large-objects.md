@@ -52,7 +52,8 @@ Bytes written to all devices, in the simulation with 24 nodes and 2 MiB chunks (
 
 Twelve real nodes (8+2) wrote 1.27 bytes to all devices for each of 9.7 GB, of which 0.03 went to the SSDs.
 
-The comparison with SeaweedFS is in docs/performance.md. Reads miss its rate. A profile of three reads of 1 GiB has 68% of all node CPU time
+The comparison with SeaweedFS is in docs/performance.md. An earlier series, in which two of three rounds were complete, had gets of only 175 to 729 MB/s
+in its last round, at a load of 78. Reads miss its rate. A profile of three reads of 1 GiB has 68% of all node CPU time
 in system calls and 6% in CRC32C: a byte is read from the disk and crosses three sockets (chunk to leader, leader to gateway, gateway to client),
 against two there. Gateways that fetch chunks themselves would remove one. That was not tried for large objects.
 
