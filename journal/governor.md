@@ -36,3 +36,5 @@ after 3 s. The two builds differ only in the governor and the pool; payload rest
 | The same, p99 | 143, 144, 138 | 134, 144, 137 |
 
 That machine's noise exceeds any difference.
+
+Commit 8a035cd replaced the pacers, and 1756584 that of payload restores. No run on a quiet machine compares them yet.

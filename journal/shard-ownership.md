@@ -47,3 +47,5 @@ variant), so it shows only a large change of cost. The first run of the first ro
 | The entry cache's second set | 143, 133, 152 | 51, 53, 55 | 89, 94, 93 | Removed |
 
 The gateway's limit of puts in flight acts only after 2 s of overload, which these runs do not reach. It stays on the evidence of overload.md.
+
+Commit 1756584 removed the three.
