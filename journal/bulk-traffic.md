@@ -40,9 +40,34 @@ Snapshots were about 1 MB each here, too small to show.
 
 The dialer sets the acceptor's rate with a one-way message, which an older node ignores. Reading chunks in slices would have needed no kernel feature, but costs a seek for each slice.
 
+## Results
+
+The version with all changes (3+2 staging) and version 1 alternated. Two machines whose host withheld the most CPU were replaced before the series. Put p99 of the worst 5 s, in ms:
+
+| Separate machines | New | Version 1 |
+|---|---|---|
+| Before the failure | 48, 32, 40 | 38, 40, 100 |
+| Degraded | 65, 56, 47 | 48, 47, 69 |
+| Repair | 151, 97, 81 | 110, 122, 157 |
+| As a multiple of the median second at 5% of the load: before; repair | 2.0, 1.6, 1.7; 6.3, 4.7, 3.4 | 1.7, 1.6, 4.3; 4.9, 5.0, 6.8 |
+| Seconds to `ok` | 45, 47, 40 | 40, 39, 41 |
+
+| `test/measure/write-tail.sh`, one machine | New | Version 1 |
+|---|---|---|
+| With the first second | 606, 324, 477 | 485, 215, 26 |
+| Repair | 51, 44, 45 | 87, 35, 30 |
+| Wave | 67, 34, 46 | 133, 19, 19 |
+| Seconds to `ok` | 34, 41, 31 | 33, 27, 25 |
+| CPU that the host withheld, s | 133, 20, 51 | 176, 22, 44 |
+
+Both targets are missed. On separate machines the ranges overlap, so the changes have at best paid for coded staging. On one machine the new version is worse in every phase of the two
+quieter pairs: 13 to 26 ms in a steady second, against 9 to 13. In the second pair, redundancy took 1.52 times as long. The first second's stall, which both versions have, was not traced.
+With a cache this small, a seal reads most payloads back as fragments from three SSDs, one read for each; that is the first suspect, after the commit window.
+
 ## Not kept, and not built
 
 - **Pacing the decodes of scans.** At 64 MB/s for each decode, the gain was within the noise. At 32 MB/s scans queued for the decode memory, one stalled for 5 s, and 12 were refused.
+- **Slower seals** (chunks at 16 MiB/s, payloads at 4 MiB/s): 40 and 31 ms before the failure, but 164 and 204 ms in the repair.
 - **Counting a restored payload as 32 KiB** was meant to spare the neighbors' processors. No gain was isolated. The final runs include it, and it stays as a bound on SSD reads.
 - **Answering an insert at its commit.** The apply is 0.3 ms at the median and under 3 ms at p99 outside a repair, so at most a tenth of the tail, and reads would have to wait for it.
 - **Rebuilding on the destination** instead of the leader. It would even out a small test, whose slides fall on few shards. At full scale the shards are even already.
