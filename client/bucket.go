@@ -76,7 +76,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	if err := c.checkBucketEmpty(ctx, name); err != nil {
 		return err
 	}
-	if err := c.abortAllUploads(ctx, name, ""); err != nil {
+	if err := c.abortUploads(ctx, name, "", selectAllKeys); err != nil {
 		return err
 	}
 	closed, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketClose, Name: name})
@@ -95,7 +95,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		err = c.checkBucketEmpty(ctx, name)
 	}
 	if err == nil {
-		err = c.abortAllUploads(ctx, name, "")
+		err = c.abortUploads(ctx, name, "", selectAllKeys)
 	}
 	if err == nil {
 		err = c.changeBucket(ctx, request)

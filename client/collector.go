@@ -111,12 +111,16 @@ func (c *Client) SweepUploads(ctx context.Context, bucket string, now time.Time)
 	})
 }
 
-// abortAllUploads closes the uploads under prefix, and frees all pieces there that no object refers to.
-func (c *Client) abortAllUploads(ctx context.Context, bucket, prefix string) error {
+// selectAllKeys is the isSelected of abortUploads for a whole prefix.
+func selectAllKeys(string) bool { return true }
+
+// abortUploads closes the uploads to the selected keys under prefix, and frees all pieces under prefix
+// that nothing refers to.
+func (c *Client) abortUploads(ctx context.Context, bucket, prefix string, isSelected func(key string) bool) error {
 	if isEnabled, err := c.refreshLevel(ctx); err != nil || !isEnabled {
 		return err
 	}
-	return c.sweepPrefix(detachContext(ctx), bucket, prefix, func(uploadRef, *Info) bool { return true })
+	return c.sweepPrefix(detachContext(ctx), bucket, prefix, func(upload uploadRef, _ *Info) bool { return isSelected(upload.key) })
 }
 
 // sweepPrefix continues after the failure of one upload, so that one shard delays no other.

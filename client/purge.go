@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
+	"stripeseal/internal/tile"
 )
 
 const (
@@ -26,13 +27,23 @@ type PurgeResult struct {
 // reachable node has done so. It deletes no live tile, but aborts the uploads under prefix. Only ctx
 // limits how long it takes.
 func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
+	return c.purgePrefix(ctx, bucket, prefix, selectAllKeys)
+}
+
+// PurgeName is Purge, but aborts only the uploads that name selects as a whole name: "study-1" does not
+// select "study-10/". It erases the deleted tiles of longer names too, which only brings their reclamation forward.
+func (c *Client) PurgeName(ctx context.Context, bucket, name string) (PurgeResult, error) {
+	return c.purgePrefix(ctx, bucket, name, tile.Scope(name).Contains)
+}
+
+func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isAborted func(key string) bool) (PurgeResult, error) {
 	if err := validatePrefix(bucket, prefix); err != nil {
 		return PurgeResult{}, err
 	}
 	if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
 		return PurgeResult{}, err
 	}
-	if err := c.abortAllUploads(ctx, bucket, prefix); err != nil {
+	if err := c.abortUploads(ctx, bucket, prefix, isAborted); err != nil {
 		return PurgeResult{}, err
 	}
 	for attempt := 1; ; attempt++ {

@@ -25,7 +25,7 @@ func (e pendingNodesError) Error() string {
 func (pendingNodesError) ExitCode() int { return purgePendingExitCode }
 
 func (c *purgeCommand) Help() string {
-	return fmt.Sprintf("Live tiles are kept, so delete them first. The exit code is 0 when the erasure is complete, and %d while nodes are pending.", purgePendingExitCode)
+	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete, and %d while nodes are pending.", purgePendingExitCode)
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {
@@ -34,8 +34,11 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	// This erases the deleted tiles of longer names too, which only brings their reclamation forward.
-	result, err := connection.Purge(ctx, c.Bucket, c.Prefix)
+	purge := connection.PurgeName
+	if c.IsPartial {
+		purge = connection.Purge
+	}
+	result, err := purge(ctx, c.Bucket, c.Prefix)
 	if err != nil {
 		return fmt.Errorf("purge the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
