@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"crypto/md5"
 	"encoding/xml"
 	"errors"
 	"hash"
@@ -227,7 +228,7 @@ func (r *request) completeUpload() error {
 	}
 	info, err := r.commitParts(document.Parts, expected)
 	if errors.Is(err, client.ErrNoSuchUpload) {
-		info, err = r.findCompletedUpload()
+		info, err = r.findCompletedUpload(document.Parts)
 	}
 	if err != nil {
 		return err
@@ -263,7 +264,7 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 	}
 	// An earlier attempt may have committed without closing the upload. Its condition would now fail.
 	if condition != (client.Condition{}) {
-		if info, err := r.findCompletedUpload(); err == nil {
+		if info, err := r.findCompletedUpload(requested); err == nil {
 			return info, nil
 		}
 	}
@@ -288,13 +289,27 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 	return r.server.store.CompleteUpload(r.connection.ctx, r.bucket, r.key, upload.ID, parts, upload.Attributes, condition)
 }
 
-// findCompletedUpload answers the retry of a request whose response was lost.
-func (r *request) findCompletedUpload() (client.Info, error) {
+// findCompletedUpload answers the retry of a request whose response was lost. A request with other parts
+// is no retry, and must not be acknowledged.
+func (r *request) findCompletedUpload(requested []completedPart) (client.Info, error) {
 	info, err := r.server.store.Head(r.connection.ctx, r.bucket, r.key)
-	if errors.Is(err, client.ErrNotFound) || err == nil && !info.IsFromUpload(r.getUploadID()) {
+	if errors.Is(err, client.ErrNotFound) || err == nil && (!info.IsFromUpload(r.getUploadID()) || !hasParts(&info, requested)) {
 		return info, client.ErrNoSuchUpload
 	}
 	return info, err
+}
+
+// hasParts reports whether the content of an object is exactly parts.
+func hasParts(info *client.Info, parts []completedPart) bool {
+	var digests []byte
+	for _, part := range parts {
+		digest, _, isValid := parseETag(part.ETag)
+		if !isValid {
+			return false
+		}
+		digests = append(digests, digest[:]...)
+	}
+	return md5.Sum(digests) == info.MD5
 }
 
 // abortUpload serves AbortMultipartUpload.

@@ -282,6 +282,10 @@ func checkMultipart(f *objectFixture) {
 			f.Fatalf("completion = %+v with error %v, expected ETag %s", output, err, expectedETag)
 		}
 	}
+	for _, other := range [][]types.CompletedPart{parts[:1], parts, {replaced, parts[1]}} {
+		_, err = upload.completeParts(other...)
+		f.requireCode(err, "NoSuchUpload")
+	}
 	f.waitForLiveBytes(len(first) + len(last))
 	if output := f.requireContent(upload.key, "", slices.Concat(first, last)); *output.ETag != expectedETag || *output.ContentType != "image/tiff" {
 		f.Fatalf("ETag = %s and Content-Type = %s", *output.ETag, *output.ContentType)
