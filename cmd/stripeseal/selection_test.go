@@ -66,11 +66,28 @@ func TestANameSelectsOneStudy(t *testing.T) {
 	requireSubstring(t, runOnBucket(0, "delete", "--prefix", "study-1", "--dry-run"), "\"study-1_files/0/0_0.jpeg\"\ndry run: would delete 4 tiles")
 	requireSubstring(t, runOnBucket(1, "delete", "--prefix", "study-"), "--partial")
 	requireSubstring(t, runOnBucket(0, "delete", "--prefix", "study-1"), "deleted 4 tiles")
+	uploadIDs := map[string]string{}
+	for _, key := range append(own, others...) {
+		uploadIDs[key], err = admin.CreateUpload(ctx, "slides", key, client.Attributes{})
+		requireError("CreateUpload", err, nil)
+	}
+	// A prefix that is mistaken for a part of the bucket name selects no internal bucket.
+	for _, bucket := range []string{"slides/uploads", "slides/pieces"} {
+		requireSubstring(t, runDataCommand(t, 1, "delete", "--dir", directory, "--bucket", bucket, "--all", "--yes"), "bucket name")
+	}
 	// The first purge removes the catalog records, so the second depends on the record of deletions.
 	for range 2 {
 		if output := runOnBucket(0, "purge", "--prefix", "study-1"); !strings.HasPrefix(output, "purge is complete") {
 			t.Errorf("purge of a deleted study printed %q", output)
 		}
+	}
+	for _, key := range own {
+		_, err = admin.GetUpload(ctx, "slides", key, uploadIDs[key])
+		requireError("GetUpload of "+key, err, client.ErrNoSuchUpload)
+	}
+	for _, key := range others {
+		_, err = admin.GetUpload(ctx, "slides", key, uploadIDs[key])
+		requireError("GetUpload of "+key, err, nil)
 	}
 	if output := runOnBucket(0, "purge", "--prefix", "stduy-1/"); strings.Contains(output, "complete") || !strings.Contains(output, "spelling") {
 		t.Errorf("purge of a mistyped prefix printed %q", output)

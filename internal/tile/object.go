@@ -13,11 +13,14 @@ import (
 //	the object's key, NUL, the upload ID, 0xff
 //
 // An object's key is valid UTF-8, so it has no 0xff. All of this needs feature level 2.
+//
+// The slash in the name of an internal bucket keeps S3 requests out of it, and the colons a
+// BUCKET/PREFIX that is mistaken for a bucket name.
 const (
 	// UploadsSuffix names the internal bucket that has one record for each open upload.
-	UploadsSuffix = "/uploads"
+	UploadsSuffix = "/::uploads"
 	// PiecesSuffix names the internal bucket that has the contents of uploads and large objects.
-	PiecesSuffix = "/pieces"
+	PiecesSuffix = "/::pieces"
 
 	// UploadIDLength is the length of an upload ID, in hexadecimal digits.
 	UploadIDLength = 32
