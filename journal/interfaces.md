@@ -1,7 +1,7 @@
 # The slowest cells of each interface
 
 **Problem.** Only S3 and batch throughput had been measured. `test/measure/interfaces.py` times every operation, size and client;
-[Performance](../docs/performance.md#each-interface) has its tables. Four S3 clients are in [ssd-journal-commit-window.md](ssd-journal-commit-window.md).
+[measurements-version-1.md](measurements-version-1.md#each-interface) has its tables. Four S3 clients are in [ssd-journal-commit-window.md](ssd-journal-commit-window.md).
 
 ## Changes
 

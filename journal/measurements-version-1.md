@@ -271,6 +271,12 @@ Requests to a failed node's own gateway are left out; one has waited for 15 s af
 Throttled and at the peak share (`bench peak --peak-multiple 1`), such machines lost two adjacent nodes at commit 877b10d with no failed
 request and a longest stall of 0.95 s, repair included (one run).
 
+### Stalls above the target
+
+The simulation has no queueing, and its longest stall with two failed nodes was 1.45 s, of an upload to a full cluster. On saturated processors, an upload
+stalled for 2.6 s (8.5 s with three clusters on 8 cores), `GetBatch` for 1.7 s, and one `DeleteBucket` for 3.1 s. A delete stalled for 1.75 s while a node with a
+damaged index had not yet detected it.
+
 ## Scale
 
 Full scale is 600 machines and 40 billion tiles, which is 333 million index entries and 40 replicas on

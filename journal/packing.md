@@ -44,7 +44,7 @@ from 200,000 takes 21 to 24 ms.
 
 ## Many scanners on one shard
 
-The first real runs met W1 with 8 scanners, and missed it with 100. With a window of one stripe, 25 slides
+The first real runs met the target of 1.25x with 8 scanners, and missed it with 100. With a window of one stripe, 25 slides
 in a shard each had 80 KB staged, so every segment held them all.
 
 24 nodes, `--shards 4 --chunk-size 128KiB`, and `turnover --mode batch --batch-tiles 8 --size 400MiB

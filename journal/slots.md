@@ -15,7 +15,7 @@ each chunk and nothing else, and its table must be recoverable from the disk alo
 
 With random replacement on a full disk, the lowest share of units in use at a failed allocation is
 98%, 95% and 91% when 10%, 50% and 100% of the chunks have a random size
-(`TestMixedSizesFillTheDisk`). Rounding to a unit costs half a unit for each such chunk besides.
+(in the test that `TestAnyHistoryFillsTheDisk` has replaced). Rounding to a unit costs half a unit for each such chunk besides.
 
 What failed: taking the start of a run. After a disk of small chunks was emptied, one full chunk
 landed unaligned and cost a slot (94 of 95). A slot now takes the aligned end of its run.

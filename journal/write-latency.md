@@ -81,7 +81,7 @@ The signal does not include SSD syncs, which a repair of chunks does not use, or
 The wave's rate is the likely cost of the prefetch, which reads each entry twice. It also depends on the wave's random size.
 The repair before was not complete when its run ended, so it had read less. The host took 25 s of CPU from the first pair of "before" runs, and 3 to 9 s from the others.
 
-[Compaction and wear](../docs/compaction.md#measured-latency) has the other conditions, which were measured only afterwards, on commit `0cb5ba2`.
+[measurements-version-1.md](measurements-version-1.md#measured-latency) has the other conditions, which were measured only afterwards, on commit `0cb5ba2`.
 Put p50 and p99 without an event were 6.4 and 19.9, 3.3 and 7.8, 3.7 and 7.9 ms. With pacing off, the tail appears in the last
 3 s of a run, when compaction has written 0.7 to 1.3 GB instead of 0.2; it was not traced. At six times the peak share the worst 5 s had 1,352, 354 and 352 ms, and at eight
 569, 483 and 420 ms, with the host withholding 12 to 51 s in each run. The cause was not traced; those runs write about 10 GB or more to the one real disk.

@@ -59,8 +59,8 @@ client_share = read_bytes.get("read", 0) / max(sum(read_bytes.values()), 1)
 format_causes = lambda counts: " ".join(f"{cause} {size >> 20}" for cause, size in counts.items())
 lines = [
     sys.argv[2],
-    f"L1 {run['worst_window_write_p99_ms']:.1f}, refused {run['refused']}, errors {run['errors']}, dropped {run['dropped']}, "
-    f"L3 {cluster['read_amplification']:.2f} ({cluster['read_amplification'] * client_share:.2f} for clients), "
+    f"worst write p99 {run['worst_window_write_p99_ms']:.1f}, refused {run['refused']}, errors {run['errors']}, dropped {run['dropped']}, "
+    f"read amplification {cluster['read_amplification']:.2f} ({cluster['read_amplification'] * client_share:.2f} for clients), "
     f"cores {cluster['cpu_seconds'] / run['seconds']:.1f}",
     f"read: {format_causes(read_bytes)}; written: {format_causes(cluster['capacity_bytes_written'])}",
 ]
