@@ -27,7 +27,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		p.gateway.Attach(running.Client, running.Agent)
 		p.service.Attach(operations.Node{
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,
-			IsSSDHung: running.IsSSDHung, GetRefusal: running.Shards.GetRefusal,
+			Logger: p.logger, SSD: running.config.SSD, IsSSDHung: running.IsSSDHung, GetRefusal: running.Shards.GetRefusal,
 			GetDiskStatuses: running.GetDiskStatuses, GetJournalUsage: running.Host.GetJournalUsage,
 			GetStagingCounts: running.Host.GetStagingCounts, VisitS3RequestCounts: p.gateway.VisitRequestCounts,
 		})

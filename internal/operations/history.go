@@ -17,6 +17,7 @@ const methodGetHistory rpc.Method = 113
 const (
 	historySpan    = 24 * time.Hour
 	sampleInterval = 5 * time.Minute
+	maxClockSkew   = time.Minute
 	// historyResolution bounds the sample count: neighbors are this fraction of the span apart.
 	historyResolution = 128
 )
@@ -34,26 +35,35 @@ type sample struct {
 }
 
 func newSample(current *status.Status, now time.Time) sample {
-	return sample{now, map[status.DeviceKind]traffic{
+	return sample{now.UTC(), map[status.DeviceKind]traffic{
 		status.DeviceCapacity: {current.LogicalBytesSealed, current.CapacityBytesWritten},
 		status.DeviceSSD:      {current.LogicalBytesWritten, current.SSDBytesWritten},
 	}}
 }
 
-// history keeps the samples of the last historySpan in memory.
+// isOutsideSpan also holds for a sample from the future, which a wrong clock has dated.
+func (s sample) isOutsideSpan(now time.Time) bool {
+	return now.Sub(s.Time) > historySpan || s.Time.Sub(now) > maxClockSkew
+}
+
+// history keeps the samples of the last historySpan.
 type history struct {
 	mutex   sync.Mutex
 	samples []sample
 }
 
-func (h *history) addSample(latest sample) {
+// addSample reports whether latest is a further sample, and has not merely replaced the last one.
+func (h *history) addSample(latest sample) (isAppended bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.samples = slices.DeleteFunc(h.samples, func(old sample) bool { return latest.Time.Sub(old.Time) > historySpan })
-	if count := len(h.samples); count >= 2 && latest.Time.Sub(h.samples[count-2].Time) < latest.Time.Sub(h.samples[0].Time)/historyResolution {
-		h.samples = h.samples[:count-1]
+	h.samples = slices.DeleteFunc(h.samples, func(old sample) bool { return old.isOutsideSpan(latest.Time) })
+	count := len(h.samples)
+	if count >= 2 && latest.Time.Sub(h.samples[count-2].Time) < latest.Time.Sub(h.samples[0].Time)/historyResolution {
+		h.samples[count-1] = latest
+		return false
 	}
 	h.samples = append(h.samples, latest)
+	return true
 }
 
 func (h *history) listSamples() []sample {
@@ -81,6 +91,8 @@ func (s *Service) fetchHistory() []sample {
 		fetched[index], _ = rpc.CallJSON[[]sample](context.Background(), s.config.Transport, clusterMap.GetNode(members[index]).Address, methodGetHistory, peerTimeout, struct{}{})
 	})
 	samples := slices.Concat(append(fetched, s.history.listSamples())...)
+	now := time.Now()
+	samples = slices.DeleteFunc(samples, func(fetched sample) bool { return fetched.isOutsideSpan(now) })
 	slices.SortFunc(samples, func(a, b sample) int { return a.Time.Compare(b.Time) })
 	return samples
 }

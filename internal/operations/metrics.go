@@ -173,9 +173,7 @@ func summarizeDevices(nodes []status.Node, kind status.DeviceKind) deviceSummary
 			for cause, count := range drive.BytesWritten {
 				summary.Written[cause] += count
 			}
-			if drive.EnduranceBytes > 0 {
-				summary.MaxWearRatio = max(summary.MaxWearRatio, float64(drive.GetRatedBytes())/float64(drive.EnduranceBytes))
-			}
+			summary.MaxWearRatio = max(summary.MaxWearRatio, drive.GetWearRatio())
 		}
 	}
 	return summary

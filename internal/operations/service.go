@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -46,8 +47,11 @@ type Config struct {
 
 // Node is what a Service reads from a started node. No function may block.
 type Node struct {
-	ID   clustermap.NodeID
-	Maps clustermap.Source
+	ID     clustermap.NodeID
+	Maps   clustermap.Source
+	Logger *slog.Logger
+	// SSD keeps the samples of the charts.
+	SSD device.Disk
 	// GetDeviceCounters returns the SSD first, and then the capacity disks.
 	GetDeviceCounters func() []device.Counters
 	// GetDiskStatuses returns the capacity disks by their index in GetDeviceCounters.
@@ -69,13 +73,15 @@ type Service struct {
 	isStopping    atomic.Bool
 	requestCounts requestCounts
 	history       history
-	getStatus     func() *status.Status
-	reachesPeer   func() bool
+	// historyChanges has an element while history has a sample to save.
+	historyChanges chan struct{}
+	getStatus      func() *status.Status
+	reachesPeer    func() bool
 }
 
 // NewService returns a Service that is live, but not ready until Attach.
 func NewService(config Config) *Service {
-	s := &Service{ServeMux: http.NewServeMux(), config: config}
+	s := &Service{ServeMux: http.NewServeMux(), config: config, historyChanges: make(chan struct{}, 1)}
 	s.getStatus, s.reachesPeer = cacheResult(s.collectStatus), cacheResult(s.pingPeers)
 	nodeRegistry, clusterRegistry := prometheus.NewRegistry(), prometheus.NewRegistry()
 	nodeRegistry.MustRegister(collectorFunc(s.collectNodeMetrics), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -94,6 +100,7 @@ func NewService(config Config) *Service {
 func (s *Service) Attach(node Node) {
 	s.node.Store(&node)
 	go s.recordHistory(&node)
+	go s.persistHistory(&node)
 }
 
 // SetStopping makes the node report that it is not ready, until the process ends.
@@ -118,8 +125,15 @@ func cacheResult[T any](compute func() T) func() T {
 func (s *Service) collectStatus() *status.Status {
 	node := s.node.Load()
 	current := status.Collect(context.Background(), sched.Real{}, s.config.Transport, []string{node.Maps.GetMap().GetNode(node.ID).Address})
-	if current.HasAmplification() {
-		s.history.addSample(newSample(current, time.Now()))
+	if !current.HasAmplification() {
+		return current
+	}
+	isAppended := s.history.addSample(newSample(current, time.Now()))
+	if isAppended {
+		select {
+		case s.historyChanges <- struct{}{}:
+		default:
+		}
 	}
 	return current
 }

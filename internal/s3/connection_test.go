@@ -64,5 +64,6 @@ func TestExtraHandler(t *testing.T) {
 		_, _ = io.WriteString(writer, request.URL.Path)
 	})})
 	checkEqual(t, "body", gateway.checkRequest("200", "", "GET", "/_stripeseal/ready", "").body, "/_stripeseal/ready")
+	checkEqual(t, "body", gateway.checkRequest("200", "", "GET", "/_stripeseal", "").body, "/_stripeseal")
 	gateway.checkRequest("405 MethodNotAllowed", "", "GET", "/_stripeseal/ready", "body")
 }

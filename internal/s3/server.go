@@ -78,8 +78,8 @@ type Config struct {
 	TLS *tls.Config
 	// Domains enables host addressing: BUCKET.DOMAIN selects a bucket. localhost is always included.
 	Domains []string
-	// ExtraHandler serves GET and HEAD under ExtraPathPrefix. It sees the full path, and the
-	// gateway does not authenticate its requests.
+	// ExtraHandler serves GET and HEAD under ExtraPathPrefix, and of that path without its final slash.
+	// It sees the full path, and the gateway does not authenticate its requests.
 	ExtraHandler http.Handler
 	// MaxConnections limits the connections that have had an authenticated request, and separately
 	// the others. The default is 4096.
@@ -270,7 +270,7 @@ func (r *request) admit() error {
 }
 
 func (r *request) isExtraPath() bool {
-	return r.HostBucket == "" && strings.HasPrefix(r.Path, ExtraPathPrefix)
+	return r.HostBucket == "" && (strings.HasPrefix(r.Path, ExtraPathPrefix) || r.Path == ExtraPathPrefix[:len(ExtraPathPrefix)-1])
 }
 
 func (r *request) serveExtraPath() error {

@@ -11,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"stripeseal/internal/bytesize"
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 )
 
@@ -58,6 +57,9 @@ func (s *Status) printHealth(table io.Writer) bool {
 	}
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(table, "Warning:\t%s\n", warning)
+	}
+	for _, step := range s.ListNextSteps() {
+		fmt.Fprintf(table, "Next step:\t%s\n", step)
 	}
 	return len(s.Nodes) > 0
 }
@@ -113,7 +115,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 // FormatNotes returns what is notable about node, such as a failed disk or a drain's progress.
 func (s *Status) FormatNotes(node *Node) string {
 	var notes []string
-	if !node.IsReachable && node.State != clustermap.NodeRemoved {
+	if node.IsSilent() {
 		notes = append(notes, "no answer")
 	}
 	if node.ID == s.ControlLeader {
@@ -121,6 +123,15 @@ func (s *Status) FormatNotes(node *Node) string {
 	}
 	if node.Refusal != "" {
 		notes = append(notes, "refuses writes")
+	}
+	if node.hasWornDevice() {
+		notes = append(notes, "worn drive")
+	}
+	if node.ClockErrorSeconds != 0 {
+		notes = append(notes, "wrong clock")
+	}
+	if len(node.SetAside) > 0 {
+		notes = append(notes, "set-aside state")
 	}
 	if node.HoldTime > 0 {
 		notes = append(notes, fmt.Sprint("held for ", node.HoldTime.Round(time.Second)))
@@ -146,21 +157,6 @@ func (s *Status) FormatNotes(node *Node) string {
 	return strings.Join(notes, "; ")
 }
 
-func (d *Device) formatLife() string {
-	const daysPerYear = 365.25
-	switch {
-	case d.EnduranceBytes > 0 && d.GetRatedBytes() >= d.EnduranceBytes:
-		return "none"
-	case d.ProjectedLifeDays >= 1000*daysPerYear:
-		return "over 1000 years"
-	case d.ProjectedLifeDays >= daysPerYear:
-		return fmt.Sprintf("%.1f years", d.ProjectedLifeDays/daysPerYear)
-	case d.ProjectedLifeDays > 0:
-		return fmt.Sprintf("%.1f days", d.ProjectedLifeDays)
-	}
-	return "-"
-}
-
 // PrintWear writes the output of `stripeseal wear`.
 func (s *Status) PrintWear(output io.Writer) error {
 	table := newTable(output)
@@ -172,16 +168,10 @@ func (s *Status) PrintWear(output io.Writer) error {
 	printRow(table, s.HasTileTotals, "Compaction budget left", "%v", bytesize.Size(s.CompactionBudgetBytes))
 	printRow(table, s.HasDeviceTotals, "Capacity bytes read", "%v", s.CapacityBytesRead)
 	printRow(table, s.HasDeviceTotals, "SSD bytes read", "%v", s.SSDBytesRead)
-	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWRITTEN\tREAD\tPATH")
-	for _, node := range s.Nodes {
-		for index, drive := range node.Devices {
-			name := string(drive.Kind)
-			if drive.Kind == DeviceCapacity {
-				name = fmt.Sprintf("%s %d", name, index-1)
-			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%v\t%v\t%s\n", node.ID, name,
-				FormatPercent(drive.GetRatedBytes(), drive.EnduranceBytes), drive.formatLife(), drive.BytesWritten, drive.BytesRead, drive.Path)
-		}
+	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWEARS OUT\tWRITTEN\tREAD\tPATH")
+	for _, drive := range s.ListDrivesByLife() {
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%v\t%v\t%s\n", drive.Node.ID, drive.Name,
+			FormatPercent(drive.GetRatedBytes(), drive.EnduranceBytes), drive.FormatLife(), drive.EndDate, drive.BytesWritten, drive.BytesRead, drive.Path)
 	}
 	return table.Flush()
 }

@@ -47,8 +47,9 @@ func (b BytesByCause) add(counts [device.CauseCount]int64) {
 // fields of shard.Report over the ServingShardCount shards that have a leader.
 type Status struct {
 	Health Health `json:"health"`
-	// Problems lists the first reasons why Health is not HealthOK.
-	Problems []string `json:"problems"`
+	// Problems lists the first reasons why Health is not HealthOK, and says so if there are more.
+	Problems     []string `json:"problems"`
+	problemCount int
 	// Warnings lists what needs an operator but does not affect Health, such as nearly full disks.
 	Warnings []string `json:"warnings"`
 	// IsDenied reports that no node accepted the credential and at least one rejected it.

@@ -1,29 +1,17 @@
 package status
 
 import (
-	"fmt"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 )
 
-const maxProblemCount = 10
-
 func newStatus() *Status {
 	return &Status{
 		Health: HealthOK, Problems: []string{}, Warnings: []string{}, Nodes: []Node{}, SurvivableFailures: -1,
 		CapacityBytesWritten: BytesByCause{"seal": 0, "compaction": 0, "repair": 0}, CapacityBytesRead: BytesByCause{},
 		SSDBytesWritten: BytesByCause{"journal": 0, "index": 0}, SSDBytesRead: BytesByCause{},
-	}
-}
-
-func (s *Status) lowerHealth(health Health, format string, arguments ...any) {
-	if s.Health != HealthUnavailable {
-		s.Health = health
-	}
-	if len(s.Problems) < maxProblemCount {
-		s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -124,12 +112,6 @@ func (s *Status) addShards(v *view) {
 	s.reportShards(HealthDegraded, degraded, "reduced or unverified redundancy")
 }
 
-func (s *Status) reportShards(health Health, ids []clustermap.ShardID, condition string) {
-	if len(ids) > 0 {
-		s.lowerHealth(health, "%d of %d shards have %s, including %v", len(ids), s.ShardCount, condition, ids[:min(len(ids), 5)])
-	}
-}
-
 func (s *Status) getNode(id clustermap.NodeID) *Node {
 	if id == 0 || int(id) > len(s.Nodes) {
 		// A report can name a node that has joined since the map was read.
@@ -184,6 +166,7 @@ func (s *Status) checkPendingShards(v *view) {
 func (s *Status) checkNodes(v *view) {
 	// The shards still count the chunks of a node that has failed but is up in the map.
 	margin := spareVoterCount
+	problems := make([]string, len(s.Nodes))
 	for index := range s.Nodes {
 		node, report := &s.Nodes[index], v.nodes[index]
 		problem := ""
@@ -198,14 +181,13 @@ func (s *Status) checkNodes(v *view) {
 		case report.Incarnation != node.Incarnation || report.StorageEpoch != node.StorageEpoch:
 			problem = "has restarted or lost chunks, and is not verified yet"
 		}
-		if problem != "" {
-			s.lowerHealth(HealthDegraded, "node %d (%s) %s", node.ID, node.Address, problem)
-			if node.State == clustermap.NodeUp {
-				margin = max(0, margin-1)
-				s.SurvivableFailures = min(s.SurvivableFailures, margin)
-			}
+		problems[index] = problem
+		if problem != "" && node.State == clustermap.NodeUp {
+			margin = max(0, margin-1)
+			s.SurvivableFailures = min(s.SurvivableFailures, margin)
 		}
 	}
+	s.reportNodes(problems)
 	if s.RedundantShardCount == s.ShardCount && v.control != nil {
 		for index := range s.Nodes {
 			node := &s.Nodes[index]

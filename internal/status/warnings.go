@@ -24,7 +24,11 @@ func (s *Status) addWarnings() {
 	if sizeBytes > 0 && 100*float64(usedBytes)/float64(sizeBytes) >= compaction.PressureFillPercent {
 		s.addWarning("the capacity disks are %s full; add capacity or delete tiles", FormatPercent(usedBytes, sizeBytes))
 	}
+	if ids := s.listNodeIDs((*Node).isLost); len(ids) > 0 {
+		s.addWarning("lost after the repair delay: %s (%d in all)", formatNodeIDs(ids), len(ids))
+	}
 	s.addDeviceWarnings()
+	s.addWearWarnings()
 	s.addClockWarnings()
 }
 

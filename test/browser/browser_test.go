@@ -16,7 +16,6 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,7 +24,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/status"
 )
 
 const (
@@ -55,60 +53,24 @@ func putTiles(t *testing.T, connection *client.Client, tiles []client.Tile) {
 	}
 }
 
-// newBrowserCommand returns a Chromium that can resolve no host but 127.0.0.1.
-func newBrowserCommand(ctx context.Context, t *testing.T, arguments ...string) *exec.Cmd {
+// listBrowserFlags selects a Chromium that can resolve no host but 127.0.0.1.
+func listBrowserFlags() []string {
 	flags := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-		"--disable-sync", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--user-data-dir=" + t.TempDir(),
+		"--disable-sync", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
 	}
 	if os.Geteuid() == 0 {
 		flags = append(flags, "--no-sandbox")
 	}
+	return flags
+}
+
+func newBrowserCommand(ctx context.Context, t *testing.T, arguments ...string) *exec.Cmd {
+	flags := append(listBrowserFlags(), "--user-data-dir="+t.TempDir())
 	command := exec.CommandContext(ctx, "chromium", append(flags, arguments...)...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	return command
-}
-
-// checkPage loads pageURL, and requires each of expected in its DOM.
-func checkPage(t *testing.T, name, pageURL string, expected ...string) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), browserTimeout)
-	defer cancel()
-	arguments := []string{"--window-size=1280,1000", "--dump-dom", pageURL}
-	if directory := os.Getenv("STRIPESEAL_SCREENSHOT_DIRECTORY"); directory != "" {
-		arguments = append(arguments, "--screenshot="+filepath.Join(directory, name+".png"))
-	}
-	document, err := newBrowserCommand(ctx, t, arguments...).Output()
-	requireNoError(t, err)
-	for _, text := range expected {
-		if !bytes.Contains(document, []byte(text)) {
-			t.Fatalf("the %s page lacks %q:\n%s", name, text, document)
-		}
-	}
-}
-
-func TestStatusPageShowsHealthAndAmplification(t *testing.T) {
-	cluster, connection := startCluster(t)
-	pageURL, err := url.Parse(cluster.Nodes[0].S3Endpoint + "/_stripeseal/")
-	requireNoError(t, err)
-	pageURL.User = url.UserPassword(cluster.AccessKey, cluster.SecretKey)
-	checkPage(t, "empty", pageURL.String(), `id="tiles">0<`, "No logical bytes yet")
-	for slide := range 4 {
-		tiles := make([]client.Tile, 1000)
-		for index := range tiles {
-			tiles[index] = client.Tile{Key: fmt.Sprintf("slide-%d/%d", slide, index), Data: make([]byte, 6000)}
-		}
-		putTiles(t, connection, tiles)
-		// The node reuses a status for one second.
-		time.Sleep(1100 * time.Millisecond)
-		checkPage(t, "ok", pageURL.String(), fmt.Sprintf(`id="tiles">%d,000<`, slide+1))
-	}
-	checkPage(t, "ok", pageURL.String(), `class="ok">ok<`, `id="survivable">2<`, `class="seal"`, `class="journal"`, "x from ")
-	requireNoError(t, cluster.KillNode(7))
-	clustertest.WaitForHealth(t, cluster, status.HealthDegraded, time.Minute)
-	time.Sleep(1100 * time.Millisecond)
-	checkPage(t, "degraded", pageURL.String(), `class="degraded">degraded<`, `id="survivable">1<`, "no answer")
 }
 
 // buildSlide returns a Deep Zoom pyramid of 1024 by 1024 pixels in one color.
