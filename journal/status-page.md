@@ -34,5 +34,6 @@ Samples are saved in a small file on each node that takes them, not in the contr
 ## What the browser showed
 
 - At 360 pixels, the charts' legend made the whole page scroll sideways. The test of the narrow window found it.
+- The table moved by 165 pixels when a chart above it got its first bars: the browser's scroll anchor was among the replaced elements. The script now anchors a region itself.
 - A sticky header does not work inside a container that only scrolls sideways, so the table of nodes has its own height limit.
 - With 14 of 60 nodes killed, the entries of single nodes are replaced by one with all IDs.

@@ -34,16 +34,23 @@ function showFreshness() {
 }
 
 /**
- * The regions themselves stay in the document, so they keep their scroll positions.
+ * The regions themselves stay in the document, so they keep their scroll positions. The one at the
+ * window's center does not move if those above it change their height.
  * @param {Document} page
  * @returns {void}
  */
 function replaceRegions(page) {
-  for (const region of document.querySelectorAll("[data-region]")) {
+  const regions = [...document.querySelectorAll("[data-region]")];
+  const anchor = regions.findLast((region) => region.getBoundingClientRect().top <= innerHeight / 2) ?? document.body;
+  const anchorTop = anchor.getBoundingClientRect().top;
+  for (const region of regions) {
     const replacement = getElement(page, region.id);
     if (!region.isEqualNode(replacement)) {
       region.replaceChildren(...replacement.childNodes);
     }
+  }
+  if (scrollY > 0) {
+    scrollBy(0, anchor.getBoundingClientRect().top - anchorTop);
   }
   currentTitle = page.title;
 }

@@ -157,7 +157,7 @@ func TestNarrowStatusPageKeepsItsScrollPositionAndHeaders(t *testing.T) {
 	cluster, _ := startCluster(t)
 	page := openStatusPage(t, cluster, 360, 330)
 	page.waitUntil(browserTimeout, showsOK+` && document.documentElement.scrollWidth <= innerWidth`)
-	// The position of the table in the window, because scroll anchoring changes scrollY when text above it grows.
+	// The position of the table in the window, because scrollY must change when the charts above it grow.
 	const getPosition = `[Math.round(nodes.getBoundingClientRect().top), nodes.scrollLeft, nodes.scrollTop]`
 	page.evaluate(`[nodes.scrollIntoView({block: "center"}), nodes.scrollTo(200, 60)]`)
 	page.waitUntil(browserTimeout, `scrollY > 0 && nodes.scrollLeft === 200 && nodes.scrollTop === 60`)
