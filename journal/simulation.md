@@ -178,3 +178,35 @@ The test first compared `used_bytes`, which counts the gaps between chunks, and 
 
 Seeds 1 to 48 had to reach every event. After a change of the router none of them dropped a corrupt payload, although 20 of 300 seeds did, against 16 before.
 Any change that redraws the schedules has that result about one time in twenty. The run now adds seeds until it has every event, and fails at 300.
+
+## Failure scenarios
+
+Tests are in `internal/simtest` unless a package is named.
+
+| Scenario | Test |
+|---|---|
+| Deleted tiles stay deleted, and their space returns, across compaction and restart | `faulttest`: `TestDeletedTilesStayDeletedAfterCompactionAndRestart`, `TestNarrowStripesAreCompactedAsFarAsTheBudgetAllows` |
+| A node that missed deletes and their compaction returns | `TestReturningNodeResurrectsNoTile` |
+| Two machines are destroyed in the middle of a seal | `TestCrashAtEveryStep/seal`, `/direct_seal` |
+| A paused sealer resumes after its successor has sealed | `TestResumedSealerDoesNotMixAttempts` |
+| Replicas restart during a seal while a client keeps writing | `TestWritesDuringAnInterruptedSealSurvive` |
+| Nodes start among stray files, with no leader to ask | `TestStartWithoutAnyLeaderRemovesNoChunk` |
+| Power fails during a compaction that races with writes | `TestCrashAtEveryStep/compaction` |
+| A compaction runs out of space | `TestCompactionOnFullDisksKeepsItsSource` |
+| Capacity disks or journals fill up, and deletes free them | `faulttest`: `TestFullCapacityDisksRefuseWritesAndRecover`, `TestFullJournalsRefuseWritesAndRecover`; `TestFullClusterRecoversDespiteFaults`, `TestSealThatCannotBePlacedWritesNoChunk` |
+| Files cannot be created under load | `TestFailedFileCreationLeavesNoPhantomTile` |
+| Requests run beside a compaction on throttled disks | `TestCompactionDoesNotStallRequests` |
+| Restart work does not depend on the tile count (5,000 tiles; it counts index reads) | `TestRestartDoesNotReadTheIndex`; at full scale, `test/scale`: `BenchmarkRestart` |
+| Power fails everywhere, and one index is truncated | `faulttest`: `TestPowerLossUnderLoadWithTruncatedIndex` |
+| An index is lost after a key's history was partly compacted | `TestLostIndexIsRebuiltFromAThinnedHistory` |
+| A replaced replica returns, and clients still address it | `TestReplacedReplicaServesNoStaleRead` |
+| A wiped voter returns while the leader is cut off | `TestWipedMemberDoesNotVoteAsItsFormerSelf` |
+| A paused leader resumes with reads queued | `faulttest`: `TestResumedLeaderServesNoStaleRead` |
+| A parity chunk and a staged payload are corrupt | `TestBitRotNeverReachesAReader` |
+| Machines with several disks are added, drained and lost | `TestNoMachineIsUsedTwiceAfterGrowthDrainAndRepair` |
+| S3 clients send chunked bodies with trailing checksums. The Java SDK is not run; minio-go sends its encoding. | `s3`: `TestAWSPutAndGet`, `TestMinIOPutAndGet`, `TestInvalidBodyStoresNothing`; `test/clients/run` |
+| A retry overtakes its first attempt | `TestRetriedWritesKeepListingsAndReadsInAgreement`, `TestOutcome*` |
+| A study expires on time, at its own cost, across restarts and a compaction | `TestStudyExpiresOnTimeAcrossRestarts` |
+| An abandoned put arrives after a later delete | `faulttest`: `TestDelayedPutDoesNotUndoLaterDelete`; `TestDelayedPutDoesNotSurviveAPrefixDelete`, `TestAbandonedPutDoesNotSupersedeALaterDelete`, `TestDelayedPutDoesNotReachARecreatedBucket` |
+| A node returns on old disks while the other holders are cut off | `faulttest`: `TestOldDisksGiveNoStaleAnswer` |
+| The cluster starts without two machines | `faulttest`: `TestColdStartWithoutTwoMachines`; every pair of seven: `TestColdStartWithoutAnyTwoMachines` |
