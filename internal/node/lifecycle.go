@@ -43,23 +43,37 @@ func (e *expirers) keepTargets(bucket string, rules []client.LifecycleRule) {
 // runLifecycle applies the lifecycle rules while this node leads the control group. A round is
 // idempotent, so it may overlap with that of a deposed leader.
 func (n *Node) runLifecycle() {
-	scheduler := n.config.Scheduler
 	var states expirers
-	for pause := lifecyclePollInterval; ; {
-		sched.Sleep(scheduler, pause)
-		if n.Agent.GetControlReport() == nil {
-			pause = lifecyclePollInterval
-			continue
-		}
-		startedAt := scheduler.Now()
+	n.runLeaderRounds(lifecycleIdleFactor, func(startedAt time.Duration) {
 		states.startRound()
 		buckets := n.Agent.GetMap().Buckets
 		for _, bucket := range slices.Sorted(maps.Keys(buckets)) {
 			states.keepTargets(bucket, buckets[bucket].Lifecycle)
 			n.expireTiles(bucket, startedAt, states.current)
 		}
-		duration := scheduler.Now() - startedAt
-		pause = max(n.Agent.GetMap().Settings.ReclaimTime/roundsPerReclaimTime, lifecycleIdleFactor*duration, lifecyclePollInterval)
+	})
+}
+
+// runLeaderRounds repeats runRound while this node leads the control group. Each pause is at least
+// idleFactor times the round before it, and follows changes of the reclaim time.
+func (n *Node) runLeaderRounds(idleFactor time.Duration, runRound func(startedAt time.Duration)) {
+	scheduler := n.config.Scheduler
+	for {
+		sched.Sleep(scheduler, lifecyclePollInterval)
+		if n.Agent.GetControlReport() == nil {
+			continue
+		}
+		startedAt := scheduler.Now()
+		runRound(startedAt)
+		endedAt := scheduler.Now()
+		for {
+			pause := max(n.Agent.GetMap().Settings.ReclaimTime/roundsPerReclaimTime, idleFactor*(endedAt-startedAt))
+			remaining := endedAt + pause - lifecyclePollInterval - scheduler.Now()
+			if remaining <= 0 {
+				break
+			}
+			sched.Sleep(scheduler, min(remaining, lifecyclePollInterval))
+		}
 	}
 }
 

@@ -4,8 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
-
-	"stripeseal/internal/sched"
+	"time"
 )
 
 // sweepIdleFactor limits sweeps to 1/20 of all time. One visits every large object.
@@ -14,14 +13,7 @@ const sweepIdleFactor = 19
 // runSweeper frees abandoned uploads, and the pieces that a crash has kept from their client.Collector,
 // while this node leads the control group. Sweeps may overlap with those of a deposed leader.
 func (n *Node) runSweeper() {
-	scheduler := n.config.Scheduler
-	for pause := lifecyclePollInterval; ; {
-		sched.Sleep(scheduler, pause)
-		if n.Agent.GetControlReport() == nil {
-			pause = lifecyclePollInterval
-			continue
-		}
-		startedAt := scheduler.Now()
+	n.runLeaderRounds(sweepIdleFactor, func(startedAt time.Duration) {
 		for _, bucket := range slices.Sorted(maps.Keys(n.Agent.GetMap().Buckets)) {
 			now, err := n.Clock.ReadSince(startedAt, clusterTimeTimeout)
 			if err == nil {
@@ -31,6 +23,5 @@ func (n *Node) runSweeper() {
 				n.config.Logger.Info("the sweep of uploads is postponed", "bucket", bucket, "error", err)
 			}
 		}
-		pause = max(n.Agent.GetMap().Settings.ReclaimTime/roundsPerReclaimTime, sweepIdleFactor*(scheduler.Now()-startedAt), lifecyclePollInterval)
-	}
+	})
 }
