@@ -42,6 +42,8 @@ type fakeCluster struct {
 	isControlDown       bool
 	// overloadedShard refuses prefix deletes.
 	overloadedShard clustermap.ShardID
+	// readsOverloadedUntil is the simulated time before which reads are refused.
+	readsOverloadedUntil time.Duration
 
 	callCounts map[rpc.Method]int
 	// scannedCount counts the selections, items and catalog records of listings.
@@ -80,7 +82,8 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 			reader := wire.NewReader(request.Body)
 			shard := clustermap.ShardID(reader.Uvarint())
 			header := protocol.Header{Fence: protocol.Fence{Term: 1, Index: 1}}
-			if shard == c.overloadedShard && method == protocol.MethodDeletePrefix {
+			isReadRefused := method == protocol.MethodRead && c.readsOverloadedUntil > 0 && c.world.Now() < c.readsOverloadedUntil
+			if isReadRefused || shard == c.overloadedShard && method == protocol.MethodDeletePrefix {
 				header.Status = protocol.StatusOverloaded
 				return [][]byte{header.Append(nil)}, nil
 			}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -29,7 +30,9 @@ type RangeReader struct {
 	extents     []extent
 	extentStart int
 
-	pending []*rangeBatch
+	// hasStarted is set once the first batch has ended.
+	hasStarted bool
+	pending    []*rangeBatch
 	// current owns contents.
 	current  *rangeBatch
 	contents [][]byte
@@ -164,7 +167,23 @@ func (r *RangeReader) takeNextBatch() error {
 	}
 	r.current, r.pending = r.pending[0], r.pending[1:]
 	err := r.client.waitForTask(r.current.task)
-	r.contents = r.current.contents
+	if r.hasStarted {
+		err = r.repeatOverloadedBatch(err)
+	}
+	r.contents, r.hasStarted = r.current.contents, true
+	return err
+}
+
+// repeatOverloadedBatch reads current again while it is refused as overloaded. The batches after it may
+// have used up the credential's read rate, and a failure in mid-stream wastes the whole read.
+func (r *RangeReader) repeatOverloadedBatch(err error) error {
+	deadline := r.client.scheduler.Now() + internalRetryTimeout
+	for errors.Is(err, ErrOverloaded) && r.ctx.Err() == nil && r.client.scheduler.Now() < deadline {
+		r.client.sleep(r.ctx, retryInterval)
+		r.current.buffer.Release()
+		r.current.contents = nil
+		err = r.readBatch(r.current)
+	}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"stripeseal/internal/rpc/simnet"
 )
@@ -45,6 +46,31 @@ func TestRangeOfTheLargestObjectReadsOnlyItsPieces(t *testing.T) {
 		}
 		if _, err := io.ReadAll(client.OpenRange(ctx, testBucket, info, 0, 1)); !errors.Is(err, ErrChanged) || errors.Is(err, ErrNotFound) {
 			t.Fatalf("a read of a missing piece returned %v, expected ErrChanged", err)
+		}
+	})
+}
+
+func TestRangeReadOutlastsAnOverloadInMidStream(t *testing.T) {
+	runSimulation(t, 1, func(cluster *fakeCluster, client *Client, _ *simnet.Network) {
+		ctx, upload := context.Background(), uploadRef{testBucket, "key", client.newUploadID(uploadKindStream)}
+		content := bytes.Repeat([]byte("content"), 2*RangeReadMemory/len("content"))
+		part, digest, writeError := client.writePieces(ctx, upload, &pieceReader{source: bytes.NewReader(content), pieceSize: maxPieceSize}, nil)
+		object, tableError := client.writeTable(ctx, upload, []extent{part})
+		info, err := client.Put(ctx, testBucket, Tile{Key: upload.key, MD5: &digest, manifest: object})
+		if err := errors.Join(writeError, tableError, err); err != nil {
+			t.Fatal(err)
+		}
+		for duration, expected := range map[time.Duration]error{2 * client.timeout: nil, time.Minute: ErrOverloaded} {
+			cluster.readsOverloadedUntil = 0
+			reader := client.OpenRange(ctx, testBucket, info, 0, info.Size)
+			if _, err := reader.Read(nil); err != nil {
+				t.Fatal(err)
+			}
+			cluster.readsOverloadedUntil = cluster.world.Now() + duration
+			received, err := io.ReadAll(reader)
+			if !errors.Is(errors.Join(err, reader.Close()), expected) || !bytes.HasPrefix(content, received) || err == nil && len(received) != len(content) {
+				t.Errorf("overload of %v: read %d of %d bytes with error %v, expected %v", duration, len(received), len(content), err, expected)
+			}
 		}
 	})
 }
