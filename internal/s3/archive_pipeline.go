@@ -175,7 +175,7 @@ func (p *archivePipeline) sendLargeContent(ctx context.Context, info client.Info
 		p.hasRangeMemory = true
 	}
 	content := p.request.server.store.OpenRange(ctx, p.request.bucket, info, 0, info.Size)
-	_, err := content.WriteTo(p.stream)
+	_, err := content.WriteTo(authorizedWriter{p.access, p.stream})
 	p.stream.padMember(info.Size)
 	return errors.Join(err, content.Close())
 }

@@ -46,14 +46,19 @@ type archiveAccess struct {
 	expiresAt  time.Time
 }
 
+// getCredentialAccess returns an access that only a revocation ends.
+func (r *request) getCredentialAccess() archiveAccess {
+	return archiveAccess{maps: r.server.credentials.maps, accessKey: r.connection.readOrigin.AccessKey, secretKey: r.scope.SecretKey}
+}
+
 func (r *request) getArchiveAccess() (archiveAccess, error) {
-	access := archiveAccess{maps: r.server.credentials.maps, accessKey: r.authorization.AccessKey, secretKey: r.scope.SecretKey}
+	access := r.getCredentialAccess()
 	text, hasToken := r.Query.Lookup(TokenParameter)
 	if !hasToken {
 		return access, nil
 	}
 	token, err := parseToken(text)
-	access.accessKey, access.tokenScope, access.expiresAt = token.AccessKey, tile.Scope(token.Prefix), token.ExpiresAt
+	access.tokenScope, access.expiresAt = tile.Scope(token.Prefix), token.ExpiresAt
 	return access, err
 }
 

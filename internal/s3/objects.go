@@ -129,7 +129,8 @@ func (r *request) sendContent(content *client.RangeReader, size int) error {
 	current.hasStreamed = true
 	err := current.sendBytes(header.Header())
 	if err == nil {
-		_, err = content.WriteTo(contentWriter{current})
+		// As in S3, a download outlasts the expiry of its URL.
+		_, err = content.WriteTo(authorizedWriter{r.getCredentialAccess(), contentWriter{current}})
 	}
 	if err != nil {
 		r.server.config.Logger.Info("object read ended early", "bucket", r.bucket, "code", convertError(err).Code)
@@ -137,6 +138,19 @@ func (r *request) sendContent(content *client.RangeReader, size int) error {
 		_ = current.socket.Close() // An eviction may have closed it.
 	}
 	return err
+}
+
+// authorizedWriter fails once access has ended, since a large object can stream for hours.
+type authorizedWriter struct {
+	access archiveAccess
+	writer io.Writer
+}
+
+func (w authorizedWriter) Write(buffer []byte) (int, error) {
+	if err := w.access.checkValidity(); err != nil {
+		return 0, err
+	}
+	return w.writer.Write(buffer)
 }
 
 // contentWriter sends a body that may take longer than idleTimeout.
