@@ -46,6 +46,12 @@ The overwrite's fence must be from after the other write's first refusal.
 That left writes that lose to conditional writes or batches: with five writers on four keys, the simulation shows puts that use
 up their probes. A write that is refused twice now reserves its key for 100 ms, in which others wait.
 
+## A split's child
+
+A shifted seed of the random faults let a delayed put undo a delete. A child learns its parent's changes from the records that it imports, and two kinds of delete left none: that of an absent key
+during the copy, and any between the child's creation and the start of the copy. The split now copies every key that an entry names, and the child's log counts as complete only from the start of the copy.
+`TestDelayedPutDoesNotUndoDeleteDuringSplit` still failed with only the first change. Counting from the handoff would have been simpler, but refuses the writes that the handoff itself holds.
+
 ## Result
 
 The fault harness on five nodes, from another machine with 3% packet loss and 20% reordering:

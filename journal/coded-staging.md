@@ -106,3 +106,6 @@ fell back to 2+2, and about 1% of its entries needed a copy entry. The run of 32
 
 3+2 saves 1.2 SSD bytes against copies, for 2.5 ms at the median, 11% more CPU and an eighth of the closed-loop rate. 2+2 keeps four fifths of that saving at about half of each cost.
 The p99 figures overlap, but that of 3+2 is the highest in most runs.
+
+`faulttest load --duration 80s` on those 24 machines, unthrottled, with 3+2 and disks that drop unsynced writes, had 358,000 operations and no violation. Two adjacent machines lost power for 11 s,
+and later all of them. No operation through a live gateway or the Go client failed, and the longest stalls were 0.87 and 1.28 s. A request to a failed node's own gateway waited for 15 s.
