@@ -143,7 +143,8 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID strin
 		return Info{}, err
 	}
 	target := Tile{Key: key, Attributes: attributes, Condition: condition, MD5: &digest, manifest: &manifest{uploadID: uploadID}}
-	if size := sumExtentSizes(extents); size <= c.GetMaxTileSize() {
+	// A part of several pieces may be sealed already, and a tile would write it to the capacity disks again.
+	if sumExtentSizes(extents) <= c.getPieceSize() {
 		target.Data, err = c.readSmallPart(ctx, upload, extents[0])
 	} else {
 		target.manifest, err = c.writeTable(ctx, upload, extents)
@@ -181,26 +182,20 @@ func combineParts(parts []Part) (extents []extent, digest [md5.Size]byte, err er
 	return extents, md5.Sum(digests), nil
 }
 
-// readSmallPart returns a part that fits a tile. Some clients write every tile by multipart upload.
+// readSmallPart returns a part of at most one piece. Some clients write every tile by multipart upload.
 func (c *Client) readSmallPart(ctx context.Context, upload uploadRef, part extent) ([]byte, error) {
-	var keys []string
-	for offset := 0; offset < part.size; offset += c.getPieceSize() {
-		keys = append(keys, upload.getPieceKey(part.group, len(keys)))
+	if part.size == 0 {
+		return nil, nil
 	}
-	data := make([]byte, 0, part.size)
-	for _, result := range c.GetBatch(ctx, upload.getPieceBucket(), keys) {
-		if errors.Is(result.Err, ErrNotFound) {
-			return nil, ErrNoSuchUpload
-		}
-		if result.Err != nil {
-			return nil, result.Err
-		}
-		data = append(data, result.Data...)
-	}
-	if len(data) != part.size {
+	// Unlike Get, GetBatch waits for the credential's read rate.
+	piece := c.GetBatch(ctx, upload.getPieceBucket(), []string{upload.getPieceKey(part.group, 0)})[0]
+	switch {
+	case errors.Is(piece.Err, ErrNotFound):
+		return nil, ErrNoSuchUpload
+	case piece.Err == nil && len(piece.Data) != part.size:
 		return nil, newMalformedRecordError("piece")
 	}
-	return data, nil
+	return piece.Data, piece.Err
 }
 
 // AbortUpload closes an open upload. Its parts are freed in the background.

@@ -210,11 +210,16 @@ func (c *Client) writePieceBatch(ctx context.Context, upload uploadRef, group st
 		// A piece is verified by its CRC32C. Nothing reads its MD5.
 		tiles[index] = Tile{Key: upload.getPieceKey(group, firstIndex+index), Data: piece, MD5: &[md5.Size]byte{}}
 	}
-	failed, err := c.tryInternalWrite(ctx, upload.getPieceBucket(), protocol.MethodWriteDirect, tiles)
+	method := protocol.MethodWriteDirect
+	// An only piece may become a tile at the completion, and is then freed from staging.
+	if firstIndex == 0 && len(pieces) == 1 {
+		method = protocol.MethodWrite
+	}
+	failed, err := c.tryInternalWrite(ctx, upload.getPieceBucket(), method, tiles)
 	_ = c.waitForTask(hashing)
 	if err != nil {
 		// A failed attempt may still be sending the pieces, so they are not reused.
-		return c.repeatInternalWrite(ctx, upload.getPieceBucket(), protocol.MethodWriteDirect, failed, err)
+		return c.repeatInternalWrite(ctx, upload.getPieceBucket(), method, failed, err)
 	}
 	releasePieces(pieces)
 	return nil

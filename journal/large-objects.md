@@ -34,7 +34,10 @@ found neither bug, which is why that test steps the abort through the commit.
 - `SetAttributes` keeps the manifest in the shard. In the client it would be a compare-and-swap on the MD5, and two uploads
   of the same content have the same MD5: it could restore the manifest of freed pieces.
 - Freeing uses a prefix delete with a time in the far future. One without a time fences the whole locality, and the other parts in flight would seal again.
-- A multipart upload that fits a tile becomes one, with a manifest only for its ETag. A plain tile would suit the client of version 1 better,
+- At first every multipart upload of up to 4 MiB was copied into a tile. Its part was sealed directly by then, so objects of 1 to 4 MiB
+  wrote 2.55 to 2.63x to the capacity disks of 12 nodes, and `status` hid that, because it counted both copies as logical bytes.
+  Now only a single piece is copied, and it is staged. `logical_bytes_written` still counts that one twice.
+- A multipart upload that fits a piece becomes a tile, with a manifest only for its ETag. A plain tile would suit the client of version 1 better,
   but S3 clients may compare the ETag with that of their parts.
 - Random faults found a leak. A clock jump while too few nodes answered dated an upload's record 400 days ahead, so it did not expire.
   A sweep now renews such a record. Closing it would let a wrong clock destroy acknowledged parts.

@@ -351,7 +351,7 @@ func checkSmallMultipart(f *objectFixture) {
 	native, err := client.Dial(f.Context(), client.Config{Addresses: []string{f.cluster.Nodes[0].Address}, AccessKey: f.cluster.AccessKey, SecretKey: f.cluster.SecretKey})
 	f.requireNoError(err)
 	defer native.Close()
-	for _, size := range []int{0, 2000, 1 << 20} {
+	for _, size := range []int{0, 2000, 256 << 10} {
 		content, upload := generateContent(size), f.createUpload("tile", "", "")
 		f.requireNoError(upload.sendPart(1, content, ""))
 		_, err := upload.completeParts(upload.parts...)
