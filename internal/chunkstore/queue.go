@@ -212,7 +212,11 @@ func (q *ioQueue) startNext(now time.Duration) *transfer {
 	}
 	next := queue.take(queue.chooseIndex(flow))
 	next.flow.activeCount++
-	next.ioSize = min(next.length, sliceSize)
+	next.ioSize = next.length
+	if next.length > sliceSize {
+		// A slice that ended inside a block would make the next one seek back to read that block again.
+		next.ioSize = sliceSize - int(next.offset%device.BlockSize)
+	}
 	if !next.isWrite && !next.isStarted {
 		queue.mergeReads(next)
 		if class == classInteractive {

@@ -94,6 +94,22 @@ func TestAdjacentReadsAreMerged(t *testing.T) {
 	})
 }
 
+func TestUnalignedReadOfSeveralSlicesSeeksOnce(t *testing.T) {
+	runSimulation(t, 2, 1, func(n *testNode) {
+		const offset, length = 1001, 3*sliceSize + 1
+		startThrottled(n)
+		startedAt := n.main.Now()
+		data, err := n.client.Read(testAddress, Extent{Chunk: makeID(3), Offset: offset, Length: length}, PriorityBulk, device.CauseRead)
+		n.requireError(err, nil)
+		if elapsed := n.main.Now() - startedAt; elapsed > 24*time.Millisecond {
+			t.Errorf("the read took %v, expected one seek of 8 ms and 9 ms of transfer", elapsed)
+		}
+		if !bytes.Equal(data, makeData(3, largeLength)[offset:][:length]) {
+			t.Error("the read returned wrong data")
+		}
+	})
+}
+
 func TestSaturatedDiskRefusesReadsAndStillSeals(t *testing.T) {
 	runSimulation(t, 3, 1, func(n *testNode) {
 		startThrottled(n)

@@ -113,6 +113,17 @@ def test_deleted_tile_and_replaced_index_are_reported(client: Client, tmp_path: 
         list(dataset)
 
 
+def test_missing_tiles_shorten_only_their_batches(client: Client, tmp_path: Path) -> None:
+    upload_slides(client, 2, 200)
+    index = StorageIndex.build(client, "study/", tmp_path / "index", range_size=30_000)
+    dataset = ShuffledTiles(client, index, batch_size=10, collate=get_keys, buffer_size=200_000, skip_missing=True)
+    batches = list(dataset)
+    # Whole buffers are missing at the start, in the middle and at the end.
+    deleted = {key for batch in batches[:8] + batches[15:24] + batches[-8:] for key in batch}
+    client.delete_batch(deleted)
+    assert list(dataset) == [[key for key in batch if key not in deleted] for batch in batches]
+
+
 def run_rank(rank: int, client: Client, directory: Path) -> None:
     torch.distributed.init_process_group("gloo", f"file://{directory}/rendezvous", rank=rank, world_size=2)
     index = StorageIndex(directory / "index")
