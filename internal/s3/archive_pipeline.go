@@ -38,16 +38,36 @@ type archiveBatch struct {
 
 func planArchiveBatches(tiles []client.TileSize) []archiveBatch {
 	var batches []archiveBatch
-	for _, planned := range tiles {
-		size := min(planned.Size, tile.MaxSize) + memberOverhead // A large object is streamed.
-		if len(batches) == 0 || batches[len(batches)-1].size+size > readBatchSize {
-			batches = append(batches, archiveBatch{})
-		}
-		last := &batches[len(batches)-1]
-		last.keys = append(last.keys, planned.Key)
-		last.size += size
+	for len(tiles) > 0 {
+		batch := planArchiveBatch(tiles)
+		batches = append(batches, batch)
+		tiles = tiles[len(batch.keys):]
 	}
 	return batches
+}
+
+// planArchiveBatch returns the first batch of tiles. If its second half has a boundary between
+// localities, it ends there, because a run of adjacent tiles costs a seek in each batch.
+func planArchiveBatch(tiles []client.TileSize) archiveBatch {
+	var batch, untilBoundary archiveBatch
+	locality := ""
+	for index, planned := range tiles {
+		previousLocality := locality
+		locality = tile.GetLocalityPrefix(planned.Key)
+		if locality != previousLocality && batch.size >= readBatchSize/2 {
+			untilBoundary = batch
+		}
+		size := min(planned.Size, tile.MaxSize) + memberOverhead // A large object is streamed.
+		if index > 0 && batch.size+size > readBatchSize {
+			if untilBoundary.size > 0 {
+				return untilBoundary
+			}
+			break
+		}
+		batch.keys = append(batch.keys, planned.Key)
+		batch.size += size
+	}
+	return batch
 }
 
 func getPipelineMemory(batches []archiveBatch) int64 {
