@@ -47,5 +47,5 @@ jq -r --arg run "$3 $event" --argjson disk_count $disk_count --slurpfile bulk "$
 	"failed \($all.viewport.refused + $all.viewport.errors)", "scan p99 \($all.scan.p99_ms | round)", "put p99 \($all.put.p99_ms | round)",
 	($all.sample // empty | "samples \(.tiles_per_second | round)/s (disk time \(.tiles_per_second * 0.805 / $disk_count | round)%, refused \(.refused))"),
 	($all.bulk_scan // empty | "bulk scans \(.tiles_per_second | round)/s"),
-	"read amplification \(.cluster.read_amplification * 100 | round / 100)", "repair \((.cluster.capacity_bytes_written.repair // 0) / 1048576 | round) MiB"
+	"repair \((.cluster.capacity_bytes_written.repair // 0) / 1048576 | round) MiB"
 ] | join(", ")' "$work_directory/report"
