@@ -252,13 +252,12 @@ def measure_shuffle(run_count: int) -> None:
         upload_slides(store, slides)
         client, index_path = store.connect(), pathlib.Path(directory, "index")
         start = time.perf_counter()
-        StorageIndex.build(client, "", index_path)
+        index = StorageIndex.build(client, "", index_path)
         print(
             f"Index of {len(all_keys):,} tiles: {time.perf_counter() - start:.1f} s, {index_path.stat().st_size:,} bytes"
         )
 
-        def read_epoch(range_size: int, worker_count: int, seed: int) -> tuple[float, list[list[str]]]:
-            index = StorageIndex.build(client, "", index_path, range_size=range_size)
+        def read_epoch(worker_count: int, seed: int) -> tuple[float, list[list[str]]]:
             loader = TileLoader(
                 ShuffledTiles(client, index, batch_size=256, collate=verify_batch, seed=seed), num_workers=worker_count
             )
@@ -277,9 +276,8 @@ def measure_shuffle(run_count: int) -> None:
 
         variants: dict[str, Callable[[int], tuple[float, list[list[str]]]]] = {
             "Uniform sample": read_uniformly,
-            "512 KiB, 8 workers": partial(read_epoch, 512 << 10, 8),
-            "512 KiB, 16 workers": partial(read_epoch, 512 << 10, 16),
-            "1 MiB, 8 workers": partial(read_epoch, 1 << 20, 8),
+            "8 workers": partial(read_epoch, 8),
+            "16 workers": partial(read_epoch, 16),
         }
         rates: dict[str, list[float]] = {name: [] for name in variants}
         mixing: dict[str, str] = {}
