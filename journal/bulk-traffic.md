@@ -60,7 +60,20 @@ The version with all changes (3+2 staging) and version 1 alternated. Two machine
 | Seconds to `ok` | 34, 41, 31 | 33, 27, 25 |
 | CPU that the host withheld, s | 133, 20, 51 | 176, 22, 44 |
 
-Both targets are missed. On separate machines the ranges overlap, so the changes have at best paid for coded staging. On one machine the new version is worse in every phase of the two
+A second series took coded staging out, with `staging_code = "copies"`:
+
+| Separate machines | New, copies | Version 1 |
+|---|---|---|
+| Before the failure | 29, 28, 61 | 33, 25, 33 |
+| Degraded | 40, 52, 41 | 37, 35, 47 |
+| Repair | 88, 140, 99 | 76, 79, 93 |
+| Seconds to `ok` | 44, 43, 43 | 32, 32, 35 |
+
+Both targets are missed, and **no end-to-end gain is shown**. Version 1's own repair tail moved from 122 to 79 ms between the series, and in the second it won every pair, and restored redundancy
+a quarter sooner. So coded staging is not the only cause. The new version also has the governor, fair disk queues and placement groups, which were not separated. Socket pacing rests on one pair, and
+probably lengthens the repair, because a rebuild now reads and then writes at the rate that used to space whole rebuilds. It needs three alternating pairs of its own, or removal.
+
+On one machine the new version is worse in every phase of the two
 quieter pairs: 13 to 26 ms in a steady second, against 9 to 13. In the second pair, redundancy took 1.52 times as long. The first second's stall, which both versions have, was not traced.
 With a cache this small, a seal reads most payloads back as fragments from three SSDs, one read for each; that is the first suspect, after the commit window.
 
