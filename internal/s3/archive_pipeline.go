@@ -1,10 +1,13 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"net/http"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -81,7 +84,7 @@ func getPipelineMemory(batches []archiveBatch) int64 {
 // batchRead is a batch in the pipeline. Its task owns members until it ends.
 type batchRead struct {
 	task    errgroup.Group
-	size    int
+	batch   archiveBatch
 	members *memberBuffer
 }
 
@@ -92,8 +95,10 @@ type archivePipeline struct {
 	skipsMissing bool
 	stream       *tarResponse
 	reads        []*batchRead
-	// pendingSize is the total size of reads.
-	pendingSize int
+	// pendingSize and pendingKeyCount are the totals of reads.
+	pendingSize, pendingKeyCount int
+	// maxKeyCount is one second of the credential's read rate. More would time out while they wait for it.
+	maxKeyCount int
 	// hasRangeMemory means that the memory for reading a large object is reserved.
 	hasRangeMemory bool
 }
@@ -101,6 +106,7 @@ type archivePipeline struct {
 // sendArchive returns the error that ended the response, also after its start.
 func (r *request) sendArchive(ctx context.Context, access archiveAccess, skipsMissing bool, batches iter.Seq2[archiveBatch, error]) error {
 	pipeline := &archivePipeline{request: r, access: access, skipsMissing: skipsMissing, stream: &tarResponse{request: r}}
+	pipeline.maxKeyCount = cmp.Or(int(r.scope.ReadRate), math.MaxInt)
 	ctx, cancel := context.WithCancel(ctx)
 	err := r.server.runRecovering(func() error { return pipeline.sendBatches(ctx, batches) })
 	cancel()
@@ -118,17 +124,11 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 		if err != nil {
 			return err
 		}
-		for len(p.reads) > 0 && p.pendingSize+batch.size > (pipelineDepth+1)*readBatchSize {
-			if err := p.sendOldest(ctx); err != nil {
+		for part := range slices.Chunk(batch.keys, max(p.maxKeyCount/(pipelineDepth+1), 1)) {
+			if err := p.startBatch(ctx, archiveBatch{part, batch.size * len(part) / len(batch.keys)}); err != nil {
 				return err
 			}
 		}
-		read := &batchRead{size: batch.size, members: memberBuffers.Get().(*memberBuffer)}
-		read.task.Go(func() error {
-			return p.request.server.runRecovering(func() error { return p.readBatch(ctx, batch, read.members) })
-		})
-		p.reads = append(p.reads, read)
-		p.pendingSize += batch.size
 	}
 	for len(p.reads) > 0 {
 		if err := p.sendOldest(ctx); err != nil {
@@ -136,6 +136,23 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 		}
 	}
 	return p.stream.finish()
+}
+
+// startBatch sends earlier batches until batch fits the pipeline.
+func (p *archivePipeline) startBatch(ctx context.Context, batch archiveBatch) error {
+	for len(p.reads) > 0 && (p.pendingSize+batch.size > (pipelineDepth+1)*readBatchSize || p.pendingKeyCount+len(batch.keys) > p.maxKeyCount) {
+		if err := p.sendOldest(ctx); err != nil {
+			return err
+		}
+	}
+	read := &batchRead{batch: batch, members: memberBuffers.Get().(*memberBuffer)}
+	read.task.Go(func() error {
+		return p.request.server.runRecovering(func() error { return p.readBatch(ctx, batch, read.members) })
+	})
+	p.reads = append(p.reads, read)
+	p.pendingSize += batch.size
+	p.pendingKeyCount += len(batch.keys)
+	return nil
 }
 
 func (p *archivePipeline) readBatch(ctx context.Context, batch archiveBatch, members *memberBuffer) error {
@@ -166,7 +183,8 @@ func (p *archivePipeline) readBatch(ctx context.Context, batch archiveBatch, mem
 func (p *archivePipeline) sendOldest(ctx context.Context) error {
 	read := p.reads[0]
 	p.reads = p.reads[1:]
-	p.pendingSize -= read.size
+	p.pendingSize -= read.batch.size
+	p.pendingKeyCount -= len(read.batch.keys)
 	defer memberBuffers.Put(read.members)
 	if err := read.task.Wait(); err != nil {
 		return err
