@@ -252,7 +252,7 @@ func TestCommitWindowAdaptsToWriters(t *testing.T) {
 			}
 		})
 	}
-	for _, test := range []struct{ shardCount, minFrameCount, maxFrameCount int }{{24, 0, 450}, {1, 700, 1000}} {
+	for _, test := range []struct{ shardCount, minFrameCount, maxFrameCount int }{{24, 0, 450}, {1, 0, 450}} {
 		runSimulation(t, 1, func(h *harness) {
 			h.capacity = 1024 * testExtentSize
 			h.requireNoError(h.restartJournal())
@@ -266,6 +266,25 @@ func TestCommitWindowAdaptsToWriters(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCommitWindowStaysClosedForTheUploaderOfOneSlide(t *testing.T) {
+	runSimulation(t, 1, func(h *harness) {
+		h.capacity = 1024 * testExtentSize
+		h.requireNoError(h.restartJournal())
+		const writerCount, stepCount = 8, 600
+		start, index := h.main.Now(), 0
+		sched.RunParallel(h.main, writerCount, func(int) {
+			for range stepCount {
+				sched.Sleep(h.main, time.Duration(h.world.Rand.ExpFloat64()*float64(time.Millisecond)))
+				index++
+				commitRecord(h.main, h.Journal, makeShardRecord(index, 1))
+			}
+		})
+		if mean := (h.main.Now() - start) / stepCount; mean > 1700*time.Microsecond {
+			t.Fatalf("a step takes %v, expected 1 ms between puts and no window", mean)
+		}
+	})
 }
 
 // Writers of different slides spend a varying time on other nodes, so they arrive out of step.

@@ -3,7 +3,6 @@ package journal
 import (
 	"time"
 
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 )
 
@@ -34,7 +33,8 @@ const (
 // succeeds if it shows independent writers instead: it has more than fewWriterCount payloads, and
 // one of another shard arrives in the second half of its window. The window gains credit from each
 // such frame, loses credit from one that gathers little, and is open while it has credit. Only a payload that
-// overlaps one of another shard reopens it, which the uploader of a single slide never causes.
+// overlaps one of another shard reopens it, which the uploader of a single slide never causes. The payloads
+// of one shard count as those of several while streamMeter finds them slow.
 type commitWindow struct {
 	length        time.Duration
 	credit        int
@@ -42,8 +42,7 @@ type commitWindow struct {
 	probeInterval time.Duration
 	// pendingCount counts the records without MaxDelay that are not durable.
 	pendingCount int
-	// lastShard is that of the last payload without MaxDelay.
-	lastShard clustermap.ShardID
+	stream       streamMeter
 }
 
 // frameTiming is the arrival history of one frame.
@@ -53,7 +52,7 @@ type frameTiming struct {
 	urgentCount  int
 	payloadCount int
 	firstArrival time.Duration
-	// lastArrival is that of the last payload whose shard differs from that of the one before it.
+	// lastArrival is that of the last payload that counts as independent of the one before it.
 	lastArrival time.Duration
 	// window is how long the frame may wait, or 0.
 	window time.Duration
@@ -78,11 +77,15 @@ func getStopPadding(elapsed, window time.Duration) int {
 func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.Duration, frameSize int) {
 	maxDelay := record.MaxDelay
 	if maxDelay <= 0 {
-		isOtherShard := len(record.Payloads) > 0 && record.Payloads[0].ID.Shard != w.lastShard
-		if isOtherShard {
-			w.lastShard, timing.lastArrival = record.Payloads[0].ID.Shard, now
+		isIndependent, isMeasured := false, false
+		if len(record.Payloads) > 0 {
+			isIndependent = record.Payloads[0].ID.Shard != w.stream.shard || w.stream.isSlow
+			isMeasured = w.stream.addPayload(&record.Payloads[0], now)
 		}
-		if isOtherShard && w.credit == 0 && w.pendingCount > 0 && now >= w.nextProbeTime && w.length > 0 {
+		if isIndependent {
+			timing.lastArrival = now
+		}
+		if isIndependent && w.credit == 0 && w.pendingCount > 0 && now >= w.nextProbeTime && w.length > 0 {
 			w.probeInterval = min(max(2*w.probeInterval, minWindowProbeInterval), maxWindowProbeInterval)
 			w.credit, w.nextProbeTime = windowProbeCredit, now+w.probeInterval
 		}
@@ -93,7 +96,7 @@ func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.D
 		timing.urgentCount++
 		timing.payloadCount += min(len(record.Payloads), 1)
 		maxDelay = timing.window
-		if timing.window > 0 && device.RoundUp(frameSize)-frameSize <= getStopPadding(now-timing.firstArrival, timing.window) {
+		if isMeasured || timing.window > 0 && device.RoundUp(frameSize)-frameSize <= getStopPadding(now-timing.firstArrival, timing.window) {
 			maxDelay = 0
 		}
 	}
