@@ -23,7 +23,6 @@ import (
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/s3"
 	"stripeseal/internal/sched"
-	"stripeseal/internal/shard"
 )
 
 // ioErrorCountVariable passes process.ioErrorCount to the next start, since the SSD may store nothing.
@@ -165,7 +164,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
-		PayloadCacheSize: min(int64(p.config.CacheSize), shard.DefaultPayloadCacheSize), EntryCacheSize: int64(p.config.CacheSize / 16),
+		EntryCacheSize:   int64(p.config.CacheSize / 16),
 		IsPacingDisabled: p.config.IsPacingDisabled, StagingCode: p.config.StagingCode, SplitTileCount: p.config.SplitTileCount,
 		WorkMemorySize: admission.MinMemorySize + int64(p.config.CacheSize/16),
 		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory,
