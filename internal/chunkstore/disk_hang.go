@@ -30,6 +30,7 @@ func (d *capacityDisk) setHung(isHung bool) {
 		return
 	}
 	d.store.config.Logger.Info("capacity disk has resumed", "file", d.config.Path)
+	d.store.config.Scheduler.Go(d.store.repeatDeferredChange)
 	d.store.orphans.requestFullSweep()
 	d.drainSignal.Notify()
 }

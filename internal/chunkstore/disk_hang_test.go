@@ -40,6 +40,25 @@ func TestHungDiskIsOutOfServiceUntilItResumes(t *testing.T) {
 	})
 }
 
+func TestDiskThatIsReplacedWhileHungTakesNoChunkAfterItResumes(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 5)
+		replaced := n.capacityDisks[0]
+		replaced.InjectHang(true)
+		n.sleep(device.MaxHangDetectionTime)
+		n.capacityDisks[0] = device.NewMemoryDisk()
+		n.reload()
+		replaced.InjectHang(false)
+		n.sleep(5 * time.Second)
+		n.writeRange(5, 10)
+		n.restart()
+		for number := 5; number < 10; number++ {
+			n.requireChunk(number, fullLength)
+		}
+	})
+}
+
 func TestIdleDiskThatCannotBeReadFails(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.start()

@@ -52,6 +52,24 @@ func (s *Store) getDisks() []*capacityDisk { return *s.disks.Load() }
 func (s *Store) SetDisks(configs []DiskConfig) error {
 	s.changeLock.Acquire(context.Background(), 1, sched.Forever)
 	defer s.changeLock.Release(1)
+	return s.applyDisks(configs)
+}
+
+// repeatDeferredChange applies the last SetDisks again if it has left out a hung disk, whose path may
+// have another disk by now.
+func (s *Store) repeatDeferredChange() {
+	s.changeLock.Acquire(context.Background(), 1, sched.Forever)
+	defer s.changeLock.Release(1)
+	if s.deferredConfigs == nil {
+		return
+	}
+	if err := s.applyDisks(s.deferredConfigs); err != nil {
+		s.config.Logger.Error("cannot apply the last reload to a disk that has resumed", "error", err)
+	}
+}
+
+// applyDisks needs changeLock.
+func (s *Store) applyDisks(configs []DiskConfig) error {
 	removed := slices.Clone(s.getDisks())
 	previous := make([]*capacityDisk, len(configs))
 	for index, config := range configs {
@@ -67,7 +85,13 @@ func (s *Store) SetDisks(configs []DiskConfig) error {
 	}
 	disks := slices.Clone(previous)
 	var openings []*diskOpening
+	var deferredConfigs []DiskConfig
 	for index, config := range configs {
+		if previous[index] != nil && previous[index].getStatus().State == DiskHung {
+			// A check of its path would block.
+			deferredConfigs = configs
+			continue
+		}
 		if previous[index] == nil || !config.IsOffline && previous[index].prepareToReopen(config) {
 			disks[index] = s.newDisk(config)
 			openings = append(openings, &diskOpening{disk: disks[index], isRequired: previous[index] == nil && s.isOpen.Load() && !config.IsOffline})
@@ -77,6 +101,7 @@ func (s *Store) SetDisks(configs []DiskConfig) error {
 		return err
 	}
 	s.disks.Store(&disks)
+	s.deferredConfigs = deferredConfigs
 	for index, config := range configs {
 		if config.IsOffline {
 			disks[index].fail(errOffline)
@@ -101,10 +126,6 @@ func (s *Store) SetDisks(configs []DiskConfig) error {
 // prepareToReopen reports whether the disk is out of service and closed. It first fails a disk that
 // is no longer at its path, because the next start would not find its chunks.
 func (d *capacityDisk) prepareToReopen(config DiskConfig) bool {
-	if d.getStatus().State == DiskHung {
-		// checkPath would block.
-		return false
-	}
 	if d.getState() != DiskFailed {
 		err := d.checkPath(config)
 		if err == nil {

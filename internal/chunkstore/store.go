@@ -20,7 +20,9 @@ type Store struct {
 	// disks is replaced by SetDisks, which holds changeLock.
 	disks      atomic.Pointer[[]*capacityDisk]
 	changeLock *sched.Semaphore
-	orphans    *orphanSweeper
+	// deferredConfigs is the last argument of SetDisks if a disk was hung then. It needs changeLock.
+	deferredConfigs []DiskConfig
+	orphans         *orphanSweeper
 	// moveLock is held alone by a move or the free of a duplicate, and shared by other frees.
 	moveLock *sched.Semaphore
 	// moveCount increases before the free of a copy whose chunk stays on another disk.
