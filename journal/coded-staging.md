@@ -109,3 +109,22 @@ The p99 figures overlap, but that of 3+2 is the highest in most runs.
 
 `faulttest load --duration 80s` on those 24 machines, unthrottled, with 3+2 and disks that drop unsynced writes, had 358,000 operations and no violation. Two adjacent machines lost power for 11 s,
 and later all of them. No operation through a live gateway or the Go client failed, and the longest stalls were 0.87 and 1.28 s. A request to a failed node's own gateway waited for 15 s.
+
+## One shard's writers, measured
+
+With eight scanners on 24 nodes, many journals serve a single shard, and never opened their window. Rate tells the two kinds of writer apart, but only while no voter
+waits. So the first 64 log indexes of every 2,048 get no window on any voter, and a shard that brings under 1,500 payloads and 3 MiB a second in them counts as independent writers.
+The same change keeps 256 MiB of staged payloads in memory whatever the cache size, because a miss now costs two calls. Alternating runs, RAM-backed:
+
+| | Before | After |
+|---|---|---|
+| Journal bytes, 8 scanners at the peak share, 10 s | 2.63, 2.56, 2.33 | 2.00, 2.01, 2.10 |
+| Puts a second, 16 clients on one slide | 4,690, 6,280, 5,070 | 4,600, 5,040, 6,440 |
+| `write-tail.sh`: put p99 with the first second, ms | 1,630, 307, 17 | 142, 46, 40 |
+| In the repair | 48, 33, 22 | 26, 27, 29 |
+| In the wave | 239, 30, 17 | 26, 20, 21 |
+| Put p50 | 8.0, 6.7, 6.3 | 6.9, 6.5, 6.7 |
+| Seconds to full redundancy | 27, 23, 22 | 25, 23, 32 |
+| Node and generator CPU, s | 1,734, 1,593, 1,597 | 1,543, 1,567, 1,554 |
+
+The latency gain is within the noise. In every run the worst second of the repair is its first, at 31 to 71 ms, when the voters are replaced; the others stay near 15 to 20 ms.
