@@ -272,8 +272,10 @@ func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Hea
 	r.requiresPing = true
 	r.router.mutex.Lock()
 	defer r.router.mutex.Unlock()
-	if state := r.router.getNodeState(node); !state.isSuspect && !r.isLate {
-		state.isSuspect, r.router.requiresPingUntil = true, r.router.scheduler.Now()+pingPeriod
+	// Each failed attempt renews the period, so that the next step of its caller cannot wait for a second silent node.
+	if !r.isLate {
+		r.router.getNodeState(node).isSuspect = true
+		r.router.requiresPingUntil = r.router.scheduler.Now() + pingPeriod
 	}
 	// After a failed relay the leader is unknown, so the next attempt is not relayed.
 	if r.shard.leader == node || r.isRelayed {
