@@ -1,5 +1,5 @@
 from collections import deque
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
@@ -7,9 +7,7 @@ Input = TypeVar("Input")
 Output = TypeVar("Output")
 
 
-def map_ordered(
-    function: Callable[[Input], Output], inputs: Iterable[Input], concurrency: int
-) -> Generator[Output, None, None]:
+def map_ordered(function: Callable[[Input], Output], inputs: Iterable[Input], concurrency: int) -> Iterator[Output]:
     """Yield function(input) in order, with at most `concurrency` calls started and not yet yielded.
 
     The threads belong to the call, so a fork inherits no pool. No call is running once the iterator has ended.

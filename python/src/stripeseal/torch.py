@@ -1,10 +1,8 @@
 """A shuffling, resumable dataset that reads hard disks in ranges."""
 
 import os
-from collections import deque
-from collections.abc import Callable, Generator, Iterator, Mapping
-from contextlib import closing
-from itertools import chain, islice, repeat
+from collections.abc import Callable, Iterator, Mapping
+from itertools import chain, islice
 from typing import Any
 
 import torch
@@ -112,39 +110,16 @@ class ShuffledTiles(IterableDataset[Any]):
         blocks = plan_blocks(
             self._index.tile_counts, self._seed, epoch, positions, skipped_count, self._max_block_length
         )
-        buffers = self._read_blocks(blocks)
-        # One thread fills the next buffer while this one yields the current one.
-        prefetched = map_ordered(lambda _: next(buffers, None), repeat(None), concurrency=1)
-        with closing(buffers), closing(prefetched):
-            tiles = chain.from_iterable(iter(prefetched.__next__, None))
-            for batch_size in batch_sizes:
-                yield self._collate([tile for tile in islice(tiles, batch_size) if tile is not None])
+        tiles = chain.from_iterable(map_ordered(self._read_block, blocks, concurrency=1))
+        for batch_size in batch_sizes:
+            yield self._collate([tile for tile in islice(tiles, batch_size) if tile is not None])
 
-    def _list_keys(self, block: Block) -> tuple[list[str], list[str]]:
-        """Return the keys of `block` in storage order, and shuffled."""
+    def _read_block(self, block: Block) -> Iterator[Tile | None]:
+        """Read in storage order. The result releases each tile as it yields it."""
         keys = list(self._index.read_keys(block.range_indexes))
-        return [keys[position] for position in sorted(block.order)], [keys[position] for position in block.order]
-
-    def _read_blocks(self, blocks: Iterator[Block]) -> Generator[Iterator[Tile | None], None, None]:
-        """Yield the shuffled tiles of each block, with None for a missing one. Each is released as it is yielded.
-
-        One stream reads all blocks. The disks would otherwise idle while each block waits for its slowest read.
-        """
-        key_lists = deque[list[str]]()
-
-        def iterate_keys() -> Iterator[str]:
-            for stored_keys, shuffled_keys in map(self._list_keys, blocks):
-                key_lists.append(shuffled_keys)
-                yield from stored_keys
-
-        tiles = self._client.iterate_batch(iterate_keys(), skip_missing=self._skip_missing)
-        tile = next(tiles, None)
-        while key_lists:
-            buffer: dict[str, Tile | None] = dict.fromkeys(key_lists.popleft())
-            while tile is not None and tile.key in buffer:
-                buffer[tile.key] = tile
-                tile = next(tiles, None)
-            yield map(buffer.pop, list(buffer))
+        ordered_keys = [keys[position] for position in sorted(block.order)]
+        tiles = {tile.key: tile for tile in self._client.iterate_batch(ordered_keys, skip_missing=self._skip_missing)}
+        return (tiles.pop(keys[position], None) for position in block.order)
 
 
 def _keep_batch(batch: Any) -> Any:
