@@ -41,5 +41,5 @@ Deriving the order from the coordinates in keys needs no shard change, but fails
 Batches are 2 MiB, five in flight. These are first choices, not tuned: one curl stream took 20,000 warm tiles of 6 KB in 0.16 to 0.22 s on a busy machine,
 which is more than a Python process takes. `archive/tar`'s header encoding is 39% of the gateway's CPU time there, and is the next thing to replace.
 
-Tried and removed: ending a batch between slides, so that a shuffled range is not divided. Shuffled reads from throttled disks on a busy machine gave
-127, 102 and 86 thousand tiles a second with it, and 111, 100 and 96 without, alternately.
+A batch ends between slides, so that a shuffled range is not divided. Rates on a busy machine could not show the gain (127, 102 and 86 thousand tiles a second
+with it, and 111, 100 and 96 without), but the count of seeks does: see shuffled-reads.md.

@@ -18,6 +18,17 @@ A scan is `?archive=keys` plus key lists, not one stream. Each request can then 
 The second step alone lost on small tiles. The joined responses had raised glibc's dynamic trim threshold by accident; without them, each freed batch went
 back to the kernel. The third step raises it on purpose. Large tiles stay behind tensorstore, which copies on many C++ threads while we copy and checksum under the GIL.
 
+Removing the copies did not help. A tile of 200 KB takes 3 µs to copy and 9 µs to checksum from the processor's cache, but the process spends over 200 µs on it.
+Each `poll` and `recv` hands the GIL to another thread, and the system time grows with the threads. Medians of 8 or 15 runs on a busy machine; neither variant was kept:
+
+| Parser | 1 request in flight | 2 | 4 | 8 | System µs for a tile, with 4 |
+|---|---|---|---|---|---|
+| Chunk by chunk | 2,690 | 3,670 | 4,670 | | 78 |
+| Each content from the socket into its own `bytes` | 2,940 | 3,880 | 3,160 | 2,040 | 186 |
+| Reads of 1 MiB, joining only the tile that spans two | 2,630 | 4,480 | 4,960 | | 104 |
+
+Twice tensorstore's rate would be 4 GB/s. That needs an extension module that receives and verifies without the GIL, and a wheel for each platform.
+
 ## The shuffle
 
 | Ranges defined by | Exact while compaction runs | Adjacent on disk | Chosen |
@@ -42,4 +53,4 @@ A range of 512 KiB should cost about 1.7 seeks, with chunk and batch boundaries,
 | A GIL switch interval of 0.3 ms | 105,000 |
 | 1 worker | 32,000, limited by its 26 µs of CPU for a tile, with verification |
 
-Halving the seeks gains little, so the disks are not the limit at 512 KiB. The rate follows the machine's load, but the limit was not isolated: that needs an idle machine.
+Halving the seeks gains little, so the disks are not the limit at 512 KiB. The rate follows the machine's load, but the limit was not isolated: see shuffled-reads.md.

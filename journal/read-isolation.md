@@ -73,3 +73,16 @@ Leasing tokens would save that, and was not built.
 - A lone tile under a sampler's credential waits with the samples, for up to a second.
 - With a node down and 2,048 samples in flight, 0.6 to 3% of them were refused after their timeout.
 - The cache of index entries, and a gateway's connections within one credential, are not divided.
+
+## Separating the generator and the machine
+
+`isolation.sh` now runs the bulk readers in their own process. They need their own slides, because the peak mix deletes tiles that the other process would report as lost.
+With no change to the classes, on an idle machine, the p99 of whole runs was 37 ms beside 512 samples, 71, 67 and 53 beside 2,048 and 24 scans, 50 with a node down, and 60 during a repair.
+The first second is still among the worst beside scans, at 94 to 130 ms. That load takes 20 or more of the 32 cores, with a flat profile.
+
+A log of each miss on a busy machine showed two delays of the store's own. Neither fix was kept. The figures are the p99 of five loads of `TestViewportsGoAheadOfBulkReads`, 40 to 53 ms without them.
+
+| Delay | Tried | Result |
+|---|---|---|
+| A request that arrives over 128 ms after the rest of its viewport counts as a sample, and waited up to 1.7 s | A lone tile within a rectangle of the last 2 to 4 s is interactive | 53 to 68 ms, probably because dense samples form such rectangles too |
+| A quarter of the viewports' reads are promotions, which start after 15 ms | With that, a first check after 3 ms while bulk reads are slow | 48 to 73 ms |
