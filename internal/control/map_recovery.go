@@ -49,11 +49,18 @@ func (a *Agent) findLatestStoredMap() (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	replica := &group{agent: a}
-	if _, err := replica.Load(0); err != nil {
+	candidates := []*delta{stored.Map}
+	isComplete, err := replication.HasCompleteState(a.config.Store, clustermap.ControlShard)
+	if err != nil {
 		return nil, err
 	}
-	candidates := []*delta{stored.Map, replica.state.getDelta(0)}
+	if isComplete {
+		replica := &group{agent: a}
+		if _, err := replica.Load(0); err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, replica.state.getDelta(0))
+	}
 	for _, name := range []string{baseFileName, initialMapFileName} {
 		if content, _, err := readDelta(a.config.Disk, name); err == nil {
 			candidates = append(candidates, content)
