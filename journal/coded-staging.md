@@ -128,3 +128,9 @@ The same change keeps 256 MiB of staged payloads in memory whatever the cache si
 | Node and generator CPU, s | 1,734, 1,593, 1,597 | 1,543, 1,567, 1,554 |
 
 The latency gain is within the noise. In every run the worst second of the repair is its first, at 31 to 71 ms, when the voters are replaced; the others stay near 15 to 20 ms.
+
+## All devices, on the disk
+
+`wear.sh` on 24 throttled nodes at the peak share with 200 scanners, on a machine with a load average of 40 to 80. Each run gave one kernel figure for single PUTs: 3.45 (128 KiB chunks, 25 s of warm-up and 70 s measured),
+3.65 (256 KiB chunks and 50 s, in which staging grew by 12%) and 3.74 (journals of 128 MiB, whose frequent flushes made the index take 0.37). None is under the target of 3.4.
+The journal's 2.03 against the code's 1.67 is the largest excess: log entries, and the padding of each commit to 4 KiB.
