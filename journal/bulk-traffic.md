@@ -70,8 +70,20 @@ A second series took coded staging out, with `staging_code = "copies"`:
 | Seconds to `ok` | 44, 43, 43 | 32, 32, 35 |
 
 Both targets are missed, and **no end-to-end gain is shown**. Version 1's own repair tail moved from 122 to 79 ms between the series, and in the second it won every pair, and restored redundancy
-a quarter sooner. So coded staging is not the only cause. The new version also has the governor, fair disk queues and placement groups, which were not separated. Socket pacing rests on one pair, and
-probably lengthens the repair, because a rebuild now reads and then writes at the rate that used to space whole rebuilds. It needs three alternating pairs of its own, or removal.
+a quarter sooner. So coded staging is not the only cause. The new version also has the governor, fair disk queues and placement groups, which were not separated.
+
+A third series tested socket pacing by itself, on 24 servers and 4 clients. The hosts became busier from round to round. Figures are the median of the clients.
+
+| Separate machines | Paced sockets | Not paced | Version 1 |
+|---|---|---|---|
+| Put p50 | 15.5, 17.8, 20.9 | 15.1, 17.4, 19.3 | 13.1, 15.6, 15.5 |
+| Before the failure | 33, 66, 92 | 29, 41, 54 | 30, 64, 49 |
+| Repair | 126, 228, 260 | 140, 211, 300 | 139, 215, 108 |
+| Longest stall, s | 0.98, 2.04, **5.07** | 0.83, 1.11, 1.39 | 0.94, 1.90, 0.85 |
+| Failed requests | 0, 0, **49** | 0 | 0 |
+
+**Socket pacing gains nothing, and may do harm.** The stall of 5 s was not traced. Pacing should be removed. It is still in the code because it is also the only bound on a rebuild's rate,
+so the spacing of whole rebuilds must return with that change.
 
 On one machine the new version is worse in every phase of the two
 quieter pairs: 13 to 26 ms in a steady second, against 9 to 13. In the second pair, redundancy took 1.52 times as long. The first second's stall, which both versions have, was not traced.

@@ -134,3 +134,5 @@ The latency gain is within the noise. In every run the worst second of the repai
 `wear.sh` on 24 throttled nodes at the peak share with 200 scanners, on a machine with a load average of 40 to 80. Each run gave one kernel figure for single PUTs: 3.45 (128 KiB chunks, 25 s of warm-up and 70 s measured),
 3.65 (256 KiB chunks and 50 s, in which staging grew by 12%) and 3.74 (journals of 128 MiB, whose frequent flushes made the index take 0.37). None is under the target of 3.4.
 The journal's 2.03 against the code's 1.67 is the largest excess: log entries, and the padding of each commit to 4 KiB.
+
+An index of 100 million entries, filled by staged puts (`BenchmarkFill`, one run on a 2-core machine), wrote 131 B for each entry and stores 53 B. On five replicas that is 0.11 for each byte of a 6 KB tile.
