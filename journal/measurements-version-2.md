@@ -1,0 +1,54 @@
+# Measurements of version 2 against version 1
+
+Each series ran on an otherwise idle 32-core virtual machine (AMD EPYC), with a new cluster of 12 nodes for each run. Version 1 (ae6918f) and
+version 2 alternated, and version 2's `stripeseal bench` loaded both. Every run is listed, in its order. No run gave a wrong answer.
+
+## S3 throughput
+
+Commit f2c40b0. Unthrottled and RAM-backed, SeaweedFS 4.18 too, which ran after each run of version 2. A separate closed-loop driver with 512
+connections put for 5 s, and then read and compared for 4 s. No request failed.
+
+| | Version 2 | Version 1 | SeaweedFS |
+|---|---|---|---|
+| PUTs/s | 36,064; 35,000; 35,406 | 23,381; 48,719; 52,615 | 7,443; 8,104; 8,398 |
+| PUT p50, ms | 12.6; 13.0; 12.6 | 19.2; 8.6; 8.1 | 65; 59; 57 |
+| PUT p99, ms | 38; 38; 42 | 61; 34; 31 | 133; 120; 112 |
+| Cores outside the driver during the PUTs | 12.5; 11.7; 12.5 | 12.6; 13.9; 15.0 | 24; 25; 25 |
+| GETs/s | 127,435; 126,846; 134,769 | 151,422; 133,188; 140,405 | 28,881; 28,968; 29,222 |
+| GET p99, ms | 14; 15; 14 | 11; 15; 13 | 49; 48; 47 |
+
+PUTs are 4.8, 4.3 and 4.2 times SeaweedFS's, which misses 5x. Version 1's first run was the machine's first, and the cause of its low rate is unknown.
+The nodes leave most cores idle, so the closed loop is bound by a put's latency. The longer commit window and the wait for five voters are the suspects; this series did not separate them.
+The median GET rate is 9% below version 1's; the pairs give 16%, 5% and 4%.
+
+## Direct seal
+
+Commit f2c40b0. `bench put --mode upload --duration 3s`, with all devices on the disk.
+
+| | Version 2 | Version 1 |
+|---|---|---|
+| Amplification of all devices, by the kernel's count | 1.310; 1.310; 1.306 | 1.307; 1.309; 1.306 |
+| Thousand tiles/s | 200; 176; 186 | 201; 198; 192 |
+
+## Multiples of the peak share
+
+Commit f2c40b0. RAM-backed nodes with `--throttle --cache-size 16MiB`. After a warm-up of 3 s, one cluster ran
+`bench peak --s3 --scanners 200 --size 2GiB --duration 12s --peak-multiple N` for 2, 3 and 6, each with a new preload and new connections.
+A timeout of 100 s for each cluster was too short, and ended three of the six loads at 6x. The host withheld 102 and 61 s of CPU in the first pair, and at most 15 s later.
+No request was refused or failed. "Dropped" counts the operations that the generator did not send, because 4,096 requests were in flight.
+
+| N | Version | Operations/s | Write p99 in the worst 5 s, ms | The same without the first 2 s | Put p50 | Viewport p99 | Dropped | Node cores | Node µs for each operation |
+|---|---|---|---|---|---|---|---|---|---|
+| 2 | 2 | 24,169; 24,184; 24,149 | 18.2; 11.1; 9.3 | 13.6; 11.1; 8.6 | 5.6; 5.2; 4.7 | 40; 37; 39 | 0 | 17.2; 17.4; 17.1 | 711; 719; 710 |
+| 2 | 1 | 24,160; 24,161; 24,188 | 20.1; 9.0; 9.1 | 10.2; 9.0; 7.8 | 4.3; 4.0; 3.9 | 41; 33; 33 | 0 | 15.3; 15.3; 15.5 | 635; 633; 641 |
+| 3 | 2 | 34,006; 36,141; 36,210 | 2,130; 90; 522 | 2,056; 32; 17.5 | 10.0; 6.8; 5.8 | 2,716; 108; 567 | 26,365; 0; 0 | 19.8; 20.7; 20.8 | 581; 574; 574 |
+| 3 | 1 | 34,071; 35,151; 34,853 | 2,425; 1,794; 1,868 | The same | 7.0; 5.7; 5.5 | 2,583; 1,952; 2,083 | 25,788; 12,199; 16,260 | 18.0; 18.5; 18.7 | 527; 526; 536 |
+| 6 | 2 | 53,716 | 1,573 | 1,573 | 112 | 2,462 | 178,773 | 23.8 | 444 |
+| 6 | 1 | 51,672; 50,952 | 3,211; 4,456 | 3,047; 3,588 | 206; 173 | 2,728; 3,545 | 244,681; 253,201 | 21.0; 20.0 | 406; 392 |
+
+At 3x, both versions stall in the load's first 1 to 4 s, when the generator opens its connections; that cause is a guess. Later seconds have a put p99 of 12 to 118 ms.
+6x is 72,600 operations a second. At the 444 µs of the nodes and the 74 µs of the generator, it needs 38 cores of the machine's 32.
+
+The nodes count neither seeks nor syncs, so only bounds follow. Version 2 wrote 7.5 MB/s to each SSD at 2x and 12.3 MB/s at 3x (version 1: 12.6 and 18).
+A sync writes at least 4 KiB, so those are at most 37% and 60% of the reference SSD's 5,000 syncs a second.
+The 48 disks make 5,975 seeks a second, so the 48,000 gets of 6x need at least 8 tiles from each seek or from a cache.
