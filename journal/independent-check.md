@@ -1,10 +1,65 @@
 # Independent check
 
-Four checkers were written outside the repository, each by a model that had not written the product and without the
-code of `internal/faulttest`. Each listed the promises afresh. The fourth found a stale read, and after its fix ran on `8460fde`:
-54 million key operations and 175 faults, with no violation.
+Five checkers were written outside the repository, each by a model that had not written the product and without the
+code of `internal/faulttest`. Each listed the promises afresh. The fifth ran on `09e64ee`: 12 million key operations and 168 faults and
+upgrade steps, with no wrong answer and no lost write. It found the target of no error from a live gateway missed.
+
+## The fifth round
+
+Two RAM-backed clusters ran together for 12 minutes on 8 cores of a shared machine, whose load was 24 to 50. They had `--volatile-writes --shards 4
+--chunk-size 128KiB --cache-size 16MiB --repair-delay 8s --reclaim-time 30s`, a 4 MiB memtable and `split_tile_count = 6000`.
+The one of 12 nodes started on `ae6918f` and was upgraded under load, with two nodes killed and one rolled back halfway, and then finalized.
+
+Two Go clients and S3 callers without retries sent plain, conditional and abandoned writes, batches, prefix deletes, listings, tar uploads, tar reads, large puts and multipart uploads.
+One caller on each gateway read 8 hot keys. New keys were written once and read back after the faults, and 40 more callers wrote them during each power loss with a wipe.
+Each run ended with such a power loss, and a read and listing of every key. The checker sweeps each key's history as in the [third round](#method).
+
+| | 12 nodes | 7 nodes |
+|---|---|---|
+| Calls; key operations | 1,910,268; 6,013,458 | 1,623,116; 6,119,459 |
+| Writes of a key: acknowledged, refused, failed condition, unknown outcome | 803,646; 29,966; 7,578; 8,788 | 843,859; 40,179; 9,292; 9,246 |
+| SIGKILL of one, two, all | 5, 11, 5 | 5, 10, 5 |
+| SIGSTOP of one, two, all | 5, 5, 5 | 5, 5, 5 |
+| Two nodes wiped | 10 | 10 |
+| SIGKILL of all with two wiped; write calls that failed or stalled in it | 21; 739 | 21; 786 |
+| Bits flipped in the files of two nodes, running or stopped: faults; bits | 10; 3,354 | 10; 3,354 |
+| Restarts for the upgrade and the rollback, and the finalization; requests that failed at other gateways | 15; 0 | |
+| Shards at the end | 24 | 26 |
+| Violated keys; undecided keys; failed final reads | 0; 0; 0 | 0; 0; 0 |
+| Longest stall with at most two nodes down | 1.05 s | 1.16 s |
+| Errors from an undamaged gateway with at most two nodes down; from the Go client | **24**; 0 | **25**; 0 |
+| Longest wait for `health` `ok`; without flipped bits | 25 s; 8.6 s | 34 s; 15 s |
+| Planted wrong answers, all rejected | 8,939 | 9,320 |
+
+These promises held:
+
+- An acknowledged write survives the loss of two machines, also of their coded staging fragments in a power loss of all.
+- Each key is linearizable through every gateway, in listings and in tar reads, and a deleted tile never returns.
+- A read returns the exact bytes of one write or an error, also with flipped bits, and a multipart object appears whole or not at all.
+- A refused write and a failed condition have no effect, and a write with an unknown outcome never replaces a later one.
+- Listings are ordered and complete, a tar read has the requested order, and a prefix delete removes its tiles and no other.
+- An empty or corrupt node catches up with no operator step.
+
+The planted answers were wrong bytes, a lost write, a stale read, a refused write that took effect, and a late abandoned put, each in a copy of a real history.
+Twelve scripts that reproduce faults of `ae6918f`, such as a hung disk, changed addresses and a revocation before a crash, each passed once on the same binary.
+
+The 49 errors gave no wrong answer:
+
+- **37 of 1,124 tar uploads got the 503 of a [delayed write](../docs/guarantees.md#missed-targets),** also without a fault. Each overlapped another write of one of its keys, and that
+  refuses the whole archive. Trial runs on a busier machine had 27 of 367, and some during the upgrade.
+- **Six single puts of keys that had never been written got the same 503,** after 0.7 s, in one failover of two nodes that restarted at once. A leader that had only just
+  become a replica would explain it, but it was not traced.
+- Six tar reads of large objects ended short, each during an overwrite or a delete of a member, as documented.
+
+Another 68 requests failed at the gateways of nodes with flipped bits, which restart to set a corrupt index aside. A trial run at a load of 76 had one stall of 1.76 s.
+The first trial reported refused tar uploads that took effect. That was the recorder's bug: it took the previous release's `100 Continue` for the final status.
+
+Not checked: partitions, proxies, clocks, old, full or throttled disks, TLS, credentials, ranges, copies, purges, forced recovery, lifecycle rules, drains, `live_bytes`, amplification,
+the reclaim bound, and changes to existing fault tests. Nodes with flipped bits were wiped before any other failed. The fourth round's stale read appeared once in 40 million key operations, so this round could miss one as rare.
 
 ## The fourth round
+
+It found a stale read, and after its fix ran on `8460fde`: 54 million key operations and 175 faults, with no violation.
 
 Go and S3 callers ran while nodes were killed, paused, deposed, wiped, rolled back, repaired, purged and overloaded. Clusters were RAM-backed, with
 `--volatile-writes --shards 4 --chunk-size 128KiB --cache-size 16MiB`, a 4 MiB memtable and `split_tile_count = 3000`. Each ran for 14 minutes on 10 cores.
