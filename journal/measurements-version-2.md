@@ -52,3 +52,26 @@ At 3x, both versions stall in the load's first 1 to 4 s, when the generator open
 The nodes count neither seeks nor syncs, so only bounds follow. Version 2 wrote 7.5 MB/s to each SSD at 2x and 12.3 MB/s at 3x (version 1: 12.6 and 18).
 A sync writes at least 4 KiB, so those are at most 37% and 60% of the reference SSD's 5,000 syncs a second.
 The 48 disks make 5,975 seeks a second, so the 48,000 gets of 6x need at least 8 tiles from each seek or from a cache.
+
+## The whole peak
+
+Commit c683946. `bench peak --mode upload --rate 605000 --duration 30s` on unthrottled, RAM-backed nodes. Nothing was refused or failed.
+
+| | Version 2 | Version 1 |
+|---|---|---|
+| Operations/s, with the time of the last requests | 589,168; 602,311; 603,406 | 570,230; 604,071; 602,845 |
+| Dropped | 0 | 634,627; 0; 0 |
+| Upload p99, ms | 1,708; 390; 338 | 3,990; 300; 270 |
+| Viewport p99, ms | 249; 58; 45 | 1,151; 37; 30 |
+| Delete p99, ms | 309; 132; 132 | 894; 48; 190 |
+| Node cores | 21.3; 21.0; 20.8 | 23.7; 19.7; 19.6 |
+
+## 300 nodes
+
+Commit c683946, one run, RAM-backed and without version 1: `test/scale/many-nodes.sh bin/stripeseal 300 idle faults`.
+The nodes served after 5 s, and idled at 1.10 cores in all and 24 MiB each. With the wave and three pairs killed, they served 29,943 tiles a second, with
+nothing refused, failed or dropped. The longest stall was 445 ms, the write p99 of the worst 5 s was 109 ms, and the viewport p99 67 ms. The journals wrote 3.83 bytes for each logical byte at this low rate for each node.
+
+## Not measured
+
+S3 throughput on the disk, S3 overload, and the comparison with commit 8700b23.
