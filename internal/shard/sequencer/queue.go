@@ -13,8 +13,10 @@ import (
 // This file merges the sequencer's accepted operations into log entries.
 
 const (
-	// targetEntriesInFlight is how many small entries may be unapplied. Later operations share an entry.
-	targetEntriesInFlight = 16
+	// Later operations share an entry once targetEntriesInFlight entries and targetSubmissionsInFlight
+	// submissions are unapplied. A shard with few writers thus delays none, and a busy one makes large entries.
+	targetEntriesInFlight     = 4
+	targetSubmissionsInFlight = 16
 	// While those are late, further entries follow at half the usual time of one, up to maxEntriesInFlight.
 	// A write would otherwise wait for the end of one stall, and then for its own commit.
 	maxEntriesInFlight = 32
@@ -51,8 +53,12 @@ func (p *Sequencer) proposeQueue() {
 }
 
 func (p *Sequencer) admitsSmallEntry() bool {
-	count := len(p.inFlight)
-	return count < targetEntriesInFlight || count < maxEntriesInFlight && p.Scheduler.Now()-p.inFlight[count-1].proposedAt > p.entryTime/2
+	count, submissionCount := len(p.inFlight), 0
+	for _, entry := range p.inFlight {
+		submissionCount += len(entry.submissions)
+	}
+	isBelowTarget := count < targetEntriesInFlight || submissionCount < targetSubmissionsInFlight
+	return isBelowTarget || count < maxEntriesInFlight && p.Scheduler.Now()-p.inFlight[count-1].proposedAt > p.entryTime/2
 }
 
 // countNextEntry returns how many submissions share the next entry, and whether it is full.
