@@ -75,3 +75,19 @@ nothing refused, failed or dropped. The longest stall was 445 ms, the write p99 
 ## Not measured
 
 S3 throughput on the disk, S3 overload, and the comparison with commit 8700b23.
+
+## Entries in flight
+
+The PUT rate of 512 connections, in thousands a second, with the limits set by a temporary switch. Six runs of 4 s each, in turn; the first of each row is from the machine's first, slower round.
+
+| Entries in flight | A frame stops waiting at | PUTs |
+|---|---|---|
+| 16 | 64 KiB or 16 records | 15.6; 34.7; 33.0; 34.1; 33.8; 32.7 |
+| 16 | 16 KiB or 4 records | 31.2; 34.3; 33.8; 33.8; 33.2; 32.9 |
+| 4 | 64 KiB or 16 records | 27.7; 39.8; 37.8; 38.8; 37.7; 39.1 |
+| 4 | 32 KiB or 8 records | 40.0; 39.4; 39.2; 36.1; 37.8; 40.0 |
+| 4 | 16 KiB or 4 records | 35.8; 37.8; 38.6; 38.3; 36.5; 38.9 |
+
+So the commit window is not the cause. The 16 entries that shorten the [wait of a slow shard](bulk-traffic.md) make a busy one pay for many small entries. A shard now merges its writes once
+4 entries and 16 submissions are in flight. In alternating runs of 5 s, PUTs rose from 33,494, 34,575 and 35,094 a second to 36,745, 38,232 and 39,390. The put p99 of 8 scanners
+at the peak share was 8.0 to 8.1 ms before, and 8.0 after. SeaweedFS did not run in this series. The rest of the gap to version 1 was not traced.
