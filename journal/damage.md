@@ -52,6 +52,11 @@ error was rejected too: a passing error on three nodes would cost a quorum. The 
 A new record in the slot table would stop the previous release, so the list of corrupt chunks is a file of its own, which that release ignores. It only selects chunks to verify again.
 A single bad byte in a header is corrected by search (64 x 255 checksums), because a rebuild has no other source for the chunk's ID.
 
+## A damaged map during a snapshot
+
+One of 300 simulation seeds restarted a node with an unreadable cached map. The recovery loaded the control group's state from the index, found no data shard in it, and the node did not start.
+That state is partial while a snapshot is installed or the replica is removed. The recovery now reads it only from an active replica (`TestMapRecoveryIgnoresAPartialControlState`).
+
 ## Not solved
 
 - No command reads set-aside state. It can be moved back, which helps only if the damage is undone and the node has not rejoined.
