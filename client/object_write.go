@@ -245,7 +245,7 @@ func (c *Client) tryInternalWrite(ctx context.Context, bucket string, method rpc
 // them. No object refers to them yet, so an unknown outcome becomes a refusal.
 func (c *Client) repeatInternalWrite(ctx context.Context, bucket string, method rpc.Method, failed []Tile, err error) error {
 	deadline := c.scheduler.Now() + internalRetryTimeout
-	for isTransient(err) && ctx.Err() == nil && c.scheduler.Now() < deadline {
+	for IsTransient(err) && ctx.Err() == nil && c.scheduler.Now() < deadline {
 		c.sleep(ctx, retryInterval)
 		failed, err = c.tryInternalWrite(ctx, bucket, method, failed)
 	}
@@ -253,8 +253,4 @@ func (c *Client) repeatInternalWrite(ctx context.Context, bucket string, method 
 		return cmp.Or(ctx.Err(), newRefusal(ErrUnavailable, "store the content: "+err.Error()))
 	}
 	return err
-}
-
-func isTransient(err error) bool {
-	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrUnknownOutcome)
 }

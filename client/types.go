@@ -49,6 +49,12 @@ var (
 	ErrUnknownOutcome = router.ErrUnknownOutcome
 )
 
+// IsTransient reports whether a later attempt may succeed: err is ErrOverloaded, ErrUnavailable or
+// ErrUnknownOutcome. After the last, the failed write may have been applied.
+func IsTransient(err error) bool {
+	return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrUnknownOutcome)
+}
+
 // Attributes are the content headers and user metadata that are stored with a tile.
 type Attributes struct {
 	ContentType        string

@@ -219,7 +219,7 @@ func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []
 		if files, tiles = failedFiles, failedTiles; lastError == nil {
 			break
 		}
-		if !isTransient(lastError) || time.Now().After(deadline) {
+		if !client.IsTransient(lastError) || time.Now().After(deadline) {
 			return wasRepeated, fmt.Errorf("upload %q: %w", files[len(files)-1].path, lastError)
 		}
 		time.Sleep(retryDelay)

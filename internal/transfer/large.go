@@ -31,7 +31,7 @@ func (i *importer) uploadLargeFile(ctx context.Context, file sourceFile) error {
 		case isFileError || isTileError(err) || errors.Is(err, errSizeChanged):
 			i.addFailure(file.path, err)
 			return nil
-		case !isTransient(err) || time.Now().After(deadline):
+		case !client.IsTransient(err) || time.Now().After(deadline):
 			return fmt.Errorf("upload %q: %w", file.path, err)
 		}
 		time.Sleep(retryDelay)

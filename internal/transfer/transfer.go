@@ -109,10 +109,6 @@ func isTileError(err error) bool {
 	return errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound)
 }
 
-func isTransient(err error) bool {
-	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome)
-}
-
 // runConcurrently calls process for the indexes below count. Each goroutine has a contiguous range,
 // so that they mostly work in different directories.
 func runConcurrently(count int, process func(index int)) {
