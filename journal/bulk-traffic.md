@@ -82,8 +82,8 @@ A third series tested socket pacing by itself, on 24 servers and 4 clients. The 
 | Longest stall, s | 0.98, 2.04, **5.07** | 0.83, 1.11, 1.39 | 0.94, 1.90, 0.85 |
 | Failed requests | 0, 0, **49** | 0 | 0 |
 
-**Socket pacing gains nothing, and may do harm.** The stall of 5 s was not traced. Pacing should be removed. It is still in the code because it is also the only bound on a rebuild's rate,
-so the spacing of whole rebuilds must return with that change.
+**Socket pacing gains nothing, and may do harm.** The stall of 5 s was not traced. Pacing was removed; commits 05534e2 and 4f49954 have it. We believed that it was also the only bound on a
+rebuild's rate, but the governor still spaced whole rebuilds, so they were paced twice. `TestRebuildsAreSpacedOnlyWhileClientsWrite` now checks the spacing.
 
 On one machine the new version is worse in every phase of the two
 quieter pairs: 13 to 26 ms in a steady second, against 9 to 13. In the second pair, redundancy took 1.52 times as long. The first second's stall, which both versions have, was not traced.

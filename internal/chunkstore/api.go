@@ -123,8 +123,6 @@ type Client interface {
 	FindMissing(address string, ids []ChunkID) (missing []int, storageEpoch uint64, err error)
 	// NewRelayed returns a Client that can only read, through the node at relayAddress.
 	NewRelayed(relayAddress string) Client
-	// NewPaced returns a Client whose calls are limited as by rpc.WithPacing.
-	NewPaced(bytesPerSecond int64) Client
 }
 
 // OrphanFinder asks a shard's leader which of a node's chunks are not referenced and never will

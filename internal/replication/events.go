@@ -22,8 +22,6 @@ const (
 	// positionSaveTicks and positionSaveDelay together bound the age of the durable journal positions.
 	positionSaveTicks = 10
 	positionSaveDelay = time.Second
-	// backgroundBytesPerSecond paces each call with a part of a snapshot, or with payloads for a restore or a seal.
-	backgroundBytesPerSecond = 16 << 20
 )
 
 var callTimeouts = map[rpc.Method]time.Duration{
@@ -108,17 +106,8 @@ func (h *Host) registerHandler(method rpc.Method, handler func(replicaKey, *wire
 
 // callPeer is the counterpart of registerHandler. The peer may be this node.
 func (h *Host) callPeer(p *peer, method rpc.Method, key replicaKey, body ...[]byte) ([]byte, error) {
-	return h.callPeerPaced(p, method, key, method&rpc.Bulk != 0, body...)
-}
-
-// callPeerPaced is callPeer, at backgroundBytesPerSecond if isBackground and the node serves clients.
-func (h *Host) callPeerPaced(p *peer, method rpc.Method, key replicaKey, isBackground bool, body ...[]byte) ([]byte, error) {
-	ctx := context.Background()
-	if isBackground && h.isActive(h.tick.Load()) {
-		ctx = rpc.WithPacing(ctx, backgroundBytesPerSecond)
-	}
 	body = append([][]byte{key.appendTo([]byte{formatVersion})}, body...)
-	return h.config.Transport.Call(ctx, p.getAddress(), method, callTimeouts[method], body...)
+	return h.config.Transport.Call(context.Background(), p.getAddress(), method, callTimeouts[method], body...)
 }
 
 // runTicker polls the replicas at every tick, and whenever liveness or the map has changed.

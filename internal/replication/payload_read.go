@@ -17,9 +17,6 @@ import (
 const (
 	// readHedgeDelay is how long a read waits for the peers that it needs before it asks all.
 	readHedgeDelay = 30 * time.Millisecond
-	// backgroundHedgeDelay replaces it for paced reads, which have at least minPacedReadSize bytes.
-	backgroundHedgeDelay = 300 * time.Millisecond
-	minPacedReadSize     = 128 << 10
 	// These bound the payloads of one call, unless a single one is larger.
 	maxCallPayloadSize  = 1 << 20
 	maxCallPayloadCount = 256
@@ -127,10 +124,6 @@ func (g *rangeGather) run() {
 		return
 	}
 	g.answered = h.scheduler.NewSignal()
-	hedgeDelay := readHedgeDelay
-	if isBackgroundRead(g.reads, g.cause) {
-		hedgeDelay = backgroundHedgeDelay
-	}
 	var asked []*peer
 	for sources := g.replica.listPayloadSources(); len(indexes) > 0; {
 		// A call to a dead peer can outlast the timeout of its liveness.
@@ -143,7 +136,7 @@ func (g *rangeGather) run() {
 		if len(asked) == 0 {
 			return
 		}
-		isAnswered := g.answered.Wait(context.Background(), hedgeDelay)
+		isAnswered := g.answered.Wait(context.Background(), readHedgeDelay)
 		for _, answer := range g.takeAnswers() {
 			asked = slices.DeleteFunc(asked, func(source *peer) bool { return source == answer.source })
 			g.addAnswer(answer)
@@ -153,15 +146,6 @@ func (g *rangeGather) run() {
 			neededCount = len(asked) + len(sources)
 		}
 	}
-}
-
-// isBackgroundRead reports whether reads are large, and no client waits for them.
-func isBackgroundRead(reads []payloadRead, cause device.Cause) bool {
-	size := 0
-	for _, read := range reads {
-		size += read.length
-	}
-	return cause != device.CauseRead && size >= minPacedReadSize
 }
 
 // listIncomplete returns the reads without content, and how many more parts the worst of them needs.
@@ -246,7 +230,7 @@ func (r *replica) fetchParts(source *peer, reads []payloadRead, verifiesFragment
 		body = appendUvarints(body, read.id.Term, read.id.Index, uint64(read.payloadSize), uint64(read.offset), uint64(read.length))
 		body = wire.AppendUint32(body, read.checksum)
 	}
-	response, err := r.host.callPeerPaced(source, methodReadParts, r.key, isBackgroundRead(reads, cause), body)
+	response, err := r.host.callPeer(source, methodReadParts, r.key, body)
 	if err != nil && !r.host.config.Maps.GetMap().HasLevel(clustermap.Level2) {
 		return r.fetchLevel1Copies(source, reads, cause)
 	}

@@ -73,7 +73,6 @@ type Endpoint struct {
 type connectionKey struct {
 	address string
 	isBulk  bool
-	isPaced bool
 	// index is 0 except for the additional connections of calls with large responses.
 	index int
 }
@@ -166,12 +165,7 @@ func (e *Endpoint) Call(ctx context.Context, address string, method Method, time
 		return e.loopback.call(ctx, header, timeout, body)
 	}
 	var response []byte
-	rate := getPacingRate(ctx)
-	err = e.useConnection(address, method, rate > 0, func(connection *outgoingConnection) (err error) {
-		if rate > 0 {
-			connection.changePacingRate(rate)
-			defer connection.changePacingRate(-rate)
-		}
+	err = e.useConnection(address, method, func(connection *outgoingConnection) (err error) {
 		response, err = connection.call(ctx, header, timeout, body)
 		return err
 	})
@@ -186,7 +180,7 @@ func (e *Endpoint) StartCall(group *CallGroup, address string, method Method, ti
 	case e.isOwnAddress(address):
 		e.loopback.startCall(group, header, timeout, handler, body)
 	default:
-		err = e.useConnection(address, method, false, func(connection *outgoingConnection) error {
+		err = e.useConnection(address, method, func(connection *outgoingConnection) error {
 			return connection.startCall(group, header, timeout, handler, body)
 		})
 	}
@@ -204,9 +198,9 @@ func newRequestHeader(method Method, body [][]byte) (frameHeader, error) {
 }
 
 // useConnection calls use again for as long as it returns errConnectionClosed.
-func (e *Endpoint) useConnection(address string, method Method, isPaced bool, use func(*outgoingConnection) error) error {
+func (e *Endpoint) useConnection(address string, method Method, use func(*outgoingConnection) error) error {
 	for {
-		connection, err := e.selectConnection(address, method, isPaced)
+		connection, err := e.selectConnection(address, method)
 		if err != nil {
 			return err
 		}
@@ -225,7 +219,7 @@ func (e *Endpoint) Send(address string, method Method, body ...[]byte) bool {
 	if e.isOwnAddress(address) {
 		return e.loopback.send(method, body)
 	}
-	connection, err := e.getConnection(connectionKey{address: address, isBulk: method&Bulk != 0})
+	connection, err := e.getConnection(connectionKey{address, method&Bulk != 0, 0})
 	return err == nil && connection.send(frameHeader{size: size, kind: frameMessage, method: method}, body)
 }
 
@@ -234,17 +228,14 @@ func (e *Endpoint) isOwnAddress(address string) bool {
 }
 
 // selectConnection returns the connection for a call. If all have a backlog, it has the least.
-func (e *Endpoint) selectConnection(address string, method Method, isPaced bool) (*outgoingConnection, error) {
-	if isPaced {
-		return e.getConnection(connectionKey{address: address, isPaced: true})
-	}
-	selected, err := e.getConnection(connectionKey{address: address, isBulk: method&Bulk != 0})
+func (e *Endpoint) selectConnection(address string, method Method) (*outgoingConnection, error) {
+	selected, err := e.getConnection(connectionKey{address, method&Bulk != 0, 0})
 	if err != nil || method&Public == 0 {
 		return selected, err
 	}
 	leastBacklog := selected.estimateResponseBacklog()
 	for index := 1; index < maxParallelConnections && leastBacklog >= maxResponseBacklog; index++ {
-		if further, err := e.getConnection(connectionKey{address: address, isBulk: method&Bulk != 0, index: index}); err == nil {
+		if further, err := e.getConnection(connectionKey{address, method&Bulk != 0, index}); err == nil {
 			if backlog := further.estimateResponseBacklog(); backlog < leastBacklog {
 				selected, leastBacklog = further, backlog
 			}

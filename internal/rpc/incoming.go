@@ -109,7 +109,7 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 		c.sendPong()
 		return false, nil
 	case frameMessage:
-		return c.isRateMessage(header) || c.mayUse(header.method) && c.endpoint.getMessageHandler(header.method) != nil, nil
+		return c.mayUse(header.method) && c.endpoint.getMessageHandler(header.method) != nil, nil
 	case frameRequest:
 		c.callCount.Add(1)
 		var refusal frameKind
@@ -139,10 +139,6 @@ func (c *incomingConnection) inspectFrame(header frameHeader, body []byte) {
 func (*incomingConnection) getBodyBuffer(frameHeader) []byte { return nil }
 
 func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
-	if c.isRateMessage(header) {
-		c.applyRateMessage(body)
-		return
-	}
 	request := Request{AccessKey: c.accessKey, Body: body}
 	if header.kind == frameMessage {
 		c.endpoint.getMessageHandler(header.method)(request)

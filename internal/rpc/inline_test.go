@@ -48,7 +48,7 @@ func TestGroupedCallsShareOneStart(t *testing.T) {
 			t.Fatalf("a single call was started as one of %q, and its error is %v", response, err)
 		}
 	}
-	connection, err := caller.selectConnection(server.GetAddress(), methodEcho, false)
+	connection, err := caller.selectConnection(server.GetAddress(), methodEcho)
 	if err != nil {
 		t.Fatal(err)
 	}

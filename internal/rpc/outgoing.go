@@ -53,8 +53,6 @@ type outgoingConnection struct {
 	sweptBatchCount int64
 	dialError       error
 	closedAt        time.Duration
-	// pacingRate is the sum of the rates of the waiting calls.
-	pacingRate int64
 }
 
 func openConnection(endpoint *Endpoint, address string) *outgoingConnection {
@@ -125,9 +123,6 @@ func (c *outgoingConnection) setSocket(socket *socket) bool {
 		return false
 	}
 	c.socket, c.idleTimer = socket, time.AfterFunc(idleTimeout, c.closeIfIdle)
-	if c.pacingRate > 0 {
-		socket.setPacingRate(c.pacingRate)
-	}
 	c.writer.start(socket)
 	return true
 }

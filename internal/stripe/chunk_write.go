@@ -54,8 +54,6 @@ type stripeWrite struct {
 	placement *placement
 	id        chunkstore.WriteID
 	cause     device.Cause
-	// chunkRate, unless 0, is the bytes a second at which each chunk is sent.
-	chunkRate int64
 	// isHedged duplicates a slow write on a spare node.
 	isHedged bool
 	// mayHoldChunks means that the transport may still read chunks, for a failed or overtaken request.
@@ -207,11 +205,10 @@ func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite, spares *plac
 // sendChunk sets the result of write.
 func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	s, position := w.store, write.position
-	chunks := s.getChunkClient(w.chunkRate)
-	send := chunks.Write
+	send := s.Chunks.Write
 	if w.cause == device.CauseSeal && position < w.layout.DataCount {
 		// New slides are the most viewed. See journal/devices.md.
-		send = chunks.WriteThrough
+		send = s.Chunks.WriteThrough
 	}
 	startedAt := s.Scheduler.Now()
 	write.err = s.callNode(write.node.ID, func() (err error) {

@@ -135,8 +135,6 @@ func (c *fakeCluster) FindMissing(address string, _ []chunkstore.ChunkID) ([]int
 	return nil, 7, nil
 }
 
-func (c *fakeCluster) NewPaced(int64) chunkstore.Client { return c }
-
 // NewRelayed has the same faults, because the cluster has no partitions.
 func (c *fakeCluster) NewRelayed(string) chunkstore.Client { return c }
 

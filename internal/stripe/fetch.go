@@ -38,8 +38,6 @@ type fetchRequest struct {
 	priority     chunkstore.Priority
 	flow         chunkstore.Flow
 	cause        device.Cause
-	// bytesPerSecond, unless 0, paces the targets together, and the inputs of a decode together.
-	bytesPerSecond int64
 	// route is nil unless an earlier fetch was cut off from too many chunks.
 	route *relayRoute
 }
@@ -150,10 +148,6 @@ func (f *fetch) readSources() *relayRoute {
 	startedTargetCount := len(f.isStarted) - len(sources)
 	startedAt := f.store.Scheduler.Now()
 	hedgeAt := startedAt + f.getHedgeDelay()
-	sourceRate := f.bytesPerSecond / int64(f.layout.DataCount)
-	if sourceRate > 0 {
-		hedgeAt += time.Duration(f.length) * time.Second / time.Duration(sourceRate)
-	}
 	for isHedged := f.isExhaustive; ; {
 		progress := f.getProgress()
 		if (f.isComplete(progress) || f.isImpossible(progress, isHedged)) && (!f.isExhaustive || len(sources) == 0) {
@@ -165,7 +159,7 @@ func (f *fetch) readSources() *relayRoute {
 			startCount = len(sources)
 		}
 		for ; startCount > 0 && len(sources) > 0; startCount-- {
-			f.startRead(sources[0], sourceRate)
+			f.startRead(sources[0])
 			sources = sources[1:]
 		}
 		if isHedged {
@@ -179,13 +173,13 @@ func (f *fetch) readSources() *relayRoute {
 	}
 }
 
-func (f *fetch) startRead(position int, bytesPerSecond int64) {
+func (f *fetch) startRead(position int) {
 	f.isStarted[position] = true
 	f.mutex.Lock()
 	f.progress.pendingCount++
 	f.mutex.Unlock()
 	f.store.Scheduler.Go(func() {
-		data, err := f.readChunk(position, bytesPerSecond)
+		data, err := f.readChunk(position)
 		targetCount := 0
 		if slices.Contains(f.targets, position) {
 			targetCount = 1
@@ -207,7 +201,7 @@ func (f *fetch) startRead(position int, bytesPerSecond int64) {
 	})
 }
 
-func (f *fetch) readChunk(position int, bytesPerSecond int64) (data []byte, err error) {
+func (f *fetch) readChunk(position int) (data []byte, err error) {
 	s, id := f.store, f.layout.GetChunkID(position)
 	node := f.clusterMap.GetNode(f.layout.Chunks[position].Node)
 	if node == nil || node.State == clustermap.NodeRemoved {
@@ -226,7 +220,7 @@ func (f *fetch) readChunk(position int, bytesPerSecond int64) (data []byte, err 
 	if f.isRelayed(position) {
 		err = read(s.Chunks.NewRelayed(f.route.node.Address))
 	} else {
-		err = s.callNode(node.ID, func() error { return read(s.getChunkClient(bytesPerSecond)) })
+		err = s.callNode(node.ID, func() error { return read(s.Chunks) })
 	}
 	if err != nil {
 		return nil, err

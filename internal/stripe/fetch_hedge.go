@@ -34,7 +34,7 @@ func (f *fetch) readTargets() (needsSources bool) {
 		worstRank = max(worstRank, rank)
 		// A silent node is still asked, because its response is what clears the mark.
 		if rank != sourceDown {
-			f.startRead(position, f.bytesPerSecond/int64(len(f.targets)))
+			f.startRead(position)
 		}
 	}
 	if worstRank != sourceUp || f.isExhaustive {

@@ -70,7 +70,6 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 	}
 
 	stripe := &stripeWrite{store: s, layout: layout, chunks: chunks, placement: placement, id: id.WriteID, cause: cause, isHedged: urgency == Immediate}
-	stripe.chunkRate = s.pacer.getSendRate(urgency)
 	stored, err := stripe.writeToFullNodes(positions[len(writes):], wereFull)
 	if release(); err != nil {
 		s.freeChunks(layout, stored)
@@ -142,7 +141,6 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	}
 	request := fetchRequest{
 		layout: layout, length: layout.ChunkDataSize, isVerified: true, priority: chunkstore.PriorityBackground, cause: cause,
-		bytesPerSecond: s.pacer.getRebuildRate(layout.ParityCount - len(positions)),
 	}
 	for _, write := range writes {
 		request.targets = append(request.targets, write.position)
@@ -152,7 +150,6 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 		return Written{}, err
 	}
 	stripe := &stripeWrite{store: s, layout: layout, chunks: slices.Collect(slices.Chunk(chunks, 1)), placement: placement, id: write, cause: cause}
-	stripe.chunkRate = request.bytesPerSecond / int64(len(writes))
 	written, err := stripe.writeChunks(writes, 0, Immediate)
 	if len(written.StorageEpochs) == 0 {
 		return Written{}, err

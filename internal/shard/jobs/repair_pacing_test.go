@@ -1,0 +1,49 @@
+package jobs
+
+import (
+	"testing"
+	"time"
+
+	"stripeseal/internal/admission"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/sim"
+)
+
+// deposedReplica gives the governor no measurement, so that its factor stays 1.
+type deposedReplica struct{ replication.Replica }
+
+func (r deposedReplica) ConfirmLeadership(uint64) replication.Confirmation { return r }
+func (deposedReplica) Wait() error                                         { return replication.ErrNotLeader }
+
+func TestRebuildsAreSpacedOnlyWhileClientsWrite(t *testing.T) {
+	const rebuildCount, stripeSize = 5, 32 << 20
+	for _, test := range []struct {
+		name      string
+		hasWrites bool
+		margin    int
+		expected  time.Duration
+	}{
+		{"idle", false, 1, 0},
+		{"writes", true, 1, (rebuildCount - 1) * time.Second},
+		{"writes and no spare chunk", true, 0, (rebuildCount - 1) * time.Second / 2},
+	} {
+		err := sim.NewWorld(1).Run(time.Minute, func(process *sim.Process) {
+			governor := admission.NewGovernor(process)
+			if test.hasWrites {
+				governor.RecordWrites()
+			}
+			term := &leadership.Term{Node: &leadership.Node{Scheduler: process, Governor: governor}, Replica: deposedReplica{}}
+			tested := repairer{&environment{node: NewNode(process, nil, 0, 0), term: term}}
+			startedAt := process.Now()
+			sched.RunParallel(process, rebuildCount, func(int) { tested.runPacedRebuild(stripeSize, test.margin, func() {}) })
+			if elapsed := process.Now() - startedAt; (elapsed - test.expected).Abs() > 10*time.Millisecond {
+				t.Errorf("%s: %d rebuilds took %v, expected %v", test.name, rebuildCount, elapsed, test.expected)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
