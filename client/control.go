@@ -62,7 +62,7 @@ func (c *controlCaller) call(ctx context.Context, method rpc.Method, input any, 
 		c.lastAddress.Store(nil)
 		if errors.Is(err, rpc.ErrDenied) {
 			if denialCount++; denialCount == maxDenialCount {
-				return response, isAmbiguous, protocol.NewError(protocol.StatusDenied, "the access key or the secret key is wrong")
+				return response, isAmbiguous, protocol.NewError(protocol.StatusDenied, "the access key or the secret key is wrong, or the credential has expired")
 			}
 		}
 		c.scheduler.NewSignal().Wait(ctx, retryInterval)

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -31,6 +32,29 @@ type credentialCreateCommand struct {
 	Prefix    string            `help:"Limit the credential to some keys. NAME/ is that directory. NAME adds the key NAME, NAME.dzi and NAME_files/, but no longer name."`
 	ReadClass string            `enum:"auto,interactive,bulk" default:"auto" help:"Priority of the credential's reads at the disks: ${enum}. With auto, viewports go first."`
 	ReadRate  int64             `placeholder:"TILES" help:"Limit the tiles that the credential reads per second, in the whole cluster."`
+
+	Owner            string         `help:"Person or program that uses the credential, for the audit log."`
+	Expires          *string        `placeholder:"TIME" help:"When the credential expires: a duration from now such as 720h, a date (UTC) or an RFC 3339 time."`
+	MaxTokenLifetime *time.Duration `placeholder:"DURATION" help:"Longest lifetime of the credential's tokens and presigned URLs. The default is 168h."`
+}
+
+// setValidity copies the owner and the time limits to credential.
+func (c *credentialCreateCommand) setValidity(credential *clustermap.Credential, now time.Time) (err error) {
+	credential.Owner = c.Owner
+	if c.MaxTokenLifetime != nil {
+		if *c.MaxTokenLifetime <= 0 {
+			return fmt.Errorf("--max-token-lifetime %v must be positive", *c.MaxTokenLifetime)
+		}
+		credential.MaxTokenLifetime = *c.MaxTokenLifetime
+	}
+	if c.Expires == nil {
+		return nil
+	}
+	credential.ExpiresAt, err = parseTime("--expires", *c.Expires, now.Add)
+	if err == nil && !credential.ExpiresAt.After(now) {
+		return fmt.Errorf("--expires %s is not in the future", *c.Expires)
+	}
+	return err
 }
 
 func (c *credentialCreateCommand) Run(ctx context.Context) error {
@@ -38,6 +62,9 @@ func (c *credentialCreateCommand) Run(ctx context.Context) error {
 	credential := clustermap.Credential{SecretKey: secretKey, Verbs: c.Verbs, Bucket: c.Bucket, Prefix: c.Prefix, ReadRate: c.ReadRate}
 	if c.ReadClass != "auto" {
 		credential.ReadClass = clustermap.ReadClass(c.ReadClass)
+	}
+	if err := c.setValidity(&credential, time.Now()); err != nil {
+		return err
 	}
 	if _, err := c.administer(ctx, control.AdminRequest{Action: control.CreateCredential, AccessKey: accessKey, Credential: credential}); err != nil {
 		return err
@@ -52,7 +79,25 @@ func formatScope(prefix string) string {
 	for _, directory := range prefixes {
 		names = append(names, directory+"*")
 	}
+	for index, name := range names {
+		names[index] = formatText(name)
+	}
 	return strings.Join(names, " ")
+}
+
+// formatValidity returns the columns of the owner, the expiry and the longest token lifetime.
+func formatValidity(credential clustermap.Credential) string {
+	expiry, lifetime := "never", "unlimited"
+	if !credential.ExpiresAt.IsZero() {
+		expiry = credential.ExpiresAt.UTC().Format(time.RFC3339)
+	}
+	if credential.IsExpired(time.Now) {
+		expiry += " (expired)"
+	}
+	if credential.MaxTokenLifetime > 0 {
+		lifetime = credential.MaxTokenLifetime.String()
+	}
+	return formatText(credential.Owner) + "\t" + expiry + "\t" + lifetime
 }
 
 type credentialListCommand struct{ connectionFlags }
@@ -63,7 +108,7 @@ func (c *credentialListCommand) Run(ctx context.Context) error {
 		return err
 	}
 	table := newTable()
-	fmt.Fprintln(table, "ACCESS KEY\tVERBS\tBUCKET\tREAD CLASS\tREAD RATE\tPREFIX")
+	fmt.Fprintln(table, "ACCESS KEY\tVERBS\tBUCKET\tREAD CLASS\tREAD RATE\tOWNER\tEXPIRES\tTOKEN LIFETIME\tPREFIX")
 	for _, accessKey := range slices.Sorted(maps.Keys(response.Credentials)) {
 		credential := response.Credentials[accessKey]
 		var verbs []string
@@ -74,8 +119,8 @@ func (c *credentialListCommand) Run(ctx context.Context) error {
 		if credential.ReadRate > 0 {
 			rate = fmt.Sprintf("%d/s", credential.ReadRate)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", accessKey, strings.Join(verbs, ","), cmp.Or(credential.Bucket, "*"),
-			cmp.Or(credential.ReadClass, "auto"), rate, formatScope(credential.Prefix))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", accessKey, strings.Join(verbs, ","), cmp.Or(credential.Bucket, "*"),
+			cmp.Or(credential.ReadClass, "auto"), rate, formatValidity(credential), formatScope(credential.Prefix))
 	}
 	return table.Flush()
 }

@@ -32,7 +32,7 @@ type LifecycleRule struct {
 type Verb string
 
 // The verbs. VerbAdmin covers buckets, credentials, nodes, status and purge. VerbMonitor covers only
-// the metrics and the status page.
+// the metrics and the status page, and VerbAudit only queries of the audit log.
 const (
 	VerbRead    Verb = "read"
 	VerbList    Verb = "list"
@@ -40,6 +40,7 @@ const (
 	VerbDelete  Verb = "delete"
 	VerbAdmin   Verb = "admin"
 	VerbMonitor Verb = "monitor"
+	VerbAudit   Verb = "audit"
 )
 
 // ReadClass is the priority of a credential's reads at the disks.
@@ -64,6 +65,20 @@ type Credential struct {
 	ReadClass ReadClass `json:"read_class,omitempty"`
 	// ReadRate limits the tiles read per second in the whole cluster, unless it is 0.
 	ReadRate int64 `json:"read_rate,omitempty"`
+	// Owner names the person or program that uses the credential. It and the fields after it need Level2.
+	Owner string `json:"owner,omitempty"`
+	// ExpiresAt, unless zero, is the cluster time from which the credential is refused.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// MaxTokenLifetime, unless 0, limits the time until the expiry of a token or a presigned URL.
+	MaxTokenLifetime time.Duration `json:"max_token_lifetime,omitempty"`
+}
+
+// DefaultMaxTokenLifetime is the MaxTokenLifetime of a credential that is created at Level2 without one.
+const DefaultMaxTokenLifetime = 7 * 24 * time.Hour
+
+// IsExpired calls getTime only if the credential has an expiry.
+func (c *Credential) IsExpired(getTime func() time.Time) bool {
+	return !c.ExpiresAt.IsZero() && !getTime().Before(c.ExpiresAt)
 }
 
 // Allows reports whether the scope includes verb on key.

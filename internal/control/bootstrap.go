@@ -166,6 +166,7 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 		return nil, err
 	}
 	options.Settings.Level = chooseInitialLevel(options.Settings.Level, members)
+	credential = limitTokenLifetime(options.Settings, credential)
 	initial := (&state{Map: clustermap.Map{ClusterID: options.ClusterID, Settings: options.Settings}}).newDelta()
 	for index, member := range members {
 		if member.NodeID != 0 {

@@ -195,12 +195,15 @@ func planCredentialCreation(current *state, accessKey string, credential cluster
 	if err := validateReadLimits(current.Settings, credential); err != nil {
 		return nil, err
 	}
+	if err := validateValidity(current, credential); err != nil {
+		return nil, err
+	}
 	if _, exists := current.Credentials[accessKey]; exists {
 		return nil, newInvalidError("access key %s already exists", accessKey)
 	}
 	access := current.access
 	access.Credentials = cloneMap(access.Credentials)
-	access.Credentials[accessKey] = credential
+	access.Credentials[accessKey] = limitTokenLifetime(current.Settings, credential)
 	return planAccess(current, access)
 }
 
@@ -212,9 +215,9 @@ func planCredentialRevocation(current *state, accessKey string) (*delta, error) 
 	access.Credentials = cloneMap(access.Credentials)
 	delete(access.Credentials, accessKey)
 	for _, credential := range access.Credentials {
-		if credential.Allows(clustermap.VerbAdmin, "", "") {
+		if credential.Allows(clustermap.VerbAdmin, "", "") && credential.ExpiresAt.IsZero() {
 			return planAccess(current, access)
 		}
 	}
-	return nil, newInvalidError("access key %s is the last cluster-wide admin credential; create another first", accessKey)
+	return nil, newInvalidError("access key %s is the last cluster-wide admin credential without an expiry; create another first", accessKey)
 }

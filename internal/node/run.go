@@ -140,7 +140,17 @@ func (p *process) lookupSecret(accessKey string) (string, bool) {
 		return "", false
 	}
 	credential, exists := (*maps).GetMap().Credentials[accessKey]
-	return credential.SecretKey, exists
+	return credential.SecretKey, exists && !credential.IsExpired(p.getTime)
+}
+
+// getTime returns the cluster time, so that one wrong clock does not extend a credential or a token.
+func (p *process) getTime() time.Time {
+	running := p.node.Load()
+	if running == nil {
+		return time.Now()
+	}
+	now, _ := running.Clock.Read()
+	return now.Timestamp
 }
 
 // serve starts the node and its gateway, and returns only after an error.
@@ -160,7 +170,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	if address := p.config.PprofAddress; address != "" {
 		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
 	}
-	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, GetCertificateExpiries: tlsConfigs.getExpiries})
+	p.service = operations.NewService(operations.Config{Server: endpoint, Transport: endpoint, GetTime: p.getTime, GetCertificateExpiries: tlsConfigs.getExpiries})
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),

@@ -41,6 +41,8 @@ const (
 type Config struct {
 	Server    rpc.Server
 	Transport rpc.Transport
+	// GetTime returns the time by which credentials expire.
+	GetTime func() time.Time
 	// GetCertificateExpiries maps the name of each loaded certificate to the end of its validity.
 	GetCertificateExpiries func() map[string]time.Time
 }
@@ -184,6 +186,8 @@ func (s *Service) requireCredential(handler http.Handler) http.Handler {
 		case !exists || subtle.ConstantTimeCompare([]byte(secretKey), []byte(credential.SecretKey)) != 1:
 			writer.Header().Set("WWW-Authenticate", `Basic realm="Stripeseal"`)
 			http.Error(writer, "basic authentication with an access key and its secret key is required", http.StatusUnauthorized)
+		case credential.IsExpired(s.config.GetTime):
+			http.Error(writer, "the credential has expired", http.StatusForbidden)
 		case !credential.Allows(clustermap.VerbMonitor, "", "") && !credential.Allows(clustermap.VerbAdmin, "", ""):
 			http.Error(writer, "the credential needs the verb monitor or admin, without a bucket or prefix", http.StatusForbidden)
 		default:

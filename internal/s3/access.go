@@ -18,6 +18,7 @@ const (
 
 var (
 	errUnknownAccessKey       = newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist")
+	errCredentialExpired      = newError(http.StatusForbidden, "AccessDenied", "the credential has expired")
 	errCredentialsUnavailable = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the access key is not cached and the control group is unreachable")
 )
 
@@ -84,6 +85,9 @@ func (r *request) authenticate() (err error) {
 	if err = r.connection.verifier.Verify(&r.Request, &r.authorization, r.scope.SecretKey); err != nil {
 		return err
 	}
+	if err = r.checkExpiry(r.authorization.ExpiresAt); err != nil {
+		return err
+	}
 	// A presigner moves x-amz headers into the query, where the signature covers them.
 	for _, parameter := range r.Query {
 		if !isHeaderParameter(parameter.Name) || r.isPlaceholderChecksum(parameter) {
@@ -92,6 +96,26 @@ func (r *request) authenticate() (err error) {
 		if name := strings.ToLower(parameter.Name); !r.Headers.Has(name) {
 			r.Headers = append(r.Headers, sigv4.Field{Name: name, Value: parameter.Value})
 		}
+	}
+	return nil
+}
+
+// checkExpiry checks r.scope, and the expiry of the request's token or presigned URL unless that is zero.
+func (r *request) checkExpiry(expiresAt time.Time) error {
+	// The signer's clock may be ahead by this much.
+	const signerClockError = time.Minute
+	if r.scope.IsExpired(r.server.config.GetTime) {
+		return errCredentialExpired
+	}
+	if expiresAt.IsZero() {
+		return nil
+	}
+	remaining, limit := expiresAt.Sub(r.server.config.GetTime()), r.scope.MaxTokenLifetime
+	switch {
+	case remaining < 0:
+		return newError(http.StatusForbidden, "AccessDenied", "the token or URL has expired")
+	case limit > 0 && remaining-limit > min(signerClockError, limit):
+		return newError(http.StatusForbidden, "AccessDenied", "the token or URL expires in %v; its credential permits at most %v", remaining.Round(time.Second), limit)
 	}
 	return nil
 }

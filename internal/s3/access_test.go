@@ -70,7 +70,7 @@ func TestToken(t *testing.T) {
 		gateway.checkRequest("200", adminKey, "PUT", "/tiles/"+key, "data")
 	}
 	formatQuery := func(accessKey, secret, prefix string, lifetime time.Duration) string {
-		return "?" + TokenParameter + "=" + Token{accessKey, testBucket, prefix, time.Now().Add(lifetime)}.Sign(secret)
+		return "?" + TokenParameter + "=" + Token{AccessKey: accessKey, Bucket: testBucket, Prefix: prefix, ExpiresAt: time.Now().Add(lifetime)}.Sign(secret)
 	}
 	valid := formatQuery(scopedKey, secretKey, "own/a/", time.Hour)
 	checkEqual(t, "content", gateway.checkRequest("200", "", "GET", "/tiles/own/a/k"+valid, "").body, "data")

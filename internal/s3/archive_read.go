@@ -39,6 +39,7 @@ func (r *request) isArchiveRead() bool {
 // archiveAccess is what an archive read may return.
 type archiveAccess struct {
 	maps      clustermap.Source
+	getTime   func() time.Time
 	accessKey string
 	secretKey string
 	// tokenScope and expiresAt are zero unless the request has a token.
@@ -46,9 +47,9 @@ type archiveAccess struct {
 	expiresAt  time.Time
 }
 
-// getCredentialAccess returns an access that only a revocation ends.
+// getCredentialAccess returns an access that only the revocation or the expiry of the credential ends.
 func (r *request) getCredentialAccess() archiveAccess {
-	return archiveAccess{maps: r.server.credentials.maps, accessKey: r.connection.readOrigin.AccessKey, secretKey: r.scope.SecretKey}
+	return archiveAccess{maps: r.server.credentials.maps, getTime: r.server.config.GetTime, accessKey: r.connection.readOrigin.AccessKey, secretKey: r.scope.SecretKey}
 }
 
 func (r *request) getArchiveAccess() (archiveAccess, error) {
@@ -64,10 +65,14 @@ func (r *request) getArchiveAccess() (archiveAccess, error) {
 
 // checkValidity is repeated during a stream, which can outlast its credential or token.
 func (a archiveAccess) checkValidity() error {
-	if a.maps.GetMap().Credentials[a.accessKey].SecretKey != a.secretKey {
+	credential := a.maps.GetMap().Credentials[a.accessKey]
+	if credential.SecretKey != a.secretKey {
 		return errUnknownAccessKey
 	}
-	if !a.expiresAt.IsZero() && time.Now().After(a.expiresAt) {
+	if credential.IsExpired(a.getTime) {
+		return errCredentialExpired
+	}
+	if !a.expiresAt.IsZero() && a.getTime().After(a.expiresAt) {
 		return newTokenError("has expired")
 	}
 	return nil

@@ -142,7 +142,7 @@ func TestArchiveReadRefusals(t *testing.T) {
 	keys := gateway.store.putArchiveTiles(200, 60_000)
 	withMissing := encodeKeys(append(keys, "own/missing")...)
 	sign := func(accessKey, prefix string) string {
-		return "&" + TokenParameter + "=" + Token{accessKey, testBucket, prefix, time.Now().Add(time.Hour)}.Sign(secretKey)
+		return "&" + TokenParameter + "=" + Token{AccessKey: accessKey, Bucket: testBucket, Prefix: prefix, ExpiresAt: time.Now().Add(time.Hour)}.Sign(secretKey)
 	}
 	for _, test := range []struct{ expected, accessKey, method, target, body string }{
 		{"404 NoSuchKey", adminKey, "POST", "/tiles?archive=tar", withMissing},

@@ -43,7 +43,7 @@ func FuzzParseRange(f *testing.F) {
 }
 
 func FuzzParseToken(f *testing.F) {
-	f.Add(Token{adminKey, testBucket, "a/", time.Unix(1<<31, 0)}.Sign(secretKey))
+	f.Add(Token{AccessKey: adminKey, Bucket: testBucket, Prefix: "a/", ExpiresAt: time.Unix(1<<31, 0)}.Sign(secretKey))
 	f.Fuzz(func(t *testing.T, text string) {
 		if token, err := parseToken(text); err == nil {
 			reparsed, err := parseToken(token.Sign(secretKey))

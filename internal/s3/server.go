@@ -74,6 +74,8 @@ type Config struct {
 	// Maps provides the credentials and the CORS rules.
 	Maps   clustermap.Source
 	Logger *slog.Logger
+	// GetTime returns the time by which credentials, tokens and presigned URLs expire. The default is time.Now.
+	GetTime func() time.Time
 	// TLS, if not nil, makes the server accept only TLS.
 	TLS *tls.Config
 	// Domains enables host addressing: BUCKET.DOMAIN selects a bucket. localhost is always included.
@@ -121,6 +123,9 @@ func NewServer(config Config) *Server {
 	if config.TLS != nil {
 		config.TLS = config.TLS.Clone()
 		config.TLS.NextProtos = []string{"http/1.1"}
+	}
+	if config.GetTime == nil {
+		config.GetTime = time.Now
 	}
 	if config.ExtraHandler == nil {
 		config.ExtraHandler = http.NotFoundHandler()

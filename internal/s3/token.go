@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -17,7 +18,8 @@ import (
 const TokenParameter = "stripeseal-token"
 
 const (
-	tokenVersion = 1
+	// A token without a subject has version 1, which a gateway of feature level 1 accepts too.
+	tokenVersion, subjectTokenVersion = 1, 2
 	// tokenKeyPrefix separates the token key from every other key derived from a secret key.
 	tokenKeyPrefix = "stripeseal token:"
 )
@@ -26,18 +28,24 @@ const (
 // tile.Scope, as far as its credential does.
 //
 // Its text is the unpadded base64url encoding of a version byte, the expiry in Unix seconds as a
-// uvarint, the length-prefixed access key, bucket and prefix, and an HMAC-SHA256 of these bytes.
+// uvarint, the length-prefixed access key, bucket, prefix and (in version 2) subject, and an HMAC-SHA256 of these bytes.
 type Token struct {
 	AccessKey string
 	Bucket    string
 	Prefix    string
 	ExpiresAt time.Time
+	// Subject names the token's user in the audit log. It may be empty.
+	Subject string
 }
 
 // Sign returns the text of the token. secretKey belongs to t.AccessKey.
 func (t Token) Sign(secretKey string) string {
 	buffer := wire.AppendUvarint([]byte{tokenVersion}, t.ExpiresAt.Unix())
 	buffer = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, t.AccessKey), t.Bucket), t.Prefix)
+	if t.Subject != "" {
+		buffer = wire.AppendBytes(buffer, t.Subject)
+		buffer[0] = subjectTokenVersion
+	}
 	mac := hmac.New(sha256.New, []byte(tokenKeyPrefix+secretKey))
 	mac.Write(buffer)
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(buffer))
@@ -51,11 +59,16 @@ func newTokenError(reason string) error {
 func parseToken(text string) (Token, error) {
 	buffer, err := base64.RawURLEncoding.DecodeString(text)
 	reader := wire.NewReader(buffer)
-	if version := reader.Byte(); err == nil && version > tokenVersion {
+	version := reader.Byte()
+	if err == nil && version > subjectTokenVersion {
 		return Token{}, newTokenError("has an unsupported version")
 	}
-	token := Token{ExpiresAt: time.Unix(int64(reader.Uvarint()), 0), AccessKey: reader.Text(), Bucket: reader.Text(), Prefix: reader.Text()}
-	if err != nil || reader.Err() != nil {
+	// The limit keeps the expiry from overflowing into the zero time, which would mean none.
+	token := Token{ExpiresAt: time.Unix(int64(reader.Int(math.MaxInt64/2)), 0), AccessKey: reader.Text(), Bucket: reader.Text(), Prefix: reader.Text()}
+	if version == subjectTokenVersion {
+		token.Subject = reader.Text()
+	}
+	if err != nil || reader.Err() != nil || clustermap.ValidateIdentity("subject", token.Subject) != nil {
 		return Token{}, newTokenError("is malformed")
 	}
 	return token, nil
@@ -71,12 +84,13 @@ func (r *request) authenticateToken(text string) error {
 	if r.scope, err = r.server.credentials.findCredential(token.AccessKey); err != nil {
 		return err
 	}
-	switch {
-	case !hmac.Equal([]byte(text), []byte(token.Sign(r.scope.SecretKey))):
+	if !hmac.Equal([]byte(text), []byte(token.Sign(r.scope.SecretKey))) {
 		return newTokenError("has an invalid signature")
-	case time.Now().After(token.ExpiresAt):
-		return newTokenError("has expired")
-	case r.bucket != token.Bucket || !r.isArchiveRead() && (!r.isRead() || r.key == "" || r.Query.Has(uploadIDParameter) || !tile.Scope(token.Prefix).Contains(r.key)):
+	}
+	if err := r.checkExpiry(token.ExpiresAt); err != nil {
+		return err
+	}
+	if r.bucket != token.Bucket || !r.isArchiveRead() && (!r.isRead() || r.key == "" || r.Query.Has(uploadIDParameter) || !tile.Scope(token.Prefix).Contains(r.key)) {
 		return newTokenError("permits only reads of the tiles under its prefix")
 	}
 	for _, parameter := range r.Query {

@@ -36,6 +36,8 @@ type Authorization struct {
 	PayloadHash string
 	// SignedAt is zero for a presigned request, whose time says nothing about when it was sent.
 	SignedAt time.Time
+	// ExpiresAt is zero unless the request is presigned.
+	ExpiresAt time.Time
 
 	isVersion2    bool
 	timestamp     string
@@ -114,6 +116,7 @@ func parsePresigned(query Fields, now time.Time) (Authorization, error) {
 	case now.Sub(signedAt) > lifetime:
 		return result, ErrExpired
 	}
+	result.ExpiresAt = signedAt.Add(lifetime)
 	return result, nil
 }
 

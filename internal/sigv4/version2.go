@@ -29,6 +29,8 @@ func parseVersion2(query Fields, now time.Time) (Authorization, error) {
 	if now.Unix() > expiresAt {
 		return result, ErrExpired
 	}
+	// The URL is valid throughout its last second. The limit keeps a time.Time from overflowing.
+	result.ExpiresAt = time.Unix(min(expiresAt, 1<<40)+1, 0)
 	return result, nil
 }
 

@@ -1,0 +1,30 @@
+package control
+
+import (
+	"cmp"
+	"time"
+
+	"stripeseal/internal/clustermap"
+)
+
+// validateValidity checks the owner and the time limits of a new credential.
+func validateValidity(current *state, credential clustermap.Credential) error {
+	if err := clustermap.ValidateIdentity("owner", credential.Owner); err != nil {
+		return newInvalidError("%v", err)
+	}
+	if lifetime := credential.MaxTokenLifetime; lifetime != 0 && lifetime < time.Second {
+		return newInvalidError("the longest token lifetime is %v; expected at least 1s", lifetime)
+	}
+	if credential.Owner != "" || !credential.ExpiresAt.IsZero() || credential.MaxTokenLifetime != 0 {
+		return checkLevel2(current, "an owner, an expiry or a longest token lifetime")
+	}
+	return nil
+}
+
+// limitTokenLifetime returns credential with the default limit, if it has none and the level can store one.
+func limitTokenLifetime(settings clustermap.Settings, credential clustermap.Credential) clustermap.Credential {
+	if settings.GetLevel() >= clustermap.Level2 {
+		credential.MaxTokenLifetime = cmp.Or(credential.MaxTokenLifetime, clustermap.DefaultMaxTokenLifetime)
+	}
+	return credential
+}
