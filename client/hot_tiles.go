@@ -6,6 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
 )
 
@@ -26,9 +27,16 @@ type hotTile struct {
 	wasRead atomic.Bool
 }
 
-// isVersion reports whether the tile is the content that current describes.
-func (t *hotTile) isVersion(current *tile.Info) bool {
-	return t.info.Size == current.Size && t.info.Checksum == current.Checksum && t.info.MD5 == current.MD5 && t.info.ModifiedAt == current.ModifiedAt
+// fillResult gives read the copy's content if that is what its Info describes, and otherwise defers it.
+func (t *hotTile) fillResult(read *protocol.ReadResult) {
+	current := &read.Info
+	switch {
+	case read.Outcome != protocol.OutcomeOK:
+	case t.info.Size == current.Size && t.info.Checksum == current.Checksum && t.info.MD5 == current.MD5 && t.info.ModifiedAt == current.ModifiedAt:
+		read.Data = t.data
+	default:
+		read.Outcome = protocol.OutcomeDeferred
+	}
 }
 
 // hotTiles is a gateway's copies of the tiles that it has read repeatedly. A copy is never an answer

@@ -19,7 +19,7 @@ var (
 		{protocol.MethodDeletePrefix, "delete_prefix"}, {protocol.MethodDeleteLocalities, "delete_localities"},
 		{protocol.MethodPurge, "purge"}, {protocol.MethodFenceBucket, "fence_bucket"},
 	}
-	// timedMethods leaves out reads, of which the cached ones are answered inline.
+	// timedMethods leaves out reads, which the gateway times.
 	timedMethods = map[rpc.Method]string{protocol.MethodWrite: "write", protocol.MethodWriteDirect: "write_direct", protocol.MethodDeletePrefix: "delete_prefix"}
 	outcomeNames = [...]string{
 		protocol.StatusOK: "ok", protocol.StatusNotLeader: "not_leader", protocol.StatusWrongShard: "wrong_shard",

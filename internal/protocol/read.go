@@ -39,12 +39,6 @@ func (r *ReadRequest) Decode(reader *wire.Reader) {
 	r.Origin = DecodeReadOrigin(reader)
 }
 
-// DecodeReadStart reads an encoded ReadRequest up to its keys, which follow as for wire.Reader.Key.
-// DecodeReadOrigin reads the rest.
-func DecodeReadStart(reader *wire.Reader) (bucket string, isInfoOnly bool, keyCount int) {
-	return reader.Text(), reader.Bool(), reader.Int(MaxReadCount)
-}
-
 func appendKeys(buffer []byte, keys []string) []byte {
 	buffer = wire.AppendUvarint(buffer, len(keys))
 	previous := ""

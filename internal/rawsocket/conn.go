@@ -29,7 +29,6 @@ type Conn struct {
 	net.Conn
 	raw         syscall.RawConn
 	read, write transfer
-	watch       watch
 	// tryWrite is attemptWrite for Control.
 	tryWrite func(descriptor uintptr)
 }
@@ -72,13 +71,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return 0, nil
 	}
 	c.read.buffer = buffer
-	var err error
-	if c.watch.isActive {
-		err = c.readWatched()
-	} else {
-		err = c.raw.Read(c.read.attempt)
-	}
-	size, err := c.finishTransfer("read", &c.read, err)
+	size, err := c.finishTransfer("read", &c.read, c.raw.Read(c.read.attempt))
 	if size == 0 && err == nil {
 		return 0, io.EOF
 	}

@@ -116,54 +116,33 @@ func (r *Router) CallAfterPing(ctx context.Context, shard clustermap.ShardID, me
 	return request.call(method, prependShardID(shard, body))
 }
 
-// StartCall is Call without a waiting task, unless it must retry. It never blocks. It calls handler
-// once, under the rules of an rpc.ResponseHandler. group may be nil.
-func (r *Router) StartCall(group *rpc.CallGroup, shard clustermap.ShardID, method rpc.Method, timeout time.Duration, handler func(*wire.Reader, error), body ...[]byte) {
-	call := &startedCall{request: r.newRequest(context.Background(), shard, timeout), method: method, body: prependShardID(shard, body), handler: handler}
-	call.isRead = method == protocol.MethodRead
-	if call.node = call.chooseNode(r.maps.GetMap()); call.node == nil {
-		r.scheduler.Go(call.retry)
-		return
-	}
-	call.hasStarted = true
-	sentMethod, sentBody := call.wrapIfRelayed(method, call.body)
-	r.transport.StartCall(group, call.node.Address, sentMethod, timeout, call.handleResponse, sentBody...)
-}
-
-// startedCall is a call whose first attempt, to node, has no task.
-type startedCall struct {
-	request
-	method  rpc.Method
-	body    [][]byte
-	handler func(*wire.Reader, error)
-	node    *clustermap.Node
-}
-
-func (c *startedCall) handleResponse(response []byte, err error) {
-	if reader, err := c.convertResult(c.finishAttempt(c.node, c.startedAt, c.timeout, response, err)); reader != nil || err != nil {
-		c.handler(reader, err)
-	} else {
-		c.router.scheduler.Go(c.retry)
-	}
-}
-
-func (c *startedCall) retry() { c.handler(c.call(c.method, c.body)) }
-
 func (r *request) call(method rpc.Method, body [][]byte) (*wire.Reader, error) {
-	r.isRead = method == protocol.MethodRead
 	for {
-		node, err := r.waitForNode()
+		node, err := r.waitForCallNode()
 		if err != nil {
-			var failure *protocol.Error
-			if r.wasInterrupted && errors.As(err, &failure) && failure.Status == protocol.StatusUnavailable {
-				failure.Status = protocol.StatusInterrupted
-			}
 			return nil, err
 		}
-		if reader, err := r.convertResult(r.send(node, method, max(r.getRemainingTime(), time.Millisecond), body)); reader != nil || err != nil {
+		if reader, err := r.convertResult(r.send(node, method, r.getAttemptTimeout(r.router.scheduler.Now()), body)); reader != nil || err != nil {
 			return reader, err
 		}
 	}
+}
+
+// waitForCallNode is waitForNode with the errors of Call.
+func (r *request) waitForCallNode() (*clustermap.Node, error) {
+	node, err := r.waitForNode()
+	if !r.wasInterrupted {
+		return node, err
+	}
+	var failure *protocol.Error
+	if errors.As(err, &failure) && failure.Status == protocol.StatusUnavailable {
+		failure.Status = protocol.StatusInterrupted
+	}
+	return node, err
+}
+
+func (r *request) getAttemptTimeout(now time.Duration) time.Duration {
+	return max(r.timeout-(now-r.startedAt), time.Millisecond)
 }
 
 // convertResult returns the outcome of a call after an attempt, or two nils if it must be retried.

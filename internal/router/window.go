@@ -58,16 +58,6 @@ type windowKey struct {
 	kind  windowKind
 }
 
-// EnterReadWindow waits until a batch of keyCount reads may be sent to shard. The caller calls leave
-// once it has the response. The error is that of ctx or a *protocol.Error.
-func (r *Router) EnterReadWindow(ctx context.Context, shard clustermap.ShardID, keyCount int, timeout time.Duration) (leave func(), err error) {
-	if keyCount == 1 {
-		return func() {}, nil
-	}
-	share, err := r.enterWindow(ctx, windowKey{shard, readWindow}, int64(min(keyCount, maxReadWeight)), timeout)
-	return share.Leave, err
-}
-
 // windowShare is a request's part of one or more windows.
 type windowShare struct {
 	shard sched.WindowShare

@@ -22,14 +22,11 @@ const (
 	maxIdleWorkers  = 1024
 )
 
-// callHandlers is the handlers of one method. inline may be nil.
-type callHandlers struct {
-	handler Handler
-	inline  InlineHandler
-}
+// callHandler starts an admitted call, and must not block. Its caller must start a result that is not nil.
+type callHandler func(call *job) Starter
 
 type handlerTable struct {
-	calls    map[Method]callHandlers
+	calls    map[Method]callHandler
 	messages map[Method]MessageHandler
 }
 
@@ -47,9 +44,9 @@ type trafficClass struct {
 
 // admission is one request's share of its trafficClass.
 type admission struct {
-	callHandlers
-	class *trafficClass
-	size  int64
+	handler callHandler
+	class   *trafficClass
+	size    int64
 }
 
 func (a admission) release() {
@@ -59,12 +56,22 @@ func (a admission) release() {
 
 // Handle implements Server.
 func (d *dispatcher) Handle(method Method, handler Handler) {
-	d.updateTable(func(table *handlerTable) { table.calls[method] = callHandlers{handler, table.calls[method].inline} })
+	d.setCallHandler(method, func(call *job) Starter {
+		call.Go(func() {
+			call.queueResult(handler(call.request))
+			call.caller.flushReplies(false)
+		})
+		return nil
+	})
 }
 
 // HandleInline implements Server.
 func (d *dispatcher) HandleInline(method Method, handler InlineHandler) {
-	d.updateTable(func(table *handlerTable) { table.calls[method] = callHandlers{table.calls[method].handler, handler} })
+	d.setCallHandler(method, func(call *job) Starter { return handler(call.request, call) })
+}
+
+func (d *dispatcher) setCallHandler(method Method, handler callHandler) {
+	d.updateTable(func(table *handlerTable) { table.calls[method] = handler })
 }
 
 // HandleMessage implements Server.
@@ -75,7 +82,7 @@ func (d *dispatcher) HandleMessage(method Method, handler MessageHandler) {
 func (d *dispatcher) updateTable(update func(table *handlerTable)) {
 	d.tableMutex.Lock()
 	defer d.tableMutex.Unlock()
-	table := &handlerTable{map[Method]callHandlers{}, map[Method]MessageHandler{}}
+	table := &handlerTable{map[Method]callHandler{}, map[Method]MessageHandler{}}
 	if previous := d.table.Load(); previous != nil {
 		maps.Copy(table.calls, previous.calls)
 		maps.Copy(table.messages, previous.messages)
@@ -123,24 +130,16 @@ type job struct {
 	request Request
 	callID  uint32
 	caller  replier
+	workers *workerPool
 }
 
-// startJob offers next to its InlineHandler, and otherwise runs it in a worker. The caller must
-// start a result that is not nil.
-func (d *dispatcher) startJob(next job) (starter Starter) {
-	if next.inline != nil {
-		starter = next.inline(next.request, new(next))
-	}
-	if starter == nil {
-		d.workers.startJob(next)
-	}
-	return starter
+// startJob returns the result of the call's handler.
+func (d *dispatcher) startJob(admitted admission, request Request, callID uint32, caller replier) Starter {
+	return admitted.handler(&job{admitted, request, callID, caller, &d.workers})
 }
 
-func (j *job) run() {
-	j.queueResult(j.handler(j.request))
-	j.caller.flushReplies(false)
-}
+// Go implements Responder.
+func (j *job) Go(task func()) { j.workers.startTask(task) }
 
 // QueueResponse implements Responder.
 func (j *job) QueueResponse(body [][]byte) { j.queueResult(body, nil) }
@@ -164,11 +163,11 @@ func (j *job) queueResult(body [][]byte, err error) {
 // workerPool reuses goroutines, most recent first, so that their stacks stay grown and in cache.
 type workerPool struct {
 	mutex    sync.Mutex
-	idle     []chan job
+	idle     []chan func()
 	isClosed bool
 }
 
-func (p *workerPool) startJob(next job) {
+func (p *workerPool) startTask(next func()) {
 	p.mutex.Lock()
 	last := len(p.idle) - 1
 	if last < 0 {
@@ -182,32 +181,31 @@ func (p *workerPool) startJob(next job) {
 	worker <- next
 }
 
-func (p *workerPool) runWorker(next job) {
-	jobs := make(chan job, 1)
-	for hasJob := true; hasJob; next, hasJob = <-jobs {
-		next.run()
-		next = job{} // An idle worker must not retain the request's body.
-		if !p.addIdleWorker(jobs) {
+func (p *workerPool) runWorker(next func()) {
+	tasks := make(chan func(), 1)
+	for ; next != nil; next = <-tasks {
+		next()
+		if !p.addIdleWorker(tasks) {
 			return
 		}
 	}
 }
 
-func (p *workerPool) addIdleWorker(jobs chan job) bool {
+func (p *workerPool) addIdleWorker(tasks chan func()) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed || len(p.idle) >= maxIdleWorkers {
 		return false
 	}
-	p.idle = append(p.idle, jobs)
+	p.idle = append(p.idle, tasks)
 	return true
 }
 
 func (p *workerPool) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, jobs := range p.idle {
-		close(jobs)
+	for _, tasks := range p.idle {
+		close(tasks)
 	}
 	p.idle, p.isClosed = nil, true
 }

@@ -157,35 +157,42 @@ func (e *Endpoint) Call(ctx context.Context, address string, method Method, time
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	header, err := newRequestHeader(method, body)
-	if err != nil {
-		return nil, err
+	type outcome struct {
+		response []byte
+		err      error
 	}
-	if e.isOwnAddress(address) {
-		return e.loopback.call(ctx, header, timeout, body)
+	done := make(chan outcome, 1)
+	e.startCall(nil, address, method, &pendingCall{timeout: timeout, handler: func(response []byte, err error) { done <- outcome{response, err} }}, body)
+	select {
+	case result := <-done:
+		return result.response, result.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	var response []byte
-	err = e.useConnection(address, method, func(connection *outgoingConnection) (err error) {
-		response, err = connection.call(ctx, header, timeout, body)
-		return err
-	})
-	return response, err
 }
 
 // StartCall implements Transport.
 func (e *Endpoint) StartCall(group *CallGroup, address string, method Method, timeout time.Duration, handler ResponseHandler, body ...[]byte) {
+	call := &pendingCall{timeout: timeout, handler: handler, isBorrowed: group == nil}
+	if group != nil {
+		call.buffers = group.Buffers
+	}
+	e.startCall(group, address, method, call, body)
+}
+
+func (e *Endpoint) startCall(group *CallGroup, address string, method Method, call *pendingCall, body [][]byte) {
 	header, err := newRequestHeader(method, body)
 	switch {
 	case err != nil:
 	case e.isOwnAddress(address):
-		e.loopback.startCall(group, header, timeout, handler, body)
+		e.loopback.startCall(call, header, body)
 	default:
 		err = e.useConnection(address, method, func(connection *outgoingConnection) error {
-			return connection.startCall(group, header, timeout, handler, body)
+			return connection.sendRequest(group, call, header, body)
 		})
 	}
 	if err != nil {
-		handler(nil, err)
+		call.finish(nil, err)
 	}
 }
 

@@ -144,7 +144,7 @@ func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
 		c.endpoint.getMessageHandler(header.method)(request)
 		return
 	}
-	if starter := c.endpoint.startJob(job{c.admitted, request, header.callID, c}); starter != nil {
+	if starter := c.endpoint.startJob(c.admitted, request, header.callID, c); starter != nil {
 		c.replaceStarter(starter)
 	}
 	c.admitted = admission{}

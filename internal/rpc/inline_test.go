@@ -15,10 +15,7 @@ type groupedEcho struct {
 	responders []Responder
 }
 
-func (g *groupedEcho) acceptCall(request Request, responder Responder) Starter {
-	if string(request.Body) == "declined" {
-		return nil
-	}
+func (g *groupedEcho) acceptCall(_ Request, responder Responder) Starter {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.responders = append(g.responders, responder)
@@ -57,7 +54,7 @@ func TestGroupedCallsShareOneStart(t *testing.T) {
 		isWriting = connection.writer.isWriting
 		connection.writer.mutex.Unlock()
 	}
-	group, responses := NewCallGroup(t.Context(), methodEcho), make(chan []byte, callCount)
+	group, responses := new(CallGroup), make(chan []byte, callCount)
 	for range callCount {
 		caller.StartCall(group, server.GetAddress(), methodEcho, testTimeout, func(response []byte, _ error) { responses <- response })
 	}
@@ -73,13 +70,12 @@ func TestGroupedResponsesOutliveTheirHandlers(t *testing.T) {
 	server, caller := startNode(t, Config{}), startNode(t, Config{})
 	var buffers ResponseBuffers
 	for round := range 12 {
-		ctx, endpoint := t.Context(), []*Endpoint{caller, server}[round%2]
+		group, endpoint := new(CallGroup), []*Endpoint{caller, server}[round%2]
 		if round%3 > 0 {
-			ctx = WithResponseBuffers(ctx, methodEcho, &buffers)
+			group.Buffers = &buffers
 		}
 		var requests, responses [18][]byte
 		var pending sync.WaitGroup
-		group := NewCallGroup(ctx, methodEcho)
 		for index := range requests {
 			requests[index] = bytes.Repeat([]byte{byte(round), byte(index)}, 1<<index)
 			pending.Add(1)
@@ -96,20 +92,22 @@ func TestGroupedResponsesOutliveTheirHandlers(t *testing.T) {
 	}
 }
 
-func TestInlineHandlerAnswersLaterOrDeclines(t *testing.T) {
+func TestInlineHandlerAnswersAtOnceOrInATask(t *testing.T) {
 	server, caller := startNode(t, Config{}), startNode(t, Config{})
 	server.HandleInline(methodEcho, func(request Request, responder Responder) Starter {
-		if string(request.Body) == "declined" {
+		respond := func() {
+			responder.QueueResponse([][]byte{[]byte("answered "), request.Body})
+			responder.Flush()
+		}
+		if string(request.Body) == "at once" {
+			respond()
 			return nil
 		}
-		go func() {
-			responder.QueueResponse([][]byte{[]byte("inline "), request.Body})
-			responder.Flush()
-		}()
+		responder.Go(respond)
 		return new(groupedEcho)
 	})
 	for _, endpoint := range []*Endpoint{caller, server} {
-		for request, expected := range map[string]string{"declined": "declined", "accepted": "inline accepted"} {
+		for request, expected := range map[string]string{"at once": "answered at once", "later": "answered later"} {
 			if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout, []byte(request)); err != nil || string(response) != expected {
 				t.Errorf("%q returned %q and %v, expected %q", request, response, err, expected)
 			}
@@ -126,16 +124,17 @@ func TestResponsesStayValidUntilRelease(t *testing.T) {
 	for callerIndex := range 8 {
 		callers.Go(func() {
 			var buffers ResponseBuffers
-			ctx := WithResponseBuffers(t.Context(), methodEcho, &buffers)
 			var requests, responses, retainedRequests, retainedResponses [][]byte
 			for index := range 300 {
 				request := bytes.Repeat([]byte{byte(callerIndex), byte(index)}, index*index%5000<<(index%7))
-				method := []Method{methodEcho, methodBulkEcho}[index%5/4]
-				response, err := caller.Call(ctx, server.GetAddress(), method, testTimeout, request)
-				if err != nil {
-					t.Error(err)
+				group, received := new(CallGroup), make(chan []byte, 1)
+				if index%5 < 4 {
+					group.Buffers = &buffers
 				}
-				if method == methodEcho {
+				caller.StartCall(group, server.GetAddress(), methodEcho, testTimeout, func(response []byte, _ error) { received <- response }, request)
+				group.Flush()
+				response := <-received
+				if group.Buffers != nil {
 					requests, responses = append(requests, request), append(responses, response)
 				} else {
 					retainedRequests, retainedResponses = append(retainedRequests, request), append(retainedResponses, response)
@@ -149,7 +148,7 @@ func TestResponsesStayValidUntilRelease(t *testing.T) {
 				}
 			}
 			if !bytes.Equal(bytes.Join(retainedRequests, nil), bytes.Join(retainedResponses, nil)) {
-				t.Error("the response of another method was reused")
+				t.Error("the response of a group without buffers was reused")
 			}
 		})
 	}

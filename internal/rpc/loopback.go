@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"context"
 	"sync"
 	"time"
 )
@@ -22,29 +21,6 @@ type loopbackMessage struct {
 	body    []byte
 }
 
-type loopbackCall struct {
-	pendingCall
-}
-
-func (c *loopbackCall) queueReply(header frameHeader, body [][]byte) {
-	c.finish(convertReply(header.kind, bytes.Join(body, nil)))
-}
-
-func (c *loopbackCall) flushReplies(bool) {}
-
-// startJob answers caller with the refusal, if there is one.
-func (l *loopback) startJob(header frameHeader, body [][]byte, caller replier) {
-	request := Request{Body: appendParts(allocateBody(header)[:0], body)}
-	admitted, refusal := l.dispatcher.admitRequest(header.method, header.size)
-	if refusal != 0 {
-		caller.queueReply(frameHeader{kind: refusal}, nil)
-		return
-	}
-	if starter := l.dispatcher.startJob(job{admission: admitted, request: request, caller: caller}); starter != nil {
-		starter.Start()
-	}
-}
-
 func appendParts(buffer []byte, parts [][]byte) []byte {
 	for _, part := range parts {
 		buffer = append(buffer, part...)
@@ -52,43 +28,35 @@ func appendParts(buffer []byte, parts [][]byte) []byte {
 	return buffer
 }
 
-// startedLoopbackCall ends with its reply or its timer, whichever is first.
-type startedLoopbackCall struct {
-	handler   ResponseHandler
-	timer     *time.Timer
-	isGrouped bool
+// loopbackCall ends with its reply or its timer, whichever is first.
+type loopbackCall struct {
+	*pendingCall
+	timer *time.Timer
 }
 
-func (c *startedLoopbackCall) queueReply(header frameHeader, body [][]byte) {
-	switch {
-	case !c.timer.Stop():
-	case c.isGrouped:
-		c.handler(convertReply(header.kind, bytes.Join(body, nil)))
-	default:
-		response := appendParts(getPooledBuffer(header.size)[:0], body)
-		c.handler(convertReply(header.kind, response))
-		putPooledBuffer(response)
+func (c loopbackCall) queueReply(header frameHeader, body [][]byte) {
+	if !c.timer.Stop() {
+		return
 	}
+	if !c.isPooled() {
+		c.finish(convertReply(header.kind, bytes.Join(body, nil)))
+		return
+	}
+	c.finishWithBody(header.kind, appendParts(getPooledBuffer(header.size)[:0], body))
 }
 
-func (c *startedLoopbackCall) flushReplies(bool) {}
+func (loopbackCall) flushReplies(bool) {}
 
-func (l *loopback) startCall(group *CallGroup, header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) {
-	l.startJob(header, body, &startedLoopbackCall{handler, time.AfterFunc(timeout, func() { handler(nil, ErrTimeout) }), group != nil})
-}
-
-func (l *loopback) call(ctx context.Context, header frameHeader, timeout time.Duration, body [][]byte) ([]byte, error) {
-	call := &loopbackCall{pendingCall{done: make(chan struct{}, 1)}}
-	timer := time.NewTimer(timeout)
-	defer timer.Stop()
-	l.startJob(header, body, call)
-	select {
-	case <-call.done:
-		return call.response, call.err
-	case <-timer.C:
-		return nil, ErrTimeout
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (l *loopback) startCall(pending *pendingCall, header frameHeader, body [][]byte) {
+	call := loopbackCall{pending, time.AfterFunc(pending.timeout, func() { pending.finish(nil, ErrTimeout) })}
+	request := Request{Body: appendParts(allocateBody(header)[:0], body)}
+	admitted, refusal := l.dispatcher.admitRequest(header.method, header.size)
+	if refusal != 0 {
+		call.queueReply(frameHeader{kind: refusal}, nil)
+		return
+	}
+	if starter := l.dispatcher.startJob(admitted, request, 0, call); starter != nil {
+		starter.Start()
 	}
 }
 

@@ -2,9 +2,7 @@ package rpc
 
 import (
 	"bytes"
-	"context"
 	"fmt"
-	"sync"
 	"time"
 )
 
@@ -16,85 +14,43 @@ const (
 	responseSizeSmoothing = 16
 )
 
-var pendingCalls = sync.Pool{New: func() any { return &pendingCall{done: make(chan struct{}, 1)} }}
-
 // pendingCall is finished by whoever removes it from its connection.
 type pendingCall struct {
 	startedAt, timeout time.Duration
 	// buffers is nil unless the response's memory will be reused.
 	buffers *ResponseBuffers
-	// handler is nil if a task waits for done.
 	handler ResponseHandler
 	// isBorrowed means that the response is valid only until handler returns.
 	isBorrowed bool
-	done       chan struct{}
-	response   []byte
-	err        error
 }
 
-// finish calls the handler, if there is one, so it must not be called with a mutex held.
-func (c *pendingCall) finish(response []byte, err error) {
-	if handler, buffers := c.handler, c.buffers; handler != nil {
-		c.release()
-		handler(response, err)
-		// Not earlier: the group's caller may have given up, and release its buffers at any time.
-		buffers.add(response)
-		return
-	}
-	c.response, c.err = response, err
-	c.done <- struct{}{}
-}
+// isPooled reports whether the response needs a buffer from getPooledBuffer.
+func (c *pendingCall) isPooled() bool { return c.buffers != nil || c.isBorrowed }
 
-func (c *pendingCall) release() {
-	*c = pendingCall{done: c.done}
-	pendingCalls.Put(c)
-}
+// finish calls the handler, so it must not be called with a mutex held.
+func (c *pendingCall) finish(response []byte, err error) { c.handler(response, err) }
 
-func (c *outgoingConnection) call(ctx context.Context, header frameHeader, timeout time.Duration, body [][]byte) ([]byte, error) {
-	call := pendingCalls.Get().(*pendingCall)
-	defer call.release()
-	call.timeout, call.buffers = timeout, findResponseBuffers(ctx, header.method)
-	if err := c.sendRequest(nil, call, &header, body); err != nil {
-		return nil, err
-	}
-	if cancelled := ctx.Done(); cancelled == nil {
-		<-call.done
+// finishWithBody takes the ownership of body.
+func (c *pendingCall) finishWithBody(kind frameKind, body []byte) {
+	c.finish(convertReply(kind, body))
+	if c.isBorrowed {
+		putPooledBuffer(body)
 	} else {
-		select {
-		case <-call.done:
-		case <-cancelled:
-			if c.removeCall(header.callID) != nil {
-				return nil, ctx.Err()
-			}
-			<-call.done
-		}
+		// Not earlier: the group's caller may have given up, and release its buffers at any time.
+		c.buffers.add(body)
 	}
-	call.buffers.add(call.response)
-	return call.response, call.err
 }
 
-// startCall calls handler unless it returns an error.
-func (c *outgoingConnection) startCall(group *CallGroup, header frameHeader, timeout time.Duration, handler ResponseHandler, body [][]byte) error {
-	call := pendingCalls.Get().(*pendingCall)
-	if call.timeout, call.handler, call.isBorrowed = timeout, handler, group == nil; group != nil {
-		call.buffers = group.buffers
-	}
-	err := c.sendRequest(group, call, &header, body)
-	if err != nil {
-		call.release()
-	}
-	return err
-}
-
-func (c *outgoingConnection) sendRequest(group *CallGroup, call *pendingCall, header *frameHeader, body [][]byte) error {
+// sendRequest finishes call later, unless it returns an error.
+func (c *outgoingConnection) sendRequest(group *CallGroup, call *pendingCall, header frameHeader, body [][]byte) error {
 	call.startedAt = getMonotonicTime()
-	callCount, err := c.addCall(call, header)
+	callCount, err := c.addCall(call, &header)
 	switch {
 	case err != nil:
 	case group != nil:
-		group.queueFrame(&c.writer, *header, body)
+		group.queueFrame(&c.writer, header, body, callCount)
 	default:
-		c.writer.writeFrame(*header, body, callCount)
+		c.writer.writeFrame(header, body, callCount)
 	}
 	return err
 }
@@ -147,7 +103,7 @@ func (c *outgoingConnection) admitFrame(header frameHeader) (bool, error) {
 func (c *outgoingConnection) getBodyBuffer(header frameHeader) []byte {
 	c.mutex.Lock()
 	call := c.calls[header.callID]
-	isPooled := call != nil && (call.buffers != nil || call.isBorrowed)
+	isPooled := call != nil && call.isPooled()
 	c.mutex.Unlock()
 	if !isPooled {
 		return nil
@@ -162,33 +118,24 @@ func (c *outgoingConnection) takeAnsweredCall(header frameHeader) *pendingCall {
 }
 
 func (c *outgoingConnection) inspectFrame(header frameHeader, body []byte) {
-	call := c.takeAnsweredCall(header)
-	switch {
+	switch call := c.takeAnsweredCall(header); {
 	case call == nil:
-		return
+	case call.isBorrowed:
+		call.finish(convertReply(header.kind, body))
 	case call.buffers != nil:
-		body = append(getPooledBuffer(len(body))[:0], body...)
-	case !call.isBorrowed:
-		body = bytes.Clone(body)
+		call.finishWithBody(header.kind, append(getPooledBuffer(len(body))[:0], body...))
+	default:
+		call.finishWithBody(header.kind, bytes.Clone(body))
 	}
-	call.finish(convertReply(header.kind, body))
 }
 
 func (c *outgoingConnection) receiveFrame(header frameHeader, body []byte) {
 	switch call := c.takeAnsweredCall(header); {
 	case call == nil:
-	case !call.isBorrowed:
-		call.finish(convertReply(header.kind, body))
-	case len(body) > readBufferSize:
+	case call.isBorrowed && len(body) > readBufferSize:
 		// The handler takes time in proportion to the body, and other responses wait behind it.
-		go call.finishAndRecycle(header.kind, body)
+		go call.finishWithBody(header.kind, body)
 	default:
-		call.finishAndRecycle(header.kind, body)
+		call.finishWithBody(header.kind, body)
 	}
-}
-
-// finishAndRecycle requires a handler, and takes body from getPooledBuffer.
-func (c *pendingCall) finishAndRecycle(kind frameKind, body []byte) {
-	c.finish(convertReply(kind, body))
-	putPooledBuffer(body)
 }

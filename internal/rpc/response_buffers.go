@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"context"
 	"math/bits"
 	"sync"
 	"unsafe"
@@ -52,26 +51,6 @@ type ResponseBuffers struct {
 // It must precede the first use of b.
 func (b *ResponseBuffers) SetLimit(sizeLimit int, onExcess func()) {
 	b.sizeLimit, b.onExcess = sizeLimit, onExcess
-}
-
-type responseBuffersKey struct{}
-
-// WithResponseBuffers returns a context in which the responses of method belong to buffers.
-func WithResponseBuffers(ctx context.Context, method Method, buffers *ResponseBuffers) context.Context {
-	return context.WithValue(ctx, responseBuffersKey{}, methodBuffers{method, buffers})
-}
-
-type methodBuffers struct {
-	method  Method
-	buffers *ResponseBuffers
-}
-
-// findResponseBuffers returns nil if the response of method belongs to the caller.
-func findResponseBuffers(ctx context.Context, method Method) *ResponseBuffers {
-	if found, isFound := ctx.Value(responseBuffersKey{}).(methodBuffers); isFound && found.method == method {
-		return found.buffers
-	}
-	return nil
 }
 
 // add takes a response that getPooledBuffer has returned. b may be nil.

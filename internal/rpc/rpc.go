@@ -65,8 +65,8 @@ type Request struct {
 // returned slices, which must stay unmodified afterwards.
 type Handler func(request Request) ([][]byte, error)
 
-// InlineHandler is offered each call before the method's Handler, in the task that reads the
-// connection, and must not block. It returns nil unless it will answer through responder, now or later.
+// InlineHandler starts a call in the task that reads the connection, and must not block. It answers
+// through responder, now or later. Its result may be nil.
 type InlineHandler func(request Request, responder Responder) Starter
 
 // Starter is work that the calls which have arrived together can share. It must be comparable.
@@ -75,8 +75,10 @@ type Starter interface {
 	Start()
 }
 
-// Responder answers one call. Its methods are called once each, in order, and never block.
+// Responder answers one call. Its methods never block. QueueResponse and then Flush are called once each.
 type Responder interface {
+	// Go starts a task for the steps of the call that block.
+	Go(task func())
 	// QueueResponse takes what a Handler would return.
 	QueueResponse(body [][]byte)
 	// Flush sends the response, together with all others that are queued for the same caller.
@@ -90,8 +92,8 @@ type MessageHandler func(request Request)
 // connection. It must not block. Outside a CallGroup, response is valid only until it returns.
 type ResponseHandler func(response []byte, err error)
 
-// Server dispatches incoming traffic. Handlers may be added at any time; a call to a method
-// without a handler fails with ErrNotSent.
+// Server dispatches incoming traffic. Handlers may be added at any time, one for each method. A call
+// to a method without a handler fails with ErrNotSent.
 type Server interface {
 	Handle(method Method, handler Handler)
 	HandleInline(method Method, handler InlineHandler)
@@ -102,7 +104,7 @@ type Server interface {
 // opened on first use. A body is the concatenation of its slices, which must stay unmodified
 // afterwards.
 type Transport interface {
-	// Call returns the response, which belongs to the caller, or to the ResponseBuffers of ctx.
+	// Call returns the response, which belongs to the caller.
 	Call(ctx context.Context, address string, method Method, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// StartCall is Call without a waiting task. It never blocks, and calls handler once, possibly
 	// before it returns. Unless group is nil, the request may wait for its Flush.

@@ -26,7 +26,7 @@ func sweepWithoutTasks(t *testing.T, prepare func(c *outgoingConnection, peer ne
 	defer peer.Close()
 	c := &outgoingConnection{
 		cancelDial: func() {}, idleTimer: time.NewTimer(time.Hour),
-		calls: map[uint32]*pendingCall{1: {timeout: time.Hour, done: make(chan struct{}, 1)}},
+		calls: map[uint32]*pendingCall{1: {timeout: time.Hour, handler: func([]byte, error) {}}},
 	}
 	if c.socket, err = newSocket(local.(*net.TCPConn), nil); err != nil {
 		t.Fatal(err)

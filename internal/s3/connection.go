@@ -7,13 +7,11 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fasthttp"
 
-	"stripeseal/client"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/router"
@@ -45,9 +43,8 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	withOrigin := protocol.WithReadOrigin(context.Background(), &result.readOrigin)
 	result.ctx = router.WithCaller(withOrigin, &result.callerStream)
-	result.readContext = client.WithBuffer(withOrigin, &result.readBuffer)
 	result.request = request{server: l.server, connection: result}
-	result.handleTile = result.finishGet
+	result.handleResult = result.finishRead
 	result.queueEntry = l.server.admissionQueue.add(result, l.server.config.MaxConnections)
 	return result, nil
 }
@@ -56,36 +53,27 @@ func (l *listener) Accept() (net.Conn, error) {
 type connection struct {
 	callerStream
 	connectionUsage
-	// readContext is for a tile that is needed only until the response has been sent.
-	readContext context.Context
-	readBuffer  client.Buffer
+	deferredResponse
 	// readOrigin has the credential of the current request, which is charged for its reads and memory.
 	readOrigin protocol.ReadOrigin
-	// ctx is passed to the other client calls. It stops a write whose caller has closed the socket.
+	// ctx is passed to client calls. It stops a write whose caller has closed the socket.
 	ctx      context.Context
 	verifier sigv4.Verifier
 	request  request
 	// hasUnreadBody is atomic because a shutdown closes idle connections from another goroutine.
 	hasUnreadBody atomic.Bool
 
-	// isIdle means that the HTTP server has answered a request, and has no byte of the next.
-	isIdle bool
 	// hasInput means that the HTTP server has received a byte.
 	hasInput bool
-	// hasStreamed means that the handler has sent the response, so Write drops the HTTP server's.
+	// hasStreamed means that the handler has started to send the response itself.
 	hasStreamed bool
-	// handleTile is finishGet, allocated once.
-	handleTile func(*client.Result)
-	// responseMutex is held from startGet until endResponse. Meanwhile request belongs to finishGet.
-	responseMutex sync.Mutex
-	responseError error
 }
 
 // Close first discards the rest of a refused body. Closing with unread data sends a reset, and
 // a caller that is still sending would report that instead of the error response.
 func (c *connection) Close() error {
 	c.waitCount.Add(1)
-	_ = c.waitForResponse() // A shutdown takes the connection for idle after startGet.
+	c.unsent.Wait() // The HTTP server takes the connection for idle after startRead.
 	if c.hasUnreadBody.Load() && c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
 		_ = c.Conn.(interface{ CloseWrite() error }).CloseWrite()
 		_, _ = io.Copy(io.Discard, c.Conn)
@@ -93,8 +81,30 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
+// Read ends a connection that has sent nothing without an error response. A pooled connection would
+// take that for the response to its first request.
+func (c *connection) Read(buffer []byte) (int, error) {
+	c.waitCount.Add(1)
+	defer c.waitCount.Add(-1)
+	size, err := c.Conn.Read(buffer)
+	c.hasInput = c.hasInput || size > 0
+	if err != nil && !c.hasInput {
+		return 0, io.EOF
+	}
+	return size, err
+}
+
+// SetWriteDeadline is for the HTTP server, which must not change the deadline of a deferred response.
+func (c *connection) SetWriteDeadline(deadline time.Time) error {
+	if c.isDeferred {
+		return nil
+	}
+	return c.socket.SetWriteDeadline(deadline)
+}
+
+// Write drops the HTTP server's response if that is not the real one.
 func (c *connection) Write(buffer []byte) (int, error) {
-	if c.hasStreamed {
+	if c.isDeferred || c.hasStreamed {
 		return len(buffer), nil
 	}
 	c.waitCount.Add(1)
@@ -109,7 +119,7 @@ func (c *connection) sendBytes(buffers ...[]byte) error {
 	defer c.waitCount.Add(-1)
 	for _, buffer := range buffers {
 		for part := range slices.Chunk(buffer, maxWriteSize) {
-			_ = c.SetWriteDeadline(time.Now().Add(c.request.server.config.Timeout)) // The write reports a closed socket.
+			_ = c.socket.SetWriteDeadline(time.Now().Add(c.request.server.config.Timeout)) // The write reports a closed socket.
 			if _, err := c.callerStream.Write(part); err != nil {
 				return fmt.Errorf("send the response: %w", err)
 			}
@@ -120,11 +130,14 @@ func (c *connection) sendBytes(buffers ...[]byte) error {
 
 func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	current := accepted.(*connection)
-	if current.isIdle = state == fasthttp.StateIdle; current.isIdle {
+	if state == fasthttp.StateIdle {
 		current.hasUnreadBody.Store(false)
+		if current.isDeferred {
+			return
+		}
 	}
+	current.waitForDeferred()
 	current.hasStreamed = false
-	current.readBuffer.Release()
 	current.releaseMemory()
 	if state == fasthttp.StateClosed {
 		current.releaseConnection()

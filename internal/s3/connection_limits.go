@@ -39,7 +39,7 @@ func (c *connection) getStallTime(now time.Duration) time.Duration {
 func (c *connection) getAccessKey() string { return c.readOrigin.AccessKey }
 
 func (c *connection) evict() {
-	// Close waits for a Watch in progress, which may be waiting for the pool.
+	// Close waits for the socket's reader and writer, and the caller holds a mutex.
 	go func() { _ = c.socket.Close() }()
 }
 

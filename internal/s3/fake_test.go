@@ -24,7 +24,7 @@ type fakeStore struct {
 	// pendingMap replaces clusterMap on a refresh.
 	pendingMap   atomic.Pointer[clustermap.Map]
 	refreshCount atomic.Int64
-	// startedGetCount counts the calls of StartGetFor.
+	// startedGetCount counts the calls of StartReadFor.
 	startedGetCount atomic.Int64
 
 	mutex sync.RWMutex
@@ -122,11 +122,14 @@ func (f *fakeStore) Get(_ context.Context, bucket, key string) ([]byte, client.I
 	return stored.Data, stored.Info, err
 }
 
-func (f *fakeStore) StartGetFor(_, bucket, key string, handler func(*client.Result)) {
+func (f *fakeStore) StartReadFor(_, bucket, key string, isInfoOnly bool, handler func(*client.Result)) {
 	f.startedGetCount.Add(1)
 	go func() {
 		var result client.Result
 		result.Data, result.Info, result.Err = f.Get(context.Background(), bucket, key)
+		if isInfoOnly {
+			result.Data = nil
+		}
 		handler(&result)
 	}()
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"stripeseal/client"
@@ -59,7 +58,7 @@ func (r *request) putLargeObject(target client.Tile) error {
 	return nil
 }
 
-// getLargeObject serves a GetObject whose key has had a large object.
+// getLargeObject serves a read whose key has had a large object.
 func (r *request) getLargeObject() (err error) {
 	for range maxReadAttempts {
 		var info client.Info
@@ -123,9 +122,7 @@ func (r *request) sendContent(content *client.RangeReader, size int) error {
 	current, header := r.connection, &r.exchange.Response.Header
 	r.restrictCaching()
 	header.SetContentLength(size)
-	if r.server.isShuttingDown.Load() || strings.EqualFold(r.Headers.Get("connection"), "close") || current.hasUnreadBody.Load() {
-		header.SetConnectionClose()
-	}
+	current.setConnectionHeader(header)
 	current.hasStreamed = true
 	err := current.sendBytes(header.Header())
 	if err == nil {

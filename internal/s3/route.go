@@ -30,7 +30,8 @@ type operation struct {
 	verb clustermap.Verb
 	// getBodyLimit returns the limit of the decoded body. If it is nil, the body is not read.
 	getBodyLimit func(*request) int64
-	handle       func(*request) error
+	// handle is nil for GetObject and HeadObject, which connection.startRead answers.
+	handle func(*request) error
 }
 
 var (
@@ -56,10 +57,10 @@ var operations = []operation{
 	{bucketResource, http.MethodGet, uploadsParameter, listUploadsParameters, "", nil, (*request).listUploads},
 
 	{tileResource, http.MethodGet, "tagging", nil, clustermap.VerbRead, nil, (*request).getTagging},
-	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, (*request).getTile},
+	{tileResource, http.MethodGet, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
 	{tileResource, http.MethodPut, extractParameter, nil, clustermap.VerbWrite, (*request).getArchiveLimit, (*request).extractArchive},
 	{tileResource, http.MethodPut, "", nil, clustermap.VerbWrite, (*request).getPutLimit, (*request).putTile},
-	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, (*request).getTile},
+	{tileResource, http.MethodHead, "", []string{partNumberParameter}, clustermap.VerbRead, nil, nil},
 	{tileResource, http.MethodDelete, "", nil, clustermap.VerbDelete, nil, (*request).deleteTile},
 
 	{bucketResource, http.MethodGet, "location", nil, "", nil, (*request).getLocation},

@@ -48,7 +48,7 @@ type Store interface {
 	Put(ctx context.Context, bucket string, tile client.Tile) (client.Info, error)
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	Get(ctx context.Context, bucket, key string) ([]byte, client.Info, error)
-	StartGetFor(accessKey, bucket, key string, handler func(*client.Result))
+	StartReadFor(accessKey, bucket, key string, isInfoOnly bool, handler func(*client.Result))
 	Head(ctx context.Context, bucket, key string) (client.Info, error)
 	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
 	HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result
@@ -191,19 +191,28 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 	if !current.isPrepared {
 		err = current.runStep(exchange, (*request).prepare)
 	}
-	if err == nil {
-		err = current.runStep(exchange, current.operation.handle)
-	}
-	current.recordOutcome(err)
 	current.isPrepared = false
-	if err == nil && current.connection.isAdmitted {
-		current.connection.markActive()
+	if err == nil && current.operation.handle == nil {
+		current.connection.startRead(exchange)
+	} else {
+		current.serve(exchange, err)
 	}
 	if s.isShuttingDown.Load() {
 		exchange.SetConnectionClose()
 	}
 	// This also makes the HTTP server flush the response, which a pipelined request's probe must follow.
 	_ = exchange.SetWriteDeadline(time.Now().Add(s.config.Timeout)) // The write reports a closed socket.
+}
+
+// serve runs the operation, unless its preparation has failed with err.
+func (r *request) serve(exchange *fasthttp.RequestCtx, err error) {
+	if err == nil {
+		err = r.runStep(exchange, r.operation.handle)
+	}
+	r.recordOutcome(err)
+	if err == nil && r.connection.isAdmitted {
+		r.connection.markActive()
+	}
 }
 
 var errPanicked = errors.New("the gateway failed; see its log")

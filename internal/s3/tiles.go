@@ -1,25 +1,12 @@
 package s3
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 
 	"stripeseal/client"
 	"stripeseal/internal/sched"
 )
-
-// getTile serves GetObject and HeadObject.
-func (r *request) getTile() error {
-	data, info, err := r.loadTile(r.getReadConditions())
-	if errors.Is(err, client.ErrLargeObject) {
-		return r.getLargeObject()
-	}
-	if err != nil {
-		return err
-	}
-	return r.setTileResponse(data, &info)
-}
 
 // setTileResponse makes the response refer to data. If a GET has no data, it streams the content.
 func (r *request) setTileResponse(data []byte, info *client.Info) error {
@@ -84,18 +71,6 @@ func (r *request) selectRange(info *client.Info) (start, end, status int, err er
 		return 0, 0, 0, newError(status, "InvalidRange", "the range selects none of the %d bytes", info.Size)
 	}
 	return start, end, status, nil
-}
-
-// loadTile returns the Info, and the data unless the response will have no body. A revalidation
-// thus reads only the index.
-func (r *request) loadTile(conditions readConditions) ([]byte, client.Info, error) {
-	if r.Method == http.MethodHead || conditions.isRevalidation() {
-		info, err := r.server.store.Head(r.connection.ctx, r.bucket, r.key)
-		if err != nil || r.Method == http.MethodHead || conditions.evaluate(&info) != http.StatusOK {
-			return nil, info, err
-		}
-	}
-	return r.server.store.Get(r.connection.readContext, r.bucket, r.key)
 }
 
 func (r *request) getTileLimit() int64 { return int64(r.server.store.GetMaxTileSize()) }

@@ -50,8 +50,7 @@ func (s *Service) addHandlers() {
 	getWriter := func(current *leader) *tileWriter { return current.writer }
 	handle(s, protocol.MethodWrite, getWriter, (*tileWriter).write)
 	handle(s, protocol.MethodWriteDirect, getWriter, (*tileWriter).writeDirect)
-	handle(s, protocol.MethodRead, getReader, (*tileReader).read)
-	s.Server.HandleInline(protocol.MethodRead, s.readInline)
+	s.addReadHandlers()
 	handle(s, protocol.MethodScan, getReader, (*tileReader).scan)
 	handle(s, protocol.MethodScanCatalog, getLeader, (*leader).scanCatalog)
 	handle(s, protocol.MethodDeletePrefix, getWriter, (*tileWriter).deletePrefix)
@@ -74,38 +73,25 @@ func (s *Service) addHandlers() {
 // handle adds a method that the leader of the addressed shard serves.
 func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, getServer func(*leader) Server, serve func(Server, caller, Request) (codec.Encodable, error)) {
 	handler := func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte {
-		hosted := s.findReplica(shard)
-		sender := caller{clusterMap: s.Maps.GetMap(), accessKey: accessKey}
-		if hosted == nil || sender.clusterMap == nil {
-			return encodeResponse(protocol.Header{Status: protocol.StatusNotLeader, Message: "node has no replica of the shard"}, nil)
-		}
-		current := hosted.leader.Load()
+		current, sender, refusal := s.findLeader(shard, accessKey, method)
 		if current == nil {
-			return encodeResponse(describeError(hosted.raft, replication.ErrNotLeader), nil)
+			return encodeResponse(refusal, nil)
 		}
-		sender.keys = hosted.state.GetRange()
 		sender.body = reader.GetSource()
 		request := Request(new(T))
 		var response codec.Encodable
 		var err error = codec.ErrMalformedRequest
 		request.Decode(reader)
-		switch {
-		case method&rpc.Public != 0 && hosted.state.IsImporting():
-			err = codec.ErrWrongShard
-		case reader.Err() == nil:
+		if reader.Err() == nil {
 			response, err = serve(getServer(current), sender, request)
 		}
-		if errors.Is(err, codec.ErrWrongShard) {
-			current.jobs.Splitter.WaitForHandoff()
-		}
-		var header protocol.Header
+		header := current.describeOutcome(err)
 		if err != nil {
-			header, response = describeError(hosted.raft, err), nil
+			response = nil
 		}
 		if method == protocol.MethodWrite || method == protocol.MethodWriteDirect {
 			s.refusals.recordResponse(&header, s.Scheduler)
 		}
-		header.Fence = current.term.Sequencer.GetFence()
 		return encodeResponse(header, response)
 	}
 	s.handlers[method] = handler
@@ -113,6 +99,36 @@ func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, 
 		reader := wire.NewReader(incoming.Body)
 		return handler(clustermap.ShardID(reader.Uvarint()), incoming.AccessKey, reader), nil
 	})
+}
+
+// findLeader returns this node's leader of shard, or nil and the header of the refusal.
+func (s *Service) findLeader(shard clustermap.ShardID, accessKey string, method rpc.Method) (*leader, caller, protocol.Header) {
+	hosted := s.findReplica(shard)
+	sender := caller{clusterMap: s.Maps.GetMap(), accessKey: accessKey}
+	if hosted == nil || sender.clusterMap == nil {
+		return nil, sender, protocol.Header{Status: protocol.StatusNotLeader, Message: "node has no replica of the shard"}
+	}
+	current := hosted.leader.Load()
+	if current == nil {
+		return nil, sender, describeError(hosted.raft, replication.ErrNotLeader)
+	}
+	if method&rpc.Public != 0 && hosted.state.IsImporting() {
+		return nil, sender, describeError(hosted.raft, codec.ErrWrongShard)
+	}
+	sender.keys = hosted.state.GetRange()
+	return current, sender, protocol.Header{}
+}
+
+// describeOutcome returns the header of a response. Unless err is nil, it may block.
+func (l *leader) describeOutcome(err error) (header protocol.Header) {
+	if errors.Is(err, codec.ErrWrongShard) {
+		l.jobs.Splitter.WaitForHandoff()
+	}
+	if err != nil {
+		header = describeError(l.term.Replica, err)
+	}
+	header.Fence = l.term.Sequencer.GetFence()
+	return header
 }
 
 func encodeResponse(header protocol.Header, response codec.Encodable) [][]byte {

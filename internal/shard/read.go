@@ -1,39 +1,56 @@
 package shard
 
 import (
+	"container/list"
 	"context"
 	"errors"
-	"slices"
-	"time"
+	"sync"
+	"sync/atomic"
 
-	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
-	"stripeseal/internal/shard/state"
-	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
 )
+
+// A read is one sequence of steps. It starts in the task that reads the connection, and moves to a task
+// of its own at the first step that would block or take long. Meanwhile a quorum confirms the term.
+// Whichever of the two ends last sends the response. See journal/one-read-path.md.
+
+// These limit the time for which a read occupies its connection's reader.
+const (
+	maxInlineRequestSize = 4 << 10
+	maxInlineKeyCount    = 64
+	maxInlineContentSize = 256 << 10
+)
+
+// errMustBlock makes a step run again in a task. Only a step that has had no effect returns it.
+var errMustBlock = errors.New("step must block")
+
+type readStep int
 
 const (
-	// maxLookupCount bounds how often a read follows a tile that is relocated under it.
-	maxLookupCount = 4
-	// readAdmissionTimeout is how long a read waits for memory before it is refused.
-	readAdmissionTimeout = time.Second
-	// unmeteredReadBytes is the size of a read that the limit on running handlers bounds well enough.
-	unmeteredReadBytes = 64 << 10
-	// stagedReadConcurrency limits the journal reads of one request.
-	stagedReadConcurrency = 8
+	stepDecode readStep = iota
+	stepAdmit
+	stepChargeRate
+	stepLookUp
+	stepReadCached
+	stepReadMisses
+	stepDone
 )
 
-var errReadMemory = protocol.NewError(protocol.StatusOverloaded, "too many bytes are being read")
+var readSteps = [stepDone]func(*readCall) error{
+	stepDecode: (*readCall).decode, stepAdmit: (*readCall).admit, stepChargeRate: (*readCall).chargeRate,
+	stepLookUp: (*readCall).lookUp, stepReadCached: (*readCall).readCached, stepReadMisses: (*readCall).readMisses,
+}
 
 // tileReader serves the reads and listings of one term.
 type tileReader struct {
@@ -41,205 +58,210 @@ type tileReader struct {
 	term    *leadership.Term
 	catalog *catalog.Registry
 	jobs    *jobs.Set
+	waiting waitingReads
 }
 
-// tileRead is one key of a read request.
-type tileRead struct {
-	key    tile.RoutingKey
-	result *protocol.ReadResult
-	// location is where the last lookup found the tile.
-	location tileindex.Location
-	// entry is the result of the current lookup, or nil if the tile does not exist.
-	entry *tileindex.Entry
+// readCall is one protocol.MethodRead.
+type readCall struct {
+	responder rpc.Responder
+	leader    *leader
+	sender    caller
+	request   protocol.ReadRequest
+	account   readAccount
+	readProgress
+
+	nextStep readStep
+	mayBlock bool
+	// starter is the confirmation's, if the connection's reader must start it.
+	starter rpc.Starter
+	// unfinishedCount counts the steps together, and the confirmation once it has been requested.
+	unfinishedCount atomic.Int32
+	isFailed        atomic.Bool
+	// mustFlush means that SetResult has queued the response.
+	mustFlush bool
+
+	// The arrays hold the usual response for one tile without another allocation.
+	partArray   [3][]byte
+	headerArray [16]byte
+	infoArray   [56]byte
 }
 
-// read serves protocol.MethodRead.
-func (r *tileReader) read(sender caller, request *protocol.ReadRequest) (codec.Encodable, error) {
-	response := &protocol.ReadResponse{IsInfoOnly: request.IsInfoOnly, Results: make([]protocol.ReadResult, len(request.Keys))}
-	reads := make([]tileRead, len(request.Keys))
+func (s *Service) addReadHandlers() {
+	s.Server.HandleInline(protocol.MethodRead, func(incoming rpc.Request, responder rpc.Responder) rpc.Starter {
+		reader := wire.NewReader(incoming.Body)
+		return s.startRead(clustermap.ShardID(reader.Uvarint()), incoming.AccessKey, reader.Rest(), responder)
+	})
+	s.handlers[protocol.MethodRead] = func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte {
+		relayed := &relayResponder{Scheduler: s.Scheduler}
+		if starter := s.startRead(shard, accessKey, reader.Rest(), relayed); starter != nil {
+			starter.Start()
+		}
+		relayed.flushed.Wait(context.Background(), s.Scheduler, sched.Forever)
+		return relayed.response
+	}
+}
+
+// relayResponder passes the response to the task of a relayed request.
+type relayResponder struct {
+	sched.Scheduler
+	response [][]byte
+	flushed  sched.Event
+}
+
+func (r *relayResponder) QueueResponse(body [][]byte) { r.response = body }
+
+func (r *relayResponder) Flush() { r.flushed.Set() }
+
+func (s *Service) startRead(shard clustermap.ShardID, accessKey string, body []byte, responder rpc.Responder) rpc.Starter {
+	current, sender, refusal := s.findLeader(shard, accessKey, protocol.MethodRead)
+	if current == nil {
+		responder.QueueResponse(encodeResponse(refusal, nil))
+		responder.Flush()
+		return nil
+	}
+	sender.body = body
+	call := &readCall{responder: responder, leader: current, sender: sender}
+	call.unfinishedCount.Store(1)
+	call.runSteps()
+	return call.starter
+}
+
+func (c *readCall) runSteps() {
+	var err error
+	for err == nil && c.nextStep < stepDone {
+		c.nextStep++
+		err = readSteps[c.nextStep-1](c)
+	}
+	if errors.Is(err, errMustBlock) {
+		c.nextStep--
+		c.mayBlock = true
+		c.responder.Go(c.runSteps)
+		return
+	}
+	if c.finishPart(err) {
+		c.responder.Flush()
+	}
+}
+
+func (c *readCall) decode() error {
+	if !c.mayBlock && len(c.sender.body) > maxInlineRequestSize {
+		return errMustBlock
+	}
+	reader := wire.NewReader(c.sender.body)
+	c.request.Decode(reader)
+	if reader.Err() != nil {
+		return codec.ErrMalformedRequest
+	}
+	return nil
+}
+
+// admit checks each key, and requests the confirmation. If that succeeds, this leader had every
+// acknowledged write when the request arrived, so any lookup from now on is linearizable.
+func (c *readCall) admit() error {
+	request, term := &c.request, c.leader.term
+	if !c.mayBlock && len(request.Keys) > maxInlineKeyCount {
+		return errMustBlock
+	}
+	c.allocateTiles(len(request.Keys))
 	for index, key := range request.Keys {
-		reads[index] = tileRead{key: tile.NewRoutingKey(request.Bucket, key), result: &response.Results[index]}
-		if err := sender.checkAccess(clustermap.VerbRead, request.Bucket, key, reads[index].key); err != nil {
-			return nil, err
+		routingKey := tile.NewRoutingKey(request.Bucket, key)
+		if err := c.sender.checkAccess(clustermap.VerbRead, request.Bucket, key, routingKey); err != nil {
+			return err
 		}
-		r.jobs.Splitter.RecordRead(reads[index].key)
+		c.tiles[index] = stripe.TileRead{Key: routingKey}
+		c.leader.jobs.Splitter.RecordRead(routingKey)
 	}
-	account := sender.getReadAccount(request.Origin)
-	if err := r.service.checkReadRate(sender, account, request); err != nil {
-		return nil, err
+	c.account = c.sender.getReadAccount(request.Origin)
+	c.unfinishedCount.Add(1)
+	starter := term.Replica.NotifyConfirmation(term.Number, c)
+	if c.mayBlock {
+		starter.Start()
+	} else {
+		c.starter = starter
 	}
-	return response, r.term.ReadInRange(sender.keys, func() error {
-		for range maxLookupCount {
-			var err error
-			reads, err = r.lookUpTiles(reads, request.IsInfoOnly)
-			if err != nil || len(reads) == 0 {
-				return err
-			}
-			reads, err = r.readContents(account.reader, reads)
-			if err != nil || len(reads) == 0 {
-				return err
-			}
-		}
-		return nil
+	return nil
+}
+
+// SetResult implements replication.ConfirmationListener.
+func (c *readCall) SetResult(err error) { c.mustFlush = c.finishPart(err) }
+
+// Flush implements replication.ConfirmationListener.
+func (c *readCall) Flush() {
+	if c.mustFlush {
+		c.responder.Flush()
+	}
+}
+
+// finishPart ends the steps or the confirmation. It reports whether it has queued the response.
+func (c *readCall) finishPart(err error) bool {
+	if err == nil && c.unfinishedCount.Add(-1) > 0 {
+		return false
+	}
+	// A former leader's part of the index may have been replaced or deleted under the reader, and a split empties a part.
+	if term := c.leader.term; term.IsStopped() {
+		err = replication.ErrNotLeader
+	} else if err == nil && term.State.GetRange() != c.sender.keys {
+		err = codec.ErrWrongShard
+	}
+	if err != nil {
+		c.fail(err)
+		return false
+	}
+	c.queueResponse()
+	return true
+}
+
+// queueResponse follows the success of both parts, so nothing can fail the call any more.
+func (c *readCall) queueResponse() {
+	header := c.leader.describeOutcome(nil)
+	c.partArray[0] = header.Append(c.headerArray[:0])
+	response := protocol.ReadResponse{IsInfoOnly: c.request.IsInfoOnly, Results: c.results}
+	c.responder.QueueResponse(response.AppendParts(c.partArray[:1], c.infoArray[:0]))
+}
+
+// fail answers with the first error. It never blocks, and the steps may still be running.
+func (c *readCall) fail(err error) {
+	if c.isFailed.Swap(true) {
+		return
+	}
+	c.responder.Go(func() {
+		c.responder.QueueResponse(encodeResponse(c.leader.describeOutcome(err), nil))
+		c.responder.Flush()
 	})
 }
 
-// lookUpTiles sets each result from the index, and returns the reads that need their content. It
-// leaves out a read that has already failed at the tile's current location.
-func (r *tileReader) lookUpTiles(reads []tileRead, isInfoOnly bool) ([]tileRead, error) {
-	if err := r.findEntries(reads); err != nil {
-		return nil, err
-	}
-	remaining, totalBytes := reads[:0], 0
-	for _, read := range reads {
-		entry := read.entry
-		if entry == nil {
-			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeNotFound}
-			continue
-		}
-		totalBytes += len(entry.Info.Attributes)
-		switch {
-		case isInfoOnly || entry.Info.Size == 0:
-			*read.result = protocol.ReadResult{Info: entry.Info}
-		case entry.IsLost():
-			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeLost}
-		case entry.Location == read.location:
-		case len(remaining) > 0 && totalBytes+entry.Info.Size > protocol.MaxReadBytes:
-			read.result.Outcome = protocol.OutcomeDeferred
-		default:
-			*read.result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.Info}
-			read.location = entry.Location
-			remaining = append(remaining, read)
-			totalBytes += entry.Info.Size
-		}
-	}
-	return remaining, nil
+// waitingReads is the calls that wait for other nodes. A leader that is cut off would hold them for
+// each round of chunk reads, so they fail as soon as its term ends.
+type waitingReads struct {
+	mutex     sync.Mutex
+	calls     list.List
+	isStopped bool
 }
 
-// findEntries sets the entry of each read. It opens the index only if one is not cached.
-func (r *tileReader) findEntries(reads []tileRead) error {
-	hasMiss := false
-	for index := range reads {
-		reads[index].entry = r.term.Caches.Entries.FindEntry(reads[index].key)
-		hasMiss = hasMiss || reads[index].entry == nil
-	}
-	if !hasMiss {
-		return nil
-	}
-	version := r.term.Caches.Entries.GetVersion()
-	var loaded []*tileindex.CachedEntry
-	err := r.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
-		for index := range reads {
-			if read := &reads[index]; read.entry == nil {
-				if entry, isFound := reader.FindEntry(read.key); isFound {
-					added := &tileindex.CachedEntry{Key: read.key, Entry: entry}
-					read.entry = &added.Entry
-					loaded = append(loaded, added)
-				}
-			}
-		}
-	})
-	if err == nil {
-		r.term.Caches.Entries.AddEntries(version, loaded)
-	}
-	return err
-}
-
-func (r *tileRead) getTileRead(holder *state.Segment) stripe.TileRead {
-	e := r.entry
-	return stripe.TileRead{Key: r.key, Layout: holder.Layout, Offset: e.Location.Offset, Size: e.Info.Size, Checksum: e.Info.Checksum}
-}
-
-// readSealedTiles returns as soon as leadership ends. A leader that is cut off would wait for its
-// peers once for each round of chunk reads. After an error, reads may still change.
-func (r *tileReader) readSealedTiles(reader stripe.Reader, reads []stripe.TileRead) error {
-	if r.term.Stripes.ReadCached(reader, reads) {
-		return nil
-	}
-	if r.term.IsStopped() {
+// run calls wait unless failAll has been called. After nil, failAll has not failed the call and never will.
+func (w *waitingReads) run(call *readCall, wait func() error) error {
+	w.mutex.Lock()
+	if w.isStopped {
+		w.mutex.Unlock()
 		return replication.ErrNotLeader
 	}
-	_, err := leadership.RunWhileLeading(r.term, func() (struct{}, error) {
-		r.term.Stripes.ReadTiles(reader, reads)
-		return struct{}{}, nil
-	})
+	element := w.calls.PushBack(call)
+	w.mutex.Unlock()
+	err := wait()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.calls.Remove(element)
+	if w.isStopped {
+		return replication.ErrNotLeader
+	}
 	return err
 }
 
-// readContents completes the reads that it can, and returns the others.
-func (r *tileReader) readContents(reader stripe.Reader, reads []tileRead) ([]tileRead, error) {
-	totalBytes := 0
-	for _, read := range reads {
-		if read.location.IsStaged() { // stripe.Store meters the others.
-			totalBytes += read.result.Info.Size
-		}
+func (w *waitingReads) failAll() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isStopped = true
+	for element := w.calls.Front(); element != nil; element = element.Next() {
+		element.Value.(*readCall).fail(replication.ErrNotLeader)
 	}
-	if totalBytes > unmeteredReadBytes {
-		if !r.term.ReadMemory.Acquire(context.Background(), int64(totalBytes), readAdmissionTimeout) {
-			return nil, errReadMemory
-		}
-		defer r.term.ReadMemory.Release(int64(totalBytes))
-	}
-
-	type stagedRead struct {
-		tileRead
-		ref replication.PayloadRef
-	}
-	var stagedReads []stagedRead
-	var sealedReads []stripe.TileRead
-	var sealedResults []*protocol.ReadResult
-	for _, read := range reads {
-		if read.location.IsStaged() {
-			read.result.Data = r.term.Payloads.Find(read.location, read.result.Info.Checksum)
-		}
-	}
-	r.term.State.RLock()
-	for index, read := range reads {
-		if read.location.IsSealed() {
-			if holder := r.term.State.FindSegment(read.location.Segment); holder != nil {
-				if sealedReads == nil {
-					sealedReads, sealedResults = make([]stripe.TileRead, 0, len(reads)-index), make([]*protocol.ReadResult, 0, len(reads)-index)
-				}
-				sealedReads = append(sealedReads, read.getTileRead(holder))
-				sealedResults = append(sealedResults, read.result)
-			}
-		} else if read.result.Data == nil {
-			if ref, isStaged := r.term.State.FindPayloadRef(read.location.PayloadIndex); isStaged {
-				stagedReads = append(stagedReads, stagedRead{tileRead: read, ref: ref})
-			}
-		}
-	}
-	r.term.State.RUnlock()
-
-	if len(stagedReads) > 0 {
-		sched.RunLimited(r.term.Scheduler, len(stagedReads), stagedReadConcurrency, func(index int) {
-			read := stagedReads[index]
-			if data, err := r.term.Replica.ReadPayload(read.ref, read.location.Offset, read.result.Info.Size, read.result.Info.Checksum, device.CauseRead); err == nil {
-				read.result.Data = data
-			}
-		})
-	}
-	if len(sealedReads) > 0 {
-		if err := r.readSealedTiles(reader, sealedReads); err != nil {
-			return nil, err
-		}
-		for index, read := range sealedReads {
-			if read.Err == nil {
-				sealedResults[index].Data = read.Data
-			}
-		}
-		if len(sealedReads) == len(reads) && !slices.ContainsFunc(sealedReads, func(read stripe.TileRead) bool { return !errors.Is(read.Err, chunkstore.ErrBusy) }) {
-			return nil, protocol.NewError(protocol.StatusOverloaded, "%v", chunkstore.ErrBusy)
-		}
-	}
-
-	failed := reads[:0]
-	for _, read := range reads {
-		if read.result.Data == nil {
-			failed = append(failed, read)
-		} else {
-			read.result.Outcome = protocol.OutcomeOK
-		}
-	}
-	return failed, nil
 }

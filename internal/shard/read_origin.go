@@ -26,9 +26,16 @@ func (c caller) getReadAccount(origin protocol.ReadOrigin) readAccount {
 	return readAccount{accessKey: accessKey, rate: credential.ReadRate, reader: stripe.NewReader(accessKey, credential.ReadClass)}
 }
 
-// checkReadRate charges the contents that request reads. Senders retry StatusOverloaded, which paces a batch.
-func (s *Service) checkReadRate(sender caller, account readAccount, request *protocol.ReadRequest) error {
-	if account.rate == 0 || request.IsInfoOnly || s.readRates.AdmitRead(sender.clusterMap, account.accessKey, len(request.Keys)) {
+// chargeRate is the step that charges the contents of a read. Senders retry StatusOverloaded, which paces a batch.
+func (c *readCall) chargeRate() error {
+	request, account := &c.request, c.account
+	if account.rate == 0 || request.IsInfoOnly {
+		return nil
+	}
+	if !c.mayBlock {
+		return errMustBlock
+	}
+	if c.leader.service.readRates.AdmitRead(c.sender.clusterMap, account.accessKey, len(request.Keys)) {
 		return nil
 	}
 	status := protocol.StatusOverloaded

@@ -109,6 +109,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 func (r *shardReplica) StopLeading() {
 	if previous := r.leader.Swap(nil); previous != nil {
 		previous.term.Stop()
+		previous.reader.waiting.failAll()
 	}
 }
 

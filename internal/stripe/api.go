@@ -27,10 +27,11 @@ type Written struct {
 	MayHoldTiles bool
 }
 
-// TileRead is one tile for Store.ReadTiles, which sets Data or Err.
+// TileRead is one tile of a read, which sets Data or Err.
 type TileRead struct {
 	// Key is needed only for the reads of clients, which it classifies.
-	Key      tile.RoutingKey
+	Key tile.RoutingKey
+	// Layout is nil for a key of a client's read that needs no sealed content.
 	Layout   *segment.Layout
 	Offset   int
 	Size     int
@@ -39,14 +40,11 @@ type TileRead struct {
 	// Data has been verified against Checksum. It may alias the cache and must not be modified.
 	Data []byte
 	Err  error
-
-	// cached is the extent that holds the whole tile, during Store.ReadCached.
-	cached *extent
 }
 
 // Stats has the counters of a Store, cumulative except for CacheBytes.
 type Stats struct {
-	// HitCount tiles were served by Store.ReadTiles without a wait, and MissCount after one.
+	// HitCount tiles were read for clients without a wait, and MissCount after one.
 	HitCount, MissCount int64
 	CacheBytes          int64
 	// ReadAheadBytes were read only in case they would be requested.
@@ -72,15 +70,16 @@ type Store interface {
 	// Without a spare node, a Paced write waits for the node unless a narrower stripe is possible.
 	// After an error, it frees what it can.
 	Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error)
-	// ReadTiles serves client reads through the cache. It merges adjacent reads, reads ahead, and
+	// ReadCached is the first step of a client's read. It completes the tiles that the cache holds, and
+	// records all keys, whose shape classifies the reader's misses.
+	ReadCached(reader Reader, reads []TileRead)
+	// ReadMisses completes the tiles that ReadCached has left. It merges adjacent reads, reads ahead, and
 	// decodes around chunks that are missing, corrupt or slow. Viewports go ahead of scans and samples,
 	// and each reader has a fair share of the disks, the cache and memory. Beyond it, Err is chunkstore.ErrBusy.
-	ReadTiles(reader Reader, reads []TileRead)
-	// ReadCached is ReadTiles if the cache holds all the tiles, and reports whether it does.
-	ReadCached(reader Reader, reads []TileRead) bool
+	ReadMisses(reader Reader, reads []TileRead)
 	// ReadDirectory returns a segment's tiles in offset order, without Data.
 	ReadDirectory(layout *segment.Layout, cause device.Cause) ([]segment.Tile, error)
-	// ReadBackground is ReadTiles at background priority, without the cache.
+	// ReadBackground reads tiles at background priority, without the cache.
 	ReadBackground(reads []TileRead, cause device.Cause)
 	// Rebuild stores new copies of the chunks at positions, under write, on nodes that hold no
 	// other chunk of the segment. If there are too few such nodes it rebuilds as many as it can,

@@ -3,7 +3,6 @@ package stripe
 import (
 	"math/bits"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/segment"
@@ -123,8 +122,6 @@ type trackerPartition struct {
 // shapeTracker remembers the recent reads of a node's shards. The zero value is ready for use.
 type shapeTracker struct {
 	partitions [trackerPartitionCount]trackerPartition
-	// activeUntil is trailPeriod after the last miss. Hits matter only as neighbors of misses.
-	activeUntil atomic.Int64
 }
 
 // lockPartition returns the partition of point, locked and current.
@@ -137,11 +134,8 @@ func (t *shapeTracker) lockPartition(point gridPoint, now time.Duration) *tracke
 }
 
 // recordReads is idempotent.
-func (t *shapeTracker) recordReads(account uint32, reads []TileRead, hasMiss bool, now time.Duration) {
-	if hasMiss {
-		t.activeUntil.Store(int64(now + trailPeriod))
-	}
-	if len(reads) > maxViewportBatchSize || int64(now) >= t.activeUntil.Load() {
+func (t *shapeTracker) recordReads(account uint32, reads []TileRead, now time.Duration) {
+	if len(reads) > maxViewportBatchSize {
 		return
 	}
 	for index := range reads {

@@ -240,7 +240,7 @@ func (s testSegment) newReads(start, end int) []TileRead {
 
 // checkTiles reads the tiles from start to end in one call and compares their content.
 func bindReader(store Store, reader Reader) func([]TileRead) {
-	return func(reads []TileRead) { store.ReadTiles(reader, reads) }
+	return func(reads []TileRead) { readForClient(store, reader, reads) }
 }
 
 func (s testSegment) checkTiles(t testing.TB, readTiles func([]TileRead), start, end int) {
@@ -267,4 +267,10 @@ func runSimulation(t *testing.T, seed uint64, nodeCount int, test func(*fakeClus
 		t.Fatalf("seed %d failed: %v", seed, err)
 	}
 	return world.GetTraceHash()
+}
+
+// readForClient takes both steps of a client's read.
+func readForClient(store Store, reader Reader, reads []TileRead) {
+	store.ReadCached(reader, reads)
+	store.ReadMisses(reader, reads)
 }

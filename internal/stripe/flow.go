@@ -72,9 +72,9 @@ func (s *store) classifyReads(reader Reader, reads []TileRead) flow {
 	return flow{account: reader.account, shape: shape}
 }
 
-// readMisses sets the results of pending, which is the part of reads that the cache could not serve.
+// readPending sets the results of pending, which is the part of reads that the cache could not serve.
 // It returns the number of tiles that had to wait.
-func (s *store) readMisses(reader Reader, reads []TileRead, pending []pendingTile) (missCount int) {
+func (s *store) readPending(reader Reader, reads []TileRead, pending []pendingTile) (missCount int) {
 	initial, weight := s.classifyReads(reader, reads), 0
 	for index := range pending {
 		pending[index].flow = initial

@@ -39,8 +39,8 @@ func TestShapesOfReads(t *testing.T) {
 		"sample behind a viewport": {newGridReads(0, 0, 7, 5), newGridReads(3, 3, 1, 1), shapeSample},
 	} {
 		var tracker shapeTracker
-		tracker.recordReads(1, test.earlier, true, now-time.Second)
-		tracker.recordReads(1, test.reads, true, now)
+		tracker.recordReads(1, test.earlier, now-time.Second)
+		tracker.recordReads(1, test.reads, now)
 		if actual := tracker.classifyReads(1, test.reads, now); actual != test.expected {
 			t.Errorf("%s has shape %d, expected %d", name, actual, test.expected)
 		}
@@ -57,7 +57,7 @@ func TestDenseSamplesOfOneSlideStayBulk(t *testing.T) {
 	random, interactiveCount := rand.New(rand.NewPCG(1, 1)), 0
 	for index := range sampleCount {
 		reads, now := newGridReads(random.IntN(200), random.IntN(150), 1, 1), time.Duration(index)*time.Second/samplesPerSecond
-		tracker.recordReads(1, reads, true, now)
+		tracker.recordReads(1, reads, now)
 		if tracker.classifyReads(1, reads, now) >= shapePatch {
 			interactiveCount++
 		}

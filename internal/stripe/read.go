@@ -68,43 +68,34 @@ func (r *TileRead) acceptData(data []byte) bool {
 	return true
 }
 
-func (s *store) ReadCached(reader Reader, reads []TileRead) bool {
-	// No use is recorded before all are found, because ReadTiles would record it again.
+func (s *store) ReadCached(reader Reader, reads []TileRead) {
+	hitCount := 0
 	for index := range reads {
 		read := &reads[index]
-		if read.cached = s.cache.findReady(read.Layout.ID, read.getSpan()); read.cached == nil {
-			return false
-		}
-	}
-	for index := range reads {
-		if read := &reads[index]; !read.acceptData(s.cache.serveSpan(read.cached, read.getSpan())) {
-			return false
-		}
-	}
-	s.shapes.recordReads(reader.account, reads, false, s.Scheduler.Now())
-	s.hitCount.Add(int64(len(reads)))
-	return true
-}
-
-func (s *store) ReadTiles(reader Reader, reads []TileRead) {
-	var pending []pendingTile
-	for index := range reads {
-		read := &reads[index]
-		if !read.resetResult() {
+		if read.Layout == nil || !read.resetResult() {
 			continue
 		}
 		// A cached tile that fails its checksum fails again in assembleTiles, which recovers it.
-		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e == nil || !read.acceptData(s.cache.serveSpan(e, read.getSpan())) {
+		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e != nil && read.acceptData(s.cache.serveSpan(e, read.getSpan())) {
+			hitCount++
+		}
+	}
+	s.hitCount.Add(int64(hitCount))
+	s.shapes.recordReads(reader.account, reads, s.Scheduler.Now())
+}
+
+func (s *store) ReadMisses(reader Reader, reads []TileRead) {
+	var pending []pendingTile
+	for index := range reads {
+		if read := &reads[index]; read.Layout != nil && read.Data == nil && read.Err == nil {
 			pending = append(pending, pendingTile{TileRead: read})
 		}
 	}
-	s.shapes.recordReads(reader.account, reads, len(pending) > 0, s.Scheduler.Now())
-	missCount := 0
 	if len(pending) > 0 {
-		missCount = s.readMisses(reader, reads, pending)
+		missCount := s.readPending(reader, reads, pending)
 		s.missCount.Add(int64(missCount))
+		s.hitCount.Add(int64(len(pending) - missCount))
 	}
-	s.hitCount.Add(int64(len(reads) - missCount))
 }
 
 func (s *store) ReadBackground(reads []TileRead, cause device.Cause) {

@@ -67,7 +67,7 @@ func TestTooManyFaultsGiveNoWrongData(t *testing.T) {
 				cluster.injectFault(written.layout, position, fault(random.IntN(int(faultCount))))
 			}
 			reads := written.newReads(0, 100)
-			store.ReadTiles(Reader{}, reads)
+			readForClient(store, Reader{}, reads)
 			failedCount := 0
 			for index, read := range reads {
 				if errors.Is(read.Err, ErrUnreadable) && read.Data == nil && read.Offset < 3*written.layout.ChunkDataSize {
@@ -109,7 +109,7 @@ func TestInvalidReadsFail(t *testing.T) {
 	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
 		reads := cluster.writeSegment(t, store, newTiles(1, 4, 9000)).newReads(0, 4)
 		reads[0].Offset, reads[1].Size, reads[2].Checksum = -1, 1<<30, 0
-		store.ReadTiles(Reader{}, reads)
+		readForClient(store, Reader{}, reads)
 		for index, read := range reads {
 			if (read.Err == nil) != (index == 3) {
 				t.Errorf("read %d has error %v", index, read.Err)
@@ -160,7 +160,7 @@ func TestReadWithOutdatedLayoutDoesNotFailOthers(t *testing.T) {
 		for _, position := range positions {
 			cluster.injectFault(outdated.layout, position, faultMissing)
 		}
-		cluster.scheduler.Go(func() { store.ReadTiles(Reader{}, outdated.newReads(0, 1)) })
+		cluster.scheduler.Go(func() { readForClient(store, Reader{}, outdated.newReads(0, 1)) })
 		sched.Sleep(cluster.scheduler, time.Millisecond)
 		testSegment{layout: written.Layout, tiles: outdated.tiles}.checkTiles(t, bindReader(store, Reader{}), 0, 1)
 	})
@@ -213,7 +213,7 @@ func TestHitDoesNotAllocate(t *testing.T) {
 	cluster := newFakeCluster(sched.Real{}, 12, 0)
 	store := cluster.newStore(0)
 	reads := cluster.writeSegment(t, store, newTiles(1, 300, 9000)).newReads(0, 10)
-	if count := testing.AllocsPerRun(100, func() { store.ReadTiles(Reader{}, reads) }); count != 0 || reads[9].Data == nil {
+	if count := testing.AllocsPerRun(100, func() { readForClient(store, Reader{}, reads) }); count != 0 || reads[9].Data == nil {
 		t.Fatalf("%v allocations, error %v", count, reads[9].Err)
 	}
 }
@@ -247,12 +247,12 @@ func BenchmarkWarmRead(b *testing.B) {
 	for seed := range uint64(8) {
 		reads = append(reads, cluster.writeSegment(b, store, newTiles(seed, 2700, 12000)).newReads(0, 2700)...)
 	}
-	store.ReadTiles(Reader{}, reads)
+	readForClient(store, Reader{}, reads)
 	b.ResetTimer()
 	b.RunParallel(func(iterator *testing.PB) {
 		for batch := make([]TileRead, 1); iterator.Next(); {
 			batch[0] = reads[rand.IntN(len(reads))]
-			if store.ReadTiles(Reader{}, batch); batch[0].Err != nil {
+			if readForClient(store, Reader{}, batch); batch[0].Err != nil {
 				b.Error(batch[0].Err)
 			}
 		}
@@ -299,7 +299,7 @@ func TestSaturatedDisksGetFewExtraReads(t *testing.T) {
 			cluster.nodes[index].delay, cluster.nodes[index].err = 0, chunkstore.ErrBusy
 		}
 		cluster.requestCount.Store(0)
-		sched.RunParallel(cluster.scheduler, readCount, func(index int) { store.ReadTiles(Reader{}, segments[readCount+index].newReads(0, 1)) })
+		sched.RunParallel(cluster.scheduler, readCount, func(index int) { readForClient(store, Reader{}, segments[readCount+index].newReads(0, 1)) })
 		if count := cluster.requestCount.Load(); count > 2*readCount*busyAttemptCount {
 			t.Fatalf("%d reads caused %d requests, expected at most twice their %d attempts each", readCount, count, busyAttemptCount)
 		}
@@ -314,7 +314,7 @@ func TestReadOfFreedSegmentDoesNotWaitForASlowDisk(t *testing.T) {
 		}
 		cluster.getHolder(written.layout, 0).delay = 5 * time.Second
 		reads, startTime := written.newReads(0, 1), cluster.scheduler.Now()
-		cluster.newStore(1).ReadTiles(Reader{}, reads)
+		readForClient(cluster.newStore(1), Reader{}, reads)
 		if elapsed := cluster.scheduler.Now() - startTime; !errors.Is(reads[0].Err, ErrUnreadable) || elapsed > time.Second {
 			t.Fatalf("the read returned %v after %v", reads[0].Err, elapsed)
 		}

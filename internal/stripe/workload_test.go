@@ -155,7 +155,7 @@ func (r *workloadRun) readTiles(store Store, slide int, indexes []int) {
 			read.Layout = r.layouts[slide][read.Layout.ID.Sequence]
 			reads = append(reads, read)
 		}
-		store.ReadTiles(Reader{}, reads)
+		readForClient(store, Reader{}, reads)
 		for _, read := range reads {
 			if read.Err != nil {
 				r.t.Fatal(read.Err)

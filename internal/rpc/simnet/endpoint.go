@@ -63,6 +63,7 @@ func (e *Endpoint) HandleInline(method rpc.Method, handler rpc.InlineHandler) {
 
 // inlineResponder sends a response only once it is flushed.
 type inlineResponder struct {
+	sched.Scheduler
 	respond  func(response []byte, err error)
 	response []byte
 }
@@ -146,13 +147,14 @@ func (e *Endpoint) deliverRequest(peer *Endpoint, address string, method rpc.Met
 		respond(nil, rpc.ErrDenied)
 	default:
 		peer.process.Go(func() {
-			if inline := peer.inlineHandlers[method]; inline != nil {
-				if starter := inline(request, &inlineResponder{respond: respond}); starter != nil {
-					starter.Start()
-					return
-				}
+			inline := peer.inlineHandlers[method]
+			if inline == nil {
+				respond(peer.runHandler(method, request))
+				return
 			}
-			respond(peer.runHandler(method, request))
+			if starter := inline(request, &inlineResponder{Scheduler: peer.process, respond: respond}); starter != nil {
+				starter.Start()
+			}
 		})
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// dialReused returns a connection that has had one request, so that its GETs go to startGet.
+// dialReused returns a connection that has had one request.
 func (g *testGateway) dialReused() net.Conn {
 	socket := g.dial()
 	checkEqual(g.t, "outcome of the first request", g.sendOn(socket, g.formatHead(adminKey, "HEAD", "/tiles")).outcome, "200")
@@ -49,7 +49,7 @@ func readBodyText(t *testing.T, reader *bufio.Reader) string {
 	return string(body)
 }
 
-func TestAsyncGetAnswersAsTheServerDoes(t *testing.T) {
+func TestGetAnswersAlikeOnNewAndReusedConnections(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, gateway *testGateway) {
 		etag := gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "content", "x-amz-meta-a: b", "cache-control: max-age=1").header.Get("ETag")
 		gateway.checkRequest("200", adminKey, "PUT", "/tiles/empty", "")
@@ -73,10 +73,13 @@ func TestAsyncGetAnswersAsTheServerDoes(t *testing.T) {
 			{"403 AccessDenied", 0, gateway.formatHead(scopedKey, "GET", "/tiles/k")},
 			{"403 SignatureDoesNotMatch", 0, strings.Replace(gateway.formatHead(adminKey, "GET", "/tiles/x"), "/x", "/k", 1)},
 			{"501 NotImplemented", 0, gateway.formatHead(adminKey, "GET", "/tiles/k?acl")},
-			{"304", 0, gateway.formatHead(adminKey, "GET", "/tiles/k", "if-none-match: "+etag)},
+			{"304", 1, gateway.formatHead(adminKey, "GET", "/tiles/k", "if-none-match: "+etag)},
+			{"200", 2, gateway.formatHead(adminKey, "GET", "/tiles/large", "if-none-match: "+etag)},
+			{"200", 1, gateway.formatHead(adminKey, "HEAD", "/tiles/k")},
+			{"404", 1, gateway.formatHead(adminKey, "HEAD", "/tiles/absent")},
 			{"200", 0, gateway.formatHead(adminKey, "GET", "/tiles?prefix=k")},
 			{"404", 0, gateway.formatHead("", "GET", ExtraPathPrefix+"k")},
-			{"200", 0, gateway.formatHead(adminKey, "GET", "/tiles/k", "connection: close")},
+			{"200", 1, gateway.formatHead(adminKey, "GET", "/tiles/k", "connection: close")},
 		} {
 			expected, previousCount := gateway.sendText(test.text), gateway.store.startedGetCount.Load()
 			actual := gateway.sendOn(socket, test.text)
@@ -111,6 +114,23 @@ func TestRequestsWaitForAnAsyncGet(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		gateway.store.mutex.Unlock()
 		checkEqual(t, "body after the caller's end of stream", readBodyText(t, reader), "new")
+	})
+}
+
+func TestPipelinedReadsGetOneResponseEachUntilTheLast(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, gateway *testGateway) {
+		gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "content")
+		format := func(headers ...string) string { return gateway.formatHead(adminKey, "GET", "/tiles/k", headers...) }
+		asHTTP10 := func(head string) string { return strings.Replace(head, "HTTP/1.1", "HTTP/1.0", 1) }
+		for _, last := range []string{format("connection: close"), asHTTP10(format()), format("content-length: 4") + "body"} {
+			socket := gateway.dial()
+			writeText(t, socket, format()+asHTTP10(format("connection: keep-alive"))+format()+last)
+			text, err := io.ReadAll(socket)
+			requireNoError(t, err)
+			for part, expected := range map[string]int{"HTTP/1.1 200": 4, "\r\n\r\ncontent": 4, "Connection: keep-alive": 1, "Connection: close": 1} {
+				checkEqual(t, "count of "+part+" before the end of "+last, strings.Count(string(text), part), expected)
+			}
+		}
 	})
 }
 

@@ -13,13 +13,13 @@ import (
 
 func TestScatteredBatchSurvivesLossDamageAndShardChanges(t *testing.T) {
 	runSimulation(t, 1, func(cluster *fakeCluster, client *Client, network *simnet.Network) {
-		cluster.setShardCount(2 * maxScatteredRequestCount)
+		cluster.setShardCount(2 * maxSmallReadCount)
 		// The large tiles need several responses.
 		tiles := slices.Concat(makeTiles("large/%d", 12, 1<<20), makeTiles("s%d/t", 1000, 4))
 		expectSuccess(t, client.PutBatch(t.Context(), testBucket, tiles))
 		network.SetFaults(simnet.Faults{LossProbability: 0.1})
 		expectContents(t, client, tiles)
-		cluster.setShardCount(2*maxScatteredRequestCount + 99)
+		cluster.setShardCount(2*maxSmallReadCount + 99)
 		expectContents(t, client, tiles)
 		cluster.editRead = func(result *protocol.ReadResult) { result.Data = []byte("junk") }
 		cluster.world.After(2*time.Second, func() { cluster.editRead = func(*protocol.ReadResult) {} })

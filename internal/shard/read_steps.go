@@ -1,0 +1,256 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/stripe"
+)
+
+// This file has the steps of a read that find entries and contents.
+
+const (
+	// maxLookupCount bounds how often a read follows a tile that is relocated under it.
+	maxLookupCount = 4
+	// readAdmissionTimeout is how long a read waits for memory before it is refused.
+	readAdmissionTimeout = time.Second
+	// unmeteredReadBytes is the size of a read that the limit on running handlers bounds well enough.
+	unmeteredReadBytes = 64 << 10
+	// stagedReadConcurrency limits the journal reads of one request.
+	stagedReadConcurrency = 8
+)
+
+var errReadMemory = protocol.NewError(protocol.StatusOverloaded, "too many bytes are being read")
+
+// readProgress has one element for each key in each of its slices.
+type readProgress struct {
+	tiles   []stripe.TileRead
+	results []protocol.ReadResult
+	states  []keyState
+
+	lookupCount int
+	// contentCount and contentSize describe the tiles whose content the last lookup has asked for.
+	contentCount, contentSize int
+
+	// The arrays hold the slices for one key.
+	tileArray   [1]stripe.TileRead
+	resultArray [1]protocol.ReadResult
+	stateArray  [1]keyState
+}
+
+type keyState struct {
+	// entry is the result of the last lookup, or nil if the tile does not exist.
+	entry *tileindex.Entry
+	// tried is the entry whose content was last asked for.
+	tried   *tileindex.Entry
+	isFinal bool
+}
+
+func (p *readProgress) allocateTiles(count int) {
+	if count == 1 {
+		p.tiles, p.results, p.states = p.tileArray[:], p.resultArray[:], p.stateArray[:]
+		return
+	}
+	p.tiles, p.results, p.states = make([]stripe.TileRead, count), make([]protocol.ReadResult, count), make([]keyState, count)
+}
+
+// listUnfinished is an iterator over the indexes of the keys without a final result.
+func (p *readProgress) listUnfinished(yield func(index int) bool) {
+	for index := range p.states {
+		if !p.states[index].isFinal && !yield(index) {
+			return
+		}
+	}
+}
+
+// acceptContents finishes the keys that have their content, and returns the number of the others.
+func (p *readProgress) acceptContents() (unfinishedCount int) {
+	for index := range p.listUnfinished {
+		if p.tiles[index].Data == nil {
+			unfinishedCount++
+			continue
+		}
+		p.results[index].Outcome = protocol.OutcomeOK
+		p.results[index].Data = p.tiles[index].Data
+		p.states[index].isFinal = true
+	}
+	return unfinishedCount
+}
+
+// acceptEntries sets each result from its entry. It gives up a tile whose read has failed at its current location.
+func (p *readProgress) acceptEntries(isInfoOnly bool) {
+	p.lookupCount++
+	p.contentCount = 0
+	p.contentSize = 0
+	attributeSize := 0
+	for index := range p.listUnfinished {
+		state, result := &p.states[index], &p.results[index]
+		entry := state.entry
+		state.isFinal = true
+		if entry == nil {
+			*result = protocol.ReadResult{Outcome: protocol.OutcomeNotFound}
+			continue
+		}
+		attributeSize += len(entry.Info.Attributes)
+		switch {
+		case isInfoOnly || entry.Info.Size == 0:
+			*result = protocol.ReadResult{Info: entry.Info}
+		case entry.IsLost():
+			*result = protocol.ReadResult{Outcome: protocol.OutcomeLost}
+		case state.tried != nil && entry.Location == state.tried.Location:
+		case p.contentCount > 0 && attributeSize+p.contentSize+entry.Info.Size > protocol.MaxReadBytes:
+			result.Outcome = protocol.OutcomeDeferred
+		default:
+			*result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable, Info: entry.Info}
+			*state = keyState{entry: entry, tried: entry}
+			p.contentCount++
+			p.contentSize += entry.Info.Size
+		}
+	}
+}
+
+// lookUp opens the index only for the entries that are not cached.
+func (c *readCall) lookUp() error {
+	term := c.leader.term
+	hasMiss := false
+	for index := range c.listUnfinished {
+		c.states[index].entry = term.Caches.Entries.FindEntry(c.tiles[index].Key)
+		hasMiss = hasMiss || c.states[index].entry == nil
+	}
+	if hasMiss && !c.mayBlock {
+		return errMustBlock
+	}
+	if hasMiss {
+		if err := c.loadEntries(); err != nil {
+			return err
+		}
+	}
+	c.acceptEntries(c.request.IsInfoOnly)
+	return nil
+}
+
+func (c *readCall) loadEntries() error {
+	term := c.leader.term
+	version := term.Caches.Entries.GetVersion()
+	var loaded []*tileindex.CachedEntry
+	err := term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
+		for index := range c.listUnfinished {
+			if c.states[index].entry != nil {
+				continue
+			}
+			if entry, isFound := reader.FindEntry(c.tiles[index].Key); isFound {
+				added := &tileindex.CachedEntry{Key: c.tiles[index].Key, Entry: entry}
+				c.states[index].entry = &added.Entry
+				loaded = append(loaded, added)
+			}
+		}
+	})
+	if err == nil {
+		term.Caches.Entries.AddEntries(version, loaded)
+	}
+	return err
+}
+
+// readCached takes the contents that are in memory.
+func (c *readCall) readCached() error {
+	term := c.leader.term
+	for index := range c.tiles {
+		c.tiles[index] = stripe.TileRead{Key: c.tiles[index].Key}
+	}
+	if c.contentCount > 0 {
+		if c.mayBlock {
+			term.State.RLock()
+		} else if c.contentSize > maxInlineContentSize || !term.State.TryRLock() {
+			return errMustBlock
+		}
+		for index := range c.listUnfinished {
+			read, entry := &c.tiles[index], c.states[index].entry
+			if holder := term.State.FindSegment(entry.Location.Segment); holder != nil {
+				*read = stripe.TileRead{Key: read.Key, Layout: holder.Layout, Offset: entry.Location.Offset, Size: entry.Info.Size, Checksum: entry.Info.Checksum}
+			}
+		}
+		term.State.RUnlock()
+	}
+	term.Stripes.ReadCached(c.account.reader, c.tiles)
+	for index := range c.listUnfinished {
+		if entry := c.states[index].entry; entry.Location.IsStaged() {
+			c.tiles[index].Data = term.Payloads.Find(entry.Location, entry.Info.Checksum)
+		}
+	}
+	if c.acceptContents() == 0 {
+		c.nextStep = stepDone
+	}
+	return nil
+}
+
+// readMisses reads the other contents from their devices, and has those that fail looked up again.
+func (c *readCall) readMisses() error {
+	if !c.mayBlock {
+		return errMustBlock
+	}
+	err := c.leader.reader.waiting.run(c, func() error {
+		if err := c.readStagedMisses(); err != nil {
+			return err
+		}
+		c.leader.term.Stripes.ReadMisses(c.account.reader, c.tiles)
+		return nil
+	})
+	if err != nil || c.acceptContents() == 0 {
+		return err
+	}
+	busyCount := 0
+	for index := range c.listUnfinished {
+		if errors.Is(c.tiles[index].Err, chunkstore.ErrBusy) {
+			busyCount++
+		}
+	}
+	if busyCount == c.contentCount {
+		return protocol.NewError(protocol.StatusOverloaded, "%v", chunkstore.ErrBusy)
+	}
+	if c.lookupCount < maxLookupCount {
+		c.nextStep = stepLookUp
+	}
+	return nil
+}
+
+// readStagedMisses meters its memory, as stripe.Store does for sealed tiles.
+func (c *readCall) readStagedMisses() error {
+	term := c.leader.term
+	var indexes []int
+	var totalSize int64
+	for index := range c.listUnfinished {
+		if entry := c.states[index].entry; entry.Location.IsStaged() {
+			indexes = append(indexes, index)
+			totalSize += int64(entry.Info.Size)
+		}
+	}
+	if len(indexes) == 0 {
+		return nil
+	}
+	if totalSize > unmeteredReadBytes {
+		if !term.ReadMemory.Acquire(context.Background(), totalSize, readAdmissionTimeout) {
+			return errReadMemory
+		}
+		defer term.ReadMemory.Release(totalSize)
+	}
+	sched.RunLimited(term.Scheduler, len(indexes), stagedReadConcurrency, func(position int) {
+		index := indexes[position]
+		entry := c.states[index].entry
+		term.State.RLock()
+		ref, isStaged := term.State.FindPayloadRef(entry.Location.PayloadIndex)
+		term.State.RUnlock()
+		if !isStaged {
+			return
+		}
+		if data, err := term.Replica.ReadPayload(ref, entry.Location.Offset, entry.Info.Size, entry.Info.Checksum, device.CauseRead); err == nil {
+			c.tiles[index].Data = data
+		}
+	})
+	return nil
+}
