@@ -19,6 +19,8 @@ const (
 	Repair
 	// Restore is the staged payloads that are copied to another replica.
 	Restore
+	// Snapshot is the index entries that a node sends to new replicas, or receives for its own.
+	Snapshot
 	// Compaction is the stripes that compaction writes. Its base rate comes from SetBaseRate.
 	Compaction
 	// Delete is batch deletes, in tiles.
@@ -42,6 +44,7 @@ var defaultLimits = [classCount]classLimits{
 	StripeSend: {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
 	Repair:     {baseRate: 32 << 20, minFactor: minFactor, maxFactor: maxFactor},
 	Restore:    {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
+	Snapshot:   {baseRate: 64 << 20, minFactor: minFactor, maxFactor: 2, burst: 20 * time.Millisecond},
 	// Leaders look for compactions twice a second.
 	Compaction: {baseRate: 1, minFactor: 1, maxFactor: 2, burst: 500 * time.Millisecond},
 	// A longer pause would shrink the sender's window, which causes refusals.

@@ -5,7 +5,7 @@
 // The first byte of a key selects its owner: 'r' replication, 'c' control, 's' a data shard, 'b' the node's
 // write budget. Byte 0 is reserved for this package.
 //
-// Only Flush and Compact block in the sense of package sched; the other methods may be called
+// Only Flush, Compact and a Loader block in the sense of package sched; the other methods may be called
 // with a mutex held. Any error means that the store is corrupt or that its device has failed.
 package kv
 
@@ -48,6 +48,20 @@ type Batch interface {
 	Commit() error
 }
 
+// Loader adds many keys to spans that hold none, at a fraction of the cost of batches. It is not
+// atomic: keys may become visible before Commit, but never durable without the batches that were
+// committed before NewLoader. It ends with Commit or Abort, and its methods may block.
+type Loader interface {
+	// Add takes keys in ascending order, and copies its arguments.
+	Add(key, value []byte) error
+	// EndTable makes the next key start a new file.
+	EndTable() error
+	// Commit makes all keys visible, like a batch.
+	Commit() error
+	// Abort drops the keys that are not visible yet.
+	Abort() error
+}
+
 // Snapshot is a fixed state of the store.
 type Snapshot interface {
 	Reader
@@ -58,6 +72,7 @@ type Snapshot interface {
 type Store interface {
 	Reader
 	NewBatch() Batch
+	NewLoader() Loader
 	NewSnapshot() Snapshot
 	// Flush makes all batches durable that were committed before the call.
 	Flush() error
@@ -66,6 +81,8 @@ type Store interface {
 	// IsolateSpans replaces the spans inside within whose keys should share no file with other keys.
 	// It affects only the bytes written, and is forgotten at a restart.
 	IsolateSpans(within Span, spans []Span)
+	// FindTableEnd returns the least bound of an isolated span that is above key, or nil.
+	FindTableEnd(key []byte) []byte
 	// IsOverloaded reports that Commit will soon stall, so that new writes should wait.
 	IsOverloaded() bool
 }

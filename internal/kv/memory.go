@@ -14,6 +14,7 @@ import (
 const (
 	// maxUnflushedBatches bounds the states that Memory keeps for Crash.
 	maxUnflushedBatches = 4096
+	memoryTableKeyCount = 8
 	memoryFlushTime     = 500 * time.Microsecond
 )
 
@@ -121,6 +122,8 @@ func (s *memoryStore) Compact(Span) error { return s.Flush() }
 
 func (*memoryStore) IsolateSpans(Span, []Span) {}
 
+func (*memoryStore) FindTableEnd([]byte) []byte { return nil }
+
 func (s *memoryStore) IsOverloaded() bool {
 	s.memory.mutex.Lock()
 	defer s.memory.mutex.Unlock()
@@ -158,6 +161,26 @@ func (b *memoryBatch) Commit() error {
 		}
 	})
 }
+
+func (s *memoryStore) NewLoader() Loader { return &memoryLoader{memoryBatch{store: s}} }
+
+// memoryLoader commits every few keys, so that a crash or Abort leaves a part of them.
+type memoryLoader struct{ memoryBatch }
+
+func (l *memoryLoader) Add(key, value []byte) error {
+	l.Set(key, value)
+	if len(l.changes) < memoryTableKeyCount {
+		return nil
+	}
+	return l.EndTable()
+}
+
+func (l *memoryLoader) EndTable() error {
+	defer func() { l.changes = nil }()
+	return l.Commit()
+}
+
+func (*memoryLoader) Abort() error { return nil }
 
 type memorySnapshot struct {
 	root *treap

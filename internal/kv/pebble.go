@@ -40,6 +40,8 @@ type Pebble struct {
 	database      *pebble.DB
 	compactions   compactionScheduler
 	boundaries    tableBoundaries
+	// loadedTableCount numbers the tables of all loaders.
+	loadedTableCount atomic.Uint64
 
 	// lifetime ends at the first failure, which is its cause, or at Close.
 	lifetime    context.Context
@@ -104,7 +106,7 @@ func (p *Pebble) openDatabase() (err error) {
 		p.database, err = pebble.Open(p.path, p.engineOptions)
 	}
 	if err == nil && !p.options.IsReadOnly {
-		if err = p.verifyFlushCount(); err != nil {
+		if err = errors.Join(p.verifyFlushCount(), p.removeLoadedTables()); err != nil {
 			_ = p.database.Close()
 		}
 	}

@@ -31,12 +31,18 @@ func (p *Pebble) IsolateSpans(within Span, spans []Span) {
 	b.keys = slices.Replace(b.keys, first, last, keys...)
 }
 
-// findNext is a pebble.SpanPolicyFunc.
-func (b *tableBoundaries) findNext(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+// FindTableEnd implements Store.
+func (p *Pebble) FindTableEnd(key []byte) []byte {
+	b := &p.boundaries
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if index, _ := slices.BinarySearch(b.keys, string(start)+"\x00"); index < len(b.keys) {
-		end = []byte(b.keys[index])
+	if index, _ := slices.BinarySearch(b.keys, string(key)+"\x00"); index < len(b.keys) {
+		return []byte(b.keys[index])
 	}
-	return pebble.SpanPolicy{}, end, nil
+	return nil
+}
+
+// findSpanPolicy is a pebble.SpanPolicyFunc.
+func (p *Pebble) findSpanPolicy(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	return pebble.SpanPolicy{}, p.FindTableEnd(start), nil
 }

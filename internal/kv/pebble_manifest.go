@@ -9,9 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -74,10 +71,9 @@ func (p *Pebble) ingestFillerTables() error {
 }
 
 func (p *Pebble) writeFillerTable(path string, index int) error {
-	file, err := p.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	writer, err := p.createTable(path, 0)
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), p.engineOptions.MakeWriterOptions(0, p.database.TableFormat()))
 	return errors.Join(writer.Delete(binary.BigEndian.AppendUint32(slices.Clone(fillerSpan.Start), uint32(index))), writer.Close())
 }

@@ -100,7 +100,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = p.compactions
-	options.Experimental.SpanPolicyFunc = p.boundaries.findNext
+	options.Experimental.SpanPolicyFunc = p.findSpanPolicy
 	// With random keys, this rewrites a third less than the default of 10.
 	options.Experimental.LevelMultiplier = 4
 	options.Experimental.FileCacheShards = 4

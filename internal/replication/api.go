@@ -155,7 +155,7 @@ type Replica interface {
 
 // Application supplies the state machines of a node.
 type Application interface {
-	// GetSpans returns the disjoint key spans that hold all applied state of a group.
+	// GetSpans returns the disjoint key spans that hold all applied state of a group, in ascending order.
 	GetSpans(shard clustermap.Shard) []kv.Span
 	// NewStateMachine is called when a replica is created or reopened. Only the ID and the Range
 	// of shard are set.

@@ -111,7 +111,17 @@ func readDescriptor(store kv.Reader, shard clustermap.ShardID) (descriptor, erro
 func (h *Host) clearState(replacement *descriptor) error {
 	batch := h.config.Store.NewBatch()
 	for _, span := range h.config.Application.GetSpans(replacement.shard) {
-		batch.DeleteSpan(span)
+		iterator, err := h.config.Store.NewIterator(span)
+		if err != nil {
+			return err
+		}
+		// A range tombstone slows all reads of its memtable, and keeps the tables of a snapshot in level 0.
+		if iterator.SeekGE(span.Start) {
+			batch.DeleteSpan(span)
+		}
+		if err := iterator.Close(); err != nil {
+			return err
+		}
 	}
 	replacement.writeAll(batch)
 	return batch.Commit()

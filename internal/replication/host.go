@@ -47,7 +47,7 @@ type Config struct {
 	// CheckpointLogSize is the memory of new log entries that triggers a checkpoint. As much again
 	// is kept for followers that lag. The default is 64 MiB.
 	CheckpointLogSize int64
-	// SnapshotChunkSize is the size of one snapshot request. The default is 1 MiB.
+	// SnapshotChunkSize is the size of one snapshot request. The default is 256 KiB.
 	SnapshotChunkSize int
 	// ScrubInterval is the pause between two verifications of all payloads. The default is one hour.
 	ScrubInterval time.Duration
@@ -73,9 +73,10 @@ type Host struct {
 	failure   atomic.Pointer[error]
 
 	// structureLock serializes checkpoints and the creation and destruction of replicas.
-	structureLock *sched.Semaphore
-	snapshotSlots *sched.Semaphore
-	restoreBytes  *sched.Semaphore
+	structureLock     *sched.Semaphore
+	restoreBytes      *sched.Semaphore
+	outgoingSnapshots *sched.Semaphore
+	incomingSnapshots snapshotSlots
 
 	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal sched.Signal
 
@@ -117,13 +118,13 @@ type Host struct {
 func Open(config Config) (*Host, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.CheckpointLogSize = cmp.Or(config.CheckpointLogSize, 64<<20)
-	config.SnapshotChunkSize = cmp.Or(config.SnapshotChunkSize, 1<<20)
+	config.SnapshotChunkSize = cmp.Or(config.SnapshotChunkSize, 256<<10)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
 	config.StagingCode = cmp.Or(config.StagingCode, maxDataCount)
 	scheduler := config.Scheduler
 	h := &Host{
 		config: config, scheduler: scheduler, structureLock: sched.NewSemaphore(scheduler, 1),
-		snapshotSlots: sched.NewSemaphore(scheduler, maxConcurrentSnapshots), restoreBytes: sched.NewSemaphore(scheduler, maxRestoreBytes),
+		outgoingSnapshots: sched.NewSemaphore(scheduler, maxOutgoingSnapshots), restoreBytes: sched.NewSemaphore(scheduler, maxRestoreBytes),
 		pollSignal: scheduler.NewSignal(), timerSignal: scheduler.NewSignal(),
 		durableSignal: scheduler.NewSignal(), checkpointSignal: scheduler.NewSignal(),
 		deferredApplySignal: scheduler.NewSignal(),
@@ -254,9 +255,12 @@ func (h *Host) closeIfEmpty(key replicaKey) (isEmpty bool) {
 	acquireLock(r.stateLock)
 	r.runLocked(func() {
 		if isEmpty = r.node == nil; isEmpty {
-			r.state, r.installing = stateRemoved, nil
+			r.state = stateRemoved
 		}
 	})
+	if isEmpty {
+		r.discardIncoming()
+	}
 	r.stateLock.Release(1)
 	if isEmpty {
 		r.closeReplica()

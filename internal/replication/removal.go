@@ -85,7 +85,7 @@ func (r *replica) closeReplica() (tombstone descriptor) {
 		r.updateRole()
 		tombstone = r.getDescriptor()
 	})
-	r.installing = nil
+	r.discardIncoming()
 	r.stopMachineLeading()
 	if r.machine != nil {
 		r.machine.Close()

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/wire"
@@ -16,17 +17,23 @@ import (
 
 // A snapshot is a sequence of calls. Each has a random transfer ID and a chunk number. Chunk 0 has
 // a snapshotOffer; its response tells whether the rest is needed. The others have a flag for the
-// last chunk, and then prefix-compressed keys with their values.
+// last chunk, and then prefix-compressed keys with their values, in ascending order. A chunk without
+// keys marks the end of a table in the sender's store.
 //
 // The recipient overwrites its spans in place. It keeps its log and goes on voting meanwhile, so an
 // interrupted snapshot costs no vote, and the next leader sends another.
 
 const (
-	maxConcurrentSnapshots = 4
-	overloadPause          = 20 * time.Millisecond
+	maxOutgoingSnapshots = 4
+	overloadPause        = 20 * time.Millisecond
+	// maxOfferDelay bounds the wait of an offer for a slot, during which it occupies one of its sender's.
+	maxOfferDelay = time.Second
 )
 
-var errSnapshotRefused = errors.New("snapshot is stale or addressed to another replica")
+var (
+	errSnapshotRefused = errors.New("snapshot is stale or addressed to another replica")
+	errNoSnapshotSlot  = errors.New("node is receiving too many snapshots")
+)
 
 type snapshotOffer struct {
 	leader replicaID
@@ -53,6 +60,8 @@ func readSnapshotOffer(reader *wire.Reader) (offer snapshotOffer, err error) {
 type incomingSnapshot struct {
 	snapshotOffer
 	transferID, nextChunk uint64
+	loader                kv.Loader
+	lastKey               []byte
 }
 
 func (r *replica) startSnapshot(f *follower) {
@@ -84,8 +93,8 @@ type snapshotSender struct {
 
 func (s *snapshotSender) sendSnapshot() (err error) {
 	r, h := s.replica, s.replica.host
-	acquireLock(h.snapshotSlots)
-	defer h.snapshotSlots.Release(1)
+	acquireLock(h.outgoingSnapshots)
+	defer h.outgoingSnapshots.Release(1)
 	offer := snapshotOffer{leader: r.key.id, term: s.term}
 	r.runLocked(func() { offer.logBase = entryID{r.log.baseTerm, r.log.baseIndex} })
 	state := h.config.Store.NewSnapshot()
@@ -111,19 +120,34 @@ func (s *snapshotSender) sendSpan(state kv.Reader, span kv.Span) (err error) {
 	if err != nil {
 		return h.checkStorage(err)
 	}
+	tableEnd := h.config.Store.FindTableEnd(span.Start)
 	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
+		if tableEnd != nil && bytes.Compare(iterator.Key(), tableEnd) >= 0 {
+			tableEnd = h.config.Store.FindTableEnd(iterator.Key())
+			err = s.endTable()
+		}
 		s.chunk = wire.AppendBytes(wire.AppendKey(s.chunk, s.previousKey, iterator.Key()), iterator.Value())
 		s.previousKey = append(s.previousKey[:0], iterator.Key()...)
-		if len(s.chunk) >= h.config.SnapshotChunkSize {
+		if err == nil && len(s.chunk) >= h.config.SnapshotChunkSize {
 			err = s.flushRecords(false)
 		}
 	}
 	return errors.Join(err, h.checkStorage(iterator.Close()))
 }
 
+func (s *snapshotSender) endTable() error {
+	if len(s.chunk) > 0 {
+		if err := s.flushRecords(false); err != nil {
+			return err
+		}
+	}
+	return s.flushRecords(false)
+}
+
 func (s *snapshotSender) flushRecords(isLast bool) error {
+	s.replica.host.config.Governor.Wait(admission.Snapshot, int64(len(s.chunk)))
 	_, err := s.sendChunk(wire.AppendBool(nil, isLast), s.chunk)
-	s.chunk, s.previousKey = nil, nil
+	s.chunk, s.previousKey = make([]byte, 0, cap(s.chunk)), nil
 	return err
 }
 
@@ -141,6 +165,7 @@ func (s *snapshotSender) sendChunk(parts ...[]byte) ([]byte, error) {
 func (h *Host) handleSnapshot(key replicaKey, reader *wire.Reader) ([]byte, error) {
 	transferID, chunkNumber := reader.Uint64(), reader.Uvarint()
 	if chunkNumber > 0 {
+		h.config.Governor.Wait(admission.Snapshot, int64(reader.Len()))
 		for h.config.Store.IsOverloaded() {
 			sched.Sleep(h.scheduler, overloadPause)
 		}
@@ -163,8 +188,12 @@ func (h *Host) handleSnapshot(key replicaKey, reader *wire.Reader) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	isNeeded, err := r.beginInstall(&incomingSnapshot{snapshotOffer: offer, transferID: transferID, nextChunk: 1})
-	return wire.AppendBool(nil, isNeeded), err
+	for deadline := h.scheduler.Now() + maxOfferDelay; ; sched.Sleep(h.scheduler, overloadPause) {
+		isNeeded, err := r.beginInstall(&incomingSnapshot{snapshotOffer: offer, transferID: transferID, nextChunk: 1})
+		if !errors.Is(err, errNoSnapshotSlot) || h.scheduler.Now() >= deadline {
+			return wire.AppendBool(nil, isNeeded), err
+		}
+	}
 }
 
 // ensureReplica creates an empty replica unless it exists. One with a lower ID has been removed,
@@ -208,6 +237,8 @@ func (r *replica) beginInstall(incoming *incomingSnapshot) (isNeeded bool, err e
 			r.acknowledgeOffer(&incoming.snapshotOffer)
 		case incoming.descriptor.applied.index < r.applied.index:
 			err = errSnapshotRefused
+		case !r.host.incomingSnapshots.use(r.key.shard, r.host.scheduler.Now()):
+			err = errNoSnapshotSlot
 		default:
 			if r.node != nil && incoming.term > r.term {
 				r.stepLocal(raftpb.MsgAppResp, incoming.term)
@@ -220,8 +251,21 @@ func (r *replica) beginInstall(incoming *incomingSnapshot) (isNeeded bool, err e
 		return false, err
 	}
 	r.stopMachineLeading()
+	r.discardIncoming()
+	if err := r.host.checkStorage(r.host.clearState(&stored)); err != nil {
+		return false, err
+	}
+	incoming.loader = r.host.config.Store.NewLoader()
 	r.installing = incoming
-	return true, r.host.checkStorage(r.host.clearState(&stored))
+	return true, nil
+}
+
+// discardIncoming ends the snapshot that is being received, if any. The caller holds stateLock.
+func (r *replica) discardIncoming() {
+	if r.installing != nil {
+		_ = r.host.checkStorage(r.installing.loader.Abort()) // That takes the SSD out of service.
+		r.installing = nil
+	}
 }
 
 // acknowledgeOffer steps an append at the leader's log base. Raft accepts it, or answers with its
@@ -239,31 +283,55 @@ func (r *replica) installChunk(transferID, chunkNumber uint64, reader *wire.Read
 	if incoming == nil || incoming.transferID != transferID || incoming.nextChunk != chunkNumber {
 		return errSnapshotRefused
 	}
-	isLast, batch, spans := reader.Bool(), h.config.Store.NewBatch(), h.config.Application.GetSpans(r.shard)
-	for key := []byte(nil); reader.Len() > 0; {
-		key = append(key[:reader.Int(len(key))], reader.Bytes()...)
-		if value := reader.Bytes(); slices.ContainsFunc(spans, func(span kv.Span) bool {
-			return bytes.Compare(key, span.Start) >= 0 && bytes.Compare(key, span.End) < 0
-		}) {
-			batch.Set(key, value)
-		} else {
-			reader.Fail()
-		}
-	}
-	if incoming.nextChunk++; reader.Err() != nil || isLast {
-		r.installing = nil
-	}
-	if isLast && reader.Err() == nil {
-		incoming.descriptor.writeAll(batch)
-	}
-	if err := errors.Join(h.checkStorage(batch.Commit()), reader.Err()); err != nil || !isLast {
+	incoming.nextChunk++
+	// A transfer that has lost its slot continues without one.
+	h.incomingSnapshots.use(r.key.shard, h.scheduler.Now())
+	isLast := reader.Bool()
+	err := h.checkStorage(incoming.loadRecords(reader, h.config.Application.GetSpans(r.shard)))
+	if err = errors.Join(err, reader.Err()); err != nil {
+		r.discardIncoming()
 		return err
 	}
-	return h.checkStorage(r.finishInstall(&incoming.snapshotOffer))
+	if !isLast {
+		return nil
+	}
+	r.installing = nil
+	h.incomingSnapshots.release(r.key.shard)
+	return h.checkStorage(r.finishInstall(incoming))
 }
 
-func (r *replica) finishInstall(offer *snapshotOffer) error {
-	applied := offer.descriptor.applied
+// loadRecords returns the errors of the store. A key that is out of order or outside spans fails reader.
+func (s *incomingSnapshot) loadRecords(reader *wire.Reader, spans []kv.Span) error {
+	if reader.Len() == 0 {
+		return s.loader.EndTable()
+	}
+	for key := []byte(nil); reader.Len() > 0; {
+		key = append(key[:reader.Int(len(key))], reader.Bytes()...)
+		value := reader.Bytes()
+		if bytes.Compare(key, s.lastKey) <= 0 || !slices.ContainsFunc(spans, func(span kv.Span) bool {
+			return bytes.Compare(key, span.Start) >= 0 && bytes.Compare(key, span.End) < 0
+		}) {
+			reader.Fail()
+			return nil
+		}
+		s.lastKey = append(s.lastKey[:0], key...)
+		if err := s.loader.Add(key, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replica) finishInstall(incoming *incomingSnapshot) error {
+	offer, applied := &incoming.snapshotOffer, incoming.descriptor.applied
+	if err := incoming.loader.Commit(); err != nil {
+		return err
+	}
+	batch := r.host.config.Store.NewBatch()
+	offer.descriptor.writeAll(batch)
+	if err := batch.Commit(); err != nil {
+		return err
+	}
 	if err := r.host.config.Store.Flush(); err != nil {
 		return err
 	}
