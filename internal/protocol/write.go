@@ -48,15 +48,33 @@ type Mutation struct {
 	Key         string
 	Condition   Condition
 	ExpectedMD5 [md5.Size]byte
-	// Info is unused by a delete. The leader sets ModifiedAt.
+	// Info is unused by a delete. The leader sets ModifiedAt, unless IsBackdated.
 	Info tile.Info
+	// IsBackdated makes a put keep Info.ModifiedAt, if that is before the time of the write. It needs
+	// feature level 2.
+	IsBackdated bool
 	// Data is the content of a put, of Info.Size bytes.
 	Data []byte
 }
 
+// backdatedFlag is the highest bit of the nibble that has the kind.
+const backdatedFlag = 0x08
+
+// GetModifiedAt returns the time of the tile that a put stores at writtenAt.
+func (m *Mutation) GetModifiedAt(writtenAt int64) int64 {
+	if m.IsBackdated {
+		return min(m.Info.ModifiedAt, writtenAt)
+	}
+	return writtenAt
+}
+
 // AppendHeader appends all fields but Data, with the key compressed against previousKey.
 func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
-	buffer = wire.AppendKey(append(buffer, byte(m.Kind)|byte(m.Condition)<<4), previousKey, m.Key)
+	flags := byte(m.Kind) | byte(m.Condition)<<4
+	if m.IsBackdated {
+		flags |= backdatedFlag
+	}
+	buffer = wire.AppendKey(append(buffer, flags), previousKey, m.Key)
 	if m.Condition == ConditionMD5 {
 		buffer = append(buffer, m.ExpectedMD5[:]...)
 	}

@@ -51,7 +51,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 		}
 		switch mutation.Kind {
 		case protocol.MutationPut:
-			mutation.Info.ModifiedAt = o.ModifiedAt
+			mutation.Info.ModifiedAt = mutation.GetModifiedAt(o.ModifiedAt)
 			c.putTile(target, tileindex.Entry{Location: stored, Info: mutation.Info})
 		case protocol.MutationSetAttributes:
 			target.Entry.Info.Attributes = tile.ReplaceAttributes(target.Entry.Info.Attributes, mutation.Info.Attributes)
