@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"strings"
 	"sync"
@@ -15,13 +14,13 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/client"
-	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/sigv4"
 )
 
 const (
 	s3Timeout         = 30 * time.Second
 	maxConnections    = 1024 // for each endpoint
+	maxIdleTime       = 50 * time.Second
 	dialFailureDelay  = time.Second
 	maxErrorBodyBytes = 300
 )
@@ -53,6 +52,8 @@ type S3 struct {
 type endpoint struct {
 	scheme, host string
 	client       *fasthttp.HostClient
+	// limit is nil without TLS.
+	limit *connectionLimit
 	// skippedUntil is in Unix nanoseconds.
 	skippedUntil atomic.Int64
 }
@@ -80,9 +81,13 @@ func NewS3(config S3Config) (*S3, error) {
 			return nil, fmt.Errorf("S3 endpoint %q is invalid; expected http://HOST:PORT or https://HOST:PORT", text)
 		}
 		isTLS := parsed.Scheme == "https"
-		s.endpoints = append(s.endpoints, &endpoint{scheme: parsed.Scheme, host: parsed.Host, client: &fasthttp.HostClient{
+		var limit *connectionLimit
+		if isTLS {
+			limit = newConnectionLimit(time.Tick(handshakeInterval))
+		}
+		s.endpoints = append(s.endpoints, &endpoint{scheme: parsed.Scheme, host: parsed.Host, limit: limit, client: &fasthttp.HostClient{
 			Addr: fasthttp.AddMissingPort(parsed.Host, isTLS), IsTLS: isTLS, TLSConfig: config.TLS, Dial: dialEndpoint,
-			MaxConns: maxConnections, MaxConnWaitTimeout: s3Timeout, ReadTimeout: s3Timeout, WriteTimeout: s3Timeout,
+			MaxIdleConnDuration: maxIdleTime, MaxConns: maxConnections, MaxConnWaitTimeout: s3Timeout, ReadTimeout: s3Timeout, WriteTimeout: s3Timeout,
 			ReadBufferSize: 32 << 10, WriteBufferSize: 32 << 10, MaxIdemponentCallAttempts: 1,
 			NoDefaultUserAgentHeader: true, DisablePathNormalizing: true,
 			// As in net/http. The default would keep using every connection that a burst has opened.
@@ -90,14 +95,6 @@ func NewS3(config S3Config) (*S3, error) {
 		}})
 	}
 	return s, nil
-}
-
-func dialEndpoint(address string) (net.Conn, error) {
-	socket, err := fasthttp.DialDualStack(address)
-	if err != nil {
-		return nil, err
-	}
-	return rawsocket.NewConn(socket.(*net.TCPConn))
 }
 
 // send performs one request, and passes the body of a successful response to consume, if not nil.
@@ -109,10 +106,8 @@ func (s *S3) send(ctx context.Context, request sigv4.Request, body []byte, consu
 	defer s.exchanges.Put(e)
 	var err error
 	for range s.endpoints {
-		now := time.Now()
-		selected := s.selectEndpoint(now)
-		e.buildRequest(selected, request, body, now)
-		err = selected.client.Do(&e.request, &e.response)
+		selected := s.selectEndpoint(time.Now())
+		err = e.run(selected, request, body)
 		if err == nil {
 			if err = getStatusError(&e.response); err == nil && consume != nil {
 				err = consume(e.response.Body())
@@ -122,7 +117,7 @@ func (s *S3) send(ctx context.Context, request sigv4.Request, body []byte, consu
 		if _, isDialError := errors.AsType[*fasthttp.ErrDialWithUpstream](err); !isDialError {
 			return fmt.Errorf("%w: %s: %w", ErrConnectionFailed, selected.host, err)
 		}
-		selected.skippedUntil.Store(now.Add(dialFailureDelay).UnixNano())
+		selected.skippedUntil.Store(time.Now().Add(dialFailureDelay).UnixNano())
 	}
 	return fmt.Errorf("%w: %w", client.ErrRefused, err)
 }
@@ -136,6 +131,19 @@ func (s *S3) selectEndpoint(now time.Time) (selected *endpoint) {
 		}
 	}
 	return selected
+}
+
+func (e *exchange) run(to *endpoint, request sigv4.Request, body []byte) error {
+	if to.limit != nil {
+		to.limit.acquire()
+		defer to.limit.release()
+	}
+	e.buildRequest(to, request, body, time.Now())
+	for {
+		if err := to.client.Do(&e.request, &e.response); !errors.Is(err, errClosedWhileIdle) {
+			return err
+		}
+	}
 }
 
 func (e *exchange) buildRequest(to *endpoint, request sigv4.Request, body []byte, now time.Time) {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"stripeseal/client"
 )
@@ -69,5 +70,22 @@ func TestS3RefusesInvalidEndpoints(t *testing.T) {
 		if _, err := NewS3(S3Config{Endpoints: []string{endpoint}}); err == nil {
 			t.Errorf("endpoint %q was accepted", endpoint)
 		}
+	}
+}
+
+func TestS3DoesNotUseAConnectionThatClosedWhileIdle(t *testing.T) {
+	var requestCount atomic.Int64
+	server := startStatusServer(t, &requestCount)
+	store, err := NewS3(S3Config{Endpoints: []string{server.URL}, Bucket: "bucket"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := putKey(t, store, "200"); err != nil {
+		t.Fatal(err)
+	}
+	server.CloseClientConnections()
+	time.Sleep(idleCheckTime)
+	if err := putKey(t, store, "200"); err != nil || requestCount.Load() != 2 {
+		t.Errorf("error %v after %d requests; expected none after 2", err, requestCount.Load())
 	}
 }

@@ -1,0 +1,36 @@
+package target
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestConnectionLimitGrowsAtABoundedRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := newConnectionLimit(time.Tick(handshakeInterval))
+		var admittedCount atomic.Int64
+		done := make(chan struct{})
+		for range 2 * maxConnections {
+			go func() {
+				limit.acquire()
+				admittedCount.Add(1)
+				<-done
+				limit.release()
+			}()
+		}
+		expectAdmitted := func(delay time.Duration, expected int64) {
+			time.Sleep(delay)
+			synctest.Wait()
+			if actual := admittedCount.Load(); actual != expected {
+				t.Errorf("%d requests are admitted after another %v; expected %d", actual, delay, expected)
+			}
+		}
+		expectAdmitted(0, initialTLSConnections)
+		expectAdmitted(10*handshakeInterval, initialTLSConnections+10)
+		expectAdmitted(time.Minute, maxConnections)
+		close(done)
+		expectAdmitted(0, 2*maxConnections)
+	})
+}
