@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"math"
 	"math/bits"
 	"sync"
 	"time"
@@ -28,12 +29,16 @@ const (
 )
 
 const (
-	// A read belongs to the burst for one to two burstPeriod, and to the trail likewise.
+	// A read belongs to the burst for one to two burstPeriod, and to the trail likewise. If it had a
+	// neighbor in the burst, it then belongs to the groups likewise.
 	burstPeriod = 128 * time.Millisecond
+	groupPeriod = time.Second
 	trailPeriod = 2 * time.Second
 
 	minPatchLength       = 3
 	minViewportTileCount = 20
+	// minLatePatchLength is longer, because the groups collect the chance pairs of many bursts.
+	minLatePatchLength = 4
 	// minScanLength adjacent tiles of a burst are wider than a screen.
 	minScanLength = 24
 	// minScanTrailCount is of the up to 192 tiles around a read, in its row or its column.
@@ -102,12 +107,37 @@ func (s *lineSet) addTile(position linePosition) {
 
 func (s *lineSet) getBlock(block uint64) uint64 { return s.current[block] | s.previous[block] }
 
-// measureRun returns the number of adjacent tiles that include position, up to 64 on each side.
-func (s *lineSet) measureRun(position linePosition) int {
-	own := s.getBlock(position.block)
-	after := own>>position.bit | s.getBlock(position.block+1)<<(64-position.bit)
-	before := own<<(64-position.bit) | s.getBlock(position.block-1)>>position.bit
-	return bits.TrailingZeros64(^(after | 1)) + bits.LeadingZeros64(^before)
+// addGroups adds the tiles of burst that have a neighbor in their line. It ignores the order of the
+// blocks, so that the simulation stays reproducible.
+func (s *lineSet) addGroups(burst *lineSet, blocks map[uint64]uint64) {
+	if len(s.current) >= maxLineBlockCount {
+		return
+	}
+	for block, tiles := range blocks {
+		all := burst.getBlock(block)
+		neighbors := all<<1 | all>>1 | burst.getBlock(block-1)>>63 | burst.getBlock(block+1)<<63
+		if tiles&neighbors != 0 {
+			s.current[block] |= tiles & neighbors
+		}
+	}
+}
+
+// measureRuns returns the numbers of adjacent tiles in the row and the column of point, which count as
+// including it, up to 64 on each side. getBlock returns the tiles.
+func measureRuns(point gridPoint, getBlock func(block uint64) uint64) (width, height int) {
+	var runs [2]int
+	for index, position := range point.getLines() {
+		own := getBlock(position.block)
+		after := own>>position.bit | getBlock(position.block+1)<<(64-position.bit)
+		before := own<<(64-position.bit) | getBlock(position.block-1)>>position.bit
+		runs[index] = bits.TrailingZeros64(^(after | 1)) + bits.LeadingZeros64(^before)
+	}
+	return runs[0], runs[1]
+}
+
+// isViewport reports whether runs of these lengths form a rectangle that is no band of a scan.
+func isViewport(width, height int) bool {
+	return min(width, height) >= minPatchLength && max(width, height) < minScanLength && width*height >= minViewportTileCount
 }
 
 func (s *lineSet) countAround(position linePosition) int {
@@ -115,8 +145,69 @@ func (s *lineSet) countAround(position linePosition) int {
 }
 
 type trackerPartition struct {
-	mutex        sync.Mutex
-	burst, trail lineSet
+	mutex                sync.Mutex
+	burst, groups, trail lineSet
+}
+
+func (p *trackerPartition) advanceTo(now time.Duration) {
+	p.groups.advanceTo(int64(now / groupPeriod))
+	p.trail.advanceTo(int64(now / trailPeriod))
+	period := int64(now / burstPeriod)
+	if age := period - p.burst.period; age > 0 && age <= int64(2*groupPeriod/burstPeriod) {
+		p.groups.addGroups(&p.burst, p.burst.previous)
+		if age > 1 {
+			p.groups.addGroups(&p.burst, p.burst.current)
+		}
+	}
+	p.burst.advanceTo(period)
+}
+
+// isInViewportOnScan reports whether point is where a scan's row or column crosses a viewport. A
+// neighbor is then in the viewport alone.
+func (p *trackerPartition) isInViewportOnScan(point gridPoint, isRow bool) bool {
+	for _, step := range [...]uint64{1, math.MaxUint64} {
+		neighbor := point
+		if isRow {
+			neighbor.row += step
+		} else {
+			neighbor.column += step
+		}
+		if isViewport(measureRuns(neighbor, p.burst.getBlock)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *trackerPartition) classifyPoint(point gridPoint) readShape {
+	width, height := measureRuns(point, p.burst.getBlock)
+	if max(width, height) >= minPatchLength {
+		return p.classifyRuns(point, width, height)
+	}
+	// The rest of its viewport may have arrived in an earlier burst, unless the tile was read with it.
+	if row := point.getLines()[0]; p.groups.getBlock(row.block)>>row.bit&1 != 0 {
+		return shapeSample
+	}
+	width, height = measureRuns(point, func(block uint64) uint64 { return p.burst.getBlock(block) | p.groups.getBlock(block) })
+	if max(width, height) < minLatePatchLength {
+		return shapeSample
+	}
+	if shape := p.classifyRuns(point, width, height); shape != shapeScan {
+		return shape
+	}
+	return shapeSample
+}
+
+func (p *trackerPartition) classifyRuns(point gridPoint, width, height int) readShape {
+	lines := point.getLines()
+	switch {
+	case isViewport(width, height), max(width, height) >= minScanLength && p.isInViewportOnScan(point, width > height):
+		return shapeViewport
+	case max(width, height) >= minScanLength, max(p.trail.countAround(lines[0]), p.trail.countAround(lines[1])) >= minScanTrailCount:
+		return shapeScan
+	default:
+		return shapePatch
+	}
 }
 
 // shapeTracker remembers the recent reads of a node's shards. The zero value is ready for use.
@@ -128,8 +219,7 @@ type shapeTracker struct {
 func (t *shapeTracker) lockPartition(point gridPoint, now time.Duration) *trackerPartition {
 	partition := &t.partitions[point.plane%trackerPartitionCount]
 	partition.mutex.Lock()
-	partition.burst.advanceTo(int64(now / burstPeriod))
-	partition.trail.advanceTo(int64(now / trailPeriod))
+	partition.advanceTo(now)
 	return partition
 }
 
@@ -153,20 +243,7 @@ func (t *shapeTracker) classifyTile(account uint32, key tile.RoutingKey, now tim
 	point := newGridPoint(account, key)
 	partition := t.lockPartition(point, now)
 	defer partition.mutex.Unlock()
-	lines := point.getLines()
-	width, height := partition.burst.measureRun(lines[0]), partition.burst.measureRun(lines[1])
-	switch length := max(width, height); {
-	case length < minPatchLength:
-		return shapeSample
-	case length >= minScanLength:
-		return shapeScan
-	case min(width, height) >= minPatchLength && width*height >= minViewportTileCount:
-		return shapeViewport
-	case max(partition.trail.countAround(lines[0]), partition.trail.countAround(lines[1])) >= minScanTrailCount:
-		return shapeScan
-	default:
-		return shapePatch
-	}
+	return partition.classifyPoint(point)
 }
 
 // classifyReads returns the highest shape of the first, middle and last of reads, which are recorded.

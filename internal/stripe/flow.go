@@ -21,10 +21,10 @@ const (
 	// maxBulkStartDelay is the time after which a bulk call starts no more reads. Its caller gets the
 	// tiles so far and asks for the rest, instead of timing out.
 	maxBulkStartDelay = 2 * time.Second
-	// A waiting read is classified again at intervals of promotionInterval, which exceeds the time of
-	// an idle disk, until its burst is over.
-	promotionInterval   = 15 * time.Millisecond
-	promotionCheckCount = 4
+	// A waiting read is classified again after minPromotionInterval, which exceeds the time of an idle
+	// disk, and then each time its wait has doubled or grown by maxPromotionInterval.
+	minPromotionInterval = 15 * time.Millisecond
+	maxPromotionInterval = burstPeriod
 )
 
 var (
@@ -135,10 +135,9 @@ func (s *store) readForFlow(e *extent, layout *segment.Layout, reading flow) {
 // It returns the last flow of the call.
 func (s *store) promoteWhileWaiting(reader Reader, reads []TileRead, pending []pendingTile) flow {
 	current := pending[0].flow
-	for range promotionCheckCount {
-		if s.waitForExtents(pending, promotionInterval) {
-			break
-		}
+	for waited, interval := time.Duration(0), minPromotionInterval; !s.waitForExtents(pending, interval); {
+		waited += interval
+		interval = min(waited, maxPromotionInterval)
 		current.shape = max(current.shape, s.classifyReads(reader, reads).shape)
 		promoted := current
 		for index := range pending {

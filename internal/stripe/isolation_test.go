@@ -3,6 +3,7 @@ package stripe
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,18 +26,23 @@ func TestShapesOfReads(t *testing.T) {
 		earlier, reads []TileRead
 		expected       readShape
 	}{
-		"one tile":                 {nil, newGridReads(5, 5, 1, 1), shapeSample},
-		"2x2 patch":                {nil, newGridReads(63, 63, 2, 2), shapeSample},
-		"viewport":                 {nil, newGridReads(0, 0, 7, 5), shapeViewport},
-		"viewport across blocks":   {nil, newGridReads(61, 126, 7, 5), shapeViewport},
-		"large screen":             {nil, newGridReads(10, 10, 16, 10), shapeViewport},
-		"strip of a pan":           {newGridReads(10, 10, 7, 5), newGridReads(17, 10, 1, 5), shapePatch},
-		"row":                      {nil, newGridReads(50, 3, 64, 1), shapeScan},
-		"column":                   {nil, newGridReads(3, 50, 1, 64), shapeScan},
-		"step of a slow scan":      {newGridReads(0, 3, 60, 1), newGridReads(60, 3, 6, 1), shapeScan},
-		"viewport behind a scan":   {newGridReads(0, 3, 200, 2), newGridReads(60, 2, 7, 5), shapeViewport},
-		"batch beyond a viewport":  {nil, newGridReads(0, 0, 23, 23), shapeScan},
-		"sample behind a viewport": {newGridReads(0, 0, 7, 5), newGridReads(3, 3, 1, 1), shapeSample},
+		"one tile":                     {nil, newGridReads(5, 5, 1, 1), shapeSample},
+		"2x2 patch":                    {nil, newGridReads(63, 63, 2, 2), shapeSample},
+		"viewport":                     {nil, newGridReads(0, 0, 7, 5), shapeViewport},
+		"viewport across blocks":       {nil, newGridReads(61, 126, 7, 5), shapeViewport},
+		"large screen":                 {nil, newGridReads(10, 10, 16, 10), shapeViewport},
+		"strip of a pan":               {newGridReads(10, 10, 7, 5), newGridReads(17, 10, 1, 5), shapePatch},
+		"row":                          {nil, newGridReads(50, 3, 64, 1), shapeScan},
+		"column":                       {nil, newGridReads(3, 50, 1, 64), shapeScan},
+		"step of a slow scan":          {newGridReads(0, 3, 60, 1), newGridReads(60, 3, 6, 1), shapeScan},
+		"viewport behind a scan":       {newGridReads(0, 3, 200, 2), newGridReads(60, 2, 7, 5), shapeViewport},
+		"batch beyond a viewport":      {nil, newGridReads(0, 0, 23, 23), shapeScan},
+		"sample behind a viewport":     {newGridReads(0, 0, 7, 5), newGridReads(3, 3, 1, 1), shapeSample},
+		"sample near a viewport":       {newGridReads(0, 0, 7, 5), newGridReads(8, 3, 1, 1), shapeSample},
+		"late center of a viewport":    {slices.Delete(newGridReads(0, 0, 7, 5), 17, 18), newGridReads(3, 2, 1, 1), shapeViewport},
+		"late corner across blocks":    {newGridReads(62, 62, 7, 5)[1:], newGridReads(62, 62, 1, 1), shapeViewport},
+		"late tile of a strip":         {slices.Delete(newGridReads(9, 9, 1, 5), 2, 3), newGridReads(9, 11, 1, 1), shapePatch},
+		"sample among earlier samples": {slices.Concat(newGridReads(4, 5, 1, 1), newGridReads(6, 5, 1, 1), newGridReads(5, 4, 1, 1), newGridReads(5, 6, 1, 1)), newGridReads(5, 5, 1, 1), shapeSample},
 	} {
 		var tracker shapeTracker
 		tracker.recordReads(1, test.earlier, now-time.Second)
@@ -46,6 +52,22 @@ func TestShapesOfReads(t *testing.T) {
 		}
 		if actual := tracker.classifyReads(2, test.reads[:1], now); actual != shapeSample {
 			t.Errorf("%s gives shape %d to the read of another credential", name, actual)
+		}
+	}
+}
+
+func TestViewportThatCrossesAScanStaysOne(t *testing.T) {
+	for _, scan := range [][]TileRead{newGridReads(0, 12, 60, 1), newGridReads(0, 10, 60, 1), newGridReads(13, 0, 1, 60)} {
+		var tracker shapeTracker
+		viewport := newGridReads(10, 10, 7, 5)
+		tracker.recordReads(1, slices.Concat(scan, viewport), time.Hour)
+		for _, read := range viewport {
+			if actual := tracker.classifyTile(1, read.Key, time.Hour); actual != shapeViewport {
+				t.Errorf("%q has shape %d, expected %d", read.Key, actual, shapeViewport)
+			}
+		}
+		if actual := tracker.classifyTile(1, scan[40].Key, time.Hour); actual != shapeScan {
+			t.Errorf("the scan has shape %d beyond the viewport, expected %d", actual, shapeScan)
 		}
 	}
 }

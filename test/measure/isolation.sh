@@ -9,6 +9,7 @@
 # peak mix deletes slides. EVENT is one of:
 #   down    Kill node 5 before the load. Its chunks are decoded on each read.
 #   repair  The same, and its repair runs during the load.
+#   shared  The viewers read the bulk readers' slides, from a third process. The peak mix reads only scans.
 #
 # STRIPESEAL and STRIPESEAL_BENCH select the programs of the cluster and of the load. "disk time" is the
 # share of all live disks' time that one seek for each sample accounts for.
@@ -29,7 +30,7 @@ for seed in $peak_seed $bulk_seed; do
 	"$bench" bench get "${data[@]}" --seed "$seed" --cold --duration 10ms >/dev/null 2>&1 || exit
 done
 disk_count=48
-if [ -n "$event" ]; then
+if [ "$event" = down ] || [ "$event" = repair ]; then
 	kill -KILL "$(jq '.nodes[5].pid' "$cluster/cluster.json")"
 	disk_count=44
 fi
@@ -38,10 +39,18 @@ duration=${DURATION_SECONDS:-20}
 "$bench" bench get "${data[@]}" --seed $bulk_seed --preloaded --s3 --cold --access samples --concurrency 1 --duration $((duration + 3))s \
 	"${arguments[@]}" >"$work_directory/bulk" 2>"$work_directory/bulk-progress" || tail -1 "$work_directory/bulk-progress" &
 sleep 3
-"$bench" bench peak "${data[@]}" --seed $peak_seed --preloaded --s3 --scanners 200 --peak-multiple 1 --duration "${duration}s" \
+scan_share=0.5
+echo '{}' >"$work_directory/viewers"
+if [ "$event" = shared ]; then
+	scan_share=1
+	"$bench" bench get "${data[@]}" --seed $bulk_seed --preloaded --s3 --cold --access viewports --rate 4002 --duration "${duration}s" \
+		>"$work_directory/viewers" 2>"$work_directory/viewer-progress" || tail -1 "$work_directory/viewer-progress" &
+fi
+"$bench" bench peak "${data[@]}" --seed $peak_seed --preloaded --s3 --scanners 200 --peak-multiple 1 --scan-share $scan_share --duration "${duration}s" \
 	>"$work_directory/report" 2>"$work_directory/progress" || tail -1 "$work_directory/progress"
 wait
-jq -r --arg run "$3 $event" --argjson disk_count $disk_count --slurpfile bulk "$work_directory/bulk" '($bulk[0].run.operations + .run.operations) as $all | [
+jq -r --arg run "$3 $event" --argjson disk_count $disk_count --slurpfile bulk "$work_directory/bulk" --slurpfile viewers "$work_directory/viewers" '
+($bulk[0].run.operations + .run.operations + $viewers[0].run.operations) as $all | [
 	"[\($run)] viewport p50 \($all.viewport.p50_ms | round) p99 \($all.viewport.p99_ms | round) ms",
 	"by second \($all.viewport.timeline | map(.p99_ms | round | tostring) | join(" "))",
 	"failed \($all.viewport.refused + $all.viewport.errors)", "scan p99 \($all.scan.p99_ms | round)", "put p99 \($all.put.p99_ms | round)",
