@@ -19,8 +19,8 @@ const (
 	timingVersion = 1
 )
 
-// Timing says when the remote caller of a write was waiting for it. A gateway appends it to a
-// WriteRequest, and a leader of feature level 1 ignores it. The zero value means a local caller.
+// Timing says when the caller of a write was waiting for it. A router appends it to a WriteRequest,
+// and a leader of feature level 1 ignores it. The Go client of that release sends none.
 type Timing struct {
 	// Age is the time for which the gateway had held the caller's request when it encoded the write.
 	Age time.Duration
@@ -31,6 +31,8 @@ type Timing struct {
 	// clock of the leader of the fence's term. IsLate means that the fence may be from after Deadline.
 	StartedAt, Deadline time.Duration
 	IsLate              bool
+	// CallID is equal in the writes of one call that must keep their order, or 0.
+	CallID uint32
 }
 
 // HasOldSignature reports whether the request may have waited before it reached the gateway.
@@ -44,7 +46,8 @@ func (t Timing) MayBeAbandoned() bool { return t.IsLate || t.HasOldSignature() }
 // Append appends the encoding of the timing.
 func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
-	return wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
+	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
+	return wire.AppendUvarint(buffer, uint64(t.CallID))
 }
 
 // readTiming reads what Timing.Append wrote. It returns the zero value at the end of the request.
@@ -57,6 +60,6 @@ func readTiming(reader *wire.Reader) Timing {
 	}
 	return Timing{
 		Age: time.Duration(reader.Uvarint()), SignatureAge: time.Duration(reader.Uvarint()),
-		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(),
+		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(), CallID: uint32(reader.Uvarint()),
 	}
 }

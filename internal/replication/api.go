@@ -151,7 +151,12 @@ type Replica interface {
 	// same. It returns the nodes that have not confirmed this.
 	Erase(index uint64, span kv.Span) (pending []clustermap.NodeID)
 	GetStatus() Status
+	// HasApplied reports whether the StateMachine has loaded or applied the log through position.
+	HasApplied(position LogPosition) bool
 }
+
+// LogPosition is that of a log entry. A Term of 0 is unknown.
+type LogPosition struct{ Term, Index uint64 }
 
 // Application supplies the state machines of a node.
 type Application interface {

@@ -98,6 +98,13 @@ func (r *replica) applyQueued() (isRemoved bool) {
 	return false
 }
 
+// HasApplied implements Replica.
+func (r *replica) HasApplied(position LogPosition) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state == stateActive && r.payloads.isLoaded && r.applied.term >= position.Term && r.applied.index >= position.Index
+}
+
 func (r *replica) stopMachineLeading() {
 	if r.machineTerm != 0 {
 		r.machineTerm = 0

@@ -13,8 +13,8 @@ const (
 	fenceSampleInterval = 500 * time.Millisecond
 	// A shard that does not answer PrefetchFence within prefetchTimeout is left to its write.
 	prefetchTimeout = 250 * time.Millisecond
-	// The rates of two monotonic clocks differ by at most one part in clockDriftDivisor.
-	clockDriftDivisor = 1000
+	// ClockDriftDivisor bounds the rates of two monotonic clocks: they differ by at most one part in it.
+	ClockDriftDivisor = 1000
 	maxClockAge       = 10 * time.Second
 )
 
@@ -39,6 +39,8 @@ type CallerTiming struct {
 	StartedAt, Deadline time.Duration
 	// SignatureAge is protocol.Timing.SignatureAge.
 	SignatureAge time.Duration
+	// CallID is protocol.Timing.CallID.
+	CallID uint32
 }
 
 // leaderClock is a reading of the monotonic clock of a term's leader, taken between requestedAt and receivedAt.
@@ -49,7 +51,7 @@ type leaderClock struct {
 
 // convertTime returns the bounds of a local time on the leader's clock.
 func (c leaderClock) convertTime(local time.Duration) (earliest, latest time.Duration) {
-	drift := (local - c.receivedAt).Abs() / clockDriftDivisor
+	drift := (local - c.receivedAt).Abs() / ClockDriftDivisor
 	return c.reading + local - c.receivedAt - drift, c.reading + local - c.requestedAt + drift
 }
 

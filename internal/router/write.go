@@ -59,6 +59,7 @@ type Write struct {
 // attempt that is interrupted, so that a write which has queued has all of it to learn its outcome.
 func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
+	state.calledAt = state.startedAt
 	state.caller, _ = ctx.Value(callerKey{}).(Caller)
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
@@ -100,7 +101,8 @@ type writeState struct {
 	rejectionCount int
 	fenceCount     int
 	// caller is nil if the write's caller is in this process.
-	caller Caller
+	caller   Caller
+	calledAt time.Duration
 	// timing is sent with fence.
 	timing protocol.Timing
 	// clockTerm is the term of the leader whose clock this write has last read.
@@ -140,8 +142,8 @@ func (w *writeState) run() (*wire.Reader, error) {
 				return nil, err
 			}
 			// A late write is judged by the leader's clock, so it takes a reading of its own.
-			isLate, clock := waitingAt <= chosen.receivedAt, w.getLeaderClock()
-			if w.caller != nil && (clock.term < chosen.Term || (isLate || clock.isOld(now)) && w.clockTerm < chosen.Term) {
+			isLate, clock := w.caller != nil && waitingAt <= chosen.receivedAt, w.getLeaderClock()
+			if w.hasTiming() && (clock.term < chosen.Term || (isLate || clock.isOld(now)) && w.clockTerm < chosen.Term) {
 				if hasJustFetched, err = w.fetchFence(node); err != nil {
 					return nil, err
 				}
@@ -196,10 +198,13 @@ func (w *writeState) getCachedFences(node clustermap.NodeID) (fences fenceCache,
 	return w.shard.fences, (w.shard.leader == node || w.shard.relay == node) && w.shard.isLeaderConfirmed
 }
 
+// hasTiming reports whether the request ends with a protocol.Timing. That of a local caller lets the
+// leader order another caller's late write before this one.
+func (w *writeState) hasTiming() bool {
+	return w.write.Method == protocol.MethodWrite || w.write.Method == protocol.MethodWriteDirect
+}
+
 func (w *writeState) getLeaderClock() leaderClock {
-	if w.caller == nil {
-		return leaderClock{}
-	}
 	w.router.mutex.Lock()
 	defer w.router.mutex.Unlock()
 	return w.shard.clock
@@ -224,7 +229,8 @@ func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
 // confirmCaller returns a time at which the caller was waiting: one after since, if there is evidence of that.
 func (w *writeState) confirmCaller(since time.Duration) (waitingAt time.Duration, _ error) {
 	if w.caller == nil {
-		return sched.Forever, w.ctx.Err()
+		now := w.router.scheduler.Now()
+		return now, w.ctx.Err()
 	}
 	deadline := w.caller.GetTiming().Deadline
 	openAt, err := w.caller.Confirm(min(since, deadline), max(w.getRemainingTime(), w.timeout/2))
@@ -237,16 +243,20 @@ func (w *writeState) confirmCaller(since time.Duration) (waitingAt time.Duration
 // encodeBody returns the request for the current fence.
 func (w *writeState) encodeBody(clock leaderClock, waitingAt time.Duration) [][]byte {
 	body := prependShardID(w.shardID, w.write.Encode(w.id, w.fence.Fence))
-	if w.caller == nil {
+	if !w.hasTiming() {
 		return body
 	}
-	timing := w.caller.GetTiming()
+	timing := CallerTiming{StartedAt: w.calledAt}
+	if w.caller != nil {
+		timing = w.caller.GetTiming()
+	}
 	w.timing = protocol.Timing{
-		Age: w.router.scheduler.Now() - timing.StartedAt, SignatureAge: timing.SignatureAge, IsLate: waitingAt <= w.fence.receivedAt,
+		Age: w.router.scheduler.Now() - timing.StartedAt, SignatureAge: timing.SignatureAge, CallID: timing.CallID,
+		IsLate: w.caller != nil && waitingAt <= w.fence.receivedAt,
 	}
 	_, w.timing.StartedAt = clock.convertTime(timing.StartedAt)
 	w.timing.Deadline, _ = clock.convertTime(waitingAt)
-	return append(body, w.timing.Append(make([]byte, 0, 40)))
+	return append(body, w.timing.Append(make([]byte, 0, 48)))
 }
 
 // fetchFence sends an empty write, and reports whether node answered it as the leader.

@@ -67,6 +67,7 @@ func (s *Service) addHandlers() {
 	handle(s, codec.MethodAttribution, getLeader, (*leader).serveAttribution)
 	handle(s, codec.MethodFindPrefixDelete, getLeader, (*leader).servePrefixQuery)
 	handle(s, codec.MethodListUnreadable, getLeader, (*leader).listUnreadable)
+	s.Server.Handle(codec.MethodReadHistory, s.serveHistory)
 	s.addRelayHandlers()
 }
 

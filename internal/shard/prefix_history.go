@@ -6,6 +6,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/tile"
 )
@@ -13,6 +14,9 @@ import (
 // A prefix delete leaves no trace in a shard that has no tile under the prefix. So it is committed in
 // each catalog shard that it reads, and the leader of a delayed put asks those. The delete commits before
 // it visits any locality, so a put that does not find it has a fence that prefix_fence.go rejects.
+
+// queryDelayMargin allows for the round trip of a query, which shortens the ages in its answer.
+const queryDelayMargin = 20 * time.Millisecond
 
 // logPrefixDelete precedes a prefix delete's read of this shard's catalog records.
 func (l *leader) logPrefixDelete(clusterMap *clustermap.Map, key tile.RoutingKey) error {
@@ -30,10 +34,16 @@ func (l *leader) servePrefixQuery(sender caller, request *catalog.PrefixQuery) (
 	if !sender.keys.Contains(request.Start) {
 		return nil, codec.ErrWrongShard
 	}
-	var startedAt, coveredFrom time.Duration
+	var startedAt time.Duration
+	var history *sequencer.History
+	since := l.term.Now() - request.MinAge - queryDelayMargin
 	err := l.term.ReadInRange(sender.keys, func() error {
-		startedAt, coveredFrom = l.changeLog.FindPrefixDelete(request.Keys)
+		startedAt, history = l.changeLog.FindPrefixDelete(request.Keys), l.changeLog.Describe(request.Keys, since)
 		return nil
 	})
-	return &catalog.PrefixReport{DeleteAge: l.term.Now() - startedAt, CoveredAge: l.term.Now() - coveredFrom, End: sender.keys.End}, err
+	if err != nil {
+		return nil, err
+	}
+	startedBy := l.service.completeHistory(l.term, request.Keys, since, history, newStartCheck(since))[0].StartedBy
+	return &catalog.PrefixReport{DeleteAge: l.term.Now() - min(startedAt, startedBy), BoundAge: l.term.Now() - startedBy, End: sender.keys.End}, nil
 }

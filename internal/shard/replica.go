@@ -40,7 +40,7 @@ type leader struct {
 
 // Load implements replication.StateMachine.
 func (r *shardReplica) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
-	r.changeLog.Reset(r.service.Scheduler.Now())
+	r.changeLog.Reset(appliedIndex, r.service.Scheduler.Now())
 	return r.machine.Load(appliedIndex)
 }
 
@@ -60,7 +60,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	for _, key := range applied.RemovedCatalogKeys {
 		r.service.emptied.add(key)
 	}
-	r.changeLog.AddEntries(entries, &applied, currentSequencer)
+	r.changeLog.AddEntries(entries, &applied, r.state.GetRangeState(), currentSequencer)
 	for _, index := range applied.ReleasedPayloads {
 		r.raft.ReleasePayload(index)
 	}

@@ -55,7 +55,10 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 		result, err = w.term.Sequencer.Refuse(precondition, err)
 	}
 	switch {
-	case len(precondition.Keys) != 1:
+	case errors.Is(err, errSuperseded):
+		w.term.Sequencer.Reservations.Release(precondition)
+		result, err = w.newResolvedResult(), nil
+	case len(request.Mutations) != 1 || len(precondition.Keys) != 1:
 	case errors.Is(err, replication.ErrNotLeader):
 		// After a handover that fails, the write returns with the same fence and needs its reservation.
 	case errors.Is(err, sequencer.ErrStaleFence):
@@ -76,28 +79,39 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	}
 	w.jobs.Splitter.WaitForCopy(precondition.Keys)
 	w.term.Sequencer.Reservations.BeginAttempt(w.term.Scheduler, precondition)
-	var putKeys []tile.RoutingKey
-	for index, key := range precondition.Keys {
+	for _, key := range precondition.Keys {
 		w.jobs.Splitter.RecordWrite(key)
-		if request.Mutations[index].Kind == protocol.MutationPut {
-			putKeys = append(putKeys, key)
-		}
 	}
+	write := &state.WriteOperation{ID: request.ID, Bucket: request.Bucket, Mutations: request.Mutations}
+	putKeys := selectPutKeys(write.Mutations, precondition.Keys)
 	if len(putKeys) > 0 {
 		if err := w.checkBucket(sender.clusterMap, request.Bucket, putKeys[0]); err != nil {
 			return state.WriteResult{}, err
 		}
 	}
 	precondition.IsOverwrite = isOverwrite(request.Mutations)
-	if err := w.checkDelayedWrite(sender, precondition, putKeys); err != nil {
-		return state.WriteResult{}, err
+	if request.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
+		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {
+			return state.WriteResult{}, err
+		}
+		putKeys = selectPutKeys(write.Mutations, precondition.Keys)
 	}
 	precondition.PutLocalities, err = w.catalog.PinLocalities(putKeys)
 	defer w.catalog.Unpin(precondition.PutLocalities)
 	if err != nil {
 		return state.WriteResult{}, err
 	}
-	return commit(&state.WriteOperation{ID: request.ID, Bucket: request.Bucket, Mutations: request.Mutations}, precondition)
+	return commit(write, precondition)
+}
+
+// selectPutKeys returns the keys whose mutations may create a tile.
+func selectPutKeys(mutations []protocol.Mutation, keys []tile.RoutingKey) (putKeys []tile.RoutingKey) {
+	for index, key := range keys {
+		if mutations[index].Kind == protocol.MutationPut {
+			putKeys = append(putKeys, key)
+		}
+	}
+	return putKeys
 }
 
 // validateWrite returns the routing key of each mutation.

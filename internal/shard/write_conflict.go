@@ -27,11 +27,11 @@ func (w *tileWriter) resolveOrReserve(sender caller, mutation *protocol.Mutation
 	return w.newResolvedResult(outcome), nil
 }
 
-// newResolvedResult returns the result of a write of one key that has no effect.
-func (w *tileWriter) newResolvedResult(outcome protocol.Outcome) state.WriteResult {
+// newResolvedResult returns the result of a write that has no effect.
+func (w *tileWriter) newResolvedResult(outcomes ...protocol.Outcome) state.WriteResult {
 	// This time is not stored, so any estimate will do.
 	now, _ := w.term.Clock.Read()
-	return state.WriteResult{ModifiedAt: now.Timestamp.UnixMilli(), Outcomes: []protocol.Outcome{outcome}}
+	return state.WriteResult{ModifiedAt: now.Timestamp.UnixMilli(), Outcomes: outcomes}
 }
 
 // resolveConflict answers a write of one key that has had a final refusal for its stale fence, if

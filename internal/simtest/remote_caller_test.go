@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"strings"
 	"testing"
 	"time"
 
@@ -141,20 +140,8 @@ func TestGatewayPutWaitsWhileItsBucketIsClosed(t *testing.T) {
 	})
 }
 
-// runGatewayPuts requires that no put is refused during event.
+// runGatewayPuts calls event while gateways put to a few keys of scratchBucket, without a pause. No put may fail.
 func (r *trial) runGatewayPuts(event func()) {
-	if delayedCount := r.countDelayedGatewayPuts(event); delayedCount > 0 {
-		r.Fatalf("%d puts were refused as delayed, expected 0", delayedCount)
-	}
-}
-
-func isDelayed(err error) bool {
-	return errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "the request was delayed")
-}
-
-// countDelayedGatewayPuts calls event while gateways put to a few keys of scratchBucket, without a pause.
-// It returns the number of puts that were refused as delayed, each of which must succeed when it is sent again.
-func (r *trial) countDelayedGatewayPuts(event func()) (delayedCount int) {
 	const writerCount = 12
 	gateways, isStopped := []*client.Client{r.dialWriter("writer:1"), r.Dial(r.Main, "writer:2")}, false
 	sched.RunParallel(r.Main, writerCount+1, func(index int) {
@@ -166,17 +153,12 @@ func (r *trial) countDelayedGatewayPuts(event func()) (delayedCount int) {
 			source := r.newTile(fmt.Sprintf("hot/k%d", r.random.IntN(2)), 16)
 			source.Condition.IfAbsent = index%4 == 0
 			err := r.putThroughGateway(gateways[index%2], source)
-			if isDelayed(err) {
-				delayedCount++
-				err = r.putThroughGateway(gateways[index%2], source)
-			}
 			if !errors.Is(err, client.ErrConditionFailed) {
 				r.Require(err)
 			}
 		}
 	})
 	r.Require(r.emptyScratchBucket())
-	return delayedCount
 }
 
 func TestGatewayPutsSurviveRepeatedPrefixDeletes(t *testing.T) {
@@ -189,23 +171,18 @@ func TestGatewayPutsSurviveRepeatedPrefixDeletes(t *testing.T) {
 	})
 }
 
-// TestGatewayPutsSurviveTwoFailures runs one seed for every eight of TestRandomFaults. A put that has waited
-// for longer than its leader has been a replica cannot be told from an abandoned one, and must be sent again.
+// TestGatewayPutsSurviveTwoFailures runs one seed for every eight of TestRandomFaults.
 func TestGatewayPutsSurviveTwoFailures(t *testing.T) {
-	const maxDelayedCount = 12 // one for each writer
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
 		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 5 + 2*(index%3), ShardCount: 1 + index%2}
 		runSubtest(t, fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
 			runTrial(t, options, func(r *trial) {
-				delayedCount := r.countDelayedGatewayPuts(func() {
+				r.runGatewayPuts(func() {
 					for range 3 {
 						r.failTwoMachines()
 					}
 				})
-				if delayedCount > maxDelayedCount {
-					r.Fatalf("%d puts were refused as delayed, expected at most %d", delayedCount, maxDelayedCount)
-				}
 			})
 		})
 	})

@@ -8,7 +8,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/router"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
 
@@ -25,40 +24,43 @@ func TestGatewayPutWinsAContendedKey(t *testing.T) {
 		{"the rival is in a direct seal when the key is reserved", 64, 0, remoteCaller{roundTripTime: slowProbeTime}, 3},
 		{"both wait for an overloaded index", 1, 900 * time.Millisecond, remoteCaller{roundTripTime: slowProbeTime}, 3},
 		{"a probe outlasts the first reservation", 1, 0, remoteCaller{roundTripTime: 250 * time.Millisecond}, 4},
+		{"the parent of a split has used four probes", 1, 0, remoteCaller{roundTripTime: slowProbeTime, roundTripCount: 4}, probeCount},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			runScenario(t, simcluster.Options{}, func(r *trial) {
-				gateway, rival := r.dialWriter("writer:1"), r.Dial(r.Main, "writer:2")
-				tiles := make([]client.Tile, test.rivalTileCount)
-				for index := range tiles {
-					tiles[index] = r.newTile(fmt.Sprint("hot/k", index), 8<<10)
-				}
-				source := tiles[0]
-				info, err := rival.Put(background, scratchBucket, source)
-				r.Require(err)
-				source.Condition.IfMD5 = &info.MD5
-				isStopped := false
-				r.runParallel(func() {
-					for ; !isStopped; r.Sleep(time.Millisecond) {
-						r.Require(rival.Upload(background, scratchBucket, tiles)[0].Err)
+		// Without a deadline, only a reservation wins. With one, the put can also precede a write of the rival.
+		for _, waitingTime := range []time.Duration{time.Hour, minWaitingTime} {
+			t.Run(fmt.Sprintf("%s, deadline after %v", test.name, waitingTime), func(t *testing.T) {
+				runScenario(t, simcluster.Options{}, func(r *trial) {
+					gateway, rival := r.dialWriter("writer:1"), r.Dial(r.Main, "writer:2")
+					tiles := make([]client.Tile, test.rivalTileCount)
+					for index := range tiles {
+						tiles[index] = r.newTile(fmt.Sprint("hot/k", index), 8<<10)
 					}
-				}, func() {
-					for range 3 {
-						// With a deadline, the put is refused once the rival has started a later write.
-						remote := new(test.caller)
-						remote.scheduler, remote.timing = r.Main, router.CallerTiming{StartedAt: r.Main.Now(), Deadline: sched.Forever}
-						r.runParallel(func() { r.overloadIndexes(test.overloadTime) }, func() {
-							_, err = gateway.Put(router.WithCaller(background, remote), scratchBucket, source)
-						})
-						if err != nil || remote.roundTripCount > test.maxRoundTripCount {
-							r.Fatalf("Put has error %v after %d round trips, expected success after at most %d", err, remote.roundTripCount, test.maxRoundTripCount)
+					source := tiles[0]
+					info, err := rival.Put(background, scratchBucket, source)
+					r.Require(err)
+					source.Condition.IfMD5 = &info.MD5
+					isStopped := false
+					r.runParallel(func() {
+						for ; !isStopped; r.Sleep(time.Millisecond) {
+							r.Require(rival.Upload(background, scratchBucket, tiles)[0].Err)
 						}
-					}
-					isStopped = true
+					}, func() {
+						for range 3 {
+							remote := new(test.caller)
+							remote.scheduler, remote.timing = r.Main, router.CallerTiming{StartedAt: r.Main.Now(), Deadline: r.Main.Now() + waitingTime}
+							r.runParallel(func() { r.overloadIndexes(test.overloadTime) }, func() {
+								_, err = gateway.Put(router.WithCaller(background, remote), scratchBucket, source)
+							})
+							if err != nil || remote.roundTripCount > test.maxRoundTripCount {
+								r.Fatalf("Put has error %v after %d round trips, expected success after at most %d", err, remote.roundTripCount, test.maxRoundTripCount)
+							}
+						}
+						isStopped = true
+					})
+					r.Require(r.emptyScratchBucket())
 				})
-				r.Require(r.emptyScratchBucket())
 			})
-		})
+		}
 	}
 }
 

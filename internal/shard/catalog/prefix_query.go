@@ -20,30 +20,36 @@ type PrefixQuery struct {
 	Start tile.RoutingKey
 	// Keys is the keys of puts as sorted catalog keys.
 	Keys []tile.RoutingKey
+	// MinAge is the BoundAge that the sender needs.
+	MinAge time.Duration
 }
 
 // Decode reads what FindPrefixDelete wrote.
 func (q *PrefixQuery) Decode(reader *wire.Reader) {
-	q.Start, q.Keys = tile.RoutingKey(reader.Text()), codec.ReadRoutingKeys(reader)
+	q.Start, q.Keys, q.MinAge = tile.RoutingKey(reader.Text()), codec.ReadRoutingKeys(reader), time.Duration(reader.Uvarint())
+	if len(q.Keys) == 0 || !q.Keys[0].IsCatalog() {
+		reader.Fail()
+	}
 }
 
-// PrefixReport is the result of ChangeLog.FindPrefixDelete as ages, and the end of the shard's range.
+// PrefixReport is the results of FindPrefixDelete in one shard as ages, and the end of its range.
 type PrefixReport struct {
-	DeleteAge, CoveredAge time.Duration
-	End                   tile.RoutingKey
+	DeleteAge, BoundAge time.Duration
+	End                 tile.RoutingKey
 }
 
 // Encode returns the response's slices.
 func (r *PrefixReport) Encode() [][]byte {
-	return [][]byte{wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(nil, uint64(r.DeleteAge)), uint64(r.CoveredAge)), r.End)}
+	return [][]byte{wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(nil, uint64(r.DeleteAge)), uint64(r.BoundAge)), r.End)}
 }
 
-// FindPrefixDelete is ChangeLog.FindPrefixDelete for the routing keys of puts, in all catalog shards
-// that a delete of one of their prefixes reads: those from the key's locality to the key.
-func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey) (startedAt, coveredFrom time.Duration, _ error) {
-	startedAt, coveredFrom = sequencer.Never, sequencer.Never
+// FindPrefixDelete returns the last start of a known prefix delete that covers one of putKeys, and a time by which all
+// such deletes have started, which it may overstate up to since. It asks all catalog shards that a delete of one of
+// their prefixes reads: those from the key's locality to the key.
+func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (startedAt, startedBy time.Duration, _ error) {
+	startedAt, startedBy = sequencer.Never, sequencer.Never
 	if len(putKeys) == 0 || !clusterMap.HasLevel(clustermap.Level2) {
-		return startedAt, coveredFrom, nil
+		return startedAt, startedBy, nil
 	}
 	var keys, localities []tile.RoutingKey
 	for _, putKey := range putKeys {
@@ -54,17 +60,18 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 	slices.Sort(keys)
 	for start := slices.Min(localities); start != "" && start <= keys[len(keys)-1]; {
 		holder, body := clusterMap.FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), keys)
+		body = wire.AppendUvarint(body, uint64(max(r.term.Now()-since, 0)))
 		reader, err := leadership.RunWhileLeading(r.term, func() (*wire.Reader, error) {
 			return r.term.Router.CallAfterPing(context.Background(), holder, codec.MethodFindPrefixDelete, catalogTimeout, body)
 		})
 		if err == nil {
 			startedAt = max(startedAt, r.term.Now()-time.Duration(reader.Uvarint()))
-			coveredFrom = max(coveredFrom, r.term.Now()-time.Duration(reader.Uvarint()))
+			startedBy = max(startedBy, r.term.Now()-time.Duration(reader.Uvarint()))
 			start, err = tile.RoutingKey(reader.Text()), reader.Err()
 		}
 		if err != nil {
 			return 0, 0, protocol.NewError(protocol.StatusUnavailable, "read the prefix deletes of catalog shard %d: %v", holder, err)
 		}
 	}
-	return startedAt, coveredFrom, nil
+	return startedAt, startedBy, nil
 }

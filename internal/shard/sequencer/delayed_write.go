@@ -13,8 +13,10 @@ import (
 // A fence protects the changes that are accepted after it was given out. A proxy can hide that the
 // caller had given up before that, so a write that has waited is also compared with the ChangeLog:
 //
-//   - A late write is refused if a change of its keys started after its deadline. Both times are from
-//     monotonic clocks.
+//   - A late write may follow the changes that started by its deadline. If the last change of a key is
+//     an overwrite whose caller still waited when the late write began, that one supersedes it: it counts
+//     as applied just before, where nothing can observe it. Otherwise it is refused. All these times
+//     are from monotonic clocks.
 //   - A write with an old signature is refused if a change started after it was signed, unless the
 //     signer's clock is seen to be slow. Wall clocks thus only add refusals.
 //
@@ -37,9 +39,15 @@ func (g *WritePrecondition) GetStartedAt() time.Duration {
 	return min(g.ReceivedAt-g.Timing.Age, g.Timing.StartedAt)
 }
 
+// IsSupersededBy reports whether the write may be ordered just before the last change of a key. The
+// writes of one call keep their order.
+func (g *WritePrecondition) IsSupersededBy(history KeyHistory) bool {
+	return history.WaitingAt >= g.GetStartedAt() && (history.CallID == 0 || history.CallID != g.Timing.CallID)
+}
+
 // DescribeOrigin is for an accepted write of the term that began at termStart.
 func (g *WritePrecondition) DescribeOrigin(termStart time.Duration) ChangeOrigin {
-	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), WaitingAt: max(termStart, g.fencedAfter), signatureAge: g.Timing.SignatureAge}
+	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), WaitingAt: max(termStart, g.fencedAfter), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID}
 	switch {
 	case !g.IsOverwrite, g.Timing.HasOldSignature():
 		origin.WaitingAt = Never

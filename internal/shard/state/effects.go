@@ -31,6 +31,7 @@ func (o *WriteOperation) apply(c *applyContext) WriteResult {
 	for _, record := range o.Segments {
 		c.addSegment(record, device.CauseSeal)
 	}
+	o.noteReplaced()
 	result := WriteResult{ModifiedAt: o.ModifiedAt}
 	stagedOffset := 0
 	for index := range o.Mutations {

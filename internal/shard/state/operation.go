@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/md5"
 	"slices"
 
 	"stripeseal/internal/chunkstore"
@@ -115,6 +116,34 @@ type WriteOperation struct {
 	IsDetached bool
 
 	Records []*tileindex.Record
+	// replaced is set by apply. It is nil if none of the keys existed.
+	replaced []ReplacedTile
+}
+
+// ReplacedTile is what a condition can see of the tile that a mutation has replaced.
+type ReplacedTile struct {
+	Exists bool
+	MD5    [md5.Size]byte
+}
+
+// noteReplaced precedes the effects of the write.
+func (o *WriteOperation) noteReplaced() {
+	for index, target := range o.Records {
+		if target.Exists && o.replaced == nil {
+			o.replaced = make([]ReplacedTile, len(o.Records))
+		}
+		if target.Exists {
+			o.replaced[index] = ReplacedTile{Exists: true, MD5: target.Entry.Info.MD5}
+		}
+	}
+}
+
+// GetReplaced returns the tile that the key of the mutation at index had before the applied write.
+func (o *WriteOperation) GetReplaced(index int) ReplacedTile {
+	if o.replaced == nil {
+		return ReplacedTile{}
+	}
+	return o.replaced[index]
 }
 
 // GetPlacement returns that of the mutation at index.

@@ -1,0 +1,198 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// A leader's ChangeLog may be too short for a late write, because the replica has just restarted or
+// the shard has just split. And only the replica that accepted a change knows when its caller waited.
+// The leader then asks the other replicas, and those of the parent. Any one answer is enough.
+
+const (
+	historyTimeout = 500 * time.Millisecond
+	// historyPollInterval is the pause before a replica that was behind is asked again.
+	historyPollInterval = 10 * time.Millisecond
+)
+
+// historyQuery is the request of MethodReadHistory. The response is empty while the replica is behind, and
+// otherwise the results of ChangeLog.Describe.
+type historyQuery struct {
+	shard clustermap.ShardID
+	keys  []tile.RoutingKey
+	// minAge is the age of the argument since.
+	minAge time.Duration
+	// The replica must have applied position, and have handed off the range from childStart, unless that is empty.
+	position   replication.LogPosition
+	childStart tile.RoutingKey
+}
+
+func (q *historyQuery) encode() []byte {
+	buffer := wire.AppendUvarint(codec.AppendRoutingKeys(wire.AppendUvarint(nil, q.shard), q.keys), uint64(q.minAge))
+	return wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(buffer, q.position.Term), q.position.Index), q.childStart)
+}
+
+// Decode reads what encode wrote.
+func (q *historyQuery) Decode(reader *wire.Reader) {
+	q.shard, q.keys, q.minAge = clustermap.ShardID(reader.Uvarint()), codec.ReadRoutingKeys(reader), time.Duration(reader.Uvarint())
+	q.position = replication.LogPosition{Term: reader.Uvarint(), Index: reader.Uvarint()}
+	q.childStart = tile.RoutingKey(reader.Text())
+	if len(q.keys) == 0 {
+		reader.Fail()
+	}
+}
+
+// serveHistory serves MethodReadHistory.
+func (s *Service) serveHistory(incoming rpc.Request) ([][]byte, error) {
+	var query historyQuery
+	reader := wire.NewReader(incoming.Body)
+	query.Decode(reader)
+	if reader.Err() != nil {
+		return nil, codec.ErrMalformedRequest
+	}
+	hosted := s.findReplica(query.shard)
+	if hosted == nil {
+		return nil, errors.New("node has no replica of the shard")
+	}
+	// Before the state is loaded, it has no range.
+	if !hosted.raft.HasApplied(query.position) {
+		return nil, nil
+	}
+	if query.childStart != "" {
+		hosted.state.RLock()
+		end := hosted.state.GetRange().End
+		query.position.Index = hosted.state.GetTotals().AppliedIndex
+		hosted.state.RUnlock()
+		if end == "" || end > query.childStart || !hosted.raft.HasApplied(query.position) {
+			return nil, nil
+		}
+	}
+	since := s.Scheduler.Now() - query.minAge - queryDelayMargin
+	history := hosted.changeLog.Describe(query.keys, since)
+	known := history.Keys
+	// A parent that has just been split off itself asks its own parent.
+	if query.childStart != "" && history.ImportedBy > since {
+		search := &historySearch{service: s, keys: query.keys, since: since, history: history, isSufficient: newStartCheck(since)}
+		known = search.run(0, hosted.state.GetRange().Start, historyTimeout/2)
+	}
+	var response []byte
+	for _, answer := range known {
+		response = answer.Append(response, s.Scheduler.Now())
+	}
+	return [][]byte{response}, nil
+}
+
+// newStartCheck returns the test whether all changes of a key have started by since.
+func newStartCheck(since time.Duration) func(sequencer.KeyHistory) bool {
+	return func(known sequencer.KeyHistory) bool { return known.StartedBy <= since }
+}
+
+// historySearch is the queries that complete one History.
+type historySearch struct {
+	service *Service
+	keys    []tile.RoutingKey
+	since   time.Duration
+	// done is set when the history is sufficient, no query is left, or the search has timed out.
+	done         sched.Event
+	isSufficient func(sequencer.KeyHistory) bool
+
+	mutex        sync.Mutex
+	history      *sequencer.History
+	pendingCount int
+}
+
+// completeHistory returns the keys of history, which is ChangeLog.Describe(keys, since) of the term's replica, with
+// what other replicas add until each is sufficient.
+func (s *Service) completeHistory(term *leadership.Term, keys []tile.RoutingKey, since time.Duration, history *sequencer.History, isSufficient func(sequencer.KeyHistory) bool) []sequencer.KeyHistory {
+	search := &historySearch{service: s, keys: keys, since: since, history: history, isSufficient: isSufficient}
+	return search.run(term.ID, term.State.GetRange().Start, historyTimeout)
+}
+
+// run asks the replicas of shard, unless that is 0, and those of the parent that has handed off the range from start.
+func (h *historySearch) run(shard clustermap.ShardID, start tile.RoutingKey, timeout time.Duration) []sequencer.KeyHistory {
+	if h.isComplete() {
+		return h.history.Keys
+	}
+	h.mutex.Lock()
+	h.startQueries(historyQuery{shard: shard, keys: h.keys, position: h.history.Position}, h.history.MergePeer)
+	if h.history.ImportedBy > h.since {
+		h.startQueries(historyQuery{shard: h.history.Parent, keys: h.keys, childStart: start}, h.history.MergeParent)
+	}
+	if h.pendingCount == 0 {
+		h.done.Set()
+	}
+	h.mutex.Unlock()
+	h.done.Wait(context.Background(), h.service.Scheduler, timeout)
+	h.done.Set()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clone(h.history.Keys)
+}
+
+func (h *historySearch) isComplete() bool {
+	return !slices.ContainsFunc(h.history.Keys, func(known sequencer.KeyHistory) bool { return !h.isSufficient(known) })
+}
+
+// startQueries requires the mutex.
+func (h *historySearch) startQueries(query historyQuery, merge func(int, sequencer.KeyHistory)) {
+	clusterMap := h.service.Maps.GetMap()
+	if query.shard == 0 || clusterMap.GetShard(query.shard) == nil {
+		return
+	}
+	for _, nodeID := range clusterMap.GetShard(query.shard).Nodes {
+		node := clusterMap.GetNode(nodeID)
+		if node == nil {
+			continue
+		}
+		h.pendingCount++
+		h.service.Scheduler.Go(func() {
+			answers := h.askReplica(node.Address, query)
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			for index, answer := range answers {
+				merge(index, answer)
+			}
+			h.pendingCount--
+			if h.pendingCount == 0 || h.isComplete() {
+				h.done.Set()
+			}
+		})
+	}
+}
+
+// askReplica returns nil if the replica fails, or is behind until the search ends.
+func (h *historySearch) askReplica(address string, query historyQuery) []sequencer.KeyHistory {
+	scheduler := h.service.Scheduler
+	for {
+		sentAt := scheduler.Now()
+		query.minAge = max(sentAt-h.since, 0)
+		response, err := h.service.Transport.Call(context.Background(), address, codec.MethodReadHistory, historyTimeout, query.encode())
+		if err != nil {
+			return nil
+		}
+		var answers []sequencer.KeyHistory
+		reader := wire.NewReader(response)
+		for reader.Len() > 0 {
+			answers = append(answers, sequencer.ReadKeyHistory(reader, sentAt, scheduler.Now()))
+		}
+		if reader.Err() == nil && len(answers) == len(h.history.Keys) {
+			return answers
+		}
+		if h.done.Wait(context.Background(), scheduler, historyPollInterval) {
+			return nil
+		}
+	}
+}

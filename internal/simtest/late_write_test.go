@@ -1,0 +1,199 @@
+package simtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/faulttest/history"
+	"stripeseal/internal/node"
+	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
+)
+
+// lateCall is a request whose caller still waits, but which its gateway holds until send is called.
+type lateCall struct {
+	*trial
+	ctx      context.Context
+	calledAt time.Duration
+}
+
+// startLateCall returns once the deadline of the call has passed.
+func (r *trial) startLateCall() lateCall {
+	calledAt := r.observer.beginCall()
+	remote := newRemoteCaller(r.Main, time.Millisecond)
+	remote.timing.CallID = r.random.Uint32() | 1
+	r.Sleep(2 * minWaitingTime)
+	return lateCall{r, router.WithCaller(background, remote), calledAt}
+}
+
+// send records the writes of tiles, and returns their errors.
+func (c lateCall) send(write batchWriter, tiles ...client.Tile) (err error) {
+	c.notePuts(tiles...)
+	for index, result := range write(c.ctx, simcluster.Bucket, tiles) {
+		c.recordOperation(describeWrite(history.Put, "late write", tiles[index]), c.calledAt, result.Err)
+		err = errors.Join(err, result.Err)
+	}
+	return err
+}
+
+func TestLateUploadSkipsOnlyTheKeysThatWereOverwritten(t *testing.T) {
+	for name, event := range map[string]func(r *trial){
+		"same leader": func(*trial) {},
+		"new leader": func(r *trial) {
+			leader := r.findShard()[0]
+			r.isolateMachines(leader)
+			r.Sleep(2 * time.Second)
+			r.Network.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				gateway, tiles := r.Dial(r.Main, "writer:1"), r.newSlide("slide", 64)
+				r.Require(r.observer.putTiles(background, r.newTile(tiles[0].Key, 100)))
+				r.Sleep(time.Second)
+				call, later := r.startLateCall(), r.newTile(tiles[1].Key, 100)
+				r.Require(errors.Join(r.observer.deleteTiles(background, tiles[0].Key), r.observer.putTiles(background, later)))
+				event(r)
+				r.Sleep(time.Second)
+				r.Require(call.send(gateway.Upload, tiles...))
+				expectedSize := len(later.Data)
+				for _, source := range tiles[2:] {
+					expectedSize += len(source.Data)
+				}
+				if size, err := r.observer.getTiles(background, r.keys...); err != nil || size != int64(expectedSize) {
+					r.Fatalf("the tiles have %d bytes and error %v, expected %d bytes", size, err, expectedSize)
+				}
+			})
+		})
+	}
+}
+
+// The outcome of the conditional write depends on what precedes it, so the late write can neither precede nor follow it.
+func TestLateUploadIsRefusedAfterAConditionalWrite(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		gateway, tiles := r.Dial(r.Main, "writer:1"), r.newSlide("slide", 4)
+		call, later := r.startLateCall(), r.newTile(tiles[1].Key, 100)
+		later.Condition.IfAbsent = true
+		r.Require(r.observer.putTiles(background, later))
+		if err := call.send(gateway.Upload, tiles...); !errors.Is(err, client.ErrRefused) {
+			r.Fatalf("Upload returned %v, expected ErrRefused", err)
+		}
+	})
+}
+
+// A tar stream can name a key in two batches, of which the second must win.
+func TestLateWriteIsNotSupersededByItsOwnCall(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		gateway, remote := r.dialWriter("writer:1"), newRemoteCaller(r.Main, time.Millisecond)
+		remote.timing.CallID = 7
+		_, err := gateway.Put(router.WithCaller(background, remote), scratchBucket, r.newTile("slide/0", 100))
+		r.Require(err)
+		// The first write now seems to have started after the deadline, as a slow reading of the leader's clock can make it.
+		remote.timing.Deadline = remote.timing.StartedAt - time.Second
+		second := r.newTile("slide/0", 100)
+		_, err = gateway.Put(router.WithCaller(background, remote), scratchBucket, second)
+		if stored, _ := gateway.Head(background, scratchBucket, second.Key); err == nil && stored.MD5 != *second.MD5 {
+			r.Fatalf("the second write has succeeded, but the key has the content of the first")
+		}
+		r.Require(r.emptyScratchBucket())
+	})
+}
+
+func TestOnlyOneLateConditionalWritePrecedesAnOverwrite(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		gateway, original := r.Dial(r.Main, "writer:1"), r.newTile("slide/0", 100)
+		r.Require(r.observer.putTiles(background, original))
+		calls := []lateCall{r.startLateCall(), r.startLateCall()}
+		r.Require(r.observer.putTiles(background, original))
+		for index, call := range calls {
+			source := r.newTile(original.Key, 100)
+			source.Condition.IfMD5 = original.MD5
+			if err := call.send(gateway.PutBatch, source); (err == nil) != (index == 0) {
+				r.Fatalf("conditional write %d returned %v, expected only the first to succeed", index, err)
+			}
+		}
+	})
+}
+
+// Each machine in turn restarts while a put of a new key waits, until one of them leads afterwards.
+func TestLatePutOfANewKeySucceedsAtARestartedLeader(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		gateway, leader := r.Dial(r.Main, "writer:1"), r.findShard()[0]
+		r.Require(r.observer.putTiles(background, r.newTile("slide/old", 100)))
+		call, overtaken := r.startLateCall(), r.startLateCall()
+		r.Require(r.observer.deleteTiles(background, "slide/old"))
+		leader.Kill()
+		leader.Start()
+		r.waitUntil(func() error {
+			if voters := r.findShard(); len(voters) == 0 || voters[0] != leader {
+				return errors.New("the restarted machine does not lead")
+			}
+			return nil
+		})
+		r.Require(call.send(gateway.PutBatch, r.newTile("slide/new", 100)))
+		_ = overtaken.send(gateway.PutBatch, r.newTile("slide/old", 100))
+		if err := r.observer.headTile(background, "slide/old"); !errors.Is(err, client.ErrNotFound) {
+			r.Fatalf("Head of the deleted tile returned %v, expected ErrNotFound", err)
+		}
+	})
+}
+
+// The third batch makes the children split again.
+func TestLatePutsSucceedAfterSplits(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 60 }}
+	runScenario(t, options, func(r *trial) {
+		gateway := r.Dial(r.Main, "writer:1")
+		newTiles := func(name string) (tiles []client.Tile) {
+			for index := range 50 {
+				tiles = append(tiles, r.newTile(fmt.Sprintf("%s-%d/0", name, index), 100))
+			}
+			return tiles
+		}
+		r.Require(r.observer.putTiles(background, newTiles("unchanged")...))
+		call := r.startLateCall()
+		r.Require(r.observer.putTiles(background, newTiles("overwritten")...))
+		r.waitUntil(func() error {
+			if len(r.Machines[0].Node.Agent.GetMap().Shards) == 1 {
+				return errors.New("the shard has not split")
+			}
+			return nil
+		})
+		for _, name := range []string{"unchanged", "overwritten", "new"} {
+			r.Require(call.send(gateway.PutBatch, newTiles(name)...))
+		}
+	})
+}
+
+// TestGatewayUploadsSurviveOverlaps runs one seed for every sixteen of TestRandomFaults.
+func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
+	first, last := getSeedRange(t)
+	sched.RunLimited(sched.Real{}, int(last-first)/16+1, runtime.GOMAXPROCS(0), func(index int) {
+		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 7, ShardCount: 1 + index%2, IsThrottled: true}
+		runSubtest(t, fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
+			options.Settings.ChunkSize = 16 << 10
+			runTrial(t, options, func(r *trial) {
+				callers := []*caller{r.newCaller("gateway:1"), r.newCaller("gateway:2"), r.newCaller("gateway:3"), r.newCaller("writer:1")}
+				sched.RunParallel(r.Main, len(callers), func(index int) {
+					for range 10 {
+						tiles, sender := r.newSlide("slide", 40), callers[index]
+						ctx, key := router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), choose(r.random, tiles...).Key
+						r.Sleep(r.drawDuration(300 * time.Millisecond))
+						if index == 3 {
+							r.Require(errors.Join(sender.deleteTiles(background, key), sender.putTiles(background, tiles[0])))
+						} else {
+							r.Require(lateCall{r, ctx, r.World.Now() - 300*time.Millisecond}.send(sender.client.Upload, tiles...))
+						}
+						_ = sender.headTile(background, key)
+					}
+				})
+				r.verifyCluster()
+			})
+		})
+	})
+}
