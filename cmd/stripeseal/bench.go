@@ -17,6 +17,7 @@ import (
 	"stripeseal/internal/heap"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/node"
+	"stripeseal/internal/rawsocket"
 )
 
 // benchHeapHeadroom makes collections rare. Each delays all requests by 10 to 20 ms, which would be
@@ -37,6 +38,7 @@ type benchCommand struct {
 
 func (c *benchCommand) Run(ctx context.Context) error {
 	heap.KeepHeadroom(benchHeapHeadroom)
+	rawsocket.ReserveDescriptors()
 	var monitor *bench.Monitor
 	if c.Directory != "" || len(c.Addresses) > 0 || len(c.Endpoints) == 0 && os.Getenv(addressVariable) != "" {
 		monitor = &bench.Monitor{GetStatus: c.getStatus, Directory: c.Directory}

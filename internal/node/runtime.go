@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"stripeseal/internal/heap"
+	"stripeseal/internal/rawsocket"
 )
 
 // MinDefaultCPUCount is the default cpu_count of a small machine. Go's scheduler has no priorities, so
@@ -20,6 +21,7 @@ const baseMemory = 2 << 30
 
 // tuneRuntime applies the settings that the environment does not override.
 func tuneRuntime(config FileConfig) {
+	rawsocket.ReserveDescriptors()
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(cmp.Or(config.CPUCount, max(runtime.GOMAXPROCS(0), MinDefaultCPUCount)))
 	}
