@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"math"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/wire"
 )
@@ -81,6 +83,10 @@ type PurgeResponse struct {
 	IsRunning bool
 	// PendingNodes is the unreachable nodes that may still hold purged bytes.
 	PendingNodes []clustermap.NodeID
+	// PurgeCounts is trailing bytes, which the first release neither sends nor reads. They are left out if zero.
+	PurgeCounts
+	// IsFirstPoll marks the request that has started the purge. It is not sent.
+	IsFirstPoll bool
 }
 
 // Encode returns the response's slices.
@@ -88,6 +94,9 @@ func (r *PurgeResponse) Encode() [][]byte {
 	buffer := wire.AppendUvarint(wire.AppendBool(nil, r.IsRunning), len(r.PendingNodes))
 	for _, node := range r.PendingNodes {
 		buffer = wire.AppendUvarint(buffer, node)
+	}
+	if r.PurgeCounts != (PurgeCounts{}) {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, r.SegmentCount), r.PayloadCount)
 	}
 	return [][]byte{buffer}
 }
@@ -97,6 +106,9 @@ func (r *PurgeResponse) Decode(reader *wire.Reader) {
 	r.IsRunning, r.PendingNodes = reader.Bool(), make([]clustermap.NodeID, reader.Count())
 	for index := range r.PendingNodes {
 		r.PendingNodes[index] = clustermap.NodeID(reader.Uvarint())
+	}
+	if reader.Len() > 0 {
+		r.SegmentCount, r.PayloadCount = reader.Int(math.MaxInt32), reader.Int(math.MaxInt32)
 	}
 }
 

@@ -22,6 +22,9 @@ const (
 	// PiecesSuffix names the internal bucket that has the contents of uploads and large objects.
 	PiecesSuffix = "/::pieces"
 
+	// AuditBucket holds the audit log. It exists from feature level 2 on, and only nodes write to it.
+	AuditBucket = "/::audit"
+
 	// UploadIDLength is the length of an upload ID, in hexadecimal digits.
 	UploadIDLength = 32
 	// UploadKeyEnd is the last byte of an upload key.
@@ -63,7 +66,7 @@ func ParseUploadKey(internalKey string) (key, uploadID string, isValid bool) {
 	return internalKey[:end-UploadIDLength-1], internalKey[end-UploadIDLength : end], true
 }
 
-// AppendManifest starts encoded attributes with manifest, which shards do not parse.
+// AppendManifest starts encoded attributes with manifest, of which shards read only the size.
 func AppendManifest(buffer, manifest []byte) []byte {
 	return wire.AppendBytes(append(buffer, manifestTag), manifest)
 }
@@ -79,6 +82,23 @@ func SplitManifest(attributes []byte) (manifest, rest []byte) {
 		return nil, attributes
 	}
 	return manifest, reader.Rest()
+}
+
+// GetObjectSize returns Size, or the size of a large object. A manifest of version 1 starts with the upload's
+// ID, the number of parts, and the offsets at which the pages of parts end.
+func (i *Info) GetObjectSize() int {
+	manifest, _ := SplitManifest(i.Attributes)
+	if manifest == nil {
+		return i.Size
+	}
+	const maxObjectSize = 1 << 40
+	reader, size := wire.NewReader(manifest), i.Size
+	reader.Raw(1 + UploadIDLength/2)
+	reader.Uvarint()
+	for range reader.Count() {
+		size = reader.Int(maxObjectSize)
+	}
+	return size
 }
 
 // ReplaceAttributes returns replacement, preceded by the manifest of current if that has one.

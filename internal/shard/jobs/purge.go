@@ -75,7 +75,8 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 	requests := p.requests
 	maps.DeleteFunc(requests, func(_ protocol.RequestID, other *purgeProgress) bool { return now-other.askedAt > purgeRetention })
 	progress := requests[request.ID]
-	if progress == nil {
+	isFirstPoll := progress == nil
+	if isFirstPoll {
 		if len(requests) >= maxPurgeCount {
 			return nil, protocol.NewError(protocol.StatusOverloaded, "shard %d has %d recent purges", p.term.ID, len(requests))
 		}
@@ -91,27 +92,29 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 	if !progress.isStarted && !isSplitting && p.runner.canStart(jobPurge) {
 		progress.isStarted = true
 		var pending []clustermap.NodeID
+		var counts protocol.PurgeCounts
 		p.runner.start(task{kind: jobPurge, run: func() (err error) {
-			pending, err = p.runPurge(purgeTarget{bucket: request.Bucket, prefix: request.Prefix})
+			pending, err = p.runPurge(purgeTarget{bucket: request.Bucket, prefix: request.Prefix}, &counts)
 			return err
 		}, finish: func(err error) {
-			progress.err, progress.response = err, protocol.PurgeResponse{PendingNodes: pending}
+			progress.err, progress.response = err, protocol.PurgeResponse{PendingNodes: pending, PurgeCounts: counts}
 		}})
 	}
 	response := progress.response
+	response.IsFirstPoll = isFirstPoll
 	return &response, nil
 }
 
-// runPurge returns the nodes that may still hold purged bytes.
-func (p *Purger) runPurge(target purgeTarget) ([]clustermap.NodeID, error) {
+// runPurge returns the nodes that may still hold purged bytes, and sets counts.
+func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts) ([]clustermap.NodeID, error) {
 	// A planning job hands its tiles to seal jobs, which the second wait covers.
 	if err := errors.Join(p.runner.waitForEarlierJobs(), p.runner.waitForEarlierJobs()); err != nil {
 		return nil, err
 	}
-	if err := p.purgePayloads(target); err != nil {
+	if err := p.purgePayloads(target, counts); err != nil {
 		return nil, err
 	}
-	if err := p.purgeSegments(target); err != nil {
+	if err := p.purgeSegments(target, counts); err != nil {
 		return nil, err
 	}
 	for _, bucket := range target.listBuckets() {
@@ -137,7 +140,7 @@ func (p *Purger) runPurge(target purgeTarget) ([]clustermap.NodeID, error) {
 	return slices.Compact(pending), p.term.ReadConfirmed(func() error { return nil })
 }
 
-func (p *Purger) purgePayloads(target purgeTarget) error {
+func (p *Purger) purgePayloads(target purgeTarget, counts *protocol.PurgeCounts) error {
 	var partlyDead []uint64
 	p.state.RLock()
 	for _, payload := range p.state.ListPayloads() {
@@ -156,10 +159,11 @@ func (p *Purger) purgePayloads(target purgeTarget) error {
 			affected = append(affected, index)
 		}
 	}
+	counts.PayloadCount = len(affected)
 	return p.relocator.restagePayloads(affected, device.CausePurge)
 }
 
-func (p *Purger) purgeSegments(target purgeTarget) error {
+func (p *Purger) purgeSegments(target purgeTarget, counts *protocol.PurgeCounts) error {
 	p.state.RLock()
 	candidates := p.state.SelectSegments(func(candidate *state.Segment) bool {
 		return (candidate.LiveBytes < candidate.Layout.TileBytes || candidate.IsShared()) && target.mayMatch(candidate.SegmentRecord)
@@ -194,6 +198,7 @@ func (p *Purger) purgeSegments(target purgeTarget) error {
 			evacuated = append(evacuated, records[0].Layout.ID)
 		}
 	}
+	counts.SegmentCount = len(evacuated)
 	return p.waitForFree(evacuated)
 }
 

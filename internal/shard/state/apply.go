@@ -55,6 +55,8 @@ type applyContext struct {
 // The index is read and written without the mutex. Payloads and segments are added to memory
 // before the commit and removed after it, so a reader can always resolve a current index entry.
 func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *tileindex.Caches) (Applied, error) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
 	commands := make([]Command, len(entries))
 	var records recordSet
 	for index, entry := range entries {
@@ -75,13 +77,16 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 	c := applyContext{Machine: m, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records.records}}
 	m.mutex.Lock()
 	position := m.totals.position
+	m.usage.addRecords(records.records, -1)
 	for index, entry := range entries {
 		results[index] = c.applyEntry(entry, commands[index])
 	}
+	m.usage.addRecords(records.records, 1)
 	c.checkInvariants()
 	c.storeResults(commands, results, position)
 	c.storeReclaimTimes()
 	c.storeUsage()
+	c.storeBucketUsage()
 	m.mutex.Unlock()
 
 	records.store(m.id, batch)

@@ -98,7 +98,7 @@ func TestGoldenRecords(t *testing.T) {
 		kind := iterator.Key()[len(codec.GetRecordKey(1, 0))-1]
 		recordsByKind[kind] = wire.AppendBytes(wire.AppendBytes(recordsByKind[kind], iterator.Key()), iterator.Value())
 	}
-	if len(recordsByKind) != len("glpqtuxyz") {
+	if len(recordsByKind) != len("glpqtuxyz~") {
 		t.Errorf("the operations have stored %d kinds of record", len(recordsByKind))
 	}
 	for kind, records := range recordsByKind {

@@ -131,6 +131,8 @@ type Machine struct {
 	initialKeys tile.Range
 	rangeState  atomic.Pointer[RangeState]
 
+	// applyMutex is held while the index and usage change together. It is taken before mutex.
+	applyMutex sync.Mutex
 	// mutex guards the fields below.
 	mutex        sync.RWMutex
 	totals       Totals
@@ -139,6 +141,7 @@ type Machine struct {
 	segments     map[chunkstore.SegmentID]*Segment
 	// slideSizes also counts the segments that were removed since the last isolateSlides.
 	slideSizes slideSizes
+	usage      usageTable
 }
 
 // NewMachine returns a Machine that is empty until Load.
@@ -148,6 +151,8 @@ func NewMachine(scheduler sched.Scheduler, store kv.Store, shard clustermap.Shar
 
 // Load is described at replication.StateMachine.
 func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.totals = Totals{}
@@ -165,7 +170,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 			m.loadRecord(key[codec.RecordKeyPrefixLength-1], key[codec.RecordKeyPrefixLength:], reader)
 		})
 	}
-	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes()); err != nil {
+	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 

@@ -1,0 +1,186 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"stripeseal/internal/kv"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// This file keeps the usage of each bucket. It is derived from the index, so no log entry has it: a replica
+// whose records are missing or out of date counts its index again. See journal/bucket-usage.md.
+
+const (
+	// bucketUsageRecordKind is outside GetRecordSpan, as reclaimTimeRecordKind is. The key's suffix is a
+	// bucket's name, or empty for the header.
+	bucketUsageRecordKind = '~'
+	countSliceSize        = 1024
+)
+
+// BucketUsage is the objects of one bucket in one shard. A large object counts in the shard of its key.
+type BucketUsage struct {
+	TileCount, Bytes, StagedBytes int64
+}
+
+// usageTable is the usage of the keys that are counted.
+type usageTable struct {
+	buckets map[string]*bucketCounter
+	// Unless isComplete, only the keys below cursor are counted.
+	isComplete bool
+	cursor     tile.RoutingKey
+	changed    []*bucketCounter
+	// hasStaleRecords means that the stored records must be deleted first.
+	hasStaleRecords bool
+}
+
+type bucketCounter struct {
+	BucketUsage
+	name      string
+	isChanged bool
+}
+
+// addEntry adds (sign 1) or subtracts (sign -1) one tile.
+func (t *usageTable) addEntry(key tile.RoutingKey, entry *tileindex.Entry, sign int64) {
+	bucket, _ := key.Split()
+	if tile.IsInternalBucket(bucket) {
+		return
+	}
+	counter := t.buckets[bucket]
+	if counter == nil {
+		counter = &bucketCounter{name: strings.Clone(bucket)}
+		t.buckets[counter.name] = counter
+	}
+	counter.TileCount += sign
+	counter.Bytes += sign * int64(entry.Info.GetObjectSize())
+	if entry.Location.IsStaged() {
+		counter.StagedBytes += sign * int64(entry.Info.Size)
+	}
+	if !counter.isChanged {
+		counter.isChanged = true
+		t.changed = append(t.changed, counter)
+	}
+}
+
+// addRecords is called with sign -1 before the operations change records, and with 1 afterwards.
+func (t *usageTable) addRecords(records []tileindex.Record, sign int64) {
+	for index := range records {
+		if record := &records[index]; record.Exists && (t.isComplete || record.Key < t.cursor) && !record.Key.IsCatalog() {
+			t.addEntry(record.Key, &record.Entry, sign)
+		}
+	}
+}
+
+// appendUsageStamp appends what changes with every change of the index, also under a release that keeps no usage.
+func (t *Totals) appendUsageStamp(buffer []byte) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(t.position.Append(buffer), t.TileCount), t.LiveBytes)
+}
+
+// storeBucketUsage writes the header, and the buckets that have changed.
+func (c *applyContext) storeBucketUsage() {
+	usage := &c.usage
+	headerKey := codec.GetRecordKey(c.id, bucketUsageRecordKind)
+	if usage.hasStaleRecords {
+		usage.hasStaleRecords = false
+		c.batch.DeleteSpan(c.getUsageSpan())
+	}
+	for _, counter := range usage.changed {
+		counter.isChanged = false
+		key := append(headerKey, counter.name...) //nolint:gocritic // The batch copies it.
+		if counter.TileCount == 0 {
+			delete(usage.buckets, counter.name)
+			c.batch.Delete(key)
+			continue
+		}
+		c.buffer = wire.AppendUvarint(append(c.buffer[:0], codec.FormatVersion), counter.TileCount)
+		c.buffer = wire.AppendUvarint(wire.AppendUvarint(c.buffer, counter.Bytes), counter.StagedBytes)
+		c.batch.Set(key, c.buffer)
+	}
+	usage.changed = usage.changed[:0]
+	// The cursor is a tile's key, which a purge must erase. So a restart repeats an incomplete count.
+	c.buffer = c.totals.appendUsageStamp(wire.AppendBool(append(c.buffer[:0], codec.FormatVersion), usage.isComplete))
+	c.batch.Set(headerKey, c.buffer)
+}
+
+func (m *Machine) getUsageSpan() kv.Span {
+	return kv.Span{Start: codec.GetRecordKey(m.id, bucketUsageRecordKind), End: codec.GetRecordKey(m.id, bucketUsageRecordKind+1)}
+}
+
+// loadBucketUsage follows the loading of the totals. The caller holds the mutex.
+func (m *Machine) loadBucketUsage() error {
+	m.usage = usageTable{buckets: map[string]*bucketCounter{}}
+	span := m.getUsageSpan()
+	iterator, err := m.store.NewIterator(span)
+	if err != nil {
+		return err
+	}
+	hasRecord := false
+	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
+		hasRecord = true
+		name := string(iterator.Key()[codec.RecordKeyPrefixLength:])
+		err = codec.DecodeVersioned("bucket usage record", iterator.Value(), func(reader *wire.Reader) {
+			if name == "" {
+				m.usage.isComplete = reader.Bool() && bytes.Equal(reader.Rest(), m.totals.appendUsageStamp(nil))
+				return
+			}
+			stored := BucketUsage{TileCount: int64(reader.Uvarint()), Bytes: int64(reader.Uvarint()), StagedBytes: int64(reader.Uvarint())}
+			m.usage.buckets[name] = &bucketCounter{BucketUsage: stored, name: name}
+		})
+	}
+	if !m.usage.isComplete {
+		m.usage = usageTable{buckets: map[string]*bucketCounter{}, isComplete: m.totals.TileCount == 0, hasStaleRecords: hasRecord}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// CountUsage counts the next slice of the index, and reports whether the usage is complete. It may be
+// called at any time.
+func (m *Machine) CountUsage() (isComplete bool, err error) {
+	m.applyMutex.Lock()
+	defer m.applyMutex.Unlock()
+	if m.usage.isComplete || m.usage.buckets == nil {
+		return true, nil
+	}
+	var records []tileindex.Record
+	var next tile.RoutingKey
+	err = m.GetView().GetIndex().Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		isValid := index.Seek(m.usage.cursor)
+		for visitCount := 0; isValid && visitCount < countSliceSize; visitCount++ {
+			if key := index.GetKey(); !key.IsCatalog() {
+				records = append(records, tileindex.Record{Key: key, Exists: true, Entry: index.GetEntry()})
+			}
+			isValid = index.Next()
+		}
+		if isValid {
+			next = index.GetKey()
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.usage.cursor, m.usage.isComplete = next, next == ""
+	m.usage.addRecords(records, 1)
+	return m.usage.isComplete, nil
+}
+
+// IsUsageComplete reports whether the usage covers the whole index. It needs the lock.
+func (v View) IsUsageComplete() bool { return v.machine.usage.isComplete }
+
+// GetBucketUsage needs the lock.
+func (v View) GetBucketUsage(bucket string) BucketUsage {
+	if counter := v.machine.usage.buckets[bucket]; counter != nil {
+		return counter.BucketUsage
+	}
+	return BucketUsage{}
+}
+
+// ListUsedBuckets returns the sorted names of the buckets that have tiles. It needs the lock.
+func (v View) ListUsedBuckets() []string { return slices.Sorted(maps.Keys(v.machine.usage.buckets)) }
