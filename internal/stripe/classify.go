@@ -184,10 +184,7 @@ func (p *trackerPartition) classifyPoint(point gridPoint) readShape {
 	if max(width, height) >= minPatchLength {
 		return p.classifyRuns(point, width, height)
 	}
-	// The rest of its viewport may have arrived in an earlier burst, unless the tile was read with it.
-	if row := point.getLines()[0]; p.groups.getBlock(row.block)>>row.bit&1 != 0 {
-		return shapeSample
-	}
+	// The rest of its viewport may have arrived in an earlier burst.
 	width, height = measureRuns(point, func(block uint64) uint64 { return p.burst.getBlock(block) | p.groups.getBlock(block) })
 	if max(width, height) < minLatePatchLength {
 		return shapeSample

@@ -37,7 +37,6 @@ func TestShapesOfReads(t *testing.T) {
 		"step of a slow scan":          {newGridReads(0, 3, 60, 1), newGridReads(60, 3, 6, 1), shapeScan},
 		"viewport behind a scan":       {newGridReads(0, 3, 200, 2), newGridReads(60, 2, 7, 5), shapeViewport},
 		"batch beyond a viewport":      {nil, newGridReads(0, 0, 23, 23), shapeScan},
-		"sample behind a viewport":     {newGridReads(0, 0, 7, 5), newGridReads(3, 3, 1, 1), shapeSample},
 		"sample near a viewport":       {newGridReads(0, 0, 7, 5), newGridReads(8, 3, 1, 1), shapeSample},
 		"late center of a viewport":    {slices.Delete(newGridReads(0, 0, 7, 5), 17, 18), newGridReads(3, 2, 1, 1), shapeViewport},
 		"late corner across blocks":    {newGridReads(62, 62, 7, 5)[1:], newGridReads(62, 62, 1, 1), shapeViewport},
