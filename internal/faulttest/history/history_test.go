@@ -170,3 +170,15 @@ func TestCheckAvailability(t *testing.T) {
 		t.Errorf("outside the fault: got errors %v, expected the last get", outside.Errors)
 	}
 }
+
+// During an outage every put stays open. A search over all their subsets would not end.
+func TestManyUnreadPutsBeforeAFailedCondition(t *testing.T) {
+	operations := []Operation{newPut(0, 1, OK)}
+	for index := range 60 {
+		operations = append(operations, newPut(time.Duration(10+10*index), Value(100+index), Unknown))
+	}
+	operations = append(operations, newGet(1000, 1), newPut(1010, 2, ConditionFailed).withIfAbsent(), newPut(1020, 3, OK), newGet(1030, 3))
+	if violations := Check(operations); len(violations) > 0 {
+		t.Errorf("a legal history has the violations %v", violations)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	// maxPrefixDeleteCount is how often one prefix delete, which retries internally, may delete a
 	// key that is put again while it runs.
 	maxPrefixDeleteCount = 3
+	// likelyUnreadCount is the argument of buildSteps for the first search.
+	likelyUnreadCount = 4
 	// contextCount is how many earlier operations the description of a violation shows.
 	contextCount = 12
 )
@@ -62,7 +64,10 @@ func isUncertain(write *Operation) bool {
 // An uncertain write stays open until the first return of an acknowledged write that was called
 // after it returned. Ordering it after that write, or after everything if there is none, represents
 // the case that it was never applied.
-func buildSteps(accesses []access) []porcupine.Operation {
+//
+// An uncertain put that nothing read can only explain a failed condition, up to the next overwrite.
+// Each failed condition gets the last maxUnreadCount of those as steps.
+func buildSteps(accesses []access, maxUnreadCount int) []porcupine.Operation {
 	var acknowledgedWrites, failedConditions, puts []*Operation
 	isObserved := map[Value]bool{}
 	for _, current := range accesses {
@@ -81,18 +86,30 @@ func buildSteps(accesses []access) []porcupine.Operation {
 		}
 	}
 
+	isUnread := func(put *Operation) bool { return put.Kind == Put && isUncertain(put) && !isObserved[put.Value] }
+	unread := slices.DeleteFunc(slices.Clone(puts), func(put *Operation) bool { return !isUnread(put) })
+	slices.SortStableFunc(unread, func(a, b *Operation) int { return cmp.Compare(b.Call, a.Call) })
+	isExplanation, candidateCounts := map[*Operation]bool{}, map[*Operation]int{}
+	for _, put := range unread {
+		overwrittenAt := findFirstReturnAfter(acknowledgedWrites, findFirstReturnAfter(acknowledgedWrites, put.Return))
+		for _, failed := range failedConditions {
+			if failed.Call <= overwrittenAt && failed.Return >= put.Call && candidateCounts[failed] < maxUnreadCount {
+				isExplanation[put] = true
+				candidateCounts[failed]++
+			}
+		}
+	}
+
 	steps := make([]porcupine.Operation, 0, len(accesses))
 	for _, current := range accesses {
 		operation := current.operation
 		end := operation.Return
 		switch {
 		case current.isRead():
+		case isUnread(operation) && !isExplanation[operation]:
+			continue
 		case isUncertain(operation):
 			end = findFirstReturnAfter(acknowledgedWrites, operation.Return)
-			// A put that nothing read can only explain a failed condition, up to the next overwrite.
-			if operation.Kind == Put && !isObserved[operation.Value] && countOverlaps(failedConditions, operation.Call, findFirstReturnAfter(acknowledgedWrites, end)) == 0 {
-				continue
-			}
 		case operation.Outcome == Refused:
 			continue
 		}
@@ -129,8 +146,13 @@ func countOverlaps(operations []*Operation, start, end time.Duration) int {
 }
 
 func checkLinearizability(key string, accesses []access) *Violation {
-	steps := buildSteps(accesses)
+	steps := buildSteps(accesses, math.MaxInt)
 	if len(steps) == 0 {
+		return nil
+	}
+	// The search doubles with each put that stays open, as all do during an outage. An order without
+	// some unread puts is also one in which they were never applied.
+	if fewer := buildSteps(accesses, likelyUnreadCount); len(fewer) < len(steps) && porcupine.CheckOperationsTimeout(registerModel, fewer, searchTimeout) == porcupine.Ok {
 		return nil
 	}
 	switch porcupine.CheckOperationsTimeout(registerModel, steps, searchTimeout) {
