@@ -3,7 +3,6 @@ package device
 import (
 	"errors"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,12 +35,4 @@ func punchHole(file *os.File, offset, length int64) error {
 		return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_ZERO_RANGE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	}
 	return err
-}
-
-// sleepPrecisely avoids Go's timers, which an idle process rounds up to a millisecond.
-func sleepPrecisely(duration time.Duration) {
-	remaining := unix.NsecToTimespec(int64(duration))
-	for errors.Is(unix.Nanosleep(&remaining, &remaining), unix.EINTR) {
-		continue
-	}
 }

@@ -31,9 +31,12 @@ func (m *meter) reserveDevice(now time.Duration, io request) time.Duration {
 	defer m.mutex.Unlock()
 	if m.throttle == ThrottleSSD {
 		if io.operation == OperationSync {
-			return now + ssdSyncTime
+			return max(m.busyUntil, now) + ssdSyncTime
 		}
 		m.busyUntil = max(m.busyUntil, now) + time.Duration(io.length*1e9/ssdBytesPerSecond)
+		if io.operation == OperationWrite && m.busyUntil-now < ssdSyncTime {
+			return 0 // The next request waits for it. A sleep would take longer than this transfer.
+		}
 		return m.busyUntil
 	}
 	if io.length == 0 {
