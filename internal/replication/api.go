@@ -40,6 +40,8 @@ type Proposal struct {
 	// UsesReserve admits a payload into the journal space that is withheld from client writes.
 	// An entry without a payload always may use it.
 	UsesReserve bool
+	// IsSendDeferred means that the caller calls SendProposals, so that several entries share their messages.
+	IsSendDeferred bool
 }
 
 // PayloadRef identifies and describes the payload of a committed entry.
@@ -128,6 +130,8 @@ type Replica interface {
 	// Propose appends an entry if the replica still leads in term, and returns its index. If an
 	// entry of that term is applied at that index, it is this one. An error means no effect.
 	Propose(term uint64, proposal Proposal) (index uint64, err error)
+	// SendProposals sends the entries of all groups of the node that were proposed with IsSendDeferred.
+	SendProposals()
 	// DeferHandover postpones a planned change of leader, by a few seconds at most, until the
 	// returned function is called. It returns ErrNotLeader once such a change has begun. If
 	// isForClient, it succeeds for as long as the change waits for other work anyway.

@@ -136,7 +136,9 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 			len(proposal.Command), payloadSize, MaxCommandSize, MaxPayloadSize)
 	}
 	reference := PayloadRef{Term: term, Size: payloadSize, Checksum: wire.Checksum(proposal.Payload...)}
-	defer r.host.flushPeers()
+	if !proposal.IsSendDeferred {
+		defer r.SendProposals()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	size := int64(len(proposal.Command) + payloadSize + entryOverhead)
@@ -156,6 +158,8 @@ func (r *replica) Propose(term uint64, proposal Proposal) (uint64, error) {
 	r.processOffered()
 	return reference.Index, nil
 }
+
+func (r *replica) SendProposals() { r.host.flushPeers() }
 
 func (r *replica) offerProposedPayload(reference PayloadRef, payload [][]byte, dataCount int) {
 	l, table := r.leader, r.table.Load()

@@ -51,6 +51,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	var currentSequencer *sequencer.Sequencer
 	if current != nil {
 		caches, currentSequencer = current.term.Caches, current.term.Sequencer
+		currentSequencer.WaitForProposal(entries[len(entries)-1].Index)
 	}
 	applied, err := r.machine.Apply(entries, batch, caches)
 	if err != nil {

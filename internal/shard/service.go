@@ -24,6 +24,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/stripe"
@@ -102,6 +103,7 @@ func NewService(config Config) *Service {
 		shared: &leadership.Node{
 			Scheduler: config.Scheduler, Logger: config.Logger, Maps: config.Maps, Router: config.Router, Stripes: config.Stripes, Clock: config.Clock, Chunks: config.Chunks,
 			Governor:         config.Governor,
+			Proposer:         sequencer.NewProposer(config.Scheduler),
 			ReadMemory:       config.Memory.NewAccount(),
 			SealMemory:       config.Memory.NewAccount(),
 			BackgroundMemory: config.Memory.NewAccount(),

@@ -32,6 +32,7 @@ type Node struct {
 	Clock     *clock.Clock
 	Chunks    chunkstore.Client
 	Governor  *admission.Governor
+	Proposer  *sequencer.Proposer
 
 	ReadMemory, SealMemory, BackgroundMemory *admission.Account
 }
@@ -57,7 +58,7 @@ type Term struct {
 func (t *Term) Start() {
 	t.startedAt = t.Now()
 	t.Index = t.State.GetIndex()
-	t.Sequencer = sequencer.New(sequencer.Config{Scheduler: t.Scheduler, Maps: t.Maps, Governor: t.Governor, Replica: t.Replica, State: t.State, Term: t.Number, Cache: t.Payloads})
+	t.Sequencer = sequencer.New(sequencer.Config{Scheduler: t.Scheduler, Maps: t.Maps, Governor: t.Governor, Proposer: t.Proposer, Replica: t.Replica, State: t.State, Term: t.Number, Cache: t.Payloads})
 }
 
 // Stop ends the term.

@@ -104,6 +104,11 @@ type Sequencer struct {
 	// createdAt is before every fence of the term.
 	createdAt time.Duration
 
+	// proposalMutex is held while the queue is proposed, and is taken before mutex.
+	proposalMutex sync.Mutex
+	// proposedIndex is that of the last entry that was added to inFlight.
+	proposedIndex atomic.Uint64
+
 	mutex     sync.Mutex
 	isStopped bool
 	// restriction, unless nil, is the range that stays writable while a split hands off the rest.
@@ -112,8 +117,8 @@ type Sequencer struct {
 	pending     map[protocol.RequestID]*Submission
 	queue       []*Submission
 	inFlight    []proposedEntry
-	// entryTime is the smoothed time from the proposal of an entry to its apply.
-	entryTime time.Duration
+	// isScheduled means that a round of the Proposer will take the whole queue.
+	isScheduled bool
 	// floors is keyed by the hash of a locality or a bucket, and maxFloor is its greatest value. See prefix_fence.go.
 	floors   history[uint64, uint64]
 	maxFloor uint64
@@ -130,6 +135,7 @@ type Config struct {
 	Scheduler sched.Scheduler
 	Maps      clustermap.Source
 	Governor  *admission.Governor
+	Proposer  *Proposer
 	Replica   replication.Replica
 	State     state.View
 	Term      uint64
@@ -159,9 +165,12 @@ func (p *Sequencer) GetFence() protocol.Fence {
 func (p *Sequencer) Submit(submitted state.Operation, template *Submission) (result state.WriteResult, isDuplicate bool, err error) {
 	template.operation, template.payloadSize = submitted, wire.SumLengths(template.Payload)
 	template.encode()
-	accepted, err := p.accept(template)
+	accepted, needsRound, err := p.accept(template)
 	if err != nil {
 		return state.WriteResult{}, false, err
+	}
+	if needsRound {
+		p.Proposer.schedule(p)
 	}
 	accepted.done.Wait(context.Background(), p.Scheduler, sched.Forever)
 	return accepted.result, accepted != template, accepted.err
@@ -173,17 +182,18 @@ func (p *Sequencer) Commit(submitted state.Operation) error {
 	return err
 }
 
-func (p *Sequencer) accept(submitted *Submission) (*Submission, error) {
+// accept queues submitted, or returns an earlier attempt of it.
+func (p *Sequencer) accept(submitted *Submission) (accepted *Submission, needsRound bool, err error) {
 	if err := p.lockForPrecondition(submitted.Precondition); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer p.mutex.Unlock()
 	if err := p.checkRange(submitted.Keys); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if precondition := submitted.Precondition; precondition != nil {
 		if earlier, err := p.checkPrecondition(precondition); earlier != nil || err != nil {
-			return earlier, err
+			return earlier, false, err
 		}
 		if write, isWrite := submitted.operation.(*state.WriteOperation); isWrite && write.IsInsert && !p.isLookupCurrent(precondition) {
 			write.IsInsert = false
@@ -191,19 +201,20 @@ func (p *Sequencer) accept(submitted *Submission) (*Submission, error) {
 		}
 		now := p.Scheduler.Now()
 		if released, _ := p.Reservations.runIfFree(precondition.IsBlockedBy, now, submitted.Deadline, func() { precondition.Sequence = p.AdvanceFence() }); released != nil {
-			return nil, ErrReserved
+			return nil, false, ErrReserved
 		}
-		accepted := keyChange{sequence: precondition.Sequence, requestHash: state.HashRequestID(precondition.ID), acceptedAt: now}
+		change := keyChange{sequence: precondition.Sequence, requestHash: state.HashRequestID(precondition.ID), acceptedAt: now}
 		position := p.GetFence()
 		for _, key := range precondition.Keys {
-			p.changes.add(xxh3.HashString(string(key)), accepted, position, now)
+			p.changes.add(xxh3.HashString(string(key)), change, position, now)
 		}
 		p.pending[precondition.ID] = submitted
 		p.stagedPutCount.Add(int64(len(submitted.Payload)))
 	}
 	p.queue = append(p.queue, submitted)
-	p.proposeQueue()
-	return submitted, nil
+	needsRound = !p.isScheduled
+	p.isScheduled = true
+	return submitted, needsRound, nil
 }
 
 // FindAttemptOrRejection reports whether an attempt of the write is known, or why submit would reject it.
@@ -275,7 +286,6 @@ func (p *Sequencer) Complete(index uint64, position protocol.Fence, results []st
 		return
 	}
 	now := p.Scheduler.Now()
-	p.entryTime += (now - p.inFlight[0].proposedAt - p.entryTime) / 32
 	if p.inFlight[0].isSmallWrite() {
 		p.Governor.RecordLatency(admission.WriteCommit, now-p.inFlight[0].proposedAt)
 	}
@@ -286,8 +296,8 @@ func (p *Sequencer) Complete(index uint64, position protocol.Fence, results []st
 		}
 		p.finish(applied, results[number], nil)
 	}
+	p.Proposer.finishEntry(p.inFlight[0].round)
 	p.inFlight = slices.Delete(p.inFlight, 0, 1)
-	p.proposeQueue()
 }
 
 func (p *Sequencer) finish(finished *Submission, result state.WriteResult, err error) {
@@ -303,6 +313,8 @@ func (p *Sequencer) finish(finished *Submission, result state.WriteResult, err e
 
 // Stop fails all unfinished and later submissions.
 func (p *Sequencer) Stop() {
+	p.proposalMutex.Lock()
+	defer p.proposalMutex.Unlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isStopped = true
@@ -310,6 +322,7 @@ func (p *Sequencer) Stop() {
 		for _, interrupted := range entry.submissions {
 			p.finish(interrupted, state.WriteResult{}, ErrInterrupted)
 		}
+		p.Proposer.finishEntry(entry.round)
 	}
 	for _, queued := range p.queue {
 		p.finish(queued, state.WriteResult{}, replication.ErrNotLeader)

@@ -1,0 +1,94 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/sim"
+)
+
+// recordingReplica commits nothing. sentCounts has the number of entries in each send.
+type recordingReplica struct {
+	replication.Replica
+	clustermap.Source
+	lastIndex   uint64
+	unsentCount int
+	sentCounts  []int
+}
+
+func (*recordingReplica) GetMap() *clustermap.Map { return &clustermap.Map{} }
+
+func (r *recordingReplica) Propose(uint64, replication.Proposal) (uint64, error) {
+	r.lastIndex++
+	r.unsentCount++
+	return r.lastIndex, nil
+}
+
+func (r *recordingReplica) SendProposals() {
+	r.sentCounts = append(r.sentCounts, r.unsentCount)
+	r.unsentCount = 0
+}
+
+func TestShardsShareRounds(t *testing.T) {
+	const step = maxRoundInterval / 100
+	err := sim.NewWorld(1).Run(time.Minute, func(process *sim.Process) {
+		replica, proposer := &recordingReplica{}, NewProposer(process)
+		var shards [2]*Sequencer
+		for index := range shards {
+			machine := state.NewMachine(process, kv.NewMemory().Attach(process), clustermap.Shard{ID: 1})
+			if _, err := machine.Load(1); err != nil {
+				t.Error(err)
+			}
+			shards[index] = New(Config{
+				Scheduler: process, Maps: replica, Proposer: proposer, Replica: replica, State: machine.GetView(), Term: 1, Cache: NewPayloadCache(&atomic.Int64{}),
+			})
+		}
+		var results []error
+		submitTo := func(indexes ...int) {
+			for _, index := range indexes {
+				process.Go(func() {
+					err := shards[index].Commit(&state.MapVersionOperation{})
+					results = append(results, err)
+				})
+				sched.Sleep(process, step)
+			}
+		}
+		checkSends := func(condition string, expected ...int) {
+			if !slices.Equal(replica.sentCounts, expected) {
+				t.Errorf("%s: the sends had %v entries, expected %v", condition, replica.sentCounts, expected)
+			}
+		}
+
+		submitTo(0, 1, 0, 1, 0, 1)
+		checkSends("with two rounds in flight", 1, 1)
+		shards[0].Complete(1, protocol.Fence{Term: 1}, make([]state.WriteResult, 1))
+		sched.Sleep(process, step)
+		checkSends("after the first round", 1, 1, 2)
+		submitTo(0)
+		checkSends("at the start of a stall", 1, 1, 2)
+		sched.Sleep(process, maxRoundInterval)
+		checkSends("later in the stall", 1, 1, 2, 1)
+
+		// Only the queued operation is known to have no effect.
+		submitTo(1)
+		results = nil
+		shards[1].Stop()
+		sched.Sleep(process, step)
+		uninterrupted := slices.DeleteFunc(slices.Clone(results), func(err error) bool { return errors.Is(err, ErrInterrupted) })
+		if len(results) != 4 || len(uninterrupted) != 1 || !errors.Is(uninterrupted[0], replication.ErrNotLeader) {
+			t.Errorf("Stop gave %v, expected three interruptions and one refusal", results)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
