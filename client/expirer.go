@@ -26,10 +26,12 @@ type Expirer struct {
 	// round is nil unless a failure of the catalog has interrupted one.
 	round     *expiryRound
 	lastRunAt time.Time
+	// resetAt is when ages was last emptied.
+	resetAt time.Time
 }
 
-// shardAges has lower bounds of ModifiedAt, which hold for later tiles too. A split only shrinks a
-// shard, so they stay true.
+// shardAges has lower bounds of ModifiedAt, which hold for later tiles too, unless those are
+// backdated. They are therefore kept for one reclaim time. A split only shrinks a shard, so they stay true.
 type shardAges struct {
 	oldestAt int64
 	// localities is keyed by the hash of a locality prefix.
@@ -51,8 +53,10 @@ func (c *Client) NewExpirer(bucket, prefix string) *Expirer {
 // RunRound deletes the tiles that were modified before cutoff. now must not be after the cluster time.
 // A shard that fails delays no other one, and only it is visited again by the next round.
 func (e *Expirer) RunRound(ctx context.Context, cutoff, now time.Time) (deletedCount int, err error) {
-	if e.ages == nil || now.Before(e.lastRunAt) {
+	isOutdated := e.round == nil && now.Sub(e.resetAt) >= e.client.maps.GetMap().Settings.ReclaimTime
+	if e.ages == nil || now.Before(e.lastRunAt) || isOutdated {
 		e.ages, e.round = map[clustermap.ShardID]*shardAges{}, nil
+		e.resetAt = now
 	}
 	e.lastRunAt = now
 	deletion := e.client.newPrefixDelete(e.bucket, e.prefix, cutoff)

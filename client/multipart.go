@@ -62,7 +62,7 @@ func (c *Client) findMultipart(ctx context.Context, bucket, key, uploadID string
 }
 
 // UploadPart stores or replaces a part of the upload to source.Key, whole or not at all. It ignores
-// source.Condition, and all of source.Attributes but the checksum.
+// source.Condition, source.ModifiedAt, and all of source.Attributes but the checksum.
 func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number int, source Object) (Part, error) {
 	if number < 1 || number > MaxPartCount {
 		return Part{}, fmt.Errorf("%w: part number %d is outside 1 to %d", ErrInvalid, number, MaxPartCount)
@@ -134,6 +134,11 @@ func (c *Client) ListParts(ctx context.Context, bucket, key, uploadID string, st
 // CompleteUpload makes parts the content of the key at once, and closes the upload. parts are from
 // UploadPart or ListParts. The object's MD5 is that of their MD5s, as in S3.
 func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []Part, attributes Attributes, condition Condition) (Info, error) {
+	return c.CompleteUploadAt(ctx, bucket, key, uploadID, parts, attributes, condition, time.Time{})
+}
+
+// CompleteUploadAt is CompleteUpload with a Tile.ModifiedAt.
+func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID string, parts []Part, attributes Attributes, condition Condition, modifiedAt time.Time) (Info, error) {
 	upload, err := newMultipartRef(bucket, key, uploadID)
 	if err != nil {
 		return Info{}, err
@@ -142,7 +147,7 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID strin
 	if err != nil {
 		return Info{}, err
 	}
-	target := Tile{Key: key, Attributes: attributes, Condition: condition, MD5: &digest, manifest: &manifest{uploadID: uploadID}}
+	target := Tile{Key: key, Attributes: attributes, Condition: condition, MD5: &digest, ModifiedAt: modifiedAt, manifest: &manifest{uploadID: uploadID}}
 	// A part of several pieces may be sealed already, and a tile would write it to the capacity disks again.
 	if sumExtentSizes(extents) <= c.getPieceSize() {
 		target.Data, err = c.readSmallPart(ctx, upload, extents[0])

@@ -37,6 +37,8 @@ type Object struct {
 	Content    io.Reader
 	Attributes Attributes
 	Condition  Condition
+	// ModifiedAt is as in Tile.
+	ModifiedAt time.Time
 	// Verify, unless nil, is called after the end of Content with its Size, its MD5 and Attributes,
 	// whose checksum it may set. If it returns an error, nothing is stored.
 	Verify func(info *Info) error
@@ -63,7 +65,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	if content.size <= c.GetMaxTileSize() {
 		return c.putSmallObject(ctx, bucket, &source, first)
 	}
-	upload, err := c.openUpload(ctx, bucket, uploadKindStream, Tile{Key: source.Key, Attributes: source.Attributes, Condition: source.Condition})
+	upload, err := c.openUpload(ctx, bucket, uploadKindStream, Tile{Key: source.Key, Attributes: source.Attributes, Condition: source.Condition, ModifiedAt: source.ModifiedAt})
 	if err != nil {
 		return Info{}, err
 	}
@@ -83,7 +85,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 }
 
 func (c *Client) putSmallObject(ctx context.Context, bucket string, source *Object, pieces [][]byte) (_ Info, err error) {
-	target := Tile{Key: source.Key, Condition: source.Condition}
+	target := Tile{Key: source.Key, Condition: source.Condition, ModifiedAt: source.ModifiedAt}
 	for _, piece := range pieces {
 		target.Data = append(target.Data, piece...)
 	}
@@ -100,7 +102,7 @@ func (c *Client) streamObject(ctx context.Context, upload uploadRef, source *Obj
 	if err != nil {
 		return Info{}, err
 	}
-	target := Tile{Key: source.Key, Condition: source.Condition, MD5: &digest}
+	target := Tile{Key: source.Key, Condition: source.Condition, MD5: &digest, ModifiedAt: source.ModifiedAt}
 	if target.Attributes, err = source.finish(part.size, digest); err != nil {
 		return Info{}, err
 	}

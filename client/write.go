@@ -152,7 +152,12 @@ func (c *Client) sendSequence(ctx context.Context, batch *mutationBatch, request
 func newMutation(kind protocol.MutationKind, bucket string, source *Tile, maxTileSize int) (protocol.Mutation, error) {
 	mutation := protocol.Mutation{Kind: kind, Key: source.Key, Data: source.Data}
 	mutation.Info = tile.Info{Size: len(source.Data), Attributes: appendAttributes(source.manifest.appendTo(nil), &source.Attributes)}
+	if !source.ModifiedAt.IsZero() {
+		mutation.IsBackdated, mutation.Info.ModifiedAt = true, source.ModifiedAt.UnixMilli()
+	}
 	switch condition := source.Condition; {
+	case mutation.Info.ModifiedAt < 0:
+		return mutation, fmt.Errorf("%w: ModifiedAt %v is before 1970", ErrInvalid, source.ModifiedAt)
 	case len(source.Data) > maxTileSize:
 		return mutation, fmt.Errorf("%w: %w: it has %d bytes, and the limit is %d", ErrInvalid, ErrTooLarge, len(source.Data), maxTileSize)
 	case len(mutation.Info.Attributes) > tile.MaxAttributesSize:
@@ -205,7 +210,7 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 		}
 		if result.Err == nil {
 			result.Info.Size, result.Info.MD5 = mutations[index].Info.Size, mutations[index].Info.MD5
-			result.Info.ModifiedAt, result.Info.Attributes = convertTime(response.ModifiedAt), batch.tiles[entry.index].Attributes
+			result.Info.ModifiedAt, result.Info.Attributes = convertTime(mutations[index].GetModifiedAt(response.ModifiedAt)), batch.tiles[entry.index].Attributes
 			result.Info.setManifest(batch.tiles[entry.index].manifest)
 		}
 	}

@@ -14,7 +14,7 @@ type exportCommand struct {
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	return c.runTransfer(ctx, "exported", func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
+	return c.runTransfer(ctx, transferWords{"exported", "files"}, func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
 		return transfer.Export(ctx, connection, c.Source, c.OutputDirectory, observer)
 	})
 }

@@ -2,62 +2,90 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
-
 	"stripeseal/client"
-	"stripeseal/internal/bytesize"
+	"stripeseal/internal/node"
+	"stripeseal/internal/s3source"
 	"stripeseal/internal/transfer"
+)
+
+const (
+	sourceAccessKeyVariable    = "STRIPESEAL_SOURCE_ACCESS_KEY"
+	sourceSecretKeyVariable    = "STRIPESEAL_SOURCE_SECRET_KEY"
+	sourceSessionTokenVariable = "STRIPESEAL_SOURCE_SESSION_TOKEN"
 )
 
 type importCommand struct {
 	connectionFlags
-	InputDirectory string            `arg:"" name:"directory" help:"Directory to copy. A file's key is PREFIX/ and its path below it."`
-	Destination    transfer.Location `arg:"" name:"bucket[/prefix]" help:"Destination. The bucket is created if needed."`
+	Source      string            `arg:"" name:"source" help:"A directory, or s3://BUCKET[/PREFIX] of another store. A key is the destination's PREFIX/ and the path below the source."`
+	Destination transfer.Location `arg:"" name:"bucket[/prefix]" help:"Destination. The bucket is created if needed."`
+	sourceFlags `group:"For an s3:// source:"`
+}
+
+type sourceFlags struct {
+	SourceEndpoints []string           `name:"source-endpoint" placeholder:"URL" help:"Gateways of the source, separated by commas. Its credential is read from STRIPESEAL_SOURCE_ACCESS_KEY, STRIPESEAL_SOURCE_SECRET_KEY and, if set, STRIPESEAL_SOURCE_SESSION_TOKEN."`
+	SourceRegion    string             `default:"us-east-1" help:"Region of the source."`
+	SourceCA        string             `name:"source-ca" placeholder:"FILE" help:"CA certificates of the source; the default is the system's."`
+	SourceRequests  int                `default:"128" help:"GETs of single tiles in flight."`
+	SourceTimeout   time.Duration      `default:"1m" help:"How long a request to the source is retried without progress."`
+	Partition       transfer.Partition `placeholder:"NUMBER/COUNT" help:"Copy one of COUNT shares, for one process each."`
+	PartitionDepth  int                `placeholder:"N" help:"Divide the directories N levels below the source, so that each is listed once. By default slides are divided, and each process lists all keys."`
+	OverwriteNewer  bool               `help:"Replace tiles that are newer than the source's."`
+	Delete          bool               `help:"After a complete copy, delete the tiles that the source lacks. Implies --overwrite-newer."`
+	OpaqueETags     bool               `name:"opaque-etags" help:"Accept content whose MD5 differs from an ETag that looks like one."`
+	DryRun          bool               `help:"Print the keys that would be copied or deleted, and change nothing."`
 }
 
 func (c *importCommand) Run(ctx context.Context) error {
-	return c.runTransfer(ctx, "imported", func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
-		return transfer.Import(ctx, connection, c.InputDirectory, c.Destination, observer)
+	if location, isBucket := strings.CutPrefix(c.Source, "s3://"); isBucket {
+		return c.importBucket(ctx, location)
+	}
+	if len(c.SourceEndpoints) > 0 || c.Partition.Count > 0 || c.PartitionDepth != 0 || c.OverwriteNewer || c.Delete || c.OpaqueETags || c.DryRun {
+		return fmt.Errorf("the source %q is a directory, but a flag is for a source of the form s3://BUCKET[/PREFIX]", c.Source)
+	}
+	return c.runTransfer(ctx, transferWords{"imported", "files"}, func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
+		return transfer.Import(ctx, connection, c.Source, c.Destination, observer)
 	})
 }
 
-// runTransfer prints the progress, the failures and the summary of copyTree.
-func (f *connectionFlags) runTransfer(ctx context.Context, verb string, copyTree func(*client.Client, transfer.Observer) (transfer.Summary, error)) error {
-	connection, err := f.dial(ctx)
-	if err != nil {
+func (c *importCommand) importBucket(ctx context.Context, location string) (err error) {
+	job := transfer.BucketImport{
+		Destination: c.Destination, Partition: c.Partition, RequestCount: c.SourceRequests,
+		OverwritesNewer: c.OverwriteNewer, Deletes: c.Delete, HasOpaqueETags: c.OpaqueETags,
+	}
+	job.Partition.Depth = c.PartitionDepth
+	if err := job.SourceLocation.UnmarshalText([]byte(location)); err != nil {
+		return errors.New("the source is invalid; expected s3://BUCKET or s3://BUCKET/PREFIX") // It may have a password.
+	}
+	if job.Source, err = c.openBucket(job.SourceLocation.Bucket); err != nil {
 		return err
 	}
-	defer connection.Close()
-	bar := progressbar.NewOptions64(1, progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("files"),
-		progressbar.OptionSetPredictTime(false), progressbar.OptionThrottle(100*time.Millisecond))
-	start := time.Now()
-	summary, err := copyTree(connection, transfer.Observer{
-		OnProgress: func(current transfer.Summary) {
-			// The total still grows, and a bar that reaches its maximum stops updating.
-			if current.FoundCount+1 != bar.GetMax64() {
-				bar.ChangeMax64(current.FoundCount + 1)
-			}
-			_ = bar.Set64(current.CopiedCount + current.FailureCount)
-		},
-		OnFailure: func(name string, err error) {
-			_ = bar.Clear()
-			fmt.Fprintf(os.Stderr, "not %s: %q: %v\n", verb, name, err)
-		},
+	defer job.Source.Close()
+	words := transferWords{"imported", "tiles"}
+	if c.DryRun {
+		words.verb = "dry run: imported"
+		job.OnDryRun = func(action, key string) { fmt.Printf("%s %q\n", action, key) }
+	}
+	return c.runTransfer(ctx, words, func(connection *client.Client, observer transfer.Observer) (transfer.Summary, error) {
+		return transfer.ImportBucket(ctx, connection, job, observer)
 	})
-	_ = bar.Clear()
-	if seconds := time.Since(start).Seconds(); err == nil || summary.CopiedCount > 0 {
-		fmt.Printf("%s %d files (%v) in %.1f s: %.0f files/s, %.0f MB/s\n", verb, summary.CopiedCount,
-			bytesize.Size(summary.CopiedBytes), seconds, float64(summary.CopiedCount)/seconds, float64(summary.CopiedBytes)/seconds/1e6)
+}
+
+func (f *sourceFlags) openBucket(name string) (_ *s3source.Bucket, err error) {
+	config := s3source.Config{
+		Endpoints: f.SourceEndpoints, Region: f.SourceRegion, Bucket: name, Timeout: f.SourceTimeout,
+		AccessKey: os.Getenv(sourceAccessKeyVariable), SecretKey: os.Getenv(sourceSecretKeyVariable), SessionToken: os.Getenv(sourceSessionTokenVariable),
 	}
-	if err == nil && summary.FailureCount > 0 {
-		err = fmt.Errorf("%d of %d files were not %s", summary.FailureCount, summary.FoundCount, verb)
+	if len(config.Endpoints) == 0 || config.AccessKey == "" || config.SecretKey == "" {
+		return nil, fmt.Errorf("an s3:// source requires --source-endpoint and the environment variables %s and %s", sourceAccessKeyVariable, sourceSecretKeyVariable)
 	}
-	return err
+	if config.TLS, err = node.LoadClientTLS(f.SourceCA); err != nil {
+		return nil, err
+	}
+	return s3source.NewBucket(config)
 }

@@ -87,7 +87,8 @@ func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
 // ReadHeader reads what AppendHeader wrote.
 func (m *Mutation) ReadHeader(reader *wire.Reader, previousKey string) {
 	flags := reader.Byte()
-	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf), Condition(flags>>4), reader.Key(previousKey)
+	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf&^backdatedFlag), Condition(flags>>4), reader.Key(previousKey)
+	m.IsBackdated = flags&backdatedFlag != 0
 	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || len(m.Key) > tile.MaxStoredKeyLength {
 		reader.Fail()
 	}

@@ -129,6 +129,9 @@ func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) 
 		if err := sender.checkAccess(verb, request.Bucket, mutation.Key, keys[index]); err != nil {
 			return nil, err
 		}
+		if err := checkBackdating(sender, request.Bucket, mutation); err != nil {
+			return nil, err
+		}
 		switch {
 		case mutation.Key == "" || len(mutation.Key) > tile.GetMaxKeyLength(request.Bucket):
 			return nil, protocol.NewError(protocol.StatusInvalid, "key of mutation %d has %d bytes, expected 1 to %d", index, len(mutation.Key), tile.GetMaxKeyLength(request.Bucket))

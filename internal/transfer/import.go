@@ -15,12 +15,10 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
-	"stripeseal/internal/tile"
 )
 
 // contentTypes has the extensions of slide formats, which the system's table may lack.
@@ -50,10 +48,7 @@ type importer struct {
 	destination Location
 	uploads     *errgroup.Group
 
-	batch          []sourceFile
-	batchByteCount int
-	// slideByteCount is the part of batchByteCount that has the last file's locality prefix.
-	slideByteCount int
+	batches batcher[sourceFile]
 	// buffers holds *[]byte. The page faults of a new buffer cost more than reading the files.
 	buffers sync.Pool
 }
@@ -66,18 +61,15 @@ func Import(ctx context.Context, store Store, inputDirectory string, destination
 	if err != nil {
 		return Summary{}, fmt.Errorf("read the directory %q: %w", inputDirectory, errors.Unwrap(err))
 	}
-	// A credential that may only write cannot create a bucket, so look first.
-	if _, err = store.GetBucket(ctx, destination.Bucket); errors.Is(err, client.ErrNoSuchBucket) {
-		err = store.CreateBucket(ctx, destination.Bucket)
-	}
-	if err != nil && !errors.Is(err, client.ErrBucketExists) {
-		return Summary{}, fmt.Errorf("open the bucket %q: %w", destination.Bucket, err)
+	if err := ensureBucket(ctx, store, destination.Bucket); err != nil {
+		return Summary{}, err
 	}
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(batchConcurrency)
 	i := &importer{tracker: tracker{observer: observer}, store: store, destination: destination, uploads: uploads}
+	i.batches.startBatch = func(batch []sourceFile, byteCount int) { i.startUpload(uploadContext, batch, byteCount) }
 	i.addEntries(uploadContext, inputDirectory, destination.Prefix, entries)
-	i.startUpload(uploadContext)
+	i.batches.flush()
 	if err = uploads.Wait(); err == nil {
 		err = ctx.Err()
 	}
@@ -138,27 +130,13 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		i.uploads.Go(func() error { return i.uploadLargeFile(ctx, file) })
 		return nil
 	}
-	// A slide that is large enough for its own stripe ends its batch. Smaller ones are merged, so
-	// that each shard gets a few large requests.
-	const minSlideByteCount = 1 << 20
-	isNewSlide := len(i.batch) > 0 && tile.GetLocalityPrefix(key) != tile.GetLocalityPrefix(i.batch[len(i.batch)-1].key)
-	if i.batchByteCount >= maxBatchByteCount || len(i.batch) >= maxBatchFileCount || isNewSlide && i.slideByteCount >= minSlideByteCount {
-		i.startUpload(ctx)
-	}
-	if isNewSlide {
-		i.slideByteCount = 0
-	}
-	i.slideByteCount += int(info.Size())
-	i.batch = append(i.batch, file)
-	i.batchByteCount += int(info.Size())
+	i.batches.addItem(file, key, file.size)
 	return nil
 }
 
 // startUpload blocks while batchConcurrency batches are in flight.
-func (i *importer) startUpload(ctx context.Context) {
-	batch, byteCount := i.batch, i.batchByteCount
-	i.batch, i.batchByteCount, i.slideByteCount = nil, 0, 0
-	if len(batch) == 0 || ctx.Err() != nil {
+func (i *importer) startUpload(ctx context.Context, batch []sourceFile, byteCount int) {
+	if ctx.Err() != nil {
 		return
 	}
 	i.addProgress(len(batch), 0, 0)
@@ -199,32 +177,23 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 
 // uploadTiles repeats the tiles that fail transiently, which is safe because their content is the same.
 func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []client.Tile) (wasRepeated bool, err error) {
-	for deadline := time.Now().Add(retryTimeout); len(tiles) > 0; wasRepeated = true {
-		var failedFiles []sourceFile
-		var failedTiles []client.Tile
-		var copiedCount int
-		var copiedBytes int64
-		var lastError error
-		for index, result := range i.store.Upload(ctx, i.destination.Bucket, tiles) {
-			switch {
-			case result.Err == nil:
-				copiedCount, copiedBytes = copiedCount+1, copiedBytes+int64(files[index].size)
-			case isTileError(result.Err):
-				i.addFailure(files[index].path, result.Err)
-			default:
-				failedFiles, failedTiles, lastError = append(failedFiles, files[index]), append(failedTiles, tiles[index]), result.Err
-			}
-		}
-		i.addProgress(0, copiedCount, copiedBytes)
-		if files, tiles = failedFiles, failedTiles; lastError == nil {
-			break
-		}
-		if !client.IsTransient(lastError) || time.Now().After(deadline) {
-			return wasRepeated, fmt.Errorf("upload %q: %w", files[len(files)-1].path, lastError)
-		}
-		time.Sleep(retryDelay)
+	if len(tiles) == 0 {
+		return false, nil
 	}
-	return wasRepeated, nil
+	results, wasRepeated := runWithRetries(ctx, tiles, func(tiles []client.Tile) []client.Result { return i.store.Upload(ctx, i.destination.Bucket, tiles) })
+	var copied Summary
+	for index, result := range results {
+		switch {
+		case result.Err == nil:
+			copied.add(Summary{CopiedCount: 1, CopiedBytes: int64(files[index].size)})
+		case isTileError(result.Err):
+			i.addFailure(files[index].path, result.Err)
+		default:
+			err = fmt.Errorf("upload %q: %w", files[index].path, result.Err)
+		}
+	}
+	i.addSummary(copied)
+	return wasRepeated, err
 }
 
 func openSource(filePath string) (*os.File, error) {

@@ -1,4 +1,5 @@
-// Package transfer copies a directory tree into a bucket and back, in bounded memory.
+// Package transfer copies a directory tree into a bucket and back, and imports the bucket of another S3
+// store, in bounded memory.
 package transfer
 
 import (
@@ -66,6 +67,30 @@ type Summary struct {
 	CopiedCount  int64
 	CopiedBytes  int64
 	FailureCount int64
+
+	// The rest is only for the import of a bucket. UnverifiedCount is the part of CopiedCount whose ETag
+	// is no MD5. The skipped objects are up to date, expired by a lifecycle rule of the destination, or
+	// have vanished from the source since its listing.
+	UnverifiedCount                           int64
+	CurrentCount, ExpiredCount, VanishedCount int64
+	DeletedCount                              int64
+}
+
+// GetFinishedCount returns the part of FoundCount that needs no more work.
+func (s Summary) GetFinishedCount() int64 {
+	return s.CopiedCount + s.FailureCount + s.CurrentCount + s.ExpiredCount + s.VanishedCount
+}
+
+func (s *Summary) add(other Summary) {
+	s.FoundCount += other.FoundCount
+	s.CopiedCount += other.CopiedCount
+	s.CopiedBytes += other.CopiedBytes
+	s.UnverifiedCount += other.UnverifiedCount
+	s.CurrentCount += other.CurrentCount
+	s.ExpiredCount += other.ExpiredCount
+	s.VanishedCount += other.VanishedCount
+	s.DeletedCount += other.DeletedCount
+	s.FailureCount += other.FailureCount
 }
 
 // Observer receives the events of a transfer, one at a time. Both functions are required.
@@ -83,11 +108,13 @@ type tracker struct {
 }
 
 func (t *tracker) addProgress(foundCount, copiedCount int, copiedBytes int64) {
+	t.addSummary(Summary{FoundCount: int64(foundCount), CopiedCount: int64(copiedCount), CopiedBytes: copiedBytes})
+}
+
+func (t *tracker) addSummary(counts Summary) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.summary.FoundCount += int64(foundCount)
-	t.summary.CopiedCount += int64(copiedCount)
-	t.summary.CopiedBytes += copiedBytes
+	t.summary.add(counts)
 	t.observer.OnProgress(t.summary)
 }
 
@@ -102,6 +129,18 @@ func (t *tracker) addFailure(name string, err error) {
 	defer t.mutex.Unlock()
 	t.summary.FailureCount++
 	t.observer.OnFailure(name, err)
+}
+
+// ensureBucket creates a missing bucket. A credential that may only write cannot, so it looks first.
+func ensureBucket(ctx context.Context, store Store, name string) error {
+	_, err := store.GetBucket(ctx, name)
+	if errors.Is(err, client.ErrNoSuchBucket) {
+		err = store.CreateBucket(ctx, name)
+	}
+	if err != nil && !errors.Is(err, client.ErrBucketExists) {
+		return fmt.Errorf("open the bucket %q: %w", name, err)
+	}
+	return nil
 }
 
 // isTileError reports whether err concerns one tile. Any other error of the store ends a transfer.

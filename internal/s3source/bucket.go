@@ -1,0 +1,188 @@
+// Package s3source reads a bucket of any S3 store, for an import. It contacts only the given endpoints,
+// and returns content only for the version that a listing has described.
+package s3source
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+)
+
+const (
+	minBackoff = 50 * time.Millisecond
+	maxBackoff = 5 * time.Second
+	// avoidanceTime is how long an endpoint that did not answer is skipped, unless all are.
+	avoidanceTime          = 10 * time.Second
+	maxIdleConnectionCount = 1024
+)
+
+// Config selects a bucket. Requests are path-style.
+type Config struct {
+	// Endpoints are URLs of the same store, which are used in turn.
+	Endpoints                          []string
+	Region, Bucket                     string
+	AccessKey, SecretKey, SessionToken string
+	// TLS is nil for the system's certificate authorities.
+	TLS *tls.Config
+	// Timeout is how long a request is retried without progress. An attempt may be silent for half of it.
+	Timeout time.Duration
+}
+
+// Bucket is safe for concurrent use.
+type Bucket struct {
+	config       Config
+	credentials  credentials.StaticCredentialsProvider
+	httpClient   *http.Client
+	endpoints    []*endpoint
+	requestCount atomic.Uint64
+	// hasBatchReads is set by DetectBatchReads.
+	hasBatchReads bool
+}
+
+type endpoint struct {
+	url    string
+	client *s3.Client
+	// avoidedUntil is in Unix nanoseconds.
+	avoidedUntil atomic.Int64
+}
+
+// NewBucket validates config. It makes no request.
+func NewBucket(config Config) (*Bucket, error) {
+	if len(config.Endpoints) == 0 || config.Timeout <= 0 {
+		return nil, fmt.Errorf("the source has %d endpoints and the timeout %v; both must be positive", len(config.Endpoints), config.Timeout)
+	}
+	b := &Bucket{config: config, httpClient: newHTTPClient(config)}
+	b.credentials = credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, config.SessionToken)
+	for index, text := range config.Endpoints {
+		parsed, err := url.Parse(text)
+		if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" || strings.TrimSuffix(text, "/") != parsed.Scheme+"://"+parsed.Host {
+			// The text may have a password.
+			return nil, fmt.Errorf("source endpoint %d is invalid; expected http[s]://HOST[:PORT]", index+1)
+		}
+		base := strings.TrimSuffix(text, "/")
+		b.endpoints = append(b.endpoints, &endpoint{url: base, client: s3.New(s3.Options{
+			BaseEndpoint: &base, Region: config.Region, UsePathStyle: true, Credentials: b.credentials, HTTPClient: b.httpClient,
+			Retryer: aws.NopRetryer{}, DisableLogOutputChecksumValidationSkipped: true,
+		})})
+	}
+	return b, nil
+}
+
+// Close closes the idle connections.
+func (b *Bucket) Close() { b.httpClient.CloseIdleConnections() }
+
+func newHTTPClient(config Config) *http.Client {
+	dialer := net.Dialer{Timeout: config.Timeout / 2}
+	return &http.Client{
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		Transport: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, TLSClientConfig: config.TLS, MaxIdleConnsPerHost: maxIdleConnectionCount, ReadBufferSize: 64 << 10,
+			// Content with a Content-Encoding is copied as it is stored.
+			DisableCompression: true,
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				connection, err := dialer.DialContext(ctx, network, address)
+				if err != nil {
+					return nil, err
+				}
+				return timedConnection{connection, dialer.Timeout}, nil
+			},
+		},
+	}
+}
+
+// timedConnection fails after timeout without a byte. A limit on the whole request would not suit large objects.
+type timedConnection struct {
+	net.Conn
+	timeout time.Duration
+}
+
+func (c timedConnection) Read(buffer []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout)) // Read reports a closed connection.
+	return c.Conn.Read(buffer)
+}
+
+func (c timedConnection) Write(buffer []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(c.timeout)) // Write reports a closed connection.
+	return c.Conn.Write(buffer)
+}
+
+func (b *Bucket) chooseEndpoint() (chosen *endpoint) {
+	for range b.endpoints {
+		chosen = b.endpoints[b.requestCount.Add(1)%uint64(len(b.endpoints))]
+		if chosen.avoidedUntil.Load() < time.Now().UnixNano() {
+			break
+		}
+	}
+	return chosen
+}
+
+// getStatusCode returns 0 if err has no response.
+func getStatusCode(err error) int {
+	if failure, isResponse := errors.AsType[*smithyhttp.ResponseError](err); isResponse && failure.Response != nil && failure.Response.Response != nil {
+		return failure.Response.StatusCode
+	}
+	return 0
+}
+
+// isRetryable takes a failed request. One with the status 200 had a truncated or malformed body.
+func isRetryable(err error) bool {
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {
+		return false
+	}
+	_, isSent := errors.AsType[*smithyhttp.ResponseError](err)
+	status := getStatusCode(err)
+	return isSent && (status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+		status >= http.StatusInternalServerError && status != http.StatusNotImplemented)
+}
+
+// retrier spaces the attempts of one request. Its zero value has had no failure.
+type retrier struct {
+	deadline time.Time
+	backoff  time.Duration
+}
+
+// waitForRetry follows a failure, and reports whether another attempt is due.
+func (r *retrier) waitForRetry(ctx context.Context, timeout time.Duration) bool {
+	if r.deadline.IsZero() {
+		r.deadline, r.backoff = time.Now().Add(timeout), minBackoff
+	}
+	if time.Now().Add(r.backoff).After(r.deadline) {
+		return false
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(r.backoff):
+		r.backoff = min(2*r.backoff, maxBackoff)
+		return true
+	}
+}
+
+// sendRequest retries send on the endpoints in turn. The library's retries would stay on one.
+func sendRequest[Output any](ctx context.Context, b *Bucket, send func(*endpoint) (Output, error)) (Output, error) {
+	for retries := (retrier{}); ; {
+		target := b.chooseEndpoint()
+		output, err := send(target)
+		if err == nil || !isRetryable(err) {
+			return output, err
+		}
+		if getStatusCode(err) == 0 {
+			target.avoidedUntil.Store(time.Now().Add(avoidanceTime).UnixNano())
+		}
+		if !retries.waitForRetry(ctx, b.config.Timeout) {
+			return output, err
+		}
+	}
+}

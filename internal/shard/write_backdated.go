@@ -1,0 +1,24 @@
+package shard
+
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/tile"
+)
+
+// checkBackdating validates a mutation that brings its own time. That time decides when lifecycle
+// rules delete the tile, so it needs the verb that sets those rules. Fences and the change log never use it.
+func checkBackdating(sender caller, bucket string, mutation *protocol.Mutation) error {
+	switch {
+	case !mutation.IsBackdated:
+		return nil
+	case mutation.Kind != protocol.MutationPut || mutation.Info.ModifiedAt < 0 || tile.IsInternalBucket(bucket):
+		return protocol.NewError(protocol.StatusInvalid, "only the put of an object can have a modification time, from 1970 on")
+	case !sender.clusterMap.HasLevel(clustermap.Level2):
+		// The leader's map may be behind the sender's, so a retry can succeed.
+		return protocol.NewError(protocol.StatusUnavailable, "a given modification time needs 'stripeseal upgrade finalize'")
+	case sender.authorize(clustermap.VerbAdmin, bucket, mutation.Key) != nil:
+		return protocol.NewError(protocol.StatusDenied, "access key %q needs the verb admin in bucket %q to give a modification time", sender.accessKey, bucket)
+	}
+	return nil
+}

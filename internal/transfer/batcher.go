@@ -1,0 +1,66 @@
+package transfer
+
+import (
+	"context"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/tile"
+)
+
+// batcher collects the items of direct seals, which arrive in the order of their keys.
+type batcher[Item any] struct {
+	// startBatch may block, and owns items.
+	startBatch func(items []Item, byteCount int)
+
+	items     []Item
+	byteCount int
+	// slideByteCount is the part of byteCount that has localityPrefix, which is that of the last item.
+	slideByteCount int
+	localityPrefix string
+}
+
+func (b *batcher[Item]) addItem(item Item, key string, size int) {
+	// A slide that is large enough for its own stripe ends its batch. Smaller ones are merged, so
+	// that each shard gets a few large requests.
+	const minSlideByteCount = 1 << 20
+	localityPrefix := tile.GetLocalityPrefix(key)
+	isNewSlide := localityPrefix != b.localityPrefix
+	if b.byteCount >= maxBatchByteCount || len(b.items) >= maxBatchFileCount || isNewSlide && b.slideByteCount >= minSlideByteCount {
+		b.flush()
+	}
+	if isNewSlide {
+		b.localityPrefix, b.slideByteCount = localityPrefix, 0
+	}
+	b.items = append(b.items, item)
+	b.byteCount += size
+	b.slideByteCount += size
+}
+
+func (b *batcher[Item]) flush() {
+	if len(b.items) > 0 {
+		b.startBatch(b.items, b.byteCount)
+	}
+	b.items, b.byteCount, b.slideByteCount = nil, 0, 0
+}
+
+// runWithRetries returns one Result for each of items. It repeats those that fail transiently, for up to retryTimeout.
+func runWithRetries[Item any](ctx context.Context, items []Item, run func([]Item) []client.Result) (results []client.Result, wasRepeated bool) {
+	results = run(items)
+	for deadline := time.Now().Add(retryTimeout); ; wasRepeated = true {
+		var failed []Item
+		var indexes []int
+		for index, result := range results {
+			if client.IsTransient(result.Err) {
+				failed, indexes = append(failed, items[index]), append(indexes, index)
+			}
+		}
+		if len(failed) == 0 || ctx.Err() != nil || time.Now().After(deadline) {
+			return results, wasRepeated
+		}
+		time.Sleep(retryDelay)
+		for position, result := range run(failed) {
+			results[indexes[position]] = result
+		}
+	}
+}

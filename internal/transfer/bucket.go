@@ -1,0 +1,228 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"stripeseal/client"
+	"stripeseal/internal/s3source"
+)
+
+// listAheadPageCount is the pages that are listed while earlier ones wait for their batches.
+const listAheadPageCount = 16
+
+// BucketImport describes the copy of a prefix of another S3 store.
+type BucketImport struct {
+	// Source reads the bucket of SourceLocation.
+	Source         *s3source.Bucket
+	SourceLocation Location
+	Destination    Location
+	Partition      Partition
+	// RequestCount limits the single reads of tiles that are in flight.
+	RequestCount int
+	// OverwritesNewer replaces tiles that are newer than the source's. Deletes implies it.
+	OverwritesNewer bool
+	// Deletes removes the tiles that the source lacks, after everything has been copied.
+	Deletes bool
+	// HasOpaqueETags accepts content whose MD5 differs from an ETag that looks like one.
+	HasOpaqueETags bool
+	// OnDryRun, unless nil, gets "copy" or "delete" and the key in place of each change.
+	OnDryRun func(action, key string)
+}
+
+// bucketImporter keeps no state between runs: what is left to do follows from comparing both stores.
+type bucketImporter struct {
+	BucketImport
+	tracker
+	store  *client.Client
+	policy copyPolicy
+	// requests limits single reads, and objectMemory the copies of single objects.
+	requests, objectMemory *semaphore.Weighted
+}
+
+// ImportBucket copies the objects that the destination lacks or has in another version, with their attributes
+// and modification times. A nil error does not imply that Summary.FailureCount is zero.
+func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, observer Observer) (Summary, error) {
+	if job.RequestCount < 1 || job.Partition.Depth < 0 {
+		return Summary{}, fmt.Errorf("the request count is %d and the partition depth %d, expected at least 1 and 0", job.RequestCount, job.Partition.Depth)
+	}
+	i := &bucketImporter{
+		BucketImport: job, tracker: tracker{observer: observer}, store: store,
+		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
+	}
+	err := i.prepareImport(ctx)
+	if err == nil {
+		err = i.copyObjects(ctx)
+	}
+	if err == nil && job.Deletes {
+		err = i.deleteAbsentTiles(ctx)
+	}
+	return i.summary, cmp.Or(ctx.Err(), err)
+}
+
+func (i *bucketImporter) prepareImport(ctx context.Context) error {
+	if err := i.checkSource(ctx); err != nil {
+		return err
+	}
+	if err := i.store.CheckLargeObjects(ctx); errors.Is(err, client.ErrTooLarge) {
+		return errors.New("the destination keeps modification times only after 'stripeseal upgrade finalize'")
+	}
+	bucket, err := i.store.GetBucket(ctx, i.Destination.Bucket)
+	if errors.Is(err, client.ErrNoSuchBucket) {
+		if err = nil; i.OnDryRun == nil {
+			err = ensureBucket(ctx, i.store, i.Destination.Bucket)
+		}
+	}
+	i.policy = copyPolicy{overwritesNewer: i.OverwritesNewer || i.Deletes, lifecycle: bucket.Lifecycle}
+	i.Source.DetectBatchReads(ctx, i.SourceLocation.Prefix)
+	return err
+}
+
+// checkSource refuses an empty source, which is more often a mistake or a loss than a reason to delete
+// a backup. It also refuses a source that contains the destination, or is inside it.
+func (i *bucketImporter) checkSource(ctx context.Context) error {
+	source, destination := i.SourceLocation, i.Destination
+	first, err := i.Source.FindEntry(ctx, source.Prefix)
+	switch {
+	case err != nil:
+		return err
+	case first == nil && (source.Prefix != "" || i.Deletes):
+		return fmt.Errorf("no key in the source bucket %q starts with %q", source.Bucket, source.Prefix)
+	case first == nil || source.Bucket != destination.Bucket || source.Prefix == destination.Prefix:
+		return nil
+	case !strings.HasPrefix(source.Prefix, destination.Prefix) && !strings.HasPrefix(destination.Prefix, source.Prefix):
+		return nil
+	}
+	// A credential for the destination's prefix alone is denied, and then the source is taken for another store.
+	existing, err := i.store.Head(ctx, destination.Bucket, first.Key)
+	if err == nil && existing.Size == first.Size && first.CompareTime(existing.ModifiedAt) == 0 {
+		return fmt.Errorf("the source and the destination overlap: both stores have %q in the bucket %q", first.Key, source.Bucket)
+	}
+	return nil
+}
+
+func (i *bucketImporter) listSource(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
+	return i.Partition.listPages(func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
+		return i.Source.ListPages(ctx, prefix, delimiter)
+	}, i.SourceLocation.Prefix)
+}
+
+// copyObjects does not rely on the order of the listing.
+func (i *bucketImporter) copyObjects(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	pages := make(chan []s3source.Entry, listAheadPageCount)
+	tasks.Go(func() error {
+		defer close(pages)
+		for entries, err := range i.listSource(ctx) {
+			if err != nil {
+				return err
+			}
+			select {
+			case pages <- entries:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	tasks.Go(func() error { return i.dispatchCopies(ctx, tasks, pages) })
+	return tasks.Wait()
+}
+
+// dispatchCopies starts the tasks that copy the objects of pages. It blocks while memory is in use.
+func (i *bucketImporter) dispatchCopies(ctx context.Context, tasks *errgroup.Group, pages <-chan []s3source.Entry) error {
+	batchSlots := semaphore.NewWeighted(batchConcurrency)
+	batches := batcher[objectCopy]{startBatch: func(copies []objectCopy, byteCount int) {
+		startLimited(ctx, tasks, batchSlots, 1, func() error { return i.copyBatch(ctx, copies, byteCount) })
+	}}
+	for entries := range pages {
+		i.addSummary(Summary{FoundCount: int64(len(entries))})
+		copies, err := i.planCopies(ctx, entries)
+		if err != nil {
+			return err
+		}
+		for _, planned := range copies {
+			switch partCount, _ := parseETag(planned.listed.ETag); {
+			case i.OnDryRun != nil:
+				i.OnDryRun("copy", planned.key)
+				i.addCopied(planned, true)
+			case partCount > 0 || planned.listed.Size > i.store.GetMaxTileSize():
+				startLimited(ctx, tasks, i.objectMemory, getObjectMemory(planned.listed), func() error {
+					return i.repeatCopy(ctx, planned, i.copyObject(ctx, planned))
+				})
+			default:
+				batches.addItem(planned, planned.key, planned.listed.Size)
+			}
+		}
+	}
+	batches.flush()
+	return ctx.Err()
+}
+
+// startLimited runs task once it has weight of limit, or not at all if ctx ends first.
+func startLimited(ctx context.Context, tasks *errgroup.Group, limit *semaphore.Weighted, weight int64, task func() error) {
+	if limit.Acquire(ctx, weight) != nil {
+		return
+	}
+	tasks.Go(func() error {
+		defer limit.Release(weight)
+		return task()
+	})
+}
+
+// planCopies returns the entries that must be copied, and counts the others.
+func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entry) ([]objectCopy, error) {
+	keys := make([]string, len(entries))
+	for index, listed := range entries {
+		keys[index] = i.Destination.Prefix + listed.Key[len(i.SourceLocation.Prefix):]
+	}
+	results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, i.Destination.Bucket, keys) })
+	var copies []objectCopy
+	var counts Summary
+	now := time.Now()
+	for index, result := range results {
+		planned := objectCopy{listed: entries[index], key: keys[index], condition: client.Condition{IfAbsent: true}}
+		var existing *client.Info
+		switch {
+		case result.Err == nil:
+			existing, planned.condition = &result.Info, client.Condition{IfMD5: new(result.Info.MD5)}
+		case planned.key == "" && planned.listed.Size == 0:
+			counts.CurrentCount++ // The root of a bucket has no directory marker.
+			continue
+		case errors.Is(result.Err, client.ErrInvalid):
+			i.addFailure(planned.listed.Key, result.Err)
+			continue
+		case errors.Is(result.Err, client.ErrNoSuchBucket) && i.OnDryRun != nil:
+		case !errors.Is(result.Err, client.ErrNotFound):
+			return nil, fmt.Errorf("look up %q in the destination: %w", planned.key, result.Err)
+		}
+		switch i.policy.decideCopy(planned, existing, now) {
+		case decisionCopy:
+			copies = append(copies, planned)
+		case decisionCurrent:
+			counts.CurrentCount++
+		case decisionExpired:
+			counts.ExpiredCount++
+		case decisionNewer:
+			i.addFailure(planned.listed.Key, errNewer)
+		}
+	}
+	i.addSummary(counts)
+	return copies, nil
+}
+
+func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {
+	counts := Summary{CopiedCount: 1, CopiedBytes: int64(copied.listed.Size)}
+	if !isVerified {
+		counts.UnverifiedCount = 1
+	}
+	i.addSummary(counts)
+}

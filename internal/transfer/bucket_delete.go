@@ -1,0 +1,178 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"stripeseal/client"
+	"stripeseal/internal/s3source"
+)
+
+// deleteAbsentTiles follows a copy pass whose listing was complete. It deletes a tile only if a second listing
+// lacks it, and a read of its key then confirms that. A listing that is unsorted, or that silently omits keys,
+// therefore costs only reads.
+func (i *bucketImporter) deleteAbsentTiles(ctx context.Context) error {
+	// A failed tile may be the new name of one that would be deleted.
+	if i.summary.FailureCount > 0 {
+		return fmt.Errorf("nothing was deleted, because %d tiles were not imported", i.summary.FailureCount)
+	}
+	if err := i.checkSource(ctx); err != nil {
+		return err
+	}
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(batchConcurrency)
+	source := listRelativeKeys(i.listSource(ctx), i.SourceLocation.Prefix)
+	destination := listRelativeKeys(i.listDestination(ctx), i.Destination.Prefix)
+	var err error
+	for keys, listError := range subtractKeys(destination, source, s3source.MaxBatchKeyCount) {
+		if err = listError; err == nil {
+			deletes.Go(func() error { return i.deleteIfAbsent(ctx, keys) })
+		}
+	}
+	// A failed delete cancels the listings, so its error is the cause.
+	if deleteError := deletes.Wait(); deleteError != nil {
+		return deleteError
+	}
+	return err
+}
+
+func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
+	return i.Partition.listPages(func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
+		return func(yield func([]s3source.Entry, error) bool) {
+			for options := (client.ListOptions{Prefix: prefix, Delimiter: delimiter}); ; {
+				page, err := i.listDestinationPage(ctx, options)
+				var entries []s3source.Entry
+				for _, info := range page.Tiles {
+					entries = append(entries, s3source.Entry{Key: info.Key})
+				}
+				for _, common := range page.CommonPrefixes {
+					entries = append(entries, s3source.Entry{Key: common, IsCommonPrefix: true})
+				}
+				s3source.SortEntries(entries)
+				options.StartAfter = page.NextStartAfter
+				if !yield(entries, err) || options.StartAfter == "" {
+					return
+				}
+			}
+		}
+	}, i.Destination.Prefix)
+}
+
+func (i *bucketImporter) listDestinationPage(ctx context.Context, options client.ListOptions) (page client.ListPage, err error) {
+	runWithRetries(ctx, []client.ListOptions{options}, func([]client.ListOptions) []client.Result {
+		page, err = i.store.List(ctx, i.Destination.Bucket, options)
+		return []client.Result{{Err: err}}
+	})
+	if err == nil || errors.Is(err, client.ErrNoSuchBucket) && i.OnDryRun != nil {
+		return page, nil
+	}
+	return page, fmt.Errorf("list the destination bucket %q: %w", i.Destination.Bucket, err)
+}
+
+func listRelativeKeys(pages iter.Seq2[[]s3source.Entry, error], prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for entries, err := range pages {
+			if err != nil {
+				yield("", err)
+				return
+			}
+			if slices.ContainsFunc(entries, func(entry s3source.Entry) bool { return !yield(entry.Key[len(prefix):], nil) }) {
+				return
+			}
+		}
+	}
+}
+
+// subtractKeys yields batches of all keys that others lacks, and ends with the first error of either.
+// If others is not sorted, it also yields some keys that others has.
+func subtractKeys(keys, others iter.Seq2[string, error], batchSize int) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		getNextOther, stop := iter.Pull2(others)
+		defer stop()
+		other, otherError, hasOther := getNextOther()
+		var batch []string
+		for key, err := range keys {
+			for hasOther && otherError == nil && other < key {
+				other, otherError, hasOther = getNextOther()
+			}
+			if err = errors.Join(err, otherError); err != nil {
+				yield(nil, err)
+				return
+			}
+			if !hasOther || other != key {
+				batch = append(batch, key)
+			}
+			if len(batch) == batchSize {
+				if !yield(batch, nil) {
+					return
+				}
+				batch = nil
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch, nil)
+		}
+	}
+}
+
+func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []string) error {
+	keys, err := i.selectAbsent(ctx, relativeKeys)
+	if err != nil {
+		return err
+	}
+	results := make([]client.Result, len(keys))
+	if i.OnDryRun == nil {
+		results, _ = runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.DeleteBatch(ctx, i.Destination.Bucket, keys) })
+	}
+	for index, result := range results {
+		switch {
+		case isFatalWriteError(result.Err) || client.IsTransient(result.Err):
+			return fmt.Errorf("delete %q: %w", keys[index], result.Err)
+		case result.Err != nil:
+			i.addFailure(keys[index], fmt.Errorf("delete: %w", result.Err))
+			continue
+		case i.OnDryRun != nil:
+			i.OnDryRun("delete", keys[index])
+		}
+		i.addSummary(Summary{DeletedCount: 1})
+	}
+	return nil
+}
+
+// selectAbsent returns the destination's key for each of relativeKeys that a read does not find in the source.
+func (i *bucketImporter) selectAbsent(ctx context.Context, relativeKeys []string) ([]string, error) {
+	// No key of the source corresponds to the directory marker of the destination's prefix.
+	relativeKeys = slices.DeleteFunc(relativeKeys, func(key string) bool { return i.SourceLocation.Prefix+key == "" })
+	sourceKeys := make([]string, len(relativeKeys))
+	for index, key := range relativeKeys {
+		sourceKeys[index] = i.SourceLocation.Prefix + key
+	}
+	isAbsent := i.Source.FindAbsent(ctx, sourceKeys)
+	reads, readContext := errgroup.WithContext(ctx)
+	for index, key := range sourceKeys {
+		if isAbsent[index] {
+			continue
+		}
+		startLimited(readContext, reads, i.requests, 1, func() (err error) {
+			if isAbsent[index], err = i.Source.IsAbsent(readContext, key); err != nil {
+				return fmt.Errorf("confirm that the source lacks %q: %w", key, err)
+			}
+			return nil
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	var keys []string
+	for index, key := range relativeKeys {
+		if isAbsent[index] {
+			keys = append(keys, i.Destination.Prefix+key)
+		}
+	}
+	return keys, ctx.Err()
+}
