@@ -3,6 +3,7 @@
 package rawsocket
 
 import (
+	"bytes"
 	"errors"
 	"syscall"
 
@@ -24,7 +25,9 @@ func Send(descriptor uintptr, buffer []byte) (int, syscall.Errno) {
 
 // SendParts is Send for the concatenation of at most MaxPartCount parts.
 func SendParts(descriptor uintptr, parts [][]byte) (int, syscall.Errno) {
-	return convertResult(unix.Writev(int(descriptor), parts))
+	// Writev tells the race detector of its reads only after it returns. By then another process may have
+	// answered, and the caller's rightful reuse of a part would be reported.
+	return Send(descriptor, bytes.Join(parts, nil))
 }
 
 func convertResult(size int, err error) (int, syscall.Errno) {
