@@ -18,7 +18,7 @@ type commandLine struct {
 	Cluster    clusterCommand    `cmd:"" help:"Run a cluster on this machine."`
 	Status     statusCommand     `cmd:"" help:"Show the cluster's health and counters."`
 	Wear       wearCommand       `cmd:"" help:"Show the bytes written to and read from each drive."`
-	Import     importCommand     `cmd:"" help:"Copy a directory tree into a bucket."`
+	Import     importCommand     `cmd:"" help:"Copy a directory tree, or a bucket of another S3 store, into a bucket."`
 	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
 	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
