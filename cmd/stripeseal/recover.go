@@ -4,32 +4,81 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
+	"slices"
 
+	"stripeseal/internal/authority"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/node"
 	"stripeseal/internal/recovery"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
 
 type recoverCommand struct {
 	connectionFlags
-	Yes bool `help:"Execute the plan. Without this flag, nothing is changed."`
+	Authority string   `xor:"connection" type:"path" placeholder:"DIR" help:"After the loss of every SSD: use the node secret of the authority in DIR."`
+	Config    string   `xor:"connection" type:"path" placeholder:"FILE" help:"Instead, use that of a node's configuration."`
+	Nodes     []string `placeholder:"HOST:PORT" help:"With --authority or --config: the addresses of all nodes. The default is the seeds."`
+	Yes       bool     `help:"Execute the plan. Without this flag, nothing is changed."`
 }
 
 func (c *recoverCommand) Help() string {
-	return "Each group without a quorum continues from its best surviving or set-aside copy, and its members that do not answer are fenced for good. " +
+	return "Each group without a quorum continues from its best surviving or set-aside copy, or else from its checkpoint on the capacity disks, and its members that do not answer are fenced for good. " +
 		"The last changes may be lost, so first start every node that still has its SSD. With --dir, --yes first starts the stopped nodes whose SSD state is gone, or all if the cluster is down."
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	if c.Directory != "" {
-		if err := c.startLocalNodes(); err != nil {
-			return err
-		}
+	command := &recovery.Command{Scheduler: sched.Real{}, Output: os.Stdout}
+	var endpoint *rpc.Endpoint
+	var err error
+	switch {
+	case c.Authority != "":
+		endpoint, err = connectWithAuthority(c.Authority, command)
+	case c.Config != "":
+		var config node.FileConfig
+		config, endpoint, err = openNodeEndpoint(c.Config)
+		command.Addresses, command.NodeSecrets = config.Seeds, []string{config.NodeSecret, config.AcceptedNodeSecret}
+	case len(c.Nodes) > 0:
+		return errors.New("--nodes requires --authority or --config")
+	case c.Directory != "":
+		endpoint, err = c.connectToLocalCluster(command)
+	default:
+		endpoint, command.Addresses, err = c.openEndpoint()
 	}
-	return c.runRecoveryCommand(func(command *recovery.Command) error { return command.Recover(ctx, c.Yes) })
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	if command.Transport = endpoint; len(c.Nodes) > 0 {
+		command.Addresses = c.Nodes
+	}
+	return command.Recover(ctx, c.Yes)
+}
+
+func connectWithAuthority(directory string, command *recovery.Command) (*rpc.Endpoint, error) {
+	issuer, err := authority.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := issuer.NewDialerConfig()
+	if err != nil {
+		return nil, err
+	}
+	command.Addresses, command.NodeSecrets = issuer.Seeds, []string{issuer.NodeSecret}
+	return rpc.NewEndpoint(rpc.Config{NodeSecret: issuer.NodeSecret, TLS: tlsConfig})
+}
+
+func (c *recoverCommand) connectToLocalCluster(command *recovery.Command) (*rpc.Endpoint, error) {
+	cluster, err := localcluster.Load(c.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.startLocalNodes(cluster); err != nil {
+		return nil, err
+	}
+	command.Addresses, command.NodeSecrets = cluster.GetClientConfig().Addresses, []string{cluster.NodeSecret}
+	return cluster.OpenNodeEndpoint()
 }
 
 func (f *connectionFlags) runRecoveryCommand(run func(command *recovery.Command) error) error {
@@ -41,23 +90,22 @@ func (f *connectionFlags) runRecoveryCommand(run func(command *recovery.Command)
 	return run(&recovery.Command{Scheduler: sched.Real{}, Transport: endpoint, Addresses: addresses, Output: os.Stdout})
 }
 
-// startLocalNodes starts the nodes that have no SSD state, or all if none runs. Without --yes it only names them.
-func (c *recoverCommand) startLocalNodes() error {
-	cluster, err := localcluster.Load(c.Directory)
-	if err != nil {
-		return err
-	}
-	var stopped []int
+// startLocalNodes starts the nodes that have no SSD state, or all if none runs. Without --yes it only names them,
+// unless no node has any state: the plan then needs them to read the capacity disks.
+func (c *recoverCommand) startLocalNodes(cluster *localcluster.Cluster) error {
+	var stopped, empty []int
 	for index := range cluster.Nodes {
 		if !cluster.IsRunning(index) {
 			stopped = append(stopped, index)
 		}
+		if entries, _ := os.ReadDir(node.GetStateDirectory(cluster.Nodes[index].Directory)); len(entries) == 0 {
+			empty = append(empty, index)
+		}
 	}
 	for _, index := range stopped {
-		_, err := os.Stat(node.GetStateDirectory(cluster.Nodes[index].Directory))
 		switch {
-		case len(stopped) < len(cluster.Nodes) && !errors.Is(err, fs.ErrNotExist):
-		case c.Yes:
+		case len(stopped) < len(cluster.Nodes) && !slices.Contains(empty, index):
+		case c.Yes || len(empty) == len(cluster.Nodes):
 			if err := cluster.StartNode(index); err != nil {
 				return err
 			}

@@ -27,6 +27,8 @@ const (
 	Delete
 	// IndexCompaction is the work time of the index's compactions, in nanoseconds for each second of pause.
 	IndexCompaction
+	// Checkpoint is the compressed records that checkpoints write and read. It also paces their scans of the index.
+	Checkpoint
 	classCount
 )
 
@@ -45,6 +47,7 @@ var defaultLimits = [classCount]classLimits{
 	Repair:     {baseRate: 32 << 20, minFactor: minFactor, maxFactor: maxFactor},
 	Restore:    {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
 	Snapshot:   {baseRate: 64 << 20, minFactor: minFactor, maxFactor: 2, burst: 20 * time.Millisecond},
+	Checkpoint: {baseRate: 4 << 20, minFactor: 1, maxFactor: 4},
 	// Leaders look for compactions twice a second.
 	Compaction: {baseRate: 1, minFactor: 1, maxFactor: 2, burst: 500 * time.Millisecond},
 	// A longer pause would shrink the sender's window, which causes refusals.

@@ -132,6 +132,11 @@ func (c *partCollector) listChunks() (chunks []FoundChunk) {
 // ListChunks returns the label and the chunks of a capacity disk, in offset order. It includes freed
 // chunks that are not yet discarded, and does not verify data.
 func ListChunks(file device.File) (Label, []FoundChunk, error) {
+	return listChunksWhile(file, func() bool { return true })
+}
+
+// listChunksWhile returns only the first chunks once isRunning is false.
+func listChunksWhile(file device.File, isRunning func() bool) (Label, []FoundChunk, error) {
 	label, err := ReadLabel(file)
 	if err != nil {
 		return label, nil, err
@@ -144,7 +149,7 @@ func ListChunks(file device.File) (Label, []FoundChunk, error) {
 		} else if header != nil {
 			chunks = append(chunks, FoundChunk{Header: *header, runs: []blockRun{header.getRun()}, isComplete: true})
 		}
-		return true
+		return isRunning()
 	})
 	chunks = append(chunks, split.listChunks()...)
 	slices.SortFunc(chunks, func(left, right FoundChunk) int { return cmp.Compare(left.Offset, right.Offset) })
@@ -153,9 +158,13 @@ func ListChunks(file device.File) (Label, []FoundChunk, error) {
 
 // IsIntact reads the chunk from file, which has label, and reports whether it matches its checksum.
 func (c *FoundChunk) IsIntact(file device.File, label *Label) bool {
-	entry := newSlot(c.ID, c.runs[0].first, c.Length, slotStored)
-	stored, err := label.readSlot(&entry, c.runs, newFileReader(file, device.CauseScrub))
+	stored, err := c.read(file, label, device.CauseScrub)
 	return err == nil && stored.isIntact
+}
+
+func (c *FoundChunk) read(file device.File, label *Label, cause device.Cause) (storedChunk, error) {
+	entry := newSlot(c.ID, c.runs[0].first, c.Length, slotStored)
+	return label.readSlot(&entry, c.runs, newFileReader(file, cause))
 }
 
 func newFileReader(file device.File, cause device.Cause) func(offset int64, length int) ([]byte, error) {

@@ -75,6 +75,8 @@ type Shard struct {
 	Nodes []NodeID `json:"nodes"`
 	// Parent is the shard that a pending shard is being split from.
 	Parent ShardID `json:"parent,omitempty"`
+	// SplitFrom remains after Parent is cleared. It needs feature level 2.
+	SplitFrom ShardID `json:"split_from,omitempty"`
 	// Founders is the first members of a shard that a split has created, or of a recovered control group.
 	Founders []Founder `json:"founders,omitempty"`
 	// Recovery is zero unless the group has been recovered by force.

@@ -26,6 +26,8 @@ type Recovery struct {
 	Generation Generation `json:"generation"`
 	// IntactUntil is about when the surviving state last received changes, or zero if that is unknown.
 	IntactUntil time.Time `json:"intact_until,omitzero"`
+	// IsFromCheckpoint means that no replica had survived. A zero IntactUntil then means that there was no checkpoint either.
+	IsFromCheckpoint bool `json:"is_from_checkpoint,omitempty"`
 	// IsReported means that the operator has had the report of what may be lost.
 	IsReported bool `json:"is_reported,omitempty"`
 }

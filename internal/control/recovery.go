@@ -123,15 +123,19 @@ func (a *Agent) ForceMap(change RecoveryChange) error {
 	if err != nil {
 		return err
 	}
+	return sendForcedMap(a.config.Scheduler, a.config.Transport, forced, change.Admitted)
+}
+
+func sendForcedMap(scheduler sched.Scheduler, transport rpc.Transport, forced *delta, admitted []clustermap.Founder) error {
 	failures := make([]error, len(forced.Nodes))
-	sched.RunLimited(a.config.Scheduler, len(forced.Nodes), bootstrapConcurrency, func(index int) {
-		switch node := a.GetMap().Nodes[index]; {
+	sched.RunLimited(scheduler, len(forced.Nodes), bootstrapConcurrency, func(index int) {
+		switch node := &forced.Nodes[index]; {
 		case node.Incarnation == FencedIncarnation || node.State == clustermap.NodeRemoved:
 			failures[index] = errors.New("the node is fenced or removed")
-		case slices.Contains(change.Admitted, clustermap.Founder{Node: node.ID, Incarnation: node.Incarnation}):
-			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), a.config.Transport, node.Address, methodAdmit, bootstrapTimeout, forced)
+		case slices.Contains(admitted, clustermap.Founder{Node: node.ID, Incarnation: node.Incarnation}):
+			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), transport, node.Address, methodAdmit, bootstrapTimeout, forced)
 		default:
-			_, failures[index] = rpc.CallJSON[uint64](context.Background(), a.config.Transport, node.Address, methodPushDelta, bootstrapTimeout, forced)
+			_, failures[index] = rpc.CallJSON[uint64](context.Background(), transport, node.Address, methodPushDelta, bootstrapTimeout, forced)
 		}
 	})
 	var founderFailures []error
@@ -172,11 +176,12 @@ func (a *Agent) FetchMap(address string) error { return a.fetchMap(address, mapQ
 // NodeProbe is what any running node tells about itself, also one that does not serve yet.
 type NodeProbe struct {
 	Identity
+	Location
 	MaxLevel clustermap.Level
 }
 
 // ProbeNode asks the node at address for its identity.
 func ProbeNode(transport rpc.Transport, address string) (NodeProbe, error) {
 	response, err := rpc.CallJSON[membershipResponse](context.Background(), transport, address, methodGetMembership, refreshTimeout, membershipRequest{})
-	return NodeProbe{Identity: response.Identity, MaxLevel: getSupportedLevel(response.MaxLevel)}, err
+	return NodeProbe{Identity: response.Identity, Location: response.Location, MaxLevel: getSupportedLevel(response.MaxLevel)}, err
 }

@@ -86,6 +86,13 @@ func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*
 			return nil, newInvalidError("a split needs %d nodes that are up, but there are %d", clustermap.VoterCount, len(child.Nodes))
 		}
 		child.Home = child.Nodes[0]
+		if current.HasLevel(clustermap.Level2) {
+			child.SplitFrom = parent.ID
+		}
+		// A recovery may have lost an earlier shard with this ID, whose chunks must differ from the child's.
+		if generation := current.Control.Recovery.Generation; generation > 0 {
+			child.Recovery = clustermap.Recovery{Generation: generation, IsReported: true}
+		}
 		homeCounts[child.Home]++
 		for _, id := range child.Nodes {
 			child.Founders = append(child.Founders, clustermap.Founder{Node: id, Incarnation: current.GetNode(id).Incarnation})

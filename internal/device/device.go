@@ -23,14 +23,15 @@ const (
 	CauseRepair
 	CauseRebalance
 	CauseScrub
-	CauseRead    // reads for clients
-	CauseDiscard // zeroing of freed space on a raw block device
+	CauseRead       // reads for clients
+	CauseDiscard    // zeroing of freed space on a raw block device
+	CauseCheckpoint // index checkpoints
 	CauseCount
 )
 
 var causeNames = [CauseCount]string{
 	"journal", "journal_move", "index", "metadata", "seal", "compaction", "pressure", "purge",
-	"repair", "rebalance", "scrub", "read", "discard",
+	"repair", "rebalance", "scrub", "read", "discard", "checkpoint",
 }
 
 func (c Cause) String() string { return causeNames[c] }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stripeseal/internal/control"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
 )
@@ -102,7 +103,7 @@ func (s *startup) run(ctx context.Context) error {
 		_, err := os.Stat(member.Directory)
 		return err == nil
 	}) {
-		return fmt.Errorf("the directories of all nodes are gone; remove %s to create a new cluster", cluster.Options.Directory)
+		return fmt.Errorf("the directories of all nodes are gone; restore them with `stripeseal recover --dir %[1]s`, or remove %[1]s to create a new cluster", cluster.Options.Directory)
 	}
 	if err := s.startStoppedNodes(ctx); err != nil {
 		return err
@@ -131,8 +132,13 @@ func (s *startup) startStoppedNodes(ctx context.Context) error {
 	return s.cluster.startNodes(ctx, stopped)
 }
 
+// OpenNodeEndpoint returns a transport with the permissions of a node. The caller closes it.
+func (c *Cluster) OpenNodeEndpoint() (*rpc.Endpoint, error) {
+	return c.buildNodeConfig(0).OpenEndpoint()
+}
+
 func (c *Cluster) initialize(ctx context.Context) error {
-	endpoint, err := c.buildNodeConfig(0).OpenEndpoint()
+	endpoint, err := c.OpenNodeEndpoint()
 	if err != nil {
 		return err
 	}

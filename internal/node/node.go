@@ -4,9 +4,9 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"stripeseal/client"
@@ -65,6 +65,8 @@ type Config struct {
 	IsPacingDisabled bool
 	StagingCode      replication.StagingCode
 
+	// GetNodeSecret returns the secret that encrypts the cluster map in checkpoints.
+	GetNodeSecret func() string
 	// OnJoined, if not nil, receives the node's map source before the node serves.
 	OnJoined func(maps clustermap.Source)
 	// OnFailure must end the process. If RequiresSetAside(err), the next start needs an empty SSD and
@@ -115,10 +117,11 @@ func Start(config Config) (*Node, error) {
 	config.prepareGovernor()
 	config.drives.setCapacityDisks(config.CapacityDisks)
 	clientServer := &rpc.DeferredServer{}
+	sources := serveChunkSources(&config)
 	agentConfig := control.AgentConfig{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
-		ClientServer: clientServer, CheckFounder: func() error { return checkFounder(config.SetAsideStates) },
+		ClientServer: clientServer, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
 	}
 	clock.Serve(config.Server, config.Scheduler)
 	membership, err := control.Join(agentConfig)
@@ -137,7 +140,7 @@ func Start(config Config) (*Node, error) {
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, config.CacheSize/hotTileDivisor)
 	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)
-	if err := node.openStorage(); err != nil {
+	if err := node.openStorage(sources); err != nil {
 		return nil, err
 	}
 	if err := node.watchSSD(); err != nil {
@@ -176,7 +179,7 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 	}
 	for _, counters := range n.GetDeviceCounters()[1:] {
 		traffic.SealBytes += counters.Written[device.CauseSeal]
-		traffic.CompactionBytes += counters.Written[device.CauseCompaction]
+		traffic.CompactionBytes += counters.Written[device.CauseCompaction] + counters.Written[device.CauseCheckpoint]
 	}
 	traffic.AbandonedBytes = store.GetAbandonedBytes()
 	for _, disk := range store.GetStatus().Disks {
@@ -185,12 +188,11 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 	return traffic
 }
 
-func (n *Node) openStorage() (err error) {
+func (n *Node) openStorage(sources *chunkSources) (err error) {
 	config, id := &n.config, n.Identity.NodeID
 	chunks := chunkstore.NewNodeClient(config.Transport, n.Identity.Incarnation)
 	chunkstore.ServeRelay(config.Server, config.Transport)
 	memory := admission.NewMemory(config.Scheduler, config.WorkMemorySize)
-	var openedChunks atomic.Pointer[chunkstore.Store]
 	n.Shards = shard.NewService(shard.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Store: config.Store, Server: n.clientServer,
 		Router:         router.New(config.Scheduler, config.Transport, n.Agent),
@@ -199,10 +201,12 @@ func (n *Node) openStorage() (err error) {
 		Stripes:        stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize - config.CacheSize/hotTileDivisor, Governor: config.governor, Memory: memory}),
 		Governor:       config.governor,
 		Memory:         memory,
-		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(openedChunks.Load()) },
+		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(sources.store.Load()) },
+		ExportMap:      n.exportMap,
 		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
 		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, OnManifestsRemoved: n.collector.NoteRemovals,
 	})
+	sources.scanner.Stop()
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
@@ -213,7 +217,7 @@ func (n *Node) openStorage() (err error) {
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}
-	openedChunks.Store(n.Chunks)
+	sources.store.Store(n.Chunks)
 	n.application = &application{agent: n.Agent, shards: n.Shards, leaders: map[clustermap.ShardID]leadership{}}
 	if n.Host, err = replication.Open(replication.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Incarnation: n.Identity.Incarnation,

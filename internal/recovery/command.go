@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
@@ -22,6 +23,9 @@ type Command struct {
 	Transport rpc.Transport
 	Addresses []string
 	Output    io.Writer
+	// NodeSecrets, if not empty, means that Transport has the first of them, and that Addresses is all nodes.
+	// Only then can a cluster be recovered in which no node has a map.
+	NodeSecrets []string
 }
 
 // callAnyNode returns the answer of the first node that serves, and its address. It waits for nodes that are starting.
@@ -34,11 +38,24 @@ func callAnyNode[Out any](ctx context.Context, c *Command, method rpc.Method, ti
 			}
 		}
 	}
-	return response, "", fmt.Errorf("none of the %d nodes serves with this credential and this release: %w", len(c.Addresses), err)
+	return response, "", fmt.Errorf("none of the %d nodes serves with this credential and this release; after the loss of every SSD, run `stripeseal recover` with --authority or --config: %w", len(c.Addresses), err)
 }
 
 // Recover prints the plan. If isApproved, it executes the plan and prints what is lost.
 func (c *Command) Recover(ctx context.Context, isApproved bool) error {
+	if len(c.NodeSecrets) > 0 {
+		if probes := c.probeEmptyNodes(); len(probes) > 0 {
+			plan, err := c.recoverCluster(probes, isApproved)
+			if plan == nil {
+				return err
+			}
+			_, coordinator, err := callAnyNode[struct{}](ctx, c, protocol.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
+			if err != nil {
+				return err
+			}
+			return c.executePlan(ctx, coordinator, plan, executeRequest{Groups: plan.listShards()[1:], WaitsForControl: true})
+		}
+	}
 	plan, coordinator, err := callAnyNode[*Plan](ctx, c, methodPlan, executionTimeout, struct{}{})
 	if err != nil {
 		return err
@@ -50,7 +67,10 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
 		return err
 	}
-	request := executeRequest{Groups: plan.listShards()}
+	return c.executePlan(ctx, coordinator, plan, executeRequest{Groups: plan.listShards()})
+}
+
+func (c *Command) executePlan(ctx context.Context, coordinator string, plan *Plan, request executeRequest) error {
 	for _, node := range plan.Fenced {
 		request.Fenced = append(request.Fenced, node.ID)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/replication"
@@ -65,6 +66,8 @@ type Service struct {
 type executeRequest struct {
 	Groups []clustermap.ShardID `json:"groups"`
 	Fenced []clustermap.NodeID  `json:"fenced"`
+	// WaitsForControl means that the command has just founded the control group.
+	WaitsForControl bool `json:"waits_for_control,omitempty"`
 }
 
 // Serve adds the handlers.
@@ -166,8 +169,11 @@ func (s *Service) planRecovery(isSelected func(clustermap.ShardID) bool) (*surve
 			return nil, nil, err
 		}
 		plan := answers.buildPlan(isSelected)
-		if isLast || len(plan.Groups) == 0 {
+		if len(plan.Groups) == 0 {
 			return answers, plan, nil
+		} else if isLast {
+			err := answers.searchCheckpoints(checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport}, plan)
+			return answers, answers.buildPlan(isSelected), err
 		}
 		request.SetAsideShards = slices.DeleteFunc(plan.listShards(), isControl)
 	}
@@ -186,6 +192,11 @@ func (p *Plan) listShards() (ids []clustermap.ShardID) {
 // group and then for the shards, since the nodes that only a control group admits may have set-aside state.
 func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 	done := &Plan{}
+	if request.WaitsForControl {
+		if err := s.waitForLeaders(&Plan{Groups: []Group{{Shard: clustermap.ControlShard}}}); err != nil {
+			return nil, err
+		}
+	}
 	for _, isControlStep := range []bool{true, false} {
 		answers, plan, err := s.planRecovery(func(id clustermap.ShardID) bool {
 			return isControl(id) == isControlStep && slices.Contains(request.Groups, id)
@@ -218,7 +229,7 @@ func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 		}
 	}
 	done.Unreported = listUnreported(s.Agent.GetMap())
-	return done, nil
+	return done, s.reconcileShards(done.Unreported)
 }
 
 func (s *Service) recoverShards(answers *survey, plan *Plan) error {
@@ -245,10 +256,17 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 	}
 	return s.callInParallel(len(plan.Groups), func(index int) error {
 		group := &plan.Groups[index]
-		return s.callNode(&nodes[group.Copies[0].Node-1], methodForce, forceRequest{
-			Group:    clustermap.Shard{ID: group.Shard, Range: answers.clusterMap.GetShard(group.Shard).Range, Founders: answers.listFounders(group), Recovery: group.Recovery},
-			SetAside: group.Copies[0].SetAside, Recipients: answers.listRecipients(group),
-		})
+		record := answers.clusterMap.GetShard(group.Shard)
+		request := forceRequest{
+			Group:      clustermap.Shard{ID: group.Shard, Range: record.Range, Parent: record.Parent, Founders: answers.listFounders(group), Recovery: group.Recovery},
+			Checkpoint: group.Checkpoint, Recipients: answers.listRecipients(group),
+		}
+		if group.Checkpoint != nil {
+			request.Addresses = answers.listAnswering()
+		} else {
+			request.SetAside = group.Copies[0].SetAside
+		}
+		return s.callNode(&nodes[group.Members[0]-1], methodForce, request)
 	})
 }
 

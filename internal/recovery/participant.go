@@ -32,6 +32,9 @@ type forceRequest struct {
 	Group      clustermap.Shard    `json:"group"`
 	SetAside   string              `json:"set_aside,omitempty"`
 	Recipients []clustermap.NodeID `json:"recipients"`
+	// Checkpoint, if set, is the source. Addresses are the nodes that may have its chunks.
+	Checkpoint *CheckpointSource `json:"checkpoint,omitempty"`
+	Addresses  []string          `json:"addresses,omitempty"`
 }
 
 // visitSetAside visits the states of this cluster whose names isSelected accepts, one call at a time.
@@ -115,14 +118,17 @@ func (s *Service) handleForce(_ string, request forceRequest) (struct{}, error) 
 		slices.ContainsFunc(group.Founders, func(founder clustermap.Founder) bool { return current.GetNode(founder.Node) == nil }) {
 		return struct{}{}, fmt.Errorf("the map of node %d does not have generation %d of shard %d", s.Identity.NodeID, group.Recovery.Generation, group.ID)
 	}
-	if err := s.forceGeneration(replication.GetFoundingMap(current, group), request.SetAside); err != nil {
+	if err := s.forceGeneration(replication.GetFoundingMap(current, group), &request); err != nil {
 		return struct{}{}, err
 	}
 	return struct{}{}, s.Host.SeedQuorum(group.ID, request.Recipients)
 }
 
-func (s *Service) forceGeneration(founding *clustermap.Map, setAsideName string) error {
-	if setAsideName == "" {
+func (s *Service) forceGeneration(founding *clustermap.Map, request *forceRequest) error {
+	setAsideName := request.SetAside
+	if request.Checkpoint != nil {
+		return s.restoreShard(founding, request)
+	} else if setAsideName == "" {
 		return s.Host.ForceGeneration(founding, nil)
 	}
 	forceErr := fmt.Errorf("%s no longer opens", setAsideName)

@@ -6,6 +6,9 @@
 //  3. The node with the longest log starts that generation, and sends snapshots to a quorum.
 //  4. The command prints what is lost, and only then lets the groups free unreferenced chunks.
 //
+// A shard of which no node has the index continues from its checkpoint (checkpoints.go), and so does the map
+// if every node is empty (cluster.go).
+//
 // Each run plans from what the nodes have, so a run continues one that was interrupted.
 package recovery
 
@@ -34,6 +37,8 @@ type survey struct {
 	clusterMap *clustermap.Map
 	nodes      []nodeSurvey
 	time       time.Time
+	// searches has the shards for which searchCheckpoints has read the capacity disks.
+	searches map[clustermap.ShardID]checkpointSearch
 }
 
 // Copy is a replica or a set-aside state on one node.
@@ -47,6 +52,8 @@ type Group struct {
 	Shard clustermap.ShardID `json:"shard"`
 	// Copies is ordered from the best. A shard continues from the first.
 	Copies []Copy `json:"copies"`
+	// Checkpoint is set instead if no copy has the group's state.
+	Checkpoint *CheckpointSource `json:"checkpoint,omitempty"`
 	// Members is the new voters. Nodes with a copy come first.
 	Members  []clustermap.NodeID `json:"members"`
 	Recovery clustermap.Recovery `json:"recovery"`
@@ -55,7 +62,7 @@ type Group struct {
 }
 
 func (g *Group) hasSource() bool {
-	return isControl(g.Shard) || len(g.Copies) > 0 && g.Copies[0].HasState
+	return isControl(g.Shard) || g.Checkpoint != nil || len(g.Copies) > 0 && g.Copies[0].HasState
 }
 
 // Plan is what a recovery would do.
@@ -64,6 +71,8 @@ type Plan struct {
 	Groups []Group `json:"groups"`
 	// Fenced is the members of Groups that do not serve.
 	Fenced []clustermap.Node `json:"fenced"`
+	// Unlisted is the nodes whose capacity disks a search for checkpoints has missed.
+	Unlisted []clustermap.NodeID `json:"unlisted,omitempty"`
 	// Unreported is the groups whose last recovery has not been reported, because it was interrupted.
 	Unreported  []clustermap.Shard `json:"unreported"`
 	RaisesLevel bool               `json:"raises_level"`
@@ -148,7 +157,7 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 			continue
 		}
 		group := s.planGroup(record, copies[record.ID], isUsable)
-		plan.Groups = append(plan.Groups, group)
+		plan.Groups, plan.Unlisted = append(plan.Groups, group), clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
 		if group.Problem == "" {
 			plan.RaisesLevel = !s.clusterMap.HasLevel(clustermap.Level2)
 			formerMembers = append(formerMembers, record.Nodes...)
@@ -174,16 +183,18 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 	group.Recovery.Generation = generation + 1
 	switch {
 	case isUnreported(record):
-		group.Recovery.IntactUntil = record.Recovery.IntactUntil
+		group.Recovery.IntactUntil, group.Recovery.IsFromCheckpoint = record.Recovery.IntactUntil, record.Recovery.IsFromCheckpoint
 	case len(copies) > 0 && copies[0].Age != nil:
 		group.Recovery.IntactUntil = s.time.Add(-*copies[0].Age).UTC().Truncate(time.Second)
 	}
+	if !group.hasSource() {
+		group.Problem = s.planFromCheckpoint(&group, record)
+	}
 	switch {
-	case !group.hasSource():
-		group.Problem = fmt.Sprintf("no node that serves has its index; start one of the nodes %v with its SSD", record.Nodes)
+	case group.Problem != "":
 	case len(group.Members) < clustermap.VoterCount || !isUsable(group.Members[clustermap.QuorumSize-1]):
 		group.Problem = fmt.Sprintf("it needs %d running nodes; start the failed ones with empty SSDs", clustermap.QuorumSize)
-	case generation >= clustermap.MaxGeneration:
+	case group.Recovery.Generation > clustermap.MaxGeneration:
 		group.Problem = fmt.Sprintf("it has reached the limit of %d recoveries", clustermap.MaxGeneration)
 	}
 	return group

@@ -16,6 +16,15 @@ const (
     overwritten tile can have its earlier content. Repeat those deletes, purges and puts.
   - Staged tiles with too few surviving fragments. Reading one gives an error until it is overwritten or deleted.
 `
+	checkpointLosses = `Every tile that a checkpoint has in a stripe returns, with its attributes. What is lost in each shard that continues from one:
+  - Every change after the time shown. A tile that was deleted since then CAN RETURN, an overwritten tile can have its
+    earlier content, and a new one is gone. Repeat those deletes, purges and puts. Deletes and seals reach a checkpoint
+    within seconds, or 2 minutes at a trickle, so an earlier time means an idle shard, unless status warned of a lag.
+  - All staged tiles. Reading one that the checkpoint has gives an error until it is overwritten or deleted.
+`
+	mapLosses = `The cluster map continues from its checkpoint. Changes of buckets, credentials and nodes after the time shown are undone,
+so check that revoked credentials are gone. The wear counters are lost.
+`
 	controlLosses = `The control group continues from the newest map that a running node has. It may lack the last changes of
 credentials and buckets, so check that revoked credentials are gone. The wear counters of replaced SSDs are lost.
 `
@@ -29,15 +38,29 @@ func formatGroupName(id clustermap.ShardID) string {
 }
 
 func formatLossStart(recovery clustermap.Recovery) string {
-	if recovery.IntactUntil.IsZero() {
+	if recovery.IntactUntil.IsZero() && recovery.IsFromCheckpoint {
+		return "its creation"
+	} else if recovery.IntactUntil.IsZero() {
 		return "its node last ran with a leader"
 	}
 	return recovery.IntactUntil.Format(time.RFC3339)
 }
 
 func formatSource(group *Group) string {
-	if isControl(group.Shard) {
+	switch source := group.Checkpoint; {
+	case source == nil && isControl(group.Shard):
 		return "the newest map"
+	case source == nil:
+	case source.isEmpty() && source.HasChunks:
+		return "NOTHING: it has no checkpoint, and its segments will be freed"
+	case source.isEmpty() && source.Shard != group.Shard && !isControl(group.Shard):
+		return fmt.Sprint("an unfinished split of shard ", source.Shard)
+	case source.isEmpty() && !isControl(group.Shard):
+		return "nothing: it has no checkpoint and no segment"
+	case source.Shard != group.Shard:
+		return fmt.Sprint("the checkpoint of shard ", source.Shard)
+	default:
+		return "its checkpoint"
 	}
 	best := &group.Copies[0]
 	source := fmt.Sprintf("node %d, entry %d", best.Node, best.Last.Index)
@@ -63,12 +86,23 @@ func writeGroups(text *strings.Builder, groups []Group) {
 	}
 }
 
-func writeLosses(text *strings.Builder, ids []clustermap.ShardID) {
-	if slices.ContainsFunc(ids, func(id clustermap.ShardID) bool { return !isControl(id) }) {
-		text.WriteString("\n" + shardLosses)
+func describeLosses(record clustermap.Shard) string {
+	switch {
+	case isControl(record.ID) && record.Recovery.IsFromCheckpoint:
+		return mapLosses
+	case isControl(record.ID):
+		return controlLosses
+	case record.Recovery.IsFromCheckpoint:
+		return checkpointLosses
 	}
-	if slices.ContainsFunc(ids, isControl) {
-		text.WriteString("\n" + controlLosses)
+	return shardLosses
+}
+
+func writeLosses(text *strings.Builder, records []clustermap.Shard) {
+	for _, losses := range [...]string{shardLosses, checkpointLosses, controlLosses, mapLosses} {
+		if slices.ContainsFunc(records, func(record clustermap.Shard) bool { return describeLosses(record) == losses }) {
+			text.WriteString("\n" + losses)
+		}
 	}
 }
 
@@ -77,10 +111,17 @@ func formatPlan(plan *Plan, isApproved bool) string {
 	if len(plan.Groups) > 0 {
 		fmt.Fprintf(&text, "Groups without a quorum: %d\n\n", len(plan.Groups))
 		writeGroups(&text, plan.Groups)
-		writeLosses(&text, plan.listShards())
+		var records []clustermap.Shard
+		for _, group := range plan.Groups {
+			records = append(records, clustermap.Shard{ID: group.Shard, Recovery: group.Recovery})
+		}
+		writeLosses(&text, records)
 	}
 	if slices.ContainsFunc(plan.listShards(), isControl) {
 		text.WriteString("The set-aside state of empty nodes is searched once it runs, and may give the shards newer copies.\n")
+	}
+	if len(plan.Unlisted) > 0 {
+		fmt.Fprintf(&text, "\nThe capacity disks of the nodes %v could not be searched. Start those first if you can: a newer checkpoint may need them.\n", plan.Unlisted)
 	}
 	if len(plan.Fenced) > 0 {
 		text.WriteString("\nThese members do not answer, and are fenced for good. Each returns only as an empty node, with its capacity disks.\n")
@@ -105,16 +146,14 @@ func formatPlan(plan *Plan, isApproved bool) string {
 func formatResult(done *Plan, recovered []clustermap.Shard) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\nRecovered groups: %d\n", len(recovered))
-	var ids []clustermap.ShardID
 	for _, record := range recovered {
-		ids = append(ids, record.ID)
 		fmt.Fprintf(&text, "  %s: changes may be lost since %s", formatGroupName(record.ID), formatLossStart(record.Recovery))
 		if index := slices.Index(done.listShards(), record.ID); index >= 0 {
 			fmt.Fprintf(&text, "; it continues from %s", formatSource(&done.Groups[index]))
 		}
 		text.WriteString("\n")
 	}
-	writeLosses(&text, ids)
+	writeLosses(&text, recovered)
 	text.WriteString("\nSlides with tiles that are unreadable now. Tiles in stripes return with their capacity disks, so run\n`stripeseal unreadable` again once all nodes are up and have rebuilt their slot tables.\n")
 	return text.String()
 }

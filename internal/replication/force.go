@@ -44,6 +44,16 @@ func (h *Host) newFoundingDescriptor(founding *clustermap.Map, group *clustermap
 // ForceGeneration makes this node's replica of the only group in founding, or the one in setAside if that
 // is not nil, the first of the group's Recovery.Generation. A crash leaves the live replica unchanged or forced.
 func (h *Host) ForceGeneration(founding *clustermap.Map, setAside *SetAsideState) error {
+	if setAside == nil {
+		return h.forceGeneration(founding, nil)
+	}
+	return h.forceGeneration(founding, func(forced descriptor) (descriptor, entryLog, error) {
+		return h.copySetAside(setAside, forced.shard.ID, forced)
+	})
+}
+
+// forceGeneration calls replaceState, unless it is nil, for another state and log than the live replica's.
+func (h *Host) forceGeneration(founding *clustermap.Map, replaceState func(forced descriptor) (descriptor, entryLog, error)) error {
 	group := &founding.Shards[0]
 	forced, isMember := h.newFoundingDescriptor(founding, group)
 	if !isMember || founding.GetNode(h.config.NodeID).Incarnation != h.config.Incarnation {
@@ -57,7 +67,7 @@ func (h *Host) ForceGeneration(founding *clustermap.Map, setAside *SetAsideState
 		return h.checkStorage(err)
 	case existing.id >= forced.id:
 		return fmt.Errorf("shard %d already has generation %d on this node", group.ID, group.Recovery.Generation)
-	case setAside == nil && (existing.id == 0 || existing.state != stateActive):
+	case replaceState == nil && (existing.id == 0 || existing.state != stateActive):
 		return errReplicaMissing
 	}
 	var log entryLog
@@ -66,8 +76,8 @@ func (h *Host) ForceGeneration(founding *clustermap.Map, setAside *SetAsideState
 		r.runLocked(func() { log, existing = r.log, r.getDescriptor() })
 		h.replicas.set(group.ID, nil)
 	}
-	if setAside != nil {
-		if existing, log, err = h.copySetAside(setAside, group.ID, forced); err != nil {
+	if replaceState != nil {
+		if existing, log, err = replaceState(forced); err != nil {
 			return err
 		}
 	}

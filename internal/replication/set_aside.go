@@ -8,7 +8,6 @@ import (
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
 	"stripeseal/internal/kv"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/wire"
 )
 
@@ -84,25 +83,12 @@ func (h *Host) SurveySetAside(state *SetAsideState, shard clustermap.ShardID) (s
 // copySetAside replaces the applied state of shard by that in state, under an incomplete replica with
 // the identity of forced. It returns the descriptor and the log in state.
 func (h *Host) copySetAside(state *SetAsideState, shard clustermap.ShardID, forced descriptor) (stored descriptor, log entryLog, err error) {
-	forced.state, forced.applied = stateInstalling, entryID{}
-	if err := h.checkStorage(h.clearState(&forced)); err != nil {
+	writer, err := h.beginState(forced)
+	if err != nil {
 		return stored, log, err
 	}
-	batch, batchSize := h.config.Store.NewBatch(), 0
-	stored, err = h.visitState(state, shard, func(key, value []byte) error {
-		batch.Set(key, value)
-		batchSize += len(key) + len(value)
-		if batchSize < h.config.SnapshotChunkSize {
-			return nil
-		}
-		for h.config.Store.IsOverloaded() {
-			sched.Sleep(h.scheduler, overloadPause)
-		}
-		full := batch
-		batch, batchSize = h.config.Store.NewBatch(), 0
-		return h.checkStorage(full.Commit())
-	})
-	if err := errors.Join(err, h.checkStorage(batch.Commit())); err != nil {
+	stored, err = h.visitState(state, shard, writer.putRecord)
+	if err := errors.Join(err, writer.finish()); err != nil {
 		return stored, log, fmt.Errorf("copy shard %d from %s: %w", shard, state.Name, err)
 	}
 	return stored, state.findLog(&stored), nil

@@ -126,6 +126,9 @@ func (e *Endpoint) SetNodeSecrets(secret, acceptedSecret string) {
 	}
 }
 
+// GetNodeSecret returns the secret with which the endpoint dials.
+func (e *Endpoint) GetNodeSecret() string { return e.getNodeSecrets()[0] }
+
 func (e *Endpoint) getNodeSecrets() []string {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

@@ -68,6 +68,9 @@ func (s *Service) addHandlers() {
 	handle(s, codec.MethodFindPrefixDelete, getLeader, (*leader).servePrefixQuery)
 	handle(s, codec.MethodListUnreadable, getLeader, (*leader).listUnreadable)
 	s.Server.Handle(codec.MethodReadHistory, s.serveHistory)
+	handle(s, codec.MethodRequireCheckpoint, getLeader, (*leader).requireCheckpoint)
+	handle(s, codec.MethodReconcile, getLeader, (*leader).serveReconcile)
+	handle(s, codec.MethodFindSegments, getLeader, (*leader).findSegments)
 	s.addRelayHandlers()
 }
 

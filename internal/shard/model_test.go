@@ -152,7 +152,7 @@ func (m *model) waitUntilReclaimed(timeout time.Duration) *status.Status {
 				allocated += max(machine.CapacityDisks[0].GetAllocatedSize()-labelBytes, 0)
 			}
 		}
-		return current.ServingShardCount == current.ShardCount && current.ReclaimBacklogBytes == 0 && allocated <= current.StoredBytes
+		return current.ServingShardCount == current.ShardCount && current.ReclaimBacklogBytes == 0 && allocated <= current.StoredBytes+current.CheckpointBytes
 	})
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	OnManifestsRemoved func([]tile.RemovedManifest)
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
+	// ExportMap returns the cluster map for a checkpoint.
+	ExportMap func() jobs.MapExport
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
 	Memory   *admission.Memory
@@ -114,6 +116,7 @@ func NewService(config Config) *Service {
 		refusals:      refusalMonitor{logger: config.Logger},
 		replicas:      map[clustermap.ShardID]*shardReplica{},
 	}
+	s.jobs.ExportMap = config.ExportMap
 	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
 	s.readRates = ratelimit.New(ratelimit.Config{Scheduler: config.Scheduler, NodeID: config.NodeID, Maps: config.Maps, Server: config.Server, Transport: config.Transport})
 	s.addHandlers()

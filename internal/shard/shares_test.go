@@ -24,7 +24,8 @@ func runAfterSplits(t *testing.T, scenario func(m *model, before *status.Status)
 		m.waitForShardCount(minShardCount)
 		m.Sleep(5 * time.Second)
 		split := m.verify()
-		if difference := split.CompactionBudgetBytes - unsplit.CompactionBudgetBytes; max(difference, -difference) > unsplit.CompactionBudgetBytes/100 {
+		checkpointBytes := split.CapacityBytesWritten["checkpoint"] - unsplit.CapacityBytesWritten["checkpoint"]
+		if difference := split.CompactionBudgetBytes + checkpointBytes - unsplit.CompactionBudgetBytes; max(difference, -difference) > unsplit.CompactionBudgetBytes/100 {
 			m.Fatalf("splits changed the budget from %d to %d bytes", unsplit.CompactionBudgetBytes, split.CompactionBudgetBytes)
 		}
 		scenario(m, split)

@@ -64,7 +64,7 @@ type attributionRequest struct{ state.Operation }
 // Decode reads what sendAttribution wrote.
 func (r *attributionRequest) Decode(reader *wire.Reader) {
 	switch r.Operation = state.ReadOperation(reader); r.Operation.(type) {
-	case *state.InheritBudgetOperation, *state.GrowReferencesOperation:
+	case *state.InheritBudgetOperation, *state.GrowReferencesOperation, *state.AdoptOperation:
 	default:
 		reader.Fail()
 	}

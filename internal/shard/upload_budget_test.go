@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
@@ -67,7 +68,7 @@ func (m *model) expectUploadErrors(tiles []client.Tile, getExpected func(index i
 func TestUploadWithFailedConditionsWritesNoStripe(t *testing.T) {
 	runModel(t, simcluster.Options{NodeCount: 12}, func(m *model) {
 		m.upload(m.newSlide("stored", 1500))
-		m.Sleep(2 * time.Second)
+		m.Sleep(2 * checkpoint.BusyDelay)
 		before := m.sampleWear()
 		otherMD5 := client.Condition{IfMD5: new(md5.Sum(nil))}
 		m.expectUploadErrors(withCondition(m.newSlide("stored", 1500), client.Condition{IfAbsent: true}), func(int) error { return client.ErrConditionFailed })

@@ -15,6 +15,9 @@ import (
 // CapacityFileName is the file on each capacity disk.
 const CapacityFileName = "chunks"
 
+// NodeSecret is that of all machines.
+const NodeSecret = "secret of the simulated nodes"
+
 // Machine is the disks and the current process of one node. Its disks may be replaced while it is
 // not running, and its capacity disks also before a reload.
 type Machine struct {
@@ -114,6 +117,7 @@ func (m *Machine) buildConfig() node.Config {
 		SSD: m.attachDisk(m.SSD, StepSSDWrite, StepSSDSync), Store: observedStore{m.Store.Attach(m.Process), m},
 		SetAsideStates: attachedSetAsideStates{m.SetAside, m.Process}, Server: endpoint, Transport: observedTransport{endpoint, m},
 		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20,
+		GetNodeSecret: func() string { return NodeSecret },
 	}
 	config.CapacityDisks = m.AttachCapacityDisks()
 	return config

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -284,7 +285,10 @@ func TestRecordOfANewerReleaseStopsNodesAndErasesNothing(t *testing.T) {
 
 func TestOneBadByteInEveryChunkOfAStripeCostsOnlyTheTilesThatItHits(t *testing.T) {
 	runDamageScenario(t, 5, func(s *damageScenario) {
-		capacityBytes, segmentCount := s.sumCapacityBytes(), s.GetStatus().SegmentCount
+		// The damaged checkpoints are replaced.
+		sumSegmentBytes := func() int64 { return s.sumCapacityBytes() - s.GetStatus().CheckpointBytes }
+		s.Sleep(2 * checkpoint.BusyDelay)
+		capacityBytes, segmentCount := sumSegmentBytes(), s.GetStatus().SegmentCount
 		s.restartMachines(s.Machines, func(machine *simcluster.Machine) {
 			disk := machine.CapacityDisks[0]
 			file, err := disk.Attach(s.Main).Open(simcluster.CapacityFileName)
@@ -297,8 +301,8 @@ func TestOneBadByteInEveryChunkOfAStripeCostsOnlyTheTilesThatItHits(t *testing.T
 			disk.CorruptBytes(simcluster.CapacityFileName, 10, 1) // the label
 		})
 		s.Sleep(3 * time.Minute)
-		if current := s.GetStatus(); current.Health != status.HealthUnavailable || s.sumCapacityBytes() != capacityBytes {
-			s.Fatalf("health is %s with %d capacity bytes, expected unavailable with %d", current.Health, s.sumCapacityBytes(), capacityBytes)
+		if current := s.GetStatus(); current.Health != status.HealthUnavailable || sumSegmentBytes() != capacityBytes {
+			s.Fatalf("health is %s with %d capacity bytes, expected unavailable with %d", current.Health, sumSegmentBytes(), capacityBytes)
 		}
 		const dataChunkCount = 3
 		s.requireUnreadableCount(dataChunkCount * segmentCount)

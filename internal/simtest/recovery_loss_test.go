@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
@@ -33,9 +34,10 @@ func (s *recoveryScenario) listChunkIDs(machine *simcluster.Machine) (ids []chun
 	return ids
 }
 
+// countChunks leaves out checkpoints, which a recovery writes.
 func (s *recoveryScenario) countChunks() (count int) {
 	for _, machine := range s.Machines {
-		count += len(s.listChunkIDs(machine))
+		count += len(slices.DeleteFunc(s.listChunkIDs(machine), func(id chunkstore.ChunkID) bool { return checkpoint.IsPart(id.Segment) }))
 	}
 	return count
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -262,12 +263,13 @@ func TestBitRotNeverReachesAReader(t *testing.T) {
 		r.Require(r.observer.uploadTiles(background, r.newSlide("sealed", 55)...))
 		for _, machine := range r.Machines {
 			for _, header := range r.listChunks(machine) {
-				switch header.ID.Position {
-				case 0:
+				switch {
+				case checkpoint.IsPart(header.ID.Segment):
+				case header.ID.Position == 0:
 					machine.Kill()
 					machine.WipeCapacityDisks()
 					machine.Start()
-				case 3:
+				case header.ID.Position == 3:
 					machine.CapacityDisks[0].CorruptBytes(simcluster.CapacityFileName, header.Offset+chunkstore.HeaderSize, int64(header.Length))
 				}
 			}

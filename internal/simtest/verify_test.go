@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/simcluster"
@@ -191,7 +192,7 @@ func (r *trial) listChunks(machine *simcluster.Machine) (headers []chunkstore.Fo
 // has two chunks of a stripe.
 func (r *trial) findChunkProblem(current *status.Status) (err error) {
 	holders := map[chunkstore.SegmentID][]string{}
-	var storedBytes int64
+	var storedBytes, checkpointBytes int64
 	var scans []func()
 	for _, machine := range r.Machines {
 		if !machine.IsRunning() {
@@ -203,11 +204,19 @@ func (r *trial) findChunkProblem(current *status.Status) (err error) {
 					err = fmt.Errorf("%s has two chunks of segment %v", machine.Address, header.ID.Segment)
 				}
 				holders[header.ID.Segment] = append(holders[header.ID.Segment], machine.Address)
-				storedBytes += int64(chunkstore.HeaderSize + header.Length)
+				if checkpoint.IsPart(header.ID.Segment) {
+					checkpointBytes += int64(chunkstore.HeaderSize + header.Length)
+				} else {
+					storedBytes += int64(chunkstore.HeaderSize + header.Length)
+				}
 			}
 		})
 	}
 	r.runParallel(scans...)
+	if err == nil && checkpointBytes != current.CheckpointBytes {
+		return fmt.Errorf("the disks have %d bytes of checkpoints, but the shards refer to %d", checkpointBytes, current.CheckpointBytes)
+	}
+	maps.DeleteFunc(holders, func(id chunkstore.SegmentID, _ []string) bool { return checkpoint.IsPart(id) })
 	if err == nil && (storedBytes != current.StoredBytes || len(holders) != current.SegmentCount) {
 		var lines []string
 		for id := range maps.Keys(holders) {

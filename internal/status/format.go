@@ -95,6 +95,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	fmt.Fprintf(table, "Survivable failures:\t%d%s\n", max(0, s.SurvivableFailures), rackNote)
 	printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
 	printRow(table, s.HasTileTotals, "Segments", "%d in %v, of which %d degraded", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
+	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind", bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds)
 	s.printTraffic(table)
 	fmt.Fprintf(table, "Feature level:\t%s\n", s.FormatLevel())
 	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tVERSION\tNOTES")

@@ -89,6 +89,10 @@ type Status struct {
 	PaddingBytes          int64     `json:"padding_bytes"`
 	CompactionBudgetBytes int64     `json:"compaction_budget_bytes"`
 	ReclaimBacklogBytes   int64     `json:"reclaim_backlog_bytes"`
+	// CheckpointBytes is the size of the index checkpoints. CheckpointLagSeconds is the longest time for
+	// which a delete or a seal has been waiting for one.
+	CheckpointBytes      int64   `json:"checkpoint_bytes"`
+	CheckpointLagSeconds float64 `json:"checkpoint_lag_seconds"`
 
 	CapacityBytesWritten BytesByCause `json:"capacity_bytes_written"`
 	CapacityBytesRead    BytesByCause `json:"capacity_bytes_read"`

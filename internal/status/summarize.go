@@ -144,6 +144,8 @@ func (s *Status) addReport(report leaderReport) {
 	s.DegradedSegmentCount += report.DegradedSegmentCount
 	s.StoredBytes += report.StoredBytes
 	s.PaddingBytes += report.PaddingBytes
+	s.CheckpointBytes += report.CheckpointBytes
+	s.CheckpointLagSeconds = max(s.CheckpointLagSeconds, report.CheckpointLag.Seconds())
 	s.CompactionBudgetBytes += report.CompactionBudgetBytes
 	s.ReclaimBacklogBytes += report.ReclaimBacklogBytes
 }

@@ -3,9 +3,13 @@ package status
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"stripeseal/internal/compaction"
 )
+
+// maxCheckpointLag leaves time for the base of a largest shard.
+const maxCheckpointLag = 10 * time.Minute
 
 func (s *Status) addWarning(format string, arguments ...any) {
 	s.Warnings = append(s.Warnings, fmt.Sprintf(format, arguments...))
@@ -26,6 +30,9 @@ func (s *Status) addWarnings() {
 	}
 	if ids := s.listNodeIDs((*Node).isLost); len(ids) > 0 {
 		s.addWarning("lost after the repair delay: %s (%d in all)", formatNodeIDs(ids), len(ids))
+	}
+	if lag := time.Duration(s.CheckpointLagSeconds) * time.Second; lag > maxCheckpointLag {
+		s.addWarning("an index checkpoint lags by %v, so the loss of all five SSDs of its shard would undo the changes of that time; its leader's log has the cause", lag)
 	}
 	s.addDeviceWarnings()
 	s.addWearWarnings()

@@ -13,4 +13,5 @@
 //	's' shard 'u' segment ID      live bytes of a segment, this shard's attributed bytes, the owner shard and other shards' references
 //	's' shard 'x' routing key     index: a tile's location and tile.Info, or a catalog generation
 //	's' shard 'y' generation, number   result log: hashed IDs and results of recent writes, ends of recent terms
+//	's' shard 0xc0 'a' or 'm'     log indexes of the last changes; bytes spent on checkpoints, and checkpoint.Manifest
 package codec

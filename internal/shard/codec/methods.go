@@ -20,6 +20,10 @@ const (
 	MethodFindPrefixDelete rpc.Method = 150
 	// MethodListUnreadable is only called by an operator's command.
 	MethodListUnreadable rpc.Method = 151
+	// These need feature level 2.
+	MethodRequireCheckpoint rpc.Method = 152
+	MethodReconcile         rpc.Method = 153
+	MethodFindSegments      rpc.Method = 154
 	// MethodRelayed is what a follower makes of a protocol.MethodRelay.
 	MethodRelayed     rpc.Method = 158
 	MethodRelayedBulk            = 159 | rpc.Bulk

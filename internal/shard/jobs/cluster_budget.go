@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/admission"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
@@ -159,6 +160,9 @@ func sumLogicalWritten(replicas []state.View) (total int64) {
 func measureSegments(replicas []state.View) (totals compaction.SegmentTotals) {
 	visitViews(replicas, func(view state.View) {
 		for counted := range view.VisitSegments {
+			if checkpoint.IsPart(counted.Layout.ID) {
+				continue
+			}
 			totals.TileBytes += int64(counted.AttributedBytes)
 			totals.LiveBytes += int64(counted.LiveBytes)
 			totals.StoredBytes += int64(counted.GetAttributedPart(counted.Layout.GetStoredBytes()))

@@ -39,7 +39,8 @@ func (r *Reclaimer) getFreedAt(id chunkstore.SegmentID) (freedAt time.Duration, 
 
 // scheduleFree frees the segments without live tiles. The caller holds the runner's lock.
 func (r *Reclaimer) scheduleFree(clusterMap *clustermap.Map) {
-	if !r.runner.canStart(jobFree) {
+	// Until a recovery is reported, other shards may use segments that a restored one takes for dead.
+	if !r.runner.canStart(jobFree) || !clusterMap.MayFreeOrphan(r.term.ID, 0, r.term.Number) {
 		return
 	}
 	now := r.term.Now()
@@ -137,7 +138,7 @@ func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 			if r.locks.isOpen(id.Write) || id.Write.Term > r.term.Number || id.Segment.Shard != r.term.ID {
 				continue
 			}
-			if clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) {
+			if clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id) {
 				verdicts[index] = chunkOrphaned
 			}
 			if holder := r.state.FindSegment(id.Segment); holder != nil && !r.locks.isFreeable(holder) && int(id.Position) < len(holder.Layout.Chunks) {

@@ -20,6 +20,8 @@ type Node struct {
 	// A shard splits above splitTileCount tiles, or above splitLoad.
 	splitTileCount, splitLoad int64
 	Budget                    Budget
+	// ExportMap returns the cluster map for a checkpoint.
+	ExportMap func() MapExport
 
 	failures jobFailureLog
 	// repairLock is held during a paced rebuild.
@@ -38,14 +40,15 @@ func NewNode(scheduler sched.Scheduler, splits SplitRegistry, splitTileCount, sp
 
 // environment is the dependencies of every job. It is immutable.
 type environment struct {
-	node      *Node
-	term      *leadership.Term
-	state     state.View
-	catalog   *catalog.Registry
-	runner    *runner
-	locks     *segmentLocks
-	chunks    *chunkTracker
-	relocator *relocator
+	node         *Node
+	term         *leadership.Term
+	state        state.View
+	catalog      *catalog.Registry
+	runner       *runner
+	locks        *segmentLocks
+	chunks       *chunkTracker
+	relocator    *relocator
+	Checkpointer *Checkpointer
 }
 
 // Set is the background work of one term.
@@ -64,7 +67,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks()}
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
 	e.chunks = &chunkTracker{environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}}
-	e.relocator = &relocator{e}
+	e.relocator, e.Checkpointer = &relocator{e}, &Checkpointer{environment: e}
 	j := &Set{environment: e, repairer: &repairer{e}}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
 	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
@@ -85,6 +88,7 @@ func (j *Set) Schedule() {
 	defer j.runner.unlock()
 	j.Sealer.updateSealThreshold(clusterMap, status.IsStagingUnderPressure)
 	j.Sealer.scheduleSeal()
+	j.Checkpointer.scheduleCheckpoint(clusterMap)
 	j.Reclaimer.scheduleFree(clusterMap)
 	j.Reclaimer.scheduleReferenceGrowth()
 	j.repairer.scheduleRepair(clusterMap)

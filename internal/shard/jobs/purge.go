@@ -122,6 +122,13 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts) ([]c
 			return nil, err
 		}
 	}
+	deadParts, err := p.Checkpointer.purgeCheckpoint(target)
+	if err == nil {
+		err = p.waitForFree(deadParts)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("purge the checkpoint: %w", err)
+	}
 	// Every node is asked, since segments that are already removed may have left chunks anywhere.
 	chunks := chunksByNode{}
 	for _, node := range p.term.Maps.GetMap().Nodes {

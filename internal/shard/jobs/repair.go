@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
@@ -70,6 +71,9 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 			referenced = append(referenced, holder)
 		} else if len(found.positions) > 0 && found.margin >= 0 {
 			repairs = append(repairs, found)
+		}
+		if len(found.positions) > holder.Layout.ParityCount && found.margin < 0 && checkpoint.IsPart(holder.Layout.ID) {
+			r.Checkpointer.requestBase(holder.Layout.ID)
 		}
 	}
 	r.scheduleLayoutRefresh(referenced)

@@ -2,7 +2,9 @@ package jobs
 
 import (
 	"math"
+	"time"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/shard/state"
@@ -50,6 +52,11 @@ type Report struct {
 	StoredBytes  int64 `json:"stored_bytes"`
 	PaddingBytes int64 `json:"padding_bytes"`
 
+	// CheckpointBytes is the size of the checkpoint's chunks, which the fields above leave out. CheckpointLag is
+	// for how long a delete or a seal has been waiting for it.
+	CheckpointBytes int64         `json:"checkpoint_bytes,omitempty"`
+	CheckpointLag   time.Duration `json:"checkpoint_lag,omitempty"`
+
 	// CompactionBudgetBytes is the capacity bytes that compaction may still write. Debt is negative.
 	CompactionBudgetBytes int64 `json:"compaction_budget_bytes"`
 	// ReclaimBacklogBytes is the dead bytes in segments that are due for compaction or freeing.
@@ -83,6 +90,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		LiveBytes:             j.state.GetTotals().LiveBytes,
 		StagedBytes:           int64(j.state.GetTotals().StagedBytes),
 		CompactionBudgetBytes: j.state.GetTotals().GetCompactionBudget(),
+		CheckpointLag:         j.Checkpointer.pacer.GetLag(),
 	}
 	if j.state.GetTotals().PinnedBytes > 0 {
 		report.IsFullyRedundant = report.IsFullyRedundant && status.MinPayloadCopies >= clustermap.PayloadCopyCount
@@ -101,12 +109,15 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 
 func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, clusterMap *clustermap.Map) {
 	layout := counted.Layout
-	if counted.OwnerShard == 0 {
+	isPart := checkpoint.IsPart(layout.ID)
+	if isPart {
+		report.CheckpointBytes += int64(layout.GetStoredBytes())
+	} else if counted.OwnerShard == 0 {
 		report.SegmentCount++
 		report.StoredBytes += int64(layout.GetStoredBytes())
 		report.PaddingBytes += int64(layout.DataCount*layout.ChunkDataSize - layout.TileBytes - layout.DirectorySize)
 	}
-	if j.locks.isFilling(counted) {
+	if j.locks.isFilling(counted) || isPart && !counted.IsReferenced() {
 		return
 	}
 	deadBytes := int64(max(counted.AttributedBytes-counted.LiveBytes, 0))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
@@ -18,6 +19,12 @@ func (r *relocator) rewriteSegments(records []state.SegmentRecord, cause device.
 	var survivors []*liveTile
 	var reads []stripe.TileRead
 	for _, record := range records {
+		if checkpoint.IsPart(record.Layout.ID) {
+			r.runner.lock()
+			r.Checkpointer.requestBase(record.Layout.ID)
+			r.runner.unlock()
+			return fmt.Errorf("segment %v waits for a new checkpoint", record.Layout.ID)
+		}
 		tiles, err := r.listSealedTiles(record.Layout, cause)
 		if err != nil {
 			return err

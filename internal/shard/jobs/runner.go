@@ -32,6 +32,7 @@ const (
 	jobCatalogCleanup
 	jobKeyFilter
 	jobLossMarking
+	jobCheckpoint
 	jobKindCount
 )
 
@@ -58,6 +59,7 @@ var jobRules = [jobKindCount]struct {
 	jobCatalogCleanup: {"catalog cleanup", 1, nil},
 	jobKeyFilter:      {"key filter scan", 1, nil},
 	jobLossMarking:    {"loss marking", 1, nil},
+	jobCheckpoint:     {"checkpoint", 1, nil},
 }
 
 // task is the I/O that a job has planned.

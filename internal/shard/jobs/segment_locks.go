@@ -14,6 +14,8 @@ type segmentLocks struct {
 	// openWrites is the stripe writes whose chunks may still become referenced.
 	openWrites        map[chunkstore.WriteID]struct{}
 	lastWriteSequence uint64
+	// checkpointedIndex is the log index through which no checkpoint needs the segments that tiles have left.
+	checkpointedIndex uint64
 }
 
 func newSegmentLocks() *segmentLocks {
@@ -36,10 +38,10 @@ func (s *segmentLocks) isOpen(write chunkstore.WriteID) bool {
 	return isOpen
 }
 
-// isFreeable reports that no shard refers to the segment, or ever will.
+// isFreeable reports that no shard or checkpoint refers to the segment, or ever will.
 func (s *segmentLocks) isFreeable(candidate *state.Segment) bool {
 	_, isPinned := s.pinned[candidate.Layout.ID]
-	return !isPinned && !candidate.IsReferenced() && !s.isFilling(candidate)
+	return !isPinned && !candidate.IsReferenced() && !s.isFilling(candidate) && candidate.VacatedIndex <= s.checkpointedIndex
 }
 
 func (s *segmentLocks) lockSegments(records []state.SegmentRecord) {

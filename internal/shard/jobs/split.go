@@ -351,8 +351,14 @@ func (s *Splitter) publishChildren() error {
 // finishSplit drops the entries of the published children.
 func (s *Splitter) finishSplit() error {
 	current := s.state.GetRangeState()
-	if err := DropRecords(s.term, tile.Range{Start: current.Keys.End}, current.Attempt); err != nil {
-		return err
+	// A shard that is restored from the checkpoint of an ancestor also has entries below its range.
+	for _, outside := range [...]tile.Range{{End: current.Keys.Start}, {Start: current.Keys.End}} {
+		if outside == (tile.Range{}) {
+			continue
+		}
+		if err := DropRecords(s.term, outside, current.Attempt); err != nil {
+			return err
+		}
 	}
 	return s.term.CommitWithRetry(&state.SplitOperation{Step: state.StepFinish}, nil)
 }

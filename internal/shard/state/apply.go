@@ -74,6 +74,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 	}
 
 	results := make([][]WriteResult, len(entries))
+	batch = m.checkpoints.beginBatch(batch, entries[0].Index, entries[len(entries)-1].Index)
 	c := applyContext{Machine: m, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records.records}}
 	m.mutex.Lock()
 	position := m.totals.position
@@ -90,9 +91,11 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 	m.mutex.Unlock()
 
 	records.store(m.id, batch)
+	m.logChangedKeys()
 	if err := caches.Commit(records.records, batch); err != nil {
 		return Applied{}, err
 	}
+	m.checkpoints.committedIndex.Store(m.checkpoints.lastIndex)
 	c.removeDeadPayloads()
 	return c.applied, nil
 }
@@ -111,6 +114,7 @@ func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []Wr
 			c.reclaimTimes.lastWriteAt = write.ModifiedAt
 		}
 		results[index] = applied.apply(c)
+		c.noteOperation(applied)
 		c.payloadOffset += decoded.payloadSizes[index]
 	}
 	if c.payload != nil && c.payload.LiveCount > 0 {
@@ -135,6 +139,7 @@ func (c *applyContext) stageTile(key tile.RoutingKey, offset int) tileindex.Loca
 // staged tile is added directly after its stageTile.
 func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 	size := sign * entry.Info.Size
+	c.checkpoints.noteTile(entry, sign)
 	c.totals.TileCount += int64(sign)
 	c.totals.LiveBytes += int64(size)
 	switch {

@@ -98,6 +98,8 @@ type Segment struct {
 	LastDeleteAt time.Duration
 	// DueAt is when the segment became due for compaction, and storedDueAt its record. See reclaim_times.go.
 	DueAt, storedDueAt int64
+	// VacatedIndex is at least the last log index that moved tiles out of the segment. It is not stored.
+	VacatedIndex uint64
 }
 
 // IsReferenced reports whether this shard or another has a live tile in the segment.
@@ -140,8 +142,9 @@ type Machine struct {
 	payloads     map[uint64]*Payload
 	segments     map[chunkstore.SegmentID]*Segment
 	// slideSizes also counts the segments that were removed since the last isolateSlides.
-	slideSizes slideSizes
-	usage      usageTable
+	slideSizes  slideSizes
+	checkpoints checkpointState
+	usage       usageTable
 }
 
 // NewMachine returns a Machine that is empty until Load.
@@ -184,7 +187,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 		m.totals.StagedCount += payload.LiveCount
 		m.totals.PinnedBytes += payload.Ref.Size
 	}
-	return refs, nil
+	return refs, m.loadCheckpoints(appliedIndex)
 }
 
 // loadRecord relies on the key order: a usage record follows the record that it describes.

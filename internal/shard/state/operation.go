@@ -61,6 +61,10 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return readImportOperation(reader)
 	case prefixDeleteKind:
 		return &PrefixDeleteOperation{Key: tile.RoutingKey(reader.Text())}
+	case checkpointKind:
+		return readCheckpointOperation(reader)
+	case adoptKind:
+		return readAdoptOperation(reader)
 	case loseKind:
 		return readLoseOperation(reader)
 	case mapVersionKind:

@@ -1,0 +1,150 @@
+package checkpoint
+
+import (
+	"time"
+
+	"stripeseal/internal/segment"
+)
+
+// This file decides when a run is written, and what it replaces. journal/index-checkpoints.md has the costs.
+
+// A change that is urgent is written after QuietDelay without another, or else after BusyDelay. Without
+// credit, it is written after MaxDelay.
+const (
+	QuietDelay = 2 * time.Second
+	BusyDelay  = 5 * time.Second
+	MaxDelay   = 2 * time.Minute
+)
+
+const (
+	// SmallestRunSize is what a run takes on the disks at least: one block of data and three of parity.
+	SmallestRunSize = 16 << 10
+	// bytesPerCredit keeps that overhead at 1% of the bytes that are written and deleted.
+	bytesPerCredit = 100 * SmallestRunSize
+	// minStagedBytes of puts are worth a run that lists them, although none is sealed.
+	minStagedBytes = 8 * SmallestRunSize
+	// A shard saves up to maxCredit runs. It may owe maxDebt, for the last changes before it falls idle.
+	maxCredit, maxDebt  = 32, 4
+	debtForgivenessTime = 10 * time.Minute
+
+	// mergeCount runs of one tier are merged, unless they have finalRunSize bytes.
+	mergeCount   = 32
+	finalRunSize = 1 << 20
+	finalTier    = 255
+	maxRunCount  = 1024
+	// A base is due once the chain has garbageFactor records for each current one, and minGarbageCount more.
+	garbageFactor, minGarbageCount = 3, 1024
+
+	// A base of smallBaseCount records costs no more than any other run.
+	smallBaseCount = 64
+
+	// minAllowance and allowanceRate, in bytes a second, let a shard of empty tiles have checkpoints.
+	minAllowance, allowanceRate = 64 << 10, 1 << 10
+)
+
+// Activity is what a shard's log has done. The indexes are those of its last entry of each kind.
+type Activity struct {
+	// ChangeIndex counts every change of a record that checkpoints have.
+	ChangeIndex uint64
+	// UrgentIndex leaves out the changes that a recovery could not use, or redoes by itself: puts that are
+	// only staged, the catalog, and the locations of chunks.
+	UrgentIndex uint64
+	// VacatedIndex counts the moves of tiles out of a segment, whose free then waits for a checkpoint.
+	VacatedIndex uint64
+}
+
+// Observation is the input of a Pacer.
+type Observation struct {
+	Now time.Duration
+	Activity
+	// CoveredIndex is the Index of the last checkpoint.
+	CoveredIndex uint64
+	// TrafficBytes is the total size of the tiles that were written, plus that of the deleted ones.
+	TrafficBytes int64
+	KeyLogSize   int
+	// FreeDelay is how long a free may wait.
+	FreeDelay time.Duration
+}
+
+// Pacer trades the age of a shard's checkpoint against the overhead of small runs. The zero value is ready.
+type Pacer struct {
+	previous  Observation
+	isStarted bool
+	credit    float64
+	// recentBytes is the traffic since the last run.
+	recentBytes int64
+	// changedAt and urgentAt are the last changes; waitingSince is the first urgent one that no run has.
+	changedAt, urgentAt, waitingSince time.Duration
+	isWaiting                         bool
+}
+
+// Observe is called regularly, and reports whether a run is due.
+func (p *Pacer) Observe(o Observation) bool {
+	if p.isStarted {
+		earnedBytes := max(o.TrafficBytes-p.previous.TrafficBytes, 0)
+		p.recentBytes += earnedBytes
+		p.credit += min(max(-p.credit, 0), float64(o.Now-p.previous.Now)/float64(debtForgivenessTime))
+		p.credit = min(p.credit+float64(earnedBytes)/bytesPerCredit, maxCredit)
+	}
+	if o.ChangeIndex != p.previous.ChangeIndex {
+		p.changedAt = o.Now
+	}
+	if o.UrgentIndex != p.previous.UrgentIndex {
+		p.urgentAt = o.Now
+	}
+	if !p.isWaiting || o.CoveredIndex != p.previous.CoveredIndex {
+		p.waitingSince = o.Now
+	}
+	p.previous, p.isStarted, p.isWaiting = o, true, o.UrgentIndex > o.CoveredIndex
+	if !p.isWaiting {
+		// This run only lets a recovery list the staged tiles as lost, so it leaves the debt to other changes.
+		return o.ChangeIndex > o.CoveredIndex && p.recentBytes >= minStagedBytes && p.credit >= 0 && o.Now-p.changedAt >= QuietDelay
+	}
+	waited := o.Now - p.waitingSince
+	return waited >= BusyDelay && p.credit >= 1 || o.Now-p.urgentAt >= QuietDelay && p.credit >= 1-maxDebt || waited >= MaxDelay ||
+		o.VacatedIndex > o.CoveredIndex && waited >= o.FreeDelay || o.KeyLogSize >= MaxKeyLogSize/4
+}
+
+// RecordRun charges a run that has been written.
+func (p *Pacer) RecordRun() { p.credit, p.recentBytes = max(p.credit-1, -maxDebt), 0 }
+
+// GetLag returns for how long an urgent change has been waiting.
+func (p *Pacer) GetLag() time.Duration {
+	if !p.isWaiting {
+		return 0
+	}
+	return p.previous.Now - p.waitingSince
+}
+
+// GetAllowance returns the bytes that the next run may store, so that seals and checkpoints together stay
+// within the write budget even if keys and attributes outweigh the tiles. spentBytes is what earlier runs
+// have stored beyond SmallestRunSize each, and age the time since the last of them.
+func GetAllowance(widest segment.Geometry, logicalBytes, spentBytes int64, age time.Duration) int64 {
+	const budgetRatio, share = 1.9, 0.75
+	ratio := share * (budgetRatio - float64(widest.GetWidth())/float64(widest.DataCount))
+	return max(int64(ratio*float64(logicalBytes))-spentBytes, 0) + minAllowance + allowanceRate*int64(age/time.Second)
+}
+
+// IsBaseDue reports whether a new base should replace the chain of a shard of tileCount tiles.
+func (m *Manifest) IsBaseDue(tileCount int64) bool {
+	var recordCount int64
+	for _, run := range m.Runs {
+		recordCount += run.RecordCount
+	}
+	return recordCount > garbageFactor*(tileCount+m.OtherRecordCount)+minGarbageCount || len(m.Runs) >= maxRunCount || tileCount+m.OtherRecordCount <= smallBaseCount
+}
+
+// PlanMerge returns the runs that the next one keeps and those that it replaces, and its tier.
+func (m *Manifest) PlanMerge() (kept, merged []Run, tier byte) {
+	keptCount := len(m.Runs)
+	for ; ; tier++ {
+		first := keptCount
+		for first > 0 && m.Runs[first-1].Tier == tier {
+			first--
+		}
+		if keptCount-first < mergeCount-1 {
+			return m.Runs[:keptCount], m.Runs[keptCount:], tier
+		}
+		keptCount = first
+	}
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/shard/jobs"
+)
+
+// chunkSources answers a recovery's search from the capacity disks themselves, until the chunk store has them open.
+type chunkSources struct {
+	scanner *chunkstore.Scanner
+	store   atomic.Pointer[chunkstore.Store]
+}
+
+func serveChunkSources(config *Config) *chunkSources {
+	sources := &chunkSources{scanner: chunkstore.NewScanner(config.Scheduler, listDiskConfigs(config.CapacityDisks))}
+	checkpoint.Serve(config.Server, func() checkpoint.ChunkSource {
+		if store := sources.store.Load(); store != nil {
+			return store
+		}
+		return sources.scanner
+	})
+	return sources
+}
+
+func (n *Node) exportMap() jobs.MapExport {
+	secret := n.config.GetNodeSecret()
+	version, content, essence := n.Agent.ExportMap()
+	return jobs.MapExport{Version: version, Digest: checkpoint.GetMapDigest(secret, essence), Encrypted: checkpoint.EncryptMap(secret, content)}
+}

@@ -1,0 +1,183 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard"
+	"stripeseal/internal/shard/state"
+)
+
+const (
+	// maxUnlistedCount is the number of nodes whose disks may be missing without hiding a whole stripe.
+	maxUnlistedCount = 2
+	// searchConcurrency limits the shards whose chunks are listed at a time.
+	searchConcurrency = 16
+)
+
+// CheckpointSource is where a shard continues from if no node has its index.
+type CheckpointSource struct {
+	// Shard has written the checkpoint: the shard itself, or the one that it was split from.
+	Shard clustermap.ShardID `json:"shard"`
+	// Head is zero if there is no checkpoint, and the shard starts empty.
+	Head checkpoint.PartID `json:"head,omitzero"`
+	Time time.Time         `json:"time,omitzero"`
+	// HasChunks means that the disks have chunks of a shard without a checkpoint.
+	HasChunks bool `json:"has_chunks,omitempty"`
+}
+
+func (c *CheckpointSource) isEmpty() bool { return c.Head == checkpoint.PartID{} }
+
+// checkpointSearch is what the capacity disks have of one shard.
+type checkpointSearch struct {
+	source CheckpointSource
+	// unlisted is the nodes that may have more chunks.
+	unlisted   []clustermap.NodeID
+	generation clustermap.Generation
+}
+
+// listAnswering returns the addresses of the nodes that serve or are empty.
+func (s *survey) listAnswering() (addresses []string) {
+	for index, node := range s.clusterMap.Nodes {
+		if s.isServing(node.ID) || s.nodes[index].isEmpty {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// searchCheckpoints searches the capacity disks for the groups of plan that have no other source.
+func (s *survey) searchCheckpoints(finder checkpoint.Finder, plan *Plan) error {
+	finder.Addresses, finder.ClusterID = s.listAnswering(), s.clusterMap.ClusterID
+	groups := slices.DeleteFunc(slices.Clone(plan.Groups), func(group Group) bool { return group.hasSource() })
+	searches, failures := make([]checkpointSearch, len(groups)), make([]error, len(groups))
+	sched.RunLimited(finder.Scheduler, len(groups), searchConcurrency, func(index int) {
+		searches[index], failures[index] = s.searchShard(&finder, s.clusterMap.GetShard(groups[index].Shard))
+	})
+	s.searches = map[clustermap.ShardID]checkpointSearch{}
+	for index, group := range groups {
+		if failures[index] != nil {
+			return fmt.Errorf("search the checkpoints of shard %d: %w", group.Shard, failures[index])
+		}
+		s.searches[group.Shard] = searches[index]
+	}
+	return nil
+}
+
+func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard) (checkpointSearch, error) {
+	inventory, err := finder.ListChunks(record.ID)
+	if err != nil {
+		return checkpointSearch{}, err
+	}
+	search := checkpointSearch{
+		source: CheckpointSource{Shard: record.ID, HasChunks: inventory.HasChunks()}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
+	}
+	if record.Parent != 0 {
+		search.source.Shard, search.source.HasChunks = record.Parent, false // The parent still has all of its tiles.
+		return search, nil
+	}
+	for candidate := record; ; candidate = s.clusterMap.GetShard(candidate.SplitFrom) {
+		manifest, err := inventory.FindNewest(record.Range)
+		if manifest.HasRecords() {
+			search.source = CheckpointSource{Shard: candidate.ID, Head: manifest.GetHead(), Time: time.UnixMilli(manifest.Time).UTC().Truncate(time.Second)}
+		}
+		if err != nil || manifest.HasRecords() || candidate.SplitFrom == 0 {
+			return search, err
+		}
+		if inventory, err = finder.ListChunks(candidate.SplitFrom); err != nil {
+			return search, err
+		}
+	}
+}
+
+// listUnlisted returns the nodes that are not removed, and of which the inventory may lack chunks.
+func (s *survey) listUnlisted(inventory *checkpoint.Inventory) (unlisted []clustermap.NodeID) {
+	isListed := map[clustermap.NodeID]bool{}
+	for _, listing := range inventory.Listings {
+		isListed[listing.NodeID] = !listing.HasFailedDisk
+	}
+	for _, node := range s.clusterMap.Nodes {
+		if node.State != clustermap.NodeRemoved && !isListed[node.ID] {
+			unlisted = append(unlisted, node.ID)
+		}
+	}
+	return unlisted
+}
+
+// planFromCheckpoint gives group its source, or returns why it has none.
+func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (problem string) {
+	search, isSearched := s.searches[record.ID]
+	isSilent := func(id clustermap.NodeID) bool { return !s.isServing(id) && !s.nodes[id-1].isEmpty }
+	switch {
+	case !isSearched || !s.clusterMap.HasLevel(clustermap.Level2),
+		search.source.isEmpty() && search.source.HasChunks && slices.ContainsFunc(record.Nodes, isSilent):
+		return fmt.Sprintf("no node that serves has its index, and it has no readable checkpoint; start one of the nodes %v with its SSD", record.Nodes)
+	case search.source.isEmpty() && len(search.unlisted) > maxUnlistedCount:
+		return fmt.Sprintf("no node that serves has its index or a readable checkpoint; start the nodes %v with their capacity disks", search.unlisted)
+	}
+	group.Checkpoint = &search.source
+	if parent, isParentLost := s.searches[record.Parent]; isParentLost {
+		search.source.Time = parent.source.Time
+	} else if record.Parent != 0 {
+		search.source.Time = s.time.UTC().Truncate(time.Second)
+	}
+	// The chunks may be of generations that the map has lost.
+	group.Recovery = clustermap.Recovery{Generation: max(group.Recovery.Generation, search.generation+1), IntactUntil: search.source.Time, IsFromCheckpoint: true}
+	return ""
+}
+
+// restoreShard makes this node's replica the first of a new generation, from a checkpoint.
+func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) error {
+	source := request.Checkpoint
+	restorer := &state.Restorer{Target: request.Group, Source: source.Shard}
+	inventory, lastIndex := &checkpoint.Inventory{}, uint64(0)
+	if !source.isEmpty() {
+		finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, Addresses: request.Addresses, ClusterID: s.Identity.ClusterID}
+		var err error
+		if inventory, err = finder.ListChunks(source.Shard); err != nil {
+			return err
+		}
+		if restorer.Manifest, err = inventory.ReadManifest(source.Head); err != nil {
+			return err
+		}
+		restorer.LocateChunks, lastIndex = inventory.LocateChunks, restorer.Manifest.Index
+	}
+	return s.Host.RestoreGeneration(founding, lastIndex, func(put func(key, value []byte) error) error {
+		restorer.Put = put
+		return restorer.Restore(inventory.ReadPart)
+	})
+}
+
+// reconcileShards makes all shards agree on their shared segments and on the catalog, if any of the unreported
+// ones is from a checkpoint. Until the report, those free no segment.
+func (s *Service) reconcileShards(unreported []clustermap.Shard) error {
+	if !slices.ContainsFunc(unreported, func(record clustermap.Shard) bool { return record.Recovery.IsFromCheckpoint }) {
+		return nil
+	}
+	for _, step := range shard.ReconcileSteps {
+		shards := s.Agent.GetMap().Shards
+		if err := s.callInParallel(len(shards), func(index int) error { return s.reconcileShard(shards[index].ID, step) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reconcileShard waits for as long as the shard is dropping entries, and otherwise for an election.
+func (s *Service) reconcileShard(id clustermap.ShardID, step shard.ReconcileStep) error {
+	for deadline := s.Scheduler.Now() + electionTimeout; ; sched.Sleep(s.Scheduler, pollInterval) {
+		err := shard.Reconcile(s.router, id, step)
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, shard.ErrStillSplitting) && s.Scheduler.Now() < deadline+copyTimeout:
+		case s.Scheduler.Now() >= deadline:
+			return fmt.Errorf("reconcile shard %d with the restored ones: %w", id, err)
+		}
+	}
+}

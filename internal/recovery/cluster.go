@@ -1,0 +1,127 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
+)
+
+// After the loss of every SSD no node has a map, so none can authenticate an admin credential or coordinate.
+// The command then reads the map from a checkpoint itself, and admits the empty nodes with it. From there on
+// it is a recovery of shards like any other.
+
+const mapSearchNotice = "No node that answers belongs to a cluster. Searching their capacity disks, which reads every chunk header.\n"
+
+// probeEmptyNodes returns the nodes that answer, or nil if any belongs to a cluster. It waits for nodes that are starting.
+func (c *Command) probeEmptyNodes() (probes []control.NodeProbe) {
+	for deadline := c.Scheduler.Now() + settleTime; ; sched.Sleep(c.Scheduler, pollInterval) {
+		probes = make([]control.NodeProbe, len(c.Addresses))
+		sched.RunLimited(c.Scheduler, len(probes), callConcurrency, func(index int) {
+			probes[index], _ = control.ProbeNode(c.Transport, c.Addresses[index]) // The plan names the nodes that do not answer.
+		})
+		probes = slices.DeleteFunc(probes, func(probe control.NodeProbe) bool { return probe.Incarnation == 0 })
+		if slices.ContainsFunc(probes, func(probe control.NodeProbe) bool { return probe.NodeID != 0 }) {
+			return nil
+		}
+		if len(probes) == len(c.Addresses) || c.Scheduler.Now() >= deadline {
+			return probes
+		}
+	}
+}
+
+// readCheckpointedMap returns the newest map on the disks of probes, with the addresses of those nodes.
+func (c *Command) readCheckpointedMap(finder checkpoint.Finder, probes []control.NodeProbe) (*control.ImportedMap, *checkpoint.Inventory, error) {
+	for _, probe := range probes {
+		finder.Addresses = append(finder.Addresses, probe.Address)
+	}
+	inventory, err := finder.ListChunks(checkpoint.MapShard)
+	if err != nil {
+		return nil, nil, err
+	}
+	locations, clusterID := map[clustermap.NodeID]control.Location{}, ""
+	for index, listing := range inventory.Listings {
+		switch other, isTaken := locations[listing.NodeID]; {
+		case listing.NodeID == 0:
+		case clusterID != "" && listing.ClusterID != clusterID:
+			return nil, nil, fmt.Errorf("the capacity disks of %s belong to cluster %s, but others to %s", probes[index].Address, listing.ClusterID, clusterID)
+		case isTaken:
+			return nil, nil, fmt.Errorf("%s and %s both have capacity disks of node %d", other.Address, probes[index].Address, listing.NodeID)
+		default:
+			locations[listing.NodeID], clusterID = probes[index].Location, listing.ClusterID
+		}
+	}
+	manifest, err := inventory.FindNewest(tile.Range{End: "\x00"})
+	if err != nil {
+		return nil, nil, err
+	} else if manifest == nil {
+		return nil, nil, fmt.Errorf("the capacity disks of the %d nodes that answer have no readable checkpoint of the cluster map; start all nodes, and list all of them in --nodes", len(probes))
+	}
+	encrypted, err := manifest.ReadEncryptedMap(inventory.ReadPart)
+	if err != nil {
+		return nil, nil, err
+	}
+	content, err := checkpoint.DecryptMap(c.NodeSecrets, encrypted)
+	if err != nil {
+		return nil, nil, err
+	}
+	imported, err := control.ImportMap(content, locations)
+	if err == nil {
+		imported.Time = time.UnixMilli(manifest.MapTime).UTC().Truncate(time.Second)
+	}
+	return imported, inventory, err
+}
+
+// recoverCluster is Recover for a cluster whose nodes are all empty.
+func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*Plan, error) {
+	if _, err := io.WriteString(c.Output, mapSearchNotice); err != nil {
+		return nil, err
+	}
+	finder := checkpoint.Finder{Scheduler: c.Scheduler, Transport: c.Transport}
+	imported, inventory, err := c.readCheckpointedMap(finder, probes)
+	if err != nil {
+		return nil, err
+	}
+	current := imported.GetMap()
+	answers := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes))}
+	for index, node := range current.Nodes {
+		probeIndex := slices.IndexFunc(probes, func(probe control.NodeProbe) bool { return probe.Address == node.Address })
+		if probeIndex < 0 || node.State == clustermap.NodeRemoved {
+			continue
+		}
+		// A machine without labels has new capacity disks, and is known by its address.
+		if labeled := inventory.Listings[probeIndex].NodeID; labeled == node.ID || labeled == 0 {
+			answers.nodes[index] = nodeSurvey{Incarnation: probes[probeIndex].Incarnation, isEmpty: true}
+		}
+	}
+	if err := answers.searchCheckpoints(finder, answers.buildPlan(selectAll)); err != nil {
+		return nil, err
+	}
+	plan := answers.buildPlan(selectAll)
+	controlGroup := &plan.Groups[0]
+	controlGroup.Checkpoint = &CheckpointSource{Shard: checkpoint.MapShard, Time: imported.Time}
+	controlGroup.Recovery = clustermap.Recovery{
+		Generation: max(controlGroup.Recovery.Generation, inventory.GetGeneration()+1), IntactUntil: imported.Time, IsFromCheckpoint: true,
+	}
+	// A node that is not admitted must not return on an SSD that is newer than this map.
+	plan.Fenced = slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool {
+		return node.State == clustermap.NodeRemoved || answers.nodes[node.ID-1].isEmpty
+	})
+	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
+		return nil, err
+	}
+	if controlGroup.Problem != "" {
+		return nil, errors.New("the control group cannot be recovered: " + controlGroup.Problem)
+	}
+	if err := imported.Force(c.Scheduler, c.Transport, answers.buildChange(&Plan{Groups: plan.Groups[:1], Fenced: plan.Fenced})); err != nil {
+		return nil, fmt.Errorf("the recovery is incomplete, and it is safe to run it again: %w", err)
+	}
+	return plan, nil
+}

@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// RegisterExisting adds the catalog records of the next localities from start on, because a catalog that
+// is restored from a checkpoint may lack them. next is empty after the shard's last locality.
+func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey, err error) {
+	var localities []tile.RoutingKey
+	err = r.term.Index.Read(r.term.State.GetRange(), func(index *tileindex.Reader) {
+		for next = max(start, r.term.State.GetRange().Start); len(localities) < catalogBatchCount; {
+			if !index.Seek(next) {
+				next = ""
+				return
+			}
+			key := index.GetKey()
+			if bucket, _ := key.Split(); key.IsCatalog() {
+				next = tile.GetPrefixEnd(tile.NewCatalogKey(bucket, ""))
+			} else {
+				localities = append(localities, key.GetLocality())
+				next = tile.GetPrefixEnd(key.GetLocality())
+			}
+		}
+	})
+	if err != nil {
+		return "", err
+	}
+	var pinned []*registration
+	var toUnpin []*tileindex.WrittenLocality
+	r.mutex.Lock()
+	for _, locality := range localities {
+		added := r.pin(locality)
+		pinned, toUnpin = append(pinned, added), append(toUnpin, &added.locality)
+	}
+	generation := r.takeGeneration()
+	r.mutex.Unlock()
+	defer r.Unpin(toUnpin)
+	return next, r.sendCatalogChange(pinned, state.CatalogOperation{Generation: generation})
+}

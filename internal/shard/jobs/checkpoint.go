@@ -1,0 +1,226 @@
+package jobs
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/device"
+	"stripeseal/internal/shard/state"
+)
+
+// A checkpoint refers to segments, so a segment whose tiles have moved is freed only once a checkpoint has
+// their new locations. A segment whose tiles are deleted is freed at once: a recovery that undoes those
+// deletes lists the tiles as unreadable.
+
+const (
+	// checkpointRetryDelay is the pause after a failure.
+	checkpointRetryDelay = 2 * time.Second
+	// maxFreeWait is how long frees wait while checkpoints fail.
+	maxFreeWait = 30 * time.Second
+	// freeDelayDivisor gives the share of the reclaim time for which a free may wait for the next run.
+	freeDelayDivisor = 16
+	// The map is compared with the checkpoint's after a change, and after mapCheckInterval for a new node secret.
+	// It is written at up to mapBytesPerSecond.
+	mapCheckInterval  = 10 * time.Second
+	mapBytesPerSecond = 16 << 10
+)
+
+// MapExport is the cluster map as a checkpoint has it.
+type MapExport struct {
+	Version uint64
+	// Digest changes with all that a recovery needs of the map, and not with the health of nodes.
+	Digest    uint64
+	Encrypted []byte
+}
+
+// Checkpointer decides when the shard writes a checkpoint. The runner's lock guards its fields.
+type Checkpointer struct {
+	*environment
+	pacer checkpoint.Pacer
+	// isRequested makes a run due, and needsBase makes it a base.
+	isRequested, needsBase bool
+	// lastNumber is that of the last part. Only the running task uses it.
+	lastNumber uint64
+	// requiredBytes is the allowance that a run which has exceeded it waits for.
+	requiredBytes int64
+	// failingSince is the first of the consecutive failures, or 0.
+	failingSince time.Duration
+	// mapVersion is the last one known to be in the checkpoint. The next comparison is from mapCheckAt on.
+	mapVersion uint64
+	mapCheckAt time.Duration
+	// isMapRequested means that another shard waits for the map.
+	isMapRequested bool
+}
+
+// checkpointPlan is the input of one task.
+type checkpointPlan struct {
+	previous   *checkpoint.Manifest
+	rangeState state.RangeState
+	tileCount  int64
+	isBase     bool
+	// isOnlyForMap means a run without records, which is written only if the map has changed.
+	isOnlyForMap bool
+	cause        device.Cause
+	// allowance bounds the stored bytes.
+	allowance int64
+}
+
+// scheduleCheckpoint starts a run if one is due. The caller holds the runner's lock.
+func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
+	if !clusterMap.HasLevel(clustermap.Level2) {
+		c.locks.checkpointedIndex = math.MaxUint64
+		return
+	}
+	status := c.state.GetCheckpointStatus()
+	if c.locks.checkpointedIndex == math.MaxUint64 {
+		c.locks.checkpointedIndex = c.state.GetCommittedIndex()
+	}
+	observation := c.observe(clusterMap, status)
+	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, observation.CoveredIndex)
+	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
+	// The chunks of an earlier generation's checkpoints are kept until this one has its own.
+	isRecovered := clustermap.GetGeneration(c.term.Number) > 0 && !status.Manifest.IsOfGeneration(c.term.Number)
+	if !c.runner.canStart(jobCheckpoint) {
+		return
+	}
+	if (isDue || isRecovered) && c.isSettled(clusterMap) {
+		plan := c.planRun(status, device.CauseCheckpoint)
+		if isRecovered {
+			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
+		}
+		if plan.allowance >= c.requiredBytes {
+			c.startRun(plan, nil)
+			return
+		}
+		c.recordFailure(errOverAllowance)
+	}
+	if !isRecovered && c.isMapDue(clusterMap) {
+		c.startRun(checkpointPlan{previous: status.Manifest, isOnlyForMap: true, cause: device.CauseCheckpoint, allowance: math.MaxInt64}, nil)
+	}
+}
+
+// isSettled is false during a split's handoff, and for a child that is not published.
+func (c *Checkpointer) isSettled(clusterMap *clustermap.Map) bool {
+	record := clusterMap.GetShard(c.term.ID)
+	return record != nil && record.Parent == 0 && c.state.GetRangeState().Phase == state.PhaseActive
+}
+
+func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.CheckpointStatus) checkpoint.Observation {
+	totals := c.state.GetTotals()
+	observation := checkpoint.Observation{
+		Now: c.term.Now(), Activity: status.Activity, TrafficBytes: 2*totals.LogicalWritten - totals.LiveBytes,
+		KeyLogSize: c.state.GetKeyLog().GetSize(), FreeDelay: min(clusterMap.Settings.ReclaimTime/freeDelayDivisor, maxFreeWait),
+	}
+	if status.Manifest != nil {
+		observation.CoveredIndex = status.Manifest.Index
+	}
+	if c.runner.countRunning(jobPurge) > 0 || clustermap.GetFillPercent(clusterMap.Nodes) >= compaction.PressureFillPercent {
+		observation.FreeDelay = 0
+	}
+	return observation
+}
+
+// isMapDue is false until the cluster has had a bucket, so that an unused one writes nothing.
+func (c *Checkpointer) isMapDue(clusterMap *clustermap.Map) bool {
+	isUsed := len(clusterMap.Buckets) > 0 || c.isMapRequested || c.state.GetCheckpointStatus().Manifest != nil
+	checkAt := c.mapCheckAt
+	if clusterMap.Version == c.mapVersion {
+		checkAt += mapCheckInterval
+	}
+	return c.term.ID == checkpoint.MapShard && isUsed && c.term.Now() >= checkAt
+}
+
+func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause) checkpointPlan {
+	totals := c.state.GetTotals()
+	plan := checkpointPlan{previous: status.Manifest, rangeState: c.state.GetRangeState(), tileCount: totals.TileCount, cause: cause, allowance: math.MaxInt64}
+	previous := plan.previous
+	// The lost entries of an earlier generation may have freed parts of its checkpoint.
+	plan.isBase = c.needsBase || !previous.HasRecords() || !previous.IsOfGeneration(c.term.Number) || previous.Keys != plan.rangeState.Keys
+	if geometry, err := c.term.Stripes.ChooseGeometry(cause); err == nil && cause == device.CauseCheckpoint {
+		age := c.pacer.GetLag()
+		if now, _ := c.term.Clock.Read(); previous.HasRecords() {
+			age = max(now.Timestamp.Sub(time.UnixMilli(previous.Time)), 0)
+		}
+		plan.allowance = checkpoint.GetAllowance(geometry, max(totals.LogicalWritten, totals.LiveBytes), status.SpentBytes, age)
+	}
+	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= 2*c.sumPartBytes()/3
+	return plan
+}
+
+func (c *Checkpointer) sumPartBytes() (total int64) {
+	for part := range c.state.VisitSegments {
+		if checkpoint.IsPart(part.Layout.ID) && part.LiveBytes > 0 {
+			total += int64(part.Layout.GetStoredBytes())
+		}
+	}
+	return total
+}
+
+// startRun calls finish, unless it is nil, with the runner's lock.
+func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
+	wasRequested, neededBase := c.isRequested, c.needsBase
+	if !plan.isOnlyForMap {
+		c.isRequested, c.needsBase = false, false
+	}
+	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber}
+	c.runner.start(task{kind: jobCheckpoint, run: run.writeCheckpoint, finish: func(err error) {
+		if err == nil {
+			c.recordSuccess(run)
+		} else {
+			c.isRequested, c.needsBase = c.isRequested || wasRequested, c.needsBase || neededBase || errors.Is(err, errUnreadableChain)
+			if errors.Is(err, errOverAllowance) {
+				c.requiredBytes = run.getRequiredBytes()
+			}
+			if !plan.isOnlyForMap {
+				c.recordFailure(err)
+			}
+			c.runner.postpone(jobCheckpoint, checkpointRetryDelay)
+		}
+		if finish != nil {
+			finish(err)
+		}
+	}})
+}
+
+func (c *Checkpointer) recordSuccess(run *checkpointRun) {
+	c.mapVersion, c.mapCheckAt = run.export.Version, c.term.Now()+time.Second
+	if run.manifest == nil {
+		return
+	}
+	if run.isOnlyForMap {
+		c.mapCheckAt += time.Duration(len(run.export.Encrypted)) * time.Second / mapBytesPerSecond
+		return
+	}
+	c.failingSince, c.requiredBytes = 0, 0
+	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, run.manifest.Index)
+	c.pacer.RecordRun()
+}
+
+// recordFailure lets the frees go ahead if they would otherwise wait for long, or are what a run waits for.
+func (c *Checkpointer) recordFailure(err error) {
+	if c.failingSince == 0 {
+		c.failingSince = c.term.Now()
+	}
+	if errors.Is(err, chunkstore.ErrFull) || errors.Is(err, errOverAllowance) || c.term.Now()-c.failingSince >= maxFreeWait {
+		c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, c.state.GetCommittedIndex())
+	}
+}
+
+// requestBase replaces all parts, because one cannot be repaired or must be rewritten. The caller holds the runner's lock.
+func (c *Checkpointer) requestBase(part chunkstore.SegmentID) {
+	if current := c.state.FindSegment(part); current != nil && current.LiveBytes > 0 && c.runner.countRunning(jobCheckpoint) == 0 {
+		c.needsBase = true
+	}
+}
+
+// isOrphanKept reports whether an unreferenced chunk may be the newest checkpoint that a recovery would find.
+// The caller holds the runner's lock.
+func (c *Checkpointer) isOrphanKept(id chunkstore.ChunkID) bool {
+	return checkpoint.IsPart(id.Segment) && clustermap.GetGeneration(id.Segment.Term) < clustermap.GetGeneration(c.term.Number) &&
+		!c.state.GetCheckpointStatus().Manifest.IsOfGeneration(c.term.Number)
+}

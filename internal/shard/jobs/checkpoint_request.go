@@ -1,0 +1,72 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+const (
+	checkpointWaitTimeout  = 10 * time.Second
+	checkpointPollInterval = 250 * time.Millisecond
+)
+
+// CheckpointRequest is the request of MethodRequireCheckpoint.
+type CheckpointRequest struct {
+	// mapVersion, unless 0, asks only for a checkpoint of the map, of that version or later.
+	mapVersion uint64
+}
+
+// Decode reads what waitForCheckpoint wrote.
+func (r *CheckpointRequest) Decode(reader *wire.Reader) { r.mapVersion = reader.Uvarint() }
+
+type checkpointResponse struct {
+	exists bool
+	keys   tile.Range
+}
+
+// Encode returns the response's slices.
+func (r *checkpointResponse) Encode() [][]byte {
+	return [][]byte{wire.AppendBytes(wire.AppendBytes(wire.AppendBool(nil, r.exists), r.keys.Start), r.keys.End)}
+}
+
+// RequireCheckpoint serves MethodRequireCheckpoint. It makes a run due if the shard has no such checkpoint.
+func (c *Checkpointer) RequireCheckpoint(request *CheckpointRequest) (codec.Encodable, error) {
+	c.runner.lock()
+	defer c.runner.unlock()
+	manifest := c.state.GetCheckpointStatus().Manifest
+	switch {
+	case request.mapVersion > c.mapVersion:
+		c.isMapRequested = true
+	case request.mapVersion > 0:
+		return &checkpointResponse{exists: true}, nil
+	case manifest.HasRecords():
+		return &checkpointResponse{exists: true, keys: manifest.Keys}, nil
+	case c.runner.countRunning(jobCheckpoint) == 0:
+		c.isRequested = true
+	}
+	return &checkpointResponse{}, nil
+}
+
+// waitForCheckpoint returns the range of another shard's checkpoint.
+func waitForCheckpoint(term *leadership.Term, shard clustermap.ShardID, mapVersion uint64) (tile.Range, error) {
+	for deadline := term.Now() + checkpointWaitTimeout; term.Now() < deadline; {
+		reader, err := term.Router.Call(context.Background(), shard, codec.MethodRequireCheckpoint, splitCallTimeout, wire.AppendUvarint(nil, mapVersion))
+		if err != nil {
+			return tile.Range{}, fmt.Errorf("ask shard %d for a checkpoint: %w", shard, err)
+		}
+		if reader.Bool() {
+			return tile.Range{Start: tile.RoutingKey(reader.Text()), End: tile.RoutingKey(reader.Text())}, reader.Err()
+		}
+		if err := term.Sleep(checkpointPollInterval); err != nil {
+			return tile.Range{}, err
+		}
+	}
+	return tile.Range{}, fmt.Errorf("shard %d has not written its checkpoint within %v", shard, checkpointWaitTimeout)
+}

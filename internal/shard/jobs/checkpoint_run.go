@@ -1,0 +1,271 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/admission"
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/stripe"
+)
+
+// applyMargin covers the writes that are acknowledged at their commit, before they are applied.
+const applyMargin = time.Second
+
+var (
+	errOverAllowance   = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
+	errUnreadableChain = errors.New("the checkpoint is unreadable")
+)
+
+// checkpointRun is one task of a Checkpointer.
+type checkpointRun struct {
+	*environment
+	checkpointPlan
+	lastNumber *uint64
+
+	export MapExport
+	limits stripeLimits
+	parts  []*WrittenStripe
+	// storedBytes includes the part that has exceeded the allowance.
+	storedBytes    int64
+	hasReachedHead bool
+	// manifest is set once the run is committed.
+	manifest *checkpoint.Manifest
+}
+
+// getRequiredBytes returns the allowance for another attempt. Doubling it bounds what failed attempts waste.
+func (r *checkpointRun) getRequiredBytes() int64 {
+	if r.hasReachedHead && len(r.parts) == 0 {
+		return r.storedBytes + r.storedBytes/4
+	}
+	return 4 * r.storedBytes
+}
+
+// writeCheckpoint writes a run and commits it. A crash before the commit leaves orphan chunks.
+func (r *checkpointRun) writeCheckpoint() (err error) {
+	write := r.writeMapRun
+	if !r.isOnlyForMap {
+		if err := r.waitForOtherShards(); err != nil {
+			return err
+		}
+		write = r.writeRun
+	}
+	now, isAgreed := r.term.Clock.Read()
+	if !isAgreed {
+		now.Elapsed = now.Timestamp
+	}
+	if r.term.ID == checkpoint.MapShard {
+		r.export = r.node.ExportMap()
+		if r.isOnlyForMap && r.previous.HasRuns() && r.previous.MapDigest == r.export.Digest {
+			return nil
+		}
+	}
+	if r.limits, err = r.relocator.chooseStripeLimits(r.cause); err != nil {
+		return err
+	}
+	if err := r.term.ReadConfirmed(func() error { return nil }); err != nil {
+		return err
+	}
+	operation := &state.CheckpointOperation{Cause: r.cause}
+	if operation.Manifest, err = write(now.Elapsed.Add(-applyMargin).UnixMilli()); err == nil {
+		for _, part := range r.parts {
+			operation.Parts = append(operation.Parts, part.record)
+		}
+		err = r.term.CommitWithRetry(operation, nil)
+	}
+	for _, part := range r.parts {
+		r.relocator.finishStripe(part, err == nil || errors.Is(err, sequencer.ErrInterrupted))
+	}
+	if err == nil {
+		r.manifest = operation.Manifest
+	}
+	return err
+}
+
+func (r *checkpointRun) newWriter(encryptedMap []byte) *checkpoint.Writer {
+	first := checkpoint.PartID{Term: r.term.Number, Number: *r.lastNumber + 1}
+	return checkpoint.NewWriter(first, checkpoint.GetPieceSize(r.limits.geometry, r.limits.maxChunkSize), encryptedMap, r.storePart)
+}
+
+// writeMapRun changes only the map of the checkpoint. It replaces a last run of its own kind.
+func (r *checkpointRun) writeMapRun(startTime int64) (*checkpoint.Manifest, error) {
+	manifest := checkpoint.Manifest{Keys: r.state.GetRange()}
+	if r.previous.HasRuns() {
+		manifest = *r.previous
+		if last := len(manifest.Runs) - 1; manifest.Runs[last].RecordCount == 0 {
+			manifest.Runs = manifest.Runs[:last]
+		}
+	}
+	manifest.Term, manifest.MapDigest, manifest.MapTime = r.term.Number, r.export.Digest, startTime
+	return r.newWriter(r.export.Encrypted).Finish(manifest, checkpoint.Run{HasMap: true})
+}
+
+// writeRun writes the records that have changed, or all.
+func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) {
+	manifest := checkpoint.Manifest{
+		Term: r.term.Number, Index: r.state.GetCommittedIndex(), Time: startTime,
+		Keys: r.rangeState.Keys, Depth: r.rangeState.Depth, MapDigest: r.export.Digest, MapTime: startTime,
+	}
+	snapshot := r.state.NewSnapshot()
+	defer snapshot.Close()
+	if r.term.IsStopped() || r.state.GetRangeState() != r.rangeState {
+		return nil, errors.New("the shard has split, or has another leader")
+	}
+	var keys []string
+	var run checkpoint.Run
+	if !r.isBase {
+		var isComplete bool
+		keys, isComplete = r.state.GetKeyLog().ListKeys(r.previous)
+		r.isBase = !isComplete
+	}
+	if !r.isBase {
+		var merged []checkpoint.Run
+		manifest.OtherRecordCount = r.previous.OtherRecordCount
+		manifest.Runs, merged, run.Tier = r.previous.PlanMerge()
+		run.HasMap = r.export.Digest != r.previous.MapDigest || slices.ContainsFunc(merged, func(old checkpoint.Run) bool { return old.HasMap })
+		err := r.visitRuns(merged, r.cause, func(key, _ []byte) error {
+			keys = append(keys, string(key))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	var encryptedMap []byte
+	if run.HasMap = run.HasMap || r.isBase && r.term.ID == checkpoint.MapShard; run.HasMap {
+		encryptedMap = r.export.Encrypted
+	}
+	writer := r.newWriter(encryptedMap)
+	if err := r.addRecords(snapshot, keys, writer); err != nil {
+		return nil, err
+	}
+	if r.isBase {
+		manifest.OtherRecordCount = max(writer.GetRecordCount()-r.tileCount, 0)
+	}
+	return writer.Finish(manifest, run)
+}
+
+// addRecords adds all records to a base, and otherwise the totals and those of keys.
+func (r *checkpointRun) addRecords(snapshot kv.Reader, keys []string, writer *checkpoint.Writer) error {
+	const kindOffset = codec.RecordKeyPrefixLength - 1
+	span := codec.GetShardSpan(r.term.ID)
+	iterator, err := snapshot.NewIterator(span)
+	if err != nil {
+		return err
+	}
+	if r.isBase {
+		for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
+			if key := iterator.Key()[kindOffset:]; state.IsCheckpointed(key) {
+				err = writer.Add(key, iterator.Value())
+			}
+		}
+		return errors.Join(err, iterator.Close())
+	}
+	keys = append(keys, string(rune(codec.TotalsRecordKind)))
+	slices.Sort(keys)
+	storedKey := codec.GetRecordKey(r.term.ID, 0)
+	for _, key := range slices.Compact(keys) {
+		storedKey = append(storedKey[:kindOffset], key...)
+		value, isFound := iterator.Find(storedKey)
+		if !isFound {
+			value = nil
+		}
+		if err = writer.Add(storedKey[kindOffset:], value); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// storePart writes one part as a stripe. Its write stays open until writeCheckpoint finishes it.
+func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead bool) error {
+	geometry, storedBytes := checkpoint.ChooseGeometry(r.limits.geometry, r.limits.maxChunkSize, len(content))
+	r.storedBytes, r.hasReachedHead = r.storedBytes+int64(storedBytes), isHead
+	if r.storedBytes > r.allowance {
+		return errOverAllowance
+	}
+	if err := r.term.Sleep(r.term.Governor.Reserve(admission.Checkpoint, int64(len(content)))); err != nil {
+		return err
+	}
+	r.term.BackgroundMemory.Acquire(context.Background(), int64(storedBytes), sched.Forever)
+	defer r.term.BackgroundMemory.Release(int64(storedBytes))
+	*r.lastNumber = part.Number
+	id := chunkstore.SegmentID{Shard: r.term.ID, WriteID: part.GetWriteID(geometry, isHead)}
+	r.runner.lock()
+	r.locks.openWrites[id.WriteID] = struct{}{}
+	r.runner.unlock()
+	written, err := r.term.Stripes.Write(id, geometry, []segment.Tile{{Size: len(content), Data: content}}, r.cause, stripe.Paced)
+	if err != nil {
+		r.runner.closeWrite(id.WriteID)
+		return err
+	}
+	r.parts = append(r.parts, &WrittenStripe{Written: written, record: state.NewPartRecord(written.Layout)})
+	return nil
+}
+
+// visitRuns reads runs of the shard's checkpoint.
+func (e *environment) visitRuns(runs []checkpoint.Run, cause device.Cause, visit func(key, value []byte) error) error {
+	layouts := map[checkpoint.PartID]*segment.Layout{}
+	if len(runs) > 0 {
+		e.state.RLock()
+		for candidate := range e.state.VisitSegments {
+			if checkpoint.IsPart(candidate.Layout.ID) {
+				layouts[checkpoint.GetPartID(candidate.Layout.ID)] = candidate.Layout
+			}
+		}
+		e.state.RUnlock()
+	}
+	return checkpoint.VisitRecords(runs, func(part checkpoint.PartID) ([]byte, error) {
+		layout := layouts[part]
+		if layout == nil {
+			return nil, fmt.Errorf("%w: part %v is freed", errUnreadableChain, part)
+		}
+		if err := e.term.Sleep(e.term.Governor.Reserve(admission.Checkpoint, int64(layout.TileBytes))); err != nil {
+			return nil, err
+		}
+		reads := []stripe.TileRead{{Layout: layout, Size: layout.TileBytes, Checksum: checkpoint.PartChecksum}}
+		if e.term.Stripes.ReadBackground(reads, cause); reads[0].Err != nil {
+			return nil, fmt.Errorf("%w: %w", errUnreadableChain, reads[0].Err)
+		}
+		return reads[0].Data, nil
+	}, visit)
+}
+
+// waitForOtherShards keeps every key in a checkpoint that the checkpointed map leads to. After a split, the
+// parent's checkpoint stands in for those of its children until they and the map have theirs.
+func (r *checkpointRun) waitForOtherShards() error {
+	keys := r.rangeState.Keys
+	isNarrowed := r.previous.HasRecords() && r.previous.Keys != keys
+	if !isNarrowed && (r.previous.HasRecords() || r.rangeState.Depth > 0) {
+		return nil
+	}
+	clusterMap := r.term.Maps.GetMap()
+	if record := clusterMap.GetShard(r.term.ID); record == nil || record.Range != keys {
+		return fmt.Errorf("map version %d does not have the shard's range yet", clusterMap.Version)
+	}
+	for start := keys.End; isNarrowed && start != "" && r.previous.Keys.Contains(start); {
+		covered, err := waitForCheckpoint(r.term, clusterMap.FindShard(start).ID, 0)
+		if err != nil {
+			return err
+		} else if !covered.Contains(start) {
+			return fmt.Errorf("map version %d lacks a split of shard %d", clusterMap.Version, clusterMap.FindShard(start).ID)
+		}
+		start = covered.End
+	}
+	if r.term.ID == checkpoint.MapShard {
+		return nil
+	}
+	_, err := waitForCheckpoint(r.term, checkpoint.MapShard, clusterMap.Version)
+	return err
+}

@@ -1,0 +1,75 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/state"
+)
+
+// Shards that are restored from checkpoints are of different times. This file makes them agree on the
+// segments that splits have shared. Both steps are safe at any time, and can be repeated.
+
+// AssertReferences tells the owners about every segment of theirs that this shard uses.
+func (r *Reclaimer) AssertReferences() error {
+	byOwner := map[clustermap.ShardID][]*state.Segment{}
+	r.state.RLock()
+	for _, borrowed := range r.state.SelectSegments(func(candidate *state.Segment) bool { return candidate.OwnerShard != 0 && candidate.IsReferenced() }) {
+		byOwner[borrowed.OwnerShard] = append(byOwner[borrowed.OwnerShard], borrowed)
+	}
+	r.state.RUnlock()
+	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
+		for batch := range slices.Chunk(byOwner[owner], freeBatchCount) {
+			adoption := &state.AdoptOperation{Segments: listRecords(batch)}
+			for _, borrowed := range batch {
+				adoption.References = append(adoption.References, state.SegmentReference{Segment: borrowed.Layout.ID, ReferencingShard: r.term.ID, Bytes: borrowed.LiveBytes})
+			}
+			if err := sendAttribution(r.term, owner, adoption); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// DropStaleReferences releases the references that their shards would never release, or would release to another owner.
+func (r *Reclaimer) DropStaleReferences() error {
+	byShard := map[clustermap.ShardID][]chunkstore.SegmentID{}
+	r.state.RLock()
+	for _, lent := range r.state.SelectSegments(func(candidate *state.Segment) bool { return len(candidate.References) > 0 }) {
+		for _, reference := range lent.References {
+			byShard[reference.ReferencingShard] = append(byShard[reference.ReferencingShard], lent.Layout.ID)
+		}
+	}
+	r.state.RUnlock()
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		for ids := range slices.Chunk(byShard[shard], freeBatchCount) {
+			if err := r.dropStaleBatch(shard, ids); err != nil {
+				return fmt.Errorf("check the references of shard %d: %w", shard, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Reclaimer) dropStaleBatch(shard clustermap.ShardID, ids []chunkstore.SegmentID) error {
+	reader, err := r.term.Router.Call(context.Background(), shard, codec.MethodFindSegments, splitCallTimeout, codec.AppendSlice(nil, ids))
+	if err != nil {
+		return err
+	}
+	release := &state.SplitOperation{Step: state.StepReleaseReferences}
+	for _, id := range ids {
+		if clustermap.ShardID(reader.Uvarint()) != r.term.ID {
+			release.References = append(release.References, state.SegmentReference{Segment: id, ReferencingShard: shard})
+		}
+	}
+	if reader.Err() != nil || len(release.References) == 0 {
+		return reader.Err()
+	}
+	return r.term.CommitWithRetry(release, nil)
+}

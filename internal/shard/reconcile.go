@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/router"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// ReconcileStep is one way in which shards are made to agree after a restore from checkpoints.
+type ReconcileStep byte
+
+const (
+	stepAssertReferences ReconcileStep = iota
+	stepDropStaleReferences
+	stepRegisterLocalities
+)
+
+// ReconcileSteps must each have run on all shards before the next. An owner that has adopted a segment of
+// its own parent asserts that in the second.
+var ReconcileSteps = [...]ReconcileStep{stepAssertReferences, stepAssertReferences, stepDropStaleReferences, stepRegisterLocalities}
+
+// ErrStillSplitting means that a shard is still dropping the entries outside its range.
+var ErrStillSplitting = errors.New("the shard has not finished a split")
+
+const reconcileCallTimeout = 30 * time.Second
+
+// reconcileRequest is the request of codec.MethodReconcile.
+type reconcileRequest struct {
+	step  ReconcileStep
+	start tile.RoutingKey
+}
+
+// Decode reads what Reconcile wrote.
+func (r *reconcileRequest) Decode(reader *wire.Reader) {
+	r.step, r.start = ReconcileStep(reader.Int(int(stepRegisterLocalities))), tile.RoutingKey(reader.Text())
+}
+
+// rawResponse is a response that is encoded already.
+type rawResponse []byte
+
+// Encode returns the response's slices.
+func (r rawResponse) Encode() [][]byte { return [][]byte{r} }
+
+// serveReconcile serves codec.MethodReconcile. The response is whether the shard was ready, and then the start of
+// the next request, or nothing.
+func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Encodable, error) {
+	if l.term.State.GetRangeState().Phase != state.PhaseActive {
+		return rawResponse{0}, nil
+	}
+	var next tile.RoutingKey
+	err := l.term.ReadConfirmed(func() (err error) {
+		switch request.step {
+		case stepAssertReferences:
+			return l.jobs.Reclaimer.AssertReferences()
+		case stepDropStaleReferences:
+			return l.jobs.Reclaimer.DropStaleReferences()
+		}
+		next, err = l.catalog.RegisterExisting(request.start)
+		return err
+	})
+	return rawResponse(wire.AppendBytes([]byte{1}, next)), err
+}
+
+// findSegments serves codec.MethodFindSegments. The response tells for each ID the shard that holds the segment
+// for this one, or 0.
+func (l *leader) findSegments(_ caller, query *layoutQuery) (codec.Encodable, error) {
+	var response rawResponse
+	err := l.term.ReadConfirmed(func() error {
+		l.term.State.RLock()
+		defer l.term.State.RUnlock()
+		for _, id := range *query {
+			var owner clustermap.ShardID
+			if found := l.term.State.FindSegment(id); found != nil {
+				owner = found.OwnerShard
+			}
+			response = wire.AppendUvarint(response, owner)
+		}
+		return nil
+	})
+	return response, err
+}
+
+// requireCheckpoint serves codec.MethodRequireCheckpoint.
+func (l *leader) requireCheckpoint(_ caller, request *jobs.CheckpointRequest) (codec.Encodable, error) {
+	return l.jobs.Checkpointer.RequireCheckpoint(request)
+}
+
+// Reconcile runs a step on one shard. The caller must be a node.
+func Reconcile(shards *router.Router, shard clustermap.ShardID, step ReconcileStep) error {
+	for start := ""; ; {
+		reader, err := shards.Call(context.Background(), shard, codec.MethodReconcile, reconcileCallTimeout, wire.AppendBytes([]byte{byte(step)}, start))
+		if err != nil {
+			return err
+		}
+		if !reader.Bool() {
+			return ErrStillSplitting
+		}
+		if start = reader.Text(); start == "" {
+			return reader.Err()
+		}
+	}
+}

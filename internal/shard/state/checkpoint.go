@@ -1,0 +1,276 @@
+package state
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/wire"
+)
+
+// This file has what every replica keeps about the shard's checkpoints. The parts of the current one are
+// segments that count as wholly live, so they are repaired, moved and scrubbed like any other.
+
+const (
+	// checkpointKind needs feature level 2.
+	checkpointKind = 71
+	// checkpointRecordKind has two records, with these suffixes. Both exist from the first checkpoint on.
+	checkpointRecordKind           = 0xc0
+	activitySuffix, manifestSuffix = 'a', 'm'
+	// firstKeyLogSize bounds the key log of a shard that needs it only while its first base is written.
+	firstKeyLogSize = 1 << 20
+)
+
+// CheckpointStatus is the state of a shard's checkpoints.
+type CheckpointStatus struct {
+	// Manifest is nil before the first checkpoint.
+	Manifest *checkpoint.Manifest
+	// SpentBytes is what all runs have stored beyond checkpoint.SmallestRunSize each.
+	SpentBytes int64
+	checkpoint.Activity
+}
+
+// checkpointState is the part of a Machine for checkpoints. The Machine's mutex guards the status.
+type checkpointState struct {
+	CheckpointStatus
+	keyLog checkpoint.KeyLog
+	// committedIndex is the last entry whose batch is in the store.
+	committedIndex atomic.Uint64
+	// batch is that of the running Apply, whose last entry is lastIndex.
+	batch                 trackingBatch
+	firstIndex, lastIndex uint64
+}
+
+// trackingBatch collects the keys that a checkpoint must follow.
+type trackingBatch struct {
+	kv.Batch
+	keys           checkpoint.KeyGroup
+	hasDeletedSpan bool
+}
+
+func (b *trackingBatch) addKey(key []byte) {
+	// Every run has the totals.
+	if key = key[codec.RecordKeyPrefixLength-1:]; key[0] != codec.TotalsRecordKind && IsCheckpointed(key) {
+		b.keys.Add(key)
+	}
+}
+
+func (b *trackingBatch) Set(key, value []byte) {
+	b.addKey(key)
+	b.Batch.Set(key, value)
+}
+
+func (b *trackingBatch) Delete(key []byte) {
+	b.addKey(key)
+	b.Batch.Delete(key)
+}
+
+func (b *trackingBatch) DeleteSpan(span kv.Span) {
+	b.hasDeletedSpan = b.hasDeletedSpan || IsCheckpointed(span.Start[codec.RecordKeyPrefixLength-1:])
+	b.Batch.DeleteSpan(span)
+}
+
+// IsCheckpointed reports whether checkpoints have a record, given its key from the kind on. They leave out only
+// what is of no use without the journals, what a replica derives from its index, and themselves.
+func IsCheckpointed(key []byte) bool {
+	switch key[0] {
+	case codec.PayloadRecordKind, codec.PayloadUsageRecordKind, codec.ResultRecordKind, bucketUsageRecordKind, checkpointRecordKind:
+		return false
+	case codec.SegmentRecordKind, codec.SegmentUsageRecordKind:
+		return !checkpoint.IsPart(chunkstore.ReadSegmentID(wire.NewReader(key[1:])))
+	}
+	return true
+}
+
+func (s *checkpointState) beginBatch(batch kv.Batch, firstIndex, lastIndex uint64) kv.Batch {
+	s.batch.Batch, s.batch.hasDeletedSpan = batch, false
+	s.firstIndex, s.lastIndex = firstIndex, lastIndex
+	return &s.batch
+}
+
+// noteTile is told of each entry that is added (sign 1) or removed (sign -1).
+func (s *checkpointState) noteTile(entry *tileindex.Entry, sign int) {
+	if !entry.Location.IsStaged() || sign < 0 && s.Manifest != nil && entry.Location.PayloadIndex <= s.Manifest.Index {
+		s.UrgentIndex = s.lastIndex
+	}
+}
+
+// noteOperation updates the activity. An operation that is not listed here is urgent.
+func (c *applyContext) noteOperation(applied Operation) {
+	isUrgent := false
+	switch o := applied.(type) {
+	case *WriteOperation:
+		isUrgent = slices.ContainsFunc(o.Mutations, func(mutation protocol.Mutation) bool {
+			return mutation.Kind != protocol.MutationPut && mutation.Kind != protocol.MutationDelete
+		})
+	case *RelocateOperation:
+		for index := range o.Moves {
+			c.markVacated(o.Moves[index].Source.Segment)
+		}
+	case *SplitOperation:
+		// The tiles of a child are also in a checkpoint from before the split.
+		if manifest := c.checkpoints.Manifest; manifest.HasRecords() && manifest.Keys != c.rangeState.Load().Keys {
+			isUrgent = true
+			for _, reference := range o.References {
+				c.markVacated(reference.Segment)
+			}
+		}
+	case *CatalogOperation, *RemoveSegmentsOperation, *ReplaceChunksOperation, *MapVersionOperation, *PrefixDeleteOperation, *CheckpointOperation:
+	default:
+		isUrgent = true
+	}
+	if isUrgent {
+		c.checkpoints.UrgentIndex = c.checkpoints.lastIndex
+	}
+}
+
+func (c *applyContext) markVacated(id chunkstore.SegmentID) {
+	if id.Term == 0 {
+		return
+	}
+	if source := c.segments[id]; source != nil {
+		source.VacatedIndex = c.checkpoints.lastIndex
+		c.checkpoints.VacatedIndex, c.checkpoints.UrgentIndex = source.VacatedIndex, source.VacatedIndex
+	}
+}
+
+// logChangedKeys follows the last change to the batch, and precedes its commit.
+func (m *Machine) logChangedKeys() {
+	s := &m.checkpoints
+	if s.batch.keys.IsEmpty() && !s.batch.hasDeletedSpan && s.UrgentIndex != s.lastIndex {
+		return
+	}
+	maxSize := firstKeyLogSize
+	m.mutex.Lock()
+	s.ChangeIndex = s.lastIndex
+	m.mutex.Unlock()
+	if s.Manifest != nil {
+		maxSize = checkpoint.MaxKeyLogSize
+		m.storeActivity()
+	}
+	s.keyLog.Append(s.firstIndex, s.lastIndex, &s.batch.keys, maxSize)
+	if s.batch.hasDeletedSpan {
+		s.keyLog.Reset(s.lastIndex)
+	}
+}
+
+func (m *Machine) getCheckpointKey(suffix byte) []byte {
+	return append(codec.GetRecordKey(m.id, checkpointRecordKind), suffix)
+}
+
+func (m *Machine) storeActivity() {
+	s := &m.checkpoints
+	value := wire.AppendUvarint(append(make([]byte, 0, 32), codec.FormatVersion), s.ChangeIndex)
+	s.batch.Set(m.getCheckpointKey(activitySuffix), wire.AppendUvarint(wire.AppendUvarint(value, s.UrgentIndex), s.VacatedIndex))
+}
+
+// loadCheckpoints follows the loading of the segments and payloads. The caller holds the mutex.
+func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
+	s := &m.checkpoints
+	s.CheckpointStatus = CheckpointStatus{Activity: checkpoint.Activity{ChangeIndex: appliedIndex}}
+	if m.totals.TileCount > int64(m.totals.StagedCount) {
+		s.UrgentIndex = appliedIndex
+	}
+	iterator, err := m.store.NewIterator(codec.GetShardSpan(m.id))
+	if err != nil {
+		return err
+	}
+	if value, isFound := iterator.Find(m.getCheckpointKey(activitySuffix)); isFound {
+		err = codec.DecodeVersioned("checkpoint activity", value, func(reader *wire.Reader) {
+			s.Activity = checkpoint.Activity{ChangeIndex: reader.Uvarint(), UrgentIndex: reader.Uvarint(), VacatedIndex: reader.Uvarint()}
+		})
+	}
+	if value, isFound := iterator.Find(m.getCheckpointKey(manifestSuffix)); isFound && err == nil {
+		err = codec.DecodeVersioned("checkpoint manifest", value, func(reader *wire.Reader) {
+			s.SpentBytes, s.Manifest = int64(reader.Uvarint()), checkpoint.ReadManifest(reader)
+		})
+	}
+	for id, loaded := range m.segments {
+		if !checkpoint.IsPart(id) {
+			loaded.VacatedIndex = s.VacatedIndex
+		}
+	}
+	s.keyLog.Reset(s.ChangeIndex)
+	s.committedIndex.Store(appliedIndex)
+	return errors.Join(err, iterator.Close())
+}
+
+// CheckpointOperation replaces the shard's checkpoint. The parts that it no longer has become dead segments.
+type CheckpointOperation struct {
+	// Cause is device.CauseCheckpoint if the write budget pays.
+	Cause    device.Cause
+	Manifest *checkpoint.Manifest
+	// Parts is those of the last run.
+	Parts []SegmentRecord
+}
+
+// Append implements Operation.
+func (o *CheckpointOperation) Append(buffer []byte) []byte {
+	return codec.AppendSlice(o.Manifest.Append(append(buffer, checkpointKind, byte(o.Cause))), o.Parts)
+}
+
+func readCheckpointOperation(reader *wire.Reader) *CheckpointOperation {
+	return &CheckpointOperation{Cause: device.Cause(reader.Byte()), Manifest: checkpoint.ReadManifest(reader), Parts: codec.ReadSlice(reader, readSegmentRecord)}
+}
+
+// NewPartRecord returns the record of a checkpoint's part, which names no tile.
+func NewPartRecord(written *segment.Layout) SegmentRecord {
+	return SegmentRecord{Layout: written, FirstKey: redactedKey, LastKey: redactedKey}
+}
+
+func (o *CheckpointOperation) loadRecords(*recordSet) {}
+
+func (o *CheckpointOperation) apply(c *applyContext) WriteResult {
+	s := &c.checkpoints
+	var storedBytes int64
+	for _, record := range o.Parts {
+		c.segments[record.Layout.ID] = newSealedSegment(record, c.now)
+		c.storeSegment(record)
+		storedBytes += int64(record.Layout.GetStoredBytes())
+	}
+	if o.Cause == device.CauseCheckpoint {
+		c.totals.Ledger.RecordCompaction(storedBytes)
+		s.SpentBytes += max(storedBytes-checkpoint.SmallestRunSize, 0)
+	}
+	isCurrent := map[checkpoint.PartID]bool{}
+	for part := range o.Manifest.VisitParts {
+		isCurrent[part] = true
+	}
+	var changed []*Segment
+	for id, part := range c.segments {
+		if checkpoint.IsPart(id) && isCurrent[checkpoint.GetPartID(id)] != (part.LiveBytes > 0) {
+			changed = append(changed, part)
+		}
+	}
+	slices.SortFunc(changed, compareSegments)
+	for _, part := range changed {
+		part.LiveBytes = part.Layout.TileBytes - part.LiveBytes
+		c.applied.HasDeadSegment = c.applied.HasDeadSegment || part.LiveBytes == 0
+		c.markChanged(part)
+	}
+	s.Manifest = o.Manifest
+	s.keyLog.Trim(o.Manifest.Index)
+	c.batch.Set(c.getCheckpointKey(manifestSuffix), o.Manifest.Append(wire.AppendUvarint([]byte{codec.FormatVersion}, s.SpentBytes)))
+	c.storeActivity()
+	return WriteResult{}
+}
+
+// GetCheckpointStatus needs the lock.
+func (v View) GetCheckpointStatus() CheckpointStatus { return v.machine.checkpoints.CheckpointStatus }
+
+// GetKeyLog returns the keys of recent changes, from their kind on. It needs no lock.
+func (v View) GetKeyLog() *checkpoint.KeyLog { return &v.machine.checkpoints.keyLog }
+
+// GetCommittedIndex returns an entry whose effect every later iterator has. It needs no lock.
+func (v View) GetCommittedIndex() uint64 { return v.machine.checkpoints.committedIndex.Load() }
+
+// NewSnapshot returns a fixed state of the store, which the caller closes. It needs no lock.
+func (v View) NewSnapshot() kv.Snapshot { return v.machine.store.NewSnapshot() }

@@ -1,0 +1,164 @@
+package state
+
+import (
+	"slices"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// adoptKind needs feature level 2.
+const adoptKind = 72
+
+// Restorer turns the records of a checkpoint into those of a shard that has lost its journals.
+type Restorer struct {
+	// Target is the shard as the map has it. Source has written the checkpoint: Target, or an ancestor.
+	Target clustermap.Shard
+	Source clustermap.ShardID
+	// Manifest is nil if there is no checkpoint, and the shard starts empty.
+	Manifest *checkpoint.Manifest
+	// LocateChunks corrects a layout whose chunks have moved since the checkpoint.
+	LocateChunks func(*segment.Layout) *segment.Layout
+	// Put takes each record. value is nil for a delete.
+	Put func(key, value []byte) error
+}
+
+// Restore writes the whole state.
+func (r *Restorer) Restore(readPart checkpoint.PartReader) error {
+	restored := RangeState{Keys: r.Target.Range}
+	if r.Target.Parent != 0 {
+		// The parent must fill it before it can activate it.
+		restored.Phase, restored.Peer = PhaseImporting, r.Target.Parent
+	}
+	if r.Manifest != nil {
+		if err := checkpoint.VisitRecords(r.Manifest.Runs, readPart, r.restoreRecord); err != nil {
+			return err
+		}
+		if restored.Depth = r.Manifest.Depth; r.Source != r.Target.ID {
+			restored.Depth++
+		}
+		// The last step of a split drops the entries outside the range, with all that depends on them.
+		if r.Manifest.Keys != r.Target.Range {
+			restored.Phase, restored.Peer = PhaseHandingOff, r.Target.ID
+		}
+	}
+	return r.Put(codec.GetRecordKey(r.Target.ID, codec.RangeStateRecordKind), restored.Append([]byte{codec.FormatVersion}))
+}
+
+// convertedKinds is the records that a restore may change. It copies all others.
+var convertedKinds = [...]byte{codec.IndexRecordKind, codec.SegmentRecordKind, codec.SegmentUsageRecordKind, codec.TotalsRecordKind}
+
+func (r *Restorer) restoreRecord(key, value []byte) (err error) {
+	if value != nil && slices.Contains(convertedKinds[:], key[0]) {
+		if value, err = r.convertValue(key[0], key[1:], value); err != nil {
+			return err
+		}
+	}
+	return r.Put(append(codec.GetRecordKey(r.Target.ID, key[0]), key[1:]...), value)
+}
+
+// convertValue keeps the bytes that follow the fields which it changes.
+func (r *Restorer) convertValue(kind byte, suffix, value []byte) (converted []byte, err error) {
+	converted, isInherited := []byte{codec.FormatVersion}, r.Source != r.Target.ID
+	err = codec.DecodeVersioned("checkpoint record", value, func(reader *wire.Reader) {
+		switch {
+		case kind == codec.IndexRecordKind && !tile.RoutingKey(suffix).IsCatalog():
+			location := tileindex.ReadLocation(reader)
+			if location.IsStaged() {
+				location = tileindex.Location{}
+			}
+			converted = location.Append(converted)
+		case kind == codec.SegmentRecordKind:
+			converted = r.LocateChunks(segment.ReadLayout(reader)).Append(converted)
+		case kind == codec.SegmentUsageRecordKind && isInherited:
+			var usage Segment
+			usage.readUsage(reader)
+			usage.OwnerShard, usage.References = r.Source, nil
+			converted = usage.appendUsage(nil)
+		case kind == codec.TotalsRecordKind:
+			var totals Totals
+			totals.read(reader)
+			totals.results = resultLog{floor: totals.position, previousEnd: totals.position}
+			if isInherited {
+				totals.LogicalWritten, totals.LogicalSealed = 0, 0
+			}
+			converted = totals.append(nil)
+		}
+		converted = append(converted, reader.Rest()...)
+	})
+	return converted, err
+}
+
+// ListRecordKeys returns the routing keys in a checkpoint's record, given its key from the kind on. isKnown is
+// false for a kind of record that may have keys in another form.
+func ListRecordKeys(key, value []byte) (keys []tile.RoutingKey, isKnown bool) {
+	switch key[0] {
+	case codec.IndexRecordKind:
+		return []tile.RoutingKey{tile.RoutingKey(key[1:])}, true
+	case codec.SegmentRecordKind:
+		if value == nil {
+			return nil, true
+		}
+		reader := wire.NewReader(value[1:])
+		record := readSegmentRecord(reader)
+		return []tile.RoutingKey{record.FirstKey, record.LastKey}, reader.Err() == nil
+	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, reclaimTimeRecordKind:
+		return nil, true
+	}
+	return nil, false
+}
+
+// AdoptOperation tells the owner of segments that a shard refers to them. The checkpoints of the two may be of
+// different times, so the owner may lack the reference, or even the segment.
+type AdoptOperation struct {
+	Segments []SegmentRecord
+	// References has one element for each segment.
+	References []SegmentReference
+}
+
+// Append implements Operation.
+func (o *AdoptOperation) Append(buffer []byte) []byte {
+	return codec.AppendSlice(codec.AppendSlice(append(buffer, adoptKind), o.Segments), o.References)
+}
+
+func readAdoptOperation(reader *wire.Reader) *AdoptOperation {
+	o := &AdoptOperation{Segments: codec.ReadSlice(reader, readSegmentRecord), References: codec.ReadSlice(reader, ReadSegmentReference)}
+	if len(o.Segments) != len(o.References) {
+		reader.Fail()
+	}
+	return o
+}
+
+func (o *AdoptOperation) loadRecords(*recordSet) {}
+
+func (o *AdoptOperation) apply(c *applyContext) WriteResult {
+	for index, reference := range o.References {
+		holder := c.segments[reference.Segment]
+		if holder == nil {
+			holder = c.addAdoptedSegment(reference.Segment, o.Segments[index])
+		}
+		if !slices.ContainsFunc(holder.References, func(other SegmentReference) bool { return other.ReferencingShard == reference.ReferencingShard }) {
+			reference.Bytes = min(reference.Bytes, max(holder.AttributedBytes-holder.LiveBytes, 0))
+			holder.References = append(slices.Clone(holder.References), reference)
+			holder.AttributedBytes -= reference.Bytes
+			c.markChanged(holder)
+		}
+	}
+	return WriteResult{}
+}
+
+func (c *applyContext) addAdoptedSegment(id chunkstore.SegmentID, record SegmentRecord) *Segment {
+	adopted := newSealedSegment(record, c.now)
+	if id.Shard != c.id {
+		adopted.OwnerShard = id.Shard
+	}
+	c.segments[id] = adopted
+	c.storeSegment(record)
+	return adopted
+}
