@@ -147,6 +147,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 			for _, awaited := range pending {
 				silence = min(silence, s.getUnresponsiveDuration(awaited))
 			}
+			spares.probeBest(position, s.getUnresponsiveDuration)
 		}
 		node = nil
 		if len(pending) == 0 && errors.Is(result.err, chunkstore.ErrFull) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
@@ -125,6 +126,16 @@ func (p *placement) hasHealthyNode(position int) bool {
 	defer p.mutex.Unlock()
 	bestIndex := p.findBest(position)
 	return bestIndex >= 0 && p.destinations[bestIndex].rank == rankHealthy
+}
+
+// probeBest makes the best destination the last choice if it is silent. A second silent node is thus found
+// together with the first, and not after it.
+func (p *placement) probeBest(position int, getUnresponsiveDuration func(*clustermap.Node) time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if bestIndex := p.findBest(position); bestIndex >= 0 && getUnresponsiveDuration(p.destinations[bestIndex].node) >= probeHedgeDelay {
+		p.destinations[bestIndex].rank = rankFailing
+	}
 }
 
 // findBest returns the index of the best destination for position within the rack limit, or -1: the
