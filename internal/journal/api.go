@@ -20,7 +20,9 @@
 //	payloads  concatenated
 //	metadata  for each record: log length (varint), log bytes
 //	          for each payload: shard + fragment<<32, term, index, sequence, size (varints), checksum (4)
-//	padding   zeros
+//	padding   zeros, and then perhaps the head of the next frame's first payload
+//
+// A frame of version 2 lacks that head, so its payloads size is that much below the sum of their sizes.
 //
 // The journal ID is random, so a payload cannot imitate a frame. A move frame holds copies from
 // other extents. Of the other frames only one is unsynced at a time, so only the one with the

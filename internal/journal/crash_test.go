@@ -72,7 +72,9 @@ func (m *crashModel) appendRecord() {
 		}
 		m.live[payload.id.Index] = payload
 		expected.payloads = append(expected.payloads, payload)
-		record.Payloads = append(record.Payloads, makePayload(payload.id, payload.content))
+		appended := makePayload(payload.id, payload.content)
+		appended.Fragment = uint8(m.contentCount % 4)
+		record.Payloads = append(record.Payloads, appended)
 	}
 	m.records = append(m.records, expected)
 	if actual := m.Append(record); actual != sequence {

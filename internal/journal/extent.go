@@ -217,8 +217,12 @@ func (j *extentJournal) writeFrame(e *extent, frame *frameBuilder, cause device.
 
 // completeFrame records that frame is synced at the end of e.
 func (j *extentJournal) completeFrame(e *extent, frame *frameBuilder) {
-	offset := e.writeOffset + frameHeaderSize
+	offset, headSize := e.writeOffset+int64(frameHeaderSize-frame.headSize), frame.headSize
+	// The filler stays unused if the next frame starts another extent.
+	e.hasGarbage = e.hasGarbage || len(frame.filler) > 0
 	for _, payload := range frame.payloads {
+		payload.headSize = headSize
+		headSize = 0
 		if payload.isReleased {
 			e.hasGarbage = true
 		} else {

@@ -1,9 +1,9 @@
 package journal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	formatVersion     = 1
+	formatVersion = 1
+	// splitFrameVersion is that of a frame whose first payload is split.
+	splitFrameVersion = 2
 	frameHeaderSize   = 46
 	checksumSize      = 4
 	maxLogOverhead    = 5
@@ -20,6 +22,7 @@ const (
 
 // frameHeader is the decoded header of a frame.
 type frameHeader struct {
+	version          byte
 	isMove           bool
 	journalID        uint64
 	generation       uint64
@@ -38,7 +41,7 @@ func (h *frameHeader) getSize() int64 { return int64(device.RoundUp(h.getUnpadde
 
 // encode overwrites the start of buffer.
 func (h *frameHeader) encode(buffer []byte) {
-	header := wire.AppendBool(append(buffer[:0], formatVersion), h.isMove)
+	header := wire.AppendBool(append(buffer[:0], h.version), h.isMove)
 	header = wire.AppendUint64(header, h.journalID)
 	header = wire.AppendUint64(header, h.generation)
 	header = wire.AppendUint64(header, uint64(h.firstSequence))
@@ -52,11 +55,12 @@ func (h *frameHeader) encode(buffer []byte) {
 // decodeFrameHeader returns false unless content starts with a frame of the given journal.
 func decodeFrameHeader(content []byte, journalID uint64) (frameHeader, bool) {
 	reader := wire.NewReader(content)
-	if reader.Byte() != formatVersion {
+	version := reader.Byte()
+	if version != formatVersion && version != splitFrameVersion {
 		return frameHeader{}, false
 	}
 	header := frameHeader{
-		isMove: reader.Bool(), journalID: reader.Uint64(), generation: reader.Uint64(),
+		version: version, isMove: reader.Bool(), journalID: reader.Uint64(), generation: reader.Uint64(),
 		firstSequence: Sequence(reader.Uint64()), recordCount: int(reader.Uint32()),
 		payloadsSize: int(reader.Uint32()), metadataSize: int(reader.Uint32()), metadataChecksum: reader.Uint32(),
 	}
@@ -73,7 +77,7 @@ func hasNewerFrame(content []byte, journalID uint64) bool {
 	const journalIDOffset, checksumOffset = 2, frameHeaderSize - checksumSize
 	for offset := 0; offset+frameHeaderSize <= len(content); offset += device.BlockSize {
 		header := content[offset:]
-		if header[0] > formatVersion && binary.LittleEndian.Uint64(header[journalIDOffset:]) == journalID &&
+		if header[0] > splitFrameVersion && binary.LittleEndian.Uint64(header[journalIDOffset:]) == journalID &&
 			binary.LittleEndian.Uint32(header[checksumOffset:]) == wire.Checksum(header[:checksumOffset]) {
 			return true
 		}
@@ -87,6 +91,10 @@ type frameBuilder struct {
 	*frameBuffer
 	sizeLimit int
 	payloads  []*storedPayload
+	// headSize is the bytes of the first payload that are in the previous frame, and filler the same
+	// bytes of the next frame.
+	headSize int
+	filler   []byte
 }
 
 func newFrameBuilder(buffer *frameBuffer, sizeLimit int) frameBuilder {
@@ -128,6 +136,11 @@ func (b *frameBuilder) encodeFrame(journalID, generation uint64) []byte {
 	metadata := frame[frameHeaderSize+b.payloadsSize:][:b.metadataSize]
 	copy(metadata[copy(metadata, b.logs):], b.descriptors)
 	clear(frame[b.getUnpaddedSize():])
+	copy(frame[len(frame)-len(b.filler):], b.filler)
+	b.version = formatVersion
+	if b.headSize > 0 {
+		b.version = splitFrameVersion
+	}
 	b.journalID, b.generation, b.metadataChecksum = journalID, generation, wire.Checksum(metadata)
 	b.encode(frame)
 	return frame
@@ -162,15 +175,17 @@ func scanFrames(content []byte, journalID uint64) []*scannedFrame {
 			frames, generation = nil, header.generation
 		}
 		frame := &scannedFrame{frameHeader: header, offset: offset}
-		frame.decodeBody(content[offset+frameHeaderSize:])
+		frame.decodeBody(content)
 		frames = append(frames, frame)
 		offset += header.getSize()
 	}
 	return frames
 }
 
-func (f *scannedFrame) decodeBody(body []byte) {
-	metadata := body[f.payloadsSize:][:f.metadataSize]
+// decodeBody takes the content of the frame's extent.
+func (f *scannedFrame) decodeBody(content []byte) {
+	payloadsEnd := f.offset + int64(frameHeaderSize+f.payloadsSize)
+	metadata := content[payloadsEnd:][:f.metadataSize]
 	if wire.Checksum(metadata) != f.metadataChecksum {
 		return
 	}
@@ -180,23 +195,33 @@ func (f *scannedFrame) decodeBody(body []byte) {
 		logs[index] = reader.Bytes()
 	}
 	var payloads []*storedPayload
-	for position := 0; reader.Len() > 0; {
+	headSize := -f.payloadsSize
+	for reader.Len() > 0 {
 		shardAndFragment := reader.Uvarint()
 		payload := &storedPayload{
 			fragment: uint8(shardAndFragment >> 32),
 			id:       PayloadID{Shard: clustermap.ShardID(shardAndFragment), Term: reader.Uvarint(), Index: reader.Uvarint()},
-			sequence: Sequence(reader.Uvarint()), size: reader.Int(f.payloadsSize - position), checksum: reader.Uint32(),
-			offset: f.offset + int64(frameHeaderSize+position),
+			sequence: Sequence(reader.Uvarint()), size: reader.Int(f.payloadsSize + device.BlockSize), checksum: reader.Uint32(),
 		}
-		if wire.Checksum(body[position:][:payload.size]) == payload.checksum {
-			payloads = append(payloads, payload)
-		} else {
-			f.corruptPayloads = append(f.corruptPayloads, corruptPayload{id: payload.id, content: bytes.Clone(body[position:][:payload.size])})
-		}
-		position += payload.size
+		payloads = append(payloads, payload)
+		headSize += payload.size
 	}
-	f.isUndecodable = reader.Err() != nil
-	if !f.isUndecodable {
-		f.hasValidMetadata, f.logs, f.payloads = true, logs, payloads
+	isSplit := f.version == splitFrameVersion && headSize > 0 && headSize <= payloads[0].size && int64(headSize) < f.offset
+	f.isUndecodable = reader.Err() != nil || headSize != 0 && !isSplit
+	if f.isUndecodable {
+		return
+	}
+	f.hasValidMetadata, f.logs = true, logs
+	offset := f.offset + int64(frameHeaderSize-headSize)
+	for _, payload := range payloads {
+		payload.offset, payload.headSize = offset, headSize
+		offset += int64(payload.size)
+		headSize = 0
+		head, rest := payload.findParts(content)
+		if wire.Checksum(head, rest) == payload.checksum {
+			f.payloads = append(f.payloads, payload)
+		} else {
+			f.corruptPayloads = append(f.corruptPayloads, corruptPayload{id: payload.id, content: slices.Concat(head, rest)})
+		}
 	}
 }

@@ -46,13 +46,12 @@ type mover struct {
 // evacuateExtent copies what pins source to move extents. Only Erase moves log records.
 func (j *extentJournal) evacuateExtent(source *extent) error {
 	var payloads []*storedPayload
-	var offsets []int64
 	var logStart Sequence
 	j.runLocked(func() {
 		logStart = j.manifest.logStart
 		for _, payload := range source.payloads {
 			if payload.extent == source {
-				payloads, offsets = append(payloads, payload), append(offsets, payload.offset)
+				payloads = append(payloads, payload)
 			}
 		}
 	})
@@ -63,8 +62,8 @@ func (j *extentJournal) evacuateExtent(source *extent) error {
 			return err
 		}
 	}
-	for index, payload := range payloads {
-		if err := m.copyPayload(source, payload, offsets[index]); err != nil {
+	for _, payload := range payloads {
+		if err := m.copyPayload(source, payload); err != nil {
 			return err
 		}
 	}
@@ -102,10 +101,11 @@ func (m *mover) copyLog(source *extent, logStart Sequence) error {
 	return nil
 }
 
-// copyPayload sets aside a corrupt payload instead of copying it.
-func (m *mover) copyPayload(source *extent, payload *storedPayload, offset int64) error {
-	content := make([]byte, payload.size)
-	if err := source.file.ReadAt(content, offset, device.CauseJournalMove); err != nil {
+// copyPayload sets aside a corrupt payload instead of copying it. Only a move changes the
+// offset of an attached payload, so the read needs no mutex.
+func (m *mover) copyPayload(source *extent, payload *storedPayload) error {
+	content, err := payload.readRange(source.file, 0, payload.size, device.CauseJournalMove)
+	if err != nil {
 		return err
 	}
 	if wire.Checksum(content) != payload.checksum {

@@ -21,9 +21,11 @@ type storedPayload struct {
 	fragment uint8
 
 	// parts is set while the payload is queued; extent and offset are set afterwards.
-	parts      [][]byte
-	extent     *extent
-	offset     int64
+	parts  [][]byte
+	extent *extent
+	offset int64
+	// headSize bytes of a split payload precede their offset by the frame's header.
+	headSize   int
 	isReleased bool
 }
 
@@ -131,11 +133,7 @@ func (j *extentJournal) readPinned(payload *storedPayload, offset, length int, c
 	if payload.extent == nil {
 		return sliceParts(payload.parts, offset, length), nil
 	}
-	content := make([]byte, length)
-	if err := payload.extent.file.ReadAt(content, payload.offset+int64(offset), cause); err != nil {
-		return nil, err
-	}
-	return content, nil
+	return payload.readRange(payload.extent.file, offset, length, cause)
 }
 
 // sliceParts returns a range of the concatenation of parts.

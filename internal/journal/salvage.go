@@ -96,8 +96,8 @@ func (s *Salvage) VisitPayloads(shard clustermap.ShardID, visit func(payload Pay
 	}
 	slices.SortStableFunc(found, func(a, b *storedPayload) int { return cmp.Compare(b.sequence, a.sequence) })
 	for _, payload := range found {
-		content := make([]byte, payload.size)
-		if payload.extent.file.ReadAt(content, payload.offset, device.CauseRepair) != nil || wire.Checksum(content) != payload.checksum {
+		content, err := payload.readRange(payload.extent.file, 0, payload.size, device.CauseRepair)
+		if err != nil || wire.Checksum(content) != payload.checksum {
 			continue
 		}
 		if err := visit(Payload{ID: payload.id, Parts: [][]byte{content}, Checksum: payload.checksum, Fragment: payload.fragment}); err != nil {

@@ -1,10 +1,6 @@
 package journal
 
-import (
-	"time"
-
-	"stripeseal/internal/device"
-)
+import "time"
 
 const (
 	// A frame with this many bytes or undelayed records has little padding for each, and never waits.
@@ -12,7 +8,7 @@ const (
 	windowRecordCount = 16
 	// A frame stops waiting once its padding is small. The limit rises from minStopPadding at the start
 	// of the window to maxStopPadding at its end, when few further records can improve on it.
-	minStopPadding = 256
+	minStopPadding = 128
 	maxStopPadding = 1280
 
 	// fewWriterCount writers that wait for their commits cannot put more payloads into a frame.
@@ -70,7 +66,14 @@ func (w *commitWindow) getLength() time.Duration {
 }
 
 func getStopPadding(elapsed, window time.Duration) int {
-	return minStopPadding + int((maxStopPadding-minStopPadding)*min(elapsed, window)/window)
+	share := float64(min(elapsed, window)) / float64(window)
+	return minStopPadding + int((maxStopPadding-minStopPadding)*share*share)
+}
+
+// maySplit reports whether the frame of timing should stop waiting because record can fill its padding.
+// The first 3/8 of a whole window are left out, which bounds the rate of syncs.
+func (w *commitWindow) maySplit(timing *frameTiming, record *Record, now time.Duration) bool {
+	return record.MaxDelay <= 0 && timing.window == w.length && now < timing.deadline && now-timing.firstArrival >= w.length*3/8
 }
 
 // addRecord updates timing for a record that arrives now and brings its frame to frameSize.
@@ -96,7 +99,7 @@ func (w *commitWindow) addRecord(timing *frameTiming, record *Record, now time.D
 		timing.urgentCount++
 		timing.payloadCount += min(len(record.Payloads), 1)
 		maxDelay = timing.window
-		if isMeasured || timing.window > 0 && device.RoundUp(frameSize)-frameSize <= getStopPadding(now-timing.firstArrival, timing.window) {
+		if isMeasured || timing.window > 0 && getPadding(frameSize) <= getStopPadding(now-timing.firstArrival, timing.window) {
 			maxDelay = 0
 		}
 	}

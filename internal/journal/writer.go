@@ -21,8 +21,10 @@ type queuedFrame struct {
 	// copyLock is read-locked by each Append that still copies payloads into the frame.
 	copyLock   sync.RWMutex
 	queuedSize int64
-	repairSize int
-	callbacks  []func()
+	// offeredSize is the bytes of the first payload with which the previous frame ends, or is expected to.
+	offeredSize int
+	repairSize  int
+	callbacks   []func()
 	// replaced holds earlier copies of the payloads, which are kept until the frame is durable.
 	replaced []*storedPayload
 }
@@ -50,7 +52,7 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	now := j.config.Scheduler.Now()
-	frame := j.getFillingFrame(size + maxLogOverhead + len(record.Payloads)*maxDescriptorSize)
+	frame := j.getFillingFrame(record, size, now)
 	frame.copyLock.RLock()
 	sequence := j.nextSequence
 	j.nextSequence++
@@ -72,21 +74,27 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	frame.queuedSize += int64(size)
 	j.queuedSize += int64(size)
 	previousDeadline := frame.timing.deadline
-	j.window.addRecord(&frame.timing, record, now, frame.getUnpaddedSize())
+	j.window.addRecord(&frame.timing, record, now, frame.getUnpaddedSize()-frame.offeredSize)
 	if frame.timing.deadline < previousDeadline {
 		j.writerSignal.Notify()
 	}
 	return sequence, frame, destination
 }
 
-func (j *extentJournal) getFillingFrame(encodedSize int) *queuedFrame {
+// getFillingFrame returns the frame for a record of size bytes that arrives now.
+func (j *extentJournal) getFillingFrame(record *Record, size int, now time.Duration) *queuedFrame {
+	encodedSize, offeredSize := size+maxLogOverhead+len(record.Payloads)*maxDescriptorSize, 0
 	if len(j.queue) > 0 {
-		if last := j.queue[len(j.queue)-1]; last.hasRoom(encodedSize) {
+		last := j.queue[len(j.queue)-1]
+		padding := getPadding(last.getUnpaddedSize() - last.offeredSize)
+		if size > padding && len(record.Payloads) > 0 && isSplittable(record.Payloads[0].Fragment) && j.window.maySplit(&last.timing, record, now) {
+			offeredSize = min(padding, wire.SumLengths(record.Payloads[0].Parts))
+		} else if last.hasRoom(encodedSize) {
 			return last
 		}
 		j.writerSignal.Notify()
 	}
-	frame := &queuedFrame{timing: frameTiming{deadline: sched.Forever}}
+	frame := &queuedFrame{timing: frameTiming{deadline: sched.Forever}, offeredSize: offeredSize}
 	if frameHeaderSize+encodedSize <= j.frameLimit {
 		frame.frameBuilder = newFrameBuilder(j.buffers.take(j.frameLimit, j.queuedSize), j.frameLimit)
 	} else {
@@ -177,6 +185,9 @@ func (j *extentJournal) persistFrame(frame *queuedFrame) (destination *extent, e
 	for {
 		if destination == nil {
 			destination, err = j.acquireExtent(&frame.frameBuilder)
+			if destination != nil {
+				j.splitPayloads(frame, destination)
+			}
 		}
 		if destination != nil {
 			err = j.writeFrame(destination, &frame.frameBuilder, device.CauseJournal, frame.repairSize)
@@ -191,5 +202,17 @@ func (j *extentJournal) persistFrame(frame *queuedFrame) (destination *extent, e
 		default:
 			return destination, err
 		}
+	}
+}
+
+// splitPayloads removes from frame what the previous frame holds, and fills its padding from the next.
+func (j *extentJournal) splitPayloads(frame *queuedFrame, destination *extent) {
+	if frame.offeredSize > 0 && destination.writeOffset > 0 {
+		frame.removeHead(frame.offeredSize)
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if len(j.queue) > 0 && len(j.queue[0].payloads) > 0 {
+		j.queue[0].offeredSize = frame.fillPadding(j.queue[0].payloads[0])
 	}
 }
