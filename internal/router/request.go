@@ -232,6 +232,8 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 		if !r.wasRedirected {
 			r.increaseBackoff()
 		}
+		// The next attempt is a guess, and a shard often has no leader because one of its nodes is silent.
+		r.requiresPing = r.requiresPing || header.Status == protocol.StatusNotLeader && header.Leader == 0
 	}
 	return result{header, reader}, nil
 }
