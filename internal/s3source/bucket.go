@@ -3,6 +3,7 @@
 package s3source
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,8 +25,9 @@ import (
 const (
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = 5 * time.Second
-	// avoidanceTime is how long an endpoint that did not answer is skipped, unless all are.
-	avoidanceTime          = 10 * time.Second
+	// avoidanceTime is how long an endpoint that did not answer is skipped, unless all are. Trying a hung one
+	// again stalls the listing.
+	avoidanceTime          = 5 * time.Minute
 	maxIdleConnectionCount = 1024
 )
 
@@ -118,14 +121,15 @@ func (c timedConnection) Write(buffer []byte) (int, error) {
 	return c.Conn.Write(buffer)
 }
 
-func (b *Bucket) chooseEndpoint() (chosen *endpoint) {
+// chooseEndpoint returns the next endpoint that is not avoided, or else the one that has failed first.
+func (b *Bucket) chooseEndpoint() *endpoint {
 	for range b.endpoints {
-		chosen = b.endpoints[b.requestCount.Add(1)%uint64(len(b.endpoints))]
-		if chosen.avoidedUntil.Load() < time.Now().UnixNano() {
-			break
+		next := b.endpoints[b.requestCount.Add(1)%uint64(len(b.endpoints))]
+		if next.avoidedUntil.Load() < time.Now().UnixNano() {
+			return next
 		}
 	}
-	return chosen
+	return slices.MinFunc(b.endpoints, func(a, b *endpoint) int { return cmp.Compare(a.avoidedUntil.Load(), b.avoidedUntil.Load()) })
 }
 
 // getStatusCode returns 0 if err has no response.
@@ -175,7 +179,10 @@ func sendRequest[Output any](ctx context.Context, b *Bucket, send func(*endpoint
 	for retries := (retrier{}); ; {
 		target := b.chooseEndpoint()
 		output, err := send(target)
-		if err == nil || !isRetryable(err) {
+		if err == nil {
+			target.avoidedUntil.Store(0)
+		}
+		if err == nil || ctx.Err() != nil || !isRetryable(err) {
 			return output, err
 		}
 		if getStatusCode(err) == 0 {
