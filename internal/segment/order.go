@@ -34,15 +34,27 @@ func cutNumber(text string) (rest string, number uint64, isFound bool) {
 	return text[:start], number, start < len(text)
 }
 
+func trimExtension(key tile.RoutingKey) string {
+	name := string(key)
+	if index := strings.LastIndexAny(name, "./"); index >= 0 && index+1 < len(name) && name[index] == '.' && !isDigit(name[index+1]) {
+		return name[:index]
+	}
+	return name
+}
+
+// CutLastDigit returns the part of key before the last digit of its coordinates, if it has any.
+func CutLastDigit(key tile.RoutingKey) (prefix tile.RoutingKey, isFound bool) {
+	name := trimExtension(key)
+	if name == "" || !isDigit(name[len(name)-1]) {
+		return "", false
+	}
+	return key[:len(name)-1], true
+}
+
 // ParseGridKey recognizes "column_row.extension" (DeepZoom), "row/column" and "row.column" (Zarr),
 // and a single number, which becomes the column (DICOM frames). Any other key is its own plane.
 func ParseGridKey(key tile.RoutingKey) GridKey {
-	name := string(key)
-	if index := strings.LastIndexAny(name, "./"); index >= 0 && index+1 < len(name) &&
-		name[index] == '.' && !isDigit(name[index+1]) {
-		name = name[:index]
-	}
-	rest, last, isFound := cutNumber(name)
+	rest, last, isFound := cutNumber(trimExtension(key))
 	if !isFound || rest == "" {
 		return GridKey{Plane: string(key)}
 	}

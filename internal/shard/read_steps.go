@@ -136,10 +136,28 @@ func (c *readCall) lookUp() error {
 }
 
 func (c *readCall) loadEntries() error {
+	entries := c.leader.term.Caches.Entries
+	version := entries.GetVersion()
+	loaded, err := c.readIndex()
+	if err == nil {
+		entries.AddEntries(version, loaded)
+	}
+	return err
+}
+
+// readIndex sets the missing entries that exist, and returns all that it has read.
+func (c *readCall) readIndex() (loaded []*tileindex.CachedEntry, err error) {
 	term := c.leader.term
-	version := term.Caches.Entries.GetVersion()
-	var loaded []*tileindex.CachedEntry
-	err := term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
+	if len(c.tiles) == 1 {
+		if keys, isNearby := term.Caches.ReadAhead.RecordMiss(c.tiles[0].Key); isNearby {
+			loaded, err = term.Index.LoadEntries(keys)
+			if len(loaded) > 0 && loaded[0].Key == keys.Start {
+				c.states[0].entry = &loaded[0].Entry
+			}
+			return loaded, err
+		}
+	}
+	err = term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
 		for index := range c.listUnfinished {
 			if c.states[index].entry != nil {
 				continue
@@ -151,10 +169,7 @@ func (c *readCall) loadEntries() error {
 			}
 		}
 	})
-	if err == nil {
-		term.Caches.Entries.AddEntries(version, loaded)
-	}
-	return err
+	return loaded, err
 }
 
 // readCached takes the contents that are in memory.

@@ -8,6 +8,7 @@ type Caches struct {
 	Prefetched PrefetchedRecords
 	Filters    KeyFilters
 	Gaps       GapCache
+	ReadAhead  ReadAhead
 }
 
 // Commit commits batch, whose changes of the index must all be in records. A follower has a nil receiver.
