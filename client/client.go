@@ -30,7 +30,8 @@ type Client struct {
 	control   *controlCaller
 	timeout   time.Duration
 	// hotTiles is nil unless the Client is embedded.
-	hotTiles *hotTiles
+	hotTiles  *hotTiles
+	listHints listHints
 	// closeTransport is nil unless the Client owns its transport.
 	closeTransport func() error
 }

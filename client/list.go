@@ -33,12 +33,14 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (
 // listItems returns the first options.Limit+1 items.
 func (c *Client) listItems(ctx context.Context, bucket string, options ListOptions, hasLocations bool) (items []protocol.Item, err error) {
 	template := protocol.ScanRequest{Bucket: bucket, Delimiter: options.Delimiter, HasLocations: hasLocations}
+	listingHash := hashListing(bucket, &options)
 	err = c.runWithMap(ctx, bucket, func(clusterMap *clustermap.Map) error {
-		merge := newListMerge(options)
+		merge := newListMerge(options, c.listHints.find(listingHash))
 		if err := c.runMerge(ctx, clusterMap, template, merge); err != nil {
 			return err
 		}
 		items = merge.items
+		c.listHints.record(listingHash, merge.sample, len(items))
 		return nil
 	})
 	return items, err
@@ -128,8 +130,9 @@ func (c *Client) runScans(ctx context.Context, clusterMap *clustermap.Map, templ
 	}
 	return c.runRequests(len(requests), func(index int) error {
 		shard, scans, request := requests[index].shard, requests[index].scans, template
-		for _, scan := range scans {
-			request.Selections = append(request.Selections, scan.selection)
+		request.Selections = make([]protocol.Selection, len(scans))
+		for index, scan := range scans {
+			request.Selections[index] = scan.selection
 		}
 		var response protocol.ScanResponse
 		if err := c.callShard(ctx, shard, protocol.MethodScan, request.Encode(), &response); err != nil {

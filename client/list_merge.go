@@ -34,8 +34,8 @@ type listMerge struct {
 	hasReadCatalog bool
 	// prefixesPerSource is the ratio in the last catalog page, or 0 if skipping ahead is cheaper.
 	prefixesPerSource int
-	// sampledSourceCount and sampledItemCount estimate the size of a source that is not scanned yet.
-	sampledSourceCount, sampledItemCount int
+	// The sample of this page and the hint of an earlier one estimate the size of a source that is not scanned yet.
+	sample, hint listSample
 }
 
 // listSource is one locality prefix, or all that fold into the same common prefix.
@@ -65,8 +65,11 @@ type listScan struct {
 	page      protocol.Page
 }
 
-func newListMerge(options ListOptions) *listMerge {
-	merge := &listMerge{ListOptions: options}
+func newListMerge(options ListOptions, hint listSample) *listMerge {
+	merge := &listMerge{ListOptions: options, hint: hint}
+	if hint.sourceCount > 0 {
+		merge.prefixesPerSource = 1
+	}
 	startAfter := options.StartAfter[:min(len(options.StartAfter), tile.MaxStoredKeyLength)]
 	switch commonPrefix, isFolded := merge.foldKey(startAfter); {
 	case isFolded:
@@ -108,7 +111,11 @@ func (m *listMerge) canChangePage(bound string) bool {
 }
 
 func (m *listMerge) newSelection(localityPrefix string) protocol.Selection {
-	return protocol.Selection{LocalityPrefix: localityPrefix, Prefix: m.Prefix, From: max(m.from, localityPrefix)}
+	selection := protocol.Selection{LocalityPrefix: localityPrefix, Prefix: m.Prefix}
+	if m.from > localityPrefix {
+		selection.From = m.from
+	}
+	return selection
 }
 
 func (m *listMerge) addCatalogPage(page protocol.CatalogResponse) {
@@ -149,10 +156,11 @@ func (m *listMerge) planRound() listRound {
 	isCatalogOpen := m.catalog.HasMore && m.canChangePage(m.getBound(m.catalog.From))
 	missingCount := float64(m.countMissingItems())
 	unscannedSize := missingCount
-	if m.sampledSourceCount > 0 {
-		unscannedSize = float64(max(m.sampledItemCount, 1)) / float64(m.sampledSourceCount)
+	sampledCount := m.sample.sourceCount + m.hint.sourceCount
+	if sampledCount > 0 {
+		unscannedSize = float64(max(m.sample.itemCount+m.hint.itemCount, 1)) / float64(sampledCount)
 		// A run of emptied localities says nothing of those after it, so a round at most doubles the sample.
-		unscannedSize = max(unscannedSize, min(1, missingCount/float64(m.sampledSourceCount)))
+		unscannedSize = max(unscannedSize, min(1, missingCount/float64(sampledCount)))
 	}
 	var expectedCount float64
 	sourceCount, unfoldedCount := 0, 0
@@ -168,6 +176,7 @@ func (m *listMerge) planRound() listRound {
 			continue
 		case source.isScanned:
 			expectedCount += float64(growthFactor * max(source.itemCount, 1))
+		case source.isAncestor && m.hint.sourceCount > 0: // The previous page has probably exhausted it.
 		default:
 			expectedCount += unscannedSize
 		}
@@ -177,7 +186,7 @@ func (m *listMerge) planRound() listRound {
 	}
 	if isCatalogOpen && expectedCount < missingCount && sourceCount < protocol.MaxScanCount {
 		missingSourceCount := missingCount - expectedCount
-		if m.sampledSourceCount > 0 {
+		if sampledCount > 0 {
 			missingSourceCount /= unscannedSize
 		}
 		limit := (missingSourceCount + 1) * float64(m.prefixesPerSource)
@@ -218,6 +227,7 @@ func (m *listMerge) listScans(sources []*listSource) []listScan {
 
 // addPages merges the completed result of listScans(sources).
 func (m *listMerge) addPages(sources []*listSource, scans []listScan) {
+	m.items = slices.Grow(m.items, len(scans))
 	for _, source := range sources {
 		scanCount := source.getScanCount()
 		m.advanceSource(source, scans[:scanCount])
@@ -248,8 +258,8 @@ func (m *listMerge) advanceSource(source *listSource, scans []listScan) {
 		source.bound = m.getBound(source.selections[0].From)
 	}
 	if !source.isFolded && !source.isAncestor && !source.isScanned {
-		m.sampledSourceCount++
-		m.sampledItemCount += source.itemCount
+		m.sample.sourceCount++
+		m.sample.itemCount += source.itemCount
 	}
 	source.isScanned = true
 }

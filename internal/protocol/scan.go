@@ -47,7 +47,11 @@ type ScanRequest struct {
 
 // Encode returns the request's slices.
 func (r *ScanRequest) Encode() [][]byte {
-	buffer := wire.AppendUvarint(wire.AppendBytes(wire.AppendBytes(nil, r.Bucket), r.Delimiter), r.Limit)
+	size := 16 + len(r.Bucket) + len(r.Delimiter)
+	for _, selection := range r.Selections {
+		size += 6 + len(selection.LocalityPrefix) + len(selection.Prefix) + len(selection.From)
+	}
+	buffer := wire.AppendUvarint(wire.AppendBytes(wire.AppendBytes(make([]byte, 0, size), r.Bucket), r.Delimiter), r.Limit)
 	buffer = wire.AppendUvarint(buffer, len(r.Selections))
 	for index := range r.Selections {
 		buffer = r.Selections[index].append(buffer)
