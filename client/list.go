@@ -40,7 +40,7 @@ func (c *Client) listItems(ctx context.Context, bucket string, options ListOptio
 			return err
 		}
 		items = merge.items
-		c.listHints.record(listingHash, merge.sample, len(items))
+		c.listHints.record(listingHash, items, merge.sample.sourceCount)
 		return nil
 	})
 	return items, err

@@ -4,6 +4,9 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/tile"
 )
 
 // listSample is a number of locality prefixes that a listing has scanned, and the items in them.
@@ -35,11 +38,26 @@ func (h *listHints) find(listingHash uint64) listSample {
 	return listSample{}
 }
 
-// record takes the sample of a page, and the number of items that it has.
-func (h *listHints) record(listingHash uint64, sample listSample, usedCount int) {
-	if sample.sourceCount >= minCatalogLimit && sample.itemCount <= usedCount+usedCount/2 {
+// record takes the items of a page, and the number of locality prefixes that were scanned for it.
+func (h *listHints) record(listingHash uint64, items []protocol.Item, scannedCount int) {
+	sample := listSample{itemCount: len(items)}
+	if scannedCount >= minCatalogLimit {
+		sample.sourceCount = countLocalityRuns(items)
+	}
+	if sample.sourceCount >= minCatalogLimit {
 		h.getSlot(listingHash).Store(&listHint{listingHash, sample})
 	} else if h.find(listingHash) != (listSample{}) {
 		h.getSlot(listingHash).Store(nil)
 	}
+}
+
+func countLocalityRuns(items []protocol.Item) (count int) {
+	previous := ""
+	for index := range items {
+		if localityPrefix := tile.GetLocalityPrefix(items[index].Key); localityPrefix != previous {
+			previous = localityPrefix
+			count++
+		}
+	}
+	return count
 }
