@@ -1,0 +1,52 @@
+# Separate machines through S3 with TLS
+
+**Problem.** No run on separate machines had used TLS, and none had rebuilt more than 1 GB of chunks or a large index.
+
+## Method
+
+Each node is a virtual machine on a network that is tunnelled in software, with `throttle = true`, four capacity disks, mutual TLS (P-256) and 8 shards.
+Client machines upload their own slides, and then each runs `bench peak --endpoint ... --preloaded --peak-multiple 1 --nodes N` against its own gateways.
+The gateways of the machines that will be destroyed get no requests. The generator checks every answer. A latency is the median client's, with the worst client's in parentheses.
+The tunnel uses about as much CPU as the node, and the host withholds up to half of some machines' time. Every figure is one run.
+
+## The load generator's handshakes
+
+On 24 three-core machines, put p99 rose by a second each second from the start of every run, to 4 s, and again after any stall. The client had 8,000 sockets: each request
+that found no idle connection began a handshake, and the handshakes delayed the next requests. The pool of an endpoint now grows by 100 connections a second,
+and the first second's p99 fell from 893 to 129 ms.
+
+The restart of a rack then failed 32 requests with connection errors. A stopping node closes connections that stay unused, and the generator's HTTP library does not
+notice that before it writes. It now checks a connection that has been idle.
+
+## Three cores are too few for 24 machines
+
+At the peak share a machine used 1.7 cores, of which the node had 0.87. After two were cut off, degraded reads took its traffic from 25 to 40 MB/s, and the repair to 55 to 75.
+The ring's neighbours saturated, 66 leaders stepped down, put p99 was 5.6 s, and 950 puts failed (83c7bb7). A twelfth of all reads is degraded at this size, and each reads 16 chunks.
+
+## Rebuilding 20 GB on each of two nodes
+
+24 six-core machines and 6 clients, 204 scanners, `cache_size = "64MiB"`, SSDs in RAM, and a repair delay of 15 s (9d99d5a). The fill was 380 GiB in tiles of 48 KiB, which left 20.3 GB of chunks on each node.
+Two adjacent nodes were destroyed.
+
+| Phase | Put p99 in the median second, ms | In the worst 5 s | Viewport p99 in the median second | Refused writes |
+|---|---|---|---|---|
+| 5% of the load | 24 | 45 (58) | 17 | 0 |
+| Peak share | 35 | 43 (53) | 52 | 0 |
+| Degraded | 44 | 48 (55) | 72 | 0 |
+| Voters are replaced, 40 s | 571 | 5,767 (7,635) | 186 | **16,330** |
+| The repair's last 200 s under load | 64 | 97 (129) | 86 | 0 |
+
+The failure itself stalled requests for 0.8 s. 38 GiB were rebuilt in 674 s, at 23 segments a second until the last tenth, which the ring's neighbours had alone because they led more shards.
+The load ran for all but the last 40 s, with one break of a few seconds. No answer was wrong.
+
+Two faults showed. The five nodes that installed snapshots refused writes for 5 to 34 s. And in the break the repair was no longer paced, so that 363 of 60,000 reads timed out.
+
+## Rebuilding an index of 100 million entries
+
+Five eight-core machines, `cache_size = "1GiB"`, and 100.4 million tiles of 200 B in 76 shards: 3.9 GB of index on each node. Under the peak share, one node's SSD was emptied.
+It installed 77 snapshots in 375 s, and rebuilt its slot tables from the chunks. The load ran throughout but for one break of about half a minute; no request of 2.6 million failed, and no answer was wrong.
+
+Put p99 in the median second was 224 ms before the loss and 156 ms during the rebuild, and 36 ms after it. So this run says nothing about the rebuild's share of the tail:
+it began a minute after the fill, and when we looked, the host withheld 47% of the rebuilt machine's time and 32% of another's.
+
+The fill itself, a closed loop at 292,000 tiles a second, had 1.3% of its tiles refused, once for 9 s in a row, while the indexes were behind with compactions.
