@@ -96,8 +96,7 @@ func hasBucket(clusterMap *clustermap.Map, bucket string) bool {
 	if clusterMap == nil {
 		return false
 	}
-	_, exists := clusterMap.Buckets[tile.GetOwnerBucket(bucket)]
-	return exists
+	return clusterMap.HasBucket(tile.GetOwnerBucket(bucket))
 }
 
 // runWithMap calls operation with a map that has bucket. It calls it again with a refreshed map

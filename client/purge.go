@@ -21,6 +21,7 @@ const (
 type PurgeResult struct {
 	// PendingNodes is the IDs of unreachable nodes that may still hold purged bytes, in order.
 	PendingNodes []int
+	Receipt      PurgeReceipt
 }
 
 // Purge physically erases the deleted and overwritten tiles under prefix, and returns once every
@@ -37,6 +38,15 @@ func (c *Client) PurgeName(ctx context.Context, bucket, name string) (PurgeResul
 }
 
 func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isAborted func(key string) bool) (PurgeResult, error) {
+	startedAt := c.scheduler.WallTime()
+	result, err := c.eraseDeleted(ctx, bucket, prefix, isAborted)
+	if err == nil {
+		c.issueReceipt(ctx, &result, bucket, prefix, startedAt)
+	}
+	return result, err
+}
+
+func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isAborted func(key string) bool) (PurgeResult, error) {
 	if err := validatePrefix(bucket, prefix); err != nil {
 		return PurgeResult{}, err
 	}
@@ -46,8 +56,11 @@ func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isAbort
 	if err := c.abortUploads(ctx, bucket, prefix, isAborted); err != nil {
 		return PurgeResult{}, err
 	}
+	var counts protocol.PurgeCounts
 	for attempt := 1; ; attempt++ {
 		result, err := c.purgeOnce(ctx, bucket, prefix)
+		counts.Add(result.Receipt.PurgeCounts)
+		result.Receipt.PurgeCounts = counts
 		if err != nil || len(result.PendingNodes) == 0 || attempt == purgeAttemptCount {
 			return result, err
 		}
@@ -77,6 +90,9 @@ func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string) (PurgeRes
 		if err != nil {
 			return PurgeResult{}, err
 		}
+		if len(isStarted) == 0 {
+			result.Receipt.ConfirmedNodes = listMemberIDs(clusterMap)
+		}
 		for _, shard := range clusterMap.Shards {
 			if !isStarted[shard.ID] {
 				running, isStarted[shard.ID] = append(running, shard.ID), true
@@ -84,7 +100,8 @@ func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string) (PurgeRes
 		}
 		if len(running) == 0 {
 			slices.Sort(result.PendingNodes)
-			return PurgeResult{PendingNodes: slices.Compact(result.PendingNodes)}, nil
+			result.PendingNodes, result.Receipt.ShardCount = slices.Compact(result.PendingNodes), len(isStarted)
+			return result, nil
 		}
 		if running, err = c.pollPurge(ctx, running, request.Encode(), &result); err != nil {
 			return PurgeResult{}, err
@@ -106,6 +123,7 @@ func (c *Client) pollPurge(ctx context.Context, shards []clustermap.ShardID, bod
 			running = append(running, shards[index])
 			continue
 		}
+		result.Receipt.Add(response.PurgeCounts)
 		for _, node := range response.PendingNodes {
 			result.PendingNodes = append(result.PendingNodes, int(node))
 		}

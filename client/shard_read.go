@@ -13,7 +13,8 @@ import (
 )
 
 var (
-	errTileLost         = newRefusal(ErrUnavailable, "the content of the tile was lost with three SSDs of its shard; put it again or delete it")
+	// ErrLost means that a forced recovery could not restore the content of a tile. It also matches ErrUnavailable.
+	ErrLost             = newRefusal(ErrUnavailable, "the content of the tile was lost with three SSDs of its shard; put it again or delete it")
 	errTileUnavailable  = newRefusal(ErrUnavailable, "too few chunks or replicas of the tile are readable")
 	errChecksumMismatch = newRefusal(ErrUnavailable, "the content that was received does not match its checksum")
 )
@@ -119,7 +120,7 @@ func convertReadResult(read *protocol.ReadResult, isInfoOnly bool, result *Resul
 		result.Err = ErrNotFound
 		return true
 	case read.Outcome == protocol.OutcomeLost:
-		result.Err = errTileLost
+		result.Err = ErrLost
 		return true
 	case read.Outcome != protocol.OutcomeOK:
 		result.Err = errTileUnavailable

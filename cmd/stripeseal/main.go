@@ -22,9 +22,10 @@ type commandLine struct {
 	Export     exportCommand     `cmd:"" help:"Copy a bucket or prefix to a directory."`
 	Delete     deleteCommand     `cmd:"" help:"Delete a study, a directory or all tiles of a bucket."`
 	Purge      purgeCommand      `cmd:"" help:"Physically erase the deleted tiles with a key prefix."`
+	Audit      auditCommand      `cmd:"" help:"Show who has read, changed or administered what."`
 	Bench      benchCommand      `cmd:"" help:"Generate load, verify every answer, and report latency and amplification."`
 	Node       nodeCommand       `cmd:"" help:"Run or reload one node, or check, drain or remove nodes."`
-	Settings   settingsCommand   `cmd:"" help:"Show or change the repair delay, the reclaim time and the scrub period."`
+	Settings   settingsCommand   `cmd:"" help:"Show or change the repair delay, the reclaim time, the scrub period and the audit log's settings."`
 	Upgrade    upgradeCommand    `cmd:"" help:"Complete a rolling upgrade."`
 	Recover    recoverCommand    `cmd:"" help:"Restore the groups that have lost three or more of their five SSDs."`
 	Unreadable unreadableCommand `cmd:"" help:"List the slides that have unreadable tiles."`

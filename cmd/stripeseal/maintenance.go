@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,14 +62,16 @@ func (c *nodeReleaseCommand) Run(ctx context.Context) error {
 
 type settingsCommand struct {
 	connectionFlags
-	RepairDelay    *time.Duration `placeholder:"DURATION" help:"Time for which a node is down before its data is rebuilt."`
-	ReclaimTime    *time.Duration `placeholder:"DURATION" help:"Time within which compaction reclaims dead space."`
-	ScrubPeriod    *time.Duration `placeholder:"DURATION" xor:"scrub" help:"Time in which every chunk is verified once."`
-	AutomaticScrub bool           `xor:"scrub" help:"Restore the default scrub period: two weeks, or what keeps a disk's scrub within 55 TB a year."`
+	RepairDelay    *time.Duration       `placeholder:"DURATION" help:"Time for which a node is down before its data is rebuilt."`
+	ReclaimTime    *time.Duration       `placeholder:"DURATION" help:"Time within which compaction reclaims dead space."`
+	ScrubPeriod    *time.Duration       `placeholder:"DURATION" xor:"scrub" help:"Time in which every chunk is verified once."`
+	AutomaticScrub bool                 `xor:"scrub" help:"Restore the default scrub period: two weeks, or what keeps a disk's scrub within 55 TB a year."`
+	Audit          clustermap.AuditMode `placeholder:"MODE" help:"What the audit log records: all, or admin for only the administrative acts."`
+	AuditRetention *time.Duration       `placeholder:"DURATION" help:"Time for which the audit log keeps a record, at least 24h. Lowering it deletes the older records."`
 }
 
 func (c *settingsCommand) Run(ctx context.Context) error {
-	var changed clustermap.Settings
+	changed := clustermap.Settings{Audit: c.Audit}
 	for _, flag := range []struct {
 		name          string
 		given, target *time.Duration
@@ -76,6 +79,7 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		{"--repair-delay", c.RepairDelay, &changed.RepairDelay},
 		{"--reclaim-time", c.ReclaimTime, &changed.ReclaimTime},
 		{"--scrub-period", c.ScrubPeriod, &changed.ScrubPeriod},
+		{"--audit-retention", c.AuditRetention, &changed.AuditRetention},
 	} {
 		if flag.given == nil {
 			continue
@@ -105,5 +109,6 @@ func (c *settingsCommand) Run(ctx context.Context) error {
 		scrubPeriod = current.Settings.ScrubPeriod.String()
 	}
 	fmt.Printf("Repair delay:  %v\nReclaim time:  %v\nScrub period:  %s\n", current.Settings.RepairDelay, current.Settings.ReclaimTime, scrubPeriod)
+	fmt.Printf("Audit log:     %s, kept for %v\n", cmp.Or(current.Settings.Audit, clustermap.AuditAll), current.Settings.GetAuditRetention())
 	return nil
 }

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"time"
 
 	"stripeseal/client"
 )
@@ -12,6 +15,7 @@ const purgePendingExitCode = 3
 
 type purgeCommand struct {
 	prefixFlags
+	IsJSON bool `name:"json" help:"Print only the receipt, as JSON."`
 }
 
 // pendingNodesError lists the IDs of the nodes that may still hold purged tiles.
@@ -42,6 +46,12 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("purge the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
+	if err := c.printReceipt(result.Receipt); err != nil {
+		return err
+	}
+	if c.IsJSON {
+		return describePending(result)
+	}
 	hasLiveTile := false
 	// A credential without the verbs read and list gets no note.
 	_ = c.visitTiles(ctx, connection, func(info client.Info) bool {
@@ -49,8 +59,8 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 		hasLiveTile = true
 		return false
 	})
-	if len(result.PendingNodes) > 0 {
-		return pendingNodesError(result.PendingNodes)
+	if err := describePending(result); err != nil {
+		return err
 	}
 	if !hasLiveTile && !c.IsAll {
 		if err := c.checkSelectionKnown(ctx, connection); err != nil {
@@ -60,6 +70,30 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
 	return nil
+}
+
+func describePending(result client.PurgeResult) error {
+	if len(result.PendingNodes) > 0 {
+		return pendingNodesError(result.PendingNodes)
+	}
+	return nil
+}
+
+func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
+	if !receipt.IsLogged {
+		fmt.Fprintln(os.Stderr, "note: the audit log has not confirmed this receipt, so keep the output")
+	}
+	if c.IsJSON {
+		return json.NewEncoder(os.Stdout).Encode(receipt)
+	}
+	table := newTable()
+	fmt.Fprintf(table, "Receipt\t%s\n", receipt.ID)
+	fmt.Fprintf(table, "Credential\t%s, owner %s, from %s\n", formatText(receipt.AccessKey), formatText(receipt.Owner), formatText(receipt.Source))
+	fmt.Fprintf(table, "Time\t%s to %s\n", receipt.StartedAt.Format(time.RFC3339), receipt.FinishedAt.Format(time.RFC3339))
+	fmt.Fprintf(table, "Target\tprefix %q in the bucket %q\n", receipt.Prefix, receipt.Bucket)
+	fmt.Fprintf(table, "Erased\t%d segments and %d staged payloads, and the journals and indexes of %d shards\n", receipt.SegmentCount, receipt.PayloadCount, receipt.ShardCount)
+	fmt.Fprintf(table, "Confirmed nodes\t%v\nPending nodes\t%v\n", receipt.ConfirmedNodes, receipt.PendingNodes)
+	return table.Flush()
 }
 
 // checkSelectionKnown returns nil if the cluster confirms that a selected directory has had tiles.

@@ -84,6 +84,9 @@ func (c *Credential) IsExpired(getTime func() time.Time) bool {
 // Allows reports whether the scope includes verb on key.
 // Cluster-wide operations pass an empty bucket and key.
 func (c *Credential) Allows(verb Verb, bucket, key string) bool {
+	if tile.GetOwnerBucket(bucket) == tile.AuditBucket {
+		return (verb == VerbRead || verb == VerbList) && c.MayReadAuditLog()
+	}
 	if tile.IsInternalBucket(bucket) {
 		return c.allowsInternal(verb, bucket, key)
 	}

@@ -99,6 +99,9 @@ type Settings struct {
 	ReclaimTime time.Duration `json:"reclaim_time"`
 	// ScrubPeriod is the time in which every chunk is verified once. With 0, it depends on the disk.
 	ScrubPeriod time.Duration `json:"scrub_period,omitempty"`
+	// Audit and AuditRetention need Level2. Their zero values are the defaults.
+	Audit          AuditMode     `json:"audit,omitempty"`
+	AuditRetention time.Duration `json:"audit_retention,omitempty"`
 	// Level is the feature level in force; see GetLevel.
 	Level Level `json:"level,omitempty"`
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
@@ -37,6 +38,8 @@ type AgentConfig struct {
 	// CheckFounder returns an error if the node must not become a founder of a new cluster.
 	CheckFounder func() error
 	Transport    rpc.Transport
+	// Audit may be nil.
+	Audit *audit.Recorder
 	// OnFailure receives an error of the SSD, ErrRemoved, ErrUnsupportedLevel or replication.ErrRolledBack.
 	OnFailure func(error)
 }

@@ -55,6 +55,10 @@ func validateSettings(settings clustermap.Settings) error {
 	switch {
 	case settings.ScrubPeriod != 0 && settings.ScrubPeriod < minScrubPeriod:
 		return fmt.Errorf("--scrub-period %v must be at least %v", settings.ScrubPeriod, minScrubPeriod)
+	case settings.GetAuditRetention() < clustermap.MinAuditRetention:
+		return fmt.Errorf("--audit-retention %v must be at least %v", settings.AuditRetention, clustermap.MinAuditRetention)
+	case !slices.Contains([]clustermap.AuditMode{"", clustermap.AuditAll, clustermap.AuditAdmin}, settings.Audit):
+		return fmt.Errorf("--audit %q must be %s or %s", settings.Audit, clustermap.AuditAll, clustermap.AuditAdmin)
 	case settings.RepairDelay <= 0:
 		return fmt.Errorf("--repair-delay %v must be positive", settings.RepairDelay)
 	case settings.ReclaimTime < time.Second:

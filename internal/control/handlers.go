@@ -21,10 +21,10 @@ func (a *Agent) addHandlers() {
 	rpc.HandleJSON(server, methodNotifyFenced, a.handleFenceNotice)
 	rpc.HandleJSON(server, methodAnnounce, a.handleAnnouncement)
 	server = a.config.ClientServer
-	rpc.HandleJSON(server, methodAdminister, a.handleAdminRequest)
+	rpc.HandleJSONFrom(server, methodAdminister, a.auditAdminRequest)
 	rpc.HandleJSON(server, methodRecordCounters, a.handleCounters)
 	rpc.HandleJSON(server, protocol.MethodGetMap, a.handleGetMap)
-	rpc.HandleJSON(server, protocol.MethodChangeBucket, a.handleBucketRequest)
+	rpc.HandleJSONFrom(server, protocol.MethodChangeBucket, a.auditBucketRequest)
 }
 
 // AuthorizeAdmin returns an error unless the caller is a node or has the admin verb on bucket. An

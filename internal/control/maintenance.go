@@ -86,6 +86,8 @@ func planSettings(current *state, changed clustermap.Settings) (*delta, error) {
 	settings.RepairDelay = cmp.Or(changed.RepairDelay, settings.RepairDelay)
 	settings.ReclaimTime = cmp.Or(changed.ReclaimTime, settings.ReclaimTime)
 	settings.ScrubPeriod = cmp.Or(changed.ScrubPeriod, settings.ScrubPeriod)
+	settings.Audit = cmp.Or(changed.Audit, settings.Audit)
+	settings.AuditRetention = cmp.Or(changed.AuditRetention, settings.AuditRetention)
 	if changed.ScrubPeriod == AutomaticScrubPeriod {
 		settings.ScrubPeriod = 0
 	}

@@ -11,7 +11,7 @@ import (
 // startGateway serves s3_address before the node has started, so that probes get an answer. The
 // returned function gives the started node to the gateway and to p.service.
 func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err error) {
-	p.gateway = s3.NewServer(s3.Config{Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime})
+	p.gateway = s3.NewServer(s3.Config{Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime, Audit: p.audit})
 	if p.config.S3Address != "" {
 		listener, err := net.Listen("tcp", p.config.S3Address)
 		if err != nil {

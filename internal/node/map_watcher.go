@@ -14,6 +14,7 @@ func (n *Node) runMapWatcher() {
 	// founded has the generation after the last one that the node has founded.
 	founded := map[clustermap.ShardID]clustermap.Generation{}
 	self := clustermap.Founder{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation}
+	previous := n.Agent.GetMap()
 	for healthVersion := n.Agent.GetOwnHealthVersion(); ; n.mapChanged.Wait(context.Background(), sched.Forever) {
 		// A node whose state has changed may have been lost, and have missed the frees of that time.
 		if version := n.Agent.GetOwnHealthVersion(); version != healthVersion {
@@ -21,6 +22,8 @@ func (n *Node) runMapWatcher() {
 			n.Chunks.SweepOrphans()
 		}
 		current := n.Agent.GetMap()
+		n.recordNodeChanges(previous, current)
+		previous = current
 		for _, shard := range slices.Concat([]clustermap.Shard{current.Control}, current.Shards, current.PendingShards) {
 			if founded[shard.ID] <= shard.Recovery.Generation && slices.Contains(shard.Founders, self) {
 				if err := n.Host.Bootstrap(replication.GetFoundingMap(current, shard)); err != nil {

@@ -11,6 +11,8 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/admission"
+	"stripeseal/internal/audit"
+	"stripeseal/internal/auditlog"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
@@ -67,6 +69,8 @@ type Config struct {
 
 	// GetNodeSecret returns the secret that encrypts the cluster map in checkpoints.
 	GetNodeSecret func() string
+	// Audit is nil if the node keeps no audit log.
+	Audit *audit.Recorder
 	// OnJoined, if not nil, receives the node's map source before the node serves.
 	OnJoined func(maps clustermap.Source)
 	// OnFailure must end the process. If RequiresSetAside(err), the next start needs an empty SSD and
@@ -96,6 +100,8 @@ type Node struct {
 	Clock    *clock.Clock
 	// Client has all permissions.
 	Client *client.Client
+	// AuditLog is nil if Config.Audit is.
+	AuditLog *auditlog.Writer
 
 	config      Config
 	application *application
@@ -121,7 +127,7 @@ func Start(config Config) (*Node, error) {
 	agentConfig := control.AgentConfig{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
-		ClientServer: clientServer, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
+		ClientServer: clientServer, Audit: config.Audit, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
 	}
 	clock.Serve(config.Server, config.Scheduler)
 	membership, err := control.Join(agentConfig)
@@ -151,11 +157,15 @@ func Start(config Config) (*Node, error) {
 	}
 	recovery.Serve(recovery.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
-		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer,
+		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer, Audit: config.Audit,
 	})
 	if err := node.Agent.ConfirmMap(); err != nil {
 		return nil, err
 	}
+	node.startAudit()
+	status.UsageSource{
+		Scheduler: config.Scheduler, Transport: config.Transport, Maps: node.Agent, AuthorizeAdmin: node.Agent.AuthorizeAdmin, AddUsage: node.Shards.AddUsage,
+	}.Serve(clientServer)
 	if config.OnJoined != nil {
 		config.OnJoined(node.Agent)
 	}
@@ -198,6 +208,8 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		Router:         router.New(config.Scheduler, config.Transport, n.Agent),
 		Transport:      config.Transport,
 		Clock:          n.Clock,
+		Audit:          config.Audit,
+		AuditLog:       n.prepareAuditLog(),
 		Stripes:        stripe.New(stripe.Config{Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Maps: n.Agent, Chunks: chunks, CacheSize: config.CacheSize - config.CacheSize/hotTileDivisor, Governor: config.governor, Memory: memory}),
 		Governor:       config.governor,
 		Memory:         memory,

@@ -34,6 +34,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		Program:      status.Program{Version: version.GetVersion(), MaxLevel: clustermap.LatestLevel},
 		ClusterID:    n.Identity.ClusterID, StorageEpoch: n.Chunks.GetStatus().StorageEpoch, MapVersion: publicMap.Version, NodesVersion: nodesVersion,
 		DeviceInfos:      n.config.drives.getInfos(),
+		AuditFailure:     n.getAuditFailure(),
 		SetAside:         n.setAside.getNames(),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}

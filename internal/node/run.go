@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"stripeseal/internal/admission"
+	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
@@ -35,6 +36,7 @@ type process struct {
 	logger     *slog.Logger
 	failures   chan error
 	directory  lockedDirectory
+	audit      *audit.Recorder
 	// ioErrorCount is the number of earlier starts that an I/O error has ended.
 	ioErrorCount int
 	// written is notified after each write to a drive, and each read of a capacity disk.
@@ -62,6 +64,7 @@ func Run(ctx context.Context, configPath string) error {
 		config:     config,
 		logger:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})),
 		failures:   make(chan error, 1),
+		audit:      audit.NewRecorder(sched.Real{}),
 		written:    sched.Real{}.NewSignal(),
 	}
 	slog.SetDefault(p.logger)
@@ -149,8 +152,15 @@ func (p *process) getTime() time.Time {
 	if running == nil {
 		return time.Now()
 	}
-	now, _ := running.Clock.Read()
-	return now.Timestamp
+	return running.getTime()
+}
+
+// recordDenial records a client whose credential is wrong, revoked or expired.
+func (p *process) recordDenial(sender rpc.Sender) {
+	p.audit.Add(&audit.Event{
+		Caller: audit.Caller{AccessKey: sender.AccessKey, Protocol: audit.ProtocolRPC, Source: sender.Source},
+		Action: audit.ActionConnect, Outcome: audit.OutcomeUnauthenticated,
+	}, 1)
 }
 
 // serve starts the node and its gateway, and returns only after an error.
@@ -161,7 +171,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	}
 	endpoint, err := rpc.NewEndpoint(rpc.Config{
 		ListenAddress: cmp.Or(p.config.ListenAddress, p.config.Address), AdvertisedAddress: p.config.Address,
-		NodeSecret: p.config.NodeSecret, AcceptedNodeSecret: p.config.AcceptedNodeSecret, LookupSecret: p.lookupSecret, TLS: tlsConfigs.RPC, Logger: p.logger,
+		NodeSecret: p.config.NodeSecret, AcceptedNodeSecret: p.config.AcceptedNodeSecret, LookupSecret: p.lookupSecret, OnDenied: p.recordDenial, TLS: tlsConfigs.RPC, Logger: p.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("listen on address: %w", err)
@@ -178,7 +188,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		EntryCacheSize:   int64(p.config.CacheSize / 16),
 		IsPacingDisabled: p.config.IsPacingDisabled, StagingCode: p.config.StagingCode, SplitTileCount: p.config.SplitTileCount,
 		WorkMemorySize: admission.MinMemorySize + int64(p.config.CacheSize/16),
-		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory,
+		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory, Audit: p.audit,
 	}
 	if err := CheckIOErrors(config.Scheduler, endpoint, config.Seeds, p.ioErrorCount); err != nil {
 		return err

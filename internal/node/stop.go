@@ -10,6 +10,8 @@ const (
 	handoverTimeout = 5 * time.Second
 	// saveTimeout bounds the last save of the counters and of the journal's manifest.
 	saveTimeout = 2 * time.Second
+	// auditFlushTimeout is short, because no put succeeds while the whole cluster stops.
+	auditFlushTimeout = 300 * time.Millisecond
 )
 
 // stop moves the node's work to other nodes, so that its exit delays and fails no request. Nothing
@@ -28,12 +30,15 @@ func (p *process) stop() {
 		<-delay
 	}
 	p.stopGateway()
+	_ = running.AuditLog.Flush(auditFlushTimeout) // Stop keeps what is not stored.
 	saved := make(chan error, 1)
-	go func() { saved <- errors.Join(running.counters.save(), running.Host.ConfirmJournal()) }()
+	go func() {
+		saved <- errors.Join(running.AuditLog.Stop(), running.counters.save(), running.Host.ConfirmJournal())
+	}()
 	select {
 	case err := <-saved:
 		if err != nil {
-			p.logger.Warn("cannot save the device counters or the journal's manifest", "error", err)
+			p.logger.Warn("cannot save the audit records, the device counters or the journal's manifest", "error", err)
 		}
 	case <-time.After(saveTimeout):
 	}

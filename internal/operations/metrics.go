@@ -144,6 +144,13 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 		return
 	}
 	output.writeGauge("cluster_tiles", "Live tiles.", float64(current.TileCount))
+	for _, bucket := range current.Buckets {
+		output.writeGauge("cluster_bucket_tiles", "Objects of a bucket.", float64(bucket.TileCount), "bucket", bucket.Name)
+		output.writeGauge("cluster_bucket_bytes", "Contents of the objects of a bucket.", float64(bucket.Bytes), "bucket", bucket.Name)
+	}
+	if current.AuditLogBytes != nil {
+		output.writeGauge("cluster_audit_log_bytes", "Size of the audit log.", float64(*current.AuditLogBytes))
+	}
 	output.writeGauge("cluster_live_bytes", "Contents of live tiles.", float64(current.LiveBytes))
 	output.writeGauge("cluster_staged_bytes", "Contents of tiles that are not sealed yet.", float64(current.StagedBytes))
 	output.writeGauge("cluster_dead_bytes", "Contents of deleted tiles that are not reclaimed yet.", float64(current.DeadBytes))

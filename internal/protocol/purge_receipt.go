@@ -33,7 +33,7 @@ type PurgeReceipt struct {
 	StartedAt  time.Time `json:"started_at"`
 	FinishedAt time.Time `json:"finished_at"`
 	Bucket     string    `json:"bucket"`
-	Prefix     string    `json:"prefix"`
+	Prefix     string    `json:"prefix,omitempty"`
 	ShardCount int       `json:"shard_count"`
 	PurgeCounts
 	// ConfirmedNodes have erased the tiles, and PendingNodes may still hold some. Both are IDs in order.

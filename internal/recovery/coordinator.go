@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/audit"
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -43,6 +44,8 @@ const (
 
 // Config is the parts of a node that a recovery uses.
 type Config struct {
+	// Audit may be nil.
+	Audit          *audit.Recorder
 	Scheduler      sched.Scheduler
 	Logger         *slog.Logger
 	Identity       control.Identity
@@ -91,8 +94,14 @@ func Serve(config Config) {
 func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }
 
 func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(In) (Out, error)) {
-	rpc.HandleJSON(s.ClientServer, method, func(accessKey string, request In) (response Out, err error) {
-		if err := s.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
+	rpc.HandleJSONFrom(s.ClientServer, method, func(sender rpc.Sender, request In) (response Out, err error) {
+		if method == methodExecute {
+			defer func() {
+				event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRecover, Outcome: control.ClassifyAct(err)}
+				s.Audit.AddAct(event, request)
+			}()
+		}
+		if err := s.Agent.AuthorizeAdmin(sender.AccessKey, ""); err != nil {
 			return response, err
 		}
 		acquireLock(s.executionLock)

@@ -46,6 +46,8 @@ type Config struct {
 	// LookupSecret returns the secret key of a client. It is called for every request of a client,
 	// so that revocation applies to open connections, and must not block.
 	LookupSecret func(accessKey string) (secretKey string, exists bool)
+	// OnDenied, unless nil, is told of each handshake or request of a client that gets ErrDenied. It must not block.
+	OnDenied func(sender Sender)
 	// TLS, if not nil, applies to both accepted and dialed connections. Without it, peers are
 	// authenticated, but traffic is neither encrypted nor protected from modification. If it has
 	// ClientCAs, a dialing node needs a verified certificate as well as the node secret.

@@ -25,6 +25,8 @@ type incomingConnection struct {
 	// accessKey is empty if the peer is a node.
 	accessKey string
 	secret    string
+	// source is the IP address of a client.
+	source string
 	// callCount is the number of requests that have not been answered.
 	callCount atomic.Int64
 
@@ -48,10 +50,13 @@ func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection
 		return nil, err
 	}
 	c := &incomingConnection{endpoint: endpoint, socket: socket}
+	var claimed Sender
 	c.accessKey, c.secret, err = authenticateAsAcceptor(socket.getStream(), func(accessKey string) ([]string, error) {
 		if accessKey == "" {
 			return endpoint.listNodeSecrets(stream), nil
 		}
+		claimed.AccessKey = accessKey
+		claimed.Source, _, _ = net.SplitHostPort(tcp.RemoteAddr().String()) // A TCP address has a port.
 		secret := endpoint.lookupSecret(accessKey)
 		if secret == "" && !endpoint.hasPublicHandler() {
 			// A node that is starting may not have loaded its credentials.
@@ -59,10 +64,20 @@ func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection
 		}
 		return []string{secret}, nil
 	})
+	if errors.Is(err, ErrDenied) {
+		endpoint.reportDenial(claimed)
+	}
 	if err != nil {
 		return nil, err
 	}
+	c.source = claimed.Source
 	return c, socket.endHandshake()
+}
+
+func (e *Endpoint) reportDenial(sender Sender) {
+	if sender.AccessKey != "" && e.config.OnDenied != nil {
+		e.config.OnDenied(sender)
+	}
 }
 
 // listNodeSecrets returns the secrets that the dialer of stream may prove in order to act as a node.
@@ -116,6 +131,7 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 		switch {
 		case !c.mayUse(header.method):
 			refusal = frameDenied
+			c.endpoint.reportDenial(Sender{c.accessKey, c.source})
 		case !c.writer.hasRoom(0, maxQueuedResponseBytes):
 			refusal = frameOverloaded
 		default:
@@ -139,7 +155,7 @@ func (c *incomingConnection) inspectFrame(header frameHeader, body []byte) {
 func (*incomingConnection) getBodyBuffer(frameHeader) []byte { return nil }
 
 func (c *incomingConnection) receiveFrame(header frameHeader, body []byte) {
-	request := Request{AccessKey: c.accessKey, Body: body}
+	request := Request{AccessKey: c.accessKey, Source: c.source, Body: body}
 	if header.kind == frameMessage {
 		c.endpoint.getMessageHandler(header.method)(request)
 		return

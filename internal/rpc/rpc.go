@@ -57,6 +57,8 @@ const MethodPing = 0 | Public
 type Request struct {
 	// AccessKey identifies an authenticated client. It is empty if the caller is a node.
 	AccessKey string
+	// Source is the IP address of a client, or empty.
+	Source string
 	// Body belongs to the handler, which may retain it but must not modify it.
 	Body []byte
 }

@@ -71,11 +71,14 @@ func (c *credentialSource) refreshMap() *clustermap.Map {
 
 // authenticate verifies the signature or the token, and sets r.scope.
 func (r *request) authenticate() (err error) {
+	r.startAudit()
 	if text, hasToken := r.Query.Lookup(TokenParameter); hasToken {
 		r.authorization = sigv4.Authorization{PayloadHash: sigv4.UnsignedPayload}
 		return r.authenticateToken(text)
 	}
-	if r.authorization, err = sigv4.ParseAuthorization(&r.Request, time.Now()); err != nil {
+	r.authorization, err = sigv4.ParseAuthorization(&r.Request, time.Now())
+	r.audit.caller.AccessKey = r.authorization.AccessKey
+	if err != nil {
 		return r.explainMissingSignature(err)
 	}
 	r.connection.readOrigin.AccessKey = r.authorization.AccessKey
@@ -85,6 +88,7 @@ func (r *request) authenticate() (err error) {
 	if err = r.connection.verifier.Verify(&r.Request, &r.authorization, r.scope.SecretKey); err != nil {
 		return err
 	}
+	r.audit.isAuthenticated = true
 	if err = r.checkExpiry(r.authorization.ExpiresAt); err != nil {
 		return err
 	}

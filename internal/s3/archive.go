@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/audit"
 )
 
 const (
@@ -68,6 +69,7 @@ func (r *request) extractArchive() error {
 	if err != nil {
 		return err
 	}
+	r.audit.hasRecordedTiles = true
 	state := &extraction{request: r, attributes: attributes}
 	err = state.storeEntries(stream)
 	if err = cmp.Or(state.upload.Wait(), err); err != nil {
@@ -213,8 +215,14 @@ func (e *extraction) storeBatch() error {
 }
 
 func (e *extraction) storeTiles(batch []client.Tile) error {
+	// An upload can outlast its credential.
+	if err := e.request.getCredentialAccess().checkValidity(); err != nil {
+		return err
+	}
+	results := e.request.server.store.Upload(e.request.connection.ctx, e.request.bucket, batch)
+	e.request.recordTiles(audit.ActionWrite, len(batch), func(index int) (string, error) { return batch[index].Key, results[index].Err })
 	var failure error
-	for index, result := range e.request.server.store.Upload(e.request.connection.ctx, e.request.bucket, batch) {
+	for index, result := range results {
 		if result.Err == nil {
 			e.storedCount++
 			e.storedSize += len(batch[index].Data)

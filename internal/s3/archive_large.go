@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"stripeseal/client"
+	"stripeseal/internal/audit"
 )
 
 // largeEntry is the content of a tar entry that exceeds a tile.
@@ -34,6 +35,7 @@ func (e *extraction) storeLargeEntry(target client.Tile, content io.Reader) erro
 	}
 	r := e.request
 	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, client.Object{Key: target.Key, Content: largeEntry{r, content}, Attributes: target.Attributes})
+	r.recordLargeObject(audit.ActionWrite, target.Key, err)
 	if err == nil {
 		e.storedCount++
 		e.storedSize += info.Size

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/audit"
 	"stripeseal/internal/tile"
 )
 
@@ -106,6 +107,7 @@ type archivePipeline struct {
 // sendArchive returns the error that ended the response, also after its start.
 func (r *request) sendArchive(ctx context.Context, access archiveAccess, skipsMissing bool, batches iter.Seq2[archiveBatch, error]) error {
 	pipeline := &archivePipeline{request: r, access: access, skipsMissing: skipsMissing, stream: &tarResponse{request: r}}
+	r.audit.hasRecordedTiles = true
 	pipeline.maxKeyCount = cmp.Or(int(r.scope.ReadRate), math.MaxInt)
 	ctx, cancel := context.WithCancel(ctx)
 	err := r.server.runRecovering(func() error { return pipeline.sendBatches(ctx, batches) })
@@ -165,8 +167,15 @@ func (p *archivePipeline) readBatch(ctx context.Context, batch archiveBatch, mem
 	if errors.Is(context.Cause(ctx), client.ErrTooLarge) {
 		return errTilesReplaced
 	}
+	run := p.request.server.config.Audit.StartRun(p.request.audit.caller, p.request.bucket)
+	defer run.Finish()
 	for index := range results {
 		result := &results[index]
+		if errors.Is(result.Err, client.ErrLargeObject) {
+			run.Add(audit.ActionRead, audit.OutcomeOK, batch.keys[index])
+		} else {
+			run.Add(audit.ActionRead, p.request.classifyForAudit(classifyError(result.Err)), audit.GetSlide(batch.keys[index]))
+		}
 		if p.skipsMissing && errors.Is(result.Err, client.ErrNotFound) {
 			continue
 		}

@@ -98,6 +98,7 @@ func (r *request) getKeyArchive() error {
 	}
 	for _, key := range keys {
 		if !access.tokenScope.Contains(key) || !r.scope.Allows(clustermap.VerbRead, r.bucket, key) {
+			r.audit.failedKey = key
 			return describeKeyError(key, errOutOfScope)
 		}
 	}
@@ -175,6 +176,7 @@ func (r *request) lookUpSizes(keys []string, skipsMissing bool) ([]client.TileSi
 			case result.Err == nil:
 				tiles = append(tiles, client.TileSize{Key: part[index], Size: result.Info.Size})
 			case !skipsMissing || !errors.Is(result.Err, client.ErrNotFound):
+				r.audit.failedKey = part[index]
 				return nil, describeKeyError(part[index], result.Err)
 			}
 		}

@@ -96,6 +96,7 @@ func (r *request) loadSource(source copySource, needsData bool) (data []byte, in
 	if err != nil && !errors.Is(err, client.ErrLargeObject) {
 		return nil, info, err
 	}
+	r.audit.hasLargeSource = info.IsLarge()
 	if source.conditions.evaluate(&info) != http.StatusOK {
 		return nil, info, errPreconditionFailed
 	}

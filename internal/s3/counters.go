@@ -61,7 +61,7 @@ func classifyError(err error) outcome {
 	return outcomeUnavailable
 }
 
-// recordOutcome counts the request, which ended with err.
+// recordOutcome counts and audits the request, which ended with err.
 func (r *request) recordOutcome(err error) {
 	if r.isExtraPath() {
 		return
@@ -70,7 +70,9 @@ func (r *request) recordOutcome(err error) {
 	if method < 0 {
 		method = len(countedMethods) - 1
 	}
-	r.server.requestCounts[method][classifyError(err)].Add(1)
+	ended := classifyError(err)
+	r.recordAudit(ended)
+	r.server.requestCounts[method][ended].Add(1)
 	requestLatencies[method].Record(sched.Real{}.Now() - r.parsedAt)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"stripeseal/client"
+	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 )
 
@@ -56,7 +57,10 @@ func (r *request) deleteTiles() error {
 		Deleted []deleteOutcome
 		Errors  []deleteOutcome `xml:"Error"`
 	}
-	for index, err := range r.deleteEntries(document.Entries) {
+	failures := r.deleteEntries(document.Entries)
+	r.audit.hasRecordedTiles = true
+	r.recordTiles(audit.ActionDelete, len(failures), func(index int) (string, error) { return document.Entries[index].Key, failures[index] })
+	for index, err := range failures {
 		key := newKeyText(document.Entries[index].Key)
 		switch {
 		case errors.Is(err, client.ErrNoSuchBucket):

@@ -36,6 +36,9 @@ type request struct {
 	isPrepared bool
 	parsedAt   time.Duration
 	scratch    []byte
+	audit      requestAudit
+	// source is the IP address of the connection's peer, once a request has needed it.
+	source string
 }
 
 func (r *request) isRead() bool { return r.Method == http.MethodGet || r.Method == http.MethodHead }
@@ -43,7 +46,7 @@ func (r *request) isRead() bool { return r.Method == http.MethodGet || r.Method 
 // parse copies the method, the target and the headers out of the server's buffers, in one
 // allocation, and finds the bucket and the key.
 func (r *request) parse() error {
-	r.parsedAt = sched.Real{}.Now()
+	r.parsedAt, r.audit, r.operation = sched.Real{}.Now(), requestAudit{}, nil
 	header := &r.exchange.Request.Header
 	r.scratch = append(append(r.scratch[:0], header.Method()...), '\n')
 	r.scratch = append(append(r.scratch, header.RequestURI()...), '\n')

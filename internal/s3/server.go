@@ -25,6 +25,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
 	"stripeseal/client"
+	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/sched"
 )
@@ -74,6 +75,8 @@ type Config struct {
 	// Maps provides the credentials and the CORS rules.
 	Maps   clustermap.Source
 	Logger *slog.Logger
+	// Audit may be nil.
+	Audit *audit.Recorder
 	// GetTime returns the time by which credentials, tokens and presigned URLs expire. The default is time.Now.
 	GetTime func() time.Time
 	// TLS, if not nil, makes the server accept only TLS.

@@ -80,13 +80,14 @@ func (r *request) authenticateToken(text string) error {
 	if err != nil {
 		return err
 	}
-	r.connection.readOrigin.AccessKey = token.AccessKey
+	r.connection.readOrigin.AccessKey, r.audit.caller.AccessKey = token.AccessKey, token.AccessKey
 	if r.scope, err = r.server.credentials.findCredential(token.AccessKey); err != nil {
 		return err
 	}
 	if !hmac.Equal([]byte(text), []byte(token.Sign(r.scope.SecretKey))) {
 		return newTokenError("has an invalid signature")
 	}
+	r.audit.isAuthenticated, r.audit.caller.Subject = true, token.Subject
 	if err := r.checkExpiry(token.ExpiresAt); err != nil {
 		return err
 	}

@@ -64,8 +64,8 @@ func (w *tileWriter) checkBucket(clusterMap *clustermap.Map, bucket string, key 
 }
 
 func (w *tileWriter) checkBucketInMap(clusterMap *clustermap.Map, name string, key tile.RoutingKey) error {
-	switch bucket, exists := clusterMap.Buckets[name]; {
-	case !exists, clusterMap.Version < w.minMapVersion, clusterMap.FindShard(key).ID != w.term.ID:
+	switch bucket := clusterMap.Buckets[name]; {
+	case !clusterMap.HasBucket(name), clusterMap.Version < w.minMapVersion, clusterMap.FindShard(key).ID != w.term.ID:
 		return codec.ErrWrongShard
 	case bucket.ClosedVersion != 0:
 		return protocol.NewError(protocol.StatusUnavailable, "bucket %q is being deleted", name)

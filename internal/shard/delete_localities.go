@@ -74,6 +74,7 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 		// The localities of the earlier attempt are not known.
 		return &protocol.DeleteLocalitiesResponse{DeletedCount: result.DeletedCount}, err
 	}
+	w.service.recordDeletes(sender, request.Bucket, &slice, err)
 	response.DeletedCount, response.OldestKeptAt = result.DeletedCount, slice.oldestKeptAt
 	return response, err
 }

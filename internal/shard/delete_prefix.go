@@ -66,5 +66,6 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if isDuplicate {
 		return describeEarlierDelete(request, result), err
 	}
+	w.service.recordDeletes(sender, request.Bucket, &slice, err)
 	return &protocol.DeletePrefixResponse{DeletedCount: result.DeletedCount, Cursor: cursor, OldestKeptAt: slice.oldestKeptAt}, err
 }

@@ -19,6 +19,8 @@ type caller struct {
 	clusterMap *clustermap.Map
 	// accessKey is empty for a node.
 	accessKey string
+	// source is the IP address of a client.
+	source string
 	// keys is the shard's range when the request arrived.
 	keys tile.Range
 	// body is the buffer that the decoded request aliases.
@@ -41,7 +43,7 @@ type decodable[T any] interface {
 }
 
 // shardHandler serves the request in reader, which is positioned after the shard's ID.
-type shardHandler func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte
+type shardHandler func(shard clustermap.ShardID, origin rpc.Sender, reader *wire.Reader) [][]byte
 
 func (s *Service) addHandlers() {
 	s.handlers = map[rpc.Method]shardHandler{}
@@ -76,8 +78,8 @@ func (s *Service) addHandlers() {
 
 // handle adds a method that the leader of the addressed shard serves.
 func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, getServer func(*leader) Server, serve func(Server, caller, Request) (codec.Encodable, error)) {
-	handler := func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte {
-		current, sender, refusal := s.findLeader(shard, accessKey, method)
+	handler := func(shard clustermap.ShardID, origin rpc.Sender, reader *wire.Reader) [][]byte {
+		current, sender, refusal := s.findLeader(shard, origin, method)
 		if current == nil {
 			return encodeResponse(refusal, nil)
 		}
@@ -88,6 +90,7 @@ func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, 
 		request.Decode(reader)
 		if reader.Err() == nil {
 			response, err = serve(getServer(current), sender, request)
+			s.recordRequest(sender, request, response, err)
 		}
 		header := current.describeOutcome(err)
 		if err != nil {
@@ -101,14 +104,14 @@ func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, 
 	s.handlers[method] = handler
 	s.Server.Handle(method, func(incoming rpc.Request) ([][]byte, error) {
 		reader := wire.NewReader(incoming.Body)
-		return handler(clustermap.ShardID(reader.Uvarint()), incoming.AccessKey, reader), nil
+		return handler(clustermap.ShardID(reader.Uvarint()), incoming.GetSender(), reader), nil
 	})
 }
 
 // findLeader returns this node's leader of shard, or nil and the header of the refusal.
-func (s *Service) findLeader(shard clustermap.ShardID, accessKey string, method rpc.Method) (*leader, caller, protocol.Header) {
+func (s *Service) findLeader(shard clustermap.ShardID, origin rpc.Sender, method rpc.Method) (*leader, caller, protocol.Header) {
 	hosted := s.findReplica(shard)
-	sender := caller{clusterMap: s.Maps.GetMap(), accessKey: accessKey}
+	sender := caller{clusterMap: s.Maps.GetMap(), accessKey: origin.AccessKey, source: origin.Source}
 	if hosted == nil || sender.clusterMap == nil {
 		return nil, sender, protocol.Header{Status: protocol.StatusNotLeader, Message: "node has no replica of the shard"}
 	}
@@ -189,7 +192,7 @@ func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Enc
 	if err := l.term.ReadConfirmed(func() error { return nil }); err != nil {
 		return nil, err
 	}
-	return l.jobs.Purger.PollPurge(sender.clusterMap, request)
+	return l.jobs.Purger.PollPurge(sender.clusterMap, request, l.service.AuditLog)
 }
 
 // serveOrphanQuery serves MethodFindOrphans.

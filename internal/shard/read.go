@@ -89,11 +89,11 @@ type readCall struct {
 func (s *Service) addReadHandlers() {
 	s.Server.HandleInline(protocol.MethodRead, func(incoming rpc.Request, responder rpc.Responder) rpc.Starter {
 		reader := wire.NewReader(incoming.Body)
-		return s.startRead(clustermap.ShardID(reader.Uvarint()), incoming.AccessKey, reader.Rest(), responder)
+		return s.startRead(clustermap.ShardID(reader.Uvarint()), incoming.GetSender(), reader.Rest(), responder)
 	})
-	s.handlers[protocol.MethodRead] = func(shard clustermap.ShardID, accessKey string, reader *wire.Reader) [][]byte {
+	s.handlers[protocol.MethodRead] = func(shard clustermap.ShardID, origin rpc.Sender, reader *wire.Reader) [][]byte {
 		relayed := &relayResponder{Scheduler: s.Scheduler}
-		if starter := s.startRead(shard, accessKey, reader.Rest(), relayed); starter != nil {
+		if starter := s.startRead(shard, origin, reader.Rest(), relayed); starter != nil {
 			starter.Start()
 		}
 		relayed.flushed.Wait(context.Background(), s.Scheduler, sched.Forever)
@@ -112,8 +112,8 @@ func (r *relayResponder) QueueResponse(body [][]byte) { r.response = body }
 
 func (r *relayResponder) Flush() { r.flushed.Set() }
 
-func (s *Service) startRead(shard clustermap.ShardID, accessKey string, body []byte, responder rpc.Responder) rpc.Starter {
-	current, sender, refusal := s.findLeader(shard, accessKey, protocol.MethodRead)
+func (s *Service) startRead(shard clustermap.ShardID, origin rpc.Sender, body []byte, responder rpc.Responder) rpc.Starter {
+	current, sender, refusal := s.findLeader(shard, origin, protocol.MethodRead)
 	if current == nil {
 		responder.QueueResponse(encodeResponse(refusal, nil))
 		responder.Flush()
@@ -213,6 +213,7 @@ func (c *readCall) finishPart(err error) bool {
 
 // queueResponse follows the success of both parts, so nothing can fail the call any more.
 func (c *readCall) queueResponse() {
+	c.leader.service.recordRead(c.sender, &c.request, c.results, nil)
 	header := c.leader.describeOutcome(nil)
 	c.partArray[0] = header.Append(c.headerArray[:0])
 	response := protocol.ReadResponse{IsInfoOnly: c.request.IsInfoOnly, Results: c.results}
@@ -225,6 +226,7 @@ func (c *readCall) fail(err error) {
 		return
 	}
 	c.responder.Go(func() {
+		c.leader.service.recordRead(c.sender, &c.request, nil, err)
 		c.responder.QueueResponse(encodeResponse(c.leader.describeOutcome(err), nil))
 		c.responder.Flush()
 	})

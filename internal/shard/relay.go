@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"math"
+	"strings"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -23,22 +24,37 @@ func (s *Service) addRelayHandlers() {
 		s.Server.Handle(public, func(incoming rpc.Request) ([][]byte, error) { return s.relayRequest(incoming, relayed) })
 		s.Server.Handle(relayed, func(incoming rpc.Request) ([][]byte, error) {
 			reader := wire.NewReader(incoming.Body)
-			return s.serveRelayed(reader.Text(), reader), nil
+			return s.serveRelayed(readRelayedSender(reader), reader), nil
 		})
 	}
 }
 
+// sourceSeparator precedes a client's address in the access key of a relayed request, at feature level 2. No access key has it.
+const sourceSeparator = "@"
+
+func (s *Service) encodeRelayedSender(origin rpc.Sender) []byte {
+	if origin.Source == "" || !s.Maps.GetMap().HasLevel(clustermap.Level2) {
+		return wire.AppendBytes(nil, origin.AccessKey)
+	}
+	return wire.AppendBytes(nil, origin.AccessKey+sourceSeparator+origin.Source)
+}
+
+func readRelayedSender(reader *wire.Reader) (origin rpc.Sender) {
+	origin.AccessKey, origin.Source, _ = strings.Cut(reader.Text(), sourceSeparator)
+	return origin
+}
+
 // serveRelayed serves the body of a protocol.MethodRelay on this node.
-func (s *Service) serveRelayed(accessKey string, reader *wire.Reader) [][]byte {
+func (s *Service) serveRelayed(origin rpc.Sender, reader *wire.Reader) [][]byte {
 	shard, method := clustermap.ShardID(reader.Uvarint()), rpc.Method(reader.Int(math.MaxUint16))
 	handler := s.handlers[method]
 	switch {
 	case reader.Err() != nil || handler == nil:
 		return encodeResponse(protocol.Header{Status: protocol.StatusInvalid, Message: "relayed method is unknown"}, nil)
-	case accessKey != "" && method&rpc.Public == 0:
+	case origin.AccessKey != "" && method&rpc.Public == 0:
 		return encodeResponse(protocol.Header{Status: protocol.StatusDenied, Message: "only nodes may use the relayed method"}, nil)
 	}
-	return handler(shard, accessKey, reader)
+	return handler(shard, origin, reader)
 }
 
 // findReachableLeader returns the leader of shard if it is another node and has just answered.
@@ -58,9 +74,9 @@ func (s *Service) findReachableLeader(shard clustermap.ShardID) *clustermap.Node
 func (s *Service) relayRequest(incoming rpc.Request, method rpc.Method) ([][]byte, error) {
 	node := s.findReachableLeader(clustermap.ShardID(wire.NewReader(incoming.Body).Uvarint()))
 	if node == nil {
-		return s.serveRelayed(incoming.AccessKey, wire.NewReader(incoming.Body)), nil
+		return s.serveRelayed(incoming.GetSender(), wire.NewReader(incoming.Body)), nil
 	}
-	response, err := s.Transport.Call(context.Background(), node.Address, method, relayTimeout, wire.AppendBytes(nil, incoming.AccessKey), incoming.Body)
+	response, err := s.Transport.Call(context.Background(), node.Address, method, relayTimeout, s.encodeRelayedSender(incoming.GetSender()), incoming.Body)
 	if err != nil {
 		return encodeResponse(protocol.Header{Status: protocol.ClassifyCallError(err), Message: "relay to the leader: " + err.Error()}, nil), nil
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/internal/admission"
+	"stripeseal/internal/audit"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
@@ -54,6 +55,9 @@ type Config struct {
 	Stripes   stripe.Store
 	Clock     *clock.Clock
 	Chunks    chunkstore.Client
+	// Audit and AuditLog may be nil.
+	Audit    *audit.Recorder
+	AuditLog AuditLog
 	// OnManifestsRemoved, unless nil, is called by leaders. It must not block.
 	OnManifestsRemoved func([]tile.RemovedManifest)
 	// GetDiskTraffic describes this node's capacity disks.
@@ -121,6 +125,7 @@ func NewService(config Config) *Service {
 	s.readRates = ratelimit.New(ratelimit.Config{Scheduler: config.Scheduler, NodeID: config.NodeID, Maps: config.Maps, Server: config.Server, Transport: config.Transport})
 	s.addHandlers()
 	config.Scheduler.Go(s.runScheduler)
+	config.Scheduler.Go(s.runUsageCounts)
 	return s
 }
 

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/faulttest/history"
+	"stripeseal/internal/shard"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 	"stripeseal/internal/stripe"
@@ -153,6 +154,8 @@ func (r *trial) findStorageProblem(liveBytes int64) error {
 	case current.LiveBytes != liveBytes:
 		r.checkHistory()
 		return fmt.Errorf("live_bytes is %d, but the tiles have %d bytes", current.LiveBytes, liveBytes)
+	case current.Buckets == nil || sumUsage(current.Buckets) != shard.BucketUsage{TileCount: current.TileCount, Bytes: liveBytes}:
+		return fmt.Errorf("the buckets are %v, but the cluster has %d tiles of %d bytes", current.Buckets, current.TileCount, liveBytes)
 	case liveBytes == 0 && current.SegmentCount > 0:
 		return fmt.Errorf("%d segments remain without a tile", current.SegmentCount)
 	}

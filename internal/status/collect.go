@@ -57,6 +57,8 @@ type NodeReport struct {
 	Groups []control.GroupReport `json:"groups,omitempty"`
 	// Refusal is shard.Service.GetRefusal.
 	Refusal string `json:"refusal,omitempty"`
+	// AuditFailure is described at Node.
+	AuditFailure string `json:"audit_failure,omitempty"`
 	// UnresponsiveDevices names the devices in service that have failed the probe of a CheckStop.
 	UnresponsiveDevices []string `json:"unresponsive_devices,omitempty"`
 	// DeviceInfos is indexed like NodeCounters.Devices.
@@ -101,7 +103,9 @@ func Collect(ctx context.Context, scheduler sched.Scheduler, transport rpc.Trans
 		return c.describeOutage(addresses)
 	}
 	observed := c.collectView(ctx, source)
-	return observed.summarize(c.recordCounters(ctx, observed), scheduler.WallTime())
+	summary := observed.summarize(c.recordCounters(ctx, observed), scheduler.WallTime())
+	c.addUsage(ctx, summary, observed)
+	return summary
 }
 
 func newCollector(scheduler sched.Scheduler, transport rpc.Transport) *collector {

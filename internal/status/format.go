@@ -98,6 +98,10 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind", bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds)
 	s.printTraffic(table)
 	fmt.Fprintf(table, "Feature level:\t%s\n", s.FormatLevel())
+	if s.AuditLogBytes != nil {
+		fmt.Fprintf(table, "Audit log:\t%v\n", bytesize.Size(*s.AuditLogBytes))
+	}
+	s.printBuckets(table)
 	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tVERSION\tNOTES")
 	for index := range s.Nodes {
 		node := &s.Nodes[index]

@@ -104,6 +104,10 @@ type Status struct {
 	// SSDAmplification is SSDBytesWritten divided by LogicalBytesWritten.
 	SSDAmplification float64 `json:"ssd_amplification"`
 
+	// Buckets is ordered by name. It and AuditLogBytes are nil unless the usage of every shard is known.
+	Buckets       []Bucket `json:"buckets"`
+	AuditLogBytes *int64   `json:"audit_log_bytes"`
+
 	Nodes []Node `json:"nodes"`
 }
 
@@ -143,6 +147,8 @@ type Node struct {
 	SetAside []string `json:"set_aside,omitempty"`
 	// Refusal is the reason why the shards that the node leads keep refusing writes, or empty.
 	Refusal string `json:"refusal,omitempty"`
+	// AuditFailure is the reason why the node cannot store its audit records, or empty.
+	AuditFailure string `json:"audit_failure,omitempty"`
 	// Devices has the SSD first, and then the capacity disks.
 	Devices []Device `json:"devices"`
 }

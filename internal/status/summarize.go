@@ -54,7 +54,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		record, infos = record.Merge(report.NodeCounters, now), report.DeviceInfos
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
 		node.ClockErrorSeconds = report.ClockError.Seconds()
-		node.SetAside = report.SetAside
+		node.SetAside, node.AuditFailure = report.SetAside, report.AuditFailure
 		node.Program, node.Refusal = report.getProgram(), report.Refusal
 	}
 	for index, counters := range record.GetTotals() {

@@ -34,6 +34,9 @@ func (s *Status) addWarnings() {
 	if lag := time.Duration(s.CheckpointLagSeconds) * time.Second; lag > maxCheckpointLag {
 		s.addWarning("an index checkpoint lags by %v, so the loss of all five SSDs of its shard would undo the changes of that time; its leader's log has the cause", lag)
 	}
+	if ids := s.listNodeIDs(func(node *Node) bool { return node.AuditFailure != "" }); len(ids) > 0 {
+		s.addWarning("audit records wait in the memory of %s: %s", formatNodeIDs(ids), s.getNode(ids[0]).AuditFailure)
+	}
 	s.addDeviceWarnings()
 	s.addWearWarnings()
 	s.addClockWarnings()

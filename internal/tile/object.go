@@ -35,6 +35,11 @@ const (
 	manifestTag = 0xf0
 )
 
+// IsInAuditLog reports whether k is the key of a tile of AuditBucket.
+func (k RoutingKey) IsInAuditLog() bool {
+	return strings.HasPrefix(string(k[hashLength:]), AuditBucket+tileSeparator)
+}
+
 // GetOwnerBucket returns the bucket that an internal bucket belongs to, and any other one unchanged.
 func GetOwnerBucket(bucket string) string {
 	if owner, isUploads := strings.CutSuffix(bucket, UploadsSuffix); isUploads {

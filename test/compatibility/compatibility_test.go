@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -127,6 +128,25 @@ func verifyTiles(t *testing.T, connected *client.Client) {
 	}
 }
 
+// verifyUsage waits for the count of the indexes that a release without usage has written.
+func verifyUsage(t *testing.T, cluster *localcluster.Cluster) {
+	t.Helper()
+	expected := status.Bucket{Name: bucket}
+	for index := range tileCount {
+		if !isDeleted(index) {
+			expected.TileCount++
+			expected.Bytes += int64(len(getTile(index, getVersion(index)).Data))
+		}
+	}
+	var buckets []status.Bucket
+	for deadline := time.Now().Add(time.Minute); buckets == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		buckets = clustertest.WaitForHealth(t, cluster, status.HealthOK, time.Minute).Buckets
+	}
+	if !slices.Contains(buckets, expected) {
+		t.Fatalf("the buckets are %v, expected %v among them", buckets, expected)
+	}
+}
+
 func listArchives(t *testing.T, suffix string) []string {
 	archives, err := filepath.Glob("testdata/*" + suffix)
 	require(t, err)
@@ -169,6 +189,7 @@ func TestReleasedFormatsOpen(t *testing.T) {
 				}
 			}
 			verifyTiles(t, dial(t, cluster))
+			verifyUsage(t, cluster)
 			finalizeUpgrade(t, cluster)
 			require(t, errors.Join(cluster.KillNode(0), cluster.KillNode(3)))
 			verifyTiles(t, dial(t, cluster))

@@ -138,6 +138,7 @@ func (j *Set) ListUnreadable(clusterMap *clustermap.Map, keys tile.Range) (unrea
 				continue
 			}
 			switch entry := index.GetEntry(); {
+			case entry.IsLost() && key.IsInAuditLog(): // Nobody can write it again, and a query shows it as a gap.
 			case entry.IsLost(), broken[entry.Location.Segment] != nil && broken[entry.Location.Segment].hasLost(&entry):
 				unreadable = append(unreadable, key)
 			case checksStaged && entry.Location.IsStaged():

@@ -43,7 +43,8 @@ type purgeProgress struct {
 	askedAt   time.Duration
 }
 
-// purgeTarget is the tiles that a purge erases, if they are dead.
+// purgeTarget is the tiles that a purge erases, if they are dead. The earlier versions of the audit log's
+// batches are always among them.
 type purgeTarget struct {
 	bucket string
 	prefix string
@@ -56,19 +57,19 @@ func (t purgeTarget) listBuckets() []string {
 
 func (t purgeTarget) matches(key tile.RoutingKey) bool {
 	bucket, name := key.Split()
-	return tile.GetOwnerBucket(bucket) == t.bucket && strings.HasPrefix(name, t.prefix)
+	return bucket == tile.AuditBucket || tile.GetOwnerBucket(bucket) == t.bucket && strings.HasPrefix(name, t.prefix)
 }
 
 // mayMatch reports whether a segment can hold a matching tile, without reading its directory.
 func (t purgeTarget) mayMatch(record state.SegmentRecord) bool {
 	locality := record.FirstKey.GetLocality()
 	bucket, prefix := locality.Split()
-	return locality != record.LastKey.GetLocality() ||
+	return locality != record.LastKey.GetLocality() || bucket == tile.AuditBucket ||
 		(tile.GetOwnerBucket(bucket) == t.bucket && (strings.HasPrefix(prefix, t.prefix) || strings.HasPrefix(t.prefix, prefix)))
 }
 
-// PollPurge starts a purge, or returns its progress.
-func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRequest) (codec.Encodable, error) {
+// PollPurge starts a purge, or returns its progress. auditLog may be nil.
+func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRequest, auditLog AuditLog) (codec.Encodable, error) {
 	p.runner.lock()
 	defer p.runner.unlock()
 	now := p.term.Now()
@@ -94,7 +95,7 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 		var pending []clustermap.NodeID
 		var counts protocol.PurgeCounts
 		p.runner.start(task{kind: jobPurge, run: func() (err error) {
-			pending, err = p.runPurge(purgeTarget{bucket: request.Bucket, prefix: request.Prefix}, &counts)
+			pending, err = p.runPurge(purgeTarget{bucket: request.Bucket, prefix: request.Prefix}, &counts, p.redactAuditLog(auditLog, request))
 			return err
 		}, finish: func(err error) {
 			progress.err, progress.response = err, protocol.PurgeResponse{PendingNodes: pending, PurgeCounts: counts}
@@ -105,8 +106,8 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 	return &response, nil
 }
 
-// runPurge returns the nodes that may still hold purged bytes, and sets counts.
-func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts) ([]clustermap.NodeID, error) {
+// runPurge returns the nodes that may still hold purged bytes, pending included. It sets counts.
+func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pending []clustermap.NodeID) ([]clustermap.NodeID, error) {
 	// A planning job hands its tiles to seal jobs, which the second wait covers.
 	if err := errors.Join(p.runner.waitForEarlierJobs(), p.runner.waitForEarlierJobs()); err != nil {
 		return nil, err
@@ -136,9 +137,9 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts) ([]c
 			chunks[node.ID] = nil
 		}
 	}
-	pending := p.chunks.callNodes(chunks, func(node *clustermap.Node, _ []chunkstore.ChunkID) error {
+	pending = append(pending, p.chunks.callNodes(chunks, func(node *clustermap.Node, _ []chunkstore.ChunkID) error {
 		return p.term.Chunks.Erase(node.Address, p.term.ID)
-	})
+	})...)
 	p.state.RLock()
 	appliedIndex := p.state.GetTotals().AppliedIndex
 	p.state.RUnlock()
@@ -246,7 +247,7 @@ func (p *Purger) hasDeadMatch(layout *segment.Layout, target purgeTarget, isShar
 	}
 	buckets := target.listBuckets()
 	matches := slices.DeleteFunc(directory, func(member segment.Tile) bool {
-		return !slices.ContainsFunc(buckets, func(bucket string) bool { return member.Key.MayHavePrefix(bucket, target.prefix, member.IsKeyPartial) })
+		return !member.Key.MayHavePrefix(tile.AuditBucket, "", member.IsKeyPartial) && !slices.ContainsFunc(buckets, func(bucket string) bool { return member.Key.MayHavePrefix(bucket, target.prefix, member.IsKeyPartial) })
 	})
 	if isShared {
 		return len(matches) > 0, nil

@@ -36,7 +36,7 @@ type Report struct {
 	Range        *tile.Range `json:"range,omitempty"`
 	IsHandingOff bool        `json:"is_handing_off,omitempty"`
 
-	// LogicalBytesWritten is the total of all applied puts.
+	// LogicalBytesWritten is the total of all applied puts. It and the four counts after it leave out the audit log.
 	LogicalBytesWritten int64 `json:"logical_bytes_written"`
 	// LogicalBytesSealed is the part of LogicalBytesWritten that has reached a segment.
 	LogicalBytesSealed int64 `json:"logical_bytes_sealed"`
@@ -72,6 +72,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 	status := j.term.Replica.GetStatus()
 	j.runner.lockShared()
 	defer j.runner.unlockShared()
+	auditLog := j.state.GetBucketUsage(tile.AuditBucket)
 	report := Report{
 		Shard:                 j.term.ID,
 		Term:                  j.term.Number,
@@ -86,9 +87,9 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		IsFull:                j.Sealer.isFull(),
 		LogicalBytesWritten:   j.state.GetTotals().LogicalWritten,
 		LogicalBytesSealed:    j.state.GetTotals().LogicalSealed,
-		TileCount:             j.state.GetTotals().TileCount,
-		LiveBytes:             j.state.GetTotals().LiveBytes,
-		StagedBytes:           int64(j.state.GetTotals().StagedBytes),
+		TileCount:             j.state.GetTotals().TileCount - auditLog.TileCount,
+		LiveBytes:             j.state.GetTotals().LiveBytes - auditLog.Bytes,
+		StagedBytes:           int64(j.state.GetTotals().StagedBytes) - auditLog.StagedBytes,
 		CompactionBudgetBytes: j.state.GetTotals().GetCompactionBudget(),
 		CheckpointLag:         j.Checkpointer.pacer.GetLag(),
 	}

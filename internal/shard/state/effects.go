@@ -90,6 +90,9 @@ func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) 
 	target.Entry, target.Exists, target.IsChanged = entry, true, true
 	c.updateLiveTotals(&target.Entry, 1)
 	c.applied.PutCount++
+	if target.Key.IsInAuditLog() {
+		return
+	}
 	c.totals.LogicalWritten += int64(entry.Info.Size)
 	if entry.Location.IsSealed() {
 		c.totals.LogicalSealed += int64(entry.Info.Size)
@@ -124,7 +127,7 @@ func (o *RelocateOperation) apply(c *applyContext) WriteResult {
 	for _, record := range o.Added {
 		c.addSegment(record, o.Cause)
 	}
-	var newlySealedBytes int64
+	var newlySealedBytes, newlySealedAuditBytes int64
 	for index, moved := range o.Moves {
 		target := o.records[index]
 		destination := tileindex.Location{Segment: o.Target, Offset: moved.Offset}
@@ -137,13 +140,18 @@ func (o *RelocateOperation) apply(c *applyContext) WriteResult {
 		c.updateLiveTotals(&target.Entry, -1)
 		target.Entry.Location, target.IsRelocated = destination, true
 		c.updateLiveTotals(&target.Entry, 1)
+		var growth int64
 		if moved.Source.IsStaged() && destination.IsSealed() {
-			newlySealedBytes += int64(target.Entry.Info.Size)
+			growth = int64(target.Entry.Info.Size)
 		} else if moved.Source.IsSealed() && destination.IsStaged() {
-			newlySealedBytes -= int64(target.Entry.Info.Size)
+			growth = -int64(target.Entry.Info.Size)
+		}
+		newlySealedBytes += growth
+		if target.Key.IsInAuditLog() {
+			newlySealedAuditBytes += growth
 		}
 	}
-	c.totals.LogicalSealed += newlySealedBytes
+	c.totals.LogicalSealed += newlySealedBytes - newlySealedAuditBytes
 	if newlySealedBytes < 0 {
 		c.totals.Ledger.RecordRestage(-newlySealedBytes)
 	}

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
+)
+
+// PurgeReceipt says who has purged what and when, and which nodes have confirmed it.
+type PurgeReceipt = protocol.PurgeReceipt
+
+// issueReceipt completes result.Receipt, and has a node log it. The purge stands even if that fails.
+func (c *Client) issueReceipt(ctx context.Context, result *PurgeResult, bucket, prefix string, startedAt time.Time) {
+	id, receipt := router.NewRequestID(c.scheduler), &result.Receipt
+	receipt.ID, receipt.Bucket, receipt.Prefix = hex.EncodeToString(id[:]), bucket, prefix
+	receipt.StartedAt, receipt.FinishedAt = startedAt.UTC(), c.scheduler.WallTime().UTC()
+	receipt.PendingNodes = append([]int{}, result.PendingNodes...)
+	receipt.ConfirmedNodes = slices.DeleteFunc(receipt.ConfirmedNodes, func(id int) bool { return slices.Contains(result.PendingNodes, id) })
+	if !c.maps.GetMap().HasLevel(clustermap.Level2) {
+		return
+	}
+	address, _ := c.control.findServingNode(ctx, true)
+	if address == nil {
+		return
+	}
+	if logged, err := rpc.CallJSON[PurgeReceipt](ctx, c.control.transport, *address, protocol.MethodLogPurge, c.timeout, receipt); err == nil {
+		*receipt = logged
+	}
+}
+
+// listMemberIDs returns the nodes that a purge which starts with clusterMap asks.
+func listMemberIDs(clusterMap *clustermap.Map) (ids []int) {
+	for _, node := range clusterMap.Nodes {
+		if node.State != clustermap.NodeRemoved {
+			ids = append(ids, int(node.ID))
+		}
+	}
+	return ids
+}

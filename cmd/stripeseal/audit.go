@@ -1,0 +1,153 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"stripeseal/internal/audit"
+	"stripeseal/internal/auditlog"
+	"stripeseal/internal/sched"
+)
+
+const (
+	auditTimeLayout = "2006-01-02T15:04:05.000Z"
+	auditLineFormat = "%-24s  %-13s  %-15s  %7s  %-20s  %-9s  %-15s  %s\n"
+)
+
+type auditCommand struct {
+	connectionFlags
+	Since      string          `default:"24h" placeholder:"TIME" help:"Start of the period: a duration before now, a date (UTC) or an RFC 3339 time. The default is ${default}."`
+	Until      string          `placeholder:"TIME" help:"End of the period, in the same forms."`
+	Bucket     string          `help:"Only this bucket."`
+	Slide      string          `placeholder:"NAME" help:"Only this study, slide or key, as a whole name, and the requests for prefixes that include it."`
+	Credential string          `placeholder:"NAME" help:"Only this access key, or the credentials of this owner."`
+	Subject    string          `help:"Only the tokens with this subject."`
+	Actions    []audit.Action  `name:"action" placeholder:"ACTION" help:"Only these actions: read, list, write, upload, delete, expire, connect, one administrative act such as purge_receipt, or admin for all of those."`
+	Outcomes   []audit.Outcome `name:"outcome" enum:"ok,unknown,not_found,failed,denied,unauthenticated" placeholder:"OUTCOME" help:"Only these outcomes: ${enum}."`
+	IsJSON     bool            `name:"json" help:"Print one JSON object on each line."`
+}
+
+func (c *auditCommand) getFilter(now time.Time) (filter auditlog.Filter, err error) {
+	filter = auditlog.Filter{Bucket: c.Bucket, Slide: c.Slide, Credential: c.Credential, Subject: c.Subject, Actions: c.Actions, Outcomes: c.Outcomes}
+	for _, action := range c.Actions {
+		if action != auditlog.ActionAdmin && !slices.Contains(audit.Actions, action) {
+			return filter, fmt.Errorf("--action %q is unknown; expected admin or one of %v", action, audit.Actions)
+		}
+	}
+	subtract := func(duration time.Duration) time.Time { return now.Add(-duration) }
+	if filter.Since, err = parseTime("--since", c.Since, subtract); err != nil {
+		return filter, err
+	}
+	if c.Until != "" {
+		if filter.Until, err = parseTime("--until", c.Until, subtract); err != nil {
+			return filter, err
+		}
+	}
+	if end := cmp.Or(filter.Until, now); !filter.Since.Before(end) {
+		return filter, fmt.Errorf("the period from %s to %s is empty; check --since", filter.Since.Format(time.RFC3339), end.UTC().Format(time.RFC3339))
+	}
+	return filter, nil
+}
+
+func (c *auditCommand) Run(ctx context.Context) error {
+	filter, err := c.getFilter(time.Now())
+	if err != nil {
+		return err
+	}
+	connection, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	endpoint, addresses, err := c.openEndpoint()
+	if err != nil {
+		return err
+	}
+	defer endpoint.Close()
+	pending, err := auditlog.FlushCluster(ctx, sched.Real{}, endpoint, addresses)
+	if err != nil {
+		return err
+	}
+	if len(pending) > 0 {
+		fmt.Fprintf(os.Stderr, "warning: the latest records of the nodes %v may be missing: they are offline, or cannot store them now\n", pending)
+	}
+	output := bufio.NewWriter(os.Stdout)
+	printRecord := printRecordAsJSON
+	if !c.IsJSON {
+		printRecord = printRecordAsText
+		fmt.Fprintf(output, auditLineFormat, "TIME", "ACTION", "OUTCOME", "COUNT", "ACCESS KEY", "PROTOCOL", "SOURCE", "TARGET AND DETAILS")
+	}
+	err = auditlog.Query(ctx, connection, filter, func(record *audit.Record) error { return printRecord(output, record) })
+	return errors.Join(err, output.Flush())
+}
+
+// escapeJSON escapes the characters that JSON permits and a terminal interprets.
+func escapeJSON(encoded string) string {
+	var escaped strings.Builder
+	for _, character := range encoded {
+		if unicode.IsPrint(character) || character > math.MaxUint16 {
+			escaped.WriteRune(character)
+		} else {
+			fmt.Fprintf(&escaped, `\u%04x`, character)
+		}
+	}
+	return escaped.String()
+}
+
+// formatPurgedName returns the digest of a name that a purge has removed, or "".
+func formatPurgedName(record *audit.Record) string {
+	if !record.IsPurged() {
+		return ""
+	}
+	return hex.EncodeToString(record.GetNameDigest())
+}
+
+func printRecordAsJSON(output io.Writer, record *audit.Record) error {
+	encoded, err := json.Marshal(struct {
+		*audit.Record
+		PurgedName string          `json:"purged_name,omitempty"`
+		Detail     json.RawMessage `json:"detail,omitempty"`
+	}{record, formatPurgedName(record), json.RawMessage(record.Detail)})
+	if err == nil {
+		_, err = fmt.Fprintln(output, escapeJSON(string(encoded)))
+	}
+	return err
+}
+
+func printRecordAsText(output io.Writer, record *audit.Record) error {
+	var details []string
+	if record.Bucket != "" {
+		target := formatText(record.Bucket + "/" + record.Slide)
+		if record.IsPrefix || record.IsPurged() {
+			target += "*"
+		}
+		details = append(details, target)
+	}
+	for _, field := range [...][2]string{{"purged_name", formatPurgedName(record)}, {"owner", record.Owner}, {"subject", record.Subject}, {"forwarded_for", record.ForwardedFor}} {
+		if field[1] != "" {
+			details = append(details, field[0]+"="+formatText(field[1]))
+		}
+	}
+	if record.IsSummary {
+		details = append(details, "(summary)")
+	}
+	if record.Detail != "" {
+		details = append(details, escapeJSON(record.Detail))
+	}
+	_, err := fmt.Fprintf(output, auditLineFormat, record.FirstAt.Format(auditTimeLayout), formatText(string(record.Action)), record.Outcome,
+		strconv.FormatInt(record.Count, 10), formatText(record.AccessKey), record.Protocol, formatText(record.Source), strings.Join(details, " "))
+	return err
+}

@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	"stripeseal/internal/wire"
+)
+
+// A purge replaces the part of a name beyond its prefix with digests: one for each directory that ends
+// there, and last one for the whole name. A query that knows the name still finds the record.
+const digestSize = 6
+
+func computeDigest(bucket, name string) string {
+	digest := sha256.Sum256([]byte(bucket + "/" + name))
+	return string(digest[:digestSize])
+}
+
+// IsPurged reports whether Slide is only the prefix of a purge, in place of a longer name.
+func (e *Event) IsPurged() bool { return e.Digests != "" }
+
+// GetNameDigest returns the digest of the whole name of a purged event.
+func (e *Event) GetNameDigest() []byte { return []byte(e.Digests[len(e.Digests)-digestSize:]) }
+
+// HasName reports whether name is Slide, or was before a purge.
+func (e *Event) HasName(name string) bool {
+	if !e.IsPurged() {
+		return e.Slide == name
+	}
+	return strings.HasSuffix(e.Digests, computeDigest(e.Bucket, name))
+}
+
+// WasInDirectory reports whether a purge has removed directory from the name.
+func (e *Event) WasInDirectory(directory string) bool {
+	expected := computeDigest(e.Bucket, directory)
+	for digest := range slices.Chunk([]byte(e.Digests), digestSize) {
+		if string(digest) == expected {
+			return true
+		}
+	}
+	return false
+}
+
+// redact shortens Slide to prefixLength bytes.
+func (e *Event) redact(prefixLength int) {
+	var digests string
+	for length := prefixLength + 1; length <= len(e.Slide); length++ {
+		if e.Slide[length-1] == '/' || length == len(e.Slide) && !e.IsPurged() {
+			digests += computeDigest(e.Bucket, e.Slide[:length])
+		}
+	}
+	e.Slide, e.Digests = e.Slide[:prefixLength], digests+e.Digests
+}
+
+// RedactBatch returns Batch.Data without the names in bucket that extend prefix, and for which isDead is
+// true. It returns nil if there is none. Every record, with its caller, times and count, stays.
+func RedactBatch(data []byte, bucket, prefix string, isDead func(name string) (bool, error)) ([]byte, error) {
+	stored, err := decodeStoredBatch(data)
+	if err != nil {
+		return nil, err
+	}
+	encoder, isChanged := newBatchEncoder(stored.node, stored.time), false
+	for _, record := range stored.records {
+		event, err := decodeEvent(record.event)
+		isRedacted := err == nil && event.Bucket == bucket && len(event.Slide) > len(prefix) && strings.HasPrefix(event.Slide, prefix)
+		if isRedacted {
+			isRedacted, err = isDead(event.Slide)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if isRedacted {
+			event.redact(len(prefix))
+			record.event, isChanged = string(appendEvent(nil, &event)), true
+		}
+		encoder.addRecord(record)
+	}
+	if !isChanged {
+		return nil, nil
+	}
+	return encoder.data, nil
+}
+
+func readDigests(reader *wire.Reader) string {
+	digests := reader.Text()
+	if len(digests)%digestSize != 0 {
+		reader.Fail()
+	}
+	return digests
+}

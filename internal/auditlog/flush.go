@@ -1,0 +1,68 @@
+package auditlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+const (
+	// methodFlush has no request and no response.
+	methodFlush  = 120 | rpc.Public
+	flushTimeout = 3 * time.Second
+)
+
+// ErrNotAuditor is the error of FlushCluster for a credential that may not read the log.
+var ErrNotAuditor = errors.New("access denied: the audit log needs the verb audit or admin, without a bucket or prefix")
+
+// Serve adds the methods of the audit log.
+func (w *Writer) Serve(server rpc.Server) {
+	rpc.HandleJSON(server, methodFlushForPurge, w.serveFlushForPurge)
+	rpc.HandleJSONFrom(server, protocol.MethodLogPurge, w.logPurge)
+	rpc.HandleJSON(server, methodFlush, func(accessKey string, _ struct{}) (struct{}, error) {
+		credential := w.GetMap().Credentials[accessKey]
+		if accessKey != "" && !credential.MayReadAuditLog() {
+			return struct{}{}, ErrNotAuditor
+		}
+		return struct{}{}, w.Flush(flushTimeout)
+	})
+}
+
+// FlushCluster has every node store its records, and returns those that have not confirmed it.
+func FlushCluster(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string) (pending []clustermap.NodeID, err error) {
+	var response protocol.MapResponse
+	for _, address := range addresses {
+		response, err = rpc.CallJSON[protocol.MapResponse](ctx, transport, address, protocol.MethodGetMap, flushTimeout, protocol.GetMapRequest{})
+		if response.Map != nil {
+			break
+		}
+	}
+	if response.Map == nil {
+		return nil, errors.Join(fmt.Errorf("none of %d nodes sent the cluster map", len(addresses)), err)
+	}
+	if !response.Map.HasLevel(clustermap.Level2) {
+		return nil, errors.New("the audit log needs feature level 2; run stripeseal upgrade finalize first")
+	}
+	nodes := response.Map.Nodes
+	failures := make([]error, len(nodes))
+	sched.RunParallel(scheduler, len(nodes), func(index int) {
+		if nodes[index].State != clustermap.NodeRemoved {
+			_, failures[index] = rpc.CallJSON[struct{}](ctx, transport, nodes[index].Address, methodFlush, 2*flushTimeout, struct{}{})
+		}
+	})
+	for index, failure := range failures {
+		if errors.Is(failure, rpc.RemoteError(ErrNotAuditor.Error())) {
+			return nil, ErrNotAuditor
+		}
+		if failure != nil {
+			pending = append(pending, nodes[index].ID)
+		}
+	}
+	return pending, ctx.Err()
+}

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+
+	"stripeseal/internal/audit"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+)
+
+var bucketActions = map[protocol.BucketAction]audit.Action{
+	protocol.BucketCreate: audit.ActionCreateBucket, protocol.BucketDelete: audit.ActionDeleteBucket,
+	protocol.BucketSetLifecycle: audit.ActionSetLifecycle, protocol.BucketSetCORS: audit.ActionSetCORS,
+	protocol.BucketClose: audit.ActionCloseBucket, protocol.BucketReopen: audit.ActionReopenBucket,
+}
+
+// ClassifyAct returns the outcome of an administrative act that has ended with err.
+func ClassifyAct(err error) audit.Outcome {
+	switch failure, hasStatus := errors.AsType[*protocol.Error](err); {
+	case err == nil:
+		return audit.OutcomeOK
+	case errors.Is(err, ErrNotAdmin), hasStatus && failure.Status == protocol.StatusDenied:
+		return audit.OutcomeDenied
+	case hasStatus && failure.Status != protocol.StatusInterrupted:
+		return audit.OutcomeFailed
+	}
+	return audit.OutcomeUnknown
+}
+
+// auditAdminRequest is handleAdminRequest with a record.
+func (a *Agent) auditAdminRequest(sender rpc.Sender, request AdminRequest) (AdminResponse, error) {
+	response, err := a.handleAdminRequest(sender.AccessKey, request)
+	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.Action(request.Action), Outcome: ClassifyAct(err)}
+	if !slices.Contains(audit.Actions, event.Action) && event.Outcome != audit.OutcomeOK {
+		event.Action = audit.ActionUnknown
+	}
+	// The arguments of a refused request may be anything, such as a secret key in the wrong field.
+	if event.Outcome != audit.OutcomeOK && event.Outcome != audit.OutcomeUnknown {
+		a.config.Audit.AddAct(event, nil)
+		return response, err
+	}
+	a.config.Audit.AddAct(event, listArguments(request))
+	return response, err
+}
+
+// listArguments returns the fields of request that describe the act.
+func listArguments(request AdminRequest) (fields map[string]any) {
+	request.Credential.SecretKey = ""
+	encoded, _ := json.Marshal(request) // It has arrived as JSON.
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	decoder.UseNumber()
+	_ = decoder.Decode(&fields)
+	delete(fields, "id")
+	delete(fields, "action")
+	for _, field := range fields {
+		if object, isObject := field.(map[string]any); isObject {
+			maps.DeleteFunc(object, func(_ string, value any) bool { return value == "" || value == json.Number("0") })
+		}
+	}
+	return fields
+}
+
+// auditBucketRequest is handleBucketRequest with a record. A gateway records the requests that it sends.
+func (a *Agent) auditBucketRequest(sender rpc.Sender, request protocol.BucketRequest) (protocol.MapResponse, error) {
+	response, err := a.handleBucketRequest(sender.AccessKey, request)
+	if sender.AccessKey == "" || err != nil {
+		return response, err
+	}
+	event := audit.Event{
+		Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: cmp.Or(bucketActions[request.Action], audit.ActionUnknown),
+		Outcome: audit.OutcomeOK, Bucket: request.Name,
+	}
+	var arguments any
+	switch {
+	case response.Status != protocol.StatusOK:
+		event.Outcome = ClassifyAct(&protocol.Error{Status: response.Status})
+	case response.Outcome != protocol.OutcomeOK:
+		event.Outcome = audit.OutcomeFailed
+	case request.Action == protocol.BucketClose, request.Action == protocol.BucketReopen:
+		// Puts wait for the next step of the deletion, so this one must not wait for its record.
+		a.config.Audit.Add(&event, 1)
+		return response, nil
+	case request.Action == protocol.BucketSetLifecycle:
+		arguments = map[string]any{"lifecycle": request.Lifecycle}
+	case request.Action == protocol.BucketSetCORS:
+		arguments = map[string]any{"cors": request.CORS}
+	}
+	a.config.Audit.AddAct(event, arguments)
+	return response, nil
+}

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/tile"
+)
+
+const (
+	usagePollInterval = time.Second
+	// usageSlicePause follows each slice of a count, which leaves about half of one core to it.
+	usageSlicePause = 250 * time.Microsecond
+)
+
+// BucketUsage is the objects of one bucket, and the size of their contents.
+type BucketUsage struct {
+	TileCount int64 `json:"tile_count"`
+	Bytes     int64 `json:"bytes"`
+}
+
+// UsageByBucket lacks the buckets without tiles.
+type UsageByBucket map[string]BucketUsage
+
+// Add adds usage to that of bucket.
+func (u UsageByBucket) Add(bucket string, usage BucketUsage) {
+	u[bucket] = BucketUsage{TileCount: u[bucket].TileCount + usage.TileCount, Bytes: u[bucket].Bytes + usage.Bytes}
+}
+
+// AddUsage adds the usage of a shard to sum. It returns false unless this node leads the shard, and has
+// counted exactly keys.
+func (s *Service) AddUsage(sum UsageByBucket, id clustermap.ShardID, keys tile.Range) bool {
+	hosted := s.findReplica(id)
+	if hosted == nil || hosted.leader.Load() == nil {
+		return false
+	}
+	hosted.state.RLock()
+	defer hosted.state.RUnlock()
+	if current := hosted.state.GetRangeState(); current.Phase != state.PhaseActive || current.Keys != keys || !hosted.state.IsUsageComplete() {
+		return false
+	}
+	for bucket, usage := range hosted.state.VisitUsage {
+		sum.Add(bucket, BucketUsage{TileCount: usage.TileCount, Bytes: usage.Bytes})
+	}
+	return true
+}
+
+// runUsageCounts counts the indexes that an earlier release has written, one at a time.
+func (s *Service) runUsageCounts() {
+	for {
+		sched.Sleep(s.Scheduler, usagePollInterval)
+		for _, hosted := range s.listUncounted() {
+			for isComplete := false; !isComplete && s.findReplica(hosted.id) == hosted; sched.Sleep(s.Scheduler, usageSlicePause) {
+				var err error
+				if isComplete, err = hosted.machine.CountUsage(); err != nil {
+					s.Logger.Warn("counting the usage of buckets failed", "shard", hosted.id, "error", err)
+					break
+				}
+			}
+		}
+	}
+}
+
+// listUncounted returns the replicas whose usage is incomplete, the leaders first.
+func (s *Service) listUncounted() []*shardReplica {
+	s.mutex.RLock()
+	replicas := slices.Collect(maps.Values(s.replicas))
+	s.mutex.RUnlock()
+	replicas = slices.DeleteFunc(replicas, func(hosted *shardReplica) bool {
+		hosted.state.RLock()
+		defer hosted.state.RUnlock()
+		return hosted.state.IsUsageComplete()
+	})
+	slices.SortFunc(replicas, func(a, b *shardReplica) int { return cmp.Compare(a.id, b.id) })
+	var leaders, followers []*shardReplica
+	for _, hosted := range replicas {
+		if hosted.leader.Load() != nil {
+			leaders = append(leaders, hosted)
+		} else {
+			followers = append(followers, hosted)
+		}
+	}
+	return append(leaders, followers...)
+}

@@ -1,0 +1,33 @@
+package jobs
+
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/tile"
+)
+
+// AuditLog is the part of *auditlog.Writer that a purge uses.
+type AuditLog interface {
+	FlushForPurge(id protocol.RequestID) (pending []clustermap.NodeID)
+	Redact(keys tile.Range, bucket, prefix string) error
+}
+
+// redactAuditLog removes the purged names from this shard's part of the log, and returns the nodes that may
+// still hold some. A failure does not keep the purge from erasing the tiles.
+func (p *Purger) redactAuditLog(auditLog AuditLog, request *protocol.PurgeRequest) []clustermap.NodeID {
+	if auditLog == nil || !p.term.Maps.GetMap().HasLevel(clustermap.Level2) {
+		return nil
+	}
+	pending := auditLog.FlushForPurge(request.ID)
+	p.state.RLock()
+	hasNoBatch := p.state.IsUsageComplete() && p.state.GetBucketUsage(tile.AuditBucket).TileCount == 0
+	p.state.RUnlock()
+	if hasNoBatch {
+		return pending
+	}
+	if err := auditLog.Redact(p.state.GetRange(), request.Bucket, request.Prefix); err != nil {
+		p.term.Logger.Warn("a purge cannot remove names from the audit log", "shard", p.term.ID, "error", err)
+		return append(pending, p.term.Replica.GetStatus().Voters...)
+	}
+	return pending
+}

@@ -1,0 +1,99 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
+)
+
+// usageModel applies random writes to a shard, and knows the size of each tile.
+type usageModel struct {
+	*filledShard
+	t     *testing.T
+	sizes map[[2]string]int
+}
+
+func (m *usageModel) requireNoError(err error) {
+	m.t.Helper()
+	if err != nil {
+		m.t.Fatal(err)
+	}
+}
+
+func (m *usageModel) applyWrites(count int) {
+	write, payloadSize := &WriteOperation{Bucket: fmt.Sprint("bucket-", m.random.IntN(3))}, 0
+	for range count {
+		mutation := protocol.Mutation{Kind: protocol.MutationDelete, Key: fmt.Sprintf("slide-%d/%d", m.random.IntN(50), m.random.IntN(100))}
+		delete(m.sizes, [2]string{write.Bucket, mutation.Key})
+		if m.random.IntN(4) > 0 {
+			mutation.Kind, mutation.Info = protocol.MutationPut, tile.Info{Size: m.random.IntN(100)}
+			m.sizes[[2]string{write.Bucket, mutation.Key}] = mutation.Info.Size
+			payloadSize += mutation.Info.Size
+		}
+		write.Mutations = append(write.Mutations, mutation)
+	}
+	m.requireNoError(m.applyOperations([]Operation{write}, []int{payloadSize}))
+}
+
+func (m *usageModel) reload() {
+	_, err := m.Load(m.totals.AppliedIndex)
+	m.requireNoError(err)
+}
+
+func (m *usageModel) checkUsage() {
+	m.t.Helper()
+	expected := map[string]BucketUsage{}
+	for key, size := range m.sizes {
+		sum := expected[key[0]]
+		expected[key[0]] = BucketUsage{TileCount: sum.TileCount + 1, Bytes: sum.Bytes + int64(size), StagedBytes: sum.Bytes + int64(size)}
+	}
+	if usage := maps.Collect(m.GetView().VisitUsage); !m.GetView().IsUsageComplete() || !maps.Equal(usage, expected) {
+		m.t.Fatalf("the usage is %v (complete: %v), expected %v", usage, m.GetView().IsUsageComplete(), expected)
+	}
+}
+
+func TestUsageIsCountedAgainAfterAReleaseThatKeepsNone(t *testing.T) {
+	store := kv.NewMemory().Attach(sched.Real{})
+	filled := &filledShard{Machine: NewMachine(sched.Real{}, store, clustermap.Shard{ID: 1}), random: rand.New(rand.NewPCG(1, 2))}
+	model := &usageModel{filledShard: filled, t: t, sizes: map[[2]string]int{}}
+	model.reload()
+	for range 20 {
+		model.applyWrites(500)
+	}
+	model.reload()
+	model.checkUsage()
+
+	// The first release changes the index, and leaves these records as they are.
+	span, staleRecords := model.getUsageSpan(), store.NewBatch()
+	iterator, err := store.NewIterator(span)
+	model.requireNoError(err)
+	for isValid := iterator.SeekGE(span.Start); isValid; isValid = iterator.Next() {
+		staleRecords.Set(iterator.Key(), iterator.Value())
+	}
+	staleRecords.Set(append(span.Start, "deleted"...), []byte{1, 5, 5, 5})
+	model.requireNoError(iterator.Close())
+	model.applyWrites(500)
+	model.requireNoError(staleRecords.Commit())
+
+	for _, sliceLimit := range []int{2, 1000} {
+		model.reload()
+		if model.GetView().IsUsageComplete() {
+			t.Fatal("stale or partial records count as complete")
+		}
+		for isComplete := false; !isComplete && sliceLimit > 0; sliceLimit-- {
+			isComplete, err = model.CountUsage()
+			model.requireNoError(err)
+			model.applyWrites(200)
+		}
+	}
+	model.checkUsage()
+	model.reload()
+	model.checkUsage()
+}
