@@ -25,5 +25,8 @@ ID would move with the node count, and one repaired machine would then add 56 mi
 Random placement grows in proportion to the stripes; rings nearly stop growing. Fifty times the stripes added 0.3 points, so 7 million should stay near 1.5%. The shards' voters add 0.18%.
 
 **Costs.** A node next to others of its rack is skipped by the rack limit, and gets up to 17% fewer chunks until its free space makes up for that; the test holds fill levels level,
-so it shows the worst case. A repair reads 256 machines instead of 599, so each gives 2.3 times the bytes. Repair time on 600 machines was not measured. A loss is rarer but larger: a
+so it shows the worst case. A repair reads 256 machines instead of 599. That suggested 2.3 times the repair time, which was wrong: the busiest node decides, and a direct neighbour on one ring has a chunk of
+nearly an eighth of the lost node's stripes. With 300,000 stripes and five lost nodes, it does 10.0 times the mean against 1.22 for random placement (0.83 to 1.09 of the mean stored, against 0.96 to 1.03).
+For 500 GB that is 142 GB against 17: 2 hours against 15 minutes at the 19 MB/s that four busy disks leave. On idle disks the leaders' rate limits both. More rings
+would shorten it, but 12 would miss the 2% target. These are counts from the placement code; no repair on 600 machines was timed. A loss is rarer but larger: a
 fatal set has thousands of stripes, not five. Stripes from before a doubling of the fleet keep their old groups, which adds their chance.

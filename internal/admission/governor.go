@@ -29,6 +29,8 @@ const (
 	IndexCompaction
 	// Checkpoint is the compressed records that checkpoints write and read. It also paces their scans of the index.
 	Checkpoint
+	// Rebalance is the chunks that a rebalance or leveling writes.
+	Rebalance
 	classCount
 )
 
@@ -50,6 +52,7 @@ var defaultLimits = [classCount]classLimits{
 	Checkpoint: {baseRate: 4 << 20, minFactor: 1, maxFactor: 4},
 	// Leaders look for compactions twice a second.
 	Compaction: {baseRate: 1, minFactor: 1, maxFactor: 2, burst: 500 * time.Millisecond},
+	Rebalance:  {baseRate: 16 << 20, minFactor: minFactor, maxFactor: 4, burst: 500 * time.Millisecond},
 	// A longer pause would shrink the sender's window, which causes refusals.
 	Delete:          {baseRate: 6000, minFactor: 1, maxFactor: 2, maxPause: 125 * time.Millisecond},
 	IndexCompaction: {baseRate: float64(time.Second) / 3, minFactor: 1, maxFactor: 2, maxPause: 20 * time.Millisecond},

@@ -118,6 +118,10 @@ func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
+	// The chunk is about to be replaced, and its leader may fail before it is freed.
+	if cause == device.CauseRebalance || cause == device.CauseLeveling {
+		s.orphans.enqueue(id)
+	}
 	return s.readVerified(id, priority, cause)
 }
 

@@ -103,7 +103,8 @@ type Settings struct {
 	Audit          AuditMode     `json:"audit,omitempty"`
 	AuditRetention time.Duration `json:"audit_retention,omitempty"`
 	// Level is the feature level in force; see GetLevel.
-	Level Level `json:"level,omitempty"`
+	Level     Level     `json:"level,omitempty"`
+	Rebalance Rebalance `json:"rebalance,omitzero"`
 }
 
 // GetMaxTileSize returns the limit of a tile's content. It fits the narrowest stripe.

@@ -37,7 +37,9 @@ type DiskTraffic struct {
 	AbandonedBytes int64
 	// RestagedBytes is the survivors that its leaders have returned to staging, to be sealed anywhere.
 	RestagedBytes int64
-	StoredBytes   int64
+	// LeveledBytes is the chunks that its leaders have moved. The nodes that receive them have earned no budget.
+	LeveledBytes int64
+	StoredBytes  int64
 	// PutBytes changes whenever one of its replicas applies a put.
 	PutBytes int64
 }
@@ -126,6 +128,8 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 		b.loadSeenAt = now
 	}
 	spentBytes := traffic.CompactionBytes - b.recorded.CompactionBytes + abandonedBytes + computeEarned(traffic.RestagedBytes-b.recorded.RestagedBytes)
+	spentBytes += traffic.LeveledBytes - b.recorded.LeveledBytes
+	b.recorded.LeveledBytes = traffic.LeveledBytes
 	b.ledger.RecordCompaction(max(spentBytes, 0))
 	b.recorded.CompactionBytes, b.recorded.AbandonedBytes, b.recorded.RestagedBytes = traffic.CompactionBytes, traffic.AbandonedBytes, traffic.RestagedBytes
 

@@ -130,6 +130,10 @@ func planAdminChange(current *state, request *AdminRequest) (*delta, error) {
 		return planHold(current, request.Nodes, request.HoldTime)
 	case ChangeSettings:
 		return planSettings(current, request.Settings)
+	case StartRebalance:
+		return planRebalanceStart(current, request.Goal, request.PlannedBytes)
+	case CancelRebalance:
+		return planRebalanceCancel(current)
 	case ListCredentials:
 		return current.newDelta(), nil
 	}

@@ -103,6 +103,8 @@ const (
 	ListCredentials  AdminAction = "list_credentials"
 	HoldNodes        AdminAction = "hold_nodes"
 	ChangeSettings   AdminAction = "change_settings"
+	StartRebalance   AdminAction = "start_rebalance"
+	CancelRebalance  AdminAction = "cancel_rebalance"
 	FinalizeUpgrade  AdminAction = "finalize_upgrade"
 )
 
@@ -123,6 +125,9 @@ type AdminRequest struct {
 	HoldTime time.Duration       `json:"hold_time,omitempty"`
 	// Settings has the durations that ChangeSettings replaces.
 	Settings clustermap.Settings `json:"settings,omitzero"`
+	// Goal and PlannedBytes are for StartRebalance.
+	Goal         clustermap.RebalanceGoal `json:"goal,omitzero"`
+	PlannedBytes int64                    `json:"planned_bytes,omitempty"`
 }
 
 // AdminResponse has the credentials after the request, without their secret keys.

@@ -90,6 +90,9 @@ func (l *leader) runMonitor() {
 	planShards := func(current *state) (command, error) {
 		return command{Delta: planPlacement(current, l.getRecentReports())}, nil
 	}
+	planRebalance := func(current *state) (command, error) {
+		return command{Delta: planRebalanceProgress(current, l.getRecentReports())}, nil
+	}
 	var closed closedBuckets
 	planBuckets := func(current *state) (command, error) {
 		changes, err := closed.planReopening(current, scheduler.Now())
@@ -102,6 +105,9 @@ func (l *leader) runMonitor() {
 		}
 		if err == nil {
 			err = l.commit(planShards)
+		}
+		if err == nil {
+			err = l.commit(planRebalance)
 		}
 		if err == nil && scheduler.Now()-countersCommittedAt >= counterInterval {
 			countersCommittedAt, err = scheduler.Now(), l.commitCounters(minCounterGrowth)

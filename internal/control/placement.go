@@ -25,6 +25,8 @@ type GroupReport struct {
 	Term              uint64              `json:"term"`
 	Voters            []clustermap.NodeID `json:"voters"`
 	HealthyVoterCount int                 `json:"healthy_voter_count"`
+	// CompletedRebalance is the clustermap.Rebalance.Number for which the leader has nothing left to do.
+	CompletedRebalance uint64 `json:"completed_rebalance,omitempty"`
 }
 
 // NewGroupReport returns the report of a replica that leads in term.

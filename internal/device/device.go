@@ -26,12 +26,13 @@ const (
 	CauseRead       // reads for clients
 	CauseDiscard    // zeroing of freed space on a raw block device
 	CauseCheckpoint // index checkpoints
+	CauseLeveling   // chunks that move to emptier nodes within the write budget; needs feature level 2
 	CauseCount
 )
 
 var causeNames = [CauseCount]string{
 	"journal", "journal_move", "index", "metadata", "seal", "compaction", "pressure", "purge",
-	"repair", "rebalance", "scrub", "read", "discard", "checkpoint",
+	"repair", "rebalance", "scrub", "read", "discard", "checkpoint", "leveling",
 }
 
 func (c Cause) String() string { return causeNames[c] }

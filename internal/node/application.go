@@ -50,7 +50,9 @@ func (a *application) getGroupReports() (reports []control.GroupReport) {
 	leaders := maps.Clone(a.leaders)
 	a.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(leaders)) {
-		reports = append(reports, control.NewGroupReport(id, leaders[id].term, leaders[id].replica))
+		report := control.NewGroupReport(id, leaders[id].term, leaders[id].replica)
+		report.CompletedRebalance = a.shards.GetCompletedRebalance(id)
+		reports = append(reports, report)
 	}
 	return reports
 }

@@ -46,7 +46,7 @@ func NewLayout(id chunkstore.SegmentID, g Geometry, tiles []Tile) (*Layout, erro
 		entry.Offset = layout.TileBytes
 		layout.TileBytes += entry.Size
 	}
-	contentSize := getContentSize(tiles)
+	contentSize := GetContentSize(tiles)
 	layout.DirectorySize = contentSize - layout.TileBytes
 	layout.ChunkDataSize = g.getChunkDataSize(contentSize)
 	if layout.ChunkDataSize > maxChunkDataSize {

@@ -66,8 +66,8 @@ func getStoredSize(previous tile.RoutingKey, entry *Tile) int {
 // getFramingSize returns the size of a directory without its entries.
 func getFramingSize(tileCount int) int { return 1 + getUvarintSize(tileCount) + checksumSize }
 
-// getContentSize returns the size of tiles and their directory.
-func getContentSize(tiles []Tile) int {
+// GetContentSize returns the size of tiles and their directory.
+func GetContentSize(tiles []Tile) int {
 	size := getFramingSize(len(tiles))
 	var previous tile.RoutingKey
 	for index := range tiles {

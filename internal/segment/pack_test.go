@@ -40,7 +40,7 @@ func packAll(t *testing.T, groups [][]Tile, g Geometry, maxChunkSize int) (strip
 	for {
 		stripe := (Limits{Geometry: g, MaxChunkSize: maxChunkSize}).PackStripe(groups)
 		if stripe == nil {
-			if size := getContentSize(slices.Concat(groups...)); size > GetMinStripeBytes(g, maxChunkSize)*101/100 {
+			if size := GetContentSize(slices.Concat(groups...)); size > GetMinStripeBytes(g, maxChunkSize)*101/100 {
 				t.Fatalf("%d bytes were not packed", size)
 			}
 			return stripes
@@ -49,7 +49,7 @@ func packAll(t *testing.T, groups [][]Tile, g Geometry, maxChunkSize int) (strip
 		for _, entry := range stripe {
 			isPacked[entry.Key] = true
 		}
-		if size := getContentSize(stripe); size > GetStripeCapacity(g, maxChunkSize) || len(stripe) > maxTileCount ||
+		if size := GetContentSize(stripe); size > GetStripeCapacity(g, maxChunkSize) || len(stripe) > maxTileCount ||
 			len(isPacked) != len(stripe) || !isPacked[groups[0][0].Key] {
 			t.Fatalf("invalid stripe: %d bytes, %d tiles, %d distinct keys", size, len(stripe), len(isPacked))
 		}
@@ -85,8 +85,8 @@ func TestPaddingIsSmall(t *testing.T) {
 				contentSize, paddedSize := 0, 0
 				stripes := packAll(t, groups, g, chunkSize)
 				for _, stripe := range stripes {
-					contentSize += getContentSize(stripe)
-					paddedSize += g.getPaddedSize(getContentSize(stripe))
+					contentSize += GetContentSize(stripe)
+					paddedSize += g.getPaddedSize(GetContentSize(stripe))
 				}
 				ratio := float64(paddedSize)/float64(contentSize) - 1
 				t.Logf("%s, %v, %d KiB chunks: %d stripes, %.2f%% padding", test.name, g, chunkSize>>10, len(stripes), 100*ratio)
@@ -147,7 +147,7 @@ func newFrames(count int) []Tile {
 func TestSmallTilesWithLongKeys(t *testing.T) {
 	g := Geometry{8, 2}
 	stripe := (Limits{Geometry: g, MaxChunkSize: 2 << 20}).PackStripe([][]Tile{newFrames(70_000)})
-	layout := Layout{Geometry: g, ChunkDataSize: g.getChunkDataSize(getContentSize(stripe))}
+	layout := Layout{Geometry: g, ChunkDataSize: g.getChunkDataSize(GetContentSize(stripe))}
 	amplification := float64(layout.GetStoredBytes()) / float64(200*len(stripe))
 	t.Logf("%d tiles, amplification %.3f", len(stripe), amplification)
 	if len(stripe) < 60_000 || len(stripe) > maxTileCount || amplification > 1.32 {
@@ -182,7 +182,7 @@ func TestLongKeysStayWithinTheAmplificationLimit(t *testing.T) {
 			groups = append(groups, []Tile{{Key: tile.NewRoutingKey("slides", fmt.Sprintf(test.format, name)), Size: test.tileSize, Index: index}})
 		}
 		stripe := limits.PackStripe(groups)
-		layout := Layout{Geometry: limits.Geometry, ChunkDataSize: limits.getChunkDataSize(getContentSize(stripe)), TileBytes: len(stripe) * test.tileSize}
+		layout := Layout{Geometry: limits.Geometry, ChunkDataSize: limits.getChunkDataSize(GetContentSize(stripe)), TileBytes: len(stripe) * test.tileSize}
 		if ratio := float64(layout.GetStoredBytes()) / float64(layout.TileBytes); ratio > 1.83 {
 			t.Errorf("%+v: the stripe has %.2f bytes for each byte of tiles", test, ratio)
 		}

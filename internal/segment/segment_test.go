@@ -151,7 +151,7 @@ func FuzzParseDirectory(f *testing.F) {
 		}
 		ParseGridKey(tile.RoutingKey(body))
 		encoded := appendDirectory(nil, tiles)
-		if again, err := layout.ParseDirectory(encoded); err != nil || !reflect.DeepEqual(again, tiles) || len(encoded)+10 != getContentSize(tiles) {
+		if again, err := layout.ParseDirectory(encoded); err != nil || !reflect.DeepEqual(again, tiles) || len(encoded)+10 != GetContentSize(tiles) {
 			t.Fatalf("directory changed in a round trip: %v", err)
 		}
 	})

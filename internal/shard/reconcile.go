@@ -71,7 +71,7 @@ func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Enco
 
 // findSegments serves codec.MethodFindSegments. The response tells for each ID the shard that holds the segment
 // for this one, or 0.
-func (l *leader) findSegments(_ caller, query *layoutQuery) (codec.Encodable, error) {
+func (l *leader) findSegments(_ caller, query *jobs.SegmentIDs) (codec.Encodable, error) {
 	var response rawResponse
 	err := l.term.ReadConfirmed(func() error {
 		l.term.State.RLock()

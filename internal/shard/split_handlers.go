@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/segment"
 	"stripeseal/internal/shard/codec"
@@ -75,14 +74,6 @@ func (l *leader) serveAttribution(_ caller, request *attributionRequest) (codec.
 	return nil, l.term.Sequencer.Commit(request.Operation)
 }
 
-// layoutQuery is the request of MethodGetLayouts.
-type layoutQuery []chunkstore.SegmentID
-
-// Decode reads the IDs.
-func (q *layoutQuery) Decode(reader *wire.Reader) {
-	*q = codec.ReadSlice(reader, chunkstore.ReadSegmentID)
-}
-
 // layoutList is the response of MethodGetLayouts.
 type layoutList []*segment.Layout
 
@@ -90,7 +81,7 @@ type layoutList []*segment.Layout
 func (l layoutList) Encode() [][]byte { return [][]byte{codec.AppendSlice(nil, l)} }
 
 // getLayouts serves MethodGetLayouts.
-func (l *leader) getLayouts(_ caller, query *layoutQuery) (codec.Encodable, error) {
+func (l *leader) getLayouts(_ caller, query *jobs.SegmentIDs) (codec.Encodable, error) {
 	layouts := make(layoutList, len(*query))
 	return layouts, l.term.ReadConfirmed(func() error {
 		l.term.State.RLock()

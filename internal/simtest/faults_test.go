@@ -59,6 +59,7 @@ var allFaults = []fault{
 	{"failed index", 1, (*round).failIndex},
 	{"remove node", 1, (*round).removeNode},
 	{"add node", 1, (*round).addNode},
+	{"rebalance", 2, (*round).rebalanceToAddedNodes},
 }
 
 // diskCopy is the disks of a machine at one time.

@@ -37,7 +37,7 @@ var expectedEvents = []string{
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed",
-	"drained a node", "added a node", "removed a node", "verified a purge",
+	"drained a node", "added a node", "removed a node", "started a rebalance", "verified a purge",
 	"finalized an upgrade", "refused a finalization",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }

@@ -151,6 +151,8 @@ func (r *trial) findStorageProblem(liveBytes int64) error {
 	switch {
 	case current.Health != status.HealthOK:
 		return fmt.Errorf("health is %s: %s", current.Health, strings.Join(current.Problems, "; "))
+	case current.Settings.Rebalance.IsRequested:
+		return fmt.Errorf("the rebalance is %s", current.FormatRebalance())
 	case current.LiveBytes != liveBytes:
 		r.checkHistory()
 		return fmt.Errorf("live_bytes is %d, but the tiles have %d bytes", current.LiveBytes, liveBytes)

@@ -97,6 +97,9 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	printRow(table, s.HasTileTotals, "Segments", "%d in %v, of which %d degraded", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
 	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind", bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds)
 	s.printTraffic(table)
+	if progress := s.FormatRebalance(); progress != "" {
+		fmt.Fprintf(table, "Rebalance:\t%s\n", progress)
+	}
 	fmt.Fprintf(table, "Feature level:\t%s\n", s.FormatLevel())
 	if s.AuditLogBytes != nil {
 		fmt.Fprintf(table, "Audit log:\t%v\n", bytesize.Size(*s.AuditLogBytes))
@@ -105,12 +108,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	fmt.Fprintln(table, "\nID\tADDRESS\tRACK\tSTATE\tLEADERS\tREPLICAS\tJOURNAL\tCAPACITY\tVERSION\tNOTES")
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
-		var usedBytes, sizeBytes int64
-		for _, drive := range node.Devices {
-			if drive.Kind == DeviceCapacity {
-				usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
-			}
-		}
+		usedBytes, sizeBytes := node.GetCapacityUsage()
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Rack, "-"), node.State, node.LeaderCount, node.ReplicaCount,
 			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes), cmp.Or(node.Version, "-"), s.FormatNotes(node))
 	}

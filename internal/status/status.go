@@ -93,6 +93,8 @@ type Status struct {
 	// which a delete or a seal has been waiting for one.
 	CheckpointBytes      int64   `json:"checkpoint_bytes"`
 	CheckpointLagSeconds float64 `json:"checkpoint_lag_seconds"`
+	// RebalanceRemainingBytes is absent unless a rebalance is running and every shard has planned its part.
+	RebalanceRemainingBytes *int64 `json:"rebalance_remaining_bytes,omitempty"`
 
 	CapacityBytesWritten BytesByCause `json:"capacity_bytes_written"`
 	CapacityBytesRead    BytesByCause `json:"capacity_bytes_read"`

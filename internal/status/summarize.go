@@ -30,6 +30,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 		summary.addNode(node, v.nodes[index], record, now)
 	}
 	summary.addShards(v)
+	summary.addRebalanceProgress(v)
 	switch {
 	case v.control == nil:
 		summary.lowerHealth(HealthDegraded, "the control group has no leader")

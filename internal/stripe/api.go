@@ -60,7 +60,7 @@ type Stats struct {
 }
 
 // Store is shared by all shards of a node and is safe for concurrent use. All methods but
-// ChooseGeometry, ReadCached, Evict and GetStats block.
+// ChooseGeometry, ReadCached, GetGroups, Evict and GetStats block.
 type Store interface {
 	// ChooseGeometry returns the geometry for a stripe written now, or ErrTooFewNodes.
 	ChooseGeometry(cause device.Cause) (segment.Geometry, error)
@@ -85,6 +85,11 @@ type Store interface {
 	// other chunk of the segment. If there are too few such nodes it rebuilds as many as it can,
 	// and returns ErrTooFewNodes if that is none.
 	Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause) (Written, error)
+	// Move stores new copies of chunks on the nodes of moves, under write: all, or after an error none.
+	Move(layout *segment.Layout, moves []ChunkMove, write chunkstore.WriteID, cause device.Cause) (Written, error)
+	// GetGroups returns the placement groups of the present nodes. With device.CauseRebalance, ChooseGeometry
+	// and Write use them if their nodes can take chunks.
+	GetGroups() *Groups
 	// Evict drops a segment from the cache.
 	Evict(layout *segment.Layout)
 	// GetStats returns the counters.

@@ -24,6 +24,9 @@ const fullNodeLockTimeout = 250 * time.Millisecond
 func (s *store) planPlacement(layout *segment.Layout, cause device.Cause) (others, wereFull *placement, release func()) {
 	plan := func() {
 		others = s.newPlacement(layout, listPositions(layout), cause, getRackLimit(s.getMap().Nodes, chunkstore.FullPercent))
+		if cause == device.CauseRebalance {
+			others.preferGroup(s.GetGroups().getGroup(layout))
+		}
 		wereFull = others.separateFullNodes(layout.GetWidth())
 	}
 	// Stripes that competed for a node's last slot would keep it marked as full.

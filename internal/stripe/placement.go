@@ -15,6 +15,13 @@ import (
 
 func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 	nodes := s.getMap().Nodes
+	if cause == device.CauseRebalance {
+		isEligible := func(node *clustermap.Node) bool { return s.health.getWriteRank(node, cause) <= rankSlow }
+		geometry := s.GetGroups().Geometry
+		if geometry.DataCount > 0 && countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), isEligible) >= geometry.GetWidth() {
+			return geometry, nil
+		}
+	}
 	// If too few nodes are healthy, the write is a retry on those that failed.
 	for _, worstRank := range []writeRank{rankSlow, rankFailing} {
 		if geometry, isPossible := s.fitGeometry(nodes, cause, worstRank); isPossible {
@@ -87,7 +94,7 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 			candidates = append(candidates, node)
 		}
 	}
-	offset := (float64(s.Scheduler.Random()>>32) + 0.5) / (1 << 32)
+	offset := convertToOffset(s.Scheduler.Random())
 	for distance, node := range orderOnRing(candidates, layout, s.Scheduler.Random()) {
 		position := findPosition(layout, node.ID)
 		if position != anyPosition && !slices.Contains(positions, position) {
@@ -98,13 +105,19 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 		if rank == rankIneligible || position != anyPosition && cause == device.CauseRebalance {
 			continue
 		}
-		uniform := (float64(distance) + offset) / float64(len(candidates))
-		result.destinations = append(result.destinations, destination{
-			node: node, rank: rank, wasFull: s.health.wasFull(node, cause), position: position,
-			sortKey: computeSortKey(shares.getProbability(node), uniform), rackQuota: shares.getRackQuota(node),
-		})
+		added := shares.newDestination(node, (float64(distance)+offset)/float64(len(candidates)))
+		added.rank, added.wasFull, added.position = rank, s.health.wasFull(node, cause), position
+		result.destinations = append(result.destinations, added)
 	}
 	return result
+}
+
+// convertToOffset returns a number above 0 and below 1.
+func convertToOffset(random uint64) float64 { return (float64(random>>32) + 0.5) / (1 << 32) }
+
+// newDestination returns a healthy destination. uniform is described at computeSortKey.
+func (s *nodeShares) newDestination(node *clustermap.Node, uniform float64) destination {
+	return destination{node: node, position: anyPosition, sortKey: computeSortKey(s.getProbability(node), uniform), rackQuota: s.getRackQuota(node)}
 }
 
 // takeNode removes and returns the best node for position, or nil.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/segment"
 )
@@ -31,32 +32,53 @@ func orderOnRing(nodes []*clustermap.Node, layout *segment.Layout, random uint64
 	if len(nodes) == 0 {
 		return nil
 	}
+	ordered := sortOnRing(nodes, chooseRing(layout.ID))
+	var holders []int
+	for index, node := range ordered {
+		if findPosition(layout, node.ID) != anyPosition {
+			holders = append(holders, index)
+		}
+	}
+	start := int(random % uint64(len(nodes)))
+	if len(holders) > 0 {
+		start, _ = findArc(holders, len(nodes))
+	}
+	return slices.Concat(ordered[start:], ordered[:start])
+}
+
+func hashSegment(id chunkstore.SegmentID) uint64 {
+	return hashPair(uint64(id.Shard)<<32^id.Term, id.Sequence)
+}
+
+func chooseRing(id chunkstore.SegmentID) uint64 { return hashSegment(id) % ringCount }
+
+func sortOnRing(nodes []*clustermap.Node, ring uint64) []*clustermap.Node {
 	type ringEntry struct {
 		hash uint64
 		node *clustermap.Node
 	}
-	ring := hashPair(uint64(layout.ID.Shard)<<32^layout.ID.Term, layout.ID.Sequence) % ringCount
 	entries := make([]ringEntry, len(nodes))
 	for index, node := range nodes {
 		entries[index] = ringEntry{hash: hashPair(ring, uint64(node.ID)), node: node}
 	}
 	slices.SortFunc(entries, func(a, b ringEntry) int { return cmp.Compare(a.hash, b.hash) })
 	ordered := make([]*clustermap.Node, len(nodes))
-	var holders []int
 	for index, entry := range entries {
 		ordered[index] = entry.node
-		if findPosition(layout, entry.node.ID) != anyPosition {
-			holders = append(holders, index)
+	}
+	return ordered
+}
+
+// findArc returns the shortest part of a ring of nodeCount that has all of the ascending indexes.
+func findArc(indexes []int, nodeCount int) (first, length int) {
+	widestGap := 0
+	for position, index := range indexes {
+		previous := indexes[(position+len(indexes)-1)%len(indexes)]
+		if gap := (index-previous+nodeCount-1)%nodeCount + 1; gap > widestGap {
+			first, widestGap = index, gap
 		}
 	}
-	start, widestGap := int(random%uint64(len(nodes))), 0
-	for position, index := range holders {
-		previous := holders[(position+len(holders)-1)%len(holders)]
-		if gap := (index-previous+len(nodes)-1)%len(nodes) + 1; gap > widestGap {
-			start, widestGap = index, gap
-		}
-	}
-	return slices.Concat(ordered[start:], ordered[:start])
+	return first, nodeCount - widestGap + 1
 }
 
 // findPosition returns the position of the node's chunk in layout, or anyPosition.

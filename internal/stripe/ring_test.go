@@ -29,16 +29,20 @@ func placeFleetStripes(tested *store, nodes []clustermap.Node, stripeCount int) 
 			nodes[random.IntN(len(nodes))].State = clustermap.NodeDown
 			nodes[random.IntN(len(nodes))].State = clustermap.NodeDown
 		}
-		layout := &segment.Layout{Geometry: segment.Geometry{DataCount: 16, ParityCount: 3}, Chunks: make([]segment.Chunk, 19)}
-		layout.ID.Shard, layout.ID.Term, layout.ID.Sequence = clustermap.ShardID(1+number%4800), 2, uint64(number/4800)
-		destinations, _, release := tested.planPlacement(layout, device.CauseSeal)
-		release()
-		for _, write := range destinations.assignNodes(listPositions(layout)) {
-			layout.Chunks[write.position].Node = write.node.ID
-		}
-		layouts = append(layouts, layout)
+		layouts = append(layouts, placeLayout(tested, segment.Geometry{DataCount: 16, ParityCount: 3}, number))
 	}
 	return layouts
+}
+
+func placeLayout(tested *store, geometry segment.Geometry, number int) *segment.Layout {
+	layout := &segment.Layout{Geometry: geometry, Chunks: make([]segment.Chunk, geometry.GetWidth())}
+	layout.ID.Shard, layout.ID.Term, layout.ID.Sequence = clustermap.ShardID(1+number%4800), 2, uint64(number/4800)
+	destinations, _, release := tested.planPlacement(layout, device.CauseSeal)
+	release()
+	for _, write := range destinations.assignNodes(listPositions(layout)) {
+		layout.Chunks[write.position].Node = write.node.ID
+	}
+	return layout
 }
 
 // estimateLossChance returns the share of random sets of failureCount nodes that have four chunks of a stripe.

@@ -24,6 +24,7 @@ const (
 	MethodRequireCheckpoint rpc.Method = 152
 	MethodReconcile         rpc.Method = 153
 	MethodFindSegments      rpc.Method = 154
+	MethodRefreshLayouts    rpc.Method = 155
 	// MethodRelayed is what a follower makes of a protocol.MethodRelay.
 	MethodRelayed     rpc.Method = 158
 	MethodRelayedBulk            = 159 | rpc.Bulk

@@ -34,8 +34,8 @@ type Budget struct {
 	cluster   compaction.ClusterBudget
 	sealBytes int64
 	sampledAt time.Duration
-	// restagedBytes is compaction.DiskTraffic.RestagedBytes.
-	restagedBytes atomic.Int64
+	// These are the fields of compaction.DiskTraffic.
+	restagedBytes, leveledBytes atomic.Int64
 
 	mutex sync.Mutex
 	// share is the last estimate, less the jobs that were running then or have started since.
@@ -86,6 +86,7 @@ func (b *Budget) Update(s *leadership.Node, store kv.Store, sample BudgetSample)
 		return localBytes * int64(len(clusterMap.Nodes)) / int64(max(len(clusterMap.Shards), 1)) * int64(len(leaders))
 	}
 	traffic.RestagedBytes, traffic.PutBytes = b.restagedBytes.Load(), sumLogicalWritten(sample.Replicas)
+	traffic.LeveledBytes = b.leveledBytes.Load()
 	allowance, isChanged := b.cluster.Update(traffic, func() compaction.SegmentTotals { return measureSegments(sample.Replicas) }, clusterMap.Settings.ReclaimTime, s.Scheduler.Now())
 	if isChanged {
 		if err := b.store(store); err != nil {

@@ -1,4 +1,4 @@
-// Package jobs is the background work of a shard's leader: seal, compaction, free, repair, purge and split.
+// Package jobs is the background work of a shard's leader: seal, compaction, free, repair, rebalance, purge and split.
 //
 // Each job has private state, plans without I/O under the lock of the runner, and gives the runner
 // tasks. The runner has the table of limits and exclusions, and the locks of segments.

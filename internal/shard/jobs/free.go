@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -122,6 +123,8 @@ const (
 	chunkUndecided = iota
 	chunkReferenced
 	chunkOrphaned
+	// chunkReplaced is an orphan that another shard's layout may still name. It is never sent.
+	chunkReplaced
 )
 
 // Encode returns the response's slices.
@@ -131,24 +134,47 @@ func (v chunkVerdicts) Encode() [][]byte { return [][]byte{v} }
 // applied can never commit, so the answer stays true even if this leader has been deposed.
 func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 	verdicts, clusterMap := make(chunkVerdicts, len(query.ids)), r.term.Maps.GetMap()
-	return verdicts, r.term.ReadConfirmed(func() error {
+	err := r.term.ReadConfirmed(func() error {
 		r.runner.lockShared()
 		defer r.runner.unlockShared()
 		for index, id := range query.ids {
-			if r.locks.isOpen(id.Write) || id.Write.Term > r.term.Number || id.Segment.Shard != r.term.ID {
-				continue
-			}
-			if clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id) {
-				verdicts[index] = chunkOrphaned
-			}
-			if holder := r.state.FindSegment(id.Segment); holder != nil && !r.locks.isFreeable(holder) && int(id.Position) < len(holder.Layout.Chunks) {
-				if chunk := holder.Layout.Chunks[id.Position]; chunk.Node == query.node && chunk.Write == id.Write {
-					verdicts[index] = chunkReferenced
-				}
-			}
+			verdicts[index] = r.judgeChunk(id, query.node, clusterMap)
 		}
 		return nil
 	})
+	var replaced []chunkstore.SegmentID
+	for index, verdict := range verdicts {
+		if verdict == chunkReplaced {
+			replaced = append(replaced, query.ids[index].Segment)
+		}
+	}
+	final := byte(chunkOrphaned)
+	if err == nil && clusterMap.HasLevel(clustermap.Level2) && r.publishLayouts(replaced) != nil {
+		final = chunkUndecided
+	}
+	return chunkVerdicts(bytes.ReplaceAll(verdicts, []byte{chunkReplaced}, []byte{final})), err
+}
+
+// judgeChunk needs the runner's lock.
+func (r *Reclaimer) judgeChunk(id chunkstore.ChunkID, node clustermap.NodeID, clusterMap *clustermap.Map) byte {
+	if r.locks.isOpen(id.Write) || id.Write.Term > r.term.Number || id.Segment.Shard != r.term.ID {
+		return chunkUndecided
+	}
+	holder := r.state.FindSegment(id.Segment)
+	isLive := holder != nil && !r.locks.isFreeable(holder) && int(id.Position) < len(holder.Layout.Chunks)
+	isReferenced := isLive && holder.Layout.Chunks[id.Position].Node == node && holder.Layout.Chunks[id.Position].Write == id.Write
+	switch {
+	case isReferenced && !r.locks.isIdle(holder):
+		// A task may be about to replace it.
+		return chunkUndecided
+	case isReferenced:
+		return chunkReferenced
+	case !clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) || r.Checkpointer.isOrphanKept(id):
+		return chunkUndecided
+	case isLive:
+		return chunkReplaced
+	}
+	return chunkOrphaned
 }
 
 // QueryOrphans asks the leader of shard which of a node's chunks are orphans.

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/chunkstore"
@@ -26,6 +27,8 @@ type Node struct {
 	failures jobFailureLog
 	// repairLock is held during a paced rebuild.
 	repairLock *sched.Semaphore
+	// These count running tasks. No rebalance starts during a repair.
+	repairCount, rebalanceCount atomic.Int32
 }
 
 // NewNode uses defaults for limits that are 0.
@@ -54,12 +57,13 @@ type environment struct {
 // Set is the background work of one term.
 type Set struct {
 	*environment
-	Sealer    *Sealer
-	Purger    *Purger
-	Splitter  *Splitter
-	Reclaimer *Reclaimer
-	compactor *compactor
-	repairer  *repairer
+	Sealer     *Sealer
+	Purger     *Purger
+	Splitter   *Splitter
+	Reclaimer  *Reclaimer
+	Rebalancer *Rebalancer
+	compactor  *compactor
+	repairer   *repairer
 }
 
 // NewSet starts no task.
@@ -69,6 +73,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.chunks = &chunkTracker{environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}}
 	e.relocator, e.Checkpointer = &relocator{e}, &Checkpointer{environment: e}
 	j := &Set{environment: e, repairer: &repairer{e}}
+	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
 	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
 	j.compactor = &compactor{environment: e, sealer: j.Sealer, reclaimer: j.Reclaimer}
@@ -93,6 +98,7 @@ func (j *Set) Schedule() {
 	j.Reclaimer.scheduleReferenceGrowth()
 	j.repairer.scheduleRepair(clusterMap)
 	j.compactor.scheduleCompaction(clusterMap)
+	j.Rebalancer.scheduleRebalance(clusterMap)
 	j.startPrepared(jobLossMarking, func() func() error { return j.relocator.prepareLossMarking(status.LostPayloads) })
 	j.startPrepared(jobCatalogCleanup, j.catalog.PrepareCleanup)
 	j.term.Caches.Filters.RemoveIdle(j.term.Now())

@@ -53,24 +53,32 @@ func (r *repairer) scheduleLayoutRefresh(damaged []*state.Segment) {
 	r.runner.start(task{
 		kind:     jobLayoutRefresh,
 		segments: records,
-		run:      func() error { return r.refreshLayouts(records) },
+		run:      func() error { return r.refreshLayouts(records, r.narrowIfTooWide) },
 		finish:   func(error) { r.runner.postpone(jobLayoutRefresh, layoutRefreshInterval) },
 	})
 }
 
-func (r *repairer) refreshLayouts(records []state.SegmentRecord) error {
+func (r *repairer) narrowIfTooWide(record state.SegmentRecord) error {
+	if !r.isWiderThanCluster(record.Layout) {
+		return nil
+	}
+	return r.narrowSegment(record, device.CauseRepair)
+}
+
+// refreshLayouts commits the layouts that have changed, and calls onUnchanged for the others.
+func (r *repairer) refreshLayouts(records []state.SegmentRecord, onUnchanged func(state.SegmentRecord) error) error {
 	byOwner := map[clustermap.ShardID][]state.SegmentRecord{}
 	for _, record := range records {
 		byOwner[record.Layout.ID.Shard] = append(byOwner[record.Layout.ID.Shard], record)
 	}
 	var err error
 	for _, owner := range slices.Sorted(maps.Keys(byOwner)) {
-		err = errors.Join(err, r.refreshFromOwner(owner, byOwner[owner]))
+		err = errors.Join(err, r.refreshFromOwner(owner, byOwner[owner], onUnchanged))
 	}
 	return err
 }
 
-func (r *repairer) refreshFromOwner(owner clustermap.ShardID, records []state.SegmentRecord) error {
+func (r *repairer) refreshFromOwner(owner clustermap.ShardID, records []state.SegmentRecord, onUnchanged func(state.SegmentRecord) error) error {
 	ids := make([]chunkstore.SegmentID, len(records))
 	for index, record := range records {
 		ids[index] = record.Layout.ID
@@ -88,8 +96,8 @@ func (r *repairer) refreshFromOwner(owner clustermap.ShardID, records []state.Se
 	for index, layout := range layouts {
 		if !slices.Equal(layout.Chunks, records[index].Layout.Chunks) {
 			failures[index] = r.term.CommitWithRetry(&state.ReplaceChunksOperation{Layout: layout}, nil)
-		} else if r.isWiderThanCluster(layout) {
-			failures[index] = r.narrowSegment(records[index], device.CauseRepair)
+		} else {
+			failures[index] = onUnchanged(records[index])
 		}
 	}
 	return cmp.Or(failures...)

@@ -141,6 +141,29 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 	return stripes, rest
 }
 
+// listMembers returns tiles as the members of a segment.
+func listMembers(tiles []*liveTile) []segment.Tile {
+	members := make([]segment.Tile, len(tiles))
+	for index, member := range tiles {
+		members[index] = segment.Tile{Key: cmp.Or(member.partialKey, member.key), IsKeyPartial: member.partialKey != "", Size: member.size, Data: member.data}
+	}
+	return members
+}
+
+// packRest adds the rest of packStripes to its last stripe, or else gives it one with smaller chunks than
+// usual. That pads each chunk by less than a block.
+func packRest(stripes [][]*liveTile, rest []*liveTile, limits stripeLimits) ([][]*liveTile, []*liveTile) {
+	fits := func(tiles []*liveTile) bool { return segment.GetContentSize(listMembers(tiles)) <= limits.getCapacity() }
+	if last := len(stripes) - 1; last >= 0 && fits(slices.Concat(stripes[last], rest)) {
+		stripes[last] = append(stripes[last], rest...)
+		return stripes, nil
+	}
+	if len(rest) > 0 && fits(rest) {
+		return append(stripes, rest), nil
+	}
+	return stripes, rest
+}
+
 // WrittenStripe is a stripe whose chunks are durable. Its writer must pass it to finishStripe.
 type WrittenStripe struct {
 	stripe.Written
@@ -154,9 +177,8 @@ func (r *relocator) writeStripe(tiles []*liveTile, geometry segment.Geometry, ca
 		return nil, err
 	}
 	record := state.SegmentRecord{FirstKey: tiles[0].key, LastKey: tiles[0].key}
-	members := make([]segment.Tile, len(tiles))
-	for index, member := range tiles {
-		members[index] = segment.Tile{Key: cmp.Or(member.partialKey, member.key), IsKeyPartial: member.partialKey != "", Size: member.size, Data: member.data}
+	members := listMembers(tiles)
+	for _, member := range tiles {
 		record.FirstKey, record.LastKey = min(record.FirstKey, member.key), max(record.LastKey, member.key)
 	}
 	id := chunkstore.SegmentID{Shard: r.term.ID, WriteID: r.runner.openWrite()}
@@ -186,6 +208,10 @@ func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency 
 		return nil, tiles, err
 	}
 	packed, rest := packStripes(tiles, limits, func(int, int) bool { return false })
+	// In staging, tiles that have long been sealed would survive fewer failures.
+	if cause == device.CauseRebalance {
+		packed, rest = packRest(packed, rest, limits)
+	}
 	stripes = make([]*WrittenStripe, len(packed))
 	failures := make([]error, len(packed))
 	sched.RunLimited(r.term.Scheduler, len(packed), stripeWriteConcurrency, func(index int) {

@@ -98,6 +98,7 @@ func (r *repairer) startRepair(repairs []repairTask) {
 		holders[index] = found.holder
 	}
 	records := listRecords(holders)
+	r.node.repairCount.Add(1)
 	r.runner.start(task{kind: jobRepair, segments: records, run: func() error {
 		failures := make([]error, len(repairs))
 		for index, found := range repairs {
@@ -110,6 +111,7 @@ func (r *repairer) startRepair(repairs []repairTask) {
 		}
 		return cmp.Or(failures...)
 	}, finish: func(error) {
+		r.node.repairCount.Add(-1)
 		r.scheduleRepair(r.term.Maps.GetMap())
 	}})
 }
@@ -145,18 +147,19 @@ func (r *repairer) narrowSegment(record state.SegmentRecord, cause device.Cause)
 	return r.relocator.rewriteSegments([]state.SegmentRecord{record}, cause)
 }
 
-func (r *repairer) rebuildChunks(layout *segment.Layout, positions []int, cause device.Cause) error {
+// replaceChunks commits the operation that store returns with its new chunks, and returns the old ones.
+func (r *repairer) replaceChunks(layout *segment.Layout, store func(chunkstore.WriteID) (stripe.Written, state.Operation, error)) (chunksByNode, error) {
 	size := int64(layout.GetStoredBytes())
 	r.term.BackgroundMemory.Acquire(context.Background(), size, sched.Forever)
 	defer r.term.BackgroundMemory.Release(size)
 	write := r.runner.openWrite()
 	defer r.runner.closeWrite(write)
-	written, err := r.term.Stripes.Rebuild(layout, positions, write, cause)
+	written, replacement, err := store(write)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := r.term.CommitWithRetry(&state.ReplaceChunksOperation{Layout: written.Layout}, nil); err != nil {
-		return err
+	if err := r.term.CommitWithRetry(replacement, nil); err != nil {
+		return nil, err
 	}
 	r.chunks.recordPresence(written, write)
 	replaced := chunksByNode{}
@@ -164,6 +167,17 @@ func (r *repairer) rebuildChunks(layout *segment.Layout, positions []int, cause 
 		if written.Layout.Chunks[position] != chunk {
 			replaced[chunk.Node] = append(replaced[chunk.Node], layout.GetChunkID(position))
 		}
+	}
+	return replaced, nil
+}
+
+func (r *repairer) rebuildChunks(layout *segment.Layout, positions []int, cause device.Cause) error {
+	replaced, err := r.replaceChunks(layout, func(write chunkstore.WriteID) (stripe.Written, state.Operation, error) {
+		written, err := r.term.Stripes.Rebuild(layout, positions, write, cause)
+		return written, &state.ReplaceChunksOperation{Layout: written.Layout}, err
+	})
+	if err != nil {
+		return err
 	}
 	r.chunks.callNodes(replaced, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
 		// Referencing shards follow the layouts of a draining node's chunks anyway.

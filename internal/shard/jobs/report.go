@@ -63,6 +63,8 @@ type Report struct {
 	ReclaimBacklogBytes int64 `json:"reclaim_backlog_bytes"`
 	// DegradedSegmentCount counts the segments with a chunk that is missing or unreachable.
 	DegradedSegmentCount int `json:"degraded_segment_count"`
+	// RebalanceRemainingBytes is what a requested rebalance still writes. It is nil until the leader has planned it.
+	RebalanceRemainingBytes *int64 `json:"rebalance_remaining_bytes,omitempty"`
 	// DrainingChunkCount counts the chunks that are still on each draining node.
 	DrainingChunkCount map[clustermap.NodeID]int `json:"draining_chunk_count,omitempty"`
 }
@@ -93,6 +95,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		CompactionBudgetBytes: j.state.GetTotals().GetCompactionBudget(),
 		CheckpointLag:         j.Checkpointer.pacer.GetLag(),
 	}
+	report.RebalanceRemainingBytes = j.Rebalancer.getRemainingBytes(clusterMap.Settings.Rebalance)
 	if j.state.GetTotals().PinnedBytes > 0 {
 		report.IsFullyRedundant = report.IsFullyRedundant && status.MinPayloadCopies >= clustermap.PayloadCopyCount
 		report.SurvivableFailures = min(report.SurvivableFailures, max(status.MinPayloadCopies-1, 0))

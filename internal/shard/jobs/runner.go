@@ -33,6 +33,7 @@ const (
 	jobKeyFilter
 	jobLossMarking
 	jobCheckpoint
+	jobRebalance
 	jobKindCount
 )
 
@@ -56,6 +57,7 @@ var jobRules = [jobKindCount]struct {
 	jobCompaction:     {"compaction", 2, []jobKind{jobSplit}},
 	jobPurge:          {"purge", 1, []jobKind{jobSplit}},
 	jobSplit:          {"split", 1, []jobKind{jobPurge}},
+	jobRebalance:      {"rebalance", 1, []jobKind{jobSplit, jobPurge}},
 	jobCatalogCleanup: {"catalog cleanup", 1, nil},
 	jobKeyFilter:      {"key filter scan", 1, nil},
 	jobLossMarking:    {"loss marking", 1, nil},

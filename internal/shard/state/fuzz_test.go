@@ -29,6 +29,7 @@ func listSampleOperations() []Operation {
 		&RelocateOperation{Target: id, Added: []SegmentRecord{record}, Moves: []Move{{Key: key, Source: tileindex.Location{PayloadIndex: 4}}}},
 		&MapVersionOperation{Version: 7},
 		&ReplaceChunksOperation{Layout: record.Layout},
+		&MoveChunksOperation{Layout: record.Layout},
 		&RemoveSegmentsOperation{IDs: []chunkstore.SegmentID{id}},
 		&CatalogOperation{Generation: codec.CatalogGeneration(fence), Keys: []tile.RoutingKey{tile.NewCatalogKey("bucket", "slide/")}},
 		&SplitOperation{Step: StepHandOff, Target: RangeState{Keys: tile.Range{End: key}, Attempt: codec.SplitAttempt(fence)}, References: []SegmentReference{{Segment: id, ReferencingShard: 2, Bytes: 9}}},

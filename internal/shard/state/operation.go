@@ -51,6 +51,8 @@ func ReadOperation(reader *wire.Reader) Operation {
 		return readRelocateOperation(reader)
 	case replaceChunksKind:
 		return &ReplaceChunksOperation{Layout: segment.ReadLayout(reader)}
+	case moveChunksKind:
+		return &MoveChunksOperation{Layout: segment.ReadLayout(reader)}
 	case removeSegmentsKind:
 		return &RemoveSegmentsOperation{IDs: codec.ReadSlice(reader, chunkstore.ReadSegmentID)}
 	case CatalogKind:

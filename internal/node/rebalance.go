@@ -1,0 +1,13 @@
+package node
+
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/status"
+)
+
+func (n *Node) handleEstimateRebalance(accessKey string, goal clustermap.RebalanceGoal) (*status.NodeEstimate, error) {
+	if err := n.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
+		return nil, err
+	}
+	return &status.NodeEstimate{Geometry: n.Shards.Stripes.GetGroups().Geometry, Shards: n.Shards.EstimateRebalance(goal)}, nil
+}

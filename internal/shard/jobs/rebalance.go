@@ -1,0 +1,231 @@
+package jobs
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/admission"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/device"
+	"stripeseal/internal/segment"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/stripe"
+)
+
+const (
+	// maxNodeRebalanceCount bounds the tasks of all leaders of a node.
+	maxNodeRebalanceCount = 2
+	// maxSkippedStepCount bounds the steps that one search finds to be not ready.
+	maxSkippedStepCount = 64
+	// levelingPlanInterval is the pause between two searches for chunks to level.
+	levelingPlanInterval = 10 * time.Second
+	// Leveling leaves compaction a write budget of the sealed live bytes divided by levelingReserveDivisor.
+	levelingReserveDivisor = 8
+)
+
+// Rebalancer moves old stripes to the present placement groups, and widens them. It does so on an
+// operator's request, or within the write budget if fill levels are uneven. It stores nothing: a new
+// leader finds the remaining work in the layouts. See journal/rebalance.md.
+type Rebalancer struct {
+	*environment
+	repairer *repairer
+	// mode is what steps were planned for, if isPlanned.
+	mode      clustermap.Rebalance
+	isPlanned bool
+	plannedAt time.Duration
+	// steps includes those of the running task.
+	steps []rebalanceStep
+	// completedNumber is the last request that the shard has nothing left to do for.
+	completedNumber atomic.Uint64
+}
+
+// GetCompletedNumber returns the clustermap.Rebalance.Number that this leader has completed, or 0. It never blocks.
+func (r *Rebalancer) GetCompletedNumber() uint64 { return r.completedNumber.Load() }
+
+// Estimate returns the work of a request with goal.
+func (r *Rebalancer) Estimate(goal clustermap.RebalanceGoal) RebalanceEstimate {
+	return sumEstimates(r.planSteps(&goal))
+}
+
+func (r *Rebalancer) newPlanner(goal *clustermap.RebalanceGoal) rebalancePlanner {
+	return newRebalancePlanner(r.term.Stripes.GetGroups(), r.term.Maps.GetMap(), goal)
+}
+
+func (r *Rebalancer) planSteps(goal *clustermap.RebalanceGoal) []rebalanceStep {
+	r.state.RLock()
+	holders := r.state.SelectSegments((*state.Segment).IsReferenced)
+	r.state.RUnlock()
+	return r.newPlanner(goal).planSegments(holders)
+}
+
+// getRemainingBytes returns the writes that a request still needs, or nil before it is planned. The caller
+// holds the runner's lock.
+func (r *Rebalancer) getRemainingBytes(mode clustermap.Rebalance) *int64 {
+	if !mode.IsRequested || !r.isPlanned || r.mode.Number != mode.Number || !r.mode.IsRequested {
+		return nil
+	}
+	return new(sumEstimates(r.steps).WrittenBytes)
+}
+
+// scheduleRebalance starts the next task. The caller holds the runner's lock.
+func (r *Rebalancer) scheduleRebalance(clusterMap *clustermap.Map) {
+	if r.runner.countRunning(jobRebalance) > 0 {
+		return
+	}
+	mode := clusterMap.Settings.Rebalance
+	mode.IsLeveling = mode.IsLeveling && !mode.IsRequested
+	if mode != r.mode || mode.IsLeveling && len(r.steps) == 0 && r.term.Now() >= r.plannedAt+levelingPlanInterval {
+		r.mode, r.isPlanned, r.steps = mode, false, nil
+	}
+	// Until a recovery is reported, the shard may not know all the others that read its chunks.
+	if !mode.IsRequested && !mode.IsLeveling || !r.runner.canStart(jobRebalance) || !clusterMap.MayFreeOrphan(r.term.ID, 0, r.term.Number) {
+		return
+	}
+	var goal *clustermap.RebalanceGoal
+	if mode.IsRequested {
+		goal = &mode.Goal
+	}
+	switch {
+	case !r.isPlanned:
+		r.startPlanning(goal)
+	case len(r.steps) == 0 && mode.IsRequested:
+		r.completedNumber.Store(mode.Number)
+	case r.node.repairCount.Load() == 0 && r.term.Governor.GetPause(admission.Rebalance) == 0:
+		r.startSteps(clusterMap, goal)
+	}
+}
+
+func (r *Rebalancer) startPlanning(goal *clustermap.RebalanceGoal) {
+	var steps []rebalanceStep
+	r.runner.start(task{kind: jobRebalance, run: func() error {
+		steps = r.planSteps(goal)
+		return nil
+	}, finish: func(error) {
+		r.steps, r.isPlanned, r.plannedAt = steps, true, r.term.Now()
+	}})
+}
+
+// isReady reports that no task uses the segment, and that all its chunks are present. Otherwise a repair
+// or a drain goes first.
+func (r *Rebalancer) isReady(holder *state.Segment, clusterMap *clustermap.Map) bool {
+	isReady := r.locks.isIdle(holder)
+	r.chunks.visitChunks(holder.Layout, clusterMap, func(_ int, health chunkHealth) { isReady = isReady && health == chunkPresent })
+	return isReady
+}
+
+// selectBatch returns the segments of the first steps: one to move, or those whose rewrite fills a stripe.
+// It first drops the steps of segments that are gone, and puts those that are not ready last.
+func (r *Rebalancer) selectBatch(clusterMap *clustermap.Map) (holders []*state.Segment) {
+	for skippedCount := 0; holders == nil && skippedCount < min(len(r.steps), maxSkippedStepCount); {
+		holder := r.state.FindSegment(r.steps[0].id)
+		switch {
+		case holder == nil || !holder.IsReferenced():
+			r.steps = r.steps[1:]
+		case r.isReady(holder, clusterMap):
+			holders = append(holders, holder)
+		default:
+			r.steps = append(r.steps[1:], r.steps[0])
+			skippedCount++
+		}
+	}
+	if len(holders) == 0 || !r.steps[0].isRewrite() {
+		return holders
+	}
+	geometry, _ := segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
+	roomBytes := int64(segment.GetStripeCapacity(geometry, clusterMap.Settings.ChunkSize)) - r.steps[0].estimate.ReadBytes
+	for _, step := range r.steps[1:min(len(r.steps), compaction.MaxVictimCount)] {
+		holder := r.state.FindSegment(step.id)
+		roomBytes -= step.estimate.ReadBytes
+		if roomBytes < 0 || !step.isRewrite() || holder == nil || !r.isReady(holder, clusterMap) {
+			break
+		}
+		holders = append(holders, holder)
+	}
+	return holders
+}
+
+// isFunded reports whether leveling may write cost bytes.
+func (r *Rebalancer) isFunded(cost int64) bool {
+	totals, allowance := r.state.GetTotals(), r.node.Budget.getAvailable()
+	return cost <= totals.GetCompactionBudget()-totals.GetSealedLiveBytes()/levelingReserveDivisor &&
+		(cost <= allowance.Bytes || allowance.IsLoadStopped) && r.runner.countRunning(jobCompaction) == 0
+}
+
+func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.RebalanceGoal) {
+	holders := r.selectBatch(clusterMap)
+	cost := sumEstimates(r.steps[:len(holders)]).WrittenBytes
+	if len(holders) == 0 || goal == nil && !r.isFunded(cost) {
+		return
+	}
+	if r.node.rebalanceCount.Add(1) > maxNodeRebalanceCount {
+		r.node.rebalanceCount.Add(-1)
+		return
+	}
+	budgetedBytes := int64(0)
+	if goal == nil {
+		budgetedBytes = cost
+	}
+	r.node.Budget.startJob(budgetedBytes)
+	r.runner.start(task{kind: jobRebalance, segments: listRecords(holders), run: func() error {
+		return r.term.RunWithoutHandover(func() error { return r.rebalanceSegments(holders, goal) })
+	}, finish: func(err error) {
+		r.node.rebalanceCount.Add(-1)
+		r.node.Budget.finishJob(budgetedBytes)
+		if err != nil {
+			r.steps = append(r.steps, r.steps[:len(holders)]...)
+		}
+		r.steps = r.steps[len(holders):]
+		r.scheduleRebalance(r.term.Maps.GetMap())
+	}})
+}
+
+// rebalanceSegments plans again, because nodes, fill levels and layouts may have changed.
+func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clustermap.RebalanceGoal) error {
+	planner := r.newPlanner(goal)
+	var rewritten []state.SegmentRecord
+	for _, holder := range holders {
+		step := planner.planSegment(holder)
+		r.term.Governor.Reserve(admission.Rebalance, step.estimate.WrittenBytes)
+		if step.isRewrite() {
+			rewritten = append(rewritten, holder.SegmentRecord)
+		} else if len(step.moves) > 0 {
+			if err := r.moveChunks(holder.Layout, step, goal == nil); err != nil {
+				return err
+			}
+		}
+	}
+	if len(rewritten) == 0 {
+		return nil
+	}
+	if geometry, err := r.term.Stripes.ChooseGeometry(device.CauseRebalance); geometry != planner.groups.Geometry {
+		return errors.Join(err, fmt.Errorf("%w for a stripe of %d chunks", stripe.ErrTooFewNodes, planner.groups.Geometry.GetWidth()))
+	}
+	return r.relocator.rewriteSegments(rewritten, device.CauseRebalance)
+}
+
+// moveChunks frees the old chunks only once every shard that reads them has committed the new ones.
+func (r *Rebalancer) moveChunks(layout *segment.Layout, step rebalanceStep, isLeveling bool) error {
+	replaced, err := r.repairer.replaceChunks(layout, func(write chunkstore.WriteID) (stripe.Written, state.Operation, error) {
+		if !isLeveling {
+			written, err := r.term.Stripes.Move(layout, step.moves, write, device.CauseRebalance)
+			return written, &state.ReplaceChunksOperation{Layout: written.Layout}, err
+		}
+		written, err := r.term.Stripes.Move(layout, step.moves, write, device.CauseLeveling)
+		if err == nil {
+			r.node.Budget.leveledBytes.Add(step.estimate.WrittenBytes)
+		}
+		return written, &state.MoveChunksOperation{Layout: written.Layout}, err
+	})
+	if err != nil {
+		return err
+	}
+	// Otherwise the nodes of the old chunks ask about them, and FindOrphans tries again.
+	if r.publishLayouts([]chunkstore.SegmentID{layout.ID}) == nil {
+		r.chunks.freeChunks(replaced)
+	}
+	return nil
+}

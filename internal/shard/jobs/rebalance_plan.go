@@ -1,0 +1,123 @@
+package jobs
+
+import (
+	"cmp"
+	"slices"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/stripe"
+)
+
+// maxDestinationFillPercent is the fill level from which no chunk is moved to a node.
+const maxDestinationFillPercent = 90
+
+// RebalanceEstimate is the work of a rebalance. Its bytes are those of capacity disks.
+type RebalanceEstimate struct {
+	WidenedSegmentCount int   `json:"widened_segment_count"`
+	MovedSegmentCount   int   `json:"moved_segment_count"`
+	ReadBytes           int64 `json:"read_bytes"`
+	WrittenBytes        int64 `json:"written_bytes"`
+	FreedBytes          int64 `json:"freed_bytes"`
+}
+
+// Add adds other to the estimate.
+func (e *RebalanceEstimate) Add(other RebalanceEstimate) {
+	e.WidenedSegmentCount += other.WidenedSegmentCount
+	e.MovedSegmentCount += other.MovedSegmentCount
+	e.ReadBytes += other.ReadBytes
+	e.WrittenBytes += other.WrittenBytes
+	e.FreedBytes += other.FreedBytes
+}
+
+// rebalanceStep is the work on one segment: a rewrite, or moves of its chunks. The zero value is none.
+type rebalanceStep struct {
+	id       chunkstore.SegmentID
+	moves    []stripe.ChunkMove
+	estimate RebalanceEstimate
+}
+
+func (s rebalanceStep) isRewrite() bool { return s.estimate.WidenedSegmentCount > 0 }
+
+// rebalancePlanner decides what happens to each segment. It does no I/O.
+type rebalancePlanner struct {
+	groups     *stripe.Groups
+	clusterMap *clustermap.Map
+	// goal is nil for leveling, which only moves chunks, and only to emptier nodes.
+	goal            *clustermap.RebalanceGoal
+	meanFillPercent int
+}
+
+func newRebalancePlanner(groups *stripe.Groups, clusterMap *clustermap.Map, goal *clustermap.RebalanceGoal) rebalancePlanner {
+	return rebalancePlanner{groups: groups, clusterMap: clusterMap, goal: goal, meanFillPercent: clustermap.GetFillPercent(clusterMap.Nodes)}
+}
+
+// getFillPercent counts a node that is newer than the map as full.
+func (p rebalancePlanner) getFillPercent(id clustermap.NodeID) int {
+	if node := p.clusterMap.GetNode(id); node != nil {
+		return node.FillPercent
+	}
+	return 100
+}
+
+func (p rebalancePlanner) isNew(id clustermap.NodeID) bool {
+	if p.goal == nil {
+		return p.getFillPercent(id) <= p.meanFillPercent-clustermap.LevelingGap/2
+	}
+	return p.goal.FirstNewNode != 0 && id >= p.goal.FirstNewNode
+}
+
+// planSegment leaves the chunks of a shared segment to the shard that sealed it. A rewrite is the work of
+// every shard that has live tiles in it.
+func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
+	layout := holder.Layout
+	// The next checkpoint replaces its parts anyway.
+	if checkpoint.IsPart(layout.ID) {
+		return rebalanceStep{}
+	}
+	if p.goal != nil && !p.goal.KeepsGeometry && p.groups.IsNarrow(layout) {
+		if holder.LiveBytes == 0 {
+			return rebalanceStep{}
+		}
+		contentBytes := int64(holder.LiveBytes) * int64(layout.TileBytes+layout.DirectorySize) / int64(layout.TileBytes)
+		return rebalanceStep{id: layout.ID, estimate: RebalanceEstimate{
+			WidenedSegmentCount: 1, ReadBytes: contentBytes, FreedBytes: int64(holder.GetAttributedPart(layout.GetStoredBytes())),
+			WrittenBytes: contentBytes * int64(p.groups.Geometry.GetWidth()) / int64(p.groups.Geometry.DataCount),
+		}}
+	}
+	if holder.OwnerShard != 0 || !holder.IsReferenced() {
+		return rebalanceStep{}
+	}
+	moves, fillDifference := p.groups.PlanMoves(layout, p.isNew), 0
+	for _, move := range moves {
+		if p.getFillPercent(move.Node) >= maxDestinationFillPercent {
+			return rebalanceStep{}
+		}
+		fillDifference += p.getFillPercent(layout.Chunks[move.Position].Node) - p.getFillPercent(move.Node)
+	}
+	if len(moves) == 0 || p.goal == nil && fillDifference < clustermap.LevelingGap*len(moves) {
+		return rebalanceStep{}
+	}
+	size := int64(len(moves) * (layout.ChunkDataSize + chunkstore.HeaderSize))
+	return rebalanceStep{id: layout.ID, moves: moves, estimate: RebalanceEstimate{MovedSegmentCount: 1, ReadBytes: size, WrittenBytes: size, FreedBytes: size}}
+}
+
+// planSegments returns the steps in key order, so that the segments of a slide are rewritten together.
+func (p rebalancePlanner) planSegments(holders []*state.Segment) (steps []rebalanceStep) {
+	slices.SortStableFunc(holders, func(a, b *state.Segment) int { return cmp.Compare(a.FirstKey.GetLocality(), b.FirstKey.GetLocality()) })
+	for _, holder := range holders {
+		if step := p.planSegment(holder); step.estimate != (RebalanceEstimate{}) {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+func sumEstimates(steps []rebalanceStep) (total RebalanceEstimate) {
+	for _, step := range steps {
+		total.Add(step.estimate)
+	}
+	return total
+}

@@ -1,0 +1,44 @@
+package stripe
+
+import (
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
+	"stripeseal/internal/segment"
+)
+
+func (s *store) Move(layout *segment.Layout, moves []ChunkMove, write chunkstore.WriteID, cause device.Cause) (Written, error) {
+	writes := make([]chunkWrite, len(moves))
+	for index, move := range moves {
+		node := s.getMap().GetNode(move.Node)
+		if node == nil || s.health.getWriteRank(node, cause) > rankSlow {
+			return Written{}, fmt.Errorf("%w: node %d takes no chunk now", ErrTooFewNodes, move.Node)
+		}
+		writes[index] = chunkWrite{position: move.Position, node: node}
+	}
+	written, err := s.copyChunks(layout, writes, &placement{racks: newRackCounter(noRackLimit)}, write, cause)
+	// A part of the moves could exceed the limit of a rack.
+	if err != nil && written.Layout != nil {
+		s.freeChunks(written.Layout, writes)
+		return Written{}, err
+	}
+	return written, err
+}
+
+// copyChunks reads or decodes the chunks of writes, and stores them. Layout is nil if the reads fail.
+func (s *store) copyChunks(layout *segment.Layout, writes []chunkWrite, spares *placement, write chunkstore.WriteID, cause device.Cause) (Written, error) {
+	request := fetchRequest{
+		layout: layout, length: layout.ChunkDataSize, isVerified: true, priority: chunkstore.PriorityBackground, cause: cause,
+	}
+	for _, write := range writes {
+		request.targets = append(request.targets, write.position)
+	}
+	chunks, _, err := s.fetchRanges(request)
+	if err != nil {
+		return Written{}, err
+	}
+	stripe := &stripeWrite{store: s, layout: layout, chunks: slices.Collect(slices.Chunk(chunks, 1)), placement: spares, id: write, cause: cause}
+	return stripe.writeChunks(writes, 0, Immediate)
+}
