@@ -74,7 +74,7 @@ func (c *joinCommand) Run() error {
 	if err := token.Save(config.TLS.CertificateFile, config.TLS.KeyFile); err != nil {
 		return err
 	}
-	fmt.Printf("Replaced %s. The node uses it after `systemctl reload stripeseal`.\n", config.TLS.CertificateFile)
+	fmt.Printf("Replaced %s. A running node uses it within a few seconds.\n", config.TLS.CertificateFile)
 	return nil
 }
 

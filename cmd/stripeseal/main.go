@@ -31,8 +31,9 @@ type commandLine struct {
 	Recover    recoverCommand    `cmd:"" help:"Restore the groups that have lost three or more of their five SSDs."`
 	Unreadable unreadableCommand `cmd:"" help:"List the slides that have unreadable tiles."`
 	Init       initCommand       `cmd:"" help:"Create a deployed cluster and its certificates."`
-	JoinToken  joinTokenCommand  `cmd:"" help:"Print a token that adds a machine or renews its certificate."`
+	JoinToken  joinTokenCommand  `cmd:"" help:"Print a token that adds a machine or replaces its certificate."`
 	Join       joinCommand       `cmd:"" help:"Write this machine's configuration and certificate from a join token."`
+	Renew      renewCommand      `cmd:"" help:"Renew the certificates of all running nodes."`
 	Credential credentialCommand `cmd:"" help:"Create, list and revoke credentials."`
 	Token      tokenCommand      `cmd:"" help:"Print a token that lets a viewer read one prefix."`
 	Inspect    inspectCommand    `cmd:"" help:"Show the contents of a journal, a capacity disk or a segment."`

@@ -1,5 +1,5 @@
-// Package authority is a cluster's certificate authority. It issues join tokens offline, and no
-// node has its private key.
+// Package authority is a cluster's certificate authority. It issues join tokens and renews
+// certificates, and no node has its private key.
 //
 // An authority's directory holds:
 //
@@ -76,17 +76,29 @@ func createKeyPair(template *x509.Certificate, lifetime time.Duration, issuer *t
 	if err != nil {
 		return KeyPair{}, err
 	}
-	parent, signingKey := template, crypto.PrivateKey(key)
-	if issuer != nil {
-		parent, signingKey = issuer.Leaf, issuer.PrivateKey
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-maxClockSkew), time.Now().Add(lifetime)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signingKey)
+	certificate, err := signCertificate(template, lifetime, key.Public(), issuer)
 	if err != nil {
 		return KeyPair{}, err
 	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	return KeyPair{Certificate: encodeCertificate(certificate), Key: string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}))}, err
+	encodedKey, err := encodeKey(key)
+	return KeyPair{Certificate: certificate, Key: encodedKey}, err
+}
+
+func signCertificate(template *x509.Certificate, lifetime time.Duration, key crypto.PublicKey, issuer *tls.Certificate) (string, error) {
+	now := time.Now()
+	template.NotBefore, template.NotAfter = now.Add(-maxClockSkew), now.Add(lifetime)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key, issuer.PrivateKey)
+	return encodeCertificate(certificate), err
+}
+
+func newNodeTemplate() *x509.Certificate {
+	return &x509.Certificate{
+		Subject:  pkix.Name{CommonName: "Stripeseal node"},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
 }
 
 // Create writes a new authority. The directory must be missing or empty.
@@ -139,10 +151,7 @@ func (a *Authority) IssueCertificate(hosts []string, lifetime time.Duration) (Ke
 	if lifetime <= 0 {
 		return KeyPair{}, fmt.Errorf("the certificate lifetime %v must be positive", lifetime)
 	}
-	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: "Stripeseal node"},
-		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
+	template := newNodeTemplate()
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
@@ -160,7 +169,5 @@ func (a *Authority) NewDialerConfig() (*tls.Config, error) {
 		return nil, err
 	}
 	certificate, err := tls.X509KeyPair([]byte(keyPair.Certificate), []byte(keyPair.Key))
-	roots := x509.NewCertPool()
-	roots.AddCert(a.keyPair.Leaf)
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots}, err
+	return &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: a.getRoots()}, err
 }

@@ -81,6 +81,8 @@ type Config struct {
 	governor *admission.Governor
 	// drives, if not nil, has the drives of earlier starts.
 	drives *driveList
+	// listCertificates is nil in the simulation.
+	listCertificates func() []status.Certificate
 }
 
 // prepareGovernor sets governor, unless it is set or pacing is disabled.

@@ -57,6 +57,7 @@ type reloader struct {
 // start reloads at each of signals, and at each call of Reload.
 func (r *reloader) start(signals <-chan os.Signal) {
 	rpc.HandleJSON(r.endpoint, methodReload, func(string, struct{}) (ReloadResult, error) { return r.reloadAndLog() })
+	(&renewer{reloader: r}).start()
 	go func() {
 		for range signals {
 			_, _ = r.reloadAndLog()
@@ -84,7 +85,7 @@ func (r *reloader) applyFile() (result ReloadResult, err error) {
 	}
 	var pairs *keyPairs
 	if r.tlsConfigs.RPC != nil {
-		if pairs, err = config.loadKeyPairs(r.tlsConfigs.RPC.RootCAs); err != nil {
+		if pairs, err = config.TLS.loadKeyPairs(r.tlsConfigs.RPC.RootCAs, getHost(config.Address)); err != nil {
 			return result, err
 		}
 	}

@@ -58,6 +58,9 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 	if report.Control != nil && len(request.Stopped) > 0 {
 		report.PlannedVoterCount = new(n.Agent.CountPlannedVoters(request.Stopped))
 	}
+	if n.config.listCertificates != nil {
+		report.Certificates = n.config.listCertificates()
+	}
 	now, _ := n.Clock.Read()
 	report.ClockError = now.LocalError
 	if request.IncludesMap {

@@ -190,6 +190,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 		WorkMemorySize: admission.MinMemorySize + int64(p.config.CacheSize/16),
 		OnJoined:       func(maps clustermap.Source) { p.maps.Store(&maps) }, OnFailure: p.reportFailure, SetAsideStates: p.directory, Audit: p.audit,
 	}
+	config.listCertificates = tlsConfigs.listCertificates
 	if err := CheckIOErrors(config.Scheduler, endpoint, config.Seeds, p.ioErrorCount); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"stripeseal/internal/authority"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/status"
 )
 
 // TLSFiles names PEM files. The zero value disables TLS.
@@ -43,15 +44,34 @@ type TLSConfigs struct {
 }
 
 type keyPairs struct {
+	files    TLSFiles
 	node, s3 tls.Certificate
-	expiries map[string]time.Time
+	// root has issued node.
+	root *x509.Certificate
 }
 
 func (c TLSConfigs) getExpiries() map[string]time.Time {
+	expiries := map[string]time.Time{}
+	for _, loaded := range c.listCertificates() {
+		expiries[loaded.Name] = loaded.ExpiresAt
+	}
+	return expiries
+}
+
+func (c TLSConfigs) listCertificates() (certificates []status.Certificate) {
 	if c.keyPairs == nil {
 		return nil
 	}
-	return c.keyPairs.Load().expiries
+	add := func(name string, loaded *x509.Certificate) {
+		certificates = append(certificates, status.Certificate{Name: name, ExpiresAt: loaded.NotAfter, IsExpiring: authority.IsExpiring(loaded)})
+	}
+	pairs := c.keyPairs.Load()
+	add("node", pairs.node.Leaf)
+	add("ca", pairs.root)
+	if pairs.files.S3CertificateFile != "" {
+		add("s3", pairs.s3.Leaf)
+	}
+	return certificates
 }
 
 // LoadClientTLS returns a configuration that trusts the certificates in caFile, or nil without one.
@@ -76,7 +96,7 @@ func (c FileConfig) LoadTLS() (TLSConfigs, error) {
 	if config == nil {
 		return TLSConfigs{}, err
 	}
-	pairs, err := c.loadKeyPairs(config.RootCAs)
+	pairs, err := c.TLS.loadKeyPairs(config.RootCAs, getHost(c.Address))
 	if err != nil {
 		return TLSConfigs{}, err
 	}
@@ -89,23 +109,45 @@ func (c FileConfig) LoadTLS() (TLSConfigs, error) {
 	return TLSConfigs{RPC: config, S3: s3Config, keyPairs: current}, nil
 }
 
-func (c FileConfig) loadKeyPairs(roots *x509.CertPool) (*keyPairs, error) {
-	keyPair, err := tls.LoadX509KeyPair(c.TLS.CertificateFile, c.TLS.KeyFile)
+func (f TLSFiles) loadKeyPairs(roots *x509.CertPool, host string) (*keyPairs, error) {
+	keyPair, err := f.loadKeyPair()
 	if err != nil {
 		return nil, fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
 	}
-	chain, err := verifyNodeCertificate(keyPair, roots, getHost(c.Address))
-	if err != nil {
-		return nil, fmt.Errorf("tls.certificate_file must be valid under tls.ca_file as a client and as the server %s: %w", getHost(c.Address), err)
+	pairs := &keyPairs{files: f}
+	if err := pairs.setNodeKeyPair(keyPair, roots, host); err != nil {
+		return nil, err
 	}
-	pairs := &keyPairs{node: keyPair, s3: keyPair, expiries: map[string]time.Time{"node": keyPair.Leaf.NotAfter, "ca": chain[len(chain)-1].NotAfter}}
-	if c.TLS.S3CertificateFile != "" {
-		if pairs.s3, err = tls.LoadX509KeyPair(c.TLS.S3CertificateFile, c.TLS.S3KeyFile); err != nil {
+	if f.S3CertificateFile != "" {
+		if pairs.s3, err = tls.LoadX509KeyPair(f.S3CertificateFile, f.S3KeyFile); err != nil {
 			return nil, fmt.Errorf("load tls.s3_certificate_file and tls.s3_key_file: %w", err)
 		}
-		pairs.expiries["s3"] = pairs.s3.Leaf.NotAfter
 	}
 	return pairs, nil
+}
+
+// loadKeyPair takes the certificate from the key file after an interrupted renewal.
+func (f TLSFiles) loadKeyPair() (tls.Certificate, error) {
+	keyPair, err := tls.LoadX509KeyPair(f.CertificateFile, f.KeyFile)
+	if err != nil {
+		if renewed, renewedErr := tls.LoadX509KeyPair(f.KeyFile, f.KeyFile); renewedErr == nil {
+			return renewed, nil
+		}
+	}
+	return keyPair, err
+}
+
+// setNodeKeyPair fails if other nodes would refuse the certificate.
+func (p *keyPairs) setNodeKeyPair(keyPair tls.Certificate, roots *x509.CertPool, host string) error {
+	chain, err := verifyNodeCertificate(keyPair, roots, host)
+	if err != nil {
+		return fmt.Errorf("tls.certificate_file must be valid under tls.ca_file as a client and as the server %s: %w", host, err)
+	}
+	p.node, p.root = keyPair, chain[len(chain)-1]
+	if p.files.S3CertificateFile == "" {
+		p.s3 = keyPair
+	}
+	return nil
 }
 
 // OpenEndpoint returns a transport that calls other nodes with this node's permissions.

@@ -64,9 +64,10 @@ type NodeReport struct {
 	// DeviceInfos is indexed like NodeCounters.Devices.
 	DeviceInfos []DeviceInfo `json:"device_infos"`
 	// SetAside is described at Node.
-	SetAside             []string `json:"set_aside,omitempty"`
-	JournalUsedBytes     int64    `json:"journal_used_bytes"`
-	JournalCapacityBytes int64    `json:"journal_capacity_bytes"`
+	SetAside             []string      `json:"set_aside,omitempty"`
+	JournalUsedBytes     int64         `json:"journal_used_bytes"`
+	JournalCapacityBytes int64         `json:"journal_capacity_bytes"`
+	Certificates         []Certificate `json:"certificates,omitempty"`
 	// ClockError is clock.Reading.LocalError.
 	ClockError time.Duration `json:"clock_error,omitempty"`
 }

@@ -151,6 +151,8 @@ type Node struct {
 	Refusal string `json:"refusal,omitempty"`
 	// AuditFailure is the reason why the node cannot store its audit records, or empty.
 	AuditFailure string `json:"audit_failure,omitempty"`
+	// Certificates is empty without TLS.
+	Certificates []Certificate `json:"certificates,omitempty"`
 	// Devices has the SSD first, and then the capacity disks.
 	Devices []Device `json:"devices"`
 }

@@ -56,6 +56,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
 		node.ClockErrorSeconds = report.ClockError.Seconds()
 		node.SetAside, node.AuditFailure = report.SetAside, report.AuditFailure
+		node.Certificates = report.Certificates
 		node.Program, node.Refusal = report.getProgram(), report.Refusal
 	}
 	for index, counters := range record.GetTotals() {

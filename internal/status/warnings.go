@@ -40,6 +40,7 @@ func (s *Status) addWarnings() {
 	s.addDeviceWarnings()
 	s.addWearWarnings()
 	s.addClockWarnings()
+	s.addCertificateWarnings()
 }
 
 func (s *Status) addClockWarnings() {

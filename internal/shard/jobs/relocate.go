@@ -153,7 +153,9 @@ func listMembers(tiles []*liveTile) []segment.Tile {
 // packRest adds the rest of packStripes to its last stripe, or else gives it one with smaller chunks than
 // usual. That pads each chunk by less than a block.
 func packRest(stripes [][]*liveTile, rest []*liveTile, limits stripeLimits) ([][]*liveTile, []*liveTile) {
-	fits := func(tiles []*liveTile) bool { return segment.GetContentSize(listMembers(tiles)) <= limits.getCapacity() }
+	fits := func(tiles []*liveTile) bool {
+		return segment.GetContentSize(listMembers(tiles)) <= limits.getCapacity()
+	}
 	if last := len(stripes) - 1; last >= 0 && fits(slices.Concat(stripes[last], rest)) {
 		stripes[last] = append(stripes[last], rest...)
 		return stripes, nil

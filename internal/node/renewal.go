@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"stripeseal/internal/authority"
+	"stripeseal/internal/rpc"
+)
+
+// The holder of the authority's key calls the nodes. No node can ask for a certificate, and no private
+// key leaves its machine. See journal/certificate-renewal.md.
+
+// These JSON methods need a cluster-wide admin credential.
+const (
+	methodOfferKey           = 125 | rpc.Public // nothing, keyOffer
+	methodInstallCertificate = 126 | rpc.Public // the certificate in PEM, nothing
+)
+
+const (
+	renewalTimeout = 10 * time.Second
+	// keyFileCheckInterval is how often a node looks for key pairs that another program has replaced.
+	keyFileCheckInterval = 5 * time.Second
+)
+
+type keyOffer struct {
+	Certificate []byte `json:"certificate"`
+	PublicKey   []byte `json:"public_key"`
+}
+
+// Renewal is the parameters of RenewCertificate.
+type Renewal struct {
+	Authority *authority.Authority
+	// Lifetime, unless 0, replaces that of the present certificate.
+	Lifetime time.Duration
+	// IsForced also renews a certificate that is not due.
+	IsForced bool
+}
+
+// RenewCertificate gives the node at address a new key pair if its present one is due.
+func (r Renewal) RenewCertificate(ctx context.Context, transport rpc.Transport, address string) (isRenewed bool, err error) {
+	offer, err := rpc.CallJSON[keyOffer](ctx, transport, address, methodOfferKey, renewalTimeout, struct{}{})
+	if err != nil {
+		return false, err
+	}
+	current, err := x509.ParseCertificate(offer.Certificate)
+	if err != nil || !r.IsForced && !authority.IsDue(current) {
+		return false, err
+	}
+	if r.Lifetime == 0 {
+		r.Lifetime = authority.GetLifetime(current)
+	}
+	certificate, err := r.Authority.RenewCertificate(current, getHost(address), offer.PublicKey, r.Lifetime)
+	if err == nil {
+		_, err = rpc.CallJSON[struct{}](ctx, transport, address, methodInstallCertificate, renewalTimeout, certificate)
+	}
+	return err == nil, err
+}
+
+// renewer replaces the node's key pair. The reloader's mutex guards it.
+type renewer struct {
+	*reloader
+	// nextKey and nextPublicKey are offered until they are installed, so that concurrent renewals agree.
+	nextKey       string
+	nextPublicKey []byte
+}
+
+func (r *renewer) start() {
+	rpc.HandleJSON(r.endpoint, methodOfferKey, r.offerKey)
+	rpc.HandleJSON(r.endpoint, methodInstallCertificate, r.installCertificate)
+	if r.tlsConfigs.RPC != nil {
+		go r.watchKeyFiles()
+	}
+}
+
+func (r *renewer) authorize(accessKey string) error {
+	running := r.node.Load()
+	switch {
+	case running == nil:
+		return errors.New("the node does not serve yet")
+	case r.tlsConfigs.RPC == nil:
+		return errors.New("the node does not use TLS")
+	}
+	return running.Agent.AuthorizeAdmin(accessKey, "")
+}
+
+func (r *renewer) offerKey(accessKey string, _ struct{}) (offer keyOffer, err error) {
+	if err := r.authorize(accessKey); err != nil {
+		return offer, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.nextKey == "" {
+		r.nextKey, r.nextPublicKey, err = authority.GenerateKey()
+	}
+	return keyOffer{Certificate: r.tlsConfigs.keyPairs.Load().node.Leaf.Raw, PublicKey: r.nextPublicKey}, err
+}
+
+// installCertificate writes the key file first, with the certificate in it as well. A crash before the
+// second write therefore leaves a pair that loadKeyPair finds.
+func (r *renewer) installCertificate(accessKey, certificate string) (none struct{}, err error) {
+	if err := r.authorize(accessKey); err != nil {
+		return none, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	keyPair, err := tls.X509KeyPair([]byte(certificate), []byte(r.nextKey))
+	if err != nil {
+		return none, fmt.Errorf("the certificate is not for the key that the node has offered: %w", err)
+	}
+	pairs := *r.tlsConfigs.keyPairs.Load()
+	if err := pairs.setNodeKeyPair(keyPair, r.tlsConfigs.RPC.RootCAs, getHost(r.config.Address)); err != nil {
+		return none, err
+	}
+	err = replaceFile(pairs.files.KeyFile, r.nextKey+certificate, 0o600)
+	if err == nil {
+		err = replaceFile(pairs.files.CertificateFile, certificate, 0o644)
+	}
+	if err != nil {
+		return none, fmt.Errorf("the node must be able to replace its key and certificate (ReadWritePaths in its unit): %w", err)
+	}
+	r.tlsConfigs.keyPairs.Store(&pairs)
+	r.nextKey, r.nextPublicKey = "", nil
+	r.logger.Info("renewed the certificate", "expires_at", keyPair.Leaf.NotAfter)
+	return none, nil
+}
+
+// replaceFile is atomic and durable.
+func replaceFile(path, content string, mode os.FileMode) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	temporary, err := os.CreateTemp(directory.Name(), ".renewal-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temporary.Name())
+	_, err = temporary.WriteString(content)
+	if err := errors.Join(err, temporary.Chmod(mode), temporary.Sync(), temporary.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(temporary.Name(), path), directory.Sync())
+}
+
+// watchKeyFiles loads the key pairs whenever their files have changed. A pair that is invalid, as one is
+// between the writes of its two files, leaves the present one in use.
+func (r *renewer) watchKeyFiles() {
+	var loadedTimes []time.Time
+	for range time.Tick(keyFileCheckInterval) {
+		r.mutex.Lock()
+		files := r.tlsConfigs.keyPairs.Load().files
+		if times := files.getModificationTimes(); !slices.Equal(times, loadedTimes) {
+			loadedTimes = times
+			if pairs, err := files.loadKeyPairs(r.tlsConfigs.RPC.RootCAs, getHost(r.config.Address)); err == nil {
+				r.tlsConfigs.keyPairs.Store(pairs)
+			} else {
+				r.logger.Warn("cannot load the changed certificates; the earlier ones stay in use", "error", err)
+			}
+		}
+		r.mutex.Unlock()
+	}
+}
+
+// getModificationTimes leaves out the files that do not exist.
+func (f TLSFiles) getModificationTimes() (times []time.Time) {
+	for _, path := range []string{f.CertificateFile, f.KeyFile, f.S3CertificateFile, f.S3KeyFile} {
+		if info, err := os.Stat(path); err == nil {
+			times = append(times, info.ModTime())
+		}
+	}
+	return times
+}
