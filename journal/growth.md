@@ -88,3 +88,15 @@ Three things had relied on a fixed list, and were found by reading:
 **What failed.** Two paths of one file are detected by reading each new label back. At first any mismatch refused the start, and two seeds rotted a label in that
 millisecond. Only another intact label counts now. The first test of reads during a drain passed without the fix: whole-chunk reads still find the freed bytes, and only range reads notice a move.
 A drain that came with its destination in one reload started first, found no space and paused for 5 s; only the duration of a test showed it.
+
+## Limits that only years reach
+
+| Limit | Change | What remains |
+|---|---|---|
+| Joins ended at 2,048 IDs | Only nodes that are not removed count. IDs are still never reused, because disks and layouts carry them. | A removed node keeps a record of about 250 bytes in the map. |
+| All splits ended at 64 shards for each node | Both limits rise with the square of the excess, so load splits die out and size splits go on. | Shards never merge. Sequential keys in one directory leave empty shards behind, at a falling rate. |
+| A catalog record stayed if its leader failed within 5 s of the last delete, or its first put never came | The catalog's shard asks about each of its records, 1,024 a second, with the request that a purge uses. | A locality that a shard boundary cuts keeps its record: at most one for each shard. |
+
+A replicated list of due localities would have needed a new format, and still have missed the put that never came. The sweep also counts the records, which makes them part of the size limit without a stored counter.
+
+The cluster's write budget multiplied by all IDs ever given, so a fleet that had been renewed once would have allowed twice the compaction.

@@ -34,6 +34,16 @@ const (
 // IsMember reports whether the node takes chunks, now or once it is back.
 func (n *Node) IsMember() bool { return (n.State == NodeUp || n.State == NodeDown) && !n.IsDraining }
 
+// CountMembers returns the number of nodes for which IsMember is true.
+func CountMembers(nodes []Node) (count int) {
+	for index := range nodes {
+		if nodes[index].IsMember() {
+			count++
+		}
+	}
+	return count
+}
+
 // NeedsLeveling returns the next value of Rebalance.IsLeveling.
 func NeedsLeveling(nodes []Node, isLeveling bool) bool {
 	lowest, highest := 100, 0

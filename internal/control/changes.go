@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// maxNodeCount does not count removed nodes.
 	maxNodeCount = 2048
 	// maxAccessSize limits the encoded accessRecord, and all bucket pages together.
 	maxAccessSize = 1 << 20
@@ -52,6 +53,8 @@ func (s *state) findNodeByAddress(address string) *nodeRecord {
 	return nil
 }
 
+func isRemoved(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved }
+
 // planJoin admits an empty node, under the ID of its address if that is known. The change is
 // empty unless request.Replaces is the current incarnation at that address, so a delayed request
 // cannot displace a later incarnation.
@@ -63,8 +66,8 @@ func planJoin(current *state, request *joinRequest) (*delta, error) {
 		record = *known
 	case known != nil || request.Replaces != 0:
 		return changes, nil
-	case len(current.Nodes) >= maxNodeCount:
-		return nil, newInvalidError("the cluster has reached the limit of %d node IDs", maxNodeCount)
+	case len(slices.DeleteFunc(slices.Clone(current.Nodes), isRemoved)) >= maxNodeCount:
+		return nil, newInvalidError("the cluster has reached the limit of %d nodes; remove one first", maxNodeCount)
 	default:
 		record.ID = clustermap.NodeID(len(current.Nodes) + 1)
 		record.RingPosition = buildRing(current.nodeRecords).choosePosition(request.Rack)

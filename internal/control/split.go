@@ -7,9 +7,6 @@ import (
 	"stripeseal/internal/tile"
 )
 
-// maxShardsPerNode bounds the splits of a cluster.
-const maxShardsPerNode = 64
-
 // splitRequest reserves a child of Shard for each of Ranges, or, without Ranges, publishes the child
 // Shard and its siblings.
 type splitRequest struct {
@@ -75,9 +72,6 @@ func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*
 		}
 		rest.End = keys.Start
 	}
-	if len(current.shardRecords)+len(ranges) > 1+maxShardsPerNode*len(current.Nodes) {
-		return nil, newInvalidError("the cluster has reached the limit of %d shards for each node", maxShardsPerNode)
-	}
 	nodes := buildRing(current.nodeRecords)
 	for _, keys := range ranges {
 		id := clustermap.ShardID(len(current.shardRecords) + len(changes.Shards))
@@ -112,10 +106,13 @@ func (r ring) chooseHome(child clustermap.ShardID, parentHome clustermap.NodeID,
 		}
 		return 2 * homeCounts[id]
 	}
-	best := -1
+	// The stride spreads the children of equally loaded nodes. It is a prime, and must not divide the ring's length.
+	best, stride := -1, 2053
+	if len(r)%stride == 0 {
+		stride = 1
+	}
 	for offset := range r {
-		// The stride, a prime above maxNodeCount, spreads the children of equally loaded nodes.
-		index := (offset*2053 + int(child)*clustermap.VoterCount) % len(r)
+		index := (offset*stride + int(child)*clustermap.VoterCount) % len(r)
 		if node := &r[index]; node.State == clustermap.NodeUp && !node.IsDraining && (best < 0 || getRank(node.ID) < getRank(r[best].ID)) {
 			best = index
 		}

@@ -19,8 +19,7 @@ func (r *Registry) Purge(bucket, prefix string) error {
 		var localities []tile.RoutingKey
 		err := r.term.Index.Read(keys, func(index *tileindex.Reader) {
 			for isValid := index.Seek(keys.Start); isValid && len(localities) < catalogBatchCount; isValid = index.Next() {
-				_, name := index.GetKey().Split()
-				localities = append(localities, tile.NewPositionKey(bucket, name, name))
+				localities = append(localities, getLocalityOfRecord(index.GetKey()))
 				start = index.GetKey() + "\x00"
 			}
 		})

@@ -82,8 +82,9 @@ type BudgetSample struct {
 // Update gives this node's leaders their share of the cluster's budget, by shard count.
 func (b *Budget) Update(s *leadership.Node, store kv.Store, sample BudgetSample) {
 	clusterMap, traffic, leaders := sample.ClusterMap, sample.Traffic, sample.Leaders
+	memberCount := int64(clustermap.CountMembers(clusterMap.Nodes))
 	computeShare := func(localBytes int64) int64 {
-		return localBytes * int64(len(clusterMap.Nodes)) / int64(max(len(clusterMap.Shards), 1)) * int64(len(leaders))
+		return localBytes * memberCount / int64(max(len(clusterMap.Shards), 1)) * int64(len(leaders))
 	}
 	traffic.RestagedBytes, traffic.PutBytes = b.restagedBytes.Load(), sumLogicalWritten(sample.Replicas)
 	traffic.LeveledBytes = b.leveledBytes.Load()

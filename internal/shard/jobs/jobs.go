@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard/catalog"
@@ -43,15 +44,16 @@ func NewNode(scheduler sched.Scheduler, splits SplitRegistry, splitTileCount, sp
 
 // environment is the dependencies of every job. It is immutable.
 type environment struct {
-	node         *Node
-	term         *leadership.Term
-	state        state.View
-	catalog      *catalog.Registry
-	runner       *runner
-	locks        *segmentLocks
-	chunks       *chunkTracker
-	relocator    *relocator
-	Checkpointer *Checkpointer
+	node           *Node
+	term           *leadership.Term
+	state          state.View
+	catalog        *catalog.Registry
+	catalogSweeper *catalog.Sweeper
+	runner         *runner
+	locks          *segmentLocks
+	chunks         *chunkTracker
+	relocator      *relocator
+	Checkpointer   *Checkpointer
 }
 
 // Set is the background work of one term.
@@ -69,6 +71,7 @@ type Set struct {
 // NewSet starts no task.
 func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set {
 	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks()}
+	e.catalogSweeper = catalog.NewSweeper(registry, term.Now())
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
 	e.chunks = &chunkTracker{environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}}
 	e.relocator, e.Checkpointer = &relocator{e}, &Checkpointer{environment: e}
@@ -101,8 +104,18 @@ func (j *Set) Schedule() {
 	j.Rebalancer.scheduleRebalance(clusterMap)
 	j.startPrepared(jobLossMarking, func() func() error { return j.relocator.prepareLossMarking(status.LostPayloads) })
 	j.startPrepared(jobCatalogCleanup, j.catalog.PrepareCleanup)
+	j.scheduleCatalogSweep(clusterMap)
 	j.term.Caches.Filters.RemoveIdle(j.term.Now())
 	j.Splitter.scheduleSplit(clusterMap)
+}
+
+func (j *Set) scheduleCatalogSweep(clusterMap *clustermap.Map) {
+	if !j.runner.canStart(jobCatalogSweep) {
+		return
+	}
+	if run, finish := j.catalogSweeper.PrepareStep(clusterMap.Settings.ReclaimTime); run != nil {
+		j.runner.start(task{kind: jobCatalogSweep, run: run, finish: finish})
+	}
 }
 
 // StartCatalogCleanup starts the checks of localities that are due, unless one runs.

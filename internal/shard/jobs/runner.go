@@ -30,6 +30,7 @@ const (
 	jobPurge
 	jobSplit
 	jobCatalogCleanup
+	jobCatalogSweep
 	jobKeyFilter
 	jobLossMarking
 	jobCheckpoint
@@ -59,9 +60,11 @@ var jobRules = [jobKindCount]struct {
 	jobSplit:          {"split", 1, []jobKind{jobPurge}},
 	jobRebalance:      {"rebalance", 1, []jobKind{jobSplit, jobPurge}},
 	jobCatalogCleanup: {"catalog cleanup", 1, nil},
-	jobKeyFilter:      {"key filter scan", 1, nil},
-	jobLossMarking:    {"loss marking", 1, nil},
-	jobCheckpoint:     {"checkpoint", 1, nil},
+	// A removal would write the name of a purged locality to the journal again.
+	jobCatalogSweep: {"catalog sweep", 1, []jobKind{jobPurge}},
+	jobKeyFilter:    {"key filter scan", 1, nil},
+	jobLossMarking:  {"loss marking", 1, nil},
+	jobCheckpoint:   {"checkpoint", 1, nil},
 }
 
 // task is the I/O that a job has planned.

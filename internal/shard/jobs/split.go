@@ -113,7 +113,10 @@ func (s *Splitter) WaitForCopy(keys []tile.RoutingKey) { s.pacer.waitForTokens(s
 
 // scheduleSplit continues a split, or starts one that is due. The caller holds the runner's lock.
 func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
-	hotKeys := s.load.findSplitKeys(s.term.Now(), s.state.GetRange(), len(clusterMap.Nodes))
+	memberCount := clustermap.CountMembers(clusterMap.Nodes)
+	s.load.crowding = computeCrowding(len(clusterMap.Shards)+len(clusterMap.PendingShards), memberCount)
+	hotKeys := s.load.findSplitKeys(s.term.Now(), s.state.GetRange(), memberCount)
+	recordCount := s.state.GetTotals().TileCount + s.catalogSweeper.GetRecordCount()
 	if s.node.splits == nil || !s.runner.canStart(jobSplit) {
 		return
 	}
@@ -126,10 +129,9 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 		work = s.copy.run
 	case len(hotKeys) > 0:
 		work = func() error { return s.reserveChildren(hotKeys...) }
-	case s.state.GetTotals().TileCount > s.node.splitTileCount:
-		tileCount := s.state.GetTotals().TileCount
+	case float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding:
 		work = func() error {
-			middleKey, err := s.FindMiddleKey(tileCount)
+			middleKey, err := s.FindMiddleKey(recordCount)
 			if err != nil {
 				return err
 			}

@@ -17,6 +17,9 @@ const (
 	// writeLoad is the load of writing a tile, where reading one has load 1.
 	writeLoad = 5
 
+	// crowdedShardCount is the number of shards for each node from which the limits of a split rise.
+	crowdedShardCount = 64
+
 	loadWindow = 2 * time.Second
 	// A window ends early once its writes to flat directories equal flatWindowLoad at the limit. Two such
 	// windows are more than the tiles of an ordinary slide.
@@ -33,11 +36,20 @@ const (
 	slideWindowCount = 3
 )
 
+// computeCrowding returns the factor of both limits. Shards never merge, and each costs its nodes staging
+// space, so their number must grow more slowly than the load or the data, but never stop.
+func computeCrowding(shardCount, nodeCount int) float64 {
+	ratio := max(float64(shardCount)/float64(crowdedShardCount*max(nodeCount, 1)), 1)
+	return ratio * ratio
+}
+
 // loadTracker finds keys that would divide a shard's sustained load.
 type loadTracker struct {
 	// limit is the load per second above which the shard splits.
 	limit int64
 	load  atomic.Int64
+	// crowding, if above 1, multiplies limit. Only the caller of findSplitKeys uses it.
+	crowding float64
 
 	mutex       sync.Mutex
 	samples     []tile.RoutingKey
@@ -90,7 +102,7 @@ func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCoun
 	}
 	samples, previous, load := t.samples, t.candidates, float64(t.load.Swap(0))
 	t.samples, t.sampleCount, t.flatWriteCount, t.windowStart, t.candidates = nil, 0, 0, now, nil
-	windowLimit := float64(t.limit) * elapsed.Seconds()
+	windowLimit := float64(t.limit) * max(t.crowding, 1) * elapsed.Seconds()
 	if load < windowLimit || len(samples) == 0 {
 		return nil
 	}
