@@ -28,7 +28,8 @@ Weights are not enough: a stripe of ten cannot give a node more than a tenth. Th
 
 Each further stripe uses one more chunk of every oversize node and costs its parity. With fewer such nodes than parity chunks,
 narrowing raises the raw use and *lowers* the tiles that fit: eleven nodes and one of four times their size use 81% at 8+2 and 92% at
-3+2, but hold 16% fewer tiles. So stripes do not narrow there, and such a cluster is full below 85% of its raw capacity.
+3+2, but hold 16% fewer tiles. So stripes do not narrow there, and such a cluster is full below 85% of its raw capacity. Its fill level is therefore
+relative to the capacity that stripes can use; before, it refused writes without ever having warned.
 
 The cost is wear: a very uneven cluster writes up to 1.67x from the start, even if it never fills. Choosing a geometry among 600 nodes, which
 each leader does twice a second, takes 190 to 211 µs in place of 113 to 122 (three runs each, busy machine).

@@ -5,8 +5,13 @@ import (
 	"math"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
+	"stripeseal/internal/stripe"
 )
+
+// minUsableShare is the usable part of the raw capacity below which a warning names it.
+const minUsableShare = 0.95
 
 // maxCheckpointLag leaves time for the base of a largest shard.
 const maxCheckpointLag = 10 * time.Minute
@@ -25,8 +30,16 @@ func (s *Status) addWarnings() {
 			usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
 		}
 	}
-	if sizeBytes > 0 && 100*float64(usedBytes)/float64(sizeBytes) >= compaction.PressureFillPercent {
-		s.addWarning("the capacity disks are %s full; add capacity or delete tiles", FormatPercent(usedBytes, sizeBytes))
+	nodes := make([]clustermap.Node, len(s.Nodes))
+	for index := range s.Nodes {
+		nodes[index] = s.Nodes[index].Node
+	}
+	usableBytes := int64(float64(sizeBytes) * stripe.NewGroups(nodes).GetUsableShare())
+	if float64(usableBytes) < minUsableShare*float64(sizeBytes) {
+		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
+	}
+	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
+		s.addWarning("the capacity disks are %s full; add capacity or delete tiles", FormatPercent(usedBytes, usableBytes))
 	}
 	if ids := s.listNodeIDs((*Node).isLost); len(ids) > 0 {
 		s.addWarning("lost after the repair delay: %s (%d in all)", formatNodeIDs(ids), len(ids))

@@ -20,6 +20,8 @@ const candidateFactor = 4
 type Groups struct {
 	// Geometry is that of a new stripe, or zero if there are too few nodes.
 	Geometry segment.Geometry
+	// strandedShare is the part of the raw capacity that such stripes cannot use.
+	strandedShare float64
 	// nodes is the result of levelNodes.
 	nodes []clustermap.Node
 	rings [ringCount][]*clustermap.Node
@@ -65,6 +67,9 @@ func (s *store) GetGroups() *Groups {
 	return cached
 }
 
+// NewGroups is Store.GetGroups without a cache.
+func NewGroups(nodes []clustermap.Node) *Groups { return newGroups(levelNodes(nodes)) }
+
 func newGroups(nodes []clustermap.Node) *Groups {
 	g := &Groups{nodes: nodes, tables: map[segment.Geometry]*groupTable{}}
 	var members []*clustermap.Node
@@ -81,7 +86,10 @@ func newGroups(nodes []clustermap.Node) *Groups {
 	}
 	memberCount, rackLimit := countMembers(nodes), getRackLimit(nodes, chunkstore.FullPercent)
 	if widest, isPossible := segment.ChooseGeometry(memberCount, countDestinations(nodes, rackLimit, (*clustermap.Node).IsMember)); isPossible {
-		g.Geometry = newFreeSpace(nodes, (*clustermap.Node).IsMember).narrowGeometry(memberCount, widest)
+		space := newFreeSpace(nodes, (*clustermap.Node).IsMember)
+		g.Geometry = space.narrowGeometry(memberCount, widest)
+		_, _, strandedBytes := space.measureUsable(g.Geometry.GetWidth())
+		g.strandedShare = max(strandedBytes/space.totalFree, 0)
 	}
 	return g
 }
@@ -134,6 +142,10 @@ func hashGroup(ring uint64, nodes []clustermap.NodeID) (sum uint64) {
 	}
 	return sum
 }
+
+// GetUsableShare returns the part of the raw capacity that stripes can fill. It is below 1 if a few nodes are
+// larger than one chunk of every stripe.
+func (g *Groups) GetUsableShare() float64 { return 1 - g.strandedShare }
 
 // IsNarrow reports whether a new stripe has more chunks than layout, and no fewer parity chunks.
 func (g *Groups) IsNarrow(layout *segment.Layout) bool {

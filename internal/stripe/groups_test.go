@@ -51,7 +51,7 @@ func TestMovesGiveAddedNodesTheirShare(t *testing.T) {
 					totalSize += float64(nodes[index].CapacityBytes)
 				}
 				layouts := placeOldStripes(tested.(*store), nodes, growth.oldCount, stripeCount)
-				if count := applyMoves(newGroups(levelNodes(nodes[:growth.oldCount])), layouts, len(nodes)+1); count > 0 {
+				if count := applyMoves(NewGroups(nodes[:growth.oldCount]), layouts, len(nodes)+1); count > 0 {
 					t.Errorf("%d chunks move without an added node", count)
 				}
 				chunkCount := float64(stripeCount * layouts[0].GetWidth())

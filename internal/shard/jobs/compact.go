@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"stripeseal/internal/admission"
@@ -101,13 +102,13 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 	return victims, cause
 }
 
-// getFillPercent returns that of the whole cluster. The map lags, so a refused seal counts as full. The
+// getFillPercent returns that of the cluster's usable capacity. The map lags, so a refused seal counts as full. The
 // caller holds the runner's lock.
 func (c *compactor) getFillPercent(clusterMap *clustermap.Map) int {
 	if errors.Is(c.sealer.getSealError(), chunkstore.ErrFull) {
 		return 100
 	}
-	return clustermap.GetFillPercent(clusterMap.Nodes)
+	return int(math.Round(float64(clustermap.GetFillPercent(clusterMap.Nodes)) / c.term.Stripes.GetGroups().GetUsableShare()))
 }
 
 // maxFutureTime is how far a stored time may be ahead of the cluster time before it counts as unknown.
