@@ -38,6 +38,8 @@ type auditCommand struct {
 	Actions    []audit.Action  `name:"action" placeholder:"ACTION" help:"Only these actions: read, list, write, upload, delete, expire, connect, one administrative act such as purge_receipt, or admin for all of those."`
 	Outcomes   []audit.Outcome `name:"outcome" enum:"ok,unknown,not_found,failed,denied,unauthenticated" placeholder:"OUTCOME" help:"Only these outcomes: ${enum}."`
 	IsJSON     bool            `name:"json" help:"Print one JSON object on each line."`
+
+	IsDiscarding bool `name:"discard-unreadable" help:"Replace the unreadable batches of the period with gaps. Only for capacity disks that will never return."`
 }
 
 func (c *auditCommand) getFilter(now time.Time) (filter auditlog.Filter, err error) {
@@ -77,6 +79,11 @@ func (c *auditCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer endpoint.Close()
+	if c.IsDiscarding {
+		count, err := auditlog.DiscardUnreadable(ctx, connection, endpoint, addresses, filter)
+		fmt.Printf("discarded %d unreadable batches\n", count)
+		return err
+	}
 	pending, err := auditlog.FlushCluster(ctx, sched.Real{}, endpoint, addresses)
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 )
 
 // A batch is a version byte, the node's ID and a time in Unix milliseconds, and then records. Each is its
-// event and its owner, both compressed against the previous record, the milliseconds from its first event
+// event, its owner and its digests, all compressed against the previous record, the milliseconds from its first event
 // to the batch's time and to its last event, and its count.
 const batchVersion = 1
 
@@ -26,27 +26,30 @@ type Batch struct {
 func appendEvent(buffer []byte, event *Event) []byte {
 	for _, field := range [...]string{
 		string(event.Action), string(event.Outcome), string(event.Protocol), event.AccessKey, event.Bucket,
-		event.Source, event.ForwardedFor, event.Subject, event.Detail, event.Digests,
+		event.Source, event.ForwardedFor, event.Subject, event.Detail,
 	} {
 		buffer = wire.AppendBytes(buffer, field)
 	}
 	return append(wire.AppendBool(wire.AppendBool(buffer, event.IsPrefix), event.IsSummary), event.Slide...)
 }
 
-func decodeEvent(encoded string) (event Event, err error) {
-	reader := wire.NewReader([]byte(encoded))
+func decodeEvent(record storedRecord) (event Event, err error) {
+	reader := wire.NewReader([]byte(record.event))
+	if len(record.digests)%digestSize != 0 {
+		reader.Fail()
+	}
+	event.Digests = record.digests
 	event.Action, event.Outcome, event.Protocol = Action(reader.Text()), Outcome(reader.Text()), Protocol(reader.Text())
 	event.AccessKey, event.Bucket = reader.Text(), reader.Text()
 	event.Source, event.ForwardedFor, event.Subject, event.Detail = reader.Text(), reader.Text(), reader.Text(), reader.Text()
-	event.Digests = readDigests(reader)
 	event.IsPrefix, event.IsSummary, event.Slide = reader.Bool(), reader.Bool(), string(reader.Rest())
 	return event, reader.Err()
 }
 
 // storedRecord has an event from appendEvent, and times in milliseconds.
 type storedRecord struct {
-	event, owner         string
-	age, duration, count int64
+	event, owner, digests string
+	age, duration, count  int64
 }
 
 type batchEncoder struct {
@@ -60,6 +63,7 @@ func newBatchEncoder(node clustermap.NodeID, unixMilliseconds int64) *batchEncod
 
 func (e *batchEncoder) addRecord(record storedRecord) {
 	e.data = wire.AppendKey(wire.AppendKey(e.data, e.previous.event, record.event), e.previous.owner, record.owner)
+	e.data = wire.AppendKey(e.data, e.previous.digests, record.digests)
 	e.data = wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(e.data, record.age), record.duration), record.count)
 	e.previous = record
 }
@@ -78,7 +82,7 @@ func decodeStoredBatch(data []byte) (storedBatch, error) {
 	batch := storedBatch{node: clustermap.NodeID(reader.Uvarint()), time: int64(reader.Uvarint())}
 	for record := (storedRecord{}); reader.Len() > 0; {
 		record = storedRecord{
-			event: reader.Key(record.event), owner: reader.Key(record.owner),
+			event: reader.Key(record.event), owner: reader.Key(record.owner), digests: reader.Key(record.digests),
 			age: int64(reader.Uvarint()), duration: int64(reader.Uvarint()), count: int64(reader.Uvarint()),
 		}
 		batch.records = append(batch.records, record)
@@ -109,6 +113,13 @@ func (c Cut) Encode(node clustermap.NodeID, now time.Duration, wallTime time.Tim
 	return batches
 }
 
+// EncodeRecord returns the Batch.Data of one record.
+func EncodeRecord(record Record) []byte {
+	encoder, duration := newBatchEncoder(record.Node, record.LastAt.UnixMilli()), record.LastAt.Sub(record.FirstAt).Milliseconds()
+	encoder.addRecord(storedRecord{event: string(appendEvent(nil, &record.Event)), owner: record.Owner, age: duration, duration: duration, count: record.Count})
+	return encoder.data
+}
+
 // DecodeBatch returns the records of Batch.Data.
 func DecodeBatch(data []byte) ([]Record, error) {
 	stored, err := decodeStoredBatch(data)
@@ -117,7 +128,7 @@ func DecodeBatch(data []byte) ([]Record, error) {
 	}
 	records := make([]Record, len(stored.records))
 	for index, record := range stored.records {
-		event, err := decodeEvent(record.event)
+		event, err := decodeEvent(record)
 		if err != nil {
 			return nil, err
 		}

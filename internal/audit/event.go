@@ -25,16 +25,17 @@ const (
 	// ActionConnect is a connection or a request of the Go client that did not get as far as its handler.
 	ActionConnect Action = "connect"
 
-	ActionPurge        Action = "purge"
-	ActionPurgeReceipt Action = "purge_receipt"
-	ActionCreateBucket Action = "create_bucket"
-	ActionDeleteBucket Action = "delete_bucket"
-	ActionSetLifecycle Action = "set_lifecycle"
-	ActionSetCORS      Action = "set_cors"
-	ActionCloseBucket  Action = "close_bucket"
-	ActionReopenBucket Action = "reopen_bucket"
-	ActionJoinNode     Action = "join_node"
-	ActionRecover      Action = "recover"
+	ActionPurge          Action = "purge"
+	ActionPurgeReceipt   Action = "purge_receipt"
+	ActionCreateBucket   Action = "create_bucket"
+	ActionDeleteBucket   Action = "delete_bucket"
+	ActionSetLifecycle   Action = "set_lifecycle"
+	ActionSetCORS        Action = "set_cors"
+	ActionCloseBucket    Action = "close_bucket"
+	ActionReopenBucket   Action = "reopen_bucket"
+	ActionJoinNode       Action = "join_node"
+	ActionRecover        Action = "recover"
+	ActionDiscardRecords Action = "discard_records"
 	// ActionGap says that records may be missing.
 	ActionGap Action = "gap"
 	// ActionUnknown replaces a name that a caller has made up, so that the actions stay few.
@@ -45,7 +46,7 @@ const (
 var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
 	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLifecycle, ActionSetCORS,
-	ActionJoinNode, ActionRecover, ActionGap, ActionUnknown,
+	ActionJoinNode, ActionRecover, ActionDiscardRecords, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes",
 }

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +24,8 @@ const (
 	actTimeout = 500 * time.Millisecond
 
 	maxBucketLength = 63
+	// maxDetailSize, and an eighth of the largest tile, keep every record within a batch.
+	maxDetailSize = 128 << 10
 )
 
 // GetInterval returns the time over which each node aggregates the actions on tiles.
@@ -97,12 +101,16 @@ func (r *Recorder) Add(event *Event, count int) {
 // AddAct records an administrative act with its arguments, which must have no secret. If the act may
 // have had an effect, it waits briefly until the record is stored.
 func (r *Recorder) AddAct(event Event, arguments any) {
-	if r.getMap() == nil {
+	clusterMap := r.getMap()
+	if clusterMap == nil {
 		return
 	}
 	if arguments != nil {
 		detail, _ := json.Marshal(arguments) // The arguments have been sent as JSON, or are plain values.
 		event.Detail = string(detail)
+		if len(detail) > min(maxDetailSize, clusterMap.Settings.GetMaxTileSize()/8) {
+			event.Detail = fmt.Sprintf(`{"omitted_bytes":%d,"sha256":"%x"}`, len(detail), sha256.Sum256(detail))
+		}
 	}
 	r.Add(&event, 1)
 	if event.Outcome.mayHaveEffect() {

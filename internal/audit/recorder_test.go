@@ -35,7 +35,7 @@ var cutTime = time.Date(2030, 1, 31, 8, 0, 0, 0, time.UTC)
 
 func newTestRecorder(scheduler sched.Scheduler) (*Recorder, *fakeSink) {
 	sink := &fakeSink{clusterMap: clustermap.Map{
-		Settings:    clustermap.Settings{Level: clustermap.Level2},
+		Settings:    clustermap.Settings{Level: clustermap.Level2, ChunkSize: 16 << 10},
 		Credentials: map[string]clustermap.Credential{"viewer": {Owner: "clinic"}, "job": {}},
 	}}
 	recorder := NewRecorder(scheduler)
@@ -138,6 +138,24 @@ func TestLevelAndModeSelectWhatIsRecorded(t *testing.T) {
 		acts, _ := decodeCut(t, recorder.CutActs())
 		if len(accesses) != test.accessCount || len(acts) != test.actCount || sink.flushCount != test.actCount {
 			t.Errorf("%+v: %d accesses, %d acts and %d flushes", test, len(accesses), len(acts), sink.flushCount)
+		}
+	}
+}
+
+func TestLargeArgumentsAndDeepNamesFitATile(t *testing.T) {
+	recorder, sink := newTestRecorder(&manualClock{})
+	maxSize := sink.clusterMap.Settings.GetMaxTileSize()
+	recorder.AddAct(Event{Action: ActionSetCORS, Outcome: OutcomeOK}, strings.Repeat("x", maxSize))
+	if records, size := decodeCut(t, recorder.CutActs()); size > maxSize || !strings.Contains(records[0].Detail, "sha256") {
+		t.Errorf("the batch has %d bytes, and the limit of a tile is %d", size, maxSize)
+	}
+	for index := range 1000 {
+		recorder.Add(newRead("viewer", strings.Repeat("a/", 200+index%7)+fmt.Sprint(index)), 1)
+	}
+	for _, batch := range recorder.CutAccesses().Encode(1, 0, cutTime, maxSize/16) {
+		redacted, err := RedactBatch(batch.Data, "slides", strings.Repeat("a/", 100), func(string) (bool, error) { return true, nil })
+		if err != nil || redacted == nil || len(redacted) > maxSize {
+			t.Fatalf("the redacted batch has %d bytes and error %v, and the limit of a tile is %d", len(redacted), err, maxSize)
 		}
 	}
 }

@@ -4,13 +4,15 @@ import (
 	"crypto/sha256"
 	"slices"
 	"strings"
-
-	"stripeseal/internal/wire"
 )
 
 // A purge replaces the part of a name beyond its prefix with digests: one for each directory that ends
 // there, and last one for the whole name. A query that knows the name still finds the record.
-const digestSize = 6
+const (
+	digestSize = 6
+	// maxDigestCount bounds the growth of a batch. The deepest directories of a longer name get no digest.
+	maxDigestCount = 12
+)
 
 func computeDigest(bucket, name string) string {
 	digest := sha256.Sum256([]byte(bucket + "/" + name))
@@ -50,7 +52,9 @@ func (e *Event) redact(prefixLength int) {
 			digests += computeDigest(e.Bucket, e.Slide[:length])
 		}
 	}
-	e.Slide, e.Digests = e.Slide[:prefixLength], digests+e.Digests
+	digests += e.Digests
+	last := len(digests) - digestSize
+	e.Slide, e.Digests = e.Slide[:prefixLength], digests[:min(last, (maxDigestCount-1)*digestSize)]+digests[last:]
 }
 
 // RedactBatch returns Batch.Data without the names in bucket that extend prefix, and for which isDead is
@@ -62,7 +66,7 @@ func RedactBatch(data []byte, bucket, prefix string, isDead func(name string) (b
 	}
 	encoder, isChanged := newBatchEncoder(stored.node, stored.time), false
 	for _, record := range stored.records {
-		event, err := decodeEvent(record.event)
+		event, err := decodeEvent(record)
 		isRedacted := err == nil && event.Bucket == bucket && len(event.Slide) > len(prefix) && strings.HasPrefix(event.Slide, prefix)
 		if isRedacted {
 			isRedacted, err = isDead(event.Slide)
@@ -72,7 +76,7 @@ func RedactBatch(data []byte, bucket, prefix string, isDead func(name string) (b
 		}
 		if isRedacted {
 			event.redact(len(prefix))
-			record.event, isChanged = string(appendEvent(nil, &event)), true
+			record.event, record.digests, isChanged = string(appendEvent(nil, &event)), event.Digests, true
 		}
 		encoder.addRecord(record)
 	}
@@ -80,12 +84,4 @@ func RedactBatch(data []byte, bucket, prefix string, isDead func(name string) (b
 		return nil, nil
 	}
 	return encoder.data, nil
-}
-
-func readDigests(reader *wire.Reader) string {
-	digests := reader.Text()
-	if len(digests)%digestSize != 0 {
-		reader.Fail()
-	}
-	return digests
 }

@@ -90,9 +90,7 @@ func decodeResult(batch client.Result) ([]audit.Record, error) {
 	if !errors.Is(batch.Err, client.ErrLost) {
 		return nil, batch.Err
 	}
-	parsed, err := parseKey(batch.Info.Key)
-	gap := audit.Record{FirstAt: parsed.firstAt, LastAt: parsed.cutAt.Add(time.Second), Node: parsed.node, Event: gapEvent, Count: 1}
-	gap.Detail = fmt.Sprintf(`{"node":%d,"reason":"a forced recovery could not restore a batch of the node's records"}`, parsed.node)
+	gap, err := newBatchGap(batch.Info.Key, "a forced recovery could not restore a batch of the node's records")
 	return []audit.Record{gap}, err
 }
 

@@ -24,7 +24,9 @@ const (
 	maxQueueSize = 16 << 20
 	// queueEntryOverhead is the memory of a batch besides its data.
 	queueEntryOverhead = 512
-	retryInterval      = time.Second
+	// batchSizeDivisor leaves room in a tile for one large record, and for the digests that a purge adds.
+	batchSizeDivisor = 16
+	retryInterval    = time.Second
 	// levelPollInterval is how soon a Writer starts after the upgrade to feature level 2.
 	levelPollInterval = 100 * time.Millisecond
 )
@@ -113,7 +115,7 @@ func (w *Writer) cutRecords(sizeLimit int, kinds ...batchKind) (last *queuedBatc
 		}
 		records := cut()
 		now, wallTime := w.Scheduler.Now(), w.GetTime()
-		for _, batch := range records.Encode(w.NodeID, now, wallTime, w.Client.GetMaxTileSize()/8) {
+		for _, batch := range records.Encode(w.NodeID, now, wallTime, w.Client.GetMaxTileSize()/batchSizeDivisor) {
 			w.enqueue(&queuedBatch{key: formatKey(wallTime, batch.FirstAt, kind, w.NodeID, w.Scheduler.Random()), data: batch.Data})
 		}
 	}

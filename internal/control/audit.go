@@ -67,9 +67,9 @@ func listArguments(request AdminRequest) (fields map[string]any) {
 
 // auditBucketRequest is handleBucketRequest with a record. A gateway records the requests that it sends.
 func (a *Agent) auditBucketRequest(sender rpc.Sender, request protocol.BucketRequest) (protocol.MapResponse, error) {
-	response, err := a.handleBucketRequest(sender.AccessKey, request)
-	if sender.AccessKey == "" || err != nil {
-		return response, err
+	response := a.handleBucketRequest(sender.AccessKey, request)
+	if sender.AccessKey == "" {
+		return response, nil
 	}
 	event := audit.Event{
 		Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: cmp.Or(bucketActions[request.Action], audit.ActionUnknown),

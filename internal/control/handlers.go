@@ -97,7 +97,7 @@ func (a *Agent) handleGetMap(accessKey string, request protocol.GetMapRequest) (
 	return response, nil
 }
 
-func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketRequest) (response protocol.MapResponse, _ error) {
+func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketRequest) (response protocol.MapResponse) {
 	if err := a.AuthorizeAdmin(accessKey, request.Name); err != nil {
 		response.Status, response.Message = protocol.StatusDenied, err.Error()
 	} else if result, failure := a.callLeader(leaderRequest{Bucket: &request}, changeTimeout); failure != nil {
@@ -109,7 +109,7 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 			response.Map.Buckets = selectBucket(response.Map.Buckets, request.Name)
 		}
 	}
-	return response, nil
+	return response
 }
 
 func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (AdminResponse, error) {

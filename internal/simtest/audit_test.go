@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -49,6 +50,50 @@ func (r *trial) putAuditedSlide(name string, tileCount int) {
 		_, err := r.observer.client.Put(background, simcluster.Bucket, r.newTile(fmt.Sprintf("%s_files/1/%d.jpeg", name, index), 100))
 		r.Require(err)
 	}
+}
+
+// sealAuditRecords reads key and others, until their records fill stripes.
+func (r *trial) sealAuditRecords(key string) {
+	for round := range 40 {
+		keys := []string{key}
+		for range 200 {
+			keys = append(keys, fmt.Sprintf("%x/%0150x/1", round, r.random.Uint64()))
+		}
+		r.observer.client.HeadBatch(background, simcluster.Bucket, keys)
+		r.Sleep(10 * time.Second)
+	}
+}
+
+func TestOnlyUnreadableAuditRecordsCanBeDiscarded(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: enableAudit}, func(r *trial) {
+		discard := func() int {
+			count, err := auditlog.DiscardUnreadable(background, r.observer.client, r.Admin, r.GetAddresses(), auditlog.Filter{})
+			r.Require(err)
+			return count
+		}
+		r.sealAuditRecords("slide.dzi")
+		if count := discard(); count != 0 {
+			r.Fatalf("%d readable batches were discarded", count)
+		}
+		r.killAll()
+		for _, machine := range r.Machines[:3] {
+			machine.WipeCapacityDisks()
+		}
+		startIfStopped(r.Machines...)
+		r.Sleep(20 * time.Second)
+		if err := auditlog.Query(background, r.observer.client, auditlog.Filter{}, func(*audit.Record) error { return nil }); !errors.Is(err, client.ErrUnavailable) {
+			r.Fatalf("the query returned %v, expected ErrUnavailable", err)
+		}
+		discardedCount := discard()
+		r.WaitUntilHealthy()
+		if count, gapCount := r.countAudited(auditlog.Filter{Actions: []audit.Action{audit.ActionDiscardRecords}}); count == 0 || count != int64(discardedCount) || gapCount < len(r.Machines) {
+			r.Fatalf("the log has %d acts and %d gaps after %d batches were discarded", count, gapCount, discardedCount)
+		}
+		if _, gapCount := r.countAudited(auditlog.Filter{}); gapCount < len(r.Machines)+discardedCount {
+			r.Fatalf("the log has %d gaps, expected one for each crash and each of %d batches", gapCount, discardedCount)
+		}
+	})
 }
 
 func TestAuditLogSurvivesTwoMachinesAndExpires(t *testing.T) {
@@ -99,15 +144,7 @@ func TestPurgeErasesNamesFromTheAuditLogAndKeepsItsRecords(t *testing.T) {
 		}
 		r.putAuditedSlide(deadName, 4)
 		r.putAuditedSlide(liveName, 2)
-		// These records fill stripes, so that the names are sealed too.
-		for round := range 40 {
-			keys := []string{deadName + ".dzi"}
-			for range 200 {
-				keys = append(keys, fmt.Sprintf("%x/%0150x/1", round, r.random.Uint64()))
-			}
-			r.observer.client.HeadBatch(background, simcluster.Bucket, keys)
-			r.Sleep(10 * time.Second)
-		}
+		r.sealAuditRecords(deadName + ".dzi")
 		current := r.GetStatus()
 		if current.SegmentCount == 0 || current.TileCount != 6 || current.LiveBytes != 600 || current.LogicalBytesWritten != 600 || current.LogicalBytesSealed+current.StagedBytes != 600 {
 			r.Fatalf("expected a segment, and 6 tiles of 600 bytes in all: %+v", current)
