@@ -55,6 +55,8 @@ type Finder struct {
 	Addresses []string
 	// ClusterID, unless empty, excludes the disks of other clusters.
 	ClusterID string
+	// SkipsScanning leaves out the disks whose chunk headers are still being read.
+	SkipsScanning bool
 }
 
 type chunkCopy struct {
@@ -106,7 +108,7 @@ func (f *Finder) listNode(address string, shard clustermap.ShardID) (chunkstore.
 		switch {
 		case err != nil:
 			return listing, fmt.Errorf("list the chunks of %s: %w", address, err)
-		case !listing.IsScanning:
+		case !listing.IsScanning || f.SkipsScanning:
 			return listing, nil
 		case f.Scheduler.Now() > deadline:
 			return listing, fmt.Errorf("%s is still reading the chunk headers of its capacity disks; run the command again", address)
@@ -215,6 +217,19 @@ func (v *Inventory) FindNewest(keys tile.Range) (*Manifest, error) {
 		}
 	}
 	return nil, nil
+}
+
+// ReadMap returns the newest cluster map in an inventory of MapShard, and when it was current. content is nil if there is none.
+func (v *Inventory) ReadMap(secrets []string) (content []byte, exportedAt time.Time, err error) {
+	manifest, err := v.FindNewest(tile.Range{End: "\x00"})
+	if manifest == nil {
+		return nil, exportedAt, err
+	}
+	encrypted, err := manifest.ReadEncryptedMap(v.ReadPart)
+	if err == nil {
+		content, err = DecryptMap(secrets, encrypted)
+	}
+	return content, time.UnixMilli(manifest.MapTime).UTC().Truncate(time.Second), err
 }
 
 // LocateChunks returns layout with the present places of the chunks that have been repaired or moved since.

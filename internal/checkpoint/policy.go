@@ -1,10 +1,6 @@
 package checkpoint
 
-import (
-	"time"
-
-	"stripeseal/internal/segment"
-)
+import "time"
 
 // This file decides when a run is written, and what it replaces. journal/index-checkpoints.md has the costs.
 
@@ -117,11 +113,11 @@ func (p *Pacer) GetLag() time.Duration {
 }
 
 // GetAllowance returns the bytes that the next run may store, so that seals and checkpoints together stay
-// within the write budget even if keys and attributes outweigh the tiles. spentBytes is what earlier runs
-// have stored beyond SmallestRunSize each, and age the time since the last of them.
-func GetAllowance(widest segment.Geometry, logicalBytes, spentBytes int64, age time.Duration) int64 {
+// within the write budget even if keys and attributes outweigh the tiles. sealCost is the capacity bytes of a sealed
+// byte, spentBytes what earlier runs have stored beyond SmallestRunSize each, and age the time since the last of them.
+func GetAllowance(sealCost float64, logicalBytes, spentBytes int64, age time.Duration) int64 {
 	const budgetRatio, share = 1.9, 0.75
-	ratio := share * (budgetRatio - float64(widest.GetWidth())/float64(widest.DataCount))
+	ratio := share * max(budgetRatio-sealCost, 0)
 	return max(int64(ratio*float64(logicalBytes))-spentBytes, 0) + minAllowance + allowanceRate*int64(age/time.Second)
 }
 

@@ -52,6 +52,11 @@ func ImportMap(content []byte, locations map[clustermap.NodeID]Location) (*Impor
 	return &ImportedMap{current: current}, err
 }
 
+// InstallMap installs an imported map, unless this node has that version already.
+func (a *Agent) InstallMap(imported *ImportedMap) error {
+	return a.install(imported.current.getDelta(0))
+}
+
 // GetMap returns the map as it was exported.
 func (m *ImportedMap) GetMap() *clustermap.Map { return &m.current.Map }
 

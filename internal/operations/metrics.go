@@ -156,6 +156,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	output.writeGauge("cluster_dead_bytes", "Contents of deleted tiles that are not reclaimed yet.", float64(current.DeadBytes))
 	output.writeGauge("cluster_reclaim_backlog_bytes", "Dead bytes in segments that are due for compaction.", float64(current.ReclaimBacklogBytes))
 	output.writeGauge("cluster_compaction_budget_bytes", "Capacity bytes that compaction may still write.", float64(current.CompactionBudgetBytes))
+	output.writeGauge("cluster_checkpoint_lag_seconds", "Longest time for which a delete or a seal has been waiting for an index checkpoint.", current.CheckpointLagSeconds)
 	output.writeGauge("cluster_segments", "Segments.", float64(current.SegmentCount))
 	output.writeGauge("cluster_degraded_segments", "Segments with a missing or unreachable chunk: the repair backlog.", float64(current.DegradedSegmentCount))
 	output.writeGauge("cluster_draining_chunks", "Chunks that remain on draining nodes.", float64(drainingChunkCount))

@@ -8,6 +8,8 @@ import (
 
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/state"
@@ -39,6 +41,13 @@ type checkpointSearch struct {
 	// unlisted is the nodes that may have more chunks.
 	unlisted   []clustermap.NodeID
 	generation clustermap.Generation
+	// position is the end of the shard's own checkpoint, in the first term of its generation.
+	position replication.Position
+}
+
+// isNewerThan reports whether the checkpoint has entries that a copy lacks, which an old member's may for days.
+func (c *checkpointSearch) isNewerThan(surviving *Copy) bool {
+	return replication.Position{Term: surviving.GetGeneration().GetStart(), Index: surviving.Last.Index}.IsBehind(c.position)
 }
 
 // listAnswering returns the addresses of the nodes that serve or are empty.
@@ -51,12 +60,15 @@ func (s *survey) listAnswering() (addresses []string) {
 	return addresses
 }
 
-// searchCheckpoints searches the capacity disks for the groups of plan that have no other source.
+// searchCheckpoints searches the capacity disks for the shards of plan.
 func (s *survey) searchCheckpoints(finder checkpoint.Finder, plan *Plan) error {
 	finder.Addresses, finder.ClusterID = s.listAnswering(), s.clusterMap.ClusterID
-	groups := slices.DeleteFunc(slices.Clone(plan.Groups), func(group Group) bool { return group.hasSource() })
+	groups := slices.DeleteFunc(slices.Clone(plan.Groups), func(group Group) bool { return isControl(group.Shard) })
 	searches, failures := make([]checkpointSearch, len(groups)), make([]error, len(groups))
 	sched.RunLimited(finder.Scheduler, len(groups), searchConcurrency, func(index int) {
+		// A replica that has followed a leader since its node's start is not kept waiting for nodes that rebuild their slot tables.
+		group, finder := &groups[index], finder
+		finder.SkipsScanning = group.hasSource() && group.Copies[0].Age != nil
 		searches[index], failures[index] = s.searchShard(&finder, s.clusterMap.GetShard(groups[index].Shard))
 	})
 	s.searches = map[clustermap.ShardID]checkpointSearch{}
@@ -86,6 +98,9 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 		if manifest.HasRecords() {
 			search.source = CheckpointSource{Shard: candidate.ID, Head: manifest.GetHead(), Time: time.UnixMilli(manifest.Time).UTC().Truncate(time.Second)}
 		}
+		if manifest.HasRecords() && candidate == record {
+			search.position = replication.Position{Term: clustermap.GetGeneration(manifest.Term).GetStart(), Index: manifest.Index}
+		}
 		if err != nil || manifest.HasRecords() || candidate.SplitFrom == 0 {
 			return search, err
 		}
@@ -99,7 +114,7 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 func (s *survey) listUnlisted(inventory *checkpoint.Inventory) (unlisted []clustermap.NodeID) {
 	isListed := map[clustermap.NodeID]bool{}
 	for _, listing := range inventory.Listings {
-		isListed[listing.NodeID] = !listing.HasFailedDisk
+		isListed[listing.NodeID] = !listing.HasFailedDisk && !listing.IsScanning
 	}
 	for _, node := range s.clusterMap.Nodes {
 		if node.State != clustermap.NodeRemoved && !isListed[node.ID] {
@@ -129,6 +144,30 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 	// The chunks may be of generations that the map has lost.
 	group.Recovery = clustermap.Recovery{Generation: max(group.Recovery.Generation, search.generation+1), IntactUntil: search.source.Time, IsFromCheckpoint: true}
 	return ""
+}
+
+// fetchCheckpointedMap installs the map of the newest checkpoint if most nodes are gone, since those that
+// remain may have been stopped for long. It reports whether that map is newer than theirs.
+func (s *Service) fetchCheckpointedMap(answers *survey) (isNewer bool, err error) {
+	nodes := answers.clusterMap.Nodes
+	servingCount := len(slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return !answers.isServing(node.ID) }))
+	if 2*servingCount > len(nodes) {
+		return false, nil
+	}
+	finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, Addresses: answers.listAnswering(), ClusterID: s.Identity.ClusterID}
+	inventory, err := finder.ListChunks(checkpoint.MapShard)
+	if err != nil {
+		return false, err
+	}
+	content, _, err := inventory.ReadMap([]string{s.GetNodeSecret()})
+	if content == nil {
+		return false, err
+	}
+	imported, err := control.ImportMap(content, nil)
+	if err != nil || imported.GetMap().Version <= answers.clusterMap.Version {
+		return false, err
+	}
+	return true, s.Agent.InstallMap(imported)
 }
 
 // restoreShard makes this node's replica the first of a new generation, from a checkpoint.

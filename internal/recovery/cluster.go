@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/sched"
-	"stripeseal/internal/tile"
 )
 
 // After the loss of every SSD no node has a map, so none can authenticate an admin credential or coordinate.
@@ -58,23 +56,15 @@ func (c *Command) readCheckpointedMap(finder checkpoint.Finder, probes []control
 			locations[listing.NodeID], clusterID = probes[index].Location, listing.ClusterID
 		}
 	}
-	manifest, err := inventory.FindNewest(tile.Range{End: "\x00"})
+	content, exportedAt, err := inventory.ReadMap(c.NodeSecrets)
 	if err != nil {
 		return nil, nil, err
-	} else if manifest == nil {
+	} else if content == nil {
 		return nil, nil, fmt.Errorf("the capacity disks of the %d nodes that answer have no readable checkpoint of the cluster map; start all nodes, and list all of them in --nodes", len(probes))
-	}
-	encrypted, err := manifest.ReadEncryptedMap(inventory.ReadPart)
-	if err != nil {
-		return nil, nil, err
-	}
-	content, err := checkpoint.DecryptMap(c.NodeSecrets, encrypted)
-	if err != nil {
-		return nil, nil, err
 	}
 	imported, err := control.ImportMap(content, locations)
 	if err == nil {
-		imported.Time = time.UnixMilli(manifest.MapTime).UTC().Truncate(time.Second)
+		imported.Time = exportedAt
 	}
 	return imported, inventory, err
 }

@@ -53,6 +53,8 @@ type Config struct {
 	Host           *replication.Host
 	SetAsideStates SetAsideStates
 	Transport      rpc.Transport
+	// GetNodeSecret returns the secret that encrypts the map in checkpoints.
+	GetNodeSecret func() string
 	// Server takes the handlers for other nodes, and ClientServer those that authorize clients.
 	Server, ClientServer rpc.Server
 }
@@ -181,6 +183,13 @@ func (s *Service) planRecovery(isSelected func(clustermap.ShardID) bool) (*surve
 		if len(plan.Groups) == 0 {
 			return answers, plan, nil
 		} else if isLast {
+			if isControl(plan.Groups[0].Shard) {
+				if isNewer, err := s.fetchCheckpointedMap(answers); err != nil {
+					return nil, nil, fmt.Errorf("read the checkpoint of the cluster map: %w", err)
+				} else if isNewer {
+					return s.planRecovery(isSelected)
+				}
+			}
 			err := answers.searchCheckpoints(checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport}, plan)
 			return answers, answers.buildPlan(isSelected), err
 		}

@@ -52,7 +52,7 @@ type Group struct {
 	Shard clustermap.ShardID `json:"shard"`
 	// Copies is ordered from the best. A shard continues from the first.
 	Copies []Copy `json:"copies"`
-	// Checkpoint is set instead if no copy has the group's state.
+	// Checkpoint is set instead if no copy has the group's state, or none as recent.
 	Checkpoint *CheckpointSource `json:"checkpoint,omitempty"`
 	// Members is the new voters. Nodes with a copy come first.
 	Members  []clustermap.NodeID `json:"members"`
@@ -157,7 +157,10 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 			continue
 		}
 		group := s.planGroup(record, copies[record.ID], isUsable)
-		plan.Groups, plan.Unlisted = append(plan.Groups, group), clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
+		plan.Groups = append(plan.Groups, group)
+		if group.Checkpoint != nil {
+			plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
+		}
 		if group.Problem == "" {
 			plan.RaisesLevel = !s.clusterMap.HasLevel(clustermap.Level2)
 			formerMembers = append(formerMembers, record.Nodes...)
@@ -187,7 +190,7 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 	case len(copies) > 0 && copies[0].Age != nil:
 		group.Recovery.IntactUntil = s.time.Add(-*copies[0].Age).UTC().Truncate(time.Second)
 	}
-	if !group.hasSource() {
+	if search := s.searches[record.ID]; !group.hasSource() || len(copies) > 0 && search.isNewerThan(&copies[0]) {
 		group.Problem = s.planFromCheckpoint(&group, record)
 	}
 	switch {

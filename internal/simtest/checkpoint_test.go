@@ -7,17 +7,20 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/node"
 	"stripeseal/internal/recovery"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
+	"stripeseal/internal/wire"
 )
 
 // checkpointTime is how long the checkpoints of a cluster that has fallen idle may take.
@@ -423,4 +426,97 @@ func TestCheckpointCostOfATrickle(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One member was stopped before a split, new slides and deletes. It has the only SSD that survives.
+func TestCheckpointsPrevailOverAnOldMember(t *testing.T) {
+	options := simcluster.Options{ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 900 }}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		old := s.chooseMembers(1, 1)[0]
+		old.Kill()
+		s.Sleep(time.Minute)
+		s.writeSlides("later")
+		s.deleteTile("old-0/002")
+		s.WaitForStatus("a split", time.Minute, func(current *status.Status) bool { return current.ShardCount > 1 })
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		loseSSDs(slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return machine == old }))
+		old.Start()
+		s.Sleep(time.Second)
+		s.requireRecovery(true, "its checkpoint")
+		s.WaitUntilHealthy()
+		s.requireOnlyStagedLoss(stagedBytes)
+	})
+}
+
+// The power fails everywhere after a random number of the chunks of a base of several parts.
+func TestPowerFailsInMidCheckpoint(t *testing.T) {
+	options := simcluster.Options{ShardCount: 1, IsThrottled: true, Settings: clustermap.Settings{ChunkSize: 16 << 10}}
+	for _, chunkCount := range []int{1, 3, 6, 9} {
+		t.Run(fmt.Sprint(chunkCount), func(t *testing.T) {
+			runRecoveryScenario(t, options, func(s *recoveryScenario) {
+				s.putTiles(s.newTiles("more", 2000))
+				stagedBytes, undo := s.waitForCheckpoints().StagedBytes, s.allowUndo()
+				_, err := s.client.DeletePrefix(background, simcluster.Bucket, "old-0/", time.Time{})
+				s.Require(err)
+				for key := range s.allowed {
+					if strings.HasPrefix(key, "old-0/") {
+						s.allowed[key] = [][]byte{nil}
+					}
+				}
+				undo()
+				isPart := func(id chunkstore.ChunkID) bool { return checkpoint.IsPart(id.Segment) }
+				countParts := func() (count int) {
+					for _, machine := range s.Machines {
+						listing := wire.NewReader(machine.Node.Chunks.ListShard(1).EncodedIDs)
+						for listing.Len() > 0 {
+							if isPart(chunkstore.ReadChunkID(listing)) {
+								count++
+							}
+						}
+					}
+					return count
+				}
+				target, purger := countParts()+chunkCount, s.World.NewProcess()
+				purger.Go(func() { _, _ = s.Dial(purger, "purger:1").Purge(background, simcluster.Bucket, "old-0/") })
+				for countParts() < target {
+					s.Sleep(time.Millisecond)
+				}
+				purger.Kill()
+				loseSSDs(s.Machines)
+				s.requireRecovery(true, "its checkpoint")
+				s.verifyAfterUndo(stagedBytes + 200<<10) // The purge may have staged the rest of a segment.
+			})
+		})
+	}
+}
+
+// Tiles of 200 bytes have random keys and attributes of five times their size, which checkpoints cannot afford.
+func TestCheckpointsStayWithinTheWriteBudget(t *testing.T) {
+	t.Parallel()
+	simcluster.Run(t, simcluster.Options{Seed: 1, NodeCount: 12, ShardCount: 1}, func(c *simcluster.Cluster) {
+		connected := c.Initialize()
+		drawText := func() string {
+			var text []byte
+			for len(text) < 500 {
+				text = strconv.AppendUint(text, c.World.Rand.Uint64(), 36)
+			}
+			return string(text)
+		}
+		for range 40 {
+			tiles := make([]client.Tile, 500)
+			for index := range tiles {
+				tiles[index] = client.Tile{Key: drawText(), Data: make([]byte, 200), Attributes: client.Attributes{Metadata: map[string]string{"note": drawText()}}}
+			}
+			for _, result := range connected.PutBatch(background, simcluster.Bucket, tiles) {
+				c.Require(result.Err)
+			}
+			c.Sleep(time.Second)
+		}
+		if current := c.GetStatus(); current.CapacityAmplification > 2 || current.LogicalBytesSealed == 0 {
+			c.Fatalf("amplification is %.2fx: %v", current.CapacityAmplification, current.CapacityBytesWritten)
+		}
+		c.WaitForStatus("a warning", 15*time.Minute, func(current *status.Status) bool {
+			return slices.ContainsFunc(current.Warnings, func(warning string) bool { return strings.Contains(warning, "checkpoint lags") })
+		})
+	})
 }

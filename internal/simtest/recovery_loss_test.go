@@ -12,6 +12,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
@@ -42,9 +43,9 @@ func (s *recoveryScenario) countChunks() (count int) {
 	return count
 }
 
-// The two survivors were down while a slide was sealed and a tile was deleted.
+// The two survivors were down while a slide was sealed and a tile was deleted. At level 1, no checkpoint has that either.
 func TestChunksOfLostEntriesStayUntilTheReport(t *testing.T) {
-	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1}, func(s *recoveryScenario) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(s *recoveryScenario) {
 		stagedBytes, members := s.GetStatus().StagedBytes, s.chooseMembers(1, 5)
 		survivors, lost := members[:2], members[2:]
 		for _, machine := range survivors {

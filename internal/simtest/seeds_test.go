@@ -32,7 +32,7 @@ const (
 // expectedEvents must each occur in any range of completeSeedCount. A shorter range that has seeds 1 to
 // defaultSeedCount is extended until they have, because any change of the product redraws all schedules.
 var expectedEvents = []string{
-	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge",
+	"wrote chunks for seal", "wrote chunks for compaction", "wrote chunks for repair", "wrote chunks for rebalance", "wrote chunks for purge", "wrote chunks for checkpoint",
 	"shard has split", "split into several parts", "finished a job: catalog cleanup", "finished a job: restage", "finished a job: layout refresh",
 	"finished a job: compaction", "installed a snapshot", "destroyed a removed replica", "freed orphan chunks",
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
@@ -110,6 +110,9 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		}
 		load.stop()
 		r.Sleep(max(maxMessageDelay, r.lastDeliveryAt-r.World.Now()))
+		if seed%4 == 1 {
+			r.verifyCheckpoints()
+		}
 		r.verifyCluster()
 	})
 }

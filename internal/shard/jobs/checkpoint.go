@@ -146,7 +146,8 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 		if now, _ := c.term.Clock.Read(); previous.HasRecords() {
 			age = max(now.Timestamp.Sub(time.UnixMilli(previous.Time)), 0)
 		}
-		plan.allowance = checkpoint.GetAllowance(geometry, max(totals.LogicalWritten, totals.LiveBytes), status.SpentBytes, age)
+		sealCost := max(totals.Ledger.GetSealCost(), float64(geometry.GetWidth())/float64(geometry.DataCount))
+		plan.allowance = checkpoint.GetAllowance(sealCost, max(totals.LogicalWritten, totals.LiveBytes), status.SpentBytes, age)
 	}
 	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= 2*c.sumPartBytes()/3
 	return plan

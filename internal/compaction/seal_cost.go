@@ -1,0 +1,11 @@
+package compaction
+
+// GetSealCost returns the capacity bytes that recent seals have written for each logical byte, or 0 without any.
+func (l *Ledger) GetSealCost() float64 {
+	var logicalBytes, sealBytes int64
+	for _, past := range l.intervals[:l.count] {
+		logicalBytes += past.logicalBytes
+		sealBytes += past.sealBytes
+	}
+	return float64(sealBytes) / float64(max(logicalBytes, 1))
+}
