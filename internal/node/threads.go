@@ -6,11 +6,13 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"stripeseal/internal/rpc"
 )
 
 // With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
 // cost of a cached read. A node that serves many reads and hardly any writes therefore gives up the
-// threads that it does not need. Writes need them for their bursts and their syncs.
+// threads that it does not need. Writes need them for their bursts and their syncs, and large reads for their copies.
 // See journal/cached-reads.md.
 const (
 	threadInterval = 100 * time.Millisecond
@@ -25,16 +27,19 @@ const (
 	minReducedCPU = 0.5
 	// maxReducedWriteRate is in bytes a second to all devices, of about 20 puts.
 	maxReducedWriteRate = 400 << 10
+	// maxReducedCopyRate is in bytes a second of large responses. Its threads would wait for each other
+	// well below maxThreadUtilization. See journal/large-objects.md.
+	maxReducedCopyRate = 100 << 20
 	// Staging moves between nodes from one slide to the next, and chunks reach each node only now and
 	// then, so this many intervals must have no writes.
 	writeIntervalCount = 4
 )
 
 // chooseThreadCount takes the cores that the process has used in the last interval, which ran with
-// current threads, and the highest recent rate of its device writes.
-func chooseThreadCount(current, limit int, usedCPU, writeRate float64) int {
+// current threads, the highest recent rate of its device writes, and its rate of large responses.
+func chooseThreadCount(current, limit int, usedCPU, writeRate, copyRate float64) int {
 	switch {
-	case writeRate > maxReducedWriteRate, usedCPU < minReducedCPU/2, usedCPU < minReducedCPU && current == limit:
+	case writeRate > maxReducedWriteRate, copyRate > maxReducedCopyRate, usedCPU < minReducedCPU/2, usedCPU < minReducedCPU && current == limit:
 		return limit
 	case usedCPU > maxThreadUtilization*float64(current):
 		return min(current*3/2, limit)
@@ -58,7 +63,8 @@ func adaptThreadCount(running *Node) {
 		elapsed := usage.time.Sub(previous.time).Seconds()
 		copy(writeRates[1:], writeRates[:])
 		writeRates[0] = float64(usage.writtenBytes-previous.writtenBytes) / elapsed
-		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, slices.Max(writeRates[:]))
+		copyRate := float64(usage.copiedBytes-previous.copiedBytes) / elapsed
+		chosen := chooseThreadCount(current, limit, (usage.cpuTime-previous.cpuTime).Seconds()/elapsed, slices.Max(writeRates[:]), copyRate)
 		if previous = usage; chosen != current {
 			current = chosen
 			runtime.GOMAXPROCS(current)
@@ -70,12 +76,14 @@ type processUsage struct {
 	time         time.Time
 	cpuTime      time.Duration
 	writtenBytes int64
+	copiedBytes  int64
 }
 
 func sampleUsage(running *Node) processUsage {
 	var resources syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources) // Fails only for invalid arguments.
 	usage := processUsage{time: time.Now(), cpuTime: time.Duration(resources.Utime.Nano() + resources.Stime.Nano())}
+	usage.copiedBytes = rpc.GetLargeResponseBytes()
 	for _, counters := range running.GetDeviceCounters() {
 		for _, size := range counters.Written {
 			usage.writtenBytes += size

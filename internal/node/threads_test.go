@@ -21,8 +21,13 @@ func TestChooseThreadCount(t *testing.T) {
 		{"saturated near the limit", 6, limit, 5.9, 0},
 		{"writes", 2, limit, 1, 6 << 20},
 	} {
-		if chosen := chooseThreadCount(test.current, limit, test.usedCPU, test.writeRate); chosen != test.expected {
+		if chosen := chooseThreadCount(test.current, limit, test.usedCPU, test.writeRate, 0); chosen != test.expected {
 			t.Errorf("%s: chose %d threads, expected %d", test.name, chosen, test.expected)
+		}
+	}
+	for copyRate, expected := range map[float64]int{20 << 20: 2, 1 << 30: limit} {
+		if chosen := chooseThreadCount(2, limit, 1.5, 0, copyRate); chosen != expected {
+			t.Errorf("chose %d threads at %v bytes a second of large responses, expected %d", chosen, copyRate, expected)
 		}
 	}
 }

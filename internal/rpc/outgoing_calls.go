@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"fmt"
+	"sync/atomic"
 	"time"
 )
 
@@ -129,7 +130,16 @@ func (c *outgoingConnection) inspectFrame(header frameHeader, body []byte) {
 	}
 }
 
+// largeResponseBytes counts for the whole process.
+var largeResponseBytes atomic.Int64
+
+// GetLargeResponseBytes returns the bytes that the process has received in responses of over 64 KiB.
+func GetLargeResponseBytes() int64 { return largeResponseBytes.Load() }
+
 func (c *outgoingConnection) receiveFrame(header frameHeader, body []byte) {
+	if len(body) > readBufferSize {
+		largeResponseBytes.Add(int64(len(body)))
+	}
 	switch call := c.takeAnsweredCall(header); {
 	case call == nil:
 	case call.isBorrowed && len(body) > readBufferSize:
