@@ -31,6 +31,8 @@ type Iterator interface {
 	// Find returns the value of exactly key, using Bloom filters. It is fastest for ascending
 	// keys. Next is not valid after it.
 	Find(key []byte) (value []byte, isFound bool)
+	// SetSpan replaces the span, and unsets the position. That is cheaper than a new iterator, and keeps the state.
+	SetSpan(span Span)
 	SeekGE(key []byte) bool
 	Next() bool
 	Key() []byte

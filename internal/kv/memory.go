@@ -228,6 +228,11 @@ func (i *memoryIterator) Find(key []byte) ([]byte, bool) {
 	return i.value, true
 }
 
+func (i *memoryIterator) SetSpan(span Span) {
+	i.span = Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End)}
+	i.moveTo(nil)
+}
+
 func (i *memoryIterator) SeekGE(key []byte) bool {
 	if bytes.Compare(key, i.span.Start) < 0 {
 		key = i.span.Start

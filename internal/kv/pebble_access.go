@@ -16,12 +16,21 @@ func (p *Pebble) openIterator(reader pebble.Reader, span Span) (Iterator, error)
 		return nil, p.classifyError(err)
 	}
 	opened := &pebbleIterator{store: p, iterator: iterator}
-	bounds := append(append(opened.bounds[:0], span.Start...), span.End...)
-	opened.span.Start = bounds[:len(span.Start)]
-	if span.End != nil {
-		opened.span.End = bounds[len(span.Start):]
-	}
+	opened.copySpan(span)
 	return opened, nil
+}
+
+func (i *pebbleIterator) copySpan(span Span) {
+	bounds := append(append(i.bounds[:0], span.Start...), span.End...)
+	i.span = Span{Start: bounds[:len(span.Start)]}
+	if span.End != nil {
+		i.span.End = bounds[len(span.Start):]
+	}
+}
+
+func (i *pebbleIterator) SetSpan(span Span) {
+	i.iterator.SetBounds(span.Start, span.End)
+	i.copySpan(span)
 }
 
 // pebbleIterator keeps the first error, because Pebble clears it at each seek.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"strings"
 
 	"stripeseal/internal/clustermap"
@@ -30,7 +31,7 @@ func newTileScan(bucket string, selection protocol.Selection) keyScan {
 
 // scanKeys calls visit for each key of scan in this shard, with the index positioned at it. visit
 // returns the least key to continue from, or "" for the next key, or isFull to stop before this key.
-func scanKeys(source tileindex.Index, sender caller, scan keyScan, visit func(index *tileindex.Reader, key string) (skipTo string, isFull bool)) (protocol.Cursor, error) {
+func scanKeys(source tileindex.Source, sender caller, scan keyScan, visit func(index *tileindex.Reader, key string) (skipTo string, isFull bool)) (protocol.Cursor, error) {
 	var cursor protocol.Cursor
 	keys := tile.Range{Start: scan.base + tile.RoutingKey(max(scan.prefix, scan.from)), End: tile.GetPrefixEnd(scan.base + tile.RoutingKey(scan.prefix))}
 	if keys.Start >= keys.End {
@@ -69,16 +70,15 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 		}
 	}
 	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections)), HasLocations: request.HasLocations}
-	err := r.term.ReadInRange(sender.keys, func() (err error) {
-		remainingCount := protocol.MaxScanCount
-		for index, selection := range request.Selections {
-			response.Pages[index], err = r.scanSelection(sender, request, selection, min(request.Limit, remainingCount))
-			if err != nil {
-				return err
-			}
-			remainingCount -= len(response.Pages[index].Items)
+	err := r.term.ReadInRange(sender.keys, func() error {
+		if len(request.Selections) <= tileindex.MaxGapCount/2 {
+			return scanSelections(r.term.Index, &r.term.Caches.Gaps, sender, request, response.Pages)
 		}
-		return nil
+		var scanErr error
+		err := r.term.Index.Read(tileindex.AllKeys, func(shared *tileindex.Reader) {
+			scanErr = scanSelections(shared, nil, sender, request, response.Pages)
+		})
+		return cmp.Or(scanErr, err)
 	})
 	if err == nil {
 		r.cleanEmptyLocalities(request, response)
@@ -102,17 +102,29 @@ func (r *tileReader) cleanEmptyLocalities(request *protocol.ScanRequest, respons
 	}
 }
 
-func (r *tileReader) scanSelection(sender caller, request *protocol.ScanRequest, selection protocol.Selection, limit int) (page protocol.Page, err error) {
-	scan := newTileScan(request.Bucket, selection)
-	if len(request.Selections) <= tileindex.MaxGapCount/2 {
-		scan.gaps = &r.term.Caches.Gaps
+// scanSelections sets one of pages for each selection. gaps may be nil.
+func scanSelections(source tileindex.Source, gaps *tileindex.GapCache, sender caller, request *protocol.ScanRequest, pages []protocol.Page) (err error) {
+	remainingCount := protocol.MaxScanCount
+	for index, selection := range request.Selections {
+		scan := newTileScan(request.Bucket, selection)
+		scan.gaps = gaps
+		pages[index], err = scanPage(source, sender, scan, len(selection.Prefix), request.Delimiter, min(request.Limit, remainingCount))
+		if err != nil {
+			return err
+		}
+		remainingCount -= len(pages[index].Items)
 	}
-	page.Cursor, err = scanKeys(r.term.Index, sender, scan, func(index *tileindex.Reader, key string) (string, bool) {
+	return nil
+}
+
+// scanPage folds the keys that have delimiter after their first prefixLength bytes.
+func scanPage(source tileindex.Source, sender caller, scan keyScan, prefixLength int, delimiter string, limit int) (page protocol.Page, err error) {
+	page.Cursor, err = scanKeys(source, sender, scan, func(index *tileindex.Reader, key string) (string, bool) {
 		if len(page.Items) >= limit {
 			return "", true
 		}
-		if offset := strings.Index(key[len(selection.Prefix):], request.Delimiter); request.Delimiter != "" && offset >= 0 {
-			commonPrefix := key[:len(selection.Prefix)+offset+len(request.Delimiter)]
+		if offset := strings.Index(key[prefixLength:], delimiter); delimiter != "" && offset >= 0 {
+			commonPrefix := key[:prefixLength+offset+len(delimiter)]
 			page.Items = append(page.Items, protocol.Item{Key: commonPrefix, IsCommonPrefix: true})
 			if end := tile.GetPrefixEnd(commonPrefix); end != "" {
 				return end, false

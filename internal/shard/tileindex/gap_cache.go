@@ -38,8 +38,8 @@ func (g *gap) trim(records []Record) {
 }
 
 // ReadFirst is index.Read with a reader at the first entry of keys, which is bounded. It does not call read
-// if there is none. A nil receiver skips nothing.
-func (c *GapCache) ReadFirst(index Index, keys tile.Range, read func(reader *Reader)) error {
+// if there is none. A nil receiver skips nothing. Any other needs an Index, which sees the current state.
+func (c *GapCache) ReadFirst(index Source, keys tile.Range, read func(reader *Reader)) error {
 	var started *gap
 	if c != nil {
 		keys.Start, started = c.beginSeek(keys)

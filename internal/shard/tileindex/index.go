@@ -101,6 +101,7 @@ var AllKeys = tile.Range{}
 
 // Reader reads one state of the index. Its results count only if Read returns nil.
 type Reader struct {
+	id       clustermap.ShardID
 	iterator kv.Iterator
 	key      []byte
 	err      error
@@ -123,9 +124,21 @@ func (x Index) Read(keys tile.Range, read func(index *Reader)) error {
 	if err != nil {
 		return err
 	}
-	index := &Reader{iterator: iterator, key: codec.GetRecordKey(x.id, codec.IndexRecordKind)}
+	index := &Reader{id: x.id, iterator: iterator, key: codec.GetRecordKey(x.id, codec.IndexRecordKind)}
 	read(index)
 	return errors.Join(index.err, iterator.Close())
+}
+
+// Source is an Index, or a Reader that many small reads share.
+type Source interface {
+	Read(keys tile.Range, read func(index *Reader)) error
+}
+
+// Read is Index.Read in the state that r sees. It limits r to keys.
+func (r *Reader) Read(keys tile.Range, read func(index *Reader)) error {
+	r.iterator.SetSpan(codec.GetIndexSpan(r.id, keys))
+	read(r)
+	return r.err
 }
 
 // FindValue returns a value that is valid until the reader's next call.
