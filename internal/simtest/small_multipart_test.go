@@ -29,6 +29,10 @@ func TestSmallMultipartUploadsAreSealedOnce(t *testing.T) {
 			}
 			r.Sleep(5 * time.Second)
 			after := r.GetStatus()
+			objectCount := int64(totalSize / size)
+			if tileCount, written := after.TileCount-before.TileCount, after.LogicalBytesWritten-before.LogicalBytesWritten; tileCount != objectCount || written != objectCount*int64(size) {
+				r.Fatalf("%d objects of %d bytes count as %d tiles and %d logical bytes", objectCount, size, tileCount, written)
+			}
 			sealedSize := totalSize - (after.StagedBytes - before.StagedBytes)
 			amplification := float64(after.CapacityBytesWritten["seal"]-before.CapacityBytesWritten["seal"]) / float64(sealedSize)
 			if amplification < 1.2 || amplification > 1.5 {

@@ -89,7 +89,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		IsFull:                j.Sealer.isFull(),
 		LogicalBytesWritten:   j.state.GetTotals().LogicalWritten,
 		LogicalBytesSealed:    j.state.GetTotals().LogicalSealed,
-		TileCount:             j.state.GetTotals().TileCount - auditLog.TileCount,
+		TileCount:             j.state.GetObjectCount() - auditLog.TileCount,
 		LiveBytes:             j.state.GetTotals().LiveBytes - auditLog.Bytes,
 		StagedBytes:           int64(j.state.GetTotals().StagedBytes) - auditLog.StagedBytes,
 		CompactionBudgetBytes: j.state.GetTotals().GetCompactionBudget(),

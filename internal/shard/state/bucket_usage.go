@@ -3,8 +3,6 @@ package state
 import (
 	"bytes"
 	"errors"
-	"maps"
-	"slices"
 	"strings"
 
 	"stripeseal/internal/kv"
@@ -32,6 +30,8 @@ type BucketUsage struct {
 // usageTable is the usage of the keys that are counted.
 type usageTable struct {
 	buckets map[string]*bucketCounter
+	// objectCount is the sum of the buckets' TileCount.
+	objectCount int64
 	// Unless isComplete, only the keys below cursor are counted.
 	isComplete bool
 	cursor     tile.RoutingKey
@@ -57,6 +57,7 @@ func (t *usageTable) addEntry(key tile.RoutingKey, entry *tileindex.Entry, sign 
 		counter = &bucketCounter{name: strings.Clone(bucket)}
 		t.buckets[counter.name] = counter
 	}
+	t.objectCount += sign
 	counter.TileCount += sign
 	counter.Bytes += sign * int64(entry.Info.GetObjectSize())
 	if entry.Location.IsStaged() {
@@ -131,6 +132,7 @@ func (m *Machine) loadBucketUsage() error {
 			}
 			stored := BucketUsage{TileCount: int64(reader.Uvarint()), Bytes: int64(reader.Uvarint()), StagedBytes: int64(reader.Uvarint())}
 			m.usage.buckets[name] = &bucketCounter{BucketUsage: stored, name: name}
+			m.usage.objectCount += stored.TileCount
 		})
 	}
 	if !m.usage.isComplete {
@@ -182,5 +184,10 @@ func (v View) GetBucketUsage(bucket string) BucketUsage {
 	return BucketUsage{}
 }
 
-// ListUsedBuckets returns the sorted names of the buckets that have tiles. It needs the lock.
-func (v View) ListUsedBuckets() []string { return slices.Sorted(maps.Keys(v.machine.usage.buckets)) }
+// GetObjectCount returns the tiles without the pieces and records of uploads, once those are counted. It needs the lock.
+func (v View) GetObjectCount() int64 {
+	if !v.IsUsageComplete() {
+		return v.machine.totals.TileCount
+	}
+	return v.machine.usage.objectCount
+}

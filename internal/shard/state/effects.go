@@ -93,7 +93,10 @@ func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) 
 	if target.Key.IsInAuditLog() {
 		return
 	}
-	c.totals.LogicalWritten += int64(entry.Info.Size)
+	// A tile with a manifest is empty, or repeats the only piece of a multipart upload, which has been counted.
+	if manifest, _ := tile.SplitManifest(entry.Info.Attributes); manifest == nil {
+		c.totals.LogicalWritten += int64(entry.Info.Size)
+	}
 	if entry.Location.IsSealed() {
 		c.totals.LogicalSealed += int64(entry.Info.Size)
 	}
