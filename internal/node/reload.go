@@ -57,7 +57,6 @@ type reloader struct {
 // start reloads at each of signals, and at each call of Reload.
 func (r *reloader) start(signals <-chan os.Signal) {
 	rpc.HandleJSON(r.endpoint, methodReload, func(string, struct{}) (ReloadResult, error) { return r.reloadAndLog() })
-	(&renewer{reloader: r}).start()
 	go func() {
 		for range signals {
 			_, _ = r.reloadAndLog()

@@ -72,23 +72,23 @@ type renewer struct {
 	nextPublicKey []byte
 }
 
-func (r *renewer) start() {
+// serve must follow the node's start, because an endpoint with a public method rejects the credentials that it lacks.
+func (r *renewer) serve() {
 	rpc.HandleJSON(r.endpoint, methodOfferKey, r.offerKey)
 	rpc.HandleJSON(r.endpoint, methodInstallCertificate, r.installCertificate)
+}
+
+func (r *renewer) start() {
 	if r.tlsConfigs.RPC != nil {
 		go r.watchKeyFiles()
 	}
 }
 
 func (r *renewer) authorize(accessKey string) error {
-	running := r.node.Load()
-	switch {
-	case running == nil:
-		return errors.New("the node does not serve yet")
-	case r.tlsConfigs.RPC == nil:
+	if r.tlsConfigs.RPC == nil {
 		return errors.New("the node does not use TLS")
 	}
-	return running.Agent.AuthorizeAdmin(accessKey, "")
+	return r.node.Load().Agent.AuthorizeAdmin(accessKey, "")
 }
 
 func (r *renewer) offerKey(accessKey string, _ struct{}) (offer keyOffer, err error) {

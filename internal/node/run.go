@@ -176,7 +176,10 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	if err != nil {
 		return fmt.Errorf("listen on address: %w", err)
 	}
-	(&reloader{process: p, endpoint: endpoint, tlsConfigs: tlsConfigs}).start(reloadSignals)
+	reloads := &reloader{process: p, endpoint: endpoint, tlsConfigs: tlsConfigs}
+	reloads.start(reloadSignals)
+	renewals := &renewer{reloader: reloads}
+	renewals.start()
 	if address := p.config.PprofAddress; address != "" {
 		go func() { p.reportFailure(fmt.Errorf("serve pprof_address: %w", http.ListenAndServe(address, nil))) }()
 	}
@@ -210,6 +213,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	}
 	p.node.Store(running)
 	attachGateway(running)
+	renewals.serve()
 	if os.Getenv("GOMAXPROCS") == "" {
 		adaptThreadCount(running)
 	}

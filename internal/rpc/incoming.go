@@ -57,8 +57,9 @@ func acceptConnection(endpoint *Endpoint, tcp *net.TCPConn) (*incomingConnection
 		}
 		claimed.AccessKey = accessKey
 		claimed.Source, _, _ = net.SplitHostPort(tcp.RemoteAddr().String()) // A TCP address has a port.
+		isServing := endpoint.hasPublicHandler()
 		secret := endpoint.lookupSecret(accessKey)
-		if secret == "" && !endpoint.hasPublicHandler() {
+		if secret == "" && !isServing {
 			// A node that is starting may not have loaded its credentials.
 			return nil, errors.New("endpoint does not serve clients yet")
 		}
