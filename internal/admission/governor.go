@@ -17,6 +17,8 @@ const (
 	StripeSend Class = iota
 	// Repair is the stripes whose chunks are rebuilt.
 	Repair
+	// UrgentRepair replaces it for a segment that cannot lose another chunk.
+	UrgentRepair
 	// Restore is the staged payloads that are copied to another replica.
 	Restore
 	// Snapshot is the index entries that a node sends to new replicas, or receives for its own.
@@ -42,19 +44,23 @@ type classLimits struct {
 	burst time.Duration
 	// maxPause, unless zero, bounds one pause. The debt beyond it is dropped.
 	maxPause time.Duration
+	// yieldsToReplicas divides the rate by yieldDivisor while the node works on a snapshot or a restore. Those
+	// fall on the few neighbors of a lost node, and concern data that has less redundancy left.
+	yieldsToReplicas bool
 }
 
 var defaultLimits = [classCount]classLimits{
-	StripeSend: {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
-	Repair:     {baseRate: 32 << 20, minFactor: minFactor, maxFactor: maxFactor},
-	Restore:    {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
-	Snapshot:   {baseRate: 64 << 20, minFactor: minFactor, maxFactor: 2, burst: 20 * time.Millisecond},
-	Checkpoint: {baseRate: 4 << 20, minFactor: 1, maxFactor: 4},
+	StripeSend:   {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
+	Repair:       {baseRate: 32 << 20, minFactor: minTemporaryFactor, maxFactor: maxFactor, yieldsToReplicas: true},
+	UrgentRepair: {baseRate: 64 << 20, minFactor: minFactor, maxFactor: maxFactor},
+	Restore:      {baseRate: 32 << 20, minFactor: 1, maxFactor: 2},
+	Snapshot:     {baseRate: 64 << 20, minFactor: minFactor, maxFactor: 2, burst: 20 * time.Millisecond},
+	Checkpoint:   {baseRate: 4 << 20, minFactor: 1, maxFactor: 4},
 	// Leaders look for compactions twice a second.
 	Compaction: {baseRate: 1, minFactor: 1, maxFactor: 2, burst: 500 * time.Millisecond},
 	Rebalance:  {baseRate: 16 << 20, minFactor: minFactor, maxFactor: 4, burst: 500 * time.Millisecond},
 	// A longer pause would shrink the sender's window, which causes refusals.
-	Delete:          {baseRate: 6000, minFactor: 1, maxFactor: 2, maxPause: 125 * time.Millisecond},
+	Delete:          {baseRate: 6000, minFactor: 1, maxFactor: 1, maxPause: 125 * time.Millisecond},
 	IndexCompaction: {baseRate: float64(time.Second) / 3, minFactor: 1, maxFactor: 2, maxPause: 20 * time.Millisecond},
 }
 
@@ -64,6 +70,9 @@ const (
 	writeIdleTime = 10 * time.Second
 	// slowStartTime is the time without work after which a class starts again at its base rate.
 	slowStartTime = 5 * time.Second
+	// A class yields for yieldTime after each use of the other.
+	yieldTime    = time.Second
+	yieldDivisor = 4
 )
 
 // Governor sets the rates of a node's background work from the delay that clients see. Each class is
@@ -133,16 +142,15 @@ func (g *Governor) GetRate(class Class) (rate float64) {
 
 // GetPause returns the time until class has paid for its earlier reservations.
 func (g *Governor) GetPause(class Class) (pause time.Duration) {
-	g.update(func(now time.Duration) { pause = g.refill(class, now) })
+	g.update(func(now time.Duration) { pause = g.computePause(class, now) })
 	return pause
 }
 
-// Reserve charges cost to class, and returns the pause after which the work may start. A caller
-// raises the floor of urgent work by dividing its cost.
+// Reserve charges cost to class, and returns the pause after which the work may start.
 func (g *Governor) Reserve(class Class, cost int64) (pause time.Duration) {
 	g.update(func(now time.Duration) {
 		g.buckets[class].recordUse(now)
-		pause = g.refill(class, now)
+		pause = g.computePause(class, now)
 		if now < g.idleAt {
 			g.buckets[class].balance -= float64(cost)
 		}
@@ -176,18 +184,27 @@ func (b *tokenBucket) recordUse(now time.Duration) {
 // computeRate limits a factor that was reached without this class, since it says nothing of its effect.
 func (g *Governor) computeRate(bucket *tokenBucket, now time.Duration) float64 {
 	factor := min(g.controller.getFactor(now), float64(1+(now-bucket.busySince)/controlInterval))
+	if usedAt := max(g.buckets[Snapshot].usedAt, g.buckets[Restore].usedAt); bucket.yieldsToReplicas && usedAt > 0 && now < usedAt+yieldTime {
+		factor /= yieldDivisor
+	}
 	return bucket.baseRate * min(max(factor, bucket.minFactor), bucket.maxFactor)
 }
 
-// refill adds the tokens since the last call, and returns the time that the remaining debt takes.
-func (g *Governor) refill(class Class, now time.Duration) time.Duration {
+// refill adds the tokens since the last call, and returns the current rate.
+func (g *Governor) refill(class Class, now time.Duration) (rate float64) {
 	bucket := &g.buckets[class]
-	rate := g.computeRate(bucket, now)
+	rate = g.computeRate(bucket, now)
 	bucket.balance = min(bucket.balance+rate*(now-bucket.updatedAt).Seconds(), rate*bucket.burst.Seconds())
 	bucket.updatedAt = now
 	if now >= g.idleAt {
 		bucket.balance = 0
 	}
+	return rate
+}
+
+// computePause returns the time that the debt of class takes, after it has dropped what exceeds maxPause.
+func (g *Governor) computePause(class Class, now time.Duration) time.Duration {
+	bucket, rate := &g.buckets[class], g.refill(class, now)
 	if bucket.maxPause > 0 {
 		bucket.balance = max(bucket.balance, -rate*bucket.maxPause.Seconds())
 	}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,38 +17,58 @@ func runSimulation(t *testing.T, scenario func(process *sim.Process)) {
 }
 
 func TestRateFollowsTheDelay(t *testing.T) {
-	const millisecond = time.Millisecond
-	runSimulation(t, func(process *sim.Process) {
-		governor := NewGovernor(process)
-		// Each case continues from the state of the previous one.
-		for _, test := range []struct {
-			name             string
-			latencies        []time.Duration
-			repair, restores float64
-		}{
-			{"not measured", nil, 1, 1},
-			{"slow network without delay", []time.Duration{30 * millisecond, 33 * millisecond}, maxFactor, defaultLimits[Restore].maxFactor},
-			{"late", []time.Duration{millisecond, millisecond, 20 * millisecond}, 1, 1},
-			{"stalled", []time.Duration{millisecond, time.Second, time.Second}, minFactor, 1},
-			{"recovered", []time.Duration{millisecond}, maxFactor, defaultLimits[Restore].maxFactor},
-		} {
-			for range 1000 {
-				sched.Sleep(process, 100*millisecond)
-				governor.RecordWrites()
-				governor.GetRate(Repair)
-				governor.GetRate(Restore)
-				for _, latency := range test.latencies {
-					governor.RecordLatency(QuorumRoundTrip, latency)
+	const millisecond, long = time.Millisecond, 100 * time.Second
+	stalled := append(slices.Repeat([]time.Duration{millisecond}, 4), 60*millisecond)
+	for _, class := range []Class{Repair, UrgentRepair, Restore} {
+		runSimulation(t, func(process *sim.Process) {
+			governor := NewGovernor(process)
+			// Each case continues from the state of the previous one.
+			for _, test := range []struct {
+				name      string
+				latencies []time.Duration
+				duration  time.Duration
+				factors   map[Class]float64
+			}{
+				{"not measured", nil, long, map[Class]float64{Repair: 1, UrgentRepair: 1, Restore: 1}},
+				{"slow network without delay", []time.Duration{30 * millisecond, 33 * millisecond}, long, map[Class]float64{Repair: 16, UrgentRepair: 16, Restore: 2}},
+				{"late", []time.Duration{millisecond, millisecond, 20 * millisecond}, long, map[Class]float64{Repair: 1, UrgentRepair: 1, Restore: 1}},
+				{"stalled", stalled, 30 * time.Second, map[Class]float64{Repair: 1.0 / 16, UrgentRepair: 0.25, Restore: 1}},
+				{"stalled for long", stalled, long, map[Class]float64{Repair: 0.25, UrgentRepair: 0.25, Restore: 1}},
+				{"late again", []time.Duration{millisecond, 20 * millisecond}, 3 * time.Second, map[Class]float64{Repair: 1, UrgentRepair: 1, Restore: 1}},
+				{"recovered", []time.Duration{millisecond}, long, map[Class]float64{Repair: 16, UrgentRepair: 16, Restore: 2}},
+			} {
+				for range test.duration / (100 * millisecond) {
+					sched.Sleep(process, 100*millisecond)
+					governor.RecordWrites()
+					governor.GetRate(class)
+					for _, latency := range test.latencies {
+						governor.RecordLatency(QuorumRoundTrip, latency)
+					}
 				}
-			}
-			for class, factor := range map[Class]float64{Repair: test.repair, Restore: test.restores} {
-				governor.Reserve(class, int64(factor*defaultLimits[class].baseRate))
+				governor.Reserve(class, int64(test.factors[class]*defaultLimits[class].baseRate))
 				if pause := governor.GetPause(class); pause.Round(millisecond) != time.Second {
-					t.Errorf("%s: %v times the base rate of class %d takes %v, expected 1s", test.name, factor, class, pause)
+					t.Errorf("%s: %v times the base rate of class %d takes %v, expected 1s", test.name, test.factors[class], class, pause)
 				}
 			}
-		}
-	})
+		})
+	}
+}
+
+func TestOnlyRepairWithSpareChunksYieldsToReplicas(t *testing.T) {
+	for _, other := range []Class{Snapshot, Restore} {
+		runSimulation(t, func(process *sim.Process) {
+			governor := NewGovernor(process)
+			sched.Sleep(process, time.Second)
+			governor.RecordWrites()
+			governor.Reserve(other, 1)
+			getFactor := func(class Class) float64 { return governor.GetRate(class) / defaultLimits[class].baseRate }
+			during, urgent := getFactor(Repair), getFactor(UrgentRepair)
+			sched.Sleep(process, yieldTime)
+			if after := getFactor(Repair); during != 0.25 || urgent != 1 || after != 1 {
+				t.Errorf("beside class %d, repair has factor %v and urgent repair %v, and repair then %v; expected 0.25, 1 and 1", other, during, urgent, after)
+			}
+		})
+	}
 }
 
 func TestOnlyWritesCausePacing(t *testing.T) {

@@ -28,6 +28,8 @@ const (
 	overloadPause        = 20 * time.Millisecond
 	// maxOfferDelay bounds the wait of an offer for a slot, during which it occupies one of its sender's.
 	maxOfferDelay = time.Second
+	// installCost is the snapshot bytes that the flush, the load and the change of voters after a snapshot count as.
+	installCost = 16 << 20
 )
 
 var (
@@ -296,6 +298,7 @@ func (r *replica) installChunk(transferID, chunkNumber uint64, reader *wire.Read
 		return nil
 	}
 	r.installing = nil
+	h.config.Governor.Reserve(admission.Snapshot, installCost)
 	h.incomingSnapshots.release(r.key.shard)
 	return h.checkStorage(r.finishInstall(incoming))
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
@@ -43,6 +44,9 @@ const (
 
 // Router is safe for concurrent use.
 type Router struct {
+	// Governor, unless nil, is told how long small writes take. It is set before the first call.
+	Governor *admission.Governor
+
 	scheduler sched.Scheduler
 	transport rpc.Transport
 	maps      clustermap.Source

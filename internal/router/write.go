@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/admission"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
@@ -170,6 +171,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 			w.isAmbiguous = true
 			return nil, err
 		case result.Status == protocol.StatusOK:
+			if w.write.MutationCount == 1 && w.write.Size < largeWriteSize {
+				w.router.Governor.RecordLatency(admission.GatewayWrite, w.router.scheduler.Now()-sentAt)
+			}
 			return result.reader, nil
 		case result.Status == protocol.StatusInterrupted:
 			if w.isAmbiguous = true; !w.wasInterrupted {

@@ -46,8 +46,8 @@ func TestWavesArePacedOnlyWhileClientsPut(t *testing.T) {
 				if duration := timeWave("idle/", time.Second); duration > 300*time.Millisecond {
 					m.Fatalf("the wave took %v with few puts", duration)
 				}
-				if duration := timeWave("busy/", 5*time.Millisecond); duration < 400*time.Millisecond || duration > 1500*time.Millisecond {
-					m.Fatalf("the wave of %d tiles took %v during puts, expected 7,000 to 14,000 a second", tileCount, duration)
+				if duration := timeWave("busy/", 5*time.Millisecond); duration < 800*time.Millisecond || duration > 1500*time.Millisecond {
+					m.Fatalf("the wave of %d tiles took %v during puts, expected about 7,000 a second", tileCount, duration)
 				}
 			})
 		})

@@ -38,6 +38,8 @@ type fetchRequest struct {
 	priority     chunkstore.Priority
 	flow         chunkstore.Flow
 	cause        device.Cause
+	// sourceInterval separates the reads of the chunks that are decoded.
+	sourceInterval time.Duration
 	// route is nil unless an earlier fetch was cut off from too many chunks.
 	route *relayRoute
 }
@@ -161,6 +163,9 @@ func (f *fetch) readSources() *relayRoute {
 		for ; startCount > 0 && len(sources) > 0; startCount-- {
 			f.startRead(sources[0])
 			sources = sources[1:]
+			if f.sourceInterval > 0 && startCount > 1 {
+				sched.Sleep(f.store.Scheduler, f.sourceInterval)
+			}
 		}
 		if isHedged {
 			if route := f.findRoute(0); route != nil {

@@ -40,3 +40,14 @@ func (p *pacer) getChunkInterval(chunkSize int, urgency Urgency) time.Duration {
 	}
 	return time.Duration(float64(chunkSize) / rate * float64(time.Second))
 }
+
+// getSourceInterval returns the time between the starts of two chunk reads of one rebuild. Chunks that arrive
+// together take all threads and the whole link of the node, and each write needs all five voters.
+func (p *pacer) getSourceInterval(chunkSize int) time.Duration {
+	const rateMultiple, minRate = 4, 128 << 20
+	rate := p.governor.GetRate(admission.Repair)
+	if rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(chunkSize) / max(rateMultiple*rate, minRate) * float64(time.Second))
+}

@@ -141,6 +141,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	}
 	request := fetchRequest{
 		layout: layout, length: layout.ChunkDataSize, isVerified: true, priority: chunkstore.PriorityBackground, cause: cause,
+		sourceInterval: s.pacer.getSourceInterval(layout.ChunkDataSize),
 	}
 	for _, write := range writes {
 		request.targets = append(request.targets, write.position)

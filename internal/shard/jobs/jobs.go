@@ -26,8 +26,9 @@ type Node struct {
 	ExportMap func() MapExport
 
 	failures jobFailureLog
-	// repairLock is held during a paced rebuild.
-	repairLock *sched.Semaphore
+	// repairLock is held during a paced rebuild, and guards repairIdleAt.
+	repairLock   *sched.Semaphore
+	repairIdleAt time.Duration
 	// These count running tasks. No rebalance starts during a repair.
 	repairCount, rebalanceCount atomic.Int32
 }

@@ -10,28 +10,41 @@ import (
 	"stripeseal/internal/sched"
 )
 
-const repairProbeInterval = 4 * time.Millisecond
+const (
+	repairProbeInterval = 4 * time.Millisecond
+	// A node's first rebuild after repairIdleTime waits for one to two repairStartDelay. All nodes learn of a
+	// loss at once, and its neighbors replace their voters in that moment.
+	repairStartDelay = time.Second
+	repairIdleTime   = 30 * time.Second
+)
 
 // runPacedRebuild runs rebuild. While clients write, a node runs one at a time, so that each starts
-// only after the delay of the previous one is known. A segment that cannot lose another chunk costs half.
+// only after the delay of the previous one is known. margin is the chunks that the segment can still lose.
 func (r *repairer) runPacedRebuild(size, margin int, rebuild func()) {
-	governor := r.term.Governor
+	governor, class := r.term.Governor, admission.Repair
 	if !governor.IsPacing() {
 		rebuild()
 		return
 	}
+	if margin == 0 {
+		class = admission.UrgentRepair
+	}
 	r.node.repairLock.Acquire(context.Background(), 1, sched.Forever)
 	defer r.node.repairLock.Release(1)
-	if margin == 0 {
-		size /= 2
+	if r.term.Now() >= r.node.repairIdleAt {
+		jitter := time.Duration(r.term.Scheduler.Random() % uint64(repairStartDelay))
+		if r.term.Sleep(repairStartDelay+jitter) != nil {
+			return
+		}
 	}
 	// The rate may rise during a pause.
-	for pause := governor.GetPause(admission.Repair); pause > 0; pause = governor.GetPause(admission.Repair) {
+	for pause := governor.Reserve(class, 0); pause > 0; pause = governor.Reserve(class, 0) {
 		if r.term.Sleep(min(pause, jobRetryDelay)) != nil {
 			return
 		}
 	}
-	governor.Reserve(admission.Repair, int64(size))
+	governor.Reserve(class, int64(size))
+	r.node.repairIdleAt = r.term.Now() + repairIdleTime
 	var finished sched.Event
 	defer finished.Set()
 	r.term.Scheduler.Go(func() { r.measureRoundTrips(&finished) })

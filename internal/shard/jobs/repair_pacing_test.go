@@ -36,9 +36,15 @@ func TestRebuildsAreSpacedOnlyWhileClientsWrite(t *testing.T) {
 			}
 			term := &leadership.Term{Node: &leadership.Node{Scheduler: process, Governor: governor}, Replica: deposedReplica{}}
 			tested := repairer{&environment{node: NewNode(process, nil, 0, 0), term: term}}
-			startedAt := process.Now()
-			sched.RunParallel(process, rebuildCount, func(int) { tested.runPacedRebuild(stripeSize, test.margin, func() {}) })
-			if elapsed := process.Now() - startedAt; (elapsed - test.expected).Abs() > 10*time.Millisecond {
+			requestedAt := process.Now()
+			var startTimes []time.Duration
+			sched.RunParallel(process, rebuildCount, func(int) {
+				tested.runPacedRebuild(stripeSize, test.margin, func() { startTimes = append(startTimes, process.Now()) })
+			})
+			if delay := startTimes[0] - requestedAt; delay >= repairStartDelay != test.hasWrites || delay > 2*repairStartDelay {
+				t.Errorf("%s: the first rebuild started after %v", test.name, delay)
+			}
+			if elapsed := startTimes[rebuildCount-1] - startTimes[0]; (elapsed - test.expected).Abs() > 10*time.Millisecond {
 				t.Errorf("%s: %d rebuilds took %v, expected %v", test.name, rebuildCount, elapsed, test.expected)
 			}
 		})
