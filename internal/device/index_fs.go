@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,7 +103,11 @@ func (s *IndexFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil {
 		return nil, err
 	}
-	return &indexReader{File: file, fileSystem: s, name: name}, nil
+	reader := &indexReader{File: file, fileSystem: s, name: name}
+	if slices.Contains(options, vfs.SequentialReadsOption) {
+		return newReadaheadFile(reader), nil
+	}
+	return reader, nil
 }
 
 // MkdirAll implements vfs.FS.

@@ -191,7 +191,7 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 	if usesReserve || payloadSize == 0 {
 		limit, pendingLimit = reserveLimit, 2*pendingLimit
 	}
-	if pendingSize > 0 && pendingSize+size > pendingLimit || h.config.Store.IsOverloaded() ||
+	if pendingSize > 0 && pendingSize+size > pendingLimit || r.waitsForStore() ||
 		!space.hasCapacity(0, logLimit) && h.isCheckpointDue(usage) {
 		return 0, ErrOverloaded
 	}

@@ -1,6 +1,10 @@
 package replication
 
-import "fmt"
+import (
+	"fmt"
+
+	"stripeseal/internal/clustermap"
+)
 
 var (
 	errIndexStalled     = fmt.Errorf("%w: the leader's index takes no writes, because its SSD is full or too slow", ErrOverloaded)
@@ -21,7 +25,7 @@ func (r *replica) findRefusal() error {
 		}
 	}
 	switch {
-	case r.host.config.Store.IsOverloaded():
+	case r.waitsForStore():
 		return errIndexStalled
 	case !r.host.getSpace().hasCapacity(1, clientLimit):
 		return errLeaderJournal
@@ -29,4 +33,10 @@ func (r *replica) findRefusal() error {
 		return errFollowerJournals
 	}
 	return nil
+}
+
+// waitsForStore is never true for the control group. Its few entries add nothing to the index's backlog,
+// and failovers and splits wait for them.
+func (r *replica) waitsForStore() bool {
+	return r.key.shard != clustermap.ControlShard && r.host.config.Store.IsOverloaded()
 }

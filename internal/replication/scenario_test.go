@@ -224,11 +224,16 @@ func TestFullJournalRecovers(t *testing.T) {
 	})
 }
 
-func TestOverloadedStoreRefusesProposals(t *testing.T) {
+func TestOverloadedStoreRefusesProposalsOfDataShards(t *testing.T) {
 	runCluster(t, 1, fiveNodes, func(c *testCluster) {
-		c.nodes[0].store.SetOverloaded(true)
-		if err := c.commitProposal(0, newPut(1, 100)); !errors.Is(err, ErrOverloaded) {
+		for _, n := range c.nodes {
+			n.store.SetOverloaded(true)
+		}
+		if err := c.commitProposal(1, newPut(1, 100)); !errors.Is(err, ErrOverloaded) {
 			t.Errorf("Propose returned %v; expected ErrOverloaded", err)
+		}
+		if err := c.commitProposal(int(clustermap.ControlShard), newPut(1, 100)); err != nil {
+			t.Errorf("the control group refused a proposal: %v", err)
 		}
 	})
 }
