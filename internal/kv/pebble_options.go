@@ -83,7 +83,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               128 << 20,
 		TargetFileSizes:             [...]int64{2 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
 		MaxManifestFileSize:         1, // replaceManifests needs a rotation at any size
 		MaxOpenFiles:                4096,
 		BytesPerSync:                1 << 20,
@@ -103,6 +103,8 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 	options.Experimental.SpanPolicyFunc = p.findSpanPolicy
 	// With random keys, this rewrites a third less than the default of 10.
 	options.Experimental.LevelMultiplier = 4
+	// One more compaction runs for each 4 sublevels. With the default of 10, writes were refused before the third.
+	options.Experimental.L0CompactionConcurrency = 4
 	options.Experimental.FileCacheShards = 4
 	// Reads must not cause compactions, which would make SSD writes depend on the read rate.
 	options.Experimental.ReadSamplingMultiplier = -1
