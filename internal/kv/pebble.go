@@ -53,10 +53,13 @@ type Pebble struct {
 	monitorSignal       sched.Signal
 	monitorDone         chan struct{}
 	isOverloaded        atomic.Bool
+	sublevelCount       atomic.Int32
 	useLastLevelFilters atomic.Bool
 
 	flushMutex sync.Mutex
-	flushCount uint64
+	// flushCount counts the flushes that have started, and completedFlush is the last that has succeeded.
+	flushCount     atomic.Uint64
+	completedFlush uint64
 
 	manifestMutex sync.Mutex
 
@@ -142,7 +145,7 @@ func (p *Pebble) removeOptionsFiles() (isAnyRemoved bool) {
 func (p *Pebble) verifyFlushCount() error {
 	value, closer, err := p.database.Get([]byte(flushCountKey))
 	if err == nil {
-		p.flushCount = decodeFlushCount(value)
+		p.flushCount.Store(decodeFlushCount(value))
 		err = closer.Close()
 	}
 	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
@@ -153,8 +156,8 @@ func (p *Pebble) verifyFlushCount() error {
 	if errors.Is(err, device.ErrNewerFormat) {
 		return err
 	}
-	if expected := decodeFlushCount(content); p.flushCount < expected {
-		return fmt.Errorf("the store holds flush %d, but flush %d had completed", p.flushCount, expected)
+	if expected := decodeFlushCount(content); p.flushCount.Load() < expected {
+		return fmt.Errorf("the store holds flush %d, but flush %d had completed", p.flushCount.Load(), expected)
 	}
 	return nil
 }
@@ -217,6 +220,7 @@ func (p *Pebble) runMonitor() {
 		metrics := p.database.Metrics()
 		p.isOverloaded.Store(metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
 			metrics.Levels[0].Sublevels >= overloadSublevelCount)
+		p.sublevelCount.Store(metrics.Levels[0].Sublevels)
 		p.compactions.pacer.isBehind.Store(metrics.Levels[0].Sublevels >= urgentSublevelCount || metrics.Compact.NumInProgress > 1)
 		// A filter that misses the cache costs far more than the block that it would save.
 		filterSize := metrics.Total().TablesSize / tableBytesPerFilterByte
@@ -238,12 +242,23 @@ func (p *Pebble) runMonitor() {
 // IsOverloaded implements Store.
 func (p *Pebble) IsOverloaded() bool { return p.isOverloaded.Load() || p.fileSystem.IsOutOfSpace() }
 
-// Flush implements Store.
+// Flush implements Store. The calls that wait for one flush share the next.
 func (p *Pebble) Flush() error {
+	earlierCount := p.flushCount.Load()
 	p.flushMutex.Lock()
 	defer p.flushMutex.Unlock()
-	p.flushCount++
-	count := binary.LittleEndian.AppendUint64(nil, p.flushCount)
+	if p.completedFlush > earlierCount {
+		return nil
+	}
+	number := p.flushCount.Add(1)
+	if err := p.flushMemTables(binary.LittleEndian.AppendUint64(nil, number)); err != nil {
+		return err
+	}
+	p.completedFlush = number
+	return nil
+}
+
+func (p *Pebble) flushMemTables(count []byte) error {
 	return p.runUntilFailure(func() error {
 		err := p.database.Set([]byte(flushCountKey), count, pebble.NoSync)
 		if err == nil {

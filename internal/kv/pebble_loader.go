@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -14,13 +15,15 @@ import (
 // See journal/snapshots.md.
 const (
 	// maxLoadBatchSize is the first bytes of a load, which go to the memtable. A small load thus creates no table.
-	maxLoadBatchSize = 1 << 20
+	maxLoadBatchSize = 2 << 20
 	// ingestSize is the bytes of tables that are ingested together. Each ingestion delays all commits by a
 	// write of the manifest.
 	ingestSize = 32 << 20
 	// loadedTablePrefix starts the name of a table that is not ingested yet.
 	loadedTablePrefix = "loading-"
-	lastLevel         = 6
+	// A load ends with a flush, so it waits at maxLoadSublevelCount, long before clients are refused.
+	maxLoadSublevelCount = overloadSublevelCount / 3
+	lastLevel            = 6
 )
 
 // NewLoader implements Store. It writes each entry once, into a table of the lowest level that has room.
@@ -79,6 +82,9 @@ func (l *pebbleLoader) EndTable() error {
 }
 
 func (l *pebbleLoader) Commit() error {
+	for l.store.sublevelCount.Load() >= maxLoadSublevelCount && l.store.lifetime.Err() == nil {
+		time.Sleep(monitorInterval)
+	}
 	if batch := l.batch; batch != nil {
 		l.batch = nil
 		return batch.Commit()

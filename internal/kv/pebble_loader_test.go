@@ -6,11 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"stripeseal/internal/device"
 )
 
-const loadedKeyCount, keysPerTable = 100_000, 20_000
+const loadedKeyCount, keysPerTable = 150_000, 50_000
 
 // loadKeys returns an unfinished loader, and what it has taken.
 func loadKeys(t *testing.T, store Store) (Loader, map[string]string) {
@@ -75,4 +76,25 @@ func TestUnfinishedLoadLeavesNoFile(t *testing.T) {
 	if count := countLoadedTables(t, store); count > 0 {
 		t.Errorf("%d tables remain after a restart", count)
 	}
+}
+
+func TestFlushesDuringALongCompactionHoldLoadsButNoWrites(t *testing.T) {
+	store := openTestPebble(t, openTestDirectory(t, device.Options{}), PebbleOptions{})
+	defer store.Close()
+	store.isOpen.Store(false) // No compaction starts.
+	for store.sublevelCount.Load() < 2*maxLoadSublevelCount {
+		requireNoError(t, setTiles(store, 0, 1), store.Flush())
+	}
+	if store.IsOverloaded() {
+		t.Error("the flushes of 20 loads overload the store")
+	}
+	committed := make(chan error, 1)
+	go func() { committed <- store.NewLoader().Commit() }()
+	select {
+	case <-committed:
+		t.Fatal("a load has not waited for compactions")
+	case <-time.After(50 * time.Millisecond):
+	}
+	store.isOpen.Store(true)
+	requireNoError(t, store.Flush(), <-committed)
 }

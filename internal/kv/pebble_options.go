@@ -25,7 +25,8 @@ const (
 	chargedMemTableCount = 2
 	// Pebble stalls at the first value of each pair; IsOverloaded is true from the second.
 	stallMemTableCount, overloadMemTableCount = 5, 3
-	stallSublevelCount, overloadSublevelCount = 40, 20
+	// Each Flush adds a sublevel, however little it writes, and one compaction of level 0 can take 10 s.
+	stallSublevelCount, overloadSublevelCount = 120, 60
 	filterBitsPerKey                          = 10
 	// tableBytesPerFilterByte is a low estimate, for entries of about 40 bytes.
 	tableBytesPerFilterByte = 32
