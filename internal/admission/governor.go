@@ -36,7 +36,7 @@ const (
 	classCount
 )
 
-// classLimits gives the rate of a class while clients write: baseRate times the governor's factor,
+// classLimits gives the rate of a class while clients are active: baseRate times the governor's factor,
 // which is clamped to minFactor and maxFactor. The floor is therefore baseRate times minFactor.
 type classLimits struct {
 	baseRate, minFactor, maxFactor float64
@@ -65,9 +65,9 @@ var defaultLimits = [classCount]classLimits{
 }
 
 const (
-	// writeIdleTime is the time without a write after which nothing is paced. It spans the gaps
+	// clientIdleTime is the time without activity after which nothing is paced. It spans the gaps
 	// between seals, which are all that a node without a busy replica sees of the writes.
-	writeIdleTime = 10 * time.Second
+	clientIdleTime = 10 * time.Second
 	// slowStartTime is the time without work after which a class starts again at its base rate.
 	slowStartTime = 5 * time.Second
 	// A class yields for yieldTime after each use of the other.
@@ -83,7 +83,7 @@ type Governor struct {
 	mutex      sync.Mutex
 	controller controller
 	buckets    [classCount]tokenBucket
-	// idleAt is when pacing ends without another write.
+	// idleAt is when pacing ends without further activity.
 	idleAt time.Duration
 }
 
@@ -96,7 +96,7 @@ type tokenBucket struct {
 	busySince, usedAt time.Duration
 }
 
-// NewGovernor returns a Governor that paces nothing until RecordWrites.
+// NewGovernor returns a Governor that paces nothing until RecordActivity.
 func NewGovernor(scheduler sched.Scheduler) *Governor {
 	g := &Governor{scheduler: scheduler, controller: controller{factor: 1}}
 	for class, limits := range defaultLimits {
@@ -105,9 +105,9 @@ func NewGovernor(scheduler sched.Scheduler) *Governor {
 	return g
 }
 
-// RecordWrites notes that the node has taken part in a put or a seal.
-func (g *Governor) RecordWrites() {
-	g.update(func(now time.Duration) { g.idleAt = now + writeIdleTime })
+// RecordActivity notes that the node has taken part in a put, a seal or a read of a capacity disk.
+func (g *Governor) RecordActivity() {
+	g.update(func(now time.Duration) { g.idleAt = now + clientIdleTime })
 }
 
 // RecordLatency takes one measurement of what a client waits for.
@@ -123,7 +123,7 @@ func (g *Governor) SetBaseRate(class Class, rate float64) {
 	})
 }
 
-// IsPacing reports whether clients write, so that rates are limited.
+// IsPacing reports whether clients are active, so that rates are limited.
 func (g *Governor) IsPacing() (isPacing bool) {
 	g.update(func(now time.Duration) { isPacing = now < g.idleAt })
 	return isPacing

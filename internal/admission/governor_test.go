@@ -39,7 +39,7 @@ func TestRateFollowsTheDelay(t *testing.T) {
 			} {
 				for range test.duration / (100 * millisecond) {
 					sched.Sleep(process, 100*millisecond)
-					governor.RecordWrites()
+					governor.RecordActivity()
 					governor.GetRate(class)
 					for _, latency := range test.latencies {
 						governor.RecordLatency(QuorumRoundTrip, latency)
@@ -59,7 +59,7 @@ func TestOnlyRepairWithSpareChunksYieldsToReplicas(t *testing.T) {
 		runSimulation(t, func(process *sim.Process) {
 			governor := NewGovernor(process)
 			sched.Sleep(process, time.Second)
-			governor.RecordWrites()
+			governor.RecordActivity()
 			governor.Reserve(other, 1)
 			getFactor := func(class Class) float64 { return governor.GetRate(class) / defaultLimits[class].baseRate }
 			during, urgent := getFactor(Repair), getFactor(UrgentRepair)
@@ -81,14 +81,14 @@ func TestOnlyWritesCausePacing(t *testing.T) {
 		if measurePause(governor, Repair) != 0 || measurePause(nil, Repair) != 0 {
 			t.Error("an idle or nil governor paces repair")
 		}
-		governor.RecordWrites()
+		governor.RecordActivity()
 		if measurePause(governor, Repair) == 0 {
 			t.Error("repair is not paced while clients write")
 		}
 		if pause, expected := measurePause(governor, Delete), defaultLimits[Delete].maxPause; pause != expected {
 			t.Errorf("a delete pauses for %v, expected the limit of %v", pause, expected)
 		}
-		sched.Sleep(process, writeIdleTime)
+		sched.Sleep(process, clientIdleTime)
 		if pause := governor.GetPause(Repair); pause != 0 {
 			t.Errorf("repair pauses for %v after the writes have stopped", pause)
 		}
@@ -103,7 +103,7 @@ func TestNewWorkStartsAtItsBaseRate(t *testing.T) {
 				sched.Sleep(process, controlInterval)
 				governor.RecordLatency(WriteCommit, time.Millisecond)
 			}
-			governor.RecordWrites()
+			governor.RecordActivity()
 			return governor.GetRate(Repair) / defaultLimits[Repair].baseRate
 		}
 		if first, later := measureFactor(time.Minute), measureFactor(2*controlInterval); first != 1 || later != 3 {

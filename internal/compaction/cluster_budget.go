@@ -33,6 +33,8 @@ const (
 type DiskTraffic struct {
 	// SealBytes and CompactionBytes survive restarts. The other counters start with the process.
 	SealBytes, CompactionBytes int64
+	// ClientReadBytes is what has been read for clients.
+	ClientReadBytes int64
 	// AbandonedBytes is the chunks of stripes that were never committed.
 	AbandonedBytes int64
 	// RestagedBytes is the survivors that its leaders have returned to staging, to be sealed anywhere.

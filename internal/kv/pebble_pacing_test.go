@@ -14,7 +14,7 @@ func (stoppedClock) Now() time.Duration { return time.Second }
 
 func TestCompactionPausesOnlyIfNothingWaits(t *testing.T) {
 	pacer := compactionPacer{governor: admission.NewGovernor(stoppedClock{})}
-	pacer.governor.RecordWrites()
+	pacer.governor.RecordActivity()
 	requirePause := func(when string, workTime, expected time.Duration) {
 		t.Helper()
 		if pause := pacer.getPause(workTime); pause.Round(time.Microsecond) != expected {

@@ -145,7 +145,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
 	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
-	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, config.CacheSize/hotTileDivisor)
+	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, config.governor, config.CacheSize/hotTileDivisor)
 	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)
 	if err := node.openStorage(sources); err != nil {
@@ -192,6 +192,7 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 		return traffic
 	}
 	for _, counters := range n.GetDeviceCounters()[1:] {
+		traffic.ClientReadBytes += counters.Read[device.CauseRead]
 		traffic.SealBytes += counters.Written[device.CauseSeal]
 		traffic.CompactionBytes += counters.Written[device.CauseCompaction] + counters.Written[device.CauseCheckpoint]
 	}

@@ -140,14 +140,14 @@ func TestCopiesAreRestoredSlowlyUnderLoad(t *testing.T) {
 		const payloadCount, payloadSize = 600, minRestoreSize
 		c.commitPuts(0, payloadCount, payloadSize)
 		governor := admission.NewGovernor(c.main)
-		governor.RecordWrites()
+		governor.RecordActivity()
 		c.nodes[0].host.config.Governor = governor
 		restoreBytesPerSecond := time.Duration(governor.GetRate(admission.Restore))
 		c.crashNode(c.nodes[1])
 		var firstCopyTime time.Duration
 		for c.nodes[0].getMachine(0).replica.GetStatus().MinPayloadCopies < 3 || firstCopyTime == 0 {
 			c.commitPuts(0, 1, 1000)
-			governor.RecordWrites()
+			governor.RecordActivity()
 			if c.sleepFor(50 * time.Millisecond); firstCopyTime == 0 && c.nodes[3].disk.GetCounters().Written[device.CauseRepair] > 0 {
 				firstCopyTime = c.main.Now()
 			}

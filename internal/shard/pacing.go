@@ -20,8 +20,8 @@ const (
 	sealPacingTime = time.Second
 )
 
-// writeMeter tells the governor of a node's writes.
-type writeMeter struct {
+// activityMeter tells the governor of a node's writes, and of its disks' reads.
+type activityMeter struct {
 	governor *admission.Governor
 	// putCount counts the puts that the node's replicas have applied since the last sample.
 	putCount atomic.Int64
@@ -29,19 +29,29 @@ type writeMeter struct {
 	// These are used only by sampleWrites. sealBytes is the node's counter, which has last risen at sealedAt.
 	sampledAt, sealedAt time.Duration
 	sealBytes           int64
+	// readBytes is the counter at the last sampleReads.
+	readBytes int64
 }
 
-func (m *writeMeter) recordPuts(count int64) {
+func (m *activityMeter) recordPuts(count int64) {
 	if count > 0 {
 		m.putCount.Add(count)
-		m.governor.RecordWrites()
+		m.governor.RecordActivity()
 	}
 }
 
-func (m *writeMeter) sampleWrites(sealBytes int64, now time.Duration) {
+// sampleReads keeps repair paced for viewers, whose degraded reads share its links and disks.
+func (m *activityMeter) sampleReads(readBytes int64) {
+	if readBytes != m.readBytes {
+		m.readBytes = readBytes
+		m.governor.RecordActivity()
+	}
+}
+
+func (m *activityMeter) sampleWrites(sealBytes int64, now time.Duration) {
 	if sealBytes != m.sealBytes {
 		m.sealBytes, m.sealedAt = sealBytes, now
-		m.governor.RecordWrites()
+		m.governor.RecordActivity()
 	}
 	elapsed := now - m.sampledAt
 	if elapsed < scheduleInterval/2 {

@@ -88,7 +88,7 @@ type Service struct {
 	shared                *leadership.Node
 	jobs                  *jobs.Node
 	stagingWindow         *sched.Semaphore
-	writes                writeMeter
+	writes                activityMeter
 	readRates             *ratelimit.Limiter
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal
@@ -115,7 +115,7 @@ func NewService(config Config) *Service {
 			BackgroundMemory: config.Memory.NewAccount(),
 		},
 		stagingWindow: sched.NewSemaphore(config.Scheduler, stagingWindow),
-		writes:        writeMeter{governor: config.Governor},
+		writes:        activityMeter{governor: config.Governor},
 		mapChanged:    config.Scheduler.NewSignal(),
 		refusals:      refusalMonitor{logger: config.Logger},
 		replicas:      map[clustermap.ShardID]*shardReplica{},
@@ -192,6 +192,7 @@ func (s *Service) runScheduler() {
 	for {
 		s.mapChanged.Wait(context.Background(), scheduleInterval)
 		traffic := s.GetDiskTraffic()
+		s.writes.sampleReads(traffic.ClientReadBytes)
 		s.writes.sampleWrites(traffic.SealBytes, s.Scheduler.Now())
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {

@@ -18,7 +18,7 @@ const (
 	repairIdleTime   = 30 * time.Second
 )
 
-// runPacedRebuild runs rebuild. While clients write, a node runs one at a time, so that each starts
+// runPacedRebuild runs rebuild. While clients are active, a node runs one at a time, so that each starts
 // only after the delay of the previous one is known. margin is the chunks that the segment can still lose.
 func (r *repairer) runPacedRebuild(size, margin int, rebuild func()) {
 	governor, class := r.term.Governor, admission.Repair

@@ -32,7 +32,7 @@ func TestRebuildsAreSpacedOnlyWhileClientsWrite(t *testing.T) {
 		err := sim.NewWorld(1).Run(time.Minute, func(process *sim.Process) {
 			governor := admission.NewGovernor(process)
 			if test.hasWrites {
-				governor.RecordWrites()
+				governor.RecordActivity()
 			}
 			term := &leadership.Term{Node: &leadership.Node{Scheduler: process, Governor: governor}, Replica: deposedReplica{}}
 			tested := repairer{&environment{node: NewNode(process, nil, 0, 0), term: term}}
