@@ -91,8 +91,8 @@ func TestFlushesDuringALongCompactionHoldLoadsButNoWrites(t *testing.T) {
 	committed := make(chan error, 1)
 	go func() { committed <- store.NewLoader().Commit() }()
 	select {
-	case <-committed:
-		t.Fatal("a load has not waited for compactions")
+	case err := <-committed:
+		t.Fatalf("a load returned %v without waiting for compactions", err)
 	case <-time.After(50 * time.Millisecond):
 	}
 	store.isOpen.Store(true)
