@@ -96,6 +96,11 @@ func convertReadError(err error, code string) *apiError {
 func writeError(exchange *fasthttp.RequestCtx, err error) {
 	response := convertError(err)
 	exchange.SetStatusCode(response.Status)
+	if errors.Is(err, sigv4.ErrClockSkew) {
+		exchange.Response.Header.Del(ageHeader)
+	} else {
+		preventClockCorrection(exchange)
+	}
 	if exchange.IsHead() {
 		return
 	}

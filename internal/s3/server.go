@@ -233,6 +233,7 @@ func (s *Server) runRecovering(task func() error) (err error) {
 
 // runStep runs step, and writes its error as the response.
 func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) error) error {
+	preventClockCorrection(exchange)
 	r.exchange = exchange
 	err := r.server.runRecovering(func() error { return step(r) })
 	if errors.Is(err, errPanicked) {
