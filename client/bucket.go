@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
 )
 
 // LifecycleRule expires the tiles under a prefix.
@@ -86,11 +87,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	request := protocol.BucketRequest{Action: protocol.BucketDelete, Name: name, ClosedVersion: closed.Buckets[name].ClosedVersion}
-	fence := protocol.FenceBucketRequest{Bucket: name, MapVersion: request.ClosedVersion}
-	err = c.runRequests(len(closed.Shards), func(index int) error {
-		_, err := c.router.CallAfterPing(ctx, closed.Shards[index].ID, protocol.MethodFenceBucket, c.timeout, fence.Encode()...)
-		return convertError(err)
-	})
+	err = c.fenceShards(ctx, closed, protocol.MethodFenceBucket, protocol.FenceBucketRequest{Bucket: name, MapVersion: request.ClosedVersion})
 	if err == nil {
 		err = c.checkBucketEmpty(ctx, name)
 	}
@@ -105,6 +102,14 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		_ = c.changeBucket(context.WithoutCancel(ctx), request) // The control group reopens it after a timeout.
 	}
 	return err
+}
+
+// fenceShards sends fence to every shard of clusterMap.
+func (c *Client) fenceShards(ctx context.Context, clusterMap *clustermap.Map, method rpc.Method, fence protocol.FenceBucketRequest) error {
+	return c.runRequests(len(clusterMap.Shards), func(index int) error {
+		_, err := c.router.CallAfterPing(ctx, clusterMap.Shards[index].ID, method, c.timeout, fence.Encode()...)
+		return convertError(err)
+	})
 }
 
 func (c *Client) checkBucketEmpty(ctx context.Context, name string) error {

@@ -250,11 +250,12 @@ func (c *Client) explainMissingPage(ctx context.Context, upload uploadRef, objec
 	return err
 }
 
+// deletePieces leaves those under a legal hold to the nodes, which no hold stops.
 func (c *Client) deletePieces(ctx context.Context, upload uploadRef, prefixes []string) error {
 	// Without a time, the delete would make the concurrent puts of other groups repeat their seals.
 	afterAllTiles := time.UnixMilli(math.MaxInt64 / 2)
 	for _, prefix := range prefixes {
-		if _, err := c.DeletePrefix(detachContext(ctx), upload.getPieceBucket(), prefix, afterAllTiles); err != nil {
+		if _, err := c.DeletePrefix(detachContext(ctx), upload.getPieceBucket(), prefix, afterAllTiles); err != nil && !errors.Is(err, ErrLegalHold) {
 			return err
 		}
 	}

@@ -50,7 +50,7 @@ func convertError(err error) error {
 	case protocol.StatusInvalid:
 		return fmt.Errorf("%w: %s", ErrInvalid, failure.Message)
 	case protocol.StatusDenied:
-		return fmt.Errorf("%w: %s", ErrDenied, failure.Message)
+		return denial(failure.Message)
 	case protocol.StatusFull:
 		return newRefusal(ErrFull, failure.Message)
 	case protocol.StatusOverloaded, protocol.StatusDelayed, protocol.StatusRateLimited:

@@ -18,7 +18,7 @@ const (
 	manifestVersion = 1
 	groupIDSize     = 8
 	groupEnd        = "-"
-	partRecordGroup = "parts"
+	partRecordGroup = tile.PartRecordGroup
 	// tablePageSize is the number of parts whose extents fit the attributes of one tile.
 	tablePageSize = 512
 	// recordField is the metadata name under which an empty tile holds a record. Records thus never

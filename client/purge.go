@@ -26,33 +26,37 @@ type PurgeResult struct {
 
 // Purge physically erases the deleted and overwritten tiles under prefix, and returns once every
 // reachable node has done so. It deletes no live tile, but aborts the uploads under prefix. Only ctx
-// limits how long it takes.
+// limits how long it takes. It returns ErrLegalHold if a hold has a key under prefix.
 func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
-	return c.purgePrefix(ctx, bucket, prefix, selectAllKeys)
+	return c.purgePrefix(ctx, bucket, prefix, true)
 }
 
 // PurgeName is Purge, but aborts only the uploads that name selects as a whole name: "study-1" does not
 // select "study-10/". It erases the deleted tiles of longer names too, which only brings their reclamation forward.
 func (c *Client) PurgeName(ctx context.Context, bucket, name string) (PurgeResult, error) {
-	return c.purgePrefix(ctx, bucket, name, tile.Scope(name).Contains)
+	return c.purgePrefix(ctx, bucket, name, false)
 }
 
-func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isAborted func(key string) bool) (PurgeResult, error) {
+func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
 	startedAt := c.scheduler.WallTime()
-	result, err := c.eraseDeleted(ctx, bucket, prefix, isAborted)
+	result, err := c.eraseDeleted(ctx, bucket, prefix, isPartial)
 	if err == nil {
 		c.issueReceipt(ctx, &result, bucket, prefix, startedAt)
 	}
 	return result, err
 }
 
-func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isAborted func(key string) bool) (PurgeResult, error) {
+func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
 	if err := validatePrefix(bucket, prefix); err != nil {
 		return PurgeResult{}, err
 	}
 	if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
 		return PurgeResult{}, err
 	}
+	if err := c.checkNotHeld(ctx, LegalHold{Bucket: bucket, Prefix: prefix, IsPartial: isPartial}); err != nil {
+		return PurgeResult{}, err
+	}
+	isAborted := func(key string) bool { return isPartial || tile.Scope(prefix).Contains(key) }
 	if err := c.abortUploads(ctx, bucket, prefix, isAborted); err != nil {
 		return PurgeResult{}, err
 	}

@@ -136,6 +136,9 @@ type Result struct {
 	// Data is the verified content, for a read.
 	Data []byte
 	Err  error
+
+	// isUnchanged means that a put has found its content stored already, and has kept that.
+	isUnchanged bool
 }
 
 // ListOptions selects one page of a listing.

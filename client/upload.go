@@ -150,14 +150,20 @@ func (c *Client) closeUpload(ctx context.Context, upload uploadRef) error {
 // commitUpload puts target, which refers to the upload, unless the upload has been closed.
 func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile) (Info, error) {
 	var checkError error
-	info, err := c.Put(router.WithFenceCheck(ctx, func() error {
+	result := c.PutBatch(router.WithFenceCheck(ctx, func() error {
 		_, checkError = c.readUpload(ctx, upload)
 		return checkError
-	}), upload.bucket, target)
-	if err != nil && checkError != nil {
-		return info, checkError
+	}), upload.bucket, []Tile{target})[0]
+	if result.Err != nil && checkError != nil {
+		return result.Info, checkError
 	}
-	return info, err
+	// The object has the pieces of an earlier upload. A credential that may not read it needs only its size and MD5.
+	if result.isUnchanged {
+		if stored, err := c.Head(ctx, upload.bucket, target.Key); err == nil && stored.MD5 == result.Info.MD5 {
+			return stored, nil
+		}
+	}
+	return result.Info, result.Err
 }
 
 // writeTable stores the extents of an object's parts, and returns its manifest.

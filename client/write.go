@@ -114,6 +114,11 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 			totalSize += len(source.Data)
 		}
 	}
+	if !tile.IsInternalBucket(bucket) && protocol.IsCreateOnly(ctx) {
+		for index := range batch.mutations {
+			batch.mutations[index].Protection = protocol.ProtectionCreateOnly
+		}
+	}
 	c.runBatch(ctx, bucket, entries, batch.results, func(shardBatches []shardBatch) {
 		if len(shardBatches) > 1 && router.HasCaller(ctx) {
 			sched.RunLimited(c.scheduler, len(shardBatches), maxParallelRequests, func(index int) {
@@ -206,7 +211,8 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 	for index, entry := range part.entries {
 		result := &batch.results[entry.index]
 		if result.Err = nil; len(response.Outcomes) > 0 {
-			result.Err = convertWriteOutcome(response.Outcomes[index])
+			result.Err = convertWriteOutcome(response.Outcomes[index], &response.Denials)
+			result.isUnchanged = response.Outcomes[index] == protocol.OutcomeUnchanged
 		}
 		if result.Err == nil {
 			result.Info.Size, result.Info.MD5 = mutations[index].Info.Size, mutations[index].Info.MD5
@@ -254,10 +260,15 @@ func (b *mutationBatch) setChecksums(mutations []protocol.Mutation, entries []ba
 	md5batch.ComputeDigests(jobs)
 }
 
-func convertWriteOutcome(outcome protocol.Outcome) error {
+// convertWriteOutcome takes the message of a denial from denials.
+func convertWriteOutcome(outcome protocol.Outcome, denials *[]string) error {
 	switch outcome {
-	case protocol.OutcomeOK:
+	case protocol.OutcomeOK, protocol.OutcomeUnchanged:
 		return nil
+	case protocol.OutcomeCreateOnly, protocol.OutcomeLegalHold:
+		message := (*denials)[0]
+		*denials = (*denials)[1:]
+		return denial(message)
 	case protocol.OutcomeNotFound:
 		return ErrNotFound
 	case protocol.OutcomeConditionFailed:

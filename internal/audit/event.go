@@ -25,17 +25,19 @@ const (
 	// ActionConnect is a connection or a request of the Go client that did not get as far as its handler.
 	ActionConnect Action = "connect"
 
-	ActionPurge          Action = "purge"
-	ActionPurgeReceipt   Action = "purge_receipt"
-	ActionCreateBucket   Action = "create_bucket"
-	ActionDeleteBucket   Action = "delete_bucket"
-	ActionSetLifecycle   Action = "set_lifecycle"
-	ActionSetCORS        Action = "set_cors"
-	ActionCloseBucket    Action = "close_bucket"
-	ActionReopenBucket   Action = "reopen_bucket"
-	ActionJoinNode       Action = "join_node"
-	ActionRecover        Action = "recover"
-	ActionDiscardRecords Action = "discard_records"
+	ActionPurge            Action = "purge"
+	ActionPurgeReceipt     Action = "purge_receipt"
+	ActionCreateBucket     Action = "create_bucket"
+	ActionDeleteBucket     Action = "delete_bucket"
+	ActionSetLifecycle     Action = "set_lifecycle"
+	ActionSetCORS          Action = "set_cors"
+	ActionCloseBucket      Action = "close_bucket"
+	ActionReopenBucket     Action = "reopen_bucket"
+	ActionSetLegalHold     Action = "set_legal_hold"
+	ActionReleaseLegalHold Action = "release_legal_hold"
+	ActionJoinNode         Action = "join_node"
+	ActionRecover          Action = "recover"
+	ActionDiscardRecords   Action = "discard_records"
 	// ActionGap says that records may be missing.
 	ActionGap Action = "gap"
 	// ActionUnknown replaces a name that a caller has made up, so that the actions stay few.
@@ -45,7 +47,7 @@ const (
 // Actions lists the constants above, and the names of the requests of package control.
 var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
-	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLifecycle, ActionSetCORS,
+	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS,
 	ActionJoinNode, ActionRecover, ActionDiscardRecords, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes",

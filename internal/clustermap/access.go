@@ -31,12 +31,14 @@ type LifecycleRule struct {
 // Verb is a class of operations that a credential can be limited to.
 type Verb string
 
-// The verbs. VerbAdmin covers buckets, credentials, nodes, status and purge. VerbMonitor covers only
+// The verbs. VerbCreate is VerbWrite without overwrites, and needs Level2.
+// VerbAdmin covers buckets, credentials, nodes, status and purge. VerbMonitor covers only
 // the metrics and the status page, and VerbAudit only queries of the audit log.
 const (
 	VerbRead    Verb = "read"
 	VerbList    Verb = "list"
 	VerbWrite   Verb = "write"
+	VerbCreate  Verb = "create"
 	VerbDelete  Verb = "delete"
 	VerbAdmin   Verb = "admin"
 	VerbMonitor Verb = "monitor"
@@ -81,6 +83,11 @@ func (c *Credential) IsExpired(getTime func() time.Time) bool {
 	return !c.ExpiresAt.IsZero() && !getTime().Before(c.ExpiresAt)
 }
 
+// IsCreateOnly reports whether the writes that Allows permits must not replace a tile.
+func (c *Credential) IsCreateOnly() bool {
+	return slices.Contains(c.Verbs, VerbCreate) && !slices.Contains(c.Verbs, VerbWrite)
+}
+
 // Allows reports whether the scope includes verb on key.
 // Cluster-wide operations pass an empty bucket and key.
 func (c *Credential) Allows(verb Verb, bucket, key string) bool {
@@ -90,7 +97,8 @@ func (c *Credential) Allows(verb Verb, bucket, key string) bool {
 	if tile.IsInternalBucket(bucket) {
 		return c.allowsInternal(verb, bucket, key)
 	}
-	return slices.Contains(c.Verbs, verb) && (c.Bucket == "" || c.Bucket == bucket) && tile.Scope(c.Prefix).Contains(key)
+	hasVerb := slices.Contains(c.Verbs, verb) || verb == VerbWrite && c.IsCreateOnly()
+	return hasVerb && (c.Bucket == "" || c.Bucket == bucket) && tile.Scope(c.Prefix).Contains(key)
 }
 
 // AllowsPrefix reports whether the scope includes verb on every key that starts with prefix.
@@ -113,6 +121,8 @@ func (c *Credential) allowsInternal(verb Verb, bucket, internalKey string) bool 
 		return false
 	case verb == VerbWrite:
 		return isOfOneUpload && c.Allows(verb, owner, key)
+	case verb == VerbDelete && c.IsCreateOnly() && tile.IsObjectContent(bucket, internalKey):
+		return c.Allows(verb, owner, key) || c.Allows(VerbAdmin, owner, key)
 	case verb == VerbAdmin, verb == VerbRead && bucket == owner+tile.PiecesSuffix:
 		return c.Allows(verb, owner, key)
 	}

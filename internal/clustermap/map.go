@@ -125,6 +125,9 @@ type Map struct {
 	Buckets       map[string]Bucket `json:"buckets"`
 	// Credentials is keyed by access key. It is empty in a map that is sent to a client.
 	Credentials map[string]Credential `json:"credentials,omitempty"`
+	// LegalHolds is nil in a map that is sent to a client.
+	LegalHolds     *LegalHolds `json:"-"`
+	LegalHoldCount int         `json:"legal_hold_count,omitempty"`
 }
 
 // GetNode returns the node with the given ID, or nil.

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"stripeseal/internal/audit"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 )
@@ -17,6 +19,7 @@ var bucketActions = map[protocol.BucketAction]audit.Action{
 	protocol.BucketCreate: audit.ActionCreateBucket, protocol.BucketDelete: audit.ActionDeleteBucket,
 	protocol.BucketSetLifecycle: audit.ActionSetLifecycle, protocol.BucketSetCORS: audit.ActionSetCORS,
 	protocol.BucketClose: audit.ActionCloseBucket, protocol.BucketReopen: audit.ActionReopenBucket,
+	protocol.BucketSetLegalHolds: audit.ActionSetLegalHold, protocol.BucketReleaseLegalHolds: audit.ActionReleaseLegalHold,
 }
 
 // ClassifyAct returns the outcome of an administrative act that has ended with err.
@@ -90,6 +93,24 @@ func (a *Agent) auditBucketRequest(sender rpc.Sender, request protocol.BucketReq
 	case request.Action == protocol.BucketSetCORS:
 		arguments = map[string]any{"cors": request.CORS}
 	}
+	if event.Action == audit.ActionSetLegalHold || event.Action == audit.ActionReleaseLegalHold {
+		event = a.addLegalHoldEvents(event, request.LegalHolds)
+	}
 	a.config.Audit.AddAct(event, arguments)
 	return response, nil
+}
+
+// addLegalHoldEvents records event for each valid hold but the last, whose event it returns. A query for a slide then finds its holds.
+func (a *Agent) addLegalHoldEvents(event audit.Event, holds []clustermap.LegalHold) audit.Event {
+	for _, hold := range holds[:min(len(holds), protocol.MaxChangedLegalHoldCount)] {
+		if validateLegalHold(hold) != nil {
+			continue
+		}
+		if event.IsPrefix {
+			a.config.Audit.Add(new(event), 1)
+		}
+		detail, _ := json.Marshal(map[string]any{"name": strings.TrimSpace(hold.Name), "reason": strings.TrimSpace(hold.Reason), "is_partial": hold.IsPartial}) // These are plain values.
+		event.Slide, event.IsPrefix, event.Detail = hold.Prefix, true, string(detail)
+	}
+	return event
 }

@@ -18,6 +18,8 @@ type bucketPage struct {
 	// Size is the length of the encoded Buckets.
 	Size    int                          `json:"size"`
 	Buckets map[string]clustermap.Bucket `json:"buckets"`
+	// LegalHolds is of any buckets. See legal_holds.go.
+	LegalHolds holdPage `json:"legal_holds,omitzero"`
 }
 
 // planBucketRecords sets each bucket of changed, or deletes it if it is nil.
@@ -61,7 +63,8 @@ func planBucketRecords(current *state, changed map[string]*clustermap.Bucket) (*
 		if err != nil {
 			return nil, newInvalidError("encode buckets: %v", err)
 		}
-		changes.BucketPages = append(changes.BucketPages, bucketPage{Index: index, Version: changes.Version, Size: len(encoded), Buckets: pages[index]})
+		page := bucketPage{Index: index, Version: changes.Version, Size: len(encoded), Buckets: pages[index], LegalHolds: current.getBucketPage(index).LegalHolds}
+		changes.BucketPages = append(changes.BucketPages, page)
 		growth += len(encoded) - current.getBucketPage(index).Size
 	}
 	for index := range current.bucketPages {
@@ -121,6 +124,7 @@ func (s *state) mergeBucketPages(changed []bucketPage) error {
 		maps.Copy(s.Buckets, page.Buckets)
 		pages[page.Index] = page
 	}
+	s.indexLegalHolds()
 	return nil
 }
 
@@ -129,6 +133,10 @@ func (d *delta) setAllBucketPages(source *state) {
 	for index := range clustermap.BucketPageCount {
 		page := source.getBucketPage(index)
 		page.Index, page.Version = index, d.Version
+		// Leaders may enforce later holds that a forced recovery has lost.
+		if index == 0 && source.HasLevel(clustermap.Level2) {
+			page.LegalHolds.Version = d.Version
+		}
 		d.BucketPages = append(d.BucketPages, page)
 	}
 }
@@ -136,7 +144,7 @@ func (d *delta) setAllBucketPages(source *state) {
 // describeMap returns the response to request, whose known version is not current.
 func (s *state) describeMap(request protocol.GetMapRequest) protocol.MapResponse {
 	public := s.Map
-	public.Credentials = nil
+	public.Credentials, public.LegalHolds = nil, nil
 	response := protocol.MapResponse{Map: &public}
 	if request.AcceptsBucketPages && request.KnownVersion >= s.access.Version {
 		public.Buckets, response.HasBucketPages = map[string]clustermap.Bucket{}, true

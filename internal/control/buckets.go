@@ -40,7 +40,12 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	case !bucketNamePattern.MatchString(request.Name):
 		return nil, newInvalidError("bucket name %q does not match %v", request.Name, bucketNamePattern)
 	}
+	if hold := current.LegalHolds.FindOverlap(request.Name, ""); hold != nil && (request.Action == protocol.BucketClose || request.Action == protocol.BucketDelete) {
+		return nil, protocol.NewLegalHoldError(hold)
+	}
 	switch request.Action {
+	case protocol.BucketSetLegalHolds, protocol.BucketReleaseLegalHolds:
+		return planLegalHolds(current, request, now)
 	case protocol.BucketCreate:
 		bucket.CreatedAt = now.UTC()
 	case protocol.BucketSetLifecycle:

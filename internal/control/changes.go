@@ -168,13 +168,14 @@ func planNodeChange(current *state, action AdminAction, id clustermap.NodeID) (*
 
 func validateCredential(accessKey string, credential clustermap.Credential) error {
 	const minSecretLength = 16
+	knownVerbs := append(slices.Clone(allVerbs), clustermap.VerbCreate)
 	switch {
 	case !accessKeyPattern.MatchString(accessKey):
 		return newInvalidError("access key does not match %v", accessKeyPattern)
 	case len(credential.SecretKey) < minSecretLength:
 		return newInvalidError("secret key has %d characters, below the minimum of %d", len(credential.SecretKey), minSecretLength)
-	case len(credential.Verbs) == 0 || slices.ContainsFunc(credential.Verbs, func(verb clustermap.Verb) bool { return !slices.Contains(allVerbs, verb) }):
-		return newInvalidError("verbs %v must be one or more of %v", credential.Verbs, allVerbs)
+	case len(credential.Verbs) == 0 || slices.ContainsFunc(credential.Verbs, func(verb clustermap.Verb) bool { return !slices.Contains(knownVerbs, verb) }):
+		return newInvalidError("verbs %v must be one or more of %v", credential.Verbs, knownVerbs)
 	case credential.Bucket != "" && !bucketNamePattern.MatchString(credential.Bucket):
 		return newInvalidError("bucket name %q does not match %v", credential.Bucket, bucketNamePattern)
 	}
@@ -189,6 +190,8 @@ func validateReadLimits(settings clustermap.Settings, credential clustermap.Cred
 		return newInvalidError("read class %q is unknown; expected interactive or bulk", class)
 	case credential.ReadRate < 0 || credential.ReadRate > maxReadRate:
 		return newInvalidError("read rate is %d; expected 1 to %d tiles per second", credential.ReadRate, maxReadRate)
+	case slices.Contains(credential.Verbs, clustermap.VerbCreate) && settings.GetLevel() < clustermap.Level2:
+		return newInvalidError("the verb create needs feature level 2; run stripeseal upgrade finalize first")
 	case (class != clustermap.ReadClassAuto || credential.ReadRate > 0) && settings.GetLevel() < clustermap.Level2:
 		return newInvalidError("a read class or rate needs feature level 2; run stripeseal upgrade finalize first")
 	}

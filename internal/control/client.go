@@ -67,7 +67,7 @@ func (c *leaderClient) chooseAddress(known *clustermap.Map, attempt uint64) stri
 	return known.Nodes[index-len(c.seeds)].Address
 }
 
-// call retries until the leader answers or timeout elapses. Its error has StatusInvalid,
+// call retries until the leader answers or timeout elapses. Its error has StatusInvalid, StatusDenied,
 // StatusUnavailable if the request had no effect, or StatusInterrupted if it may have had one.
 func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
 	request.Format, request.MaxLevel = requestFormat, clustermap.LatestLevel
@@ -93,7 +93,7 @@ func (c *leaderClient) call(ctx context.Context, known *clustermap.Map, request 
 	switch answer := state.answer; {
 	case answer == nil:
 		return leaderResponse{}, protocol.NewError(state.status, "the control group is unavailable: %s", state.reason)
-	case answer.Status == protocol.StatusInvalid:
+	case answer.Status != protocol.StatusOK:
 		return *answer, protocol.NewError(answer.Status, "%s", answer.Message)
 	default:
 		return *answer, nil
@@ -170,7 +170,7 @@ func (c *leaderCall) sendRequest(ctx context.Context, address string, isDirect b
 	case response.Status == protocol.StatusOK:
 		c.leaderAddress.Store(new(cmp.Or(response.LeaderAddress, address)))
 		c.answer = &response
-	case response.Status == protocol.StatusInvalid:
+	case response.Status == protocol.StatusInvalid, response.Status == protocol.StatusDenied:
 		c.answer = &response
 	case response.Status == protocol.StatusInterrupted:
 		c.status = response.Status

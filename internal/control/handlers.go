@@ -24,6 +24,7 @@ func (a *Agent) addHandlers() {
 	rpc.HandleJSONFrom(server, methodAdminister, a.auditAdminRequest)
 	rpc.HandleJSON(server, methodRecordCounters, a.handleCounters)
 	rpc.HandleJSON(server, protocol.MethodGetMap, a.handleGetMap)
+	rpc.HandleJSON(server, protocol.MethodListLegalHolds, a.handleLegalHoldListing)
 	rpc.HandleJSONFrom(server, protocol.MethodChangeBucket, a.auditBucketRequest)
 }
 
@@ -98,6 +99,9 @@ func (a *Agent) handleGetMap(accessKey string, request protocol.GetMapRequest) (
 }
 
 func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketRequest) (response protocol.MapResponse) {
+	for index := range request.LegalHolds {
+		request.LegalHolds[index].SetBy = accessKey
+	}
 	if err := a.AuthorizeAdmin(accessKey, request.Name); err != nil {
 		response.Status, response.Message = protocol.StatusDenied, err.Error()
 	} else if result, failure := a.callLeader(leaderRequest{Bucket: &request}, changeTimeout); failure != nil {

@@ -43,6 +43,9 @@ type BucketRequest struct {
 	CORS      string                     `json:"cors,omitempty"`
 	// ClosedVersion is the clustermap.Bucket.ClosedVersion that BucketDelete and BucketReopen expect.
 	ClosedVersion uint64 `json:"closed_version,omitempty"`
+	// LegalHolds is those to set or release. A release is refused if one was set after the map version KnownVersion.
+	LegalHolds   []clustermap.LegalHold `json:"legal_holds,omitempty"`
+	KnownVersion uint64                 `json:"known_version,omitempty"`
 	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
 	OmitsOtherBuckets bool `json:"omits_other_buckets,omitempty"`
 }
@@ -60,6 +63,8 @@ type MapResponse struct {
 	// HasBucketPages means that Map has only the buckets of BucketPages, and that the others are unchanged.
 	HasBucketPages bool  `json:"has_bucket_pages,omitempty"`
 	BucketPages    []int `json:"bucket_pages,omitempty"`
+	// LegalHolds is the result of MethodListLegalHolds.
+	LegalHolds []clustermap.LegalHold `json:"legal_holds,omitempty"`
 }
 
 // GetMap returns Map with all buckets. known is the map of the request's KnownVersion.

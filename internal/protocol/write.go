@@ -48,6 +48,7 @@ type Mutation struct {
 	Key         string
 	Condition   Condition
 	ExpectedMD5 [md5.Size]byte
+	Protection  Protection
 	// Info is unused by a delete. The leader sets ModifiedAt, unless IsBackdated.
 	Info tile.Info
 	// IsBackdated makes a put keep Info.ModifiedAt, if that is before the time of the write. It needs
@@ -70,7 +71,7 @@ func (m *Mutation) GetModifiedAt(writtenAt int64) int64 {
 
 // AppendHeader appends all fields but Data, with the key compressed against previousKey.
 func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
-	flags := byte(m.Kind) | byte(m.Condition)<<4
+	flags := byte(m.Kind) | byte(m.Condition)<<4 | byte(m.Protection)<<6
 	if m.IsBackdated {
 		flags |= backdatedFlag
 	}
@@ -87,9 +88,10 @@ func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
 // ReadHeader reads what AppendHeader wrote.
 func (m *Mutation) ReadHeader(reader *wire.Reader, previousKey string) {
 	flags := reader.Byte()
-	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf&^backdatedFlag), Condition(flags>>4), reader.Key(previousKey)
+	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf&^backdatedFlag), Condition(flags>>4&3), reader.Key(previousKey)
+	m.Protection = Protection(flags >> 6)
 	m.IsBackdated = flags&backdatedFlag != 0
-	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || len(m.Key) > tile.MaxStoredKeyLength {
+	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || m.Protection > ProtectionLegalHold || len(m.Key) > tile.MaxStoredKeyLength {
 		reader.Fail()
 	}
 	if m.Condition == ConditionMD5 {
@@ -167,6 +169,8 @@ type WriteResponse struct {
 	ModifiedAt int64
 	// Outcomes has one element for each mutation, or none if all are OutcomeOK.
 	Outcomes []Outcome
+	// Denials has a message for each OutcomeCreateOnly and OutcomeLegalHold.
+	Denials []string
 }
 
 // Encode returns the response's slices.
@@ -174,6 +178,9 @@ func (r *WriteResponse) Encode() [][]byte {
 	buffer := wire.AppendUvarint(wire.AppendUvarint(nil, r.ModifiedAt), len(r.Outcomes))
 	for _, outcome := range r.Outcomes {
 		buffer = append(buffer, byte(outcome))
+	}
+	for _, message := range r.Denials {
+		buffer = wire.AppendBytes(buffer, message)
 	}
 	return [][]byte{buffer}
 }
@@ -183,5 +190,10 @@ func (r *WriteResponse) Decode(reader *wire.Reader) {
 	r.ModifiedAt = int64(reader.Uvarint())
 	for _, outcome := range reader.Bytes() {
 		r.Outcomes = append(r.Outcomes, Outcome(outcome))
+	}
+	for _, outcome := range r.Outcomes {
+		if outcome.IsDenial() {
+			r.Denials = append(r.Denials, reader.Text())
+		}
 	}
 }

@@ -42,7 +42,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		result.Conn = tls.Server(&result.socket, l.server.config.TLS)
 	}
 	withOrigin := protocol.WithReadOrigin(context.Background(), &result.readOrigin)
-	result.ctx = router.WithCaller(withOrigin, &result.callerStream)
+	result.ctx = router.WithCaller(protocol.WithCreateOnly(withOrigin, result.request.scope.IsCreateOnly), &result.callerStream)
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
 	result.queueEntry = l.server.admissionQueue.add(result, l.server.config.MaxConnections)

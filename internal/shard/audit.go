@@ -33,8 +33,10 @@ func classifyFailure(err error) audit.Outcome {
 
 func classifyOutcome(outcome protocol.Outcome) audit.Outcome {
 	switch outcome {
-	case protocol.OutcomeOK:
+	case protocol.OutcomeOK, protocol.OutcomeUnchanged:
 		return audit.OutcomeOK
+	case protocol.OutcomeCreateOnly, protocol.OutcomeLegalHold:
+		return audit.OutcomeDenied
 	case protocol.OutcomeNotFound:
 		return audit.OutcomeNotFound
 	}

@@ -27,7 +27,16 @@ import (
 const maxClosedBucketWait = 1500 * time.Millisecond
 
 // fenceBucket serves protocol.MethodFenceBucket.
-func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketRequest) (_ codec.Encodable, err error) {
+func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketRequest) (codec.Encodable, error) {
+	if _, err := w.getFencedMap(sender, request); err != nil {
+		return nil, err
+	}
+	w.term.Sequencer.RaiseFloor(tile.RoutingKey(request.Bucket), w.term.Sequencer.AdvanceFence())
+	return nil, w.term.Sequencer.Commit(&state.MapVersionOperation{Version: request.MapVersion})
+}
+
+// getFencedMap authorizes request, and returns a map of at least its version.
+func (w *tileWriter) getFencedMap(sender caller, request *protocol.FenceBucketRequest) (_ *clustermap.Map, err error) {
 	if err := sender.authorize(clustermap.VerbAdmin, request.Bucket, ""); err != nil {
 		return nil, err
 	}
@@ -41,8 +50,7 @@ func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketReq
 	if clusterMap.Version < request.MapVersion {
 		return nil, protocol.NewError(protocol.StatusInvalid, "map version %d is above the current version %d", request.MapVersion, clusterMap.Version)
 	}
-	w.term.Sequencer.RaiseFloor(tile.RoutingKey(request.Bucket), w.term.Sequencer.AdvanceFence())
-	return nil, w.term.Sequencer.Commit(&state.MapVersionOperation{Version: request.MapVersion})
+	return clusterMap, nil
 }
 
 // checkBucket returns nil if a put of key to bucket may be accepted. It refuses only on a current map.
@@ -65,7 +73,7 @@ func (w *tileWriter) checkBucket(clusterMap *clustermap.Map, bucket string, key 
 
 func (w *tileWriter) checkBucketInMap(clusterMap *clustermap.Map, name string, key tile.RoutingKey) error {
 	switch bucket := clusterMap.Buckets[name]; {
-	case !clusterMap.HasBucket(name), clusterMap.Version < w.minMapVersion, clusterMap.FindShard(key).ID != w.term.ID:
+	case !clusterMap.HasBucket(name), clusterMap.Version < w.holds.minMapVersion, clusterMap.FindShard(key).ID != w.term.ID:
 		return codec.ErrWrongShard
 	case bucket.ClosedVersion != 0:
 		return protocol.NewError(protocol.StatusUnavailable, "bucket %q is being deleted", name)

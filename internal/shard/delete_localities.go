@@ -39,6 +39,14 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 		scans[index] = newTileScan(request.Bucket, selection)
 		localities[index] = scans[index].base + tile.RoutingKey(localityPrefix)
 	}
+	if len(scans) == 0 {
+		return &protocol.DeleteLocalitiesResponse{}, nil
+	}
+	holds, err := w.holds.checkPrefixDelete(sender, request.Bucket, request.Prefix, request.ModifiedBefore)
+	if err != nil {
+		return nil, err
+	}
+	precondition.LegalHolds = holds
 	if request.ModifiedBefore == 0 {
 		w.term.Sequencer.FenceLocalities(localities...)
 	}
@@ -46,10 +54,10 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 	if w.term.Sequencer.CountRefusals(precondition) >= maxBatchRefusalCount {
 		maxLocalitySize = 0
 	}
-	slice := newDeleteSlice(request.ModifiedBefore)
+	slice := newDeleteSlice(request.Bucket, request.ModifiedBefore, holds)
 	response := &protocol.DeleteLocalitiesResponse{}
 	var empty []tile.RoutingKey
-	err := w.term.ReadInRange(sender.keys, func() error {
+	err = w.term.ReadInRange(sender.keys, func() error {
 		for ; response.VisitedCount < len(scans) && !slice.isFull(); response.VisitedCount++ {
 			before := slice
 			cursor, err := w.collectDeletes(sender, scans[response.VisitedCount], &slice, func() bool { return slice.visitCount-before.visitCount >= maxLocalitySize })

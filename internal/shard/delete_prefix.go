@@ -38,6 +38,11 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if err := sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
 		return nil, err
 	}
+	holds, err := w.holds.checkPrefixDelete(sender, request.Bucket, request.Prefix, request.ModifiedBefore)
+	if err != nil {
+		return nil, err
+	}
+	precondition.LegalHolds = holds
 	if isUnverifiedExpiry(sender, request) {
 		now, err := w.term.ReadClusterTime()
 		if err != nil {
@@ -53,9 +58,9 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if request.ModifiedBefore == 0 && (request.From == "" || request.GetStart(request.Bucket) == sender.keys.Start) {
 		w.term.Sequencer.FenceLocalities(scan.base + tile.RoutingKey(request.LocalityPrefix))
 	}
-	slice := newDeleteSlice(request.ModifiedBefore)
+	slice := newDeleteSlice(request.Bucket, request.ModifiedBefore, holds)
 	var cursor protocol.Cursor
-	err := w.term.ReadInRange(sender.keys, func() (err error) {
+	err = w.term.ReadInRange(sender.keys, func() (err error) {
 		cursor, err = w.collectDeletes(sender, scan, &slice, slice.isFull)
 		return err
 	})

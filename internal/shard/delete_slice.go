@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
@@ -20,15 +21,17 @@ const (
 
 // deleteSlice is the tiles that one request of a prefix delete removes.
 type deleteSlice struct {
+	bucket               string
 	modifiedBefore       int64
+	holds                *clustermap.LegalHolds
 	keys                 []tile.RoutingKey
 	keyBytes, visitCount int
 	// oldestKeptAt is the least ModifiedAt of the examined tiles that stay.
 	oldestKeptAt int64
 }
 
-func newDeleteSlice(modifiedBefore int64) deleteSlice {
-	return deleteSlice{modifiedBefore: modifiedBefore, oldestKeptAt: math.MaxInt64}
+func newDeleteSlice(bucket string, modifiedBefore int64, holds *clustermap.LegalHolds) deleteSlice {
+	return deleteSlice{bucket: bucket, modifiedBefore: modifiedBefore, holds: holds, oldestKeptAt: math.MaxInt64}
 }
 
 func (s *deleteSlice) isFull() bool {
@@ -42,6 +45,11 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 			return "", true
 		}
 		slice.visitCount++
+		// Held tiles count as the next to expire, so a lifecycle rule returns to them with its next cutoff.
+		if end, isHeld := slice.holds.FindHeldEnd(slice.bucket, key); isHeld {
+			slice.oldestKeptAt = min(slice.oldestKeptAt, slice.modifiedBefore)
+			return end, false
+		}
 		if slice.modifiedBefore != 0 {
 			if modifiedAt := index.GetEntry().Info.ModifiedAt; modifiedAt >= slice.modifiedBefore {
 				slice.oldestKeptAt = min(slice.oldestKeptAt, modifiedAt)

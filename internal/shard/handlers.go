@@ -58,6 +58,7 @@ func (s *Service) addHandlers() {
 	handle(s, protocol.MethodDeletePrefix, getWriter, (*tileWriter).deletePrefix)
 	handle(s, protocol.MethodDeleteLocalities, getWriter, (*tileWriter).deleteLocalities)
 	handle(s, protocol.MethodFenceBucket, getWriter, (*tileWriter).fenceBucket)
+	handle(s, protocol.MethodFenceLegalHolds, getWriter, (*tileWriter).fenceLegalHolds)
 	handle(s, protocol.MethodPurge, getLeader, (*leader).purge)
 	handle(s, protocol.MethodFindDirectory, getLeader, (*leader).findDirectory)
 	handle(s, codec.MethodChangeCatalog, getLeader, (*leader).changeCatalog)

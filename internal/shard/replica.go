@@ -41,7 +41,11 @@ type leader struct {
 // Load implements replication.StateMachine.
 func (r *shardReplica) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	r.changeLog.Reset(appliedIndex, r.service.Scheduler.Now())
-	return r.machine.Load(appliedIndex)
+	references, err := r.machine.Load(appliedIndex)
+	if err == nil && !r.state.HasCommands() {
+		r.changeLog.NoteEmptyState()
+	}
+	return references, err
 }
 
 // Apply implements replication.StateMachine.
@@ -100,7 +104,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.writer = &tileWriter{service: service, changeLog: &r.changeLog, term: term, catalog: started.catalog, jobs: started.jobs}
 	r.state.RLock()
-	started.writer.minMapVersion = r.state.GetTotals().MinMapVersion
+	started.writer.holds.term, started.writer.holds.minMapVersion = term, r.state.GetTotals().MinMapVersion
 	r.state.RUnlock()
 	r.leader.Store(started)
 	service.NotifyMapChanged()

@@ -36,8 +36,12 @@ func dropFailedPuts(t *leadership.Term, write *state.WriteOperation, preconditio
 	write.Mutations = slices.Clone(write.Mutations)
 	for index, key := range precondition.Keys {
 		mutation, target := &write.Mutations[index], records[key]
-		switch {
-		case state.CheckCondition(mutation, target) != protocol.OutcomeOK:
+		switch outcome := state.CheckCondition(mutation, target); {
+		case outcome == protocol.OutcomeUnchanged:
+			// Its outcome depends on its checksums, so it is sealed, and is dead at once.
+		case outcome.IsDenial():
+			*mutation = protocol.Mutation{Kind: protocol.MutationDelete, Key: mutation.Key, Protection: mutation.Protection}
+		case outcome != protocol.OutcomeOK:
 			if mutation.Kind == protocol.MutationPut {
 				*mutation = newFailingPut(mutation.Key, target)
 			}

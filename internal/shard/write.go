@@ -27,8 +27,7 @@ type tileWriter struct {
 	catalog   *catalog.Registry
 	jobs      *jobs.Set
 	uploads   uploadLocks
-	// minMapVersion is that of the earlier terms. See bucket_fence.go.
-	minMapVersion uint64
+	holds     holdGate
 }
 
 // write serves protocol.MethodWrite.
@@ -69,7 +68,10 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 		w.term.Sequencer.Reservations.Release(precondition)
 	}
 	w.paceDeletes(result.DeletedCount)
-	return &protocol.WriteResponse{ModifiedAt: result.ModifiedAt, Outcomes: result.Outcomes}, err
+	if err != nil {
+		return nil, err
+	}
+	return newWriteResponse(request, result, precondition.LegalHolds)
 }
 
 func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest, maxBytes int, precondition *sequencer.WritePrecondition, commit committer) (_ state.WriteResult, err error) {
@@ -89,6 +91,11 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 			return state.WriteResult{}, err
 		}
 	}
+	precondition.LegalHolds, err = w.holds.getHolds(sender.clusterMap)
+	if err != nil {
+		return state.WriteResult{}, err
+	}
+	protectMutations(sender, request, precondition.LegalHolds)
 	precondition.IsOverwrite = isOverwrite(request.Mutations)
 	if request.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
 		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {

@@ -9,10 +9,10 @@ import (
 	"stripeseal/internal/shard/tileindex"
 )
 
-// isOverwrite reports whether mutations are only unconditional puts and deletes.
+// isOverwrite reports whether mutations are only puts and deletes without a condition or a protection.
 func isOverwrite(mutations []protocol.Mutation) bool {
 	return !slices.ContainsFunc(mutations, func(mutation protocol.Mutation) bool {
-		return mutation.Condition != protocol.ConditionNone || mutation.Kind == protocol.MutationSetAttributes
+		return mutation.Condition != protocol.ConditionNone || mutation.Protection != protocol.ProtectionNone || mutation.Kind == protocol.MutationSetAttributes
 	})
 }
 
@@ -47,5 +47,5 @@ func (w *tileWriter) resolveConflict(sender caller, mutation *protocol.Mutation,
 		return w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) { current.Entry, current.Exists = reader.FindEntry(refused.Keys[0]) })
 	})
 	outcome = state.CheckCondition(mutation, &current)
-	return outcome, err == nil && outcome != protocol.OutcomeOK
+	return outcome, err == nil && outcome != protocol.OutcomeOK && refused.AgreesWith(w.term.Sequencer.GetLegalHolds())
 }

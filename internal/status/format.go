@@ -93,6 +93,9 @@ func (s *Status) PrintSummary(output io.Writer) error {
 		rackNote = ", or any one rack"
 	}
 	fmt.Fprintf(table, "Survivable failures:\t%d%s\n", max(0, s.SurvivableFailures), rackNote)
+	if s.LegalHoldCount > 0 {
+		printRow(table, true, "Legal holds", "%s; `stripeseal legal-hold list` shows them", humanize.Comma(int64(s.LegalHoldCount)))
+	}
 	printRow(table, s.HasTileTotals, "Tiles", "%s in %v, of which %v staged", humanize.Comma(s.TileCount), bytesize.Size(s.LiveBytes), bytesize.Size(s.StagedBytes))
 	printRow(table, s.HasTileTotals, "Segments", "%d in %v, of which %d degraded", s.SegmentCount, bytesize.Size(s.StoredBytes), s.DegradedSegmentCount)
 	printRow(table, s.HasTileTotals, "Index checkpoints", "%v, at most %.0f s behind", bytesize.Size(s.CheckpointBytes), s.CheckpointLagSeconds)

@@ -59,7 +59,8 @@ type Status struct {
 	MapVersion uint64              `json:"map_version"`
 	Settings   clustermap.Settings `json:"settings"`
 	// FeatureLevel is the level in force.
-	FeatureLevel clustermap.Level `json:"feature_level"`
+	FeatureLevel   clustermap.Level `json:"feature_level"`
+	LegalHoldCount int              `json:"legal_hold_count"`
 	// ControlLeader is 0 while the control group is unavailable.
 	ControlLeader       clustermap.NodeID `json:"control_leader"`
 	ShardCount          int               `json:"shard_count"`

@@ -20,7 +20,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary := newStatus()
 	summary.CountersTime = now.UTC()
 	summary.ClusterID, summary.MapVersion, summary.Settings = v.clusterMap.ClusterID, v.clusterMap.Version, v.clusterMap.Settings
-	summary.FeatureLevel = summary.Settings.GetLevel()
+	summary.FeatureLevel, summary.LegalHoldCount = summary.Settings.GetLevel(), v.clusterMap.LegalHoldCount
 	summary.ControlLeader, summary.ShardCount = v.controlLeader, len(v.clusterMap.Shards)
 	for index, node := range v.clusterMap.Nodes {
 		var record control.CounterRecord

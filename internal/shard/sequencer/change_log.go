@@ -76,6 +76,13 @@ func (c *ChangeLog) Reset(appliedIndex uint64, now time.Duration) {
 	c.parent, c.position = 0, replication.LogPosition{Index: appliedIndex}
 }
 
+// NoteEmptyState follows a Reset whose state has no change that the log could lack.
+func (c *ChangeLog) NoteEmptyState() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.writes.coveredFrom, c.prefixesCoveredFrom = Never, Never
+}
+
 // AddEntries precedes the completion of the entries' submissions. current is nil unless the replica leads.
 func (c *ChangeLog) AddEntries(entries []replication.Entry, applied *state.Applied, after state.RangeState, current *Sequencer) {
 	var origins []ChangeOrigin
@@ -127,7 +134,7 @@ func hashKey(key tile.RoutingKey) uint64 { return xxh3.HashString(string(key)) }
 // addWrite requires the mutex.
 func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Outcome, origin ChangeOrigin, now time.Duration) {
 	for position, changed := range write.Records {
-		if len(outcomes) > 0 && outcomes[position] != protocol.OutcomeOK {
+		if len(outcomes) > 0 && outcomes[position] != protocol.OutcomeOK && outcomes[position] != protocol.OutcomeUnchanged {
 			continue
 		}
 		replaced := write.GetReplaced(position)
@@ -201,7 +208,7 @@ func (c *ChangeLog) OrderBeforeLastChange(mutation *protocol.Mutation, refused *
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	last, generation := c.writes.findLast(hashKey(refused.Keys[0]))
-	if last == nil || last.replacedNumber == replacedUnknown || mutation.Kind == protocol.MutationSetAttributes ||
+	if last == nil || last.replacedNumber == replacedUnknown || mutation.Kind == protocol.MutationSetAttributes || mutation.Protection != protocol.ProtectionNone ||
 		!refused.IsSupersededBy(KeyHistory{WaitingAt: last.origin.WaitingAt, CallID: last.origin.callID}) {
 		return 0, false
 	}

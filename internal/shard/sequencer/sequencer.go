@@ -61,6 +61,8 @@ type WritePrecondition struct {
 	PutLocalities []*tileindex.WrittenLocality
 	// IsOverwrite means that the write's effect does not depend on the current tiles.
 	IsOverwrite bool
+	// LegalHolds is those that the write was checked against.
+	LegalHolds *clustermap.LegalHolds
 	// lookupSequence is the last applied write that checkInsert has seen, and LastChangeSequence the
 	// last earlier write that has any of the keys.
 	lookupSequence, LastChangeSequence uint64
@@ -113,6 +115,7 @@ type Sequencer struct {
 	isStopped bool
 	// restriction, unless nil, is the range that stays writable while a split hands off the rest.
 	restriction *tile.Range
+	legalHolds  *clustermap.LegalHolds
 	changes     history[uint64, keyChange]
 	pending     map[protocol.RequestID]*Submission
 	queue       []*Submission
@@ -233,6 +236,9 @@ func (p *Sequencer) checkPrecondition(precondition *WritePrecondition) (*Submiss
 		return earlier, err
 	}
 	if fence := precondition.Fence; fence.Term != p.Term || !p.changes.covers(fence) || p.isRefused(precondition) || p.isBelowFloor(precondition) {
+		return nil, ErrStaleFence
+	}
+	if !precondition.AgreesWith(p.legalHolds) {
 		return nil, ErrStaleFence
 	}
 	requestHash := state.HashRequestID(precondition.ID)

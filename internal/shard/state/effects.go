@@ -80,7 +80,7 @@ func CheckCondition(mutation *protocol.Mutation, target *tileindex.Record) proto
 		mutation.Kind == protocol.MutationSetAttributes && len(tile.ReplaceAttributes(target.Entry.Info.Attributes, mutation.Info.Attributes)) > tile.MaxAttributesSize:
 		return protocol.OutcomeConditionFailed
 	}
-	return protocol.OutcomeOK
+	return checkProtection(mutation, target)
 }
 
 func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) {

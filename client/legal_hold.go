@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+)
+
+// LegalHold forbids deleting and overwriting the tiles under a prefix.
+type LegalHold = clustermap.LegalHold
+
+// ErrLegalHold means that a legal hold forbids the request, which had no effect. It also matches ErrDenied.
+var ErrLegalHold = errors.New("forbidden by a legal hold")
+
+// denial is an ErrDenied with the message of a node.
+type denial string
+
+func (d denial) Error() string { return ErrDenied.Error() + ": " + string(d) }
+
+func (d denial) Is(target error) bool {
+	return target == ErrDenied || target == ErrLegalHold && protocol.IsLegalHoldMessage(string(d))
+}
+
+// SetLegalHolds sets holds on bucket. Each needs a Name and a Reason, and an existing one is kept. Once it
+// returns nil, no tile under them is deleted or overwritten; new keys can be created. After an error, some
+// may be listed and not yet in force everywhere, so call it again. It needs a leader in every shard.
+func (c *Client) SetLegalHolds(ctx context.Context, bucket string, holds ...LegalHold) error {
+	return c.changeLegalHolds(ctx, protocol.BucketSetLegalHolds, bucket, holds)
+}
+
+// ReleaseLegalHolds releases the holds with the Prefix, IsPartial and Name of holds. Their Reason is that of
+// the release. A hold that does not exist is ErrInvalid.
+func (c *Client) ReleaseLegalHolds(ctx context.Context, bucket string, holds ...LegalHold) error {
+	return c.changeLegalHolds(ctx, protocol.BucketReleaseLegalHolds, bucket, holds)
+}
+
+func (c *Client) changeLegalHolds(ctx context.Context, action protocol.BucketAction, bucket string, holds []LegalHold) error {
+	if err := validateLegalHolds(bucket, holds); err != nil {
+		return err
+	}
+	known, err := c.refreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	if !known.HasLevel(clustermap.Level2) {
+		return fmt.Errorf("%w: legal holds need 'stripeseal upgrade finalize'", ErrInvalid)
+	}
+	var changed *clustermap.Map
+	for part := range slices.Chunk(holds, protocol.MaxChangedLegalHoldCount) {
+		next, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: action, Name: bucket, LegalHolds: part, KnownVersion: known.Version})
+		if err != nil && changed != nil {
+			return fmt.Errorf("%w: only some of the legal holds were changed: %s", ErrUnknownOutcome, err.Error())
+		} else if err != nil {
+			return err
+		}
+		changed = next
+	}
+	// The router must know the shards that are fenced.
+	_, err = c.refreshMap(ctx)
+	if err == nil {
+		err = c.fenceShards(ctx, changed, protocol.MethodFenceLegalHolds, protocol.FenceBucketRequest{Bucket: bucket, MapVersion: changed.Version})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the change is recorded, but not every shard has confirmed it: %s", ErrUnknownOutcome, err.Error())
+	}
+	return nil
+}
+
+// validateLegalHolds rejects what the request would alter. The control group checks the rest.
+func validateLegalHolds(bucket string, holds []LegalHold) error {
+	if len(holds) == 0 {
+		return fmt.Errorf("%w: no legal hold is given", ErrInvalid)
+	}
+	for _, hold := range holds {
+		if hold.Bucket != "" && hold.Bucket != bucket {
+			return fmt.Errorf("%w: the legal hold %s is not for the bucket %q", ErrInvalid, hold.Describe(), bucket)
+		}
+		if !utf8.ValidString(hold.Prefix) || !utf8.ValidString(hold.Name) || !utf8.ValidString(hold.Reason) {
+			return fmt.Errorf("%w: the legal hold %s is not valid UTF-8", ErrInvalid, hold.Describe())
+		}
+	}
+	return nil
+}
+
+// ListLegalHolds returns the holds on any key that starts with prefix, in order. An empty bucket means all buckets.
+func (c *Client) ListLegalHolds(ctx context.Context, bucket, prefix string) ([]LegalHold, error) {
+	if bucket != "" {
+		if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
+			return nil, err
+		}
+	}
+	if isLevel2, err := c.refreshLevel(ctx); err != nil || !isLevel2 {
+		return nil, err
+	}
+	response, _, err := c.control.call(ctx, protocol.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix)}, true)
+	return response.LegalHolds, convertError(err)
+}
+
+// checkNotHeld returns ErrLegalHold if a hold overlaps the keys that selection would hold.
+func (c *Client) checkNotHeld(ctx context.Context, selection LegalHold) error {
+	holds, err := c.ListLegalHolds(ctx, selection.Bucket, selection.Prefix)
+	for _, hold := range holds {
+		if hold.Overlaps(selection.Expand()) {
+			return convertError(protocol.NewLegalHoldError(&hold))
+		}
+	}
+	return err
+}

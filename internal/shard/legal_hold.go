@@ -1,0 +1,155 @@
+package shard
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/tile"
+)
+
+// Legal holds are in the cluster map, and take effect in a shard at one position of its log:
+//
+//  1. A leader that sees other holds tells its sequencer, which from then on rejects the writes that were
+//     checked against the former ones, if that makes a difference. It then commits their map version.
+//  2. No later leader accepts a write with an older map, or with one from before the shard was
+//     published or recovered. The holds of such a map may have been fenced in another log.
+//  3. Whoever changes holds has every shard of the new map do step 1, and only then reports success.
+//
+// The leader marks the mutations of held keys as protected. Whether such a key exists is decided when the
+// entry is applied, so new keys can be created. See journal/legal-holds.md.
+
+// holdGate decides which holds the writes of one term are checked against.
+type holdGate struct {
+	term *leadership.Term
+	// minMapVersion is that of the earlier terms.
+	minMapVersion uint64
+	// current is nil before the first write.
+	current atomic.Pointer[admittedMap]
+}
+
+// admittedMap is a map with which the leader may accept writes, and the holds that are in force with it.
+type admittedMap struct {
+	source *clustermap.Map
+	holds  *clustermap.LegalHolds
+}
+
+// getHolds returns the holds that are in force, which are at least as recent as those of clusterMap.
+func (g *holdGate) getHolds(clusterMap *clustermap.Map) (_ *clustermap.LegalHolds, err error) {
+	known := g.current.Load()
+	if known != nil && known.source.Version >= clusterMap.Version {
+		return known.holds, nil
+	}
+	if !g.isRecent(clusterMap) {
+		if clusterMap, err = g.term.RefreshMap(); err != nil {
+			return nil, err
+		}
+		if !g.isRecent(clusterMap) {
+			return nil, codec.ErrWrongShard
+		}
+	}
+	holds, committedVersion := g.term.Sequencer.EnforceLegalHolds(clusterMap.LegalHolds), g.minMapVersion
+	if known != nil {
+		committedVersion = max(committedVersion, known.holds.GetVersion())
+	}
+	if holds.GetVersion() > committedVersion {
+		if err := g.term.Sequencer.Commit(&state.MapVersionOperation{Version: holds.GetVersion()}); err != nil {
+			return nil, err
+		}
+	}
+	// After a lost race, a later write comes here again.
+	g.current.CompareAndSwap(known, &admittedMap{clusterMap, holds})
+	return holds, nil
+}
+
+func (g *holdGate) isRecent(clusterMap *clustermap.Map) bool {
+	shard := clusterMap.FindShard(g.term.State.GetRange().Start)
+	return clusterMap.Version >= g.minMapVersion && shard.ID == g.term.ID && shard.Recovery.Generation >= clustermap.GetGeneration(g.term.Number)
+}
+
+// fenceLegalHolds serves protocol.MethodFenceLegalHolds.
+func (w *tileWriter) fenceLegalHolds(sender caller, request *protocol.FenceBucketRequest) (codec.Encodable, error) {
+	clusterMap, err := w.getFencedMap(sender, request)
+	if err != nil {
+		return nil, err
+	}
+	holds, err := w.holds.getHolds(clusterMap)
+	if err != nil {
+		return nil, err
+	}
+	// Only a commit shows that this is still the leader.
+	return nil, w.term.Sequencer.Commit(&state.MapVersionOperation{Version: holds.GetVersion()})
+}
+
+// protectMutations sets the Protection of each mutation. Nodes collect only the pieces that no object refers to.
+func protectMutations(sender caller, request *protocol.WriteRequest, holds *clustermap.LegalHolds) {
+	credential := sender.clusterMap.Credentials[sender.accessKey]
+	isInternal, isCreateOnly := tile.IsInternalBucket(request.Bucket), credential.IsCreateOnly()
+	for index := range request.Mutations {
+		mutation := &request.Mutations[index]
+		// Only a gateway may ask for protection, since it has checked the credential's feature level.
+		isRequested := sender.accessKey == "" && mutation.Protection != protocol.ProtectionNone
+		mutation.Protection = protocol.ProtectionNone
+		switch {
+		case isInternal && (sender.accessKey == "" || !tile.IsObjectContent(request.Bucket, mutation.Key)):
+		case holds.Find(request.Bucket, mutation.Key) != nil:
+			mutation.Protection = protocol.ProtectionLegalHold
+		case (isCreateOnly || isRequested) && mutation.Kind != protocol.MutationDelete:
+			mutation.Protection = protocol.ProtectionCreateOnly
+		}
+	}
+}
+
+// newWriteResponse explains the outcomes of protected mutations. A write that is denied as a whole gets an error.
+func newWriteResponse(request *protocol.WriteRequest, result state.WriteResult, holds *clustermap.LegalHolds) (*protocol.WriteResponse, error) {
+	response := &protocol.WriteResponse{ModifiedAt: result.ModifiedAt, Outcomes: result.Outcomes}
+	for index, outcome := range result.Outcomes {
+		switch outcome {
+		case protocol.OutcomeLegalHold:
+			response.Denials = append(response.Denials, protocol.NewLegalHoldError(holds.Find(request.Bucket, request.Mutations[index].Key)).Message)
+		case protocol.OutcomeCreateOnly:
+			response.Denials = append(response.Denials, protocol.CreateOnlyMessage)
+		default:
+		}
+	}
+	isFirstRelease := request.Timing == protocol.Timing{}
+	if len(response.Denials) == len(request.Mutations) && (isFirstRelease || len(slices.Compact(slices.Clone(response.Denials))) == 1) {
+		return nil, &protocol.Error{Status: protocol.StatusDenied, Message: response.Denials[0]}
+	}
+	if isFirstRelease {
+		response.Outcomes, response.Denials = convertToFirstRelease(result.Outcomes), nil
+	}
+	return response, nil
+}
+
+// convertToFirstRelease returns the nearest outcomes that the Go client of that release knows.
+func convertToFirstRelease(outcomes []protocol.Outcome) []protocol.Outcome {
+	converted := slices.Clone(outcomes)
+	for index, outcome := range outcomes {
+		switch outcome {
+		case protocol.OutcomeUnchanged:
+			converted[index] = protocol.OutcomeOK
+		case protocol.OutcomeLegalHold, protocol.OutcomeCreateOnly:
+			converted[index] = protocol.OutcomeConditionFailed
+		default:
+		}
+	}
+	return converted
+}
+
+// checkPrefixDelete returns the holds in force, and an error if one forbids the delete. Nodes delete prefixes only
+// for lifecycle rules, which skip held tiles, and to collect pieces.
+func (g *holdGate) checkPrefixDelete(sender caller, bucket, prefix string, modifiedBefore int64) (*clustermap.LegalHolds, error) {
+	holds, err := g.getHolds(sender.clusterMap)
+	if err != nil || sender.accessKey == "" && modifiedBefore != 0 {
+		return holds, err
+	}
+	if hold := holds.FindOverlap(bucket, prefix); hold != nil {
+		return nil, protocol.NewLegalHoldError(hold)
+	}
+	return holds, nil
+}
