@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"stripeseal/internal/bytesize"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
@@ -109,6 +110,9 @@ func (c *inspectDiskCommand) Run() error {
 			}
 		}
 		id := header.ID.Segment
+		if checkpoint.IsPart(id) {
+			check += " (index checkpoint)"
+		}
 		fmt.Fprintf(table, segmentIDFormat+"\t%d\t%d\t%d\t%s\n", id.Shard, id.Term, id.Sequence, header.ID.Position, header.Offset, header.Length, check)
 	}
 	if corruptCount > 0 {
@@ -151,6 +155,10 @@ func (c *inspectSegmentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if err := printChunks(layout, response.Map, chunks); err != nil || !c.Tiles {
+		return err
+	}
+	if checkpoint.IsPart(id) {
+		_, err := fmt.Println("\nThe segment is a part of an index checkpoint, and has no tiles.")
 		return err
 	}
 	tiles, err := stripe.New(stripe.Config{Scheduler: sched.Real{}, Maps: maps, Chunks: chunks}).ReadDirectory(layout, device.CauseScrub)

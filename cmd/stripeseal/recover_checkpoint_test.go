@@ -114,8 +114,18 @@ func (c *historyCluster) verifyHistory(intactUntil time.Time) (readableCount int
 	return readableCount, lostBytes
 }
 
-// Every node is killed while it seals, compacts, splits and writes checkpoints, and every SSD is erased.
-func TestRecoverFromTheLossOfEverySSD(t *testing.T) {
+func TestRecoverFromCheckpoints(t *testing.T) {
+	for name, lostCount := range map[string]int{"five SSDs": 5, "every SSD": 7} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testRecoveryFromCheckpoints(t, lostCount)
+		})
+	}
+}
+
+// testRecoveryFromCheckpoints kills the first lostCount of 7 nodes while they seal, compact, split and write
+// checkpoints, and erases their SSDs. The first five are the members of shard 1.
+func testRecoveryFromCheckpoints(t *testing.T, lostCount int) {
 	c := &historyCluster{t: t, directory: t.TempDir(), changes: map[string][]change{}}
 	c.Cluster = clustertest.Start(t, localcluster.Options{
 		Directory: c.directory, CapacityDirectory: t.TempDir(), NodeCount: 7, ShardCount: 1, ChunkSize: 64 << 10, IsVolatile: true, SplitTileCount: 1000, ReclaimTime: 2 * time.Second,
@@ -135,6 +145,7 @@ func TestRecoverFromTheLossOfEverySSD(t *testing.T) {
 		return before.ShardCount > 1 && before.CapacityBytesWritten["compaction"] > 0 && before.CheckpointLagSeconds == 0
 	})
 
+	intactUntil := time.Now()
 	var writer sync.WaitGroup
 	writer.Go(func() {
 		for number := 16; c.writeSlide(number) == nil; number++ {
@@ -145,20 +156,23 @@ func TestRecoverFromTheLossOfEverySSD(t *testing.T) {
 		current, err := c.GetStatus(t.Context())
 		return err == nil && current.CapacityBytesWritten["checkpoint"] > before.CapacityBytesWritten["checkpoint"]
 	})
-	for index := range c.Nodes {
+	for index := range lostCount {
 		requireNoError(t, c.KillNode(index))
 	}
 	c.client.Close()
 	writer.Wait()
-	for _, member := range c.Nodes {
+	for _, member := range c.Nodes[:lostCount] {
 		requireNoError(t, os.RemoveAll(member.Directory))
 	}
 
 	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory), "Nothing has been changed")
 	output := requireSuccess(t, "recover", "--dir", c.directory, "--yes")
-	requireSubstring(t, output, "CAN RETURN")
-	intactUntil := time.Now()
-	for _, match := range regexp.MustCompile(`shard \d+: changes may be lost since ([^;\n]+)`).FindAllStringSubmatch(output, -1) {
+	requireSubstring(t, output, "it continues from its checkpoint")
+	if strings.Contains(output, "since its creation") {
+		t.Fatalf("a shard has started empty:\n%s", output)
+	}
+	// A shard without a time continues from a replica that has run throughout.
+	for _, match := range regexp.MustCompile(`shard \d+: changes may be lost since (\d[^;\n]+)`).FindAllStringSubmatch(output, -1) {
 		printed, err := time.Parse(time.RFC3339, match[1])
 		requireNoError(t, err)
 		if printed.Before(intactUntil) {

@@ -189,6 +189,9 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Recovery.IntactUntil, group.Recovery.IsFromCheckpoint = record.Recovery.IntactUntil, record.Recovery.IsFromCheckpoint
 	case len(copies) > 0 && copies[0].Age != nil:
 		group.Recovery.IntactUntil = s.time.Add(-*copies[0].Age).UTC().Truncate(time.Second)
+	case s.searches[record.ID].position.Index > 0:
+		// The copy is used only if it has all that the checkpoint has.
+		group.Recovery.IntactUntil = s.searches[record.ID].source.Time
 	}
 	if search := s.searches[record.ID]; !group.hasSource() || len(copies) > 0 && search.isNewerThan(&copies[0]) {
 		group.Problem = s.planFromCheckpoint(&group, record)

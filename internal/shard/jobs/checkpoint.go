@@ -41,7 +41,9 @@ type MapExport struct {
 // Checkpointer decides when the shard writes a checkpoint. The runner's lock guards its fields.
 type Checkpointer struct {
 	*environment
-	pacer checkpoint.Pacer
+	reclaimer *Reclaimer
+	compactor *compactor
+	pacer     checkpoint.Pacer
 	// isRequested makes a run due, and needsBase makes it a base.
 	isRequested, needsBase bool
 	// lastNumber is that of the last part. Only the running task uses it.
@@ -119,7 +121,7 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 	if status.Manifest != nil {
 		observation.CoveredIndex = status.Manifest.Index
 	}
-	if c.runner.countRunning(jobPurge) > 0 || clustermap.GetFillPercent(clusterMap.Nodes) >= compaction.PressureFillPercent {
+	if c.runner.countRunning(jobPurge) > 0 || c.compactor.getFillPercent(clusterMap) >= compaction.PressureFillPercent {
 		observation.FreeDelay = 0
 	}
 	return observation
@@ -184,6 +186,10 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 		}
 		if finish != nil {
 			finish(err)
+		} else if err == nil && !plan.isOnlyForMap {
+			// On full disks, the next compaction waits for these frees, and its own frees for the next run.
+			c.reclaimer.scheduleFree(c.term.Maps.GetMap())
+			c.scheduleCheckpoint(c.term.Maps.GetMap())
 		}
 	}})
 }

@@ -50,6 +50,7 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 			c.reservedBytes -= cost
 			c.node.Budget.finishJob(cost)
 			latest := c.term.Maps.GetMap()
+			c.Checkpointer.scheduleCheckpoint(latest)
 			c.reclaimer.scheduleFree(latest)
 			c.scheduleCompaction(latest)
 		}})

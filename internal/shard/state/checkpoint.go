@@ -123,7 +123,7 @@ func (c *applyContext) noteOperation(applied Operation) {
 				c.markVacated(reference.Segment)
 			}
 		}
-	case *CatalogOperation, *RemoveSegmentsOperation, *ReplaceChunksOperation, *MapVersionOperation, *PrefixDeleteOperation, *CheckpointOperation:
+	case *CatalogOperation, *RemoveSegmentsOperation, *ReplaceChunksOperation, *MoveChunksOperation, *MapVersionOperation, *PrefixDeleteOperation, *CheckpointOperation:
 	default:
 		isUrgent = true
 	}
