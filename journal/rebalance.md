@@ -42,7 +42,10 @@ new nodes would pay and old ones never. So the leader's node is charged, as for 
 
 Sealing at 3+2 leaves too little budget to converge without new writes. Such a cluster needs the request.
 
-With a tenth, as in this table, index checkpoints took one run to 1.90.
+The shard that sealed a segment pays for its moves, although a split has given part of its budget away. With three late splits, the parent had 23 of 37 segments and a fifth
+of the budget, and leveling stopped at 1.63x with the new nodes half as full as the old. Letting a child pay would need another request and log operation, and was not built.
+
+With a reserve of a tenth, as in this table, index checkpoints took one run to 1.90.
 
 ## Widening
 

@@ -200,10 +200,7 @@ func TestFillLevelsConvergeWithinTheWriteBudget(t *testing.T) {
 	}{{12, 4, true}, {5, 5, false}} {
 		t.Run(fmt.Sprint(growth), func(t *testing.T) {
 			runScenario(t, simcluster.Options{NodeCount: growth.oldCount, ShardCount: 2, CapacitySize: 6 << 20}, func(r *trial) {
-				for index := 0; clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes) < 70; index++ {
-					r.Require(r.observer.uploadTiles(background, r.newSlide(fmt.Sprint("slide-", index), 100)...))
-					r.Sleep(100 * time.Millisecond)
-				}
+				r.fillTo(70)
 				r.addMachines(growth.addedCount)
 				r.Sleep(time.Minute)
 				current := r.GetStatus()
@@ -254,5 +251,31 @@ func TestLossOfEverySSDDuringARebalanceLosesNoSealedTile(t *testing.T) {
 				s.verifyRecovered(stagedBytes)
 			})
 		})
+	}
+}
+
+func TestLevelingUnderFaults(t *testing.T) {
+	faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool {
+		return !slices.Contains([]string{"crash", "power loss", "pause", "partition", "lossy network", "slow disk"}, candidate.name)
+	})
+	options := simcluster.Options{NodeCount: 9, CapacitySize: 5 << 20, IsThrottled: true, Configure: func(config *node.Config) { config.SplitTileCount = 1200 }}
+	runScenario(t, options, func(r *trial) {
+		r.fillTo(66)
+		for range 3 {
+			r.AddMachine().Start()
+		}
+		r.runRound(faults, nil)
+		startIfStopped(r.Machines...)
+		r.WaitForStatus("chunks on the added nodes", time.Minute, func(current *status.Status) bool {
+			lowest, _ := getFillRange(current)
+			return current.CapacityBytesWritten["leveling"] > 0 && lowest > 10
+		})
+	})
+}
+
+func (r *trial) fillTo(percent int) {
+	for index := 0; clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes) < percent; index++ {
+		r.Require(r.observer.uploadTiles(background, r.newSlide(fmt.Sprint("slide-", index), 100)...))
+		r.Sleep(100 * time.Millisecond)
 	}
 }
