@@ -37,15 +37,19 @@ new nodes would pay and old ones never. So the leader's node is charged, as for 
 
 | `TestFillLevelsConvergeWithinTheWriteBudget`, from 70% full, three seeds | Fill levels afterwards | Amplification |
 |---|---|---|
-| 12 to 16 nodes, 8+2 | 48 to 62%, 47 to 66%, 52 to 63% | 1.61 to 1.64 |
-| 5 to 10 nodes, 3+2 | 8 to 84%, 5 to 78%, 5 to 80% | 1.86 to 1.89 |
+| 12 to 16 nodes, 8+2, moves to groups only | 48 to 62%, 47 to 66%, 52 to 63% | 1.61 to 1.64 |
+| The same, with shifts | 53 to 64%, 52 to 63%, 53 to 62% | 1.73 to 1.84 |
+| 5 to 10 nodes, 3+2 | 2 to 79%, 4 to 86%, 0 to 90% | 1.86 to 1.87 |
+
+Groups alone left one run at 49 to 69%, because a stripe on a group never moved again. Leveling may therefore also shift a stripe by one node along its ring. These clusters
+have 70 stripes, so the map's fill levels lag behind the moves, which costs wear.
 
 Sealing at 3+2 leaves too little budget to converge without new writes. Such a cluster needs the request.
 
 The shard that sealed a segment pays for its moves, although a split has given part of its budget away. With three late splits, the parent had 23 of 37 segments and a fifth
 of the budget, and leveling stopped at 1.63x with the new nodes half as full as the old. Letting a child pay would need another request and log operation, and was not built.
 
-With a reserve of a tenth, as in this table, index checkpoints took one run to 1.90.
+With a reserve of a tenth, index checkpoints took one run to 1.90.
 
 ## Widening
 
@@ -59,6 +63,12 @@ that: every leader would survey the node after every move, and a shard whose lay
 the layout, and frees only then. The answer to a node's question about orphans does the same, which covers a leader that fails in between.
 
 For the same reason a read can find all its chunks gone although its tile has not moved. A second lookup in the leader was built for that and removed: the client already repeats such a read, and the test passed without it.
+
+## Racks that are labeled later
+
+A stripe with too many chunks in one rack is on no group, so a rebalance fixes it. The cluster still did not survive a rack: a node's position among the replicas was chosen
+once, at its join. Choosing it again for each new label, as for a join, left three of five neighbours in one rack with 7 racks of 10, and in a variant with 15 of 40.
+The ring is now interleaved once, when the last node gets its label.
 
 ## On real processes
 

@@ -163,6 +163,7 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 			changes.Nodes = append(changes.Nodes, record)
 		}
 	}
+	planRingPositions(current, changes)
 	return changes
 }
 

@@ -264,7 +264,7 @@ func TestLevelingUnderFaults(t *testing.T) {
 		for range 3 {
 			r.AddMachine().Start()
 		}
-		r.runRound(faults, nil)
+		r.runRound(faults, []*caller{{trial: r, process: r.World.NewProcess()}})
 		startIfStopped(r.Machines...)
 		r.WaitForStatus("chunks on the added nodes", time.Minute, func(current *status.Status) bool {
 			lowest, _ := getFillRange(current)
@@ -278,4 +278,27 @@ func (r *trial) fillTo(percent int) {
 		r.Require(r.observer.uploadTiles(background, r.newSlide(fmt.Sprint("slide-", index), 100)...))
 		r.Sleep(100 * time.Millisecond)
 	}
+}
+
+func TestRebalanceSpreadsOldStripesOverNewlyLabeledRacks(t *testing.T) {
+	t.Parallel()
+	hasRacks := false
+	runTrial(t, simcluster.Options{NodeCount: 32, ShardCount: 16, Configure: func(config *node.Config) {
+		if config.Location.Rack = ""; hasRacks {
+			assignRack(config, 4)
+		}
+	}}, func(r *trial) {
+		r.uploadSlides(10)
+		hasRacks = true
+		r.killAll()
+		startIfStopped(r.Machines...)
+		r.Sleep(15 * time.Second)
+		if r.WaitUntilHealthy().SurvivesRackLoss {
+			r.Fatalf("stripes that were placed without racks survive the loss of one")
+		}
+		r.startRebalance(false)
+		if !r.waitForRebalance().SurvivesRackLoss {
+			r.Fatalf("the rebalanced stripes do not survive the loss of a rack")
+		}
+	})
 }

@@ -157,19 +157,14 @@ func (g *Groups) IsNarrow(layout *segment.Layout) bool {
 func (g *Groups) PlanMoves(layout *segment.Layout, isNew func(clustermap.NodeID) bool) []ChunkMove {
 	ring, table := chooseRing(layout.ID), g.getTable(layout.Geometry)
 	order, holders := g.rings[ring], make([]clustermap.NodeID, len(layout.Chunks))
-	var indexes []int
 	for position, chunk := range layout.Chunks {
 		holders[position] = chunk.Node
-		if index, isMember := g.ringIndexes[ring][chunk.Node]; isMember {
-			indexes = append(indexes, index)
-		}
 	}
+	first, ownLength := g.findStripeArc(layout)
 	_, isGroup := table.hashes[hashGroup(ring, holders)]
-	if len(indexes) == 0 || isGroup && slices.ContainsFunc(holders, isNew) {
+	if ownLength == 0 || isGroup && slices.ContainsFunc(holders, isNew) {
 		return nil
 	}
-	slices.Sort(indexes)
-	first, ownLength := findArc(indexes, len(order))
 	length := ownLength
 	for length < len(order) && isNew(order[(first+length)%len(order)].ID) {
 		length++
@@ -187,6 +182,32 @@ func (g *Groups) PlanMoves(layout *segment.Layout, isNew func(clustermap.NodeID)
 	}
 	start := (first + int(hashSegment(layout.ID)/ringCount%uint64(startCount))) % len(order)
 	return listMoves(layout, table.byStart[ring][start])
+}
+
+// ListShifts returns the moves to each group that starts at the stripe's first node or next to it.
+func (g *Groups) ListShifts(layout *segment.Layout) (shifts [][]ChunkMove) {
+	groups := g.getTable(layout.Geometry).byStart[chooseRing(layout.ID)]
+	first, length := g.findStripeArc(layout)
+	for offset := -1; offset <= 1 && length > 0; offset++ {
+		shifts = append(shifts, listMoves(layout, groups[(first+offset+len(groups))%len(groups)]))
+	}
+	return shifts
+}
+
+// findStripeArc is findArc for the members that have a chunk. Without any, length is 0.
+func (g *Groups) findStripeArc(layout *segment.Layout) (first, length int) {
+	ringIndexes := g.ringIndexes[chooseRing(layout.ID)]
+	var indexes []int
+	for _, chunk := range layout.Chunks {
+		if index, isMember := ringIndexes[chunk.Node]; isMember {
+			indexes = append(indexes, index)
+		}
+	}
+	if len(indexes) == 0 {
+		return 0, 0
+	}
+	slices.Sort(indexes)
+	return findArc(indexes, len(ringIndexes))
 }
 
 // listMoves gives the nodes of group that have no chunk those that are outside it.

@@ -31,6 +31,7 @@ func (s *store) Move(layout *segment.Layout, moves []ChunkMove, write chunkstore
 func (s *store) copyChunks(layout *segment.Layout, writes []chunkWrite, spares *placement, write chunkstore.WriteID, cause device.Cause) (Written, error) {
 	request := fetchRequest{
 		layout: layout, length: layout.ChunkDataSize, isVerified: true, priority: chunkstore.PriorityBackground, cause: cause,
+		sourceInterval: s.pacer.getSourceInterval(layout.ChunkDataSize),
 	}
 	for _, write := range writes {
 		request.targets = append(request.targets, write.position)

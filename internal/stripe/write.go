@@ -139,19 +139,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	if len(writes) == 0 {
 		return Written{}, ErrTooFewNodes
 	}
-	request := fetchRequest{
-		layout: layout, length: layout.ChunkDataSize, isVerified: true, priority: chunkstore.PriorityBackground, cause: cause,
-		sourceInterval: s.pacer.getSourceInterval(layout.ChunkDataSize),
-	}
-	for _, write := range writes {
-		request.targets = append(request.targets, write.position)
-	}
-	chunks, _, err := s.fetchRanges(request)
-	if err != nil {
-		return Written{}, err
-	}
-	stripe := &stripeWrite{store: s, layout: layout, chunks: slices.Collect(slices.Chunk(chunks, 1)), placement: placement, id: write, cause: cause}
-	written, err := stripe.writeChunks(writes, 0, Immediate)
+	written, err := s.copyChunks(layout, writes, placement, write, cause)
 	if len(written.StorageEpochs) == 0 {
 		return Written{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/segment"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/stripe"
 )
@@ -73,11 +74,8 @@ func (p rebalancePlanner) isNew(id clustermap.NodeID) bool {
 // every shard that has live tiles in it.
 func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
 	layout := holder.Layout
-	// The next checkpoint replaces its parts anyway.
-	if checkpoint.IsPart(layout.ID) {
-		return rebalanceStep{}
-	}
-	if p.goal != nil && !p.goal.KeepsGeometry && p.groups.IsNarrow(layout) {
+	// The parts of a checkpoint are narrow on purpose.
+	if p.goal != nil && !p.goal.KeepsGeometry && p.groups.IsNarrow(layout) && !checkpoint.IsPart(layout.ID) {
 		if holder.LiveBytes == 0 {
 			return rebalanceStep{}
 		}
@@ -90,18 +88,39 @@ func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
 	if holder.OwnerShard != 0 || !holder.IsReferenced() {
 		return rebalanceStep{}
 	}
-	moves, fillDifference := p.groups.PlanMoves(layout, p.isNew), 0
-	for _, move := range moves {
-		if p.getFillPercent(move.Node) >= maxDestinationFillPercent {
-			return rebalanceStep{}
-		}
-		fillDifference += p.getFillPercent(layout.Chunks[move.Position].Node) - p.getFillPercent(move.Node)
-	}
-	if len(moves) == 0 || p.goal == nil && fillDifference < clustermap.LevelingGap*len(moves) {
+	moves := p.chooseMoves(layout)
+	if len(moves) == 0 {
 		return rebalanceStep{}
 	}
 	size := int64(len(moves) * (layout.ChunkDataSize + chunkstore.HeaderSize))
 	return rebalanceStep{id: layout.ID, moves: moves, estimate: RebalanceEstimate{MovedSegmentCount: 1, ReadBytes: size, WrittenBytes: size, FreedBytes: size}}
+}
+
+// chooseMoves lets leveling also shift a stripe along its ring, because groups alone leave some nodes fuller by chance.
+func (p rebalancePlanner) chooseMoves(layout *segment.Layout) []stripe.ChunkMove {
+	if moves := p.groups.PlanMoves(layout, p.isNew); p.isWorthwhile(layout, moves) {
+		return moves
+	}
+	if p.goal != nil {
+		return nil
+	}
+	for _, moves := range p.groups.ListShifts(layout) {
+		if p.isWorthwhile(layout, moves) {
+			return moves
+		}
+	}
+	return nil
+}
+
+func (p rebalancePlanner) isWorthwhile(layout *segment.Layout, moves []stripe.ChunkMove) bool {
+	fillDifference := 0
+	for _, move := range moves {
+		if p.getFillPercent(move.Node) >= maxDestinationFillPercent {
+			return false
+		}
+		fillDifference += p.getFillPercent(layout.Chunks[move.Position].Node) - p.getFillPercent(move.Node)
+	}
+	return len(moves) > 0 && (p.goal != nil || fillDifference >= clustermap.LevelingGap*len(moves))
 }
 
 // planSegments returns the steps in key order, so that the segments of a slide are rewritten together.
