@@ -96,6 +96,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The compaction backlog is {{ $value | humanize }} times the live bytes."
+      - alert: StripesealCheckpointBehind
+        expr: max by (job) (stripeseal_cluster_checkpoint_lag_seconds) > 900
+        labels: {severity: warning}
+        annotations:
+          summary: "An index checkpoint lags by {{ $value | humanizeDuration }}."
       - alert: StripesealDriveWorn
         expr: max by (job, kind) (stripeseal_cluster_max_wear_ratio) > 0.8
         labels: {severity: warning}

@@ -52,7 +52,6 @@ So moved nodes announce themselves to the seeds, which pass that on. The result 
 
 ## Not solved
 
-- If no node at all still has its map, none can authenticate the command, and set-aside state must be moved back by hand.
 - A survivor does not know what it has missed. The report gives the time of its last append, and cannot name the tiles.
 - The lost entries of a catalog shard or of a split are not reconciled with other shards.
 - Intact data fragments of an undecodable payload are not used, although they hold whole tiles.

@@ -22,8 +22,8 @@ const (
     within seconds, or 2 minutes at a trickle, so an earlier time means an idle shard, unless status warned of a lag.
   - All staged tiles. Reading one that the checkpoint has gives an error until it is overwritten or deleted.
 `
-	mapLosses = `The cluster map continues from its checkpoint. Changes of buckets, credentials and nodes after the time shown are undone,
-so check that revoked credentials are gone. The wear counters are lost.
+	mapLosses = `The cluster map continues from its checkpoint. Changes of buckets, legal holds, credentials and nodes after the time shown are
+undone, so check the holds, and that revoked credentials are gone. The wear counters are lost.
 `
 	controlLosses = `The control group continues from the newest map that a running node has. It may lack the last changes of
 credentials and buckets, so check that revoked credentials are gone. The wear counters of replaced SSDs are lost.

@@ -116,7 +116,11 @@ func TestRecoveryFromTheLossOfEverySSD(t *testing.T) {
 				s.putTiles(tiles)
 				_, before, err := s.client.Get(background, simcluster.Bucket, tiles[0].Key)
 				s.Require(errors.Join(err, s.client.CreateBucket(background, "second")))
-				stagedBytes := s.waitForCheckpoints().StagedBytes
+				_, err = s.client.Put(background, "second", client.Tile{Key: "study/0"})
+				s.Require(err)
+				s.Require(s.client.SetLegalHolds(background, "second", client.LegalHold{Name: "study", Reason: "litigation"}))
+				healthy := s.waitForCheckpoints()
+				stagedBytes := healthy.StagedBytes
 				loseSSDs(s.Machines)
 				chunkCount, writtenBytes := s.countChunks(), s.sumCapacityWrites()
 
@@ -137,9 +141,14 @@ func TestRecoveryFromTheLossOfEverySSD(t *testing.T) {
 				if err != nil || fmt.Sprint(after) != fmt.Sprint(before) {
 					s.Fatalf("the tile has %v and error %v, expected %v", after, err, before)
 				}
-				if _, exists := s.findNewestMap().Buckets["second"]; !exists {
-					s.Fatalf("the second bucket is gone")
+				if err := s.client.Delete(background, "second", "study/0"); !errors.Is(err, client.ErrLegalHold) {
+					s.Fatalf("a delete in the second bucket returned %v, expected its legal hold", err)
 				}
+				s.WaitForStatus("the earlier usage", time.Minute, func(current *status.Status) bool {
+					return slices.EqualFunc(current.Buckets, healthy.Buckets, func(a, b status.Bucket) bool {
+						return a.Name == b.Name && a.TileCount == b.TileCount && a.Bytes == b.Bytes
+					})
+				})
 				s.requireListing()
 				s.verifyRecovered(stagedBytes)
 			})
