@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -76,6 +77,7 @@ func TestOnlyUnreadableAuditRecordsCanBeDiscarded(t *testing.T) {
 		if count := discard(); count != 0 {
 			r.Fatalf("%d readable batches were discarded", count)
 		}
+		r.Sleep(10 * time.Second)
 		r.killAll()
 		for _, machine := range r.Machines[:3] {
 			machine.WipeCapacityDisks()
@@ -182,10 +184,23 @@ func TestBucketUsageIsSummedOverManyNodes(t *testing.T) {
 	})
 }
 
-func sumUsage(buckets []status.Bucket) (sum shard.BucketUsage) {
-	for _, bucket := range buckets {
-		sum.TileCount += bucket.TileCount
-		sum.Bytes += bucket.Bytes
+// findUsageProblem compares the usage of each bucket with its listing.
+func (r *trial) findUsageProblem(current *status.Status) error {
+	if current.Buckets == nil {
+		return errors.New("the usage of buckets is unknown")
 	}
-	return sum
+	for _, bucket := range current.Buckets {
+		page, err := r.observer.client.List(background, bucket.Name, client.ListOptions{Limit: math.MaxInt32})
+		if err != nil {
+			return err
+		}
+		listed := shard.BucketUsage{TileCount: int64(len(page.Tiles))}
+		for _, info := range page.Tiles {
+			listed.Bytes += int64(info.Size)
+		}
+		if bucket.BucketUsage != listed {
+			return fmt.Errorf("bucket %s has the usage %+v, but its listing %+v", bucket.Name, bucket.BucketUsage, listed)
+		}
+	}
+	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/faulttest/history"
-	"stripeseal/internal/shard"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 	"stripeseal/internal/stripe"
@@ -156,10 +155,11 @@ func (r *trial) findStorageProblem(liveBytes int64) error {
 	case current.LiveBytes != liveBytes:
 		r.checkHistory()
 		return fmt.Errorf("live_bytes is %d, but the tiles have %d bytes", current.LiveBytes, liveBytes)
-	case current.Buckets == nil || sumUsage(current.Buckets) != shard.BucketUsage{TileCount: current.TileCount, Bytes: liveBytes}:
-		return fmt.Errorf("the buckets are %v, but the cluster has %d tiles of %d bytes", current.Buckets, current.TileCount, liveBytes)
 	case liveBytes == 0 && current.SegmentCount > 0:
 		return fmt.Errorf("%d segments remain without a tile", current.SegmentCount)
+	}
+	if err := r.findUsageProblem(current); err != nil {
+		return err
 	}
 	for _, member := range current.Nodes {
 		if member.IsDraining && member.IsReachable && !member.IsDrained {
