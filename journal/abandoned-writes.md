@@ -182,3 +182,52 @@ client's fresh tile cost one 503 at -30 and -3 s. Of 20 puts that were held outs
 |---|---|---|
 | Before | 6,808, 8,980, 11,030 | 0.59, 0.56, 0.60 |
 | After (f57f30a) | 7,527, 9,364, 11,232 | 0.61, 0.63, 0.60 |
+
+# Refusals without abandonment
+
+## The problem
+
+The [fifth check](independent-check.md#the-fifth-round) had 503 for 37 of 1,124 tar uploads, and for six puts of new keys in a failover. The leader could order
+a late write before a change only for one key, and only if it had accepted that change itself, from a gateway.
+
+For a late write and a change, one of two things is true: the change started before the write's deadline, or its caller still waited when the write began. The first lets the write follow, and
+the second lets it precede an overwrite. So every refusal between two overwrites was a lack of knowledge.
+
+| Cause | Change | Test |
+|---|---|---|
+| One overtaken key refused a batch | The batch drops its superseded keys, and applies the rest | `TestLateUploadSkipsOnlyTheKeysThatWereOverwritten` |
+| The Go client did not say when its caller waited | It sends a timing too, for one empty write in 10 s to each shard | The same |
+| Only the accepting leader knows that time; a restarted replica's log is short | The leader asks the other replicas | The same, with a new leader; `TestLatePutOfANewKeySucceedsAtARestartedLeader` |
+| A split's child saw every imported key as changed, and none of the prefix deletes | It asks the parent's replicas, and those ask their parent | `TestLatePutsSucceedAfterSplits` |
+| A conditional write could not precede an overwrite | The leader logs the replaced MD5, and one such write may succeed there | `TestGatewayPutWinsAContendedKey` |
+| The Go SDK signs by the last response's `Date`, up to 2 s behind, so its requests looked held in a proxy | Responses have `Age: 0`, which makes it ignore the date | `TestSDKKeepsItsOwnClock` |
+
+A tar stream can name a key in two batches, and the first must not supersede the second, so a gateway's writes carry the ID of their call.
+
+One first put to a cluster of two seconds' age was refused on a starved machine, and was not traced. Two causes were possible, and both are removed: the log of a shard without any
+command counted as incomplete, and a slow reading of the leader's clock made the deadline early.
+
+## Options that were not taken
+
+| Option | Why not |
+|---|---|
+| Use an existing tile's modification time | It is wall time, so a wrong clock would let an abandoned write through. |
+| Replicate each change's times | A follower needs a lower bound on the leader's clock, so it would have to poll it. It would not help a restarted replica. It would cover the one case that asking does not: a leader that has failed. |
+| Make later writers wait for a running upload | A write is also late while it waits in the gateway. |
+| Order a late put before a prefix delete | A key that did not exist leaves no change, so nothing shows that it was absent while the deleter waited. |
+
+## Result
+
+`TestGatewayPutsSurviveTwoFailures` allows no refusal again, and passed 300 seeds. `TestGatewayUploadsSurviveOverlaps` passed 150.
+
+Two callers uploaded the same 1,500 tiles by tar for 12 s, beside single puts and deletes of them, on 7 throttled nodes with 2 shards, alternately:
+
+| Version | Failed uploads |
+|---|---|
+| Before | 19 of 180, 18 of 171, 20 of 188 |
+| After | 0 of 154, 0 of 184, 0 of 178 |
+
+The cases in which an abandoned write is not stopped are unchanged.
+
+The simulation of large objects had been inconclusive at seed 480. That was the checker: a minute without a quorum left 41 unread puts open, one later failed condition kept them all
+in the search, and a read of the old value sent it through their subsets. It now searches first with four of them for each failed condition. That seed's history is legal, and takes under a second.

@@ -41,3 +41,7 @@ Lifecycle rules seek past held keys. The first draft counted those as expired, w
 
 ## Result
 
+`TestLegalHoldsAreLinearizableUnderRandomFaults` checks each key against a register with a hold flag, beside a lifecycle rule. 300 seeds passed, with 5795 holds, 160157 denied writes and 2360 splits.
+The tests fail without the fence, the sequencer's comparison, the successor's map version, or the skip in lifecycle rules. No test yet fails without the checks for a child or a recovered replica.
+
+A lookup costs 3 ns for each key without holds, and 131 to 139 ns with 10,000 (`go test -bench FindLegalHold ./internal/clustermap`, three runs).

@@ -16,6 +16,9 @@ const (
 	// ClockDriftDivisor bounds the rates of two monotonic clocks: they differ by at most one part in it.
 	ClockDriftDivisor = 1000
 	maxClockAge       = 10 * time.Second
+	// The round trip of a reading makes a late write's deadline earlier. Above maxClockError, it takes up to maxClockReadCount.
+	maxClockError     = 20 * time.Millisecond
+	maxClockReadCount = 3
 )
 
 // Caller is the remote process on whose behalf a gateway writes. Its times are those of the

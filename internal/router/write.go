@@ -107,7 +107,8 @@ type writeState struct {
 	// timing is sent with fence.
 	timing protocol.Timing
 	// clockTerm is the term of the leader whose clock this write has last read.
-	clockTerm uint64
+	clockTerm      uint64
+	clockReadCount int
 	// minFence is the fence that the last refusal gave.
 	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
@@ -144,7 +145,8 @@ func (w *writeState) run() (*wire.Reader, error) {
 			}
 			// A late write is judged by the leader's clock, so it takes a reading of its own.
 			isLate, clock := w.caller != nil && waitingAt <= chosen.receivedAt, w.getLeaderClock()
-			if w.hasTiming() && (clock.term < chosen.Term || (isLate || clock.isOld(now)) && w.clockTerm < chosen.Term) {
+			isImprecise := isLate && clock.receivedAt-clock.requestedAt > maxClockError && w.clockReadCount < maxClockReadCount
+			if w.hasTiming() && (clock.term < chosen.Term || isImprecise || (isLate || clock.isOld(now)) && w.clockTerm < chosen.Term) {
 				if hasJustFetched, err = w.fetchFence(node); err != nil {
 					return nil, err
 				}
@@ -281,6 +283,7 @@ func (w *writeState) fetchFence(node *clustermap.Node) (bool, error) {
 		var response protocol.WriteResponse
 		response.Decode(result.reader)
 		w.clockTerm = result.Fence.Term
+		w.clockReadCount++
 		w.router.mutex.Lock()
 		defer w.router.mutex.Unlock()
 		w.shard.clock.update(leaderClock{w.clockTerm, time.Duration(response.ModifiedAt), requestedAt, w.router.scheduler.Now()})

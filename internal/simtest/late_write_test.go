@@ -92,6 +92,7 @@ func TestLateWriteIsNotSupersededByItsOwnCall(t *testing.T) {
 	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		gateway, remote := r.dialWriter("writer:1"), newRemoteCaller(r.Main, time.Millisecond)
 		remote.timing.CallID = 7
+		r.Sleep(minWaitingTime / 2)
 		_, err := gateway.Put(router.WithCaller(background, remote), scratchBucket, r.newTile("slide/0", 100))
 		r.Require(err)
 		// The first write now seems to have started after the deadline, as a slow reading of the leader's clock can make it.
@@ -195,5 +196,18 @@ func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
 				r.verifyCluster()
 			})
 		})
+	})
+}
+
+// The gateway's first readings of the leader's clock are slow, and would put the deadline before the previous write.
+func TestLateWriteRepeatsASlowReadingOfTheClock(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		const latency = 200 * time.Millisecond
+		gateway := r.Dial(r.Main, "writer:1")
+		r.Require(r.observer.putTiles(background, r.newTile("slide/0", 100)))
+		call := r.startLateCall()
+		r.Network.SetExtraLatency("writer:1", latency)
+		r.World.After(latency*3/2, func() { r.Network.SetExtraLatency("writer:1", 0) })
+		r.Require(call.send(gateway.PutBatch, r.newTile("slide/0", 100)))
 	})
 }
