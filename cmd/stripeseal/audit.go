@@ -24,7 +24,7 @@ import (
 
 const (
 	auditTimeLayout = "2006-01-02T15:04:05.000Z"
-	auditLineFormat = "%-24s  %-13s  %-15s  %7s  %-20s  %-9s  %-15s  %s\n"
+	auditLineFormat = "%-24s  %-18s  %-15s  %7s  %-20s  %-9s  %-15s  %s\n"
 )
 
 type auditCommand struct {

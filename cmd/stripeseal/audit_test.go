@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -129,15 +130,15 @@ func TestAuditLogCoversS3(t *testing.T) {
 	large := make([]byte, 5<<20)
 	cluster.sendS3(ok, keys, "PUT /slides/a/s_files/1/0_0.jpeg", []byte("tile"))
 	cluster.sendS3(ok, keys, "PUT /slides/a/?extract=tar", buildArchive(t, "s.dzi", "t_files/1/0_0.jpeg", "t_files/1/0_1.jpeg"))
-	cluster.sendS3(ok, keys, "PUT /slides/a/large.svs", large)
+	cluster.sendS3(ok, keys, "PUT /slides/a/large.bin", large)
 	cluster.sendS3(ok, keys, "PUT /slides/a/copy/1", nil, "X-Amz-Copy-Source", "slides/a/s.dzi")
-	_, uploadID, _ := strings.Cut(cluster.sendS3(ok, keys, "POST /slides/a/parts.svs?uploads=", nil), "<UploadId>")
-	upload := " /slides/a/parts.svs?uploadId=" + uploadID[:tile.UploadIDLength]
-	_, etag, _ := strings.Cut(cluster.sendS3(ok, keys, "PUT"+upload+"&partNumber=1", nil, "X-Amz-Copy-Source", "slides/a/large.svs"), "<ETag>")
+	_, uploadID, _ := strings.Cut(cluster.sendS3(ok, keys, "POST /slides/a/parts.bin?uploads=", nil), "<UploadId>")
+	upload := " /slides/a/parts.bin?uploadId=" + uploadID[:tile.UploadIDLength]
+	_, etag, _ := strings.Cut(cluster.sendS3(ok, keys, "PUT"+upload+"&partNumber=1", nil, "X-Amz-Copy-Source", "slides/a/large.bin"), "<ETag>")
 	etag, _, _ = strings.Cut(etag, "</ETag>")
 	cluster.sendS3(ok, keys, "POST"+upload, []byte("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>"))
 	cluster.sendS3(ok, keys, "GET /slides/a/s_files/1/0_0.jpeg", nil)
-	cluster.sendS3(http.StatusPartialContent, keys, "GET /slides/a/large.svs", nil, "Range", "bytes=5-9")
+	cluster.sendS3(http.StatusPartialContent, keys, "GET /slides/a/large.bin", nil, "Range", "bytes=5-9")
 	cluster.sendS3(http.StatusNotFound, keys, "GET /slides/a/absent/1", nil)
 	cluster.sendS3(ok, keys, "POST /slides?archive=tar", []byte(`["a/s.dzi", "a/t_files/1/0_0.jpeg"]`))
 	cluster.sendS3(ok, keys, "GET /slides/a/t_files/?archive=tar", nil)
@@ -150,9 +151,9 @@ func TestAuditLogCoversS3(t *testing.T) {
 	cluster.sendS3(ok, keys, "POST /slides?delete=", []byte("<Delete><Object><Key>a/copy/1</Key></Object><Object><Key>b/1</Key></Object></Delete>"))
 	cluster.sendS3(denied, client.Config{AccessKey: keys.AccessKey, SecretKey: "wrong"}, "GET /slides/a/s.dzi", nil)
 	cluster.checkCounts(map[string]int64{
-		"s3 write ok a/s_files/": 2, "s3 write ok a/t_files/": 2, "s3 write ok a/large.svs": 1, "s3 write ok a/copy/": 1,
-		"s3 upload ok a/parts.svs": 2, "s3 write ok a/parts.svs": 1,
-		"s3 read ok a/s_files/": 3, "s3 read ok a/t_files/": 3, "s3 read ok a/large.svs": 2, "s3 read not_found a/absent/": 1, "s3 list ok a/s": 1,
+		"s3 write ok a/s_files/": 2, "s3 write ok a/t_files/": 2, "s3 write ok a/large.bin": 1, "s3 write ok a/copy/": 1,
+		"s3 upload ok a/parts.bin": 2, "s3 write ok a/parts.bin": 1,
+		"s3 read ok a/s_files/": 3, "s3 read ok a/t_files/": 3, "s3 read ok a/large.bin": 2, "s3 read not_found a/absent/": 1, "s3 list ok a/s": 1,
 		"s3 read denied b/s_files/": 1, "s3 read denied c/": 1, "s3 delete_bucket denied": 1, "s3 read unauthenticated a/s_files/": 1,
 		"presigned read ok a/s_files/": 1, "presigned read denied a/s_files/": 1, "s3 delete ok a/copy/": 1, "s3 delete denied b/": 1,
 	}, "--credential", "lab")
@@ -222,14 +223,15 @@ func TestAuditLogCoversTheGoClientAndTheCommands(t *testing.T) {
 		t.Errorf("after the revocation, Head returned %v", err)
 	}
 	cluster.waitForRecord("unauthenticated", "--action", "connect")
+	requireSuccess(t, "node", "reload", "--config", filepath.Join(cluster.Options.Directory, "run", "node-0.toml"))
 	cluster.checkCounts(map[string]int64{
-		"s3 create_bucket ok": 1, "rpc create_credential ok": 1, "rpc purge ok a/s": 1, "rpc purge_receipt ok a/s": 1,
+		"node reload_node ok": 1, "s3 create_bucket ok": 1, "rpc create_credential ok": 1, "rpc purge ok a/s": 1, "rpc purge_receipt ok a/s": 1,
 		"rpc change_settings ok": 1, "rpc set_lifecycle ok": 1, "rpc revoke_credential ok": 1,
 	}, "--action", "admin", "--outcome", "ok")
 	requireFailure(t, "is unknown", "audit", "--dir", cluster.Options.Directory, "--action", "reed")
 	requireFailure(t, "at least 24h", "settings", "--dir", cluster.Options.Directory, "--audit-retention", "1h")
 
-	page, err := dialCluster(t, createCredential(t, cluster.Cluster, "--verbs", "admin")).List(ctx, tile.AuditBucket, client.ListOptions{})
+	page, err := dialCluster(t, createCredential(t, cluster.Cluster, "--verbs", "audit")).List(ctx, tile.AuditBucket, client.ListOptions{})
 	requireNoError(t, err)
 	batchKey := page.Tiles[0].Key
 	_, _, readError = dialCluster(t, createCredential(t, cluster.Cluster, "--verbs", "read,list,monitor")).Get(ctx, tile.AuditBucket, batchKey)

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"path"
 	"strings"
 	"time"
 
@@ -36,6 +37,8 @@ const (
 	ActionSetLegalHold     Action = "set_legal_hold"
 	ActionReleaseLegalHold Action = "release_legal_hold"
 	ActionJoinNode         Action = "join_node"
+	ActionReloadNode       Action = "reload_node"
+	ActionRenewCertificate Action = "renew_certificate"
 	ActionRecover          Action = "recover"
 	ActionDiscardRecords   Action = "discard_records"
 	// ActionGap says that records may be missing.
@@ -48,9 +51,9 @@ const (
 var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
 	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS,
-	ActionJoinNode, ActionRecover, ActionDiscardRecords, ActionGap, ActionUnknown,
+	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade",
-	"drain_node", "undrain_node", "remove_node", "hold_nodes",
+	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance",
 }
 
 // IsAdministrative reports whether the action is not one on tiles.
@@ -140,10 +143,17 @@ type Record struct {
 	Count int64 `json:"count"`
 }
 
-// GetSlide returns the slide of a tile: its locality prefix. A Deep Zoom descriptor belongs to the slide that it describes.
+// GetSlide returns the slide of a key: its locality prefix. A Deep Zoom descriptor belongs to the slide that
+// it describes, and a whole-slide file outside coordinate directories is its own.
 func GetSlide(key string) string {
-	if name, isDescriptor := strings.CutSuffix(key, ".dzi"); isDescriptor {
-		return name + "_files/"
+	localityPrefix := tile.GetLocalityPrefix(key)
+	switch extension := path.Ext(key); strings.ToLower(extension) {
+	case ".dzi":
+		return strings.TrimSuffix(key, extension) + "_files/"
+	case ".svs", ".ndpi", ".tif", ".tiff", ".btf", ".qptiff", ".bif", ".czi", ".scn", ".mrxs", ".vsi", ".isyntax":
+		if !strings.Contains(key[len(localityPrefix):], "/") {
+			return key
+		}
 	}
-	return tile.GetLocalityPrefix(key)
+	return localityPrefix
 }

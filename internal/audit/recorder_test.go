@@ -78,6 +78,16 @@ func TestEqualEventsShareARecord(t *testing.T) {
 	golden.Check(t, "batch-1", cut.Encode(7, time.Minute, cutTime, 1<<20)[0].Data)
 }
 
+func TestSlideOfAKey(t *testing.T) {
+	for key, expected := range map[string]string{
+		"a/s_files/9/1_2.jpeg": "a/s_files/", "a/s.dzi": "a/s_files/", "a/s.SVS": "a/s.SVS", "s.tif": "s.tif", "a/s/9/1_2.tif": "a/s/", "a.svs/9f2c": "a.svs/", "9f2c": "",
+	} {
+		if slide := GetSlide(key); slide != expected {
+			t.Errorf("the slide of %q is %q, expected %q", key, slide, expected)
+		}
+	}
+}
+
 func TestFloodsAreCountedInBoundedSpaceAndSpareOtherCallers(t *testing.T) {
 	const eventCount, viewerSlideCount, maxSize = 200_000, 1000, 3 << 19
 	floods := map[string]func(event *Event, text string){

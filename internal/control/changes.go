@@ -168,7 +168,7 @@ func planNodeChange(current *state, action AdminAction, id clustermap.NodeID) (*
 
 func validateCredential(accessKey string, credential clustermap.Credential) error {
 	const minSecretLength = 16
-	knownVerbs := append(slices.Clone(allVerbs), clustermap.VerbCreate)
+	knownVerbs := append(slices.Clone(allVerbs), clustermap.VerbCreate, clustermap.VerbAudit)
 	switch {
 	case !accessKeyPattern.MatchString(accessKey):
 		return newInvalidError("access key does not match %v", accessKeyPattern)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -15,8 +16,8 @@ func validateValidity(current *state, credential clustermap.Credential) error {
 	if lifetime := credential.MaxTokenLifetime; lifetime != 0 && lifetime < time.Second {
 		return newInvalidError("the longest token lifetime is %v; expected at least 1s", lifetime)
 	}
-	if credential.Owner != "" || !credential.ExpiresAt.IsZero() || credential.MaxTokenLifetime != 0 {
-		return checkLevel2(current, "an owner, an expiry or a longest token lifetime")
+	if credential.Owner != "" || !credential.ExpiresAt.IsZero() || credential.MaxTokenLifetime != 0 || slices.Contains(credential.Verbs, clustermap.VerbAudit) {
+		return checkLevel2(current, "an owner, an expiry, a longest token lifetime or the verb audit")
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"stripeseal/internal/audit"
 	"stripeseal/internal/auditlog"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/shard"
 )
 
@@ -82,4 +84,13 @@ func (n *Node) recordNodeChanges(previous, current *clustermap.Map) {
 			n.config.Scheduler.Go(func() { auditlog.AddGap(n.config.Audit, node.ID, "the node is down, and may have crashed") })
 		}
 	}
+}
+
+// recordAct records an administrative act on this node that has ended with err.
+func (p *process) recordAct(sender rpc.Sender, action audit.Action, err error) {
+	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: action, Outcome: control.ClassifyAct(err)}
+	if event.Outcome == audit.OutcomeUnknown {
+		event.Outcome = audit.OutcomeFailed // No other node takes part.
+	}
+	p.audit.AddAct(event, map[string]any{"address": p.config.Address})
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/audit"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/rpc"
 )
@@ -68,6 +69,7 @@ func (r *reloader) reloadAndLog() (ReloadResult, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result, err := r.applyFile()
+	r.recordAct(rpc.Sender{}, audit.ActionReloadNode, err)
 	if err != nil {
 		r.logger.Error("cannot reload; the configuration is unchanged", "error", err)
 	} else {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/audit"
 	"stripeseal/internal/authority"
 	"stripeseal/internal/rpc"
 )
@@ -75,7 +76,11 @@ type renewer struct {
 // serve must follow the node's start, because an endpoint with a public method rejects the credentials that it lacks.
 func (r *renewer) serve() {
 	rpc.HandleJSON(r.endpoint, methodOfferKey, r.offerKey)
-	rpc.HandleJSON(r.endpoint, methodInstallCertificate, r.installCertificate)
+	rpc.HandleJSONFrom(r.endpoint, methodInstallCertificate, func(sender rpc.Sender, certificate string) (struct{}, error) {
+		none, err := r.installCertificate(sender.AccessKey, certificate)
+		r.recordAct(sender, audit.ActionRenewCertificate, err)
+		return none, err
+	})
 }
 
 func (r *renewer) start() {
