@@ -13,7 +13,7 @@ send_denied_requests() {
 import http.client, sys, time, uuid
 connection = http.client.HTTPConnection(sys.argv[1].removeprefix("http://"))
 started_at = time.monotonic()
-for index in range(2000 * 30):
+for index in range(2000 * 32):
     time.sleep(max(started_at + index / 2000 - time.monotonic(), 0))
     connection.request("GET", f"/bench/{uuid.uuid4().hex}/tile")
     connection.getresponse().read()
@@ -28,7 +28,7 @@ measure() {
   if [[ $name == denied ]]; then
     send_denied_requests "$(jq -r '.nodes[0].s3_endpoint' "$cluster/cluster.json")" &
   fi
-  "$stripeseal" bench peak --dir "$cluster" --s3 --scanners 200 --peak-multiple 1 --layout "$layout" --seed 7 --size 256MiB --duration 30s --json 2>/dev/null |
+  "$stripeseal" bench peak --dir "$cluster" --s3 --scanners 200 --peak-multiple 1 --layout "$layout" --seed 7 --slide-tiles 2000 --size 64MiB --duration 30s --json 2>/dev/null |
     jq -r --arg name "$name" '"\($name): cpu_us_per_tile \(.cluster.cpu_us_per_tile) ssd_per_written_byte \(.cluster.ssd_per_written_byte) put_p99_ms \(.run.operations.put.p99_ms)"'
   wait
   "$stripeseal" status --dir "$cluster" --json | jq -r --arg name "$name" '"\($name): audit_log_bytes \(.audit_log_bytes) logical_bytes \(.logical_bytes_written)"'
