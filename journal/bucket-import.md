@@ -44,6 +44,10 @@ Single runs on a busy machine, 360,000 tiles of 6 KB:
 
 The SDK needs 13 µs to parse an entry, and the gateway about 4 to list it. A process spends 60 µs on a tile: 24% on the listing, 22% on tar headers and 17% on MD5.
 
+From throttled disks with a cold cache, one run copied 51,000 tiles a second, and read 2.9 bytes for each byte: the import asks in key order, and those slides were sealed in bands.
+
+With a paused gateway among twelve, the first version stalled for 30 s in every 40, because it avoided a silent endpoint for only 10 s.
+
 ## Multipart objects
 
 Their ETag can be verified only with the same parts. The first version asked for each size by `HEAD ?partNumber`, which SeaweedFS 4.18 ignores.
