@@ -35,14 +35,15 @@ New stripes already go by free bytes, so all nodes become full together, and a h
 It spends the compaction budget, and leaves an eighth of the live bytes of it. The cluster's budget assumes that each node receives a sample of all writes, but here
 new nodes would pay and old ones never. So the leader's node is charged, as for restaged tiles.
 
-| `TestFillLevelsConvergeWithinTheWriteBudget`, from 70% full, three seeds | Fill levels afterwards | Amplification |
-|---|---|---|
-| 12 to 16 nodes, 8+2, moves to groups only | 48 to 62%, 47 to 66%, 52 to 63% | 1.61 to 1.64 |
-| The same, with shifts | 53 to 64%, 52 to 63%, 53 to 62% | 1.73 to 1.84 |
-| 5 to 10 nodes, 3+2 | 2 to 79%, 4 to 86%, 0 to 90% | 1.86 to 1.87 |
+| `TestFillLevelsConvergeWithinTheWriteBudget`, from 70% full | Seeds | Widest range of fill levels afterwards | Amplification |
+|---|---|---|---|
+| 12 to 16 nodes at 8+2, moves to groups only | 5 | 49 to 69% | 1.61 to 1.64 |
+| With shifts | 20 | 50 to 71% | 1.62 to 1.85 |
+| With shifts and a rate limit | 20 | 52 to 63% | 1.59 to 1.64 |
+| 5 to 10 nodes at 3+2, with both | 20 | 5 to 85% | 1.83 to 1.89 |
 
-Groups alone left one run at 49 to 69%, because a stripe on a group never moved again. Leveling may therefore also shift a stripe by one node along its ring. These clusters
-have 70 stripes, so the map's fill levels lag behind the moves, which costs wear.
+A stripe on a group never moved again, so groups alone left some nodes fuller. Leveling may therefore also shift a stripe by one node along its ring. On small disks that then
+oscillated and spent the whole budget, because the map's fill levels lag by a second or two. All shards together now move at most 2% of one node in a second, which large disks never reach.
 
 Sealing at 3+2 leaves too little budget to converge without new writes. Such a cluster needs the request.
 
@@ -76,4 +77,4 @@ One run, 5 to 12 RAM-backed nodes on a busy machine, 256 KiB chunks, beside 3,00
 20 s. The nodes went from 29% and 0% to 9.8 to 10.4%. The health was `ok` at every sample, no request failed, and a second plan had 0.1% of the stored bytes, from stripes sealed meanwhile.
 
 A deployed cluster with TLS and racks of two went from 12 nodes at 70% to 16, under 500 S3 operations a second. Leveling brought them to 51 to 57% in 20 s, for 604 MiB, which raised the
-amplification from 1.25 to 1.60. It then stayed on with nothing to do, because it ended at the same gap that a move needs; it now ends 2 points earlier.
+amplification from 1.25 to 1.60. It then stayed on with nothing to do, because it ended at the same gap that a move needs; it now ends 2 points earlier. This run had neither shifts nor the rate limit.

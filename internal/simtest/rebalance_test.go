@@ -202,7 +202,9 @@ func TestFillLevelsConvergeWithinTheWriteBudget(t *testing.T) {
 			runScenario(t, simcluster.Options{NodeCount: growth.oldCount, ShardCount: 2, CapacitySize: 6 << 20}, func(r *trial) {
 				r.fillTo(70)
 				r.addMachines(growth.addedCount)
-				r.Sleep(time.Minute)
+				for deadline := r.World.Now() + 3*time.Minute; r.World.Now() < deadline && r.GetStatus().Settings.Rebalance.IsLeveling; {
+					r.Sleep(10 * time.Second)
+				}
 				current := r.GetStatus()
 				lowest, highest := getFillRange(current)
 				var failures []error

@@ -23,6 +23,9 @@ const (
 	maxSkippedStepCount = 64
 	// levelingPlanInterval is the pause between two searches for chunks to level.
 	levelingPlanInterval = 10 * time.Second
+	// All shards together level at most levelingRate of a mean node's capacity in a second. Otherwise they
+	// would overshoot before the map has the new fill levels.
+	levelingRate = 0.02
 	// Leveling leaves compaction a write budget of the sealed live bytes divided by levelingReserveDivisor.
 	levelingReserveDivisor = 8
 )
@@ -168,6 +171,8 @@ func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.Reb
 	budgetedBytes := int64(0)
 	if goal == nil {
 		budgetedBytes = cost
+		bytesPerSecond := levelingRate * clustermap.GetMeanCapacity(clusterMap.Nodes) / float64(len(clusterMap.Shards))
+		r.runner.postpone(jobRebalance, time.Duration(float64(cost)/bytesPerSecond*float64(time.Second)))
 	}
 	r.node.Budget.startJob(budgetedBytes)
 	r.runner.start(task{kind: jobRebalance, segments: listRecords(holders), run: func() error {
