@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stripeseal/internal/control"
+	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
@@ -100,10 +101,10 @@ type startup struct {
 func (s *startup) run(ctx context.Context) error {
 	cluster := s.cluster
 	if cluster.IsInitialized && !slices.ContainsFunc(cluster.Nodes, func(member Node) bool {
-		_, err := os.Stat(member.Directory)
+		_, err := os.Stat(node.GetStateDirectory(member.Directory))
 		return err == nil
 	}) {
-		return fmt.Errorf("the directories of all nodes are gone; restore them with `stripeseal recover --dir %[1]s`, or remove %[1]s to create a new cluster", cluster.Options.Directory)
+		return fmt.Errorf("the state directories of all nodes are gone; restore them from the capacity disks with `stripeseal recover --dir %[1]s`, or remove %[1]s to create a new cluster", cluster.Options.Directory)
 	}
 	if err := s.startStoppedNodes(ctx); err != nil {
 		return err

@@ -529,3 +529,13 @@ func TestCheckpointsStayWithinTheWriteBudget(t *testing.T) {
 		})
 	})
 }
+
+// A change of the catalog causes no checkpoint, so a shard that has only the catalog starts empty.
+func TestRecoveryRebuildsTheCatalog(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{ShardCount: 40}, func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "it continues from nothing")
+		s.requireOnlyStagedLoss(stagedBytes)
+	})
+}
