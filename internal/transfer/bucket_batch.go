@@ -135,5 +135,6 @@ func isConflict(err error) bool {
 
 // isFatalWriteError reports whether the destination would refuse the remaining tiles too.
 func isFatalWriteError(err error) bool {
-	return errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
+	isDenied := errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrLegalHold)
+	return isDenied || errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
 }

@@ -36,13 +36,17 @@ func TestImportBucket(t *testing.T) {
 	t.Cleanup(func() { requireNoError(t, store.Close()) })
 	for name, run := range map[string]func(*importTrial){
 		"keys": testUnusualKeys, "changes": testChanges, "etags": testETags, "parts": testParts, "reads": testFailedReads,
-		"listings": testFailedListings, "deletes": testDeletes, "partitions": testPartitions, "lifecycle": testLifecycle,
+		"listings": testFailedListings, "deletes": testDeletes, "partitions": testPartitions, "lifecycle": testLifecycle, "holds": testLegalHolds,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startFakeSource(t, "a/1", "a/2", "a-b/1", "a.txt", "b/1", "b/2", "c")
+			timeout := time.Minute
+			if name == "reads" || name == "listings" { // These wait for it.
+				timeout = 3 * time.Second
+			}
 			bucket, err := s3source.NewBucket(s3source.Config{
-				Endpoints: []string{source.url}, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: 3 * time.Second,
+				Endpoints: []string{source.url}, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: timeout,
 			})
 			requireNoError(t, err)
 			defer bucket.Close()
@@ -369,4 +373,21 @@ func testLifecycle(r *importTrial) {
 	r.putObject("b/recent", sourceObject{modifiedAt: time.Now().Add(-time.Hour).Truncate(time.Second)})
 	r.requireSummary(Summary{CopiedCount: 6, ExpiredCount: 2})
 	r.requireCopies("b/1", "b/2")
+}
+
+func testLegalHolds(r *importTrial) {
+	r.requireSummary(Summary{CopiedCount: 7})
+	requireNoError(r.T, r.store.SetLegalHolds(r.Context(), r.job.Destination.Bucket, client.LegalHold{Prefix: "copy/a/", Name: "case", Reason: "test"}))
+	for _, key := range []string{"a/1", "b/1"} {
+		r.putObject(key, sourceObject{content: []byte("changed")})
+	}
+	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 5, FailureCount: 1})
+	checkFailures(r.T, r.failures, map[string]string{"a/1": "hold"})
+
+	r.runLocked(func() { delete(r.objects, "a/1"); delete(r.objects, "b/1") })
+	r.job.Deletes = true
+	if summary, err := r.runImport(); err != nil || summary.DeletedCount != 1 {
+		r.Fatalf("summary is %+v with the error %v, expected one delete", summary, err)
+	}
+	checkFailures(r.T, r.failures, map[string]string{"copy/a/1": "hold"})
 }

@@ -145,7 +145,7 @@ func ensureBucket(ctx context.Context, store Store, name string) error {
 
 // isTileError reports whether err concerns one tile. Any other error of the store ends a transfer.
 func isTileError(err error) bool {
-	return errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound)
+	return errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrLegalHold)
 }
 
 // runConcurrently calls process for the indexes below count. Each goroutine has a contiguous range,
