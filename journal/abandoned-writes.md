@@ -200,6 +200,7 @@ the second lets it precede an overwrite. So every refusal between two overwrites
 | Only the accepting leader knows that time; a restarted replica's log is short | The leader asks the other replicas | The same, with a new leader; `TestLatePutOfANewKeySucceedsAtARestartedLeader` |
 | A split's child saw every imported key as changed, and none of the prefix deletes | It asks the parent's replicas, and those ask their parent | `TestLatePutsSucceedAfterSplits` |
 | A conditional write could not precede an overwrite | The leader logs the replaced MD5, and one such write may succeed there | `TestGatewayPutWinsAContendedKey` |
+| A write on an idle connection proves only that its caller waited at the previous response | If it overlaps a running batch, the leader makes it take a new fence, and so a probe | `TestUploadSurvivesAPutOnAnIdleConnection` |
 | The Go SDK signs by the last response's `Date`, up to 2 s behind, so its requests looked held in a proxy | Responses have `Age: 0`, which makes it ignore the date | `TestSDKKeepsItsOwnClock` |
 
 A tar stream can name a key in two batches, and the first must not supersede the second, so a gateway's writes carry the ID of their call.
@@ -213,6 +214,7 @@ command counted as incomplete, and a slow reading of the leader's clock made the
 |---|---|
 | Use an existing tile's modification time | It is wall time, so a wrong clock would let an abandoned write through. |
 | Replicate each change's times | A follower needs a lower bound on the leader's clock, so it would have to poll it. It would not help a restarted replica. It would cover the one case that asking does not: a leader that has failed. |
+| Probe every write on an idle connection | It would add a round trip to most puts. |
 | Make later writers wait for a running upload | A write is also late while it waits in the gateway. |
 | Order a late put before a prefix delete | A key that did not exist leaves no change, so nothing shows that it was absent while the deleter waited. |
 
@@ -222,10 +224,13 @@ command counted as incomplete, and a slow reading of the leader's clock made the
 
 Two callers uploaded the same 1,500 tiles by tar for 12 s, beside single puts and deletes of them, on 7 throttled nodes with 2 shards, alternately:
 
-| Version | Failed uploads |
-|---|---|
-| Before | 19 of 180, 18 of 171, 20 of 188 |
-| After | 0 of 154, 0 of 184, 0 of 178 |
+| Version | Failed uploads, with a new connection for each request | With connections that idle for up to 0.6 s |
+|---|---|---|
+| Before | 19 of 180, 18 of 171, 20 of 188 | 53 of 70, 42 of 80, 49 of 95 |
+| Without the rule for idle connections | 0 of 154, 0 of 184, 0 of 178 | 7 of 56, 0 of 76, 1 of 168 |
+| With it | Not run | 0 of 80, 0 of 65, 0 of 202 |
+
+The first column had suggested that the work was done. The machine's load varied widely during the second.
 
 The cases in which an abandoned write is not stopped are unchanged.
 

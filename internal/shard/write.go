@@ -27,6 +27,7 @@ type tileWriter struct {
 	catalog   *catalog.Registry
 	jobs      *jobs.Set
 	uploads   uploadLocks
+	batches   sequencer.RunningBatches
 	holds     holdGate
 }
 
@@ -71,6 +72,9 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	if err != nil {
 		return nil, err
 	}
+	if len(request.Mutations) > 1 {
+		w.batches.Remove(request.ID)
+	}
 	return newWriteResponse(request, result, precondition.LegalHolds)
 }
 
@@ -97,6 +101,9 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	}
 	protectMutations(sender, request, precondition.LegalHolds)
 	precondition.IsOverwrite = isOverwrite(request.Mutations)
+	if err := w.batches.Admit(precondition, w.term.Sequencer); err != nil {
+		return state.WriteResult{}, err
+	}
 	if request.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
 		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {
 			return state.WriteResult{}, err

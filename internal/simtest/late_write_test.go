@@ -27,7 +27,6 @@ type lateCall struct {
 func (r *trial) startLateCall() lateCall {
 	calledAt := r.observer.beginCall()
 	remote := newRemoteCaller(r.Main, time.Millisecond)
-	remote.timing.CallID = r.random.Uint32() | 1
 	r.Sleep(2 * minWaitingTime)
 	return lateCall{r, router.WithCaller(background, remote), calledAt}
 }
@@ -91,7 +90,6 @@ func TestLateUploadIsRefusedAfterAConditionalWrite(t *testing.T) {
 func TestLateWriteIsNotSupersededByItsOwnCall(t *testing.T) {
 	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		gateway, remote := r.dialWriter("writer:1"), newRemoteCaller(r.Main, time.Millisecond)
-		remote.timing.CallID = 7
 		r.Sleep(minWaitingTime / 2)
 		_, err := gateway.Put(router.WithCaller(background, remote), scratchBucket, r.newTile("slide/0", 100))
 		r.Require(err)
@@ -209,5 +207,30 @@ func TestLateWriteRepeatsASlowReadingOfTheClock(t *testing.T) {
 		r.Network.SetExtraLatency("writer:1", latency)
 		r.World.After(latency*3/2, func() { r.Network.SetExtraLatency("writer:1", 0) })
 		r.Require(call.send(gateway.PutBatch, r.newTile("slide/0", 100)))
+	})
+}
+
+// The put needs no probe for its cached fence, so only its connection's last response shows that its caller waited.
+func TestUploadSurvivesAPutOnAnIdleConnection(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1, IsThrottled: true}, func(r *trial) {
+		uploader, writer := r.Dial(r.Main, "writer:1"), r.Dial(r.Main, "writer:2")
+		for step := range 10 {
+			tiles := r.newSlide(fmt.Sprint("slide-", step), 100)
+			r.Require(r.startLateCall().send(uploader.PutBatch, r.newTile(tiles[0].Key, 100)))
+			r.Require(r.startLateCall().send(writer.PutBatch, r.newTile(tiles[0].Key, 100)))
+			r.Sleep(time.Millisecond)
+			respondedAt := r.Main.Now()
+			r.Sleep(300 * time.Millisecond)
+			// The upload's deadline passes just after it has arrived.
+			first := newRemoteCaller(r.Main, time.Millisecond)
+			first.timing.Deadline = r.Main.Now() + 5*time.Millisecond
+			upload := lateCall{r, router.WithCaller(background, first), r.World.Now()}
+			r.runParallel(func() { r.Require(upload.send(uploader.Upload, tiles...)) }, func() {
+				r.Sleep(time.Duration(6+step) * time.Millisecond)
+				idle := newRemoteCaller(r.Main, time.Millisecond)
+				idle.lastContact = respondedAt
+				r.Require(lateCall{r, router.WithCaller(background, idle), r.World.Now()}.send(writer.PutBatch, r.newTile(tiles[1].Key, 100)))
+			})
+		}
 	})
 }
