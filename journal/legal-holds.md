@@ -45,3 +45,6 @@ Lifecycle rules seek past held keys. The first draft counted those as expired, w
 The tests fail without the fence, the sequencer's comparison, the successor's map version, or the skip in lifecycle rules. No test yet fails without the checks for a child or a recovered replica.
 
 A lookup costs 3 ns for each key without holds, and 131 to 139 ns with 10,000 (`go test -bench FindLegalHold ./internal/clustermap`, three runs).
+
+On 7 RAM-backed nodes of a busy machine, in one run, setting one hold took 83 ms beside 5,000 others and 437 ms beside 50,000, because every node sorts all holds again.
+The limit was reached at 50,901. The cluster restarted with them, and listing them took 0.5 s.
