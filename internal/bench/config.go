@@ -50,6 +50,7 @@ type Config struct {
 	BatchTileCount  int           `group:"Load" name:"batch-tiles" default:"64" json:"batch_tiles" help:"Tiles in each batch."`
 	UploadTileCount int           `group:"Load" name:"upload-tiles" json:"upload_tiles" help:"Tiles in each upload. Default: 32 MB, at most 32768 tiles."`
 	Duration        time.Duration `group:"Load" default:"30s" json:"duration_ns" help:"Time limit of peak, put, get, delete, list and prefix-delete."`
+	Ramp            time.Duration `group:"Load" json:"ramp_ns" help:"Open loop: the first part of --duration, in which the rate rises from zero. It is measured too."`
 	Rate            float64       `group:"Load" xor:"rate" json:"rate" help:"Open loop at this many tile operations per second. Default: closed loop."`
 	PeakMultiple    float64       `group:"Load" xor:"rate" json:"peak_multiple" help:"Open loop at this multiple of the peak share of each node."`
 	NodeCount       int           `group:"Load" name:"nodes" json:"nodes" help:"Node count for --peak-multiple. Default: the nodes of the cluster."`
@@ -113,6 +114,7 @@ func (c *Config) checkValues() error {
 	require(c.Size > 0, "size", c.Size, "a positive size")
 	require(c.PutTileCount >= 0, "put-tiles", c.PutTileCount, "0 or more")
 	require(c.Duration > 0, "duration", c.Duration, "a positive duration")
+	require(c.Ramp >= 0 && c.Ramp <= c.Duration, "ramp", c.Ramp, "from 0 to --duration")
 	require(c.Burst > 0, "burst", c.Burst, "a positive duration")
 	require(c.IdleGap >= 0, "idle-gap", c.IdleGap, "0 or more")
 	require(c.SettleTime >= 0, "settle", c.SettleTime, "0 or more")

@@ -46,7 +46,9 @@ func (s *stream) claimTiles() int {
 
 // pacing is the arrival process of a load: open-loop if rate is positive, else closed-loop.
 type pacing struct {
-	rate        float64
+	rate float64
+	// ramp is the time in which the rate rises from zero.
+	ramp        time.Duration
 	concurrency int
 	// duration limits the time in which requests start. Zero is no limit.
 	duration time.Duration
@@ -66,7 +68,9 @@ func (r *Runner) runLoad(ctx context.Context, phase *recorder, pace pacing, stre
 	if pace.rate > 0 {
 		for _, s := range streams {
 			requestRate := pace.rate * s.weight / totalWeight / float64(s.tilesPerRequest)
-			tasks.Go(func() { r.runOpenLoop(ctx, phase, s, newArrivals(r.newRandom(), start, requestRate), deadline) })
+			schedule := newArrivals(r.newRandom(), start, requestRate)
+			schedule.rampSeconds = pace.ramp.Seconds()
+			tasks.Go(func() { r.runOpenLoop(ctx, phase, s, schedule, deadline) })
 		}
 	} else {
 		for range pace.concurrency {
@@ -155,9 +159,10 @@ func (r *Runner) runRequest(ctx context.Context, phase *recorder, w *worker, s *
 // arrivals is a Poisson process conditioned on its count in each second, so requests arrive in
 // bursts and the offered total is still exact.
 type arrivals struct {
-	random *rand.Rand
-	start  time.Time
-	rate   float64
+	random      *rand.Rand
+	start       time.Time
+	rate        float64
+	rampSeconds float64
 
 	second         int
 	fraction       float64
@@ -168,6 +173,15 @@ func newArrivals(random *rand.Rand, start time.Time, rate float64) *arrivals {
 	return &arrivals{random: random, start: start, rate: rate, second: -1}
 }
 
+// countBefore returns the number of arrivals before a second.
+func (a *arrivals) countBefore(second int) int {
+	elapsed := float64(second)
+	if elapsed < a.rampSeconds {
+		return int(math.Round(a.rate * elapsed * elapsed / (2 * a.rampSeconds)))
+	}
+	return int(math.Round(a.rate * (elapsed - a.rampSeconds/2)))
+}
+
 // drawNext returns the next arrival time, or deadline if that is earlier.
 func (a *arrivals) drawNext(deadline time.Time) time.Time {
 	getTime := func() time.Time {
@@ -175,7 +189,7 @@ func (a *arrivals) drawNext(deadline time.Time) time.Time {
 	}
 	for a.remainingCount == 0 && getTime().Before(deadline) {
 		a.second, a.fraction = a.second+1, 0
-		a.remainingCount = int(math.Round(float64(a.second+1)*a.rate) - math.Round(float64(a.second)*a.rate))
+		a.remainingCount = a.countBefore(a.second+1) - a.countBefore(a.second)
 	}
 	// The least of remainingCount uniform times in the rest of this second.
 	a.fraction += (1 - a.fraction) * (1 - math.Pow(a.random.Float64(), 1/float64(a.remainingCount)))

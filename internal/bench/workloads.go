@@ -12,7 +12,7 @@ func (r *Runner) runWorkload(ctx context.Context, phase *recorder, report *Repor
 	config := &r.config
 	pace := pacing{rate: config.Rate, concurrency: cmp.Or(config.Concurrency, config.Mode.getDefaultConcurrency())}
 	timed := pace
-	timed.duration = config.Duration
+	timed.duration, timed.ramp = config.Duration, config.Ramp
 	var bulkReaders sync.WaitGroup
 	defer bulkReaders.Wait()
 	if config.HasBulkReaders() {
