@@ -11,9 +11,9 @@ import (
 )
 
 // With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
-// cost of a cached read. A node that serves many reads and hardly any writes therefore gives up the
-// threads that it does not need. Writes need them for their bursts and their syncs, and large reads for their copies.
-// See journal/cached-reads.md.
+// cost of a cached read. A node that serves many small requests therefore gives up the threads that it
+// does not need. Writes need some for their syncs and background jobs, and bulk transfers all for their copies.
+// See journal/cached-reads.md and journal/proposal-rounds.md.
 const (
 	threadInterval = 100 * time.Millisecond
 	minThreadCount = 2
@@ -25,26 +25,33 @@ const (
 	threadCostExponent = 0.4
 	// Below minReducedCPU cores of load, wakeups are not worth saving. A reduction lasts down to half of it.
 	minReducedCPU = 0.5
-	// maxReducedWriteRate is in bytes a second to all devices, of about 20 puts.
-	maxReducedWriteRate = 400 << 10
+	// From minWriteRate, in bytes a second to all devices or about 20 puts, the next two replace
+	// minThreadCount and minReducedCPU. From maxReducedWriteRate, a node keeps all threads.
+	minWriteRate          = 400 << 10
+	minWritingThreadCount = 4
+	minWritingReducedCPU  = 1
+	maxReducedWriteRate   = 80 << 20
 	// maxReducedCopyRate is in bytes a second of large responses. Its threads would wait for each other
 	// well below maxThreadUtilization. See journal/large-objects.md.
 	maxReducedCopyRate = 100 << 20
 	// Staging moves between nodes from one slide to the next, and chunks reach each node only now and
-	// then, so this many intervals must have no writes.
+	// then, so the write rate is the highest of this many intervals.
 	writeIntervalCount = 4
 )
 
 // chooseThreadCount takes the cores that the process has used in the last interval, which ran with
 // current threads, the highest recent rate of its device writes, and its rate of large responses.
 func chooseThreadCount(current, limit int, usedCPU, writeRate, copyRate float64) int {
+	count, minCPU := minThreadCount, minReducedCPU
+	if writeRate > minWriteRate {
+		count, minCPU = min(minWritingThreadCount, limit), minWritingReducedCPU
+	}
 	switch {
-	case writeRate > maxReducedWriteRate, copyRate > maxReducedCopyRate, usedCPU < minReducedCPU/2, usedCPU < minReducedCPU && current == limit:
+	case writeRate > maxReducedWriteRate, copyRate > maxReducedCopyRate, usedCPU < minCPU/2, usedCPU < minCPU && current == limit:
 		return limit
 	case usedCPU > maxThreadUtilization*float64(current):
-		return min(current*3/2, limit)
+		return min(max(current*3/2, count), limit)
 	}
-	count := minThreadCount
 	for count < current && usedCPU*math.Pow(float64(count)/float64(current), threadCostExponent) > targetThreadUtilization*float64(count) {
 		count++
 	}

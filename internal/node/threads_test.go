@@ -19,7 +19,11 @@ func TestChooseThreadCount(t *testing.T) {
 		{"nearly saturated", 2, 2, 1.8, 0},
 		{"saturated", 2, 3, 1.9, 0},
 		{"saturated near the limit", 6, limit, 5.9, 0},
-		{"writes", 2, limit, 1, 6 << 20},
+		{"the first writes", 2, 4, 1, 6 << 20},
+		{"the peak share", limit, limit, 0.7, 6 << 20},
+		{"several times the peak share", limit, 4, 1.8, 30 << 20},
+		{"saturated by writes", 4, 6, 3.9, 30 << 20},
+		{"bulk writes", 4, limit, 1.8, 200 << 20},
 	} {
 		if chosen := chooseThreadCount(test.current, limit, test.usedCPU, test.writeRate, 0); chosen != test.expected {
 			t.Errorf("%s: chose %d threads, expected %d", test.name, chosen, test.expected)
