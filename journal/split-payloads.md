@@ -31,3 +31,17 @@ contiguous but for one frame header. The head is synced before the frame that de
 - A damaged last block of a frame now also costs one payload of the next, which is restored like any other.
 
 The crash model of the journal (`TestCrashesMatchModel`) now appends fragments, and passed 400 seeds.
+
+## Measured
+
+`wear.sh` for 8 s on 8 throttled, RAM-backed nodes at the peak share with 200 scanners. The runs alternated on a busy machine.
+
+| | Before | After |
+|---|---|---|
+| Journal bytes for each byte | 2.01, 2.01, 2.00 | 1.91, 1.90, 1.93 |
+| Put p50, ms | 8.7, 7.2, 7.0 | 6.9, 6.4, 6.6 |
+| Put p99, ms | 24, 18, 15 | 19, 15, 18 |
+| Node CPU for each put, µs | 2,135, 2,364, 2,260 | 2,507, 2,635, 2,452 |
+
+**The cost** is a quarter more syncs and their acknowledgements, which was a tenth more CPU in this load of only puts. At four times the peak share, two separate series had 2.13 to 2.22
+journal bytes before and 2.01 to 2.02 after, and 423 to 434 µs for each operation against 432 to 448.
