@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"stripeseal/internal/kv"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/tile"
@@ -35,5 +37,10 @@ func (m *Machine) isolateSlides() {
 			spans = append(spans, codec.GetIndexSpan(m.id, tile.Range{Start: locality, End: tile.GetPrefixEnd(locality)}))
 		}
 	}
-	m.store.IsolateSpans(codec.GetShardSpan(m.id), spans)
+	shardSpan := codec.GetShardSpan(m.id)
+	// A table that ends in another shard would overlap the snapshot of one between them, and cause it to be rewritten.
+	if len(spans) > 0 {
+		spans = append(spans, kv.Span{Start: shardSpan.Start, End: slices.Concat(shardSpan.Start, []byte{0xff, 0xff})})
+	}
+	m.store.IsolateSpans(shardSpan, spans)
 }
