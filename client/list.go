@@ -9,7 +9,10 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
 )
 
 const defaultListLimit = 1000
@@ -113,10 +116,6 @@ func (c *Client) refillSources(ctx context.Context, bucket string, merge *listMe
 
 // runScans fills the page of each scan, with one request for each shard.
 func (c *Client) runScans(ctx context.Context, clusterMap *clustermap.Map, template protocol.ScanRequest, scans []listScan) error {
-	type shardScans struct {
-		shard clustermap.ShardID
-		scans []*listScan
-	}
 	var requests []*shardScans
 	openRequests := map[clustermap.ShardID]*shardScans{}
 	for index := range scans {
@@ -128,24 +127,45 @@ func (c *Client) runScans(ctx context.Context, clusterMap *clustermap.Map, templ
 		}
 		request.scans = append(request.scans, &scans[index])
 	}
-	return c.runRequests(len(requests), func(index int) error {
-		shard, scans, request := requests[index].shard, requests[index].scans, template
-		request.Selections = make([]protocol.Selection, len(scans))
-		for index, scan := range scans {
-			request.Selections[index] = scan.selection
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var failure error
+	c.runReads(ctx, &rpc.CallGroup{}, len(requests), maxSmallReadCount, func(index int) *router.Read {
+		request := template
+		request.Selections = make([]protocol.Selection, len(requests[index].scans))
+		for position, scan := range requests[index].scans {
+			request.Selections[position] = scan.selection
 		}
-		var response protocol.ScanResponse
-		if err := c.callShard(ctx, shard, protocol.MethodScan, request.Encode(), &response); err != nil {
-			return err
+		return &router.Read{Shard: requests[index].shard, Method: protocol.MethodScan, Body: request.Encode()}
+	}, func(response readResponse) bool {
+		if err := requests[response.index].acceptResponse(response.reader, response.err); err != nil {
+			failure = cmp.Or(failure, err)
+			cancel()
 		}
-		if len(response.Pages) != len(scans) {
-			return newMalformedResponseError(shard)
-		}
-		for index, scan := range scans {
-			scan.page = response.Pages[index]
-		}
-		return nil
+		return false
 	})
+	return cmp.Or(failure, ctx.Err())
+}
+
+// shardScans is the scans of one request.
+type shardScans struct {
+	shard clustermap.ShardID
+	scans []*listScan
+}
+
+func (s *shardScans) acceptResponse(reader *wire.Reader, err error) error {
+	if err != nil {
+		return convertError(err)
+	}
+	var response protocol.ScanResponse
+	response.Decode(reader)
+	if reader.Err() != nil || len(response.Pages) != len(s.scans) {
+		return newMalformedResponseError(s.shard)
+	}
+	for index, scan := range s.scans {
+		scan.page = response.Pages[index]
+	}
+	return nil
 }
 
 // readCatalog returns one page of the catalog. It leaves out the ancestors that cannot hold a key

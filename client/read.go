@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -95,7 +93,8 @@ func (c *Client) StartReadFor(accessKey, bucket, key string, isInfoOnly bool, ha
 		}
 		handler(&single.results[0])
 	}
-	single.start(context.Background(), c, nil)
+	single.prepareAttempt(c)
+	c.router.StartRead(context.Background(), nil, &single.Read, c.timeout)
 }
 
 // newSingleRequest returns a request that fails beyond the credential's rate, at which a batch is paced.
@@ -130,65 +129,17 @@ func (c *Client) readBatch(ctx context.Context, batch protocol.ReadRequest) []Re
 		if len(entries) <= smallReadKeyCount*len(reads) {
 			limit = maxSmallReadCount
 		}
-		c.runReads(ctx, reads, limit, results)
+		buffers, _ := ctx.Value(bufferKey{}).(*rpc.ResponseBuffers)
+		c.runReads(ctx, &rpc.CallGroup{Buffers: buffers}, len(reads), limit, func(index int) *router.Read {
+			reads[index].prepareAttempt(c)
+			return &reads[index].Read
+		}, func(response readResponse) bool {
+			reads[response.index].acceptResponse(response.reader, response.err, results)
+			return reads[response.index].prepareRetry(c)
+		})
 		for _, read := range reads {
 			failEntries(read.pending, results, convertError(ctx.Err()))
 		}
 	})
 	return results
-}
-
-// runReads keeps up to limit of reads in flight, until none has a pending key or ctx is done. It needs
-// no further task, and the requests to one node leave in one write.
-func (c *Client) runReads(ctx context.Context, reads []*shardRead, limit int, results []Result) {
-	buffers, _ := ctx.Value(bufferKey{}).(*rpc.ResponseBuffers)
-	group := &rpc.CallGroup{Buffers: buffers}
-	responses := &responseQueue{signal: c.scheduler.NewSignal()}
-	queued := slices.Clip(reads)
-	for runningCount := 0; runningCount+len(queued) > 0 && ctx.Err() == nil; {
-		for ; runningCount < limit && len(queued) > 0; runningCount++ {
-			read := queued[0]
-			queued = queued[1:]
-			read.Handler = func(reader *wire.Reader, err error) { responses.add(readResponse{read, reader, err}) }
-			read.start(ctx, c, group)
-		}
-		group.Flush()
-		for _, response := range responses.take(ctx) {
-			runningCount--
-			response.read.acceptResponse(response.reader, response.err, results)
-			if response.read.prepareRetry(c) {
-				queued = append(queued, response.read)
-			}
-		}
-	}
-}
-
-type readResponse struct {
-	read   *shardRead
-	reader *wire.Reader
-	err    error
-}
-
-// responseQueue passes responses to the task that waits for a batch.
-type responseQueue struct {
-	signal    sched.Signal
-	mutex     sync.Mutex
-	responses []readResponse
-}
-
-func (q *responseQueue) add(response readResponse) {
-	q.mutex.Lock()
-	q.responses = append(q.responses, response)
-	q.mutex.Unlock()
-	q.signal.Notify()
-}
-
-// take waits for responses or for the end of ctx. Its result may be empty.
-func (q *responseQueue) take(ctx context.Context) []readResponse {
-	q.signal.Wait(ctx, sched.Forever)
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	responses := q.responses
-	q.responses = nil
-	return responses
 }

@@ -1,13 +1,11 @@
 package client
 
 import (
-	"context"
 	"fmt"
 	"time"
 
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -34,22 +32,24 @@ type shardRead struct {
 	cached  *hotTile
 }
 
-// start sends one attempt, whose response goes to r.Handler.
-func (r *shardRead) start(ctx context.Context, c *Client, group *rpc.CallGroup) {
-	r.Request = r.batch
+// prepareAttempt makes r.Read the request for the pending keys.
+func (r *shardRead) prepareAttempt(c *Client) {
+	request := r.batch
 	if len(r.batch.Keys) > 1 {
-		r.Request.Keys = make([]string, len(r.pending))
+		request.Keys = make([]string, len(r.pending))
 		for index, entry := range r.pending {
-			r.Request.Keys[index] = r.batch.Keys[entry.index]
+			request.Keys[index] = r.batch.Keys[entry.index]
 		}
 	} else if c.hotTiles != nil && !r.batch.IsInfoOnly && c.maps.GetMap().Credentials[r.batch.Origin.AccessKey].ReadRate == 0 {
 		// The leader counts a credential's rate only for the contents that it sends.
 		r.copies = c.hotTiles
 		r.keyHash = hashRoutingKey(r.pending[0].routingKey)
 		r.cached = r.copies.find(r.keyHash)
-		r.Request.IsInfoOnly = r.cached != nil
+		request.IsInfoOnly = r.cached != nil
 	}
-	c.router.StartRead(ctx, group, &r.Read, c.timeout)
+	r.Method = protocol.MethodRead
+	r.Body = request.Encode()
+	r.KeyCount = len(request.Keys)
 }
 
 // acceptResponse sets the results of the pending keys, and keeps those pending that were deferred,
@@ -89,7 +89,7 @@ func (r *shardRead) decodeResponse(reader *wire.Reader, err error) ([]protocol.R
 	}
 	var response protocol.ReadResponse
 	response.Decode(reader)
-	if reader.Err() != nil || len(response.Results) != len(r.Request.Keys) || response.IsInfoOnly != r.Request.IsInfoOnly {
+	if reader.Err() != nil || len(response.Results) != r.KeyCount || response.IsInfoOnly != (r.batch.IsInfoOnly || r.cached != nil) {
 		return nil, newMalformedResponseError(r.Shard)
 	}
 	return response.Results, nil
@@ -100,7 +100,7 @@ func (r *shardRead) decodeResponse(reader *wire.Reader, err error) ([]protocol.R
 func (r *shardRead) prepareRetry(c *Client) bool {
 	now := c.scheduler.Now()
 	switch {
-	case len(r.pending) < len(r.Request.Keys):
+	case len(r.pending) < r.KeyCount:
 		r.Delay = 0
 	case r.Delay == 0:
 		r.stalledAt = now

@@ -11,12 +11,15 @@ import (
 	"stripeseal/internal/wire"
 )
 
-// Read is one protocol.MethodRead. It has a task only while it waits for a delay, its window or a node.
+// Read is one call that reads tiles or keys. It has a task only while it waits for a delay, its window or a node.
 type Read struct {
 	// Handler gets what Router.Call would return, under the rules of an rpc.ResponseHandler.
 	Handler func(*wire.Reader, error)
 	Shard   clustermap.ShardID
-	Request protocol.ReadRequest
+	Method  rpc.Method
+	Body    [][]byte
+	// KeyCount is the number of tiles that the call asks for. One or none needs no window.
+	KeyCount int
 	// Delay precedes the first attempt.
 	Delay time.Duration
 
@@ -34,8 +37,8 @@ type Read struct {
 // StartRead never blocks, and calls read.Handler once. After that, read may be started again. group may be nil.
 func (r *Router) StartRead(ctx context.Context, group *rpc.CallGroup, read *Read, timeout time.Duration) {
 	read.state = r.newRequest(ctx, read.Shard, timeout)
-	read.state.isRead = true
-	read.body = prependShardID(read.Shard, read.Request.Encode())
+	read.state.isRead = read.Method == protocol.MethodRead
+	read.body = prependShardID(read.Shard, read.Body)
 	read.group = group
 	if read.Delay > 0 || read.enterWindow(0) != nil {
 		r.scheduler.Go(read.waitForWindow)
@@ -50,13 +53,12 @@ func (r *Router) StartRead(ctx context.Context, group *rpc.CallGroup, read *Read
 	read.send(group, read.state.startedAt)
 }
 
-// enterWindow bounds the batches in flight to the shard. One key needs no window.
+// enterWindow bounds the batches in flight to the shard.
 func (r *Read) enterWindow(timeout time.Duration) error {
-	keyCount := len(r.Request.Keys)
-	if keyCount == 1 {
+	if r.KeyCount <= 1 {
 		return nil
 	}
-	share, err := r.state.router.enterWindow(r.state.ctx, windowKey{r.Shard, readWindow}, int64(min(keyCount, maxReadWeight)), timeout)
+	share, err := r.state.router.enterWindow(r.state.ctx, windowKey{r.Shard, readWindow}, int64(min(r.KeyCount, maxReadWeight)), timeout)
 	if err == nil {
 		r.share = &share.shard
 	}
@@ -92,7 +94,7 @@ func (r *Read) waitAndSend() {
 
 func (r *Read) send(group *rpc.CallGroup, now time.Duration) {
 	r.sentAt = now
-	method, body := r.state.wrapIfRelayed(protocol.MethodRead, r.body)
+	method, body := r.state.wrapIfRelayed(r.Method, r.body)
 	r.state.router.transport.StartCall(group, r.node.Address, method, r.state.getAttemptTimeout(now), r.handleResponse, body...)
 }
 

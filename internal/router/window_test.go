@@ -74,7 +74,7 @@ func TestOverloadOfASlowLeaderHasNoUnknownOutcome(t *testing.T) {
 func TestReadWindowLimitsOneShardAndNoWrite(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		enter := func(shard clustermap.ShardID) (func(), error) {
-			read := &Read{Shard: shard, Request: protocol.ReadRequest{Keys: make([]string, 8*maxReadWeight)}, state: c.router.newRequest(t.Context(), shard, time.Second)}
+			read := &Read{Shard: shard, KeyCount: 8 * maxReadWeight, state: c.router.newRequest(t.Context(), shard, time.Second)}
 			err := read.enterWindow(time.Second)
 			return func() { read.share.Leave() }, err
 		}
