@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"bytes"
 	"container/list"
 	"slices"
 	"sync"
@@ -17,6 +18,8 @@ const (
 	extentOverhead = 448
 	// probationShare of an account's size, as a divisor, is kept for new extents.
 	probationShare = 2
+	// sealedShare of the capacity, likewise, is kept for extents that come from a seal. They may also use free room.
+	sealedShare = 8
 	// A use is recent until recentShare of the capacity, likewise, has been admitted after it.
 	recentShare = 2
 	// maxReplacedSize is the largest cached extent that is read again to save a seek.
@@ -57,7 +60,7 @@ type extent struct {
 	// failedLayout is the layout with which err occurred.
 	failedLayout *segment.Layout
 
-	// account is nil until the extent is admitted.
+	// account is nil while the extent is in the sealed queue.
 	account atomic.Pointer[cacheAccount]
 	// servedBytes counts from the extent's last move in the queues, up to just over its length.
 	servedBytes atomic.Int64
@@ -145,7 +148,7 @@ type cachePartition struct {
 	_        [32]byte // Each partition has its own cache line.
 }
 
-// cache holds extents. A new extent passes through its account's FIFO probation queue, and moves
+// cache holds extents. A new extent passes through a FIFO queue, sealed or its account's probation, and moves
 // to the account's protected queue only if it is reused or being scanned. A hit takes only a partition's read
 // lock. The lock order is a partition's mutex, then queueMutex.
 type cache struct {
@@ -155,6 +158,7 @@ type cache struct {
 	clock atomic.Int64
 
 	queueMutex sync.Mutex
+	sealed     extentQueue
 	accounts   accountSet
 	// size and extentCount are of all queues.
 	size        int64
@@ -239,18 +243,41 @@ func (c *cache) moveToQueue(e *extent, queue *extentQueue) {
 	}
 }
 
+// addSealed caches the data chunks of a new segment. It skips a segment that would leave no room
+// for the next one.
+func (c *cache) addSealed(layout *segment.Layout, chunks [][][]byte) {
+	if int64(2*layout.TileBytes) > c.capacity {
+		return
+	}
+	var added extentList
+	splitByChunk(layout, span{0, layout.TileBytes}, func(part span) {
+		e := &extent{span: part, segmentID: layout.ID, createdAt: missTime{clock: -runAge.clock}, runStart: part.start}
+		e.data = bytes.Join(chunks[len(added)], nil)[:part.getLength()]
+		e.done.Set()
+		added = append(added, e)
+	})
+	c.updateSegment(layout.ID, func(extentList) extentList { return slices.Clone(added) })
+	for _, e := range added {
+		c.admitExtent(e, true)
+	}
+}
+
 // admitExtent starts charging for an extent that has been read, and evicts others to make room.
-func (c *cache) admitExtent(e *extent) {
+func (c *cache) admitExtent(e *extent, isSealed bool) {
 	var victims []*extent
 	c.queueMutex.Lock()
 	if !e.isRemoved {
-		c.moveToQueue(e, &c.assignAccount(e).probation)
+		queue := &c.sealed
+		if !isSealed {
+			queue = &c.assignAccount(e).probation
+		}
+		c.moveToQueue(e, queue)
 		c.clock.Add(e.getCharge())
 	}
 	// The limit ends the loop even if concurrent hits keep every extent reused.
 	moveLimit := c.extentCount
 	for c.size > c.capacity {
-		oldest := c.accounts.chooseEvictedQueue(c.capacity).getOldest()
+		oldest := c.chooseEvictedQueue().getOldest()
 		if moveLimit--; moveLimit >= 0 && oldest.isReused() {
 			oldest.servedBytes.Store(0)
 			c.moveToQueue(oldest, &c.assignAccount(oldest).protected)
@@ -270,10 +297,19 @@ func (c *cache) admitExtent(e *extent) {
 // isBeingScanned reports whether e was used recently, and has much that is not served yet. A scan by
 // rows passes over an extent once for each row of a band, and would otherwise read it as often.
 func (c *cache) isBeingScanned(e *extent) bool {
-	return 8*e.servedBytes.Load() < 7*int64(e.getLength()) && c.clock.Load()-e.usedAt.Load() < c.capacity/recentShare
+	return e.queue != &c.sealed && 8*e.servedBytes.Load() < 7*int64(e.getLength()) && c.clock.Load()-e.usedAt.Load() < c.capacity/recentShare
 }
 
-// assignAccount returns the account of e, and requires queueMutex.
+// chooseEvictedQueue requires queueMutex and a cache above its capacity.
+func (c *cache) chooseEvictedQueue() *extentQueue {
+	if c.sealed.size > c.capacity/sealedShare {
+		return &c.sealed
+	}
+	return c.accounts.chooseEvictedQueue(c.capacity)
+}
+
+// assignAccount returns the account of e, and requires queueMutex. Reused extents from seals share the
+// account of the zero flow.
 func (c *cache) assignAccount(e *extent) *cacheAccount {
 	if e.account.Load() == nil {
 		e.account.Store(c.accounts.openAccount(e.flow, e.createdAt.clock))

@@ -242,7 +242,7 @@ func (s *store) finishAttempt(e *extent, layout *segment.Layout, data []byte, is
 		s.cache.removeExtent(e)
 	} else {
 		e.data, e.isDecoded = data, isDecoded
-		s.cache.admitExtent(e)
+		s.cache.admitExtent(e, false)
 		if e.usage != nil {
 			e.usage.controller.recordReadAhead(e.usage.aheadBytes)
 		}

@@ -281,6 +281,29 @@ func BenchmarkWrite(b *testing.B) {
 	}
 }
 
+func TestSealedTilesAreCachedWithoutDisplacingReadOnes(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, _ Store) {
+		store := cluster.newStore(4 << 20)
+		cold := cluster.writeSegment(t, store, newTiles(1, 100, 6000))
+		cold.checkTiles(t, bindReader(store, Reader{}), 0, 100)
+		readCount := cluster.readCount
+		for sequence := range uint64(20) {
+			sealed := testSegment{tiles: newTiles(2+sequence, 100, 6000)}
+			id := chunkstore.SegmentID{Shard: 2, WriteID: chunkstore.WriteID{Term: 1, Sequence: sequence}}
+			written, err := store.Write(id, cold.layout.Geometry, sealed.tiles, device.CauseSeal, Paced)
+			if err != nil {
+				t.Fatal(err)
+			}
+			sealed.layout = written.Layout
+			sealed.checkTiles(t, bindReader(store, Reader{}), 0, 100)
+		}
+		cold.checkTiles(t, bindReader(store, Reader{}), 0, 100)
+		if size := store.GetStats().CacheBytes; cluster.readCount != readCount || size > 4<<20 {
+			t.Fatalf("%d chunk reads and %d cached bytes, expected no read and at most 4 MiB", cluster.readCount-readCount, size)
+		}
+	})
+}
+
 func TestSaturatedDisksGetFewExtraReads(t *testing.T) {
 	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
 		const readCount = 200

@@ -81,6 +81,10 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 		s.freeChunks(layout, writes)
 		return Written{}, s.explainFailure(err, cause)
 	}
+	// Staged tiles were served from memory until now, and the newest tiles are the likeliest to be read.
+	if cause == device.CauseSeal && urgency == Paced {
+		s.cache.addSealed(layout, chunks)
+	}
 	if written.MayHoldTiles = stripe.mayHoldChunks.Load(); !written.MayHoldTiles {
 		s.parityBuffers.Put(buffer)
 	}
