@@ -63,6 +63,9 @@ type connection struct {
 	// hasUnreadBody is atomic because a shutdown closes idle connections from another goroutine.
 	hasUnreadBody atomic.Bool
 
+	// readDeadline waits for the next Read. Most of them are replaced before one.
+	readDeadline       time.Time
+	hasNewReadDeadline bool
 	// hasInput means that the HTTP server has received a byte.
 	hasInput bool
 	// hasStreamed means that the handler has started to send the response itself.
@@ -86,12 +89,23 @@ func (c *connection) Close() error {
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.waitCount.Add(1)
 	defer c.waitCount.Add(-1)
+	if c.hasNewReadDeadline {
+		c.hasNewReadDeadline = false
+		_ = c.socket.SetReadDeadline(c.readDeadline) // The read reports a closed socket.
+	}
 	size, err := c.Conn.Read(buffer)
 	c.hasInput = c.hasInput || size > 0
 	if err != nil && !c.hasInput {
 		return 0, io.EOF
 	}
 	return size, err
+}
+
+// SetReadDeadline is for the goroutine that calls Read.
+func (c *connection) SetReadDeadline(deadline time.Time) error {
+	c.readDeadline = deadline
+	c.hasNewReadDeadline = true
+	return nil
 }
 
 // SetWriteDeadline is for the HTTP server, which must not change the deadline of a deferred response.

@@ -154,7 +154,7 @@ func (w authorizedWriter) Write(buffer []byte) (int, error) {
 type contentWriter struct{ connection *connection }
 
 func (w contentWriter) Write(buffer []byte) (int, error) {
-	_ = w.connection.SetReadDeadline(time.Now().Add(idleTimeout)) // The write reports a closed socket.
+	_ = w.connection.socket.SetReadDeadline(time.Now().Add(idleTimeout)) // The write reports a closed socket.
 	if err := w.connection.sendBytes(buffer); err != nil {
 		return 0, err
 	}

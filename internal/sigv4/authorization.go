@@ -7,6 +7,7 @@ import (
 	"net/mail"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -120,9 +121,28 @@ func parsePresigned(query Fields, now time.Time) (Authorization, error) {
 	return result, nil
 }
 
+type parsedTimestamp struct {
+	text  string
+	value time.Time
+}
+
+// lastTimestamp saves most requests of a busy gateway the parser, which took 1% of a GET.
+var lastTimestamp atomic.Pointer[parsedTimestamp]
+
+func parseTimestamp(text string) (time.Time, error) {
+	if last := lastTimestamp.Load(); last != nil && last.text == text {
+		return last.value, nil
+	}
+	value, err := time.Parse(timestampLayout, text)
+	if err == nil {
+		lastTimestamp.Store(&parsedTimestamp{strings.Clone(text), value})
+	}
+	return value, err
+}
+
 // parseCredential sets AccessKey and scope, and returns the time of the signature.
 func (a *Authorization) parseCredential(credential string) (time.Time, error) {
-	signedAt, err := time.Parse(timestampLayout, a.timestamp)
+	signedAt, err := parseTimestamp(a.timestamp)
 	if err != nil {
 		return signedAt, fmt.Errorf("%w: x-amz-date must have the form YYYYMMDDTHHMMSSZ", ErrMalformed)
 	}

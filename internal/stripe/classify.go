@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/segment"
@@ -34,6 +35,8 @@ const (
 	burstPeriod = 128 * time.Millisecond
 	groupPeriod = time.Second
 	trailPeriod = 2 * time.Second
+	// Hits matter only as neighbors of misses, so they are recorded only for activePeriod after one.
+	activePeriod = time.Minute
 
 	minPatchLength       = 3
 	minViewportTileCount = 20
@@ -210,6 +213,8 @@ func (p *trackerPartition) classifyRuns(point gridPoint, width, height int) read
 // shapeTracker remembers the recent reads of a node's shards. The zero value is ready for use.
 type shapeTracker struct {
 	partitions [trackerPartitionCount]trackerPartition
+	// activeUntil is activePeriod after the last miss.
+	activeUntil atomic.Int64
 }
 
 // lockPartition returns the partition of point, locked and current.

@@ -69,7 +69,7 @@ func (r *TileRead) acceptData(data []byte) bool {
 }
 
 func (s *store) ReadCached(reader Reader, reads []TileRead) {
-	hitCount := 0
+	hitCount, now := 0, s.Scheduler.Now()
 	for index := range reads {
 		read := &reads[index]
 		if read.Layout == nil || !read.resetResult() {
@@ -78,10 +78,14 @@ func (s *store) ReadCached(reader Reader, reads []TileRead) {
 		// A cached tile that fails its checksum fails again in assembleTiles, which recovers it.
 		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e != nil && read.acceptData(s.cache.serveSpan(e, read.getSpan())) {
 			hitCount++
+		} else {
+			s.shapes.activeUntil.Store(int64(now + activePeriod))
 		}
 	}
 	s.hitCount.Add(int64(hitCount))
-	s.shapes.recordReads(reader.account, reads, s.Scheduler.Now())
+	if int64(now) < s.shapes.activeUntil.Load() {
+		s.shapes.recordReads(reader.account, reads, now)
+	}
 }
 
 func (s *store) ReadMisses(reader Reader, reads []TileRead) {
