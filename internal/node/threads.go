@@ -25,9 +25,10 @@ const (
 	threadCostExponent = 0.4
 	// Below minReducedCPU cores of load, wakeups are not worth saving. A reduction lasts down to half of it.
 	minReducedCPU = 0.5
-	// From minWriteRate, in bytes a second to all devices or about 20 puts, the next two replace
-	// minThreadCount and minReducedCPU. From maxReducedWriteRate, a node keeps all threads.
-	minWriteRate          = 400 << 10
+	// From minWriteRate, in bytes a second to all devices or about 50 puts, the next two replace
+	// minThreadCount and minReducedCPU. The lone write of a small checkpoint stays below it.
+	// From maxReducedWriteRate, a node keeps all threads.
+	minWriteRate          = 1 << 20
 	minWritingThreadCount = 4
 	minWritingReducedCPU  = 1
 	maxReducedWriteRate   = 80 << 20
