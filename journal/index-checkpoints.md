@@ -65,6 +65,7 @@ A shard that is restored from too wide a checkpoint starts in the last step of a
 
 Checkpoints of different shards are of different times. A parent can lack a segment that a healthy child reads, and would have freed it as an orphan. So before the report,
 every shard asserts its references, owners drop those that nobody holds, and every locality is added to the catalog again. Until then the restored shards free nothing.
+A large object can likewise return without its pieces, so `unreadable` looks up each one's table, and its first and last piece.
 
 ## What the tests found
 
@@ -78,6 +79,5 @@ every shard asserts its references, owners drop those that nobody holds, and eve
 ## Not solved
 
 - Staged contents are in no checkpoint. That includes the last piece of a large object, if it filled no stripe, and the tiles that a compaction has staged again.
-- A large object and its pieces are in different shards. If only the manifest is old enough to survive, a read gives an error, and `unreadable` does not list it.
 - If all five SSDs of a new child are lost between the handoff and its publication, the split never ends.
 - If every node returns to its old SSD after a recovery, nothing tells them so.

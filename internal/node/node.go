@@ -159,7 +159,7 @@ func Start(config Config) (*Node, error) {
 	}
 	recovery.Serve(recovery.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
-		GetNodeSecret:  config.GetNodeSecret,
+		GetNodeSecret: config.GetNodeSecret, FindMissingPieces: node.collector.FindMissingPieces, SweepUploads: node.sweepUploads,
 		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer, Audit: config.Audit,
 	})
 	if err := node.Agent.ConfirmMap(); err != nil {

@@ -13,15 +13,17 @@ const sweepIdleFactor = 19
 // runSweeper frees abandoned uploads, and the pieces that a crash has kept from their client.Collector,
 // while this node leads the control group. Sweeps may overlap with those of a deposed leader.
 func (n *Node) runSweeper() {
-	n.runLeaderRounds(sweepIdleFactor, func(startedAt time.Duration) {
-		for _, bucket := range slices.Sorted(maps.Keys(n.Agent.GetMap().Buckets)) {
-			now, err := n.Clock.ReadSince(startedAt, clusterTimeTimeout)
-			if err == nil {
-				err = n.Client.SweepUploads(context.Background(), bucket, now.Elapsed)
-			}
-			if err != nil {
-				n.config.Logger.Info("the sweep of uploads is postponed", "bucket", bucket, "error", err)
-			}
+	n.runLeaderRounds(sweepIdleFactor, n.sweepUploads)
+}
+
+func (n *Node) sweepUploads(startedAt time.Duration) {
+	for _, bucket := range slices.Sorted(maps.Keys(n.Agent.GetMap().Buckets)) {
+		now, err := n.Clock.ReadSince(startedAt, clusterTimeTimeout)
+		if err == nil {
+			err = n.Client.SweepUploads(context.Background(), bucket, now.Elapsed)
 		}
-	})
+		if err != nil {
+			n.config.Logger.Info("the sweep of uploads is postponed", "bucket", bucket, "error", err)
+		}
+	}
 }

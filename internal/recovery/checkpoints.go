@@ -192,7 +192,7 @@ func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) 
 	})
 }
 
-// reconcileShards makes all shards agree on their shared segments and on the catalog, if any of the unreported
+// reconcileShards makes all shards agree on their shared segments, the catalog and large objects, if any of the unreported
 // ones is from a checkpoint. Until the report, those free no segment.
 func (s *Service) reconcileShards(unreported []clustermap.Shard) error {
 	if !slices.ContainsFunc(unreported, func(record clustermap.Shard) bool { return record.Recovery.IsFromCheckpoint }) {
@@ -204,6 +204,8 @@ func (s *Service) reconcileShards(unreported []clustermap.Shard) error {
 			return err
 		}
 	}
+	// Pieces that have returned without their object would be listed as unreadable.
+	s.SweepUploads(s.Scheduler.Now())
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
 )
 
 // The JSON methods of this package.
@@ -53,6 +54,10 @@ type Config struct {
 	Host           *replication.Host
 	SetAsideStates SetAsideStates
 	Transport      rpc.Transport
+	// FindMissingPieces is described at client.Collector.
+	FindMissingPieces func(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error)
+	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.
+	SweepUploads func(startedAt time.Duration)
 	// GetNodeSecret returns the secret that encrypts the map in checkpoints.
 	GetNodeSecret func() string
 	// Server takes the handlers for other nodes, and ClientServer those that authorize clients.

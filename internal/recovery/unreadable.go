@@ -36,8 +36,17 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	if err := s.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
 		return response, err
 	}
-	response.Keys, response.Next, err = shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
-	return response, err
+	listed, err := shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
+	if err != nil {
+		return response, err
+	}
+	pieces := make([]tile.RoutingKey, len(listed.Objects))
+	err = s.callInParallel(len(pieces), func(index int) (err error) {
+		pieces[index], err = s.FindMissingPieces(context.Background(), listed.Objects[index])
+		return err
+	})
+	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
+	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next}, err
 }
 
 // VisitUnreadable visits, one at a time, the tiles whose staged content is lost or whose stripe lacks more chunks

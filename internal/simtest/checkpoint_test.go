@@ -539,3 +539,44 @@ func TestRecoveryRebuildsTheCatalog(t *testing.T) {
 		s.requireOnlyStagedLoss(stagedBytes)
 	})
 }
+
+// Shard 2 undoes the deletes of its objects, whose pieces shard 1 has already freed.
+func TestLargeObjectsThatReturnWithoutPiecesAreListed(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 12, ShardCount: 2}, func(s *recoveryScenario) {
+		content := bytes.Repeat([]byte("8 bytes."), 1<<17)
+		var keys []string
+		for number := range 8 {
+			keys = append(keys, fmt.Sprintf("scans-%d/1.tiff", number))
+			_, err := s.client.PutObject(background, simcluster.Bucket, client.Object{Key: keys[number], Content: bytes.NewReader(content)})
+			s.Require(err)
+		}
+		s.waitForCheckpoints()
+		for _, key := range keys[1:] {
+			s.Require(s.client.Delete(background, simcluster.Bucket, key))
+		}
+		s.Sleep(time.Second)
+		loseSSDs(s.chooseMembers(2, 5))
+		s.requireRecovery(true, "its checkpoint")
+		var listed, unreadable []string
+		s.Require(s.newCommand(nil).VisitUnreadable(background, func(_, key string) {
+			if strings.HasPrefix(key, "scans-") {
+				listed = append(listed, key)
+			}
+		}))
+		for _, key := range keys {
+			reader, _, err := s.client.OpenObject(background, simcluster.Bucket, key)
+			if errors.Is(err, client.ErrNotFound) {
+				continue
+			}
+			s.Require(err)
+			if read, err := io.ReadAll(reader); err != nil {
+				unreadable = append(unreadable, key)
+			} else if !bytes.Equal(read, content) {
+				s.Fatalf("object %s has other content", key)
+			}
+		}
+		if slices.Sort(listed); len(listed) == 0 || !slices.Equal(listed, unreadable) {
+			s.Fatalf("the listed objects are %q, but the unreadable ones are %q", listed, unreadable)
+		}
+	})
+}
