@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
@@ -220,23 +218,7 @@ func (w *holdWorkload) checkSteps() {
 }
 
 func TestLegalHoldsAreLinearizableUnderRandomFaults(t *testing.T) {
-	first, last := getSeedRange(t)
-	if last == defaultSeedCount {
-		last = holdSeedCount
-	}
-	for seed := first; seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			// A wrong leader clock needs lifecycle rules of its own.
-			faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool { return candidate.name == "wrong leader clock" })
-			options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, 2)))
-			options.Settings.Level = clustermap.Level2
-			runTrial(t, options, func(r *trial) {
-				r.logEvent("%s", description)
-				runHoldWorkload(r, faults)
-			})
-		})
-	}
+	runLevel2Seeds(t, holdSeedCount, 2, runHoldWorkload)
 }
 
 func runHoldWorkload(r *trial, faults []fault) {

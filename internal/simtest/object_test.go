@@ -184,24 +184,29 @@ func (w *objectWorkload) callObject(ctx context.Context, sender *caller) {
 	}
 }
 
-func TestLargeObjectsUnderRandomFaults(t *testing.T) {
+// runLevel2Seeds runs a workload under random faults, by default for seedCount seeds. stream varies the options.
+func runLevel2Seeds(t *testing.T, seedCount, stream uint64, runWorkload func(*trial, []fault)) {
 	first, last := getSeedRange(t)
 	if last == defaultSeedCount {
-		last = objectSeedCount
+		last = seedCount
 	}
 	for seed := first; seed <= last; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			// A wrong leader clock needs lifecycle rules of its own.
 			faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool { return candidate.name == "wrong leader clock" })
-			options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, 1)))
+			options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, stream)))
 			options.Settings.Level = clustermap.Level2
 			runTrial(t, options, func(r *trial) {
 				r.logEvent("%s", description)
-				runObjectWorkload(r, faults)
+				runWorkload(r, faults)
 			})
 		})
 	}
+}
+
+func TestLargeObjectsUnderRandomFaults(t *testing.T) {
+	runLevel2Seeds(t, objectSeedCount, 1, runObjectWorkload)
 }
 
 func runObjectWorkload(r *trial, faults []fault) {
