@@ -48,7 +48,8 @@ func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (na
 			roomCount++
 		}
 	}
-	percent := 100 * r.GetStatus().StoredBytes / rawBytes
+	current := r.GetStatus()
+	percent := 100 * (current.StoredBytes + current.CheckpointBytes) / rawBytes
 	if !errors.Is(err, client.ErrFull) || percent < 85 || roomCount >= 5 {
 		r.Fatalf("slides of %d tiles gave error %v at %d%% of the raw capacity, with %d nodes that have room", tileCount, err, percent, roomCount)
 	}
