@@ -73,3 +73,21 @@ Listing misses the aim of a third of DeepZoom's rate.
 Tried and dropped: each leader merged its catalog additions into one request in flight. With 256 puts in flight that gave 22.7, 27.4 and 26.9
 against 23.7, 28.4 and 27.8, and with 2,048 it gave 53.5, 70.3 and 67.5 against 51.3, 61.4 and 59.1. So puts were left as they were.
 Catalog writes do not count toward a split, which would be the next step for a large cluster.
+
+## Listing in two round trips
+
+A page of 1,000 small directories took five rounds in series, because each page found out anew that its directories are small: 64 catalog records, one scan,
+63 scans, the other records, and their scans. A client now remembers that for 64 listings, and the next page takes one catalog read and one round of scans. A selection
+no longer repeats its directory as its start, which took a third off the request. The hint first came from the directories that were scanned, and so stayed on inside a large slide; it now comes from the page's keys.
+
+One slide of 100,000 tiles on six nodes of a quiet machine, with one request in flight and the clients alternating on one cluster. Thousands of keys a second:
+
+| | `deepzoom` | `uuid` | `single-frame` |
+|---|---|---|---|
+| Before | 506, 410, 410 | 137, 100, 118 | 94, 76, 94 |
+| With hints | 511, 460, 418 | 184, 148, 156 | 115, 103, 112 |
+| A later series, in which a leader also scans all directories of a request with one iterator | 482, 485, 417 | 186, 184, 172 | 125, 130, 126 |
+| And the scans for one node leave in one write. These ran first, beside the checkpoints of the upload. | 455, 449, 426 | 169, 180, 158 | 122, 114, 105 |
+
+The rest is a seek for each key, and long keys that cross the network three times. Nodes spend ten times DeepZoom's CPU time on a key.
+Only a catalog that holds the tile's Info would remove the seek, and every overwrite would then have to commit in two shards at once. It was not built.

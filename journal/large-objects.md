@@ -61,3 +61,19 @@ in system calls and 6% in CRC32C: a byte is read from the disk and crosses three
 against two there. Gateways that fetch chunks themselves would remove one. That was not tried for large objects.
 
 One PUT of 5 GiB took 10.8 s, and its read was exact while two nodes were killed. The gateway's resident memory peaked at 512 MiB, of which about 250 MiB is any node's.
+
+## Threads for large reads
+
+A node that only reads [gives up threads](cached-reads.md#threads), which suits small requests. Four repeated reads of 256 MiB with curl took 0.32 to 0.39 s with that rule, and 0.19 to 0.30 s
+without, on a shared machine. A node that receives over 100 MiB/s in large responses therefore keeps its threads.
+
+That does not close the gap. `large-objects.sh` reads each object once on a new cluster, where the nodes touch 2 GB of new memory for each GB, for the chunk reads' buffers and the leader's cache.
+Gets in MB/s on a quiet machine, whose first round had much CPU steal:
+
+| | One request | Parts of 50 MiB | Parts of 8 MiB |
+|---|---|---|---|
+| Without the change | 2,190, 2,250, 2,026 | 2,532, 2,281, 2,274 | 2,652, 2,446, 2,148 |
+| With it | 2,254, 2,347, 1,845 | 2,329, 2,402, 2,076 | 2,654, 2,713, 1,990 |
+| SeaweedFS | 761, 2,442, 2,503 | 700, 3,583, 3,712 | 684, 1,579, 3,925 |
+
+Not tried: reused buffers for chunk reads, and pieces that bypass the leader's cache.

@@ -86,3 +86,26 @@ A log of each miss on a busy machine showed two delays of the store's own. Neith
 |---|---|---|
 | A request that arrives over 128 ms after the rest of its viewport counts as a sample, and waited up to 1.7 s | A lone tile within a rectangle of the last 2 to 4 s is interactive | 53 to 68 ms, probably because dense samples form such rectangles too |
 | A quarter of the viewports' reads are promotions, which start after 15 ms | With that, a first check after 3 ms while bulk reads are slow | 48 to 73 ms |
+
+## Late, early and crossed tiles
+
+The failed rule above asked whether a tile lies in a rectangle of the trail, which dense samples form too. Now a tile that had a neighbor within its burst is
+remembered for 1 to 2 s more, as one of the *groups*. A lone tile that completes a rectangle of those, or a line of four, is interactive. Samples rarely have such a neighbor.
+
+Three more tiles of a viewport had counted as bulk:
+
+- One that arrives early was classified again only four times in 60 ms. The intervals now double, up to 128 ms, for as long as it waits.
+- The neighbors of a miss were not recorded if they were staged, or if a gateway had their copies and asked only for their Info. Every key of a read is recorded now.
+- One where a scan's row or column crosses the viewport took the scan's length. It now takes the shape of its neighbor beside that line.
+
+| In the simulation, beside 600 samples in flight | Before | After |
+|---|---|---|
+| Longest wait of a tile that is 300 ms late; 900 ms late, in ms | 429; 392 | 37; 35 |
+| The same for one that is 200 ms early, from its neighbors' arrival | 170 | 66 |
+| Viewport p99 under the seven loads of `TestViewportsGoAheadOfBulkReads` | 50 to 67 | 44 to 70 |
+| Tiles of its dense sampler, which reads a sixth of all tiles in each second | 59,226 | 43,519 |
+
+That sampler loses because its reads inside a recent viewport become interactive, and no longer merge in the disk's queue. It keeps six times the seek limit, and the other samplers lose under 7%.
+Leaving a tile bulk if it was read with its viewport restored 55,631. But viewports overlap, and a late tile then waited 288 ms, so it was not kept.
+
+A node that has had no miss for a minute records no hits, so its first miss can still count as a sample. So does a tile that is over 1 to 2 s late.

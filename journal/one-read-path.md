@@ -1,0 +1,75 @@
+# One read path
+
+## Problem
+
+A get had two implementations at nearly every layer, because each optimization was added beside the path that it bypassed:
+
+| Layer | Blocking | Not blocking |
+|---|---|---|
+| Gateway | fasthttp's handler | A second parser inside `net.Conn.Read`, for some GETs |
+| Client | `readSingle`, `readShard` | `StartGet`, `readScattered` |
+| Router and transport | `Call` | `StartCall`, with its own loopback |
+| Leader | `read` | `readInline`, which repeated the checks and gave up at any miss |
+| Stripe store | `ReadTiles` | `ReadCached`, which repeated the cache lookup |
+
+On the peak mix nearly every get misses the cache of index entries, so it paid for both: the inline attempt, and then a worker that started again and
+slept until its confirmation. A miss of the tile cache took another goroutine, and a timer, to notice the end of the term.
+
+## Design
+
+One rule at each layer: the steps run in the goroutine that has the request, and get one of their own at the first step that must wait.
+
+- **Leader** (`shard/read.go`). A read is six steps with one state. A step that would block returns before it has any effect, and a worker resumes at that
+  step. The confirmation is always a listener. It starts when the request is admitted, and whichever part ends last sends the response. The end of a term fails
+  the waiting reads from a list.
+- **Stripe store.** `ReadCached` and `ReadMisses` are the two halves of one read.
+- **Transport and router.** `Call` is a started call and a channel. A method has one handler. `router.Read` has a task only while it waits for a backoff or a window.
+- **Client.** Every get is a `shardRead`. A blocking call starts all of them, and verifies their responses in its own goroutine. Listings use the same loop.
+- **Gateway** (`s3/get.go`). fasthttp parses every request. The handler of a GetObject or HeadObject starts the read and returns, the connection drops
+  fasthttp's empty response, and the goroutine that receives the tile sends the real one. The next request of the connection waits for that.
+
+The other choice was to keep only the blocking half. That is less code in the gateway, but in the one undisturbed pair on a shared machine it served 114,000 GETs a
+second at 126 us of node CPU, against 132,000 at 114 us. The inline read had gained about 10% too ([cached-reads.md](cached-reads.md)). The target has no such slack.
+
+It did not shorten the code: 1,288 lines replaced 1,273. The leader grew by 162 and the router by 83, and the gateway, the client and the transport shrank.
+
+## The peak mix
+
+A quiet 32-core machine, alternately. `bench peak --s3 --scanners 200 --peak-multiple 2 --duration 8s` on 12 throttled, RAM-backed nodes with
+`--cache-size 16MiB` and 2 GiB. Two thirds of its operations are gets, and the puts did not change.
+
+| | Node CPU for each operation, us | Viewport p50, ms | Viewport p99, ms |
+|---|---|---|---|
+| Before | 749, 717, 711 | 14.0, 14.1, 15.6 | 57, 79, 381 |
+| One path | 699, 701, 701 | 13.7, 13.7, 14.5 | 91, 105, 49 |
+| With read-ahead of entries, and the classes of [late tiles](read-isolation.md#late-early-and-crossed-tiles) | 671, 702, 684 | 13.3, 13.7, 14.0 | 60, 53, 268 |
+
+By the medians a get costs 24 us less with one path, and 50 us less with both. The p99 followed that of the puts, and does not resolve anything.
+
+**Read-ahead of entries.** If a single read misses the entry cache within 12 tiles of its shard's last miss, it loads the up to ten keys that differ in their last digit.
+A scan by rows then looks up one tile in ten. A viewport gains less, because its requests arrive together. Index reads fell from 3.9% to 3.0% of the profile.
+
+What is left of a get is flat: its eight messages, of which four are the confirmation, and their wakeups.
+
+## Cached GETs
+
+The driver of [cached-reads.md](cached-reads.md) puts for 3 or 4 s, and at once reads those tiles for 4 s. The series ran on different quiet machines, and the second had much CPU steal.
+
+| Series | Version | Thousand GETs a second | Node CPU, us |
+|---|---|---|---|
+| 1 | Version 1 | 156, 161, 160 | 105, 106, 104 |
+| | Two paths | 129, 135, 117 | 134, 130, 143 |
+| | One path | 127, 128, 121 | 139, 139, 142 |
+| 2 | Version 1 | 124, 123, 135 | 134, 133, 131 |
+| | One path, with the audit log and checkpoints | 92, 99, 85 | 197, 193, 216 |
+| | And a seal fills the tile cache | 80, 107, 110 | 192, 167, 172 |
+
+One path costs a cached GET about 5 us: fasthttp's loop, its dropped response, and a receive that finds nothing. That receive could be skipped only by staying
+inside one `RawConn.Read`, which is what had needed the second parser.
+
+We had taken the gap to version 1 for the read path's. Most of it was the first read of each tile: a second pass over the same tiles cost 120 to 125 us instead of 136 to 143.
+The seal's copy into the tile cache had been [removed](shard-ownership.md#mechanisms-that-were-measured-for-removal) after a run that read every tile once before it measured.
+It is back, and the PUT rate does not resolve its cost: 43.6, 48.7 and 47.1 thousand a second, against 43.0, 48.3 and 47.8.
+
+A trace of the [thread rule](cached-reads.md#threads) showed that each checkpoint's write of 50 to 90 KB gave a reading node all its threads for 0.4 s, so its limit rose from 400 KiB/s to 1 MiB/s.
+Three items of 1 to 1.5% of the profile each were not measured alone: the last request date is remembered, a read deadline is set only before a read, and shapes are recorded only for a minute after a miss.
