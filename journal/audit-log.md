@@ -64,3 +64,19 @@ purge reads the whole log. That has not been timed for a log of terabytes. A fil
 - A lifecycle document of 1 MB gave a record above the limit of a tile, which would have blocked the node's queue for good. Large arguments become a digest.
 - Nobody could delete a batch in a stripe that had lost three chunks, so the health stayed `unavailable`. Replacing only the unreadable batches passed its
   test by luck: readable ones in the same stripe keep it alive. `--discard-unreadable` writes both kinds again.
+
+## Cost
+
+`test/measure/audit.sh`, 7707ca9 against b183f09, which also adds the collection of bucket usage. Three alternating runs on one 32-core machine, in their order.
+The host was contended during the first run of the old version, whose put p99 reached 3.6 s.
+
+| Workload | Node CPU, µs for each tile: before | After | SSD bytes for each written byte: before | After | Log, MB for 502 MB |
+|---|---|---|---|---|---|
+| Deep Zoom | 719, 693, 709 | 693, 702, 719 | 2.076, 1.955, 1.931 | 1.943, 1.936, 1.931 | 0.10 |
+| The same with denials | 703, 705, 710 | 698, 710, 719 | 2.034, 1.938, 1.926 | 1.947, 1.934, 1.925 | 0.63 to 0.68 |
+| Flat keys | 522, 478, 492 | 476, 481, 500 | 2.410, 2.527, 2.604 | 2.529, 2.515, 2.615 | 0.007 |
+| One directory for each tile | 811, 829, 861 | 822, 852, 877 | 2.233, 2.224, 2.218 | 2.269, 2.237, 2.243 | 6.7 to 6.9 |
+
+Only the SSD bytes of the last row are outside the old range. The CPU times drift upward by more than the cost, so they bound it only
+roughly: the worst median is 2.8% higher. They are high because 32 lightly loaded processes share the machine. `BenchmarkAdd` gives the tighter
+figure of 0.2 to 2.1 µs for each operation. The flood was one connection; the bounds under 200,000 events in one interval are a unit test.

@@ -271,6 +271,10 @@ func TestAuditLogSurvivesAStopAndMarksACrash(t *testing.T) {
 	clustertest.WaitForHealth(t, cluster.Cluster, status.HealthDegraded, time.Minute)
 	cluster.checkCounts(map[string]int64{"s3 write ok a/": 1}, "--slide", "a/")
 	cluster.waitForRecord(`{"node":1,"reason":"the node is down`, "--slide", "a/")
+	output, err := executeProgram(t, "purge", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "b/")
+	if err == nil || !strings.Contains(strings.Join(strings.Fields(output), " "), "Confirmed nodes [3 4 5] Pending nodes [1 2]") {
+		t.Errorf("a purge without two nodes returned %v:\n%s", err, output)
+	}
 	cluster.runCommand("cluster", "start-node", "0")
 	cluster.waitForRecord(`{"node":1,"reason":"the node has started after a crash"}`, "--slide", "a/")
 }

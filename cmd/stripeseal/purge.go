@@ -46,12 +46,19 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("purge the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
 	}
+	if !c.IsJSON {
+		c.printOutcome(ctx, connection, result)
+	}
 	if err := c.printReceipt(result.Receipt); err != nil {
 		return err
 	}
-	if c.IsJSON {
-		return describePending(result)
+	if len(result.PendingNodes) > 0 {
+		return pendingNodesError(result.PendingNodes)
 	}
+	return nil
+}
+
+func (c *purgeCommand) printOutcome(ctx context.Context, connection *client.Client, result client.PurgeResult) {
 	hasLiveTile := false
 	// A credential without the verbs read and list gets no note.
 	_ = c.visitTiles(ctx, connection, func(info client.Info) bool {
@@ -59,24 +66,16 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 		hasLiveTile = true
 		return false
 	})
-	if err := describePending(result); err != nil {
-		return err
+	if len(result.PendingNodes) > 0 {
+		return
 	}
 	if !hasLiveTile && !c.IsAll {
 		if err := c.checkSelectionKnown(ctx, connection); err != nil {
 			fmt.Printf("warning: check the spelling of %q: %v. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, err, c.Bucket)
-			return nil
+			return
 		}
 	}
 	fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
-	return nil
-}
-
-func describePending(result client.PurgeResult) error {
-	if len(result.PendingNodes) > 0 {
-		return pendingNodesError(result.PendingNodes)
-	}
-	return nil
 }
 
 func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
