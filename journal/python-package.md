@@ -27,7 +27,28 @@ Each `poll` and `recv` hands the GIL to another thread, and the system time grow
 | Each content from the socket into its own `bytes` | 2,940 | 3,880 | 3,160 | 2,040 | 186 |
 | Reads of 1 MiB, joining only the tile that spans two | 2,630 | 4,480 | 4,960 | | 104 |
 
-Twice tensorstore's rate would be 4 GB/s. That needs an extension module that receives and verifies without the GIL, and a wheel for each platform.
+### The roofline of large tiles
+
+Twice tensorstore's rate is 21,000 tiles a second: 4.2 GB/s, or 48 µs for a tile. Two limits are each below that. Medians of 9 runs at a load average of 9 to 21:
+
+| Reader, 4 requests of 40 tiles unless stated | Tiles a second | The reader's µs for a tile |
+|---|---|---|
+| The package | 5,000 to 6,300 | 180 to 225 |
+| Raw sockets, each chunk by one `MSG_WAITALL`, then parsed | 7,500 to 10,400 | 100 to 135 |
+| Raw sockets, one thread that sends requests ahead and reads each content into its own `bytes` | 8,400 to 9,100 | 80 to 90 |
+| Discarding the response unparsed | 8,400 to 11,100 | 70 to 85 |
+| The same, with 4 to 16 requests of 150 tiles | 12,600 to 14,000 | 45 |
+| tensorstore | 10,000 to 12,400 | |
+
+- **The cluster.** A reader that does nothing gets at most 14,000. The nodes spend about 300 µs on such a tile: it crosses a socket from the leader to the gateway, is checksummed three
+  times, and is copied into the tar buffer. tensorstore's repeated GETs can be served from the gateways' copies of hot tiles, which batches do not use.
+- **The process.** The best parser needs 80 µs, of which half is the kernel's copy.
+
+The target therefore needs both an extension module that receives and verifies without the GIL, and batches that bypass the leader's socket.
+
+Commit 3be4fe4 put the second row into the package: it waited for each chunk with `SO_RCVLOWAT`, and avoided the copies of `http.client`. It gained 40 to 55% in a tight loop
+on a busy machine, and nothing in `python_rates.py warm` on a quiet one: 4,850, 5,320 and 5,380 tiles a second against 3,670, 5,380 and 5,520, in alternating runs. It was removed.
+Requests of 16 MiB gained about 10% on a busy machine, for twice the memory. The third row was not built: urllib3 cannot send a request without waiting for its response.
 
 ## The shuffle
 

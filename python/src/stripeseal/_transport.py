@@ -2,7 +2,6 @@
 
 import os
 import random
-import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -16,7 +15,6 @@ from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
 from stripeseal._errors import NotFoundError, RequestError, RetryableError, UnavailableError, UnknownOutcomeError
-from stripeseal._response import BulkConnection
 
 Result = TypeVar("Result")
 
@@ -129,8 +127,6 @@ class Transport:
             options: dict[str, Any] = {"ca_certs": self.ca_file} if endpoint.startswith("https:") else {}
             timeout = urllib3.Timeout(connect=min(self.timeout, _CONNECT_TIMEOUT_SECONDS), read=self.timeout)
             pool = urllib3.connection_from_url(endpoint, maxsize=_MAX_IDLE_CONNECTION_COUNT, timeout=timeout, **options)
-            if sys.platform == "linux" and endpoint.startswith("http:"):
-                pool.ConnectionCls = BulkConnection
             self._pools.setdefault(pool_key, pool)
         return self._pools[pool_key]
 
