@@ -236,3 +236,9 @@ The cases in which an abandoned write is not stopped are unchanged.
 
 The simulation of large objects had been inconclusive at seed 480. That was the checker: a minute without a quorum left 41 unread puts open, one later failed condition kept them all
 in the search, and a read of the old value sent it through their subsets. It now searches first with four of them for each failed condition. That seed's history is legal, and takes under a second.
+
+## A superseded write leaves no change
+
+One seed of 620 brought a deleted tile back. A delete that began after a put was abandoned counted as applied just before a slow overwrite, which had begun earlier than both. The
+late put then saw only that overwrite, and followed it. A late write now follows an overwrite only if that one's caller did not wait beyond the deadline. Otherwise the overwrite
+supersedes it too, so this adds no refusal of a plain put or delete. The log has that time only for the last change of a key: a conditional write after the overwrite, which also began before the deadline, still hides it.

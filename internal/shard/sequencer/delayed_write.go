@@ -45,6 +45,13 @@ func (g *WritePrecondition) IsSupersededBy(history KeyHistory) bool {
 	return history.WaitingAt >= g.GetStartedAt() && (history.CallID == 0 || history.CallID != g.Timing.CallID)
 }
 
+// MayFollow reports whether a late write may be applied after all changes of a key. An overwrite whose caller
+// still waited after the deadline may have superseded a write that started then, which left no change.
+func (g *WritePrecondition) MayFollow(history KeyHistory) bool {
+	isOwnCall := history.CallID != 0 && history.CallID == g.Timing.CallID
+	return history.StartedBy <= g.Timing.Deadline && (history.WaitingAt <= g.Timing.Deadline || isOwnCall)
+}
+
 // DescribeOrigin is for an accepted write of the term that began at termStart.
 func (g *WritePrecondition) DescribeOrigin(termStart time.Duration) ChangeOrigin {
 	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), WaitingAt: max(termStart, g.fencedAfter), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID}
