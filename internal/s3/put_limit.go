@@ -8,12 +8,15 @@ import (
 )
 
 const (
-	// The limit falls once most puts have exceeded targetPutTime in slowIntervalCount consecutive
-	// intervals. The backlog of a failover ends sooner.
-	targetPutTime     = 500 * time.Millisecond
-	putLimitInterval  = 500 * time.Millisecond
-	slowIntervalCount = 4
-	minPutLimit       = 256
+	// A limit starts once most puts have exceeded targetPutTime in consecutive intervals, while the puts in
+	// flight have grown by a quarter. The backlog of a failover shrinks, and that of a closed loop is constant.
+	targetPutTime    = 250 * time.Millisecond
+	putLimitInterval = 100 * time.Millisecond
+	minPutLimit      = 256
+	// maxUnlimitedCount puts in flight never start a limit.
+	maxUnlimitedCount = 512
+	// Growth during minFailoverTime without any success does not count.
+	minFailoverTime = 500 * time.Millisecond
 	// Only puts raise the limit, so it ends after putLimitIdleTimeout without any.
 	putLimitIdleTimeout = 2 * time.Second
 	// A refused body of up to maxDiscardedSize costs less to read than a new connection.
@@ -34,7 +37,8 @@ type putLimiter struct {
 	intervalStart time.Duration
 	// Failed puts are not counted, so that an unavailable shard does not limit the others.
 	successCount, slowCount int
-	consecutiveSlowCount    int
+	// slowInFlightCount is 0, or the least inFlightCount at the ends of the consecutive slow intervals.
+	slowInFlightCount int
 }
 
 func (l *putLimiter) isFull() bool {
@@ -48,7 +52,7 @@ func (l *putLimiter) startPut(now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.inFlightCount == 0 && now-l.lastFinishedAt > putLimitIdleTimeout {
-		l.limit, l.consecutiveSlowCount = 0, 0
+		l.limit, l.slowInFlightCount = 0, 0
 	}
 	l.inFlightCount++
 }
@@ -67,14 +71,20 @@ func (l *putLimiter) finishPut(startedAt, now time.Duration, isSuccess bool) {
 	if elapsed < putLimitInterval {
 		return
 	}
-	if 2*l.slowCount <= l.successCount {
-		l.consecutiveSlowCount = 0
-		if l.limit += l.limit / 8; l.limit > defaultMaxConnections {
+	switch {
+	case 2*l.slowCount <= l.successCount:
+		l.slowInFlightCount = 0
+		l.limit += l.limit / 32
+		if l.limit > defaultMaxConnections {
 			l.limit = 0
 		}
-	} else if l.consecutiveSlowCount++; l.consecutiveSlowCount >= slowIntervalCount {
+	case l.limit == 0 && elapsed > minFailoverTime:
+		l.slowInFlightCount = l.inFlightCount
+	case l.limit > 0 || l.slowInFlightCount > 0 && l.inFlightCount > max(l.slowInFlightCount*5/4, maxUnlimitedCount):
 		// This many would complete within the target time.
 		l.limit = max(int(time.Duration(l.successCount)*targetPutTime/elapsed), minPutLimit)
+	case l.slowInFlightCount == 0 || l.inFlightCount < l.slowInFlightCount:
+		l.slowInFlightCount = l.inFlightCount
 	}
 	l.intervalStart, l.successCount, l.slowCount = now, 0, 0
 }

@@ -9,46 +9,74 @@ import (
 	"stripeseal/internal/sched"
 )
 
-func TestPutLimitFollowsTheLatency(t *testing.T) {
-	const putsPerSecond, slow, fast = 2000, 2 * targetPutTime, targetPutTime / 2
-	var limiter putLimiter
-	var now time.Duration
-	for _, phase := range []struct {
-		name              string
-		duration, latency time.Duration
-		isSuccess         bool
-		expectedLimit     int
-	}{
-		{"normal load", 5 * time.Second, fast, true, 0},
-		{"the backlog of a failover", 1500 * time.Millisecond, slow, true, 0},
-		{"normal load again", time.Second, fast, true, 0},
-		{"a second failover", 1500 * time.Millisecond, slow, true, 0},
-		{"an unavailable shard", 10 * time.Second, slow, false, 0},
-		{"an overload", 3 * time.Second, slow, true, int(putsPerSecond * targetPutTime / time.Second)},
-		{"its end", 10 * time.Second, fast, true, 0},
-	} {
-		for end := now + phase.duration; now < end; {
-			now += time.Second / putsPerSecond
-			limiter.startPut(now - phase.latency)
-			limiter.finishPut(now-phase.latency, now, phase.isSuccess)
+// putQueue is a cluster that serves a gateway's puts in arrival order, one millisecond at a time.
+type putQueue struct {
+	limiter    putLimiter
+	now        time.Duration
+	startTimes []time.Duration
+}
+
+// runMillisecond returns the number of refused puts.
+func (q *putQueue) runMillisecond(offeredCount, capacity int, isSuccess bool) (refusedCount int) {
+	q.now += time.Millisecond
+	for range offeredCount {
+		if q.limiter.isFull() {
+			refusedCount++
+			continue
 		}
-		checkEqual(t, "limit after "+phase.name, limiter.limit, phase.expectedLimit)
+		q.limiter.startPut(q.now)
+		q.startTimes = append(q.startTimes, q.now)
 	}
+	for range min(capacity, len(q.startTimes)) {
+		q.limiter.finishPut(q.startTimes[0], q.now, isSuccess)
+		q.startTimes = q.startTimes[1:]
+	}
+	return refusedCount
+}
+
+func TestPutLimitRefusesOnlyAGrowingBacklog(t *testing.T) {
+	var queue putQueue
+	for _, phase := range []struct {
+		name                   string
+		duration               time.Duration
+		offeredCount, capacity int
+		isFailing, isRefusing  bool
+	}{
+		{name: "normal load", duration: 5 * time.Second, offeredCount: 2, capacity: 3},
+		{name: "a failover", duration: 1500 * time.Millisecond, offeredCount: 2},
+		{name: "its backlog", duration: time.Second, offeredCount: 2, capacity: 3},
+		{name: "a second failover", duration: 1500 * time.Millisecond, offeredCount: 2},
+		{name: "a slow closed loop", duration: 10 * time.Second, offeredCount: 2, capacity: 2},
+		{name: "an unavailable shard", duration: 5 * time.Second, offeredCount: 2, capacity: 1, isFailing: true},
+		{name: "its recovery", duration: 10 * time.Second, offeredCount: 2, capacity: 4},
+		{name: "the first second of an overload", duration: time.Second, offeredCount: 4, capacity: 2, isRefusing: true},
+		{name: "an overload", duration: 10 * time.Second, offeredCount: 4, capacity: 2, isRefusing: true},
+		{name: "its end", duration: 15 * time.Second, offeredCount: 1, capacity: 2},
+	} {
+		refusedCount := 0
+		for range phase.duration / time.Millisecond {
+			refusedCount += queue.runMillisecond(phase.offeredCount, phase.capacity, !phase.isFailing)
+		}
+		checkEqual(t, "refusals in "+phase.name, refusedCount > 0, phase.isRefusing)
+		waitTime := time.Duration(len(queue.startTimes)/2) * time.Millisecond
+		if phase.isRefusing && phase.duration > time.Second && (waitTime < targetPutTime/2 || waitTime > 2*targetPutTime) {
+			t.Errorf("after %s, a put waits for %v, expected about %v", phase.name, waitTime, targetPutTime)
+		}
+	}
+	checkEqual(t, "limit at the end", queue.limiter.limit, 0)
 }
 
 func TestPutLimitEndsOnceTheGatewayIsIdle(t *testing.T) {
 	for _, idleTime := range []time.Duration{0, time.Minute} {
-		var limiter putLimiter
-		var now time.Duration
-		for range slowIntervalCount {
-			limiter.startPut(now)
-			limiter.finishPut(now, now+2*targetPutTime, true)
-			now += 2 * targetPutTime
+		var queue putQueue
+		for range 2000 {
+			queue.runMillisecond(4, 2, true)
 		}
-		for range minPutLimit {
-			limiter.startPut(now + idleTime)
+		for len(queue.startTimes) > 0 {
+			queue.runMillisecond(0, 2, true)
 		}
-		checkEqual(t, fmt.Sprint("isFull in a burst after ", idleTime), limiter.isFull(), idleTime == 0)
+		queue.now += idleTime
+		checkEqual(t, fmt.Sprint("refusals in a burst after ", idleTime), queue.runMillisecond(2000, 0, true) > 0, idleTime == 0)
 	}
 }
 
