@@ -100,3 +100,25 @@ A review found two, and each now has a test. docs/performance.md has the runs af
 - A small direct write waited for the upload window for half of its own timeout, about 3 s, behind up to seven batches of 32 MiB. An import
   would therefore fail on a link below about 40 MB/s. It now waits for 30 s, unless the backlog is over 512 MiB.
 - Only puts raised a gateway's limit, so the limit outlived any idle time, and refused part of the next burst. It now ends after 2 s without a put.
+
+## A limit that starts sooner
+
+With coded staging and proposal rounds, `overload.sh` kept 55, 60 and 56% of a capacity of about 14,000 puts a second through S3, with 74, 0 and 33 unknown outcomes.
+The gateway's limit waited for 2 s of slow puts, to let a failover pass. By then 40,900 connections were open, and starved leaders had stepped down.
+
+The backlog itself tells the cases apart: after a failover it shrinks, in a closed loop it is constant, and only in an overload it grows while puts succeed. The limit now starts on that growth, in intervals of 100 ms.
+
+The next series was not alternated with that one. Four clusters ran at the same time on 4 cores each of an idle machine: one in a closed loop, and three at 28,000 puts a second. Rates are of seconds 8 to 13.
+
+| Target time; least limit | Puts a second | Of the closed loop, % | Put p50, ms |
+|---|---|---|---|
+| Closed loop | 11,500, 13,900, 11,000 | | 135, 141, 135 |
+| **250 ms; 256** | 8,200, 11,400, 7,300 | 72, 82, 66 | 374, 310, 243 |
+| 125 ms; 128 | 6,900, 8,400, 7,100 | 60, 61, 64 | 189, 157, 190 |
+| 60 ms; 64 | 6,400, 6,900, 5,800 | 55, 50, 53 | 120, 102, 103 |
+
+No run had an unknown outcome or a leader that stepped down. We expected shorter queues to keep more, and they keep less, probably because entries and writes are smaller. A longer target was not tried with this rule.
+By a profile, a refusal takes about 40 µs against 285 for a put, so 86% is the most that twice the capacity allows.
+
+**The limit stays beside `sched.Window`.** The router's windows are for one shard each, so that an unavailable shard holds up no other, and their least sizes add up to seconds of work for 96 shards.
+One `Window` for a whole gateway would fill with the puts of that unavailable shard, and would shrink at the first slow put of a failover. It was rejected on paper.

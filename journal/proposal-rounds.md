@@ -63,6 +63,27 @@ A step from nothing to 4x stalls for two seconds, with a p99 of 0.5 to 1.5 s, an
 the generator opens a connection for each waiting request, up to 12,288, and each costs both sides CPU. It was not profiled.
 `--ramp` therefore raises the rate over some seconds, all of which are measured. It changes the load, not the product.
 
+We expected it to remove the stall. It does at 4x, but at 5x and 6x each run still stalls once, between its fourth and seventh second.
+
+## Result
+
+All kept changes, with other work of the same time. Version 1 alternated with the PUT runs.
+
+| | Runs |
+|---|---|
+| PUTs a second, 512 clients; node CPU in µs | 45,976, 46,672, 45,023; 326, 322, 329 |
+| Version 1 | 53,800, 56,721, 54,590; 303, 288, 303 |
+| 10 threads instead of 6, one run | 46,067; 357 |
+| Staged batches, one run each | 192,100 tiles a second; version 1 195,400 |
+| The whole peak for 7 s, one run | 597,500 operations a second, nothing refused or dropped |
+| Write p99 of the worst 5 s at 3x, without a ramp | 20.1 ms; 18.8 and 18.6 in the series above, with the RPC change that was not kept |
+| At 4x | 25.7, 28.3, 20.9 ms |
+| At 5x | 991, 885, 1,036 ms; 27 to 50 ms in the seconds after the stall |
+| At 6x | 905, 1,188 ms; 62 to 334 ms after it. An earlier run with four fixed threads and no ramp had 34 to 53 ms after it. |
+
+So PUTs are still 16% below version 1, and more threads do not help. Page faults of the young heaps take 11% of that load's CPU, much of it in the proposer and the followers' readers, which are serial.
+Each new slide also costs one fence request for each waiting put, 7% of all requests. Neither was changed.
+
 ## Roofline of the reference node
 
 At 6x a node gets 1,800 puts, 4,000 gets and 250 deletes a second. The syncs and seeks are estimates; the nodes count neither.
