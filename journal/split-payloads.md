@@ -45,3 +45,5 @@ The crash model of the journal (`TestCrashesMatchModel`) now appends fragments, 
 
 **The cost** is a quarter more syncs and their acknowledgements, which was a tenth more CPU in this load of only puts. At four times the peak share, two separate series had 2.13 to 2.22
 journal bytes before and 2.01 to 2.02 after, and 423 to 434 µs for each operation against 432 to 448.
+
+On the disk, with 12 nodes, `--chunk-size 128KiB` and 30 s on a busy machine, the kernel counted 3.43 bytes for all devices before and 3.38 after (one run each, an hour of other changes apart).
