@@ -181,12 +181,13 @@ func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
 				sched.RunParallel(r.Main, len(callers), func(index int) {
 					for range 10 {
 						tiles, sender := r.newSlide("slide", 40), callers[index]
+						calledAt := sender.beginCall()
 						ctx, key := router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), choose(r.random, tiles...).Key
 						r.Sleep(r.drawDuration(300 * time.Millisecond))
 						if index == 3 {
 							r.Require(errors.Join(sender.deleteTiles(background, key), sender.putTiles(background, tiles[0])))
 						} else {
-							r.Require(lateCall{r, ctx, r.World.Now() - 300*time.Millisecond}.send(sender.client.Upload, tiles...))
+							r.Require(lateCall{r, ctx, calledAt}.send(sender.client.Upload, tiles...))
 						}
 						_ = sender.headTile(background, key)
 					}
