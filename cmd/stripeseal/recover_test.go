@@ -113,11 +113,11 @@ func TestRecoverFromThreeLostSSDs(t *testing.T) {
 	c.killNodes(3, func(state string) { requireNoError(t, os.RemoveAll(state)) })
 	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory), "Nothing has been changed")
 	output := requireSuccess(t, "recover", "--dir", c.directory, "--yes")
-	for _, expected := range []string{"Recovered groups: 4", "CAN RETURN", `"slide-`} {
-		requireSubstring(t, output, expected)
-	}
 	if lostBytes := c.verifyTiles(); lostBytes == 0 || lostBytes > c.stagedBytes {
 		t.Fatalf("%d bytes are lost, expected some of the %d staged bytes", lostBytes, c.stagedBytes)
+	}
+	for _, expected := range []string{"Recovered groups: 4", "CAN RETURN", `"slide-`} {
+		requireSubstring(t, output, expected)
 	}
 }
 

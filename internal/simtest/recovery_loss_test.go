@@ -3,7 +3,6 @@ package simtest
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -130,11 +129,22 @@ func TestTilesOfStripesBeyondTheirParityAreListed(t *testing.T) {
 		if len(unreadable) == 0 {
 			s.Fatalf("no tile is unreadable without three of five capacity disks")
 		}
-		for number := range 6 {
-			_, err := s.client.DeletePrefix(background, simcluster.Bucket, fmt.Sprint("old-", number, "/"), time.Time{})
-			s.Require(err)
+		// The readable tiles of the broken stripes get their redundancy back.
+		for index, key := range unreadable {
+			if index%2 == 0 {
+				s.deleteTile(key)
+			} else {
+				s.putTiles([]client.Tile{{Key: key, Data: []byte("scanned again")}})
+			}
 		}
 		s.WaitUntilHealthy()
+		for _, machine := range slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return slices.Contains(emptied, machine) }) {
+			machine.Destroy()
+		}
+		s.Sleep(5 * time.Second)
+		if unreadable := s.readAll(); len(unreadable) > 0 {
+			s.Fatalf("%d tiles are unreadable without the two machines that kept their chunks", len(unreadable))
+		}
 	})
 }
 

@@ -17,10 +17,15 @@ type chunkTracker struct {
 	*environment
 	// presence is indexed by position.
 	presence map[chunkstore.SegmentID][]chunkPresence
+	// unsalvageableBytes is the live bytes that a broken segment had when a tile was last found on its lost chunks.
+	unsalvageableBytes map[chunkstore.SegmentID]int
 }
 
 // forgetSegment needs the runner's lock.
-func (c *chunkTracker) forgetSegment(id chunkstore.SegmentID) { delete(c.presence, id) }
+func (c *chunkTracker) forgetSegment(id chunkstore.SegmentID) {
+	delete(c.presence, id)
+	delete(c.unsalvageableBytes, id)
+}
 
 // chunkPresence is a node's answer about one chunk. It holds until the node's storage epoch changes.
 type chunkPresence struct {

@@ -51,6 +51,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 	}
 	for _, holder := range r.state.SelectSegments(needsWork) {
 		found := repairTask{holder: holder, margin: holder.Layout.ParityCount, isDraining: true}
+		var lostPositions []int
 		r.chunks.visitChunks(holder.Layout, clusterMap, func(position int, health chunkHealth) {
 			switch node := holder.Layout.Chunks[position].Node; health {
 			case chunkUnverified:
@@ -60,6 +61,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 			case chunkOffline:
 				found.margin--
 			case chunkLost:
+				lostPositions = append(lostPositions, position)
 				found.positions = append(found.positions, position)
 				found.margin--
 				found.isDraining = false
@@ -74,6 +76,8 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 		}
 		if len(found.positions) > holder.Layout.ParityCount && found.margin < 0 && checkpoint.IsPart(holder.Layout.ID) {
 			r.Checkpointer.requestBase(holder.Layout.ID)
+		} else if len(lostPositions) > holder.Layout.ParityCount {
+			r.scheduleSalvage(holder, lostPositions)
 		}
 	}
 	r.scheduleLayoutRefresh(referenced)

@@ -16,8 +16,7 @@ import (
 
 // rewriteSegments relocates all live tiles of reserved segments, which leaves them wholly dead.
 func (r *relocator) rewriteSegments(records []state.SegmentRecord, cause device.Cause) error {
-	var survivors []*liveTile
-	var reads []stripe.TileRead
+	var sources []segmentTiles
 	for _, record := range records {
 		if checkpoint.IsPart(record.Layout.ID) {
 			r.runner.lock()
@@ -29,10 +28,25 @@ func (r *relocator) rewriteSegments(records []state.SegmentRecord, cause device.
 		if err != nil {
 			return err
 		}
-		for _, survivor := range tiles {
-			reads = append(reads, stripe.TileRead{Layout: record.Layout, Offset: survivor.source.Offset, Size: survivor.size, Checksum: survivor.checksum})
+		sources = append(sources, segmentTiles{record.Layout, tiles})
+	}
+	return r.rewriteTiles(sources, cause)
+}
+
+// segmentTiles is live tiles of one segment, without their data.
+type segmentTiles struct {
+	layout *segment.Layout
+	tiles  []*liveTile
+}
+
+func (r *relocator) rewriteTiles(sources []segmentTiles, cause device.Cause) error {
+	var survivors []*liveTile
+	var reads []stripe.TileRead
+	for _, source := range sources {
+		for _, survivor := range source.tiles {
+			reads = append(reads, stripe.TileRead{Layout: source.layout, Offset: survivor.source.Offset, Size: survivor.size, Checksum: survivor.checksum})
 		}
-		survivors = append(survivors, tiles...)
+		survivors = append(survivors, source.tiles...)
 	}
 	size := int64(sumSizes(survivors))
 	r.term.BackgroundMemory.Acquire(context.Background(), size, sched.Forever)

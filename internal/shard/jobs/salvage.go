@@ -1,0 +1,61 @@
+package jobs
+
+import (
+	"slices"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// salvageDelay is the time without a delete after which a broken segment's tiles are looked up again.
+const salvageDelay = 2 * time.Second
+
+// scheduleSalvage moves the tiles out of a segment that has lost the chunks at positions, which exceed its parity. It waits until
+// none of them is on those chunks: until then the chunks may return, or an operator has yet to replace the unreadable tiles.
+// The caller holds the runner's lock.
+func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
+	id, liveBytes := holder.Layout.ID, holder.LiveBytes
+	if liveBytes == 0 || r.chunks.unsalvageableBytes[id] == liveBytes || r.term.Now()-holder.LastDeleteAt < salvageDelay || !r.runner.canStart(jobRepair) {
+		return
+	}
+	broken := &brokenSegment{chunkDataSize: holder.Layout.ChunkDataSize, isMissing: make([]bool, len(holder.Layout.Chunks))}
+	for _, position := range lostPositions {
+		broken.isMissing[position] = true
+	}
+	records := listRecords([]*state.Segment{holder})
+	var hasLostTile bool
+	r.runner.start(task{kind: jobRepair, segments: records, run: func() (err error) {
+		var tiles []*liveTile
+		tiles, hasLostTile, err = r.listIntactTiles(records[0], broken)
+		if err != nil || hasLostTile {
+			return err
+		}
+		return r.relocator.rewriteTiles([]segmentTiles{{records[0].Layout, tiles}}, device.CauseRepair)
+	}, finish: func(error) {
+		if hasLostTile {
+			r.chunks.unsalvageableBytes[id] = liveBytes
+		}
+	}})
+}
+
+// listIntactTiles scans the index, because the segment's directory may be lost. It stops at the first tile on a missing chunk.
+func (r *repairer) listIntactTiles(record state.SegmentRecord, broken *brokenSegment) (tiles []*liveTile, hasLostTile bool, err error) {
+	keys := tile.Range{Start: record.FirstKey, End: record.LastKey + "\x00"}
+	err = r.term.Index.Read(keys, func(index *tileindex.Reader) {
+		for isValid := index.Seek(keys.Start); isValid && !hasLostTile; isValid = index.Next() {
+			key := index.GetKey()
+			if key.IsCatalog() {
+				continue
+			}
+			if entry := index.GetEntry(); entry.Location.Segment == record.Layout.ID {
+				hasLostTile = broken.hasLost(&entry)
+				tiles = append(tiles, newLiveTile(key, entry))
+			}
+		}
+	})
+	slices.SortFunc(tiles, func(a, b *liveTile) int { return a.source.Offset - b.source.Offset })
+	return tiles, hasLostTile, err
+}
