@@ -63,7 +63,8 @@ purge reads the whole log. That has not been timed for a log of terabytes. A fil
 - Expiry by modification time would have let each purge restart a batch's retention. It now goes by the day in the key.
 - A lifecycle document of 1 MB gave a record above the limit of a tile, which would have blocked the node's queue for good. Large arguments become a digest.
 - Nobody could delete a batch in a stripe that had lost three chunks, so the health stayed `unavailable`. Replacing only the unreadable batches passed its
-  test by luck: readable ones in the same stripe keep it alive. `--discard-unreadable` writes both kinds again.
+  test by luck: readable ones in the same stripe keep it alive. `--discard-unreadable` then wrote both kinds again. Users' tiles had the same fault,
+  so repair now moves the readable tiles out of such a stripe, and that code is gone.
 
 ## Cost
 

@@ -39,7 +39,7 @@ type auditCommand struct {
 	Outcomes   []audit.Outcome `name:"outcome" enum:"ok,unknown,not_found,failed,denied,unauthenticated" placeholder:"OUTCOME" help:"Only these outcomes: ${enum}."`
 	IsJSON     bool            `name:"json" help:"Print one JSON object on each line."`
 
-	IsDiscarding bool `name:"discard-unreadable" help:"Replace the unreadable batches of the period with gaps, and write the others again. Only for capacity disks that will never return."`
+	IsDiscarding bool `name:"discard-unreadable" help:"Replace the unreadable batches of the period with gaps. Only for capacity disks that will never return."`
 }
 
 func (c *auditCommand) getFilter(now time.Time) (filter auditlog.Filter, err error) {

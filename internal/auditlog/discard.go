@@ -14,45 +14,37 @@ import (
 )
 
 // A stripe that has lost too many chunks keeps the health unavailable while it has a live tile. No credential
-// can write a batch, so a node writes it again: unchanged, or as a gap if it cannot read it.
+// can delete a batch, so a node replaces one with a gap, if it cannot read it either.
 
 const (
-	// methodRewrite takes the key of a batch, and returns whether it has become a gap.
-	methodRewrite  = 119 | rpc.Public
-	rewriteTimeout = 30 * time.Second
+	// methodDiscard takes the key of a batch, and has no response.
+	methodDiscard  = 119 | rpc.Public
+	discardTimeout = 30 * time.Second
 )
 
-func (w *Writer) rewriteBatch(sender rpc.Sender, key string) (isDiscarded bool, err error) {
+func (w *Writer) discardBatch(sender rpc.Sender, key string) (struct{}, error) {
 	if credential := w.GetMap().Credentials[sender.AccessKey]; sender.AccessKey != "" && !credential.Allows(clustermap.VerbAdmin, "", "") {
-		return false, errors.New("access denied: discarding audit records needs the verb admin, without a bucket or prefix")
+		return struct{}{}, errors.New("access denied: discarding audit records needs the verb admin, without a bucket or prefix")
 	}
 	ctx := context.Background()
 	info, err := w.Client.Head(ctx, tile.AuditBucket, key)
 	if err != nil {
-		return false, err
+		return struct{}{}, err
 	}
-	putBatch := func(data []byte) error {
-		_, err := w.Client.Put(ctx, tile.AuditBucket, client.Tile{Key: key, Data: data, Condition: client.Condition{IfMD5: &info.MD5}})
-		return err
-	}
-	data, _, err := w.Client.Get(ctx, tile.AuditBucket, key)
-	if err == nil {
-		return false, putBatch(data)
-	}
-	if !errors.Is(err, client.ErrUnavailable) {
-		return false, err
+	if _, _, err := w.Client.Get(ctx, tile.AuditBucket, key); !errors.Is(err, client.ErrUnavailable) {
+		return struct{}{}, errors.Join(errors.New("the batch is not unreadable"), err)
 	}
 	gap, err := newBatchGap(key, "an administrator has discarded an unreadable batch of the node's records")
 	if err != nil {
-		return false, err
+		return struct{}{}, err
 	}
 	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionDiscardRecords, Outcome: audit.OutcomeOK}
-	err = putBatch(audit.EncodeRecord(gap))
+	_, err = w.Client.Put(ctx, tile.AuditBucket, client.Tile{Key: key, Data: audit.EncodeRecord(gap), Condition: client.Condition{IfMD5: &info.MD5}})
 	if err != nil {
 		event.Outcome = audit.OutcomeUnknown
 	}
 	w.Recorder.AddAct(event, map[string]any{"batch": key})
-	return true, err
+	return struct{}{}, err
 }
 
 // newBatchGap returns the record that stands for the batch with key.
@@ -63,33 +55,28 @@ func newBatchGap(key, reason string) (audit.Record, error) {
 	return gap, err
 }
 
-// DiscardUnreadable replaces the unreadable batches of the period of filter with gaps, and moves the others to new stripes.
+// DiscardUnreadable replaces each batch of the period of filter whose chunks are missing with a gap.
 func DiscardUnreadable(ctx context.Context, connection *client.Client, transport rpc.Transport, addresses []string, filter Filter) (count int, err error) {
 	err = readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, filter.needsBatch, func(batches []client.Result) error {
 		for _, batch := range batches {
-			isDiscarded, err := callRewrite(ctx, transport, addresses, batch)
-			if err != nil {
-				return fmt.Errorf("rewrite the batch %s: %w", batch.Info.Key, err)
+			if batch.Err == nil || errors.Is(batch.Err, client.ErrLost) {
+				continue
 			}
-			if isDiscarded {
-				count++
+			if err := callDiscard(ctx, transport, addresses, batch.Info.Key); err != nil {
+				return fmt.Errorf("discard the batch %s: %w", batch.Info.Key, err)
 			}
+			count++
 		}
 		return nil
 	})
 	return count, err
 }
 
-// callRewrite leaves out a batch whose content is lost, which is in no stripe.
-func callRewrite(ctx context.Context, transport rpc.Transport, addresses []string, batch client.Result) (isDiscarded bool, err error) {
-	if errors.Is(batch.Err, client.ErrLost) {
-		return false, nil
-	}
+func callDiscard(ctx context.Context, transport rpc.Transport, addresses []string, key string) (err error) {
 	for _, address := range addresses {
-		isDiscarded, err = rpc.CallJSON[bool](ctx, transport, address, methodRewrite, rewriteTimeout, batch.Info.Key)
-		if !errors.Is(err, rpc.ErrNotSent) {
+		if _, err = rpc.CallJSON[struct{}](ctx, transport, address, methodDiscard, discardTimeout, key); !errors.Is(err, rpc.ErrNotSent) {
 			break
 		}
 	}
-	return isDiscarded, err
+	return err
 }

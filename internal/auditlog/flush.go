@@ -23,7 +23,7 @@ var ErrNotAuditor = errors.New("access denied: the audit log needs the verb audi
 
 // Serve adds the methods of the audit log.
 func (w *Writer) Serve(server rpc.Server) {
-	rpc.HandleJSONFrom(server, methodRewrite, w.rewriteBatch)
+	rpc.HandleJSONFrom(server, methodDiscard, w.discardBatch)
 	rpc.HandleJSON(server, methodFlushForPurge, w.serveFlushForPurge)
 	rpc.HandleJSONFrom(server, protocol.MethodLogPurge, w.logPurge)
 	rpc.HandleJSON(server, methodFlush, func(accessKey string, _ struct{}) (struct{}, error) {
