@@ -61,8 +61,8 @@ The fill itself, a closed loop at 292,000 tiles a second, had 1.3% of its tiles 
 | The peak share | 320; 1,516 | 23,285 of 3.6 million | Over 65 |
 | Half of it | 47; 69 | 0 | 57 |
 
-At the peak share, machines stood at 2.3 to 2.4 busy cores plus 0.4 withheld, of which the node had 1.2, and the clients started their requests up to 3 s late. The tool that we had
-allowed 2,048 cores in all, so 600 machines could have no more than three each. We therefore ran the faults at half the share there, and the whole share without faults.
+At the peak share, machines stood at 2.3 to 2.4 busy cores plus 0.4 withheld, of which the node had 1.2, and the clients started their requests up to 3 s late. We had
+2,048 cores in all, so 600 machines could have no more than three each. We therefore ran the faults at half the share there, and the whole share without faults.
 
 ## 600 machines
 
@@ -73,7 +73,7 @@ docs/scale.md has the figures (e9a5d8a). The steps followed each other on one cl
 2. 5% of the load. Put p99 took 5 s to fall from 184 to 30 ms.
 3. Half the share with 240 samplers. In the six seconds around the loss, the worst second's put p99 was 132 ms for the median client and 1.2 s for the worst. The worst 5 s of the repair had 200 (1,122) ms.
    608 MiB were rebuilt. Throughout, some client had viewports of over 1.5 s; we did not trace them, and suspect hot slides on the machines whose host withheld the most.
-4. The whole share. The backlog grew for 20 s, and then the cluster served 79% and refused or timed out the rest. The health was `ok` 8 s after the load ended.
+4. The whole share. The backlog grew for 20 s, and the cluster served 79% of the rate. Of the offered tiles, 5% failed and 10% were dropped by the generators; the rest came late. The health was `ok` 8 s after the load ended.
 
 Capacity amplification was 1.21, with 0.008 for checkpoints. The audit log had 5 MiB. Nodes that joined late installed 1,636 snapshots in the seconds after `init`.
 
