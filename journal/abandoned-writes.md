@@ -240,5 +240,6 @@ in the search, and a read of the old value sent it through their subsets. It now
 ## A superseded write leaves no change
 
 One seed of 620 brought a deleted tile back. A delete that began after a put was abandoned counted as applied just before a slow overwrite, which had begun earlier than both. The
-late put then saw only that overwrite, and followed it. A late write now follows an overwrite only if that one's caller did not wait beyond the deadline. Otherwise the overwrite
-supersedes it too, so this adds no refusal of a plain put or delete. The log has that time only for the last change of a key: a conditional write after the overwrite, which also began before the deadline, still hides it.
+late put then saw only that overwrite, and followed it. The first fix compared the deadline with the time at which the last overwrite's caller still waited. That missed a conditional write after the
+overwrite, and a new leader, and it used a lower bound where an upper one is needed. The log now dates an overwrite by the latest start of any write that it can supersede. Every bound of a key's starts then includes
+the writes without a trace, on every replica. `TestAbandonedPutDoesNotUndoASupersededDelete` fails without that.

@@ -47,5 +47,6 @@ func (w *tileWriter) resolveConflict(sender caller, mutation *protocol.Mutation,
 		return w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) { current.Entry, current.Exists = reader.FindEntry(refused.Keys[0]) })
 	})
 	outcome = state.CheckCondition(mutation, &current)
-	return outcome, err == nil && outcome != protocol.OutcomeOK && refused.AgreesWith(w.term.Sequencer.GetLegalHolds())
+	// An unchanged put succeeds, so it needs a log entry that stops earlier, abandoned deletes.
+	return outcome, err == nil && outcome != protocol.OutcomeOK && outcome != protocol.OutcomeUnchanged && refused.AgreesWith(w.term.Sequencer.GetLegalHolds())
 }

@@ -57,7 +57,7 @@ func (w *tileWriter) checkDelayedWrite(sender caller, write *state.WriteOperatio
 // no effect. It removes only from overwrites, whose outcomes are all protocol.OutcomeOK and need no positions.
 func (w *tileWriter) removeSuperseded(write *state.WriteOperation, precondition *sequencer.WritePrecondition) error {
 	deadline := precondition.Timing.Deadline
-	mayFollow := precondition.MayFollow
+	mayFollow := newStartCheck(deadline)
 	local := w.changeLog.Describe(precondition.Keys, deadline)
 	histories := w.service.completeHistory(w.term, precondition.Keys, deadline, local, func(history sequencer.KeyHistory) bool {
 		return mayFollow(history) || precondition.IsSupersededBy(history)

@@ -235,3 +235,42 @@ func TestUploadSurvivesAPutOnAnIdleConnection(t *testing.T) {
 		}
 	})
 }
+
+// An overwrite begins first and arrives late. It supersedes a delete that began after a put was abandoned.
+func TestAbandonedPutDoesNotUndoASupersededDelete(t *testing.T) {
+	for _, hasConditionalWrite := range []bool{false, true} {
+		for _, hasFailover := range []bool{false, true} {
+			t.Run(fmt.Sprintf("conditional write %t, failover %t", hasConditionalWrite, hasFailover), func(t *testing.T) {
+				runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+					const key = "slide/0"
+					gateway := r.dialWriter("writer:1")
+					startCall := func(waitingTime time.Duration) context.Context {
+						remote := newRemoteCaller(r.Main, time.Millisecond)
+						remote.timing.Deadline = r.Main.Now() + waitingTime
+						r.Sleep(2 * minWaitingTime)
+						return router.WithCaller(background, remote)
+					}
+					overwrite, conditional, abandoned, deletion := startCall(time.Hour), startCall(time.Hour), startCall(minWaitingTime), startCall(minWaitingTime)
+					last := r.newTile(key, 100)
+					r.Require(getError(gateway.Put(overwrite, scratchBucket, last)))
+					r.Require(gateway.Delete(deletion, scratchBucket, key))
+					if hasConditionalWrite {
+						next := r.newTile(key, 100)
+						next.Condition.IfMD5 = last.MD5
+						last = next
+						r.Require(getError(gateway.Put(conditional, scratchBucket, next)))
+					}
+					if hasFailover {
+						r.findShard()[0].Kill()
+					}
+					_, _ = gateway.Put(abandoned, scratchBucket, r.newTile(key, 100))
+					if stored, err := gateway.Head(background, scratchBucket, key); err != nil || stored.MD5 != *last.MD5 {
+						r.Fatalf("the key has the MD5 %x and the error %v, expected %x", stored.MD5, err, *last.MD5)
+					}
+					startIfStopped(r.Machines...)
+					r.Require(r.emptyScratchBucket())
+				})
+			})
+		}
+	}
+}

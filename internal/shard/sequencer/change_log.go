@@ -27,7 +27,7 @@ const (
 
 // ChangeOrigin describes the call that made a change. Its times are on this node's monotonic clock.
 type ChangeOrigin struct {
-	// StartedAt is not before the start of the call.
+	// StartedAt is not before the start of the call. In a ChangeLog, that includes the calls that it supersedes.
 	StartedAt time.Duration
 	// WaitingAt is a time before the change at which its caller still waited. It is Never unless the
 	// change is an overwrite that this replica has accepted as the leader.
@@ -234,7 +234,7 @@ func (p *Sequencer) appendOrigins(origins []ChangeOrigin, entry replication.Entr
 	for _, submitted := range p.inFlight[position].submissions {
 		origin := NewUnknownOrigin(p.inFlight[position].proposedAt)
 		if precondition := submitted.Precondition; precondition != nil && precondition.DeletedPrefix == "" && !precondition.IsLocalityBatch {
-			origin = precondition.DescribeOrigin(p.createdAt)
+			origin = precondition.describeLoggedOrigin(p.createdAt)
 		}
 		origins = append(origins, origin)
 	}

@@ -25,6 +25,8 @@ import (
 const (
 	// signatureResolution is that of X-Amz-Date.
 	signatureResolution = time.Second
+	// The signature of an overwrite says nothing about the calls that began over maxSignedExtension after its own.
+	maxSignedExtension = 50 * time.Millisecond
 )
 
 // ErrDelayed refuses a write that its caller may have abandoned.
@@ -45,13 +47,6 @@ func (g *WritePrecondition) IsSupersededBy(history KeyHistory) bool {
 	return history.WaitingAt >= g.GetStartedAt() && (history.CallID == 0 || history.CallID != g.Timing.CallID)
 }
 
-// MayFollow reports whether a late write may be applied after all changes of a key. An overwrite whose caller
-// still waited after the deadline may have superseded a write that started then, which left no change.
-func (g *WritePrecondition) MayFollow(history KeyHistory) bool {
-	isOwnCall := history.CallID != 0 && history.CallID == g.Timing.CallID
-	return history.StartedBy <= g.Timing.Deadline && (history.WaitingAt <= g.Timing.Deadline || isOwnCall)
-}
-
 // DescribeOrigin is for an accepted write of the term that began at termStart.
 func (g *WritePrecondition) DescribeOrigin(termStart time.Duration) ChangeOrigin {
 	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), WaitingAt: max(termStart, g.fencedAfter), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID}
@@ -63,6 +58,23 @@ func (g *WritePrecondition) DescribeOrigin(termStart time.Duration) ChangeOrigin
 	default:
 		origin.WaitingAt = max(origin.WaitingAt, min(g.Timing.Deadline, g.ReceivedAt))
 	}
+	return origin
+}
+
+// describeLoggedOrigin is DescribeOrigin for the ChangeLog. A superseded write leaves no change, so its overwrite
+// stands for it. That write began by WaitingAt, or before the fence of an overwrite that is not late.
+func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) ChangeOrigin {
+	origin := g.DescribeOrigin(termStart)
+	startedAt := max(origin.StartedAt, origin.WaitingAt)
+	if g.IsOverwrite && !g.Timing.MayBeAbandoned() {
+		startedAt = g.ReceivedAt
+	}
+	if extension := startedAt - origin.StartedAt; extension > maxSignedExtension {
+		origin.signatureAge = 0
+	} else if origin.signatureAge != 0 {
+		origin.signatureAge += extension
+	}
+	origin.StartedAt = startedAt
 	return origin
 }
 
