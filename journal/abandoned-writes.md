@@ -243,3 +243,9 @@ One seed of 620 brought a deleted tile back. A delete that began after a put was
 late put then saw only that overwrite, and followed it. The first fix compared the deadline with the time at which the last overwrite's caller still waited. That missed a conditional write after the
 overwrite, and a new leader, and it used a lower bound where an upper one is needed. The log now dates an overwrite by the latest start of any write that it can supersede. Every bound of a key's starts then includes
 the writes without a trace, on every replica. `TestAbandonedPutDoesNotUndoASupersededDelete` fails without that.
+
+## The kernel's tick
+
+Under load, `TestWriteBehindProxyDoesNotUndoLaterWrite` failed in 1 of 72 runs. The caller had connected during the pause and given up after 101 ms, and its next write followed within 0.1 ms.
+`TCP_INFO` counts a connection's age in ticks of 4 ms, so the deadline could be that much too late. The error was old, but the start of a Go client's write had been known only from its arrival,
+and its new timing removed that margin. The age now includes the longest tick.

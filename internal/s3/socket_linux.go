@@ -22,11 +22,14 @@ func getSocketState(descriptor int) socketState {
 	}
 }
 
-// getTimeSinceSend returns the age of a connection that has sent nothing yet.
+// maxKernelTick is the longest unit in which Linux counts the times of a connection.
+const maxKernelTick = 10 * time.Millisecond
+
+// getTimeSinceSend returns at least the age of a connection that has sent nothing yet.
 func getTimeSinceSend(descriptor int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0
 	}
-	return time.Duration(info.Last_data_sent) * time.Millisecond
+	return time.Duration(info.Last_data_sent)*time.Millisecond + maxKernelTick
 }
