@@ -27,8 +27,6 @@ const (
 	Compaction
 	// Delete is batch deletes, in tiles.
 	Delete
-	// IndexCompaction is the work time of the index's compactions, in nanoseconds for each second of pause.
-	IndexCompaction
 	// Checkpoint is the compressed records that checkpoints write and read. It also paces their scans of the index.
 	Checkpoint
 	// Rebalance is the chunks that a rebalance or leveling writes.
@@ -60,8 +58,7 @@ var defaultLimits = [classCount]classLimits{
 	Compaction: {baseRate: 1, minFactor: 1, maxFactor: 2, burst: 500 * time.Millisecond},
 	Rebalance:  {baseRate: 16 << 20, minFactor: minFactor, maxFactor: 4, burst: 500 * time.Millisecond},
 	// A longer pause would shrink the sender's window, which causes refusals.
-	Delete:          {baseRate: 6000, minFactor: 1, maxFactor: 1, maxPause: 125 * time.Millisecond},
-	IndexCompaction: {baseRate: float64(time.Second) / 3, minFactor: 1, maxFactor: 2, maxPause: 20 * time.Millisecond},
+	Delete: {baseRate: 6000, minFactor: 1, maxFactor: 1, maxPause: 125 * time.Millisecond},
 }
 
 const (

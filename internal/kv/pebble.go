@@ -81,7 +81,7 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 		snapshots: map[*pebbleSnapshot]struct{}{},
 	}
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
-	p.compactions = newCompactionScheduler(&p.isOpen, options.Governor)
+	p.compactions = newCompactionScheduler(&p.isOpen)
 	p.cache = pebble.NewCache(options.CacheSize + chargedMemTableCount*options.MemTableSize)
 	defer p.cache.Unref() // An open database has its own reference.
 	p.engineOptions = p.buildEngineOptions()
@@ -221,7 +221,6 @@ func (p *Pebble) runMonitor() {
 		p.isOverloaded.Store(metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
 			metrics.Levels[0].Sublevels >= overloadSublevelCount)
 		p.sublevelCount.Store(metrics.Levels[0].Sublevels)
-		p.compactions.pacer.isBehind.Store(metrics.Levels[0].Sublevels >= urgentSublevelCount || metrics.Compact.NumInProgress > 1)
 		// A filter that misses the cache costs far more than the block that it would save.
 		filterSize := metrics.Total().TablesSize / tableBytesPerFilterByte
 		p.useLastLevelFilters.Store(filterSize < p.options.CacheSize/2)
@@ -279,7 +278,6 @@ func (p *Pebble) flushMemTables(count []byte) error {
 func (p *Pebble) Close() error {
 	p.failureOnce.Do(func() { p.endLifetime(pebble.ErrClosed) })
 	p.fileSystem.AbortWaits()
-	p.compactions.pacer.waiterCount.Add(1)
 	if p.isWedged.Load() {
 		return context.Cause(p.lifetime)
 	}

@@ -26,8 +26,6 @@ func (p *Pebble) Compact(span Span) error {
 	if bytes.Compare(span.Start, span.End) >= 0 {
 		return nil
 	}
-	p.compactions.pacer.waiterCount.Add(1)
-	defer p.compactions.pacer.waiterCount.Add(-1)
 	p.waitForSnapshots()
 	return p.runUntilFailure(func() error {
 		err := p.rewriteSpan(span)

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"stripeseal/internal/admission"
 	"stripeseal/internal/device"
 )
 
@@ -38,8 +37,6 @@ const pebbleFormat = pebble.FormatValueSeparation
 
 // PebbleOptions is the argument of OpenPebble. Zero values mean the defaults.
 type PebbleOptions struct {
-	// Governor, unless nil, paces compactions.
-	Governor *admission.Governor
 	// CacheSize is the cache for data, index and filter blocks. Pebble charges memtables to the
 	// same budget, so twice MemTableSize is added to it.
 	CacheSize int64

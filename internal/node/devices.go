@@ -30,9 +30,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	if err != nil {
 		return err
 	}
-	config.prepareGovernor()
 	store, err := kv.OpenPebble(ssd, indexDirectoryName, kv.PebbleOptions{
-		Governor:  config.governor,
 		CacheSize: int64(p.config.CacheSize / 16 * 3), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
 	})
 	if err != nil {

@@ -11,13 +11,11 @@ import (
 const (
 	// minPacedDeleteCount is the number of deletes from which a request is paced.
 	minPacedDeleteCount = 32
-	// From minPacingPutRate puts a second in a node's replicas, or after a seal, its leaders delete at
+	// From minPacingPutRate puts a second in a node's replicas, its leaders delete at
 	// least baseDeleteRate tiles a second, plus deletesPerPut for each put. Expiry is thus faster than ingest.
 	minPacingPutRate = 100
 	baseDeleteRate   = 6000
 	deletesPerPut    = 2
-	// sealPacingTime follows a chunk of a seal, which is all that a node sees of the puts in other shards.
-	sealPacingTime = time.Second
 )
 
 // activityMeter tells the governor of a node's writes, and of its disks' reads.
@@ -26,11 +24,9 @@ type activityMeter struct {
 	// putCount counts the puts that the node's replicas have applied since the last sample.
 	putCount atomic.Int64
 
-	// These are used only by sampleWrites. sealBytes is the node's counter, which has last risen at sealedAt.
-	sampledAt, sealedAt time.Duration
-	sealBytes           int64
-	// readBytes is the counter at the last sampleReads.
-	readBytes int64
+	// These are used only by sampleActivity.
+	sampledAt time.Duration
+	diskBytes int64
 }
 
 func (m *activityMeter) recordPuts(count int64) {
@@ -40,17 +36,11 @@ func (m *activityMeter) recordPuts(count int64) {
 	}
 }
 
-// sampleReads keeps repair paced for viewers, whose degraded reads share its links and disks.
-func (m *activityMeter) sampleReads(readBytes int64) {
-	if readBytes != m.readBytes {
-		m.readBytes = readBytes
-		m.governor.RecordActivity()
-	}
-}
-
-func (m *activityMeter) sampleWrites(sealBytes int64, now time.Duration) {
-	if sealBytes != m.sealBytes {
-		m.sealBytes, m.sealedAt = sealBytes, now
+// sampleActivity takes the bytes that the capacity disks have sealed, or read for clients. Those are all
+// that a node without a busy replica sees of them.
+func (m *activityMeter) sampleActivity(diskBytes int64, now time.Duration) {
+	if diskBytes != m.diskBytes {
+		m.diskBytes = diskBytes
 		m.governor.RecordActivity()
 	}
 	elapsed := now - m.sampledAt
@@ -60,7 +50,7 @@ func (m *activityMeter) sampleWrites(sealBytes int64, now time.Duration) {
 	m.sampledAt = now
 	putRate := float64(m.putCount.Swap(0)) / elapsed.Seconds()
 	deleteRate := float64(math.MaxInt64)
-	if putRate >= minPacingPutRate || sealBytes > 0 && now < m.sealedAt+sealPacingTime {
+	if putRate >= minPacingPutRate {
 		deleteRate = baseDeleteRate + deletesPerPut*putRate
 	}
 	m.governor.SetBaseRate(admission.Delete, deleteRate)

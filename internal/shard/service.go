@@ -192,8 +192,7 @@ func (s *Service) runScheduler() {
 	for {
 		s.mapChanged.Wait(context.Background(), scheduleInterval)
 		traffic := s.GetDiskTraffic()
-		s.writes.sampleReads(traffic.ClientReadBytes)
-		s.writes.sampleWrites(traffic.SealBytes, s.Scheduler.Now())
+		s.writes.sampleActivity(traffic.SealBytes+traffic.ClientReadBytes, s.Scheduler.Now())
 		leaders := s.listLeaders()
 		if clusterMap := s.Maps.GetMap(); clusterMap != nil {
 			sample := jobs.BudgetSample{ClusterMap: clusterMap, Traffic: traffic, Replicas: s.listViews(), UpTime: s.Scheduler.Now() - startedAt}
