@@ -40,7 +40,7 @@ because it asked the throttled SSD for each block of 4 KiB.
 
 | Change | By itself |
 |---|---|
-| Compactions and scans read 64 KiB at a time | No gain shown: a closed-loop upload of 200 B tiles was refused as often (621,855 and 544,652 tiles against 380,041 and 644,166). Kept for its sixteenth of the system calls, which were half of a compaction's CPU. |
+| Compactions and scans read 64 KiB at a time | No gain shown: a closed-loop upload of 200 B tiles was refused as often (621,855 and 544,652 tiles against 380,041 and 644,166). Kept for its sixteenth of the system calls, which were half of a throttled compaction's CPU. |
 | One more compaction for each 4 sublevels instead of 10 | The deepest level 0 of a node in that upload fell from 25 to 13 (one run each) |
 | Waiting flushes share one; a load waits at 20 sublevels; writes are refused at 60 | Not separated |
 | All together: 12 nodes, 96 shards, 6 million tiles, two nodes lost at half the peak share (one run each) | Sublevels from 22 to 8, refusals from 316 to 0, the worst second from 4,948 to 30 ms, the last snapshot after 6 s instead of 11 |
