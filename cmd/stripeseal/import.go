@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/node"
+	"stripeseal/internal/recovery"
 	"stripeseal/internal/s3source"
 	"stripeseal/internal/transfer"
 )
@@ -59,6 +60,9 @@ func (c *importCommand) importBucket(ctx context.Context, location string) (err 
 		OverwritesNewer: c.OverwriteNewer, Deletes: c.Delete, HasOpaqueETags: c.OpaqueETags,
 	}
 	job.Partition.Depth = c.PartitionDepth
+	job.VisitUnreadable = func(visit func(bucket, key string)) error {
+		return c.runRecoveryCommand(func(command *recovery.Command) error { return command.VisitUnreadable(ctx, visit) })
+	}
 	if err := job.SourceLocation.UnmarshalText([]byte(location)); err != nil {
 		return errors.New("the source is invalid; expected s3://BUCKET or s3://BUCKET/PREFIX") // It may have a password.
 	}

@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard"
+	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/tile"
 )
 
@@ -33,10 +35,15 @@ type page struct {
 }
 
 func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response page, err error) {
-	if err := s.Agent.AuthorizeAdmin(accessKey, ""); err != nil {
-		return response, err
+	var listed jobs.UnreadablePage
+	switch credential := s.Agent.GetMap().Credentials[accessKey]; {
+	case s.Agent.AuthorizeAdmin(accessKey, "") == nil:
+		listed, err = shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
+	case slices.Contains(credential.Verbs, clustermap.VerbAdmin):
+		listed, err = s.listInScope(&credential, start)
+	default:
+		err = control.ErrNotAdmin
 	}
-	listed, err := shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
 	if err != nil {
 		return response, err
 	}
@@ -47,6 +54,28 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	})
 	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
 	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next}, err
+}
+
+// listInScope is shard.ListUnreadable for the administrator of a bucket or a prefix. Its Next reveals no
+// other key either: it follows a key in the scope, or starts a shard.
+func (s *Service) listInScope(credential *clustermap.Credential, start tile.RoutingKey) (jobs.UnreadablePage, error) {
+	isOutside := func(key tile.RoutingKey) bool {
+		bucket, name := key.Split()
+		return !credential.Allows(clustermap.VerbAdmin, bucket, name)
+	}
+	for {
+		current := s.Agent.GetMap()
+		listed, err := shard.ListUnreadable(s.router, current, start, pageTimeout)
+		listed.Tiles, listed.Objects = slices.DeleteFunc(listed.Tiles, isOutside), slices.DeleteFunc(listed.Objects, isOutside)
+		if err != nil || current.FindShard(listed.Next).Range.Start == listed.Next {
+			return listed, err
+		}
+		if keys := slices.Concat(listed.Tiles, listed.Objects); len(keys) > 0 {
+			listed.Next = slices.Max(keys) + "\x00"
+			return listed, nil
+		}
+		start = listed.Next
+	}
 }
 
 // VisitUnreadable visits, one at a time, the tiles whose staged content is lost or whose stripe lacks more chunks

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/s3source"
 )
 
@@ -34,6 +36,8 @@ type BucketImport struct {
 	Deletes bool
 	// HasOpaqueETags accepts content whose MD5 differs from an ETag that looks like one.
 	HasOpaqueETags bool
+	// VisitUnreadable, unless nil, visits the destination cluster's tiles whose content is lost. They are copied again.
+	VisitUnreadable func(visit func(bucket, key string)) error
 	// OnDryRun, unless nil, gets "copy" or "delete" and the key in place of each change.
 	OnDryRun func(action, key string)
 }
@@ -46,6 +50,8 @@ type bucketImporter struct {
 	policy copyPolicy
 	// requests limits single reads, and objectMemory the copies of single objects.
 	requests, objectMemory *semaphore.Weighted
+	// getUnreadable calls listUnreadable once.
+	getUnreadable func() (map[string]*clustermap.LegalHold, error)
 }
 
 // ImportBucket copies the objects that the destination lacks or has in another version, with their attributes
@@ -58,6 +64,7 @@ func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, o
 		BucketImport: job, tracker: tracker{observer: observer}, store: store,
 		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
 	}
+	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
 	err := i.prepareImport(ctx)
 	if err == nil {
 		err = i.copyObjects(ctx)
@@ -208,7 +215,18 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 		case decisionCopy:
 			copies = append(copies, planned)
 		case decisionCurrent:
-			counts.CurrentCount++
+			unreadable, err := i.getUnreadable()
+			switch hold, isUnreadable := unreadable[planned.key]; {
+			case err != nil:
+				return nil, fmt.Errorf("list the unreadable tiles of the destination: %w", err)
+			case !isUnreadable:
+				counts.CurrentCount++
+			case hold != nil:
+				// A put of the same content would succeed, and replace nothing.
+				i.addFailure(planned.listed.Key, fmt.Errorf("the destination's copy is unreadable, and has the legal hold %s", hold.Describe()))
+			default:
+				copies = append(copies, planned)
+			}
 		case decisionExpired:
 			counts.ExpiredCount++
 		case decisionNewer:
@@ -217,6 +235,24 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 	}
 	i.addSummary(counts)
 	return copies, nil
+}
+
+// listUnreadable returns the keys in the destination that have an index entry but no content, each with a hold on it or nil.
+func (i *bucketImporter) listUnreadable(ctx context.Context) (map[string]*clustermap.LegalHold, error) {
+	if i.VisitUnreadable == nil {
+		return nil, nil
+	}
+	listed, err := i.store.ListLegalHolds(ctx, i.Destination.Bucket, i.Destination.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	holds, unreadable := clustermap.NewLegalHolds(0, listed), map[string]*clustermap.LegalHold{}
+	err = i.VisitUnreadable(func(bucket, key string) {
+		if bucket == i.Destination.Bucket && strings.HasPrefix(key, i.Destination.Prefix) {
+			unreadable[key] = holds.Find(bucket, key)
+		}
+	})
+	return unreadable, err
 }
 
 func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"stripeseal/client"
+)
+
+// An unreadable tile keeps its size, ETag and time, so a comparison of those takes it for up to date.
+func TestImportRestoresUnreadableTiles(t *testing.T) {
+	directory := t.TempDir()
+	backupCluster, backup := startImportCluster(t, t.TempDir())
+	cluster, restored := startImportCluster(t, directory)
+	fillImportSource(t, backup)
+	scoped := createCredential(t, cluster, "--verbs", "read,list,write,admin", "--bucket", "slides")
+	t.Setenv(sourceAccessKeyVariable, backupCluster.AccessKey)
+	t.Setenv(sourceSecretKeyVariable, backupCluster.SecretKey)
+	t.Setenv(accessKeyVariable, scoped.AccessKey)
+	t.Setenv(secretKeyVariable, scoped.SecretKey)
+	addresses := strings.Join(scoped.Addresses, ",")
+	arguments := []string{"import", "--address", addresses, "s3://slides", "slides", "--source-endpoint", backupCluster.Nodes[0].S3Endpoint}
+	runDataCommand(t, 0, arguments...)
+	requireNoError(t, restored.CreateBucket(t.Context(), "other"))
+	var others []client.Tile
+	for index := range 3000 {
+		others = append(others, client.Tile{Key: fmt.Sprint("slide/", index), Data: bytes.Repeat([]byte{1}, 1000)})
+	}
+	for _, result := range restored.Upload(t.Context(), "other", others) {
+		requireNoError(t, result.Err)
+	}
+	hold := client.LegalHold{Prefix: "s2_files/", Name: "matter", Reason: "test"}
+	requireNoError(t, restored.SetLegalHolds(t.Context(), "slides", hold))
+
+	for index, member := range cluster.Nodes[:3] {
+		requireNoError(t, cluster.KillNode(index))
+		for _, path := range member.CapacityDevices {
+			requireNoError(t, os.Remove(path))
+		}
+	}
+	for index := range 3 {
+		requireNoError(t, cluster.StartNode(index))
+	}
+	waitUntil(t, "all nodes are up, and tiles are unreadable", func() bool {
+		if current, err := cluster.GetStatus(t.Context()); err != nil || current.ServingShardCount < current.ShardCount {
+			return false
+		}
+		output, err := executeProgram(t, "unreadable", "--dir", directory)
+		return err == nil && strings.Contains(output, "other") && strings.Contains(output, hold.Prefix)
+	})
+	if output := requireSuccess(t, "unreadable", "--address", addresses); strings.Contains(output, "other") {
+		t.Fatalf("the administrator of one bucket sees another:\n%s", output)
+	}
+
+	requireSubstring(t, runDataCommand(t, 1, arguments...), "is unreadable, and has the legal hold")
+	requireNoError(t, restored.ReleaseLegalHolds(t.Context(), "slides", hold))
+	runDataCommand(t, 0, arguments...)
+	requireEqualBuckets(t, backup, restored)
+}
