@@ -114,3 +114,18 @@ func TestStatusWarnsOfAnS3CertificateUntilItsFilesAreReplaced(t *testing.T) {
 		t.Errorf("the S3 port presents a certificate that is valid for %v", remaining)
 	}
 }
+
+func TestRenewalKeepsTheKeyInAFileThatHasTheCertificateToo(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{UsesTLS: true})
+	config, err := node.LoadConfig(getFirstConfigPath(cluster))
+	requireNoError(t, err)
+	path := filepath.Join(t.TempDir(), "node.pem")
+	requireNoError(t, os.WriteFile(path, []byte(readText(t, config.TLS.KeyFile)+readText(t, config.TLS.CertificateFile)), 0o600))
+	config.TLS.CertificateFile, config.TLS.KeyFile = path, path
+	requireNoError(t, config.Save(getFirstConfigPath(cluster)))
+	requireSuccess(t, "node", "reload", "--config", getFirstConfigPath(cluster))
+	requireSuccess(t, "renew", "--dir", cluster.Options.Directory, "--authority", filepath.Dir(config.TLS.CAFile), "--all")
+	_, err = config.LoadTLS()
+	requireNoError(t, err)
+}

@@ -125,7 +125,8 @@ func (r *renewer) installCertificate(accessKey, certificate string) (none struct
 		return none, err
 	}
 	err = replaceFile(pairs.files.KeyFile, r.nextKey+certificate, 0o600)
-	if err == nil {
+	// One file may hold both, and must then keep the key.
+	if err == nil && filepath.Clean(pairs.files.CertificateFile) != filepath.Clean(pairs.files.KeyFile) {
 		err = replaceFile(pairs.files.CertificateFile, certificate, 0o644)
 	}
 	if err != nil {
