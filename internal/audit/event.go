@@ -53,7 +53,7 @@ var Actions = []Action{
 	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS,
 	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade",
-	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance", "start_rebalance", "cancel_rebalance",
+	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance",
 }
 
 // IsAdministrative reports whether the action is not one on tiles.
