@@ -88,6 +88,8 @@ One slide of 100,000 tiles on six nodes of a quiet machine, with one request in 
 | With hints | 511, 460, 418 | 184, 148, 156 | 115, 103, 112 |
 | A later series, in which a leader also scans all directories of a request with one iterator | 482, 485, 417 | 186, 184, 172 | 125, 130, 126 |
 | And the scans for one node leave in one write. These ran first, beside the checkpoints of the upload. | 455, 449, 426 | 169, 180, 158 | 122, 114, 105 |
+| The same, 2 s after the upload, on another machine | 416, 442, 465 | 162, 164, 163 | 120, 111, 114 |
 
+The grouped scans save the client 1 us for each key, and no time that these runs resolve. `uuid` is 2.7 times slower than DeepZoom, and `single-frame` 3.9 times.
 The rest is a seek for each key, and long keys that cross the network three times. Nodes spend ten times DeepZoom's CPU time on a key.
 Only a catalog that holds the tile's Info would remove the seek, and every overwrite would then have to commit in two shards at once. It was not built.

@@ -63,13 +63,18 @@ The driver of [cached-reads.md](cached-reads.md) puts for 3 or 4 s, and at once 
 | 2 | Version 1 | 124, 123, 135 | 134, 133, 131 |
 | | One path, with the audit log and checkpoints | 92, 99, 85 | 197, 193, 216 |
 | | And a seal fills the tile cache | 80, 107, 110 | 192, 167, 172 |
+| 3 | Version 1 | 145, 138, 120 | 115, 121, 139 |
+| | With all changes below | 123, 111, 113 | 146, 161, 161 |
 
 One path costs a cached GET about 5 us: fasthttp's loop, its dropped response, and a receive that finds nothing. That receive could be skipped only by staying
 inside one `RawConn.Read`, which is what had needed the second parser.
 
-We had taken the gap to version 1 for the read path's. Most of it was the first read of each tile: a second pass over the same tiles cost 120 to 125 us instead of 136 to 143.
+We had taken the gap to version 1 for the read path's. A large part of it was the first read of each tile: a second pass over the same tiles cost 120 to 125 us instead of 136 to 143.
 The seal's copy into the tile cache had been [removed](shard-ownership.md#mechanisms-that-were-measured-for-removal) after a run that read every tile once before it measured.
 It is back, and the PUT rate does not resolve its cost: 43.6, 48.7 and 47.1 thousand a second, against 43.0, 48.3 and 47.8.
 
 A trace of the [thread rule](cached-reads.md#threads) showed that each checkpoint's write of 50 to 90 KB gave a reading node all its threads for 0.4 s, so its limit rose from 400 KiB/s to 1 MiB/s.
 Three items of 1 to 1.5% of the profile each were not measured alone: the last request date is remembered, a read deadline is set only before a read, and shapes are recorded only for a minute after a miss.
+
+The target of 10% is still missed. In simultaneous profiles before those last changes, a GET cost 183 us against 154. Of the difference, 12 us were in the gateway's connection
+goroutine, 6 in the leader's read, 5 in the response (1.8 for the audit log) and 2.5 in the scheduler. No single function had more than 4.

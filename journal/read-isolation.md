@@ -109,3 +109,6 @@ That sampler loses because its reads inside a recent viewport become interactive
 Leaving a tile bulk if it was read with its viewport restored 55,631. But viewports overlap, and a late tile then waited 288 ms, so it was not kept.
 
 A node that has had no miss for a minute records no hits, so its first miss can still count as a sample. So does a tile that is over 1 to 2 s late.
+
+`isolation.sh "--samplers 2048 --bulk-scans 24"` for 8 s on a quiet machine then gave a viewport p99 of 57, 48 and 49 ms, and 55, 65 and 57 ms with `shared`, where the bulk readers
+are on the viewers' slides. The samples had 65 to 69% of all seeks. On a machine at a load of 26 to 64, it was 74 to 112 ms, and 72 to 176 ms with `shared`.
