@@ -42,9 +42,17 @@ func (s *recoveryScenario) countChunks() (count int) {
 	return count
 }
 
-// The two survivors were down while a slide was sealed and a tile was deleted. At level 1, no checkpoint has that either.
+// The two survivors were down while a slide was sealed and a tile was deleted. No checkpoint has that either:
+// level 1 has none, and at level 2 the other members fail before it is due.
 func TestChunksOfLostEntriesStayUntilTheReport(t *testing.T) {
-	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(s *recoveryScenario) {
+	t.Run("level 1", func(t *testing.T) {
+		testChunksOfLostEntries(t, clustermap.Level1, 3*time.Second, "its node last ran with a leader")
+	})
+	t.Run("level 2", func(t *testing.T) { testChunksOfLostEntries(t, clustermap.Level2, checkpoint.QuietDelay/2, "20") })
+}
+
+func testChunksOfLostEntries(t *testing.T, level clustermap.Level, failureDelay time.Duration, lossStart string) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1, Settings: clustermap.Settings{Level: level}}, func(s *recoveryScenario) {
 		stagedBytes, members := s.GetStatus().StagedBytes, s.chooseMembers(1, 5)
 		survivors, lost := members[:2], members[2:]
 		for _, machine := range survivors {
@@ -54,7 +62,7 @@ func TestChunksOfLostEntriesStayUntilTheReport(t *testing.T) {
 		countBefore := s.countChunks()
 		s.putTiles(s.newTiles("late", 200))
 		s.Require(s.client.Delete(background, simcluster.Bucket, "old-0/000"))
-		s.Sleep(3 * time.Second)
+		s.Sleep(failureDelay)
 		for _, machine := range lost {
 			machine.Kill()
 			machine.WipeSSD()
@@ -73,7 +81,7 @@ func TestChunksOfLostEntriesStayUntilTheReport(t *testing.T) {
 		if remaining := s.countChunks(); remaining != count {
 			s.Fatalf("the disks have %d chunks before the report, expected all %d", remaining, count)
 		}
-		s.runRecovery(true, "shard 1: changes may be lost since its node last ran with a leader", "CAN RETURN")
+		s.runRecovery(true, "shard 1: changes may be lost since "+lossStart, "CAN RETURN")
 		s.Sleep(30 * time.Second)
 		if remaining := s.countChunks(); remaining != countBefore {
 			s.Fatalf("the disks have %d chunks after the report, expected the %d that the index refers to", remaining, countBefore)

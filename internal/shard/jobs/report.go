@@ -52,7 +52,7 @@ type Report struct {
 	StoredBytes  int64 `json:"stored_bytes"`
 	PaddingBytes int64 `json:"padding_bytes"`
 
-	// CheckpointBytes is the size of the checkpoint's chunks, which the fields above leave out. CheckpointLag is
+	// CheckpointBytes is the size of the current checkpoint's chunks, which the fields above leave out. CheckpointLag is
 	// for how long a delete or a seal has been waiting for it.
 	CheckpointBytes int64         `json:"checkpoint_bytes,omitempty"`
 	CheckpointLag   time.Duration `json:"checkpoint_lag,omitempty"`
@@ -114,6 +114,9 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, clusterMap *clustermap.Map) {
 	layout := counted.Layout
 	isPart := checkpoint.IsPart(layout.ID)
+	if isPart && !counted.IsReferenced() {
+		return
+	}
 	if isPart {
 		report.CheckpointBytes += int64(layout.GetStoredBytes())
 	} else if counted.OwnerShard == 0 {
@@ -121,7 +124,7 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 		report.StoredBytes += int64(layout.GetStoredBytes())
 		report.PaddingBytes += int64(layout.DataCount*layout.ChunkDataSize - layout.TileBytes - layout.DirectorySize)
 	}
-	if j.locks.isFilling(counted) || isPart && !counted.IsReferenced() {
+	if j.locks.isFilling(counted) {
 		return
 	}
 	deadBytes := int64(max(counted.AttributedBytes-counted.LiveBytes, 0))
