@@ -29,19 +29,12 @@ const (
 	importObjectCount = importSlideCount*importSlideTileCount + 5
 )
 
-func requireNil(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startImportCluster(t *testing.T, directory string) (*localcluster.Cluster, *client.Client) {
 	cluster := clustertest.Start(t, localcluster.Options{Directory: directory, ChunkSize: 128 << 10, JournalSize: 128 << 20})
 	connection, err := client.Dial(t.Context(), cluster.GetClientConfig())
-	requireNil(t, err)
-	t.Cleanup(func() { requireNil(t, connection.Close()) })
-	requireNil(t, connection.CreateBucket(t.Context(), "slides"))
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, connection.Close()) })
+	requireNoError(t, connection.CreateBucket(t.Context(), "slides"))
 	return cluster, connection
 }
 
@@ -65,33 +58,33 @@ func fillImportSource(t *testing.T, source *client.Client) (slideBytes int64) {
 		tiles = append(tiles, client.Tile{Key: key, Data: []byte(key), Attributes: attributes})
 	}
 	for _, result := range source.Upload(t.Context(), "slides", tiles) {
-		requireNil(t, result.Err)
+		requireNoError(t, result.Err)
 	}
 	_, err := source.PutObject(t.Context(), "slides", client.Object{Key: "w.svs", Content: bytes.NewReader(generateContent(9 << 20)), Attributes: attributes})
-	requireNil(t, err)
+	requireNoError(t, err)
 	uploadID, err := source.CreateUpload(t.Context(), "slides", "x.svs", attributes)
-	requireNil(t, err)
+	requireNoError(t, err)
 	parts := make([]client.Part, 2)
 	for index, size := range []int{6 << 20, 7} {
 		parts[index], err = source.UploadPart(t.Context(), "slides", uploadID, index+1, client.Object{Key: "x.svs", Content: bytes.NewReader(generateContent(size))})
-		requireNil(t, err)
+		requireNoError(t, err)
 	}
 	attributes.ChecksumAlgorithm, attributes.Checksum = "CRC32-2", []byte("1234")
 	_, err = source.CompleteUpload(t.Context(), "slides", "x.svs", uploadID, parts, attributes, client.Condition{})
-	requireNil(t, err)
+	requireNoError(t, err)
 	return slideBytes
 }
 
 // readBucket returns all that S3 shows of each object.
 func readBucket(t *testing.T, connection *client.Client) map[string][]any {
 	page, err := connection.List(t.Context(), "slides", client.ListOptions{Limit: 2 * importObjectCount})
-	requireNil(t, err)
+	requireNoError(t, err)
 	objects := map[string][]any{}
 	for _, info := range page.Tiles {
 		reader := connection.OpenRange(t.Context(), "slides", info, 0, info.Size)
 		content, err := io.ReadAll(reader)
-		requireNil(t, err)
-		requireNil(t, reader.Close())
+		requireNoError(t, err)
+		requireNoError(t, reader.Close())
 		objects[info.Key] = []any{info.MD5, info.GetPartCount(), info.ModifiedAt.Unix(), info.Attributes, content}
 	}
 	return objects
@@ -140,7 +133,7 @@ func TestImportKeepsABackupCurrent(t *testing.T) {
 	backupCluster, backup := startImportCluster(t, backupDirectory)
 	slideBytes := fillImportSource(t, source)
 	gateway, err := url.Parse(sourceCluster.Nodes[0].S3Endpoint)
-	requireNil(t, err)
+	requireNoError(t, err)
 	proxy := &sourceProxy{next: httputil.NewSingleHostReverseProxy(gateway)}
 	server := httptest.NewServer(proxy)
 	defer server.Close()
@@ -151,13 +144,13 @@ func TestImportKeepsABackupCurrent(t *testing.T) {
 
 	proxy.isStalling.Store(true)
 	killed := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), arguments...)
-	requireNil(t, killed.Start())
+	requireNoError(t, killed.Start())
 	for deadline := time.Now().Add(time.Minute); !hasCopies(t, backup, "s0_files/9/0_0.jpeg", "w.svs", "x.svs"); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the first import did not copy a slide and the large objects")
 		}
 	}
-	requireNil(t, killed.Process.Kill())
+	requireNoError(t, killed.Process.Kill())
 	if killed.Wait() == nil {
 		t.Fatal("the first import finished")
 	}
@@ -166,7 +159,7 @@ func TestImportKeepsABackupCurrent(t *testing.T) {
 	requireEqualBuckets(t, source, backup)
 	requireSubstring(t, runDataCommand(t, 0, arguments...), fmt.Sprintf("MB/s; %d up to date", importObjectCount))
 	current, err := backupCluster.GetStatus(t.Context())
-	requireNil(t, err)
+	requireNoError(t, err)
 	// The objects beside the slides have 15 MiB and a few bytes.
 	if excess := current.LogicalBytesWritten - slideBytes - 15<<20; excess < 0 || excess > 100 {
 		t.Errorf("%d bytes were written again", excess)
@@ -174,13 +167,13 @@ func TestImportKeepsABackupCurrent(t *testing.T) {
 
 	// The attributes change in the same second as the content, if the import does not wait that out.
 	_, err = source.Put(t.Context(), "slides", client.Tile{Key: "s0_files/9/0_0.jpeg", Data: []byte("changed")})
-	requireNil(t, err)
+	requireNoError(t, err)
 	requireSubstring(t, runDataCommand(t, 0, arguments...), "imported 1 tiles")
 	_, err = source.SetAttributes(t.Context(), "slides", "s0_files/9/0_0.jpeg", client.Attributes{ContentType: "text/plain"}, client.Condition{})
-	requireNil(t, err)
+	requireNoError(t, err)
 	runDataCommand(t, 0, "delete", "--dir", sourceDirectory, "--bucket", "slides", "--prefix", "s1_files/")
-	requireNil(t, source.Delete(t.Context(), "slides", "t\x00"))
-	requireNil(t, backupCluster.KillNode(4))
+	requireNoError(t, source.Delete(t.Context(), "slides", "t\x00"))
+	requireNoError(t, backupCluster.KillNode(4))
 	requireSubstring(t, runDataCommand(t, 0, append(arguments, "--delete")...), fmt.Sprintf("; %d deleted", importSlideTileCount+1))
 	requireEqualBuckets(t, source, backup)
 	if count := proxy.singleReadCount.Load(); count > 0 {

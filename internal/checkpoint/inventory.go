@@ -232,7 +232,7 @@ func (v *Inventory) ReadMap(secrets []string) (content []byte, exportedAt time.T
 	return content, time.UnixMilli(manifest.MapTime).UTC().Truncate(time.Second), err
 }
 
-// LocateChunks returns layout with the present places of the chunks that have been repaired or moved since.
+// LocateChunks returns layout with the current locations of the chunks that have been repaired or moved since.
 func (v *Inventory) LocateChunks(layout *segment.Layout) *segment.Layout {
 	located := *layout
 	located.Chunks = slices.Clone(layout.Chunks)

@@ -10,9 +10,9 @@ import (
 	"stripeseal/internal/sched"
 )
 
-// ExportMap returns the whole map, with its secrets, for a checkpoint. essence differs between two maps only if
+// ExportMap returns the whole map, with its secrets, for a checkpoint. stableContent differs between two maps only if
 // a recovery needs the later one: it leaves out the health of nodes and the placement of replicas.
-func (a *Agent) ExportMap() (version uint64, content, essence []byte) {
+func (a *Agent) ExportMap() (version uint64, content, stableContent []byte) {
 	exported := a.state.Load().getDelta(0)
 	content, _ = json.Marshal(exported) // A delta has no value that JSON lacks.
 	version, exported.Version = exported.Version, 0
@@ -26,8 +26,8 @@ func (a *Agent) ExportMap() (version uint64, content, essence []byte) {
 	for index, record := range exported.Shards {
 		exported.Shards[index] = shardRecord{Shard: clustermap.Shard{ID: record.ID, Range: record.Range, Parent: record.Parent, Recovery: record.Recovery}}
 	}
-	essence, _ = json.Marshal(exported)
-	return version, content, essence
+	stableContent, _ = json.Marshal(exported)
+	return version, content, stableContent
 }
 
 // ImportedMap is an exported map of a cluster in which no node has a map any more.

@@ -27,6 +27,6 @@ func serveChunkSources(config *Config) *chunkSources {
 
 func (n *Node) exportMap() jobs.MapExport {
 	secret := n.config.GetNodeSecret()
-	version, content, essence := n.Agent.ExportMap()
-	return jobs.MapExport{Version: version, Digest: checkpoint.GetMapDigest(secret, essence), Encrypted: checkpoint.EncryptMap(secret, content)}
+	version, content, stableContent := n.Agent.ExportMap()
+	return jobs.MapExport{Version: version, Digest: checkpoint.GetMapDigest(secret, stableContent), Encrypted: checkpoint.EncryptMap(secret, content)}
 }

@@ -138,7 +138,7 @@ func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 		r.runner.lockShared()
 		defer r.runner.unlockShared()
 		for index, id := range query.ids {
-			verdicts[index] = r.judgeChunk(id, query.node, clusterMap)
+			verdicts[index] = r.classifyChunk(id, query.node, clusterMap)
 		}
 		return nil
 	})
@@ -155,8 +155,8 @@ func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 	return chunkVerdicts(bytes.ReplaceAll(verdicts, []byte{chunkReplaced}, []byte{final})), err
 }
 
-// judgeChunk needs the runner's lock.
-func (r *Reclaimer) judgeChunk(id chunkstore.ChunkID, node clustermap.NodeID, clusterMap *clustermap.Map) byte {
+// classifyChunk needs the runner's lock.
+func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, node clustermap.NodeID, clusterMap *clustermap.Map) byte {
 	if r.locks.isOpen(id.Write) || id.Write.Term > r.term.Number || id.Segment.Shard != r.term.ID {
 		return chunkUndecided
 	}
