@@ -99,8 +99,19 @@ func decodeResult(batch client.Result) ([]audit.Record, error) {
 func Query(ctx context.Context, connection *client.Client, filter Filter, visit func(*audit.Record) error) error {
 	var firstFailure error
 	failureCount := 0
+	gaps := newGapDater(filter.Since)
+	// Any later batch of acts can have a gap that extends into the period.
+	needsBatch := func(key string) (bool, error) {
+		parsed, err := parseKey(key)
+		if err != nil {
+			return false, err
+		}
+		gaps.addKey(key, parsed)
+		isNeeded, err := filter.needsBatch(key)
+		return isNeeded || parsed.kind == kindActs, err
+	}
 	// A batch can be cut long after its first event, so no key ends the listing.
-	err := readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, filter.needsBatch, func(batches []client.Result) error {
+	err := readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, needsBatch, func(batches []client.Result) error {
 		var selected []audit.Record
 		for _, batch := range batches {
 			records, err := decodeResult(batch)
@@ -108,6 +119,7 @@ func Query(ctx context.Context, connection *client.Client, filter Filter, visit 
 				failureCount++
 				firstFailure = cmp.Or(firstFailure, fmt.Errorf("%s: %w", batch.Info.Key, err))
 			}
+			gaps.extendGaps(batch.Info.Key, records)
 			selected = append(selected, slices.DeleteFunc(records, func(record audit.Record) bool { return !filter.Matches(&record) })...)
 		}
 		slices.SortStableFunc(selected, func(a, b audit.Record) int { return a.FirstAt.Compare(b.FirstAt) })

@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// chunkSize is the size of the batches that are read together.
-	chunkSize    = 4 << 20
-	listPageSize = 4096
+	// chunkSize and maxChunkCount bound the batches that are read together.
+	chunkSize     = 4 << 20
+	maxChunkCount = 1024
+	listPageSize  = 4096
 )
 
 func visitPages(ctx context.Context, connection *client.Client, options client.ListOptions, visit func(client.ListPage) error) error {
@@ -59,7 +60,7 @@ func readChunks(ctx context.Context, connection *client.Client, options client.L
 				keys = append(keys, listed.Key)
 				size += listed.Size
 			}
-			if err == nil && size >= chunkSize {
+			if err == nil && (size >= chunkSize || len(keys) == maxChunkCount) {
 				err = readChunk()
 			}
 			if err != nil {

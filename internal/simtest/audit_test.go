@@ -103,9 +103,13 @@ func TestAuditLogSurvivesTwoMachinesAndExpires(t *testing.T) {
 	runTrial(t, simcluster.Options{NodeCount: 7, ShardCount: 4, Configure: enableAudit}, func(r *trial) {
 		r.putAuditedSlide("early", 5)
 		r.Sleep(11 * time.Second)
+		lossTime := r.Main.WallTime()
 		r.destroyTwoMachines()
 		r.Sleep(10 * time.Second)
 		r.checkAuditedWrites("early", 5)
+		if _, gapCount := r.countAudited(auditlog.Filter{Since: lossTime.Add(-time.Millisecond), Until: lossTime}); gapCount != 2 {
+			r.Fatalf("a query of the moment before the loss has %d gaps, expected 2", gapCount)
+		}
 		if _, gapCount := r.countAudited(auditlog.Filter{}); gapCount != 2 {
 			r.Fatalf("the audit log has %d gaps, expected 2", gapCount)
 		}
