@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/sched"
 )
 
@@ -11,27 +12,25 @@ import (
 // The refused write then counts as applied just before it, where nothing can observe it.
 //
 // The other write's fence must be from after the refused write's first refusal. Its caller was then
-// still waiting after the refused call began; an abandoned write must not come after that call.
+// still waiting after the refused call began; an abandoned write must not come after that call. The
+// ChangeLog must also date the other write after that beginning, because it will have no other trace of it.
 func (p *Sequencer) WaitUntilSuperseded(refused *WritePrecondition) bool {
 	unfinished := p.listUnfinished()
 	p.mutex.Lock()
 	record, isRecorded := p.refusals.find(refused.ID)
 	supersedes := func(other *WritePrecondition) bool {
 		return isRecorded && other != nil && !other.Timing.MayBeAbandoned() &&
-			other.Fence.Index >= record.firstSequence && other.IsOverwrite && slices.Contains(other.Keys, refused.Keys[0])
+			other.Fence.Index >= record.firstSequence && other.IsOverwrite && slices.Contains(other.Keys, refused.Keys[0]) &&
+			(other.Timing == protocol.Timing{} || other.describeLoggedOrigin(p.createdAt).StartedAt >= refused.GetStartedAt())
 	}
 	isSuperseded := slices.ContainsFunc(p.recentWrites.preconditions[:], supersedes)
+	index := slices.IndexFunc(unfinished, func(other *Submission) bool { return supersedes(other.Precondition) })
 	p.mutex.Unlock()
-	if isSuperseded {
-		return true
+	if isSuperseded || index < 0 {
+		return isSuperseded
 	}
-	for _, other := range unfinished {
-		if supersedes(other.Precondition) {
-			other.done.Wait(context.Background(), p.Scheduler, sched.Forever)
-			return other.err == nil
-		}
-	}
-	return false
+	unfinished[index].done.Wait(context.Background(), p.Scheduler, sched.Forever)
+	return unfinished[index].err == nil
 }
 
 // CountRefusals returns the number of attempts of a write that this leader has refused.

@@ -62,13 +62,11 @@ func (g *WritePrecondition) DescribeOrigin(termStart time.Duration) ChangeOrigin
 }
 
 // describeLoggedOrigin is DescribeOrigin for the ChangeLog. A superseded write leaves no change, so its overwrite
-// stands for it. That write began by WaitingAt, or before the fence of an overwrite that is not late.
+// stands for it.
 func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) ChangeOrigin {
 	origin := g.DescribeOrigin(termStart)
+	// A write without a Timing starts when it is received, and so after all that it supersedes.
 	startedAt := max(origin.StartedAt, origin.WaitingAt)
-	if g.IsOverwrite && !g.Timing.MayBeAbandoned() {
-		startedAt = g.ReceivedAt
-	}
 	if extension := startedAt - origin.StartedAt; extension > maxSignedExtension {
 		origin.signatureAge = 0
 	} else if origin.signatureAge != 0 {
