@@ -3,11 +3,23 @@ package auditlog
 import (
 	"encoding/json"
 	"maps"
+	"slices"
 	"time"
 
 	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 )
+
+// AddRecoveryGap records that a forced recovery of groups may have lost records of any node, stored ones too.
+func AddRecoveryGap(recorder *audit.Recorder, current *clustermap.Map, groups []clustermap.Shard) {
+	earliest := slices.MinFunc(groups, func(a, b clustermap.Shard) int { return a.Recovery.IntactUntil.Compare(b.Recovery.IntactUntil) })
+	detail := map[string]any{"reason": "a forced recovery may have lost records of any node"}
+	if intactUntil := earliest.Recovery.IntactUntil; !intactUntil.IsZero() {
+		// A batch has the records of one interval, and is stored after its end.
+		detail["since"] = intactUntil.Add(-2 * audit.GetInterval(current)).UTC()
+	}
+	recorder.AddAct(gapEvent, detail)
+}
 
 // cutTimes is, for each node, the time of its last stored batch of accesses. The node has stored all earlier records.
 type cutTimes map[clustermap.NodeID]time.Time
@@ -51,12 +63,17 @@ func (d *gapDater) extendGaps(key string, records []audit.Record) {
 	delete(d.beforeActs, key)
 	for index := range records {
 		gap := &records[index]
-		var detail struct{ Node clustermap.NodeID }
+		var detail struct {
+			Node  clustermap.NodeID
+			Since time.Time
+		}
 		if cuts == nil || gap.Action != audit.ActionGap || json.Unmarshal([]byte(gap.Detail), &detail) != nil {
 			continue
 		}
 		start, isFound := cuts[detail.Node]
-		if !isFound {
+		if !detail.Since.IsZero() {
+			start = detail.Since
+		} else if !isFound {
 			start = d.start
 		}
 		if start.Before(gap.FirstAt) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/internal/audit"
+	"stripeseal/internal/auditlog"
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
@@ -327,6 +328,9 @@ func (s *Service) waitForLeaders(plan *Plan) error {
 }
 
 func (s *Service) markReported(groups []clustermap.Shard) (struct{}, error) {
+	if len(groups) > 0 {
+		auditlog.AddRecoveryGap(s.Audit, s.Agent.GetMap(), groups)
+	}
 	for index := range groups {
 		groups[index].Recovery.IsReported = true
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -207,4 +208,27 @@ func (r *trial) findUsageProblem(current *status.Status) error {
 		}
 	}
 	return nil
+}
+
+func TestLossOfEverySSDLeavesAGapInTheAuditLog(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 3, Configure: enableAudit}, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.putTiles(s.newTiles("last", 1))
+		lossTime := s.Main.WallTime()
+		loseSSDs(s.Machines)
+		s.Sleep(10 * time.Minute)
+		s.requireRecovery(true, "Recovered groups: 4")
+		s.Sleep(time.Minute)
+		gapCount := 0
+		filter := auditlog.Filter{Since: lossTime.Add(-time.Second), Until: lossTime}
+		s.Require(auditlog.Query(background, s.client, filter, func(record *audit.Record) error {
+			if record.Action == audit.ActionGap && strings.Contains(record.Detail, "records of any node") {
+				gapCount++
+			}
+			return nil
+		}))
+		if gapCount != 1 {
+			s.Fatalf("a query of the second before the loss has %d gaps of the recovery, expected 1", gapCount)
+		}
+	})
 }
