@@ -27,6 +27,7 @@ type callerSocket struct {
 	// firstUse registers the socket with processPauses, unless Close comes first.
 	firstUse     sync.Once
 	isRegistered atomic.Bool
+	deadlines    socketDeadlines
 
 	// mutex is needed because the reader of a TLS session writes too.
 	mutex  sync.Mutex
