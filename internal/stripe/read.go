@@ -78,7 +78,7 @@ func (s *store) ReadCached(reader Reader, reads []TileRead) {
 		// A cached tile that fails its checksum fails again in assembleTiles, which recovers it.
 		if e := s.cache.findReady(read.Layout.ID, read.getSpan()); e != nil && read.acceptData(s.cache.serveSpan(e, read.getSpan())) {
 			hitCount++
-		} else {
+		} else if !s.isCachedAcrossChunks(read) {
 			s.shapes.activeUntil.Store(int64(now + activePeriod))
 		}
 	}
@@ -86,6 +86,15 @@ func (s *store) ReadCached(reader Reader, reads []TileRead) {
 	if int64(now) < s.shapes.activeUntil.Load() {
 		s.shapes.recordReads(reader.account, reads, now)
 	}
+}
+
+// isCachedAcrossChunks reports whether read spans several chunks, and needs no disk for any. ReadMisses joins its parts.
+func (s *store) isCachedAcrossChunks(read *TileRead) bool {
+	isCached, whole := true, read.getSpan()
+	splitByChunk(read.Layout, whole, func(part span) {
+		isCached = isCached && part != whole && s.cache.findReady(read.Layout.ID, part) != nil
+	})
+	return isCached
 }
 
 func (s *store) ReadMisses(reader Reader, reads []TileRead) {
