@@ -78,3 +78,35 @@ Three items of 1 to 1.5% of the profile each were not measured alone: the last r
 
 The target of 10% is still missed. In simultaneous profiles before those last changes, a GET cost 183 us against 154. Of the difference, 12 us were in the gateway's connection
 goroutine, 6 in the leader's read, 5 in the response (1.8 for the audit log) and 2.5 in the scheduler. No single function had more than 4.
+
+## Profile against version 1
+
+Both versions ran at once on a busy machine. Kernel time and context switches for each GET were equal, which rules out the thread counts. The gap is user time:
+68 us against 53. In the profiles, these items are new or larger:
+
+| Item | us for each GET | Decision |
+|---|---|---|
+| Recording shapes | 1.4 | Fixed. A cached tile that spans two chunks counted as a miss, so recording never stopped. Afterwards only the one node that read its disks recorded. |
+| Socket deadlines | 0.9 | 0.2 are left. An unset write deadline is not cleared, and the idle timeout moves once a second. |
+| fasthttp's loop, body reader and dropped response | 2.4 | The price of one parser |
+| The receive that finds nothing | 1.2 | Skipping it could lose the readiness event of a pipelined request. |
+| Audit record | 1.5 | A guarantee |
+| Misses of the entry cache, mostly on the busiest leader | 0.9 to 2.2 | Version 1 has far fewer with a table of the same size. The cause is not known; splits are a guess. |
+| Checksum of a cached entry | 0.6 | A guarantee |
+
+We had suspected the gateway's copies, the histograms, the expiry check and the pause detector. None of them stood out.
+
+Two series on quiet machines, alternately: 3 s of PUTs, then 4 s of GETs with 512 connections, on 12 RAM-backed nodes. No GET failed.
+
+| Series | Version | Thousand GETs a second | Node CPU, us |
+|---|---|---|---|
+| 4 | Version 1 | 146, 147, 156 | 111, 113, 107 |
+| | Before both changes | 129, 134, 141 | 137, 131, 127 |
+| | The same with profile-guided optimization | 133, 140, 141 | 132, 124, 126 |
+| 5 | Version 1 | 156, 145, 146, 154, 155 | 107, 113, 113, 109, 110 |
+| | Before both changes | 125, 132, 131, 140, 131 | 135, 131, 139, 128, 137 |
+| | With both | 124, 132, 141, 138, 140 | 138, 129, 125, 129, 127 |
+
+The median is 10.6% below version 1, so the target is still missed. The rates do not resolve the two changes, which should give about 1.5%: the unchanged code was
+8% below version 1 in series 4 and 15% in series 5. Most of the step from the 18% of series 3 is therefore a difference between machines and runs.
+Profile-guided optimization was not kept: it always ran second, saved 2% of the user time, and lengthens every first build.
