@@ -1,10 +1,73 @@
 # Independent check
 
-Five checkers were written outside the repository, each by a model that had not written the product and without the
-code of `internal/faulttest`. Each listed the promises afresh. The fifth ran on `09e64ee`: 12 million key operations and 168 faults and
-upgrade steps, with no wrong answer and no lost write. It found the target of no error from a live gateway missed.
+Six checkers were written outside the repository, each by a model that had not written the product and without the
+code of `internal/faulttest`. Each listed the promises afresh. The sixth ran on `d7868e3`: 11 million key operations and 123 faults,
+with no wrong answer and no lost write. The target of no error from a live gateway is still missed.
+
+## The sixth round
+
+Up to five RAM-backed clusters ran together on a shared machine, whose load was about 30 to 50. They had `--volatile-writes --shards 4 --chunk-size 128KiB
+--cache-size 16MiB --repair-delay 8s --reclaim-time 30s`, and all but those for purges, imports and single requests had a `split_tile_count` of 4,000 or 6,000.
+
+About 70 callers used three Go clients, and S3 without retries. They sent plain, conditional, create-only and abandoned writes, writes whose last byte came 50 to 250 ms late,
+batches, tar uploads and reads, prefix deletes, listings with and without a delimiter, runs of adjacent reads, ranges, conditional GETs and large objects. One caller set and released legal holds
+under contended keys. Another process injected a fault 0.5 to 2.5 s after `health` was `ok`. The checker sweeps each key's history as in the [third round](#method), with the hold as part of the key's state.
+The first two runs ended with a power loss of all nodes, two of them wiped, and all three with a listing and a read of every key but the large objects.
+
+| | 7 nodes, grown to 12 | 5 nodes | 7 nodes, with purges |
+|---|---|---|---|
+| Load | 400 s | 400 s | 170 s |
+| Calls; key operations | 1,688,350; 4,611,359 | 1,493,885; 4,433,486 | 703,563; 2,008,325 |
+| Writes of a key: acknowledged; refused; failed condition | 1,224,898; 4,580; 70,999 | 1,209,504; 6,180; 68,670 | 542,243; 1,348; 31,172 |
+| The same: denied by a hold; unknown outcome | 44,890; 86,948 | 37,942; 82,372 | 17,970; 32,791 |
+| SIGKILL of one, two, all | 5, 11, 6 | 4, 8, 4 | 0, 2, 1 |
+| SIGSTOP of one, two, all | 5, 11, 5 | 4, 9, 4 | 0, 1, 0 |
+| Two nodes wiped, with an empty SSD, with an old SSD; SIGKILL of all with two wiped | 5, 5, 6; 6 | 4, 4, 4; 5 | 0, 2, 2; 0 |
+| Shards at the end | 89 | 88 | 4 |
+| Violated keys; undecided keys; failed final reads | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Probed acts: in the audit log; in a gap of their node; missing | 18,066; 4,755; 0 | 16,498; 3,473; 0 | |
+| Longest stall with at most two nodes down | 1.36 s | 1.28 s | |
+| Errors from a live gateway then, without the late bodies; from the Go client | **22**; 0 | **26**; 0 | |
+| Planted wrong answers, all rejected | 150,989 | 152,484 | 64,176 |
+
+| Promise | Result |
+|---|---|
+| Durability, linearizability, deletes, exact bytes, refusals, unknown outcomes, conditions, listings, prefix deletes | Held |
+| A legal hold stops every overwrite and delete | Held through 1,558 sets and releases under faults. A lifecycle rule expired only the tiles beside a hold. Without faults, copies, completions, changes of attributes, purges and writes to an object's pieces were denied too. |
+| A create-only credential changes no existing key | Held under faults for puts and `Upload`, and without for copies and multipart uploads |
+| An expired credential is refused, on open connections too | Held within 0.5 s, in 52,000 requests around the expiry; also for a token and a presigned URL |
+| Bucket usage is exact | Equal to the listing after every run, import and recovery |
+| A rebalance continues after any restart | Held, with SIGKILL of all nodes and then of two just after its start |
+| A purge erases keys, metadata and contents, and no live tile | Held in 8 purges, each with a fault. The scan reads every file, and decodes index tables and checkpoints. It found the markers in raw bytes and in checkpoints before each purge, and none afterwards. |
+| An import resumes, and `--delete` makes the copy equal | Held for 120,108 and 165,070 objects, with SIGKILL of the importer, of two nodes of either cluster, and of the whole destination |
+| `recover` after the loss of every SSD, idle, with two machines missing and an interrupted first attempt | The runbook sufficed. 151,775 tiles returned, and the 407 listed ones had exactly the staged bytes. A hold and a revocation survived. |
+| The same under load, twice, and once for three SSDs | Each of 117,099 keys had a state from the earliest printed time or later, which was at most 6.8 s before the loss. Each unreadable tile was listed, and was staged or had a later change. |
+
+### Each check can fail
+
+The planted answers were wrong bytes, a lost write, a stale read, a refused write that took effect, a late abandoned put, a delete under a hold and a create-only overwrite, each appended
+to a copy of a real history. Without its gap records, the audit log fails for every lost act. Of three [planted bugs](../test/mutations), `no-fence` violated 66 keys in 45 s.
+`stale-prefetch` and `skipped-journal-sync` stopped the nodes by the product's own checks, so they prove nothing about this checker.
+
+### Findings
+
+Runs from `9dd9c37` to `886d9f1` had 21 million more key operations, with no violated key and three undecided ones.
+
+1. **Fixed in `db4c156`: an audit gap was one instant after the lost records,** so a query of their time was empty and showed no gap. That hid 1,979 of 7,344 probed acts in one run.
+2. **Fixed in `886d9f1`: the loss of every SSD left no gap** for the records that nodes had not stored.
+3. **Not seen since `fa205ff`: `health` stayed `unavailable` after a recovery under load, while `unreadable` listed nothing,** in two of two runs. In the one that was traced, one chunk of a freed stripe had survived.
+   Its tiles were readable, and compaction could not read the segment's directory. Seven later recoveries of every SSD under load returned to `ok`.
+4. **Open: 43 tar uploads and 5 single writes of contended keys got the error of a [delayed write](../docs/guarantees.md#missed-targets).** Earlier runs had it without a fault too. For 26 of the uploads it was a 500,
+   since part of the archive was stored, although the message starts with "request refused". Another 129 writes with a late body got the 503.
+5. Two earlier runs each had a stall above 1.5 s with one node paused: 1.7 and 1.59 s. They were not traced.
+
+Not checked: partitions, proxies, clocks, flipped bits, old, full, hung or throttled capacity disks, TLS, upgrades, drains, leveling, multipart uploads and copies under faults, imports from other stores,
+audit summaries and retention, the Python package, amplification, the reclaim bound, and changes to existing fault tests. The check did not find the late-write bug that `478334d` fixed; the late bodies were added after that fix.
+For the Go client's acts, a gap of any node counts. A purge during the return of an old SSD was repeated before its scan.
 
 ## The fifth round
+
+It ran on `09e64ee`: 12 million key operations and 168 faults and upgrade steps, with no wrong answer and no lost write.
 
 Two RAM-backed clusters ran together for 12 minutes on 8 cores of a shared machine, whose load was 24 to 50. They had `--volatile-writes --shards 4
 --chunk-size 128KiB --cache-size 16MiB --repair-delay 8s --reclaim-time 30s`, a 4 MiB memtable and `split_tile_count = 6000`.
