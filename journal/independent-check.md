@@ -56,7 +56,7 @@ Runs from `9dd9c37` to `886d9f1` had 21 million more key operations, with no vio
 1. **Fixed in `db4c156`: an audit gap was one instant after the lost records,** so a query of their time was empty and showed no gap. That hid 1,979 of 7,344 probed acts in one run.
 2. **Fixed in `886d9f1`: the loss of every SSD left no gap** for the records that nodes had not stored.
 3. **Not seen since `fa205ff`: `health` stayed `unavailable` after a recovery under load, while `unreadable` listed nothing,** in two of two runs. In the one that was traced, one chunk of a freed stripe had survived.
-   Its tiles were readable, and compaction could not read the segment's directory. Seven later recoveries of every SSD under load returned to `ok`.
+   Its tiles were readable, and compaction could not read the segment's directory. Six later recoveries of every SSD under load returned to `ok`.
 4. **Open: 43 tar uploads and 5 single writes of contended keys got the error of a [delayed write](../docs/guarantees.md#missed-targets).** Earlier runs had it without a fault too. For 26 of the uploads it was a 500,
    since part of the archive was stored, although the message starts with "request refused". Another 129 writes with a late body got the 503.
 5. Two earlier runs each had a stall above 1.5 s with one node paused: 1.7 and 1.59 s. They were not traced.
