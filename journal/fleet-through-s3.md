@@ -78,3 +78,24 @@ docs/scale.md has the figures (e9a5d8a). The steps followed each other on one cl
 Capacity amplification was 1.21, with 0.008 for checkpoints. The audit log had 5 MiB. Nodes that joined late installed 1,636 snapshots in the seconds after `init`.
 
 **Left.** A leader that does not answer `status` in time makes the health `unavailable`, although it may serve. At this size that happened in several samples with no fault.
+
+## Against version 1 on 24 machines
+
+24 six-core machines and 6 clients, with TLS, 192 shards, `cache_size = "32MiB"` and 204 scanners. Each run made a new cluster with 12 million tiles of 200 B, so that snapshots have a size, and 10 GiB of slides.
+Two adjacent nodes got SIGSTOP after 35 s, with a repair delay of 10 s. The versions alternated (cd3b4d2 and ae6918f). The host withheld 1.1 to 2.8 cores from the worst machine of each run.
+
+| Put p99 of the worst 5 s, ms | New | Version 1 |
+|---|---|---|
+| 5% of the load, in the median second | 24, 27, 38 | 22, 20, 22 |
+| Before the failure | 60, 72, 71 | 33, 28, 58 |
+| Degraded | 66, 76, 80 | 57, 46, 63 |
+| Repair | 144, 122, 106 | 5,046, 1,913, 4,882 |
+| Refused writes | 0, 0, 0 | 5,276, 0, 3,246 |
+| Longest request of any kind and client, s | 1.44, 1.08, 1.03 | 6.5, 2.6, 6.4 |
+| Seconds to `ok` | Over 76, over 106, 74 | 65, 57, 79 |
+
+The refusals of the run with 20 GB did not recur. Version 1 has them too, which the earlier series had missed because their indexes were nearly empty.
+
+Two results are worse. The healthy tail is twice version 1's; we suspect the wait for five voters on machines with uneven steal, and did not separate it with `staging_code = "copies"`.
+And the first two repairs had not ended when their runs did, with 10 and 36 of about 2,300 segments left. In the second, the last 110 segments, of fewer than ten shards, went at two a second. We suspect the governor's congestion floor on a slow leader.
+So the limit of half more time to full redundancy was exceeded in at least one pair.

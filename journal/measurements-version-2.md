@@ -91,3 +91,23 @@ The PUT rate of 512 connections, in thousands a second, with the limits set by a
 So the commit window is not the cause. The 16 entries that shorten the [wait of a slow shard](bulk-traffic.md) make a busy one pay for many small entries. A shard now merges its writes once
 4 entries and 16 submissions are in flight. In alternating runs of 5 s, PUTs rose from 33,494, 34,575 and 35,094 a second to 36,745, 38,232 and 39,390. The put p99 of 8 scanners
 at the peak share was 8.0 to 8.1 ms before, and 8.0 after. SeaweedFS did not run in this series. The rest of the gap to version 1 was not traced.
+
+## d7868e3 against version 1 and the baseline
+
+Alternating runs on one 32-core machine: 12 RAM-backed nodes, 512 connections, 5 s of PUTs and 4 s of GETs. SeaweedFS ran after each run of the new version. Thousands a second:
+
+| | d7868e3 | ae6918f | SeaweedFS |
+|---|---|---|---|
+| PUT | 47.8, 48.6, 49.8 | 23.0, 50.3, 56.0 | 7.4, 8.1, 8.2 |
+| GET | 113, 117, 118 | 130, 120, 134 | 27.2, 29.3, 30.8 |
+| `bench peak --mode upload --rate 605000` | 562, 596, 602 | 551, 600, 603 | |
+
+In the first run of each version, the whole peak had refusals (62; 239) and drops (651,000; 1,164,000).
+
+| On another machine, whose host withheld up to 267 s of CPU in a run | d7868e3 | 8700b23 |
+|---|---|---|
+| PUT | 46.7, 41.7, 43.4 | 23.8, 48.2, 47.8 |
+| GET | 125, 100, 102 | 89, 71, 75 |
+| All devices by single PUTs on 24 nodes, the kernel's count | 3.34, 3.36, 3.35 | |
+
+The same amplification was 3.43 in one run on a machine with a load average of 100.
