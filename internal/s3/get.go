@@ -132,11 +132,11 @@ func (c *connection) sendQueued(queued []byte) error {
 
 // endResponse returns the connection to the HTTP server. It blocks only after an error.
 func (c *connection) endResponse(err error) {
+	c.releaseMemory()
 	if err != nil {
 		_ = c.socket.Close() // This ends Read. An eviction may have closed the socket.
 	}
 	_ = c.socket.SetWriteDeadline(time.Time{}) // The next read reports a closed socket.
-	c.releaseMemory()
 	c.markActive()
 	c.waitCount.Add(1)
 	c.unsent.Done()
