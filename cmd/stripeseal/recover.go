@@ -50,7 +50,8 @@ func (c *recoverCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer endpoint.Close()
-	if command.Transport = endpoint; len(c.Nodes) > 0 {
+	command.Transport = endpoint
+	if len(c.Nodes) > 0 {
 		command.Addresses = c.Nodes
 	}
 	return command.Recover(ctx, c.Yes)

@@ -35,7 +35,8 @@ func (c *renewCommand) Run(ctx context.Context) error {
 	}
 	renewal := node.Renewal{Authority: issuer, IsForced: c.All}
 	if c.Lifetime != nil {
-		if renewal.Lifetime = *c.Lifetime; renewal.Lifetime < time.Second {
+		renewal.Lifetime = *c.Lifetime
+		if renewal.Lifetime < time.Second {
 			return fmt.Errorf("--lifetime %v must be at least 1s", renewal.Lifetime)
 		}
 	}

@@ -57,7 +57,11 @@ func newBatchGap(key, reason string) (audit.Record, error) {
 
 // DiscardUnreadable replaces each batch of the period of filter whose chunks are missing with a gap.
 func DiscardUnreadable(ctx context.Context, connection *client.Client, transport rpc.Transport, addresses []string, filter Filter) (count int, err error) {
-	err = readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, filter.needsBatch, func(batches []client.Result) error {
+	needsBatch := func(key string) (bool, error) {
+		parsed, err := parseKey(key)
+		return filter.needsBatch(parsed), err
+	}
+	err = readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, needsBatch, func(batches []client.Result) error {
 		for _, batch := range batches {
 			if batch.Err == nil || errors.Is(batch.Err, client.ErrLost) {
 				continue

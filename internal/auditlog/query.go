@@ -75,11 +75,10 @@ func isInScope(event *audit.Event, scope tile.Scope) bool {
 	return scope.ContainsPrefix(event.Slide) || slices.ContainsFunc(keys, event.HasName) || slices.ContainsFunc(directories, event.WasInDirectory)
 }
 
-// needsBatch reports whether the batch with key can have a selected record.
-func (f *Filter) needsBatch(key string) (bool, error) {
-	parsed, err := parseKey(key)
+// needsBatch reports whether the batch with the key parsed can have a selected record.
+func (f *Filter) needsBatch(parsed batchKey) bool {
 	needsOnlyActs := len(f.Actions) > 0 && !slices.ContainsFunc(f.Actions, func(action audit.Action) bool { return !action.IsAdministrative() })
-	return (f.Until.IsZero() || parsed.firstAt.Before(f.Until)) && (parsed.kind == kindActs || !needsOnlyActs), err
+	return (f.Until.IsZero() || parsed.firstAt.Before(f.Until)) && (parsed.kind == kindActs || !needsOnlyActs)
 }
 
 // decodeResult returns a gap in place of a batch whose content is lost.
@@ -107,8 +106,7 @@ func Query(ctx context.Context, connection *client.Client, filter Filter, visit 
 			return false, err
 		}
 		gaps.addKey(key, parsed)
-		isNeeded, err := filter.needsBatch(key)
-		return isNeeded || parsed.kind == kindActs, err
+		return parsed.kind == kindActs || filter.needsBatch(parsed), nil
 	}
 	// A batch can be cut long after its first event, so no key ends the listing.
 	err := readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, needsBatch, func(batches []client.Result) error {

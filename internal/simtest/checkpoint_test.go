@@ -275,22 +275,7 @@ func TestInterruptedRestoreIsRunAgain(t *testing.T) {
 		stagedBytes := s.waitForCheckpoints().StagedBytes
 		loseSSDs(s.Machines)
 		for range 2 {
-			interrupted := s.World.NewProcess()
-			command := &recovery.Command{
-				Scheduler: interrupted, Transport: s.Network.Attach(interrupted, "operator:1", ""), Addresses: s.GetAddresses(),
-				Output: io.Discard, NodeSecrets: []string{simcluster.NodeSecret},
-			}
-			generationSum := sumGenerations(s.findNewestMap())
-			interrupted.Go(func() { _ = command.Recover(background, true) })
-			for sumGenerations(s.findNewestMap()) == generationSum {
-				s.Sleep(time.Millisecond)
-			}
-			s.Sleep(time.Duration(s.World.Rand.IntN(60)) * time.Millisecond)
-			interrupted.Kill()
-			for _, machine := range s.Machines {
-				machine.Kill()
-			}
-			startIfStopped(s.Machines...)
+			s.interruptRecovery("", simcluster.NodeSecret)
 			s.Sleep(30 * time.Second)
 		}
 		s.requireRecovery(true, "Recovered groups")

@@ -318,26 +318,34 @@ func TestFencedMembersDoNoHarm(t *testing.T) {
 	}
 }
 
+// interruptRecovery starts a recovery, and cuts the power of its command and of all machines soon after its first change.
+func (s *recoveryScenario) interruptRecovery(accessKey string, nodeSecrets ...string) {
+	interrupted := s.World.NewProcess()
+	command := &recovery.Command{
+		Scheduler: interrupted, Transport: s.Network.Attach(interrupted, "operator:1", accessKey), Addresses: s.GetAddresses(),
+		Output: io.Discard, NodeSecrets: nodeSecrets,
+	}
+	generationSum := sumGenerations(s.findNewestMap())
+	interrupted.Go(func() { _ = command.Recover(background, true) })
+	// The first change of the map is followed by the founding of the control group, and a later one by the shards' snapshots.
+	for sumGenerations(s.findNewestMap()) == generationSum {
+		s.Sleep(time.Millisecond)
+	}
+	s.Sleep(time.Duration(s.World.Rand.IntN(60)) * time.Millisecond)
+	interrupted.Kill()
+	for _, machine := range s.Machines {
+		machine.Kill()
+	}
+	startIfStopped(s.Machines...)
+}
+
 func TestInterruptedRecoveryIsRunAgain(t *testing.T) {
 	runRecoveryScenario(t, simcluster.Options{}, func(s *recoveryScenario) {
 		stagedBytes, lost := s.GetStatus().StagedBytes, s.chooseMembers(0, 3)
 		s.failUnderLoad(lost, (*simcluster.Machine).WipeSSD)
 		startIfStopped(lost...)
 		for range 2 {
-			interrupted := s.World.NewProcess()
-			command := &recovery.Command{Scheduler: interrupted, Transport: s.Network.Attach(interrupted, "operator:1", simcluster.AccessKey), Addresses: s.GetAddresses(), Output: io.Discard}
-			generationSum := sumGenerations(s.findNewestMap())
-			interrupted.Go(func() { _ = command.Recover(background, true) })
-			// The first change of the map is followed by the founding of the control group, and a later one by the shards' snapshots.
-			for sumGenerations(s.findNewestMap()) == generationSum {
-				s.Sleep(time.Millisecond)
-			}
-			s.Sleep(time.Duration(s.World.Rand.IntN(60)) * time.Millisecond)
-			interrupted.Kill()
-			for _, machine := range s.Machines {
-				machine.Kill()
-			}
-			startIfStopped(s.Machines...)
+			s.interruptRecovery(simcluster.AccessKey)
 			s.Sleep(time.Second)
 		}
 		s.runRecovery(true, "interrupted before its report", "Recovered groups")
