@@ -111,3 +111,16 @@ In the first run of each version, the whole peak had refusals (62; 239) and drop
 | All devices by single PUTs on 24 nodes, the kernel's count | 3.34, 3.36, 3.35 | |
 
 The same amplification was 3.43 in one run on a machine with a load average of 100.
+
+## 300 nodes with checkpoints and the audit log
+
+`test/scale/many-nodes.sh BINARY 300 idle faults`, RAM-backed, alternately on a quiet machine. All 30,000 operations a second were served in each run.
+
+| | f83fb74 | b578ed7 |
+|---|---|---|
+| Idle cores | 1.52, 1.54, 1.44 | 1.15, 1.24, 1.24 |
+| Node CPU for each tile, µs | 595, 599, 603 | 579, 529, 525 |
+| Longest stall, s | 0.59, 0.38, 0.33 | 0.51, 0.30, 0.40 |
+
+On another machine of the same size neither version kept up, and we did not find out why. f83fb74 served 26,100 and 9,900 operations a second, with refusals and stalls of 7 and 18 s,
+and idled at 2.2 and 2.6 cores. b578ed7 served 19,700, with no refusal and a stall of 7 s, and idled at 1.8.
