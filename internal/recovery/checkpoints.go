@@ -89,10 +89,6 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 	search := checkpointSearch{
 		source: CheckpointSource{Shard: record.ID, HasChunks: inventory.HasChunks()}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
 	}
-	if record.Parent != 0 {
-		search.source.Shard, search.source.HasChunks = record.Parent, false // The parent still has all of its tiles.
-		return search, nil
-	}
 	for candidate := record; ; candidate = s.clusterMap.GetShard(candidate.SplitFrom) {
 		manifest, err := inventory.FindNewest(record.Range)
 		if manifest.HasRecords() {
@@ -107,6 +103,7 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 		if inventory, err = finder.ListChunks(candidate.SplitFrom); err != nil {
 			return search, err
 		}
+		search.source.HasChunks = search.source.HasChunks || inventory.HasChunks()
 	}
 }
 
@@ -127,6 +124,9 @@ func (s *survey) listUnlisted(inventory *checkpoint.Inventory) (unlisted []clust
 // planFromCheckpoint gives group its source, or returns why it has none.
 func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (problem string) {
 	search, isSearched := s.searches[record.ID]
+	if record.Parent != 0 {
+		search.source = CheckpointSource{Shard: record.Parent} // The parent still has all of its tiles.
+	}
 	isSilent := func(id clustermap.NodeID) bool { return !s.isServing(id) && !s.nodes[id-1].isEmpty }
 	switch {
 	case !isSearched || !s.clusterMap.HasLevel(clustermap.Level2),

@@ -282,7 +282,7 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 		group := &plan.Groups[index]
 		record := answers.clusterMap.GetShard(group.Shard)
 		request := forceRequest{
-			Group:      clustermap.Shard{ID: group.Shard, Range: record.Range, Parent: record.Parent, Founders: answers.listFounders(group), Recovery: group.Recovery},
+			Group:      clustermap.Shard{ID: group.Shard, Range: record.Range, Parent: group.parent, Founders: answers.listFounders(group), Recovery: group.Recovery},
 			Checkpoint: group.Checkpoint, Recipients: answers.listRecipients(group),
 		}
 		if group.Checkpoint != nil {

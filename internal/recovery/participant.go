@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/journal"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/shard/state"
 )
 
 // SetAsideStates is the SSD states that earlier starts of a node have set aside. Its methods may block.
@@ -85,13 +86,14 @@ func (s *Service) openSetAside(name string) (*replication.SetAsideState, error) 
 func selectAll[T any](T) bool { return true }
 
 func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, error) {
-	answer := nodeSurvey{Incarnation: s.Identity.Incarnation, MapVersion: s.Agent.GetNewestVersion(), Replicas: s.Host.SurveyReplicas()}
-	if len(request.SetAsideShards) == 0 {
-		return answer, nil
+	replicas, err := s.Host.SurveyReplicas(state.SummarizeRange)
+	answer := nodeSurvey{Incarnation: s.Identity.Incarnation, MapVersion: s.Agent.GetNewestVersion(), Replicas: replicas}
+	if err != nil || len(request.SetAsideShards) == 0 {
+		return answer, err
 	}
-	err := s.visitSetAside(selectAll, func(state *replication.SetAsideState) error {
+	err = s.visitSetAside(selectAll, func(setAside *replication.SetAsideState) error {
 		for _, shard := range request.SetAsideShards {
-			if summary, isFound := s.Host.SurveySetAside(state, shard); isFound {
+			if summary, isFound := s.Host.SurveySetAside(setAside, shard, state.SummarizeRange); isFound {
 				answer.Replicas = append(answer.Replicas, summary)
 			}
 		}

@@ -59,6 +59,8 @@ type Group struct {
 	Recovery clustermap.Recovery `json:"recovery"`
 	// Problem is why the group cannot be recovered, or empty.
 	Problem string `json:"problem,omitempty"`
+	// parent is the shard that still has the tiles of a pending child, or 0.
+	parent clustermap.ShardID
 }
 
 func (g *Group) hasSource() bool {
@@ -156,6 +158,10 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 		if !isSelected(record.ID) || hasQuorum(copies[record.ID]) {
 			continue
 		}
+		if record.Parent != 0 && isHandedOff(record, copies[record.Parent], plan) {
+			record.Parent = 0
+		}
+		s.markUnfilledCopies(record, copies[record.ID])
 		group := s.planGroup(record, copies[record.ID], isUsable)
 		plan.Groups = append(plan.Groups, group)
 		if group.Checkpoint != nil {
@@ -178,7 +184,7 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 }
 
 func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func(clustermap.NodeID) bool) Group {
-	group := Group{Shard: record.ID, Copies: copies, Members: s.chooseMembers(record, copies, isUsable)}
+	group := Group{Shard: record.ID, parent: record.Parent, Copies: copies, Members: s.chooseMembers(record, copies, isUsable)}
 	generation := record.Recovery.Generation
 	for _, surviving := range copies {
 		generation = max(generation, surviving.GetGeneration())

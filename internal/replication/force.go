@@ -92,15 +92,20 @@ func (h *Host) forceGeneration(founding *clustermap.Map, replaceState func(force
 	return h.writeCheckpoint()
 }
 
-// applyWholeLog durably applies the proposals after appliedIndex, in one batch with the descriptor forced.
-func (h *Host) applyWholeLog(log *entryLog, appliedIndex uint64, forced *descriptor) error {
-	var entries []Entry
+// listProposals returns the entries after appliedIndex that a state machine gets.
+func (h *Host) listProposals(log *entryLog, appliedIndex uint64) (entries []Entry) {
 	for _, logged := range log.getEntriesAfter(appliedIndex) {
 		if entry := parseEntry(logged); isProposal(logged) && !entry.isCopy {
 			entry.ReceivedBy = h.scheduler.Now()
 			entries = append(entries, entry)
 		}
 	}
+	return entries
+}
+
+// applyWholeLog durably applies the proposals after appliedIndex, in one batch with the descriptor forced.
+func (h *Host) applyWholeLog(log *entryLog, appliedIndex uint64, forced *descriptor) error {
+	entries := h.listProposals(log, appliedIndex)
 	// A removed replica releases no payload. The forced one does that once it has loaded the state.
 	machine := h.config.Application.NewStateMachine(forced.shard, &replica{host: h, state: stateRemoved})
 	defer machine.Close()

@@ -69,11 +69,16 @@ func (h *Host) visitState(state *SetAsideState, shard clustermap.ShardID, visit 
 
 // SurveySetAside describes the replica of shard in state, if that has its index or any of its payloads.
 // It verifies the whole index of the shard.
-func (h *Host) SurveySetAside(state *SetAsideState, shard clustermap.ShardID) (summary ReplicaSummary, isFound bool) {
+func (h *Host) SurveySetAside(state *SetAsideState, shard clustermap.ShardID, summarizeRange RangeSummarizer) (summary ReplicaSummary, isFound bool) {
 	stored, err := h.visitState(state, shard, func(_, _ []byte) error { return nil })
 	if err == nil {
 		log := state.findLog(&stored)
 		summary = summarizeReplica(&stored, log.getLastID())
+		err = state.ReadStore(func(store kv.Reader) (err error) {
+			summary.Range, err = summarizeRange(stored.shard, store, h.listProposals(&log, stored.applied.index))
+			return err
+		})
+		summary.HasState = err == nil
 	}
 	summary.Shard, summary.SetAside = shard, state.Name
 	errHasPayload := errors.New("the journal has a payload")

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/tile"
 )
 
 // ReplicaSummary describes one replica, or its set-aside state, to the planner of a forced recovery.
@@ -24,7 +26,19 @@ type ReplicaSummary struct {
 	Outgoing []uint64 `json:"outgoing,omitempty"`
 	// Age is the time since an append last brought the log up to date. It is nil if none has since the node's start.
 	Age *time.Duration `json:"age,omitempty"`
+	// Range is nil for the control group, without HasState, and from an earlier release.
+	Range *RangeSummary `json:"range,omitempty"`
 }
+
+// RangeSummary is the range of a shard's replica once its whole log is applied.
+type RangeSummary struct {
+	Keys tile.Range `json:"keys"`
+	// IsActivated is false for a child that its split has not filled, and for a shard that has taken part in no split.
+	IsActivated bool `json:"is_activated,omitempty"`
+}
+
+// RangeSummarizer reads the applied state of shard in store, which may have the effects of a prefix of unapplied.
+type RangeSummarizer func(shard clustermap.Shard, store kv.Reader, unapplied []Entry) (*RangeSummary, error)
 
 // Position identifies a log entry.
 type Position struct {
@@ -59,10 +73,12 @@ func summarizeReplica(stored *descriptor, last entryID) ReplicaSummary {
 }
 
 // SurveyReplicas describes the node's replicas. It waits for a quorum to confirm each leader.
-func (h *Host) SurveyReplicas() (summaries []ReplicaSummary) {
+func (h *Host) SurveyReplicas(summarizeRange RangeSummarizer) (summaries []ReplicaSummary, err error) {
 	var confirmations []Confirmation
 	for _, r := range h.replicas.list() {
 		confirmation := r.ConfirmLeadership(r.leadingTerm.Load())
+		var shard clustermap.Shard
+		var unapplied []Entry
 		r.runLocked(func() {
 			if r.state == stateRemoved {
 				return
@@ -73,10 +89,18 @@ func (h *Host) SurveyReplicas() (summaries []ReplicaSummary) {
 				summary.Age = new(h.scheduler.Now() - r.upToDateTime)
 			}
 			summaries, confirmations = append(summaries, summary), append(confirmations, confirmation)
+			if summary.HasState {
+				shard, unapplied = r.shard, h.listProposals(&r.log, r.applied.index)
+			}
 		})
+		if shard.ID != clustermap.ControlShard {
+			if summaries[len(summaries)-1].Range, err = summarizeRange(shard, h.config.Store, unapplied); err != nil {
+				return nil, h.checkStorage(err)
+			}
+		}
 	}
 	for index, confirmation := range confirmations {
 		summaries[index].IsLeading = confirmation.Wait() == nil
 	}
-	return summaries
+	return summaries, nil
 }

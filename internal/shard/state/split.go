@@ -113,21 +113,33 @@ func (o *SplitOperation) Decode(reader *wire.Reader) {
 
 func (o *SplitOperation) loadRecords(*recordSet) {}
 
+// getNextRangeState returns current if the step does not change it.
+func (o *SplitOperation) getNextRangeState(current RangeState) RangeState {
+	switch {
+	// A shard that has been activated has a depth and is not importing.
+	case o.Step == StepBeginImport && (current.Depth == 0 || current.Phase == PhaseImporting) && current.Attempt.IsBefore(o.Target.Attempt), o.Step == StepHandOff:
+		return o.Target
+	case o.Step == StepActivate && current.Phase == PhaseImporting && current.Attempt == o.Target.Attempt, o.Step == StepFinish:
+		return RangeState{Keys: current.Keys, Depth: current.Depth}
+	}
+	return current
+}
+
 func (o *SplitOperation) apply(c *applyContext) WriteResult {
 	current := *c.rangeState.Load()
+	next := o.getNextRangeState(current)
 	switch o.Step {
 	case StepBeginImport:
-		// A shard that has been activated has a depth and is not importing.
-		if (current.Depth == 0 || current.Phase == PhaseImporting) && current.Attempt.IsBefore(o.Target.Attempt) {
-			c.setRangeState(o.Target)
+		if next != current {
+			c.setRangeState(next)
 		}
 	case StepActivate:
-		if current.Phase == PhaseImporting && current.Attempt == o.Target.Attempt {
+		if next != current {
 			for _, referenced := range slices.SortedFunc(maps.Values(c.segments), compareSegments) {
 				referenced.AttributedBytes = referenced.LiveBytes
 				c.markChanged(referenced)
 			}
-			c.setRangeState(RangeState{Keys: current.Keys, Depth: current.Depth})
+			c.setRangeState(next)
 		}
 	case StepHandOff:
 		c.keepOwnBudget(o.References)
@@ -137,9 +149,9 @@ func (o *SplitOperation) apply(c *applyContext) WriteResult {
 			holder.AttributedBytes -= reference.Bytes
 			c.markChanged(holder)
 		}
-		c.setRangeState(o.Target)
+		c.setRangeState(next)
 	case StepFinish:
-		c.setRangeState(RangeState{Keys: current.Keys, Depth: current.Depth})
+		c.setRangeState(next)
 	case StepReleaseReferences:
 		for _, released := range o.References {
 			c.releaseReference(released)

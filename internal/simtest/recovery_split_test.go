@@ -1,0 +1,56 @@
+package simtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+)
+
+// splittingOptions puts shard 1 on the nodes 1 to 5, and its first child on the nodes 2 to 6.
+var splittingOptions = simcluster.Options{NodeCount: 9, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 700 }}
+
+// splitShard returns as soon as a node has the map that publishes shard 2. A recovery may undo its puts.
+func (s *recoveryScenario) splitShard() {
+	s.T.Helper()
+	undo := s.allowUndo()
+	var tiles []client.Tile
+	for _, extra := range s.newTiles("extra", 150) {
+		tiles = append(tiles, client.Tile{Key: extra.Key, Data: []byte("x")})
+	}
+	s.putTiles(tiles)
+	undo()
+	for len(s.findNewestMap().Shards) == 1 {
+		s.Sleep(time.Millisecond)
+	}
+}
+
+func pauseMachines(machines []*simcluster.Machine) (resume func()) {
+	for _, machine := range machines {
+		machine.Process.Pause()
+	}
+	return func() {
+		for _, machine := range machines {
+			machine.Process.Resume()
+		}
+	}
+}
+
+// The two surviving replicas of the child were paused during the split, and the child has no checkpoint yet.
+func TestRecoveryIgnoresReplicasThatASplitHasNotFilled(t *testing.T) {
+	runRecoveryScenario(t, splittingOptions, func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		resume := pauseMachines(s.Machines[4:6])
+		s.splitShard()
+		if members := s.chooseMembers(2, 5); slices.ContainsFunc(members, func(member *simcluster.Machine) bool { return !slices.Contains(s.Machines[1:6], member) }) {
+			s.Fatalf("shard 2 is on the nodes %v, expected 2 to 6", s.findNewestMap().GetShard(2).Nodes)
+		}
+		loseSSDs(s.Machines[1:4])
+		resume()
+		s.requireRecovery(true, "Recovered groups")
+		s.verifyAfterUndo(stagedBytes)
+	})
+}
