@@ -85,6 +85,7 @@ func (r *request) authenticate() (err error) {
 	if r.scope, err = r.server.credentials.findCredential(r.authorization.AccessKey); err != nil {
 		return err
 	}
+	r.Subresources = subresources
 	if err = r.connection.verifier.Verify(&r.Request, &r.authorization, r.scope.SecretKey); err != nil {
 		return err
 	}
@@ -156,10 +157,16 @@ func isHeaderParameter(name string) bool {
 	return len(name) > len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
 }
 
-// authorize checks the verb of the operation. The handlers of listings, copies and batch deletes
+// authorize checks the verb of the operation. The handlers of listings, copies, archives and batch deletes
 // check the further keys that they access.
 func (r *request) authorize() error {
 	switch {
+	case r.operation.subresource == extractParameter:
+		// r.key is a prefix, which the names of the members may extend into the scope or out of it.
+		if !strings.HasPrefix(r.key, r.scope.Prefix) && !strings.HasPrefix(r.scope.Prefix, r.key) {
+			return errOutOfScope
+		}
+		return r.checkScope(r.operation.verb, r.bucket, r.scope.Prefix)
 	case r.operation.verb != "":
 		return r.checkScope(r.operation.verb, r.bucket, r.key)
 	case r.bucket != "" && !r.isBucketVisible(r.bucket):

@@ -18,6 +18,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/audit"
+	"stripeseal/internal/clustermap"
 )
 
 const (
@@ -174,6 +175,10 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	}
 	if err := checkKey(tile.Key); err != nil {
 		return err
+	}
+	if err := e.request.checkScope(clustermap.VerbWrite, e.request.bucket, tile.Key); err != nil {
+		e.request.audit.failedKey = tile.Key
+		return describeKeyError(tile.Key, err)
 	}
 	tile.Attributes.ContentType = mime.TypeByExtension(path.Ext(name))
 	e.fileCount++

@@ -34,7 +34,8 @@ func (e *extraction) storeLargeEntry(target client.Tile, content io.Reader) erro
 		return err
 	}
 	r := e.request
-	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, client.Object{Key: target.Key, Content: largeEntry{r, content}, Attributes: target.Attributes})
+	source := client.Object{Key: target.Key, Content: largeEntry{r, content}, Attributes: target.Attributes}
+	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(source))
 	r.recordLargeObject(audit.ActionWrite, target.Key, err)
 	if err == nil {
 		e.storedCount++

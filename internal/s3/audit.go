@@ -20,7 +20,7 @@ type requestAudit struct {
 	hasRecordedTiles bool
 	// hasLargeSource means that the source of a copy is a large object.
 	hasLargeSource bool
-	// failedKey is the key for which a batch read has been refused, or empty.
+	// failedKey is the key for which a batch read or a tar upload has been refused, or empty.
 	failedKey string
 }
 
@@ -72,6 +72,8 @@ func (r *request) recordAudit(ended outcome) {
 	recorder := r.server.config.Audit
 	event := audit.Event{Caller: r.audit.caller, Outcome: r.classifyForAudit(ended), Bucket: r.bucket}
 	switch {
+	case r.audit.failedKey != "" && r.Method == http.MethodPut:
+		event.Action, event.Slide = audit.ActionWrite, audit.GetSlide(r.audit.failedKey)
 	case r.audit.failedKey != "":
 		event.Action, event.Slide = audit.ActionRead, audit.GetSlide(r.audit.failedKey)
 	case r.isArchiveRead():

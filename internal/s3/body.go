@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,6 +48,9 @@ func (r *request) prepareBody() error {
 		return nil
 	}
 	r.body = bodyDescription{size: int64(r.exchange.Request.Header.ContentLength())}
+	if err := r.adoptPayloadHash(); err != nil {
+		return err
+	}
 	switch payloadHash := r.authorization.PayloadHash; {
 	case r.authorization.IsChunked():
 		size, err := strconv.ParseUint(r.Headers.Get("x-amz-decoded-content-length"), 10, 63)
@@ -64,6 +68,24 @@ func (r *request) prepareBody() error {
 	}
 	if r.body.limit = r.operation.getBodyLimit(r); r.body.size > r.body.limit {
 		return newBadRequest("EntityTooLarge", "the body has %d bytes; the limit is %d", r.body.size, r.body.limit)
+	}
+	return nil
+}
+
+// adoptPayloadHash sets r.authorization.PayloadHash to a digest that a presigned request declares in a
+// header or a query parameter, although its signature is computed with sigv4.UnsignedPayload.
+func (r *request) adoptPayloadHash() error {
+	if !sigv4.IsPresigned(r.Query) {
+		return nil
+	}
+	for _, field := range slices.Concat(r.Query, r.Headers) {
+		switch {
+		case !strings.EqualFold(field.Name, "x-amz-content-sha256"), field.Value == sigv4.UnsignedPayload, field.Value == r.authorization.PayloadHash:
+		case r.authorization.PayloadHash != sigv4.UnsignedPayload || len(field.Value) != hex.EncodedLen(sha256.Size):
+			return newBadRequest("InvalidArgument", "x-amz-content-sha256 of a presigned request must be one SHA-256, or the value that is signed")
+		default:
+			r.authorization.PayloadHash = field.Value
+		}
 	}
 	return nil
 }
@@ -113,9 +135,13 @@ func (r *request) hasDigest() bool {
 	return r.authorization.PayloadHash != sigv4.UnsignedPayload || r.body.contentMD5 != "" || r.body.algorithm != nil
 }
 
-// readBody returns the decoded body in a new buffer, after verifying every digest of the request.
+// readBody returns the decoded body in a new buffer, after verifying every digest of the request,
+// and that the credential is still valid.
 func (r *request) readBody() ([]byte, error) {
 	data, err := r.readEncodedBody()
+	if err == nil {
+		err = r.getCredentialAccess().checkValidity()
+	}
 	if err != nil {
 		return nil, err
 	}

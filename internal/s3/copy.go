@@ -27,7 +27,8 @@ func parseCopySource(header string) (source copySource, err error) {
 	if hasVersion && version != "null" {
 		return source, newNotImplemented("copying a version")
 	}
-	path, err := url.PathUnescape(escaped)
+	// As in Amazon S3, a plus sign is a space here, unlike in a request's path.
+	path, err := url.QueryUnescape(escaped)
 	source.bucket, source.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.bucket == "" || source.key == "" {
 		return source, newBadRequest("InvalidArgument", "x-amz-copy-source must be a percent-encoded BUCKET/KEY")

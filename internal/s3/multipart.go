@@ -104,7 +104,7 @@ func (r *request) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, client.Object{Key: r.key, Content: body, Verify: body.verify})
+	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, r.authorizeObject(client.Object{Key: r.key, Content: body, Verify: body.verify}))
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (r *request) copyPart(header string, number int, algorithm *checksumAlgorit
 	if algorithm != nil {
 		addChecksum(&object, algorithm.newHash())
 	}
-	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, object)
+	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, r.authorizeObject(object))
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (r *request) putLargeObject(target client.Tile) error {
 		return err
 	}
 	source := client.Object{Key: target.Key, Content: body, Attributes: target.Attributes, Condition: target.Condition, Verify: body.verify}
-	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, source)
+	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(source))
 	if err != nil {
 		return err
 	}
@@ -137,19 +137,6 @@ func (r *request) sendContent(content *client.RangeReader, size int) error {
 	return err
 }
 
-// authorizedWriter fails once access has ended, since a large object can stream for hours.
-type authorizedWriter struct {
-	access archiveAccess
-	writer io.Writer
-}
-
-func (w authorizedWriter) Write(buffer []byte) (int, error) {
-	if err := w.access.checkValidity(); err != nil {
-		return 0, err
-	}
-	return w.writer.Write(buffer)
-}
-
 // contentWriter sends a body that may take longer than idleTimeout.
 type contentWriter struct{ connection *connection }
 
@@ -179,7 +166,8 @@ func (r *request) copyLargeObject(source copySource, info *client.Info, target c
 		return client.Info{}, err
 	}
 	defer content.Close()
-	return r.server.store.PutObject(r.connection.ctx, r.bucket, client.Object{Key: target.Key, Content: content, Attributes: target.Attributes, Condition: target.Condition})
+	object := client.Object{Key: target.Key, Content: content, Attributes: target.Attributes, Condition: target.Condition}
+	return r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(object))
 }
 
 // computeSourceChecksum returns source.algorithm's checksum of a large object.
@@ -190,7 +178,7 @@ func (r *request) computeSourceChecksum(source copySource, info *client.Info) ([
 	}
 	defer content.Close()
 	checksum := source.algorithm.newHash()
-	if _, err := io.Copy(checksum, content); err != nil {
+	if _, err := io.Copy(authorizedWriter{r.getCredentialAccess(), checksum}, content); err != nil {
 		return nil, fmt.Errorf("read the source: %w", err)
 	}
 	return checksum.Sum(nil), nil

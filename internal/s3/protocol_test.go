@@ -129,7 +129,7 @@ func TestCopy(t *testing.T) {
 		response := gateway.checkRequest("200", adminKey, "GET", target, "", "x-amz-checksum-mode: ENABLED")
 		return fmt.Sprint([]string{response.body, response.header.Get("x-amz-meta-a"), response.header.Get("x-amz-checksum-crc32")})
 	}
-	const source = "x-amz-copy-source: tiles/a&b+%20c"
+	const source = "x-amz-copy-source: tiles/a&b%2B%20c"
 	gateway.checkRequest("200", adminKey, "PUT", "/tiles/a&b+%20c", "abc", "x-amz-meta-a: 1", "x-amz-checksum-crc32: NSRBwg==")
 	gateway.checkRequest("412 PreconditionFailed", adminKey, "PUT", "/tiles/copy", "", source, "x-amz-copy-source-if-match: "+digitsETag)
 	gateway.checkRequest("404 NoSuchKey", adminKey, "PUT", "/tiles/copy", "", source+"x")

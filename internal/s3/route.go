@@ -81,12 +81,24 @@ var operations = []operation{
 	{serviceResource, http.MethodGet, "", []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, "", nil, (*request).listBuckets},
 }
 
+// subresources names every query parameter that selects an operation.
+var subresources = listSubresources()
+
+func listSubresources() (names []string) {
+	for _, candidate := range operations {
+		if candidate.subresource != "" {
+			names = append(names, candidate.subresource)
+		}
+	}
+	return names
+}
+
 const maxDocumentSize = 64 << 10
 
 func limitTo(size int64) func(*request) int64 { return func(*request) int64 { return size } }
 
-// route sets r.operation.
-func (r *request) route() error {
+// findOperation returns the operation that the request selects, or nil.
+func (r *request) findOperation() *operation {
 	resource := tileResource
 	if r.key == "" {
 		resource = bucketResource
@@ -94,15 +106,22 @@ func (r *request) route() error {
 	if r.Path == "/" && r.bucket == "" {
 		resource = serviceResource
 	}
-	if err := r.checkMultipartLevel(); err != nil {
-		return err
-	}
 	for index := range operations {
 		candidate := &operations[index]
 		if candidate.resource == resource && candidate.method == r.Method && (candidate.subresource == "" || r.Query.Has(candidate.subresource)) {
-			r.operation = candidate
-			return r.checkParameters()
+			return candidate
 		}
+	}
+	return nil
+}
+
+// route sets r.operation.
+func (r *request) route() error {
+	if err := r.checkMultipartLevel(); err != nil {
+		return err
+	}
+	if r.operation = r.findOperation(); r.operation != nil {
+		return r.checkParameters()
 	}
 	if r.Method == http.MethodPost {
 		return newNotImplemented("this POST operation")

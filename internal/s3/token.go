@@ -91,7 +91,9 @@ func (r *request) authenticateToken(text string) error {
 	if err := r.checkExpiry(token.ExpiresAt); err != nil {
 		return err
 	}
-	if r.bucket != token.Bucket || !r.isArchiveRead() && (!r.isRead() || r.key == "" || r.Query.Has(uploadIDParameter) || !tile.Scope(token.Prefix).Contains(r.key)) {
+	selected := r.findOperation()
+	isTileRead := selected != nil && selected.handle == nil
+	if r.bucket != token.Bucket || !r.isArchiveRead() && (!isTileRead || !tile.Scope(token.Prefix).Contains(r.key)) {
 		return newTokenError("permits only reads of the tiles under its prefix")
 	}
 	for _, parameter := range r.Query {

@@ -72,6 +72,8 @@ type Request struct {
 	Headers Fields
 	// HostBucket is the bucket that the host name addresses, if any. Only Version 2 uses it.
 	HostBucket string
+	// Subresources names every query parameter that selects an operation on the server. Only Version 2 uses it.
+	Subresources []string
 }
 
 // AppendEscapedPath appends path with all but slashes and unreserved characters percent-encoded.

@@ -11,10 +11,9 @@ import (
 	"time"
 )
 
-// version2Subresources lists, in order, the query parameters that a Version 2 signature covers.
-// It must contain every parameter that selects an operation on the server.
+// version2Subresources lists, besides Request.Subresources, the query parameters that a Version 2 signature covers.
 var version2Subresources = []string{
-	"acl", "cors", "delete", "extract", "lifecycle", "location", "partNumber", "policy",
+	"acl", "cors", "delete", "lifecycle", "location", "partNumber", "policy",
 	"response-cache-control", "response-content-disposition", "response-content-encoding",
 	"response-content-language", "response-content-type", "response-expires",
 	"tagging", "uploadId", "uploads", "versionId", "versioning", "versions",
@@ -56,7 +55,9 @@ func signVersion2(request *Request, secretKey string) []byte {
 	}
 	text = AppendEscapedPath(text, request.Path)
 	separator := "?"
-	for _, name := range version2Subresources {
+	names := slices.Concat(version2Subresources, request.Subresources)
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		if value, isPresent := request.Query.Lookup(name); isPresent {
 			text = appendStrings(text, separator, name)
 			if value != "" {
