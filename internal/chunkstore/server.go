@@ -118,8 +118,8 @@ func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
-	// The chunk is about to be replaced, and its leader may fail before it is freed.
-	if cause == device.CauseRebalance || cause == device.CauseLeveling {
+	// The chunk may be about to be replaced, and its leader may leave it to the orphan sweep.
+	if cause == device.CauseRepair || cause == device.CauseRebalance || cause == device.CauseLeveling {
 		s.orphans.enqueue(id)
 	}
 	return s.readVerified(id, priority, cause)

@@ -27,6 +27,13 @@ type Written struct {
 	MayHoldTiles bool
 }
 
+// ChunkCopy is a stored chunk of a segment that its layout does not refer to.
+type ChunkCopy struct {
+	Position int
+	Node     clustermap.NodeID
+	Write    chunkstore.WriteID
+}
+
 // TileRead is one tile of a read, which sets Data or Err.
 type TileRead struct {
 	// Key is needed only for the reads of clients, which it classifies.
@@ -83,8 +90,8 @@ type Store interface {
 	ReadBackground(reads []TileRead, cause device.Cause)
 	// Rebuild stores new copies of the chunks at positions, under write, on nodes that hold no
 	// other chunk of the segment. If there are too few such nodes it rebuilds as many as it can,
-	// and returns ErrTooFewNodes if that is none.
-	Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause) (Written, error)
+	// and returns ErrTooFewNodes if that is none. It reads copies in place of the chunks of layout.
+	Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause, copies ...ChunkCopy) (Written, error)
 	// Move stores new copies of chunks on the nodes of moves, under write: all, or after an error none.
 	Move(layout *segment.Layout, moves []ChunkMove, write chunkstore.WriteID, cause device.Cause) (Written, error)
 	// GetGroups returns the placement groups of the present nodes. With device.CauseRebalance, ChooseGeometry

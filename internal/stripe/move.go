@@ -28,9 +28,14 @@ func (s *store) Move(layout *segment.Layout, moves []ChunkMove, write chunkstore
 }
 
 // copyChunks reads or decodes the chunks of writes, and stores them. Layout is nil if the reads fail.
-func (s *store) copyChunks(layout *segment.Layout, writes []chunkWrite, spares *placement, write chunkstore.WriteID, cause device.Cause) (Written, error) {
+func (s *store) copyChunks(layout *segment.Layout, writes []chunkWrite, spares *placement, write chunkstore.WriteID, cause device.Cause, copies ...ChunkCopy) (Written, error) {
+	source := *layout
+	source.Chunks = slices.Clone(layout.Chunks)
+	for _, stored := range copies {
+		source.Chunks[stored.Position].Node, source.Chunks[stored.Position].Write = stored.Node, stored.Write
+	}
 	request := fetchRequest{
-		layout: layout, length: layout.ChunkDataSize, isVerified: true, priority: chunkstore.PriorityBackground, cause: cause,
+		layout: &source, length: layout.ChunkDataSize, isVerified: true, priority: chunkstore.PriorityBackground, cause: cause,
 		sourceInterval: s.pacer.getSourceInterval(layout.ChunkDataSize),
 	}
 	for _, write := range writes {

@@ -133,7 +133,7 @@ func (s *store) freeChunk(node *clustermap.Node, id chunkstore.ChunkID) {
 	s.health.recordResult(node.ID, s.Chunks.Abandon(node.Address, []chunkstore.ChunkID{id}))
 }
 
-func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause) (Written, error) {
+func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause, copies ...ChunkCopy) (Written, error) {
 	positions = slices.Compact(slices.Sorted(slices.Values(positions)))
 	if len(positions) == 0 || positions[0] < 0 || positions[len(positions)-1] >= layout.GetWidth() {
 		return Written{}, fmt.Errorf("positions %v are invalid for a stripe of %d chunks", positions, layout.GetWidth())
@@ -143,7 +143,7 @@ func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstor
 	if len(writes) == 0 {
 		return Written{}, ErrTooFewNodes
 	}
-	written, err := s.copyChunks(layout, writes, placement, write, cause)
+	written, err := s.copyChunks(layout, writes, placement, write, cause, copies...)
 	if len(written.StorageEpochs) == 0 {
 		return Written{}, err
 	}

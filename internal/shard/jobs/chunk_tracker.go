@@ -19,12 +19,22 @@ type chunkTracker struct {
 	presence map[chunkstore.SegmentID][]chunkPresence
 	// unsalvageableBytes is the live bytes that a broken segment had when a tile was last found on its lost chunks.
 	unsalvageableBytes map[chunkstore.SegmentID]int
+	// unreferencedCopies has the intact chunks that orphan sweeps have found at positions whose chunk is not confirmed.
+	unreferencedCopies map[chunkstore.SegmentID][]stripe.ChunkCopy
+}
+
+func newChunkTracker(e *environment) *chunkTracker {
+	return &chunkTracker{
+		environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}, unsalvageableBytes: map[chunkstore.SegmentID]int{},
+		unreferencedCopies: map[chunkstore.SegmentID][]stripe.ChunkCopy{},
+	}
 }
 
 // forgetSegment needs the runner's lock.
 func (c *chunkTracker) forgetSegment(id chunkstore.SegmentID) {
 	delete(c.presence, id)
 	delete(c.unsalvageableBytes, id)
+	delete(c.unreferencedCopies, id)
 }
 
 // chunkPresence is a node's answer about one chunk. It holds until the node's storage epoch changes.

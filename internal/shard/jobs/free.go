@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -123,7 +122,7 @@ const (
 	chunkUndecided = iota
 	chunkReferenced
 	chunkOrphaned
-	// chunkReplaced is an orphan that another shard's layout may still name. It is never sent.
+	// chunkReplaced is an unreferenced chunk of a live segment. It is never sent.
 	chunkReplaced
 )
 
@@ -134,25 +133,23 @@ func (v chunkVerdicts) Encode() [][]byte { return [][]byte{v} }
 // applied can never commit, so the answer stays true even if this leader has been deposed.
 func (r *Reclaimer) FindOrphans(query *OrphanQuery) (codec.Encodable, error) {
 	verdicts, clusterMap := make(chunkVerdicts, len(query.ids)), r.term.Maps.GetMap()
+	successors := make([]locatedChunk, len(query.ids))
 	err := r.term.ReadConfirmed(func() error {
 		r.runner.lockShared()
 		defer r.runner.unlockShared()
 		for index, id := range query.ids {
-			verdicts[index] = r.classifyChunk(id, query.node, clusterMap)
+			if verdicts[index] = r.classifyChunk(id, query.node, clusterMap); verdicts[index] == chunkReplaced {
+				layout := r.state.FindSegment(id.Segment).Layout
+				successors[index] = locatedChunk{layout.Chunks[id.Position].Node, layout.GetChunkID(int(id.Position))}
+			}
 		}
 		return nil
 	})
-	var replaced []chunkstore.SegmentID
-	for index, verdict := range verdicts {
-		if verdict == chunkReplaced {
-			replaced = append(replaced, query.ids[index].Segment)
-		}
+	if err != nil {
+		return nil, err
 	}
-	final := byte(chunkOrphaned)
-	if err == nil && clusterMap.HasLevel(clustermap.Level2) && r.publishLayouts(replaced) != nil {
-		final = chunkUndecided
-	}
-	return chunkVerdicts(bytes.ReplaceAll(verdicts, []byte{chunkReplaced}, []byte{final})), err
+	r.resolveReplacedChunks(query, verdicts, successors, clusterMap)
+	return verdicts, nil
 }
 
 // classifyChunk needs the runner's lock.
@@ -169,12 +166,17 @@ func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, node clustermap.NodeID,
 		return chunkUndecided
 	case isReferenced:
 		return chunkReferenced
-	case !clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) || r.Checkpointer.isOrphanKept(id):
-		return chunkUndecided
 	case isLive:
 		return chunkReplaced
+	case !r.mayFreeOrphan(id, clusterMap):
+		return chunkUndecided
 	}
 	return chunkOrphaned
+}
+
+// mayFreeOrphan reports that no recovery needs an unreferenced chunk. It needs the runner's lock.
+func (r *Reclaimer) mayFreeOrphan(id chunkstore.ChunkID, clusterMap *clustermap.Map) bool {
+	return clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id)
 }
 
 // QueryOrphans asks the leader of shard which of a node's chunks are orphans.

@@ -74,7 +74,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks()}
 	e.catalogSweeper = catalog.NewSweeper(registry, term.Now())
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
-	e.chunks = &chunkTracker{environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}, unsalvageableBytes: map[chunkstore.SegmentID]int{}}
+	e.chunks = newChunkTracker(e)
 	e.relocator, e.Checkpointer = &relocator{e}, &Checkpointer{environment: e}
 	j := &Set{environment: e, repairer: &repairer{e}}
 	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer}

@@ -212,9 +212,8 @@ func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clusterma
 	return r.relocator.rewriteSegments(rewritten, device.CauseRebalance)
 }
 
-// moveChunks frees the old chunks only once every shard that reads them has committed the new ones.
 func (r *Rebalancer) moveChunks(layout *segment.Layout, step rebalanceStep, isLeveling bool) error {
-	replaced, err := r.repairer.replaceChunks(layout, func(write chunkstore.WriteID) (stripe.Written, state.Operation, error) {
+	return r.repairer.replaceChunks(layout, func(write chunkstore.WriteID) (stripe.Written, state.Operation, error) {
 		if !isLeveling {
 			written, err := r.term.Stripes.Move(layout, step.moves, write, device.CauseRebalance)
 			return written, &state.ReplaceChunksOperation{Layout: written.Layout}, err
@@ -225,12 +224,4 @@ func (r *Rebalancer) moveChunks(layout *segment.Layout, step rebalanceStep, isLe
 		}
 		return written, &state.MoveChunksOperation{Layout: written.Layout}, err
 	})
-	if err != nil {
-		return err
-	}
-	// Otherwise the nodes of the old chunks ask about them, and FindOrphans tries again.
-	if r.publishLayouts([]chunkstore.SegmentID{layout.ID}) == nil {
-		r.chunks.freeChunks(replaced)
-	}
-	return nil
 }

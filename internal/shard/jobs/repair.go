@@ -30,6 +30,8 @@ type repairer struct{ *environment }
 type repairTask struct {
 	holder    *state.Segment
 	positions []int
+	// copies are read in place of the layout's chunks.
+	copies []stripe.ChunkCopy
 	// margin is how many more chunks the segment can lose.
 	margin     int
 	isDraining bool
@@ -69,12 +71,17 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 				found.positions = append(found.positions, position)
 			}
 		})
+		found.copies = r.chunks.listUsableCopies(holder.Layout, clusterMap)
+		isReadable := found.margin+len(found.copies) >= 0
 		if holder.OwnerShard != 0 && (len(found.positions) > 0 || found.margin < holder.Layout.ParityCount) {
 			referenced = append(referenced, holder)
-		} else if len(found.positions) > 0 && found.margin >= 0 {
+		} else if len(found.positions) > 0 && isReadable {
 			repairs = append(repairs, found)
 		}
-		if len(found.positions) > holder.Layout.ParityCount && found.margin < 0 && checkpoint.IsPart(holder.Layout.ID) {
+		if isReadable {
+			continue
+		}
+		if len(found.positions) > holder.Layout.ParityCount && checkpoint.IsPart(holder.Layout.ID) {
 			r.Checkpointer.requestBase(holder.Layout.ID)
 		} else if len(lostPositions) > holder.Layout.ParityCount {
 			r.scheduleSalvage(holder, lostPositions)
@@ -115,6 +122,10 @@ func (r *repairer) startRepair(repairs []repairTask) {
 		}
 		return cmp.Or(failures...)
 	}, finish: func(error) {
+		for _, record := range records {
+			// The next orphan sweep reports the copies that are still needed.
+			delete(r.chunks.unreferencedCopies, record.Layout.ID)
+		}
 		r.node.repairCount.Add(-1)
 		r.scheduleRepair(r.term.Maps.GetMap())
 	}})
@@ -125,7 +136,10 @@ func (r *repairer) repairSegment(record state.SegmentRecord, found repairTask) e
 	if found.isDraining {
 		cause = device.CauseRebalance
 	}
-	err := r.rebuildChunks(record.Layout, found.positions, cause)
+	err := r.replaceChunks(record.Layout, func(write chunkstore.WriteID) (stripe.Written, state.Operation, error) {
+		written, err := r.term.Stripes.Rebuild(record.Layout, found.positions, write, cause, found.copies...)
+		return written, &state.ReplaceChunksOperation{Layout: written.Layout}, err
+	})
 	if errors.Is(err, stripe.ErrTooFewNodes) && r.isWiderThanCluster(record.Layout) && r.relocator.getLiveBytes(record.Layout) > 0 {
 		return r.narrowSegment(record, cause)
 	}
@@ -151,8 +165,27 @@ func (r *repairer) narrowSegment(record state.SegmentRecord, cause device.Cause)
 	return r.relocator.rewriteSegments([]state.SegmentRecord{record}, cause)
 }
 
-// replaceChunks commits the operation that store returns with its new chunks, and returns the old ones.
-func (r *repairer) replaceChunks(layout *segment.Layout, store func(chunkstore.WriteID) (stripe.Written, state.Operation, error)) (chunksByNode, error) {
+// chunkWriter stores new chunks under write, and returns the operation that puts them into the layout.
+type chunkWriter func(write chunkstore.WriteID) (stripe.Written, state.Operation, error)
+
+// replaceChunks commits the chunks that store writes, and frees those that they replace.
+func (r *repairer) replaceChunks(layout *segment.Layout, store chunkWriter) error {
+	committed, err := r.commitChunks(layout, store)
+	if err != nil {
+		return err
+	}
+	replaced := chunksByNode{}
+	for position, chunk := range layout.Chunks {
+		if committed.Chunks[position] != chunk {
+			replaced[chunk.Node] = append(replaced[chunk.Node], layout.GetChunkID(position))
+		}
+	}
+	r.freeReplacedChunks(layout.ID, replaced)
+	return nil
+}
+
+// commitChunks returns the successor of layout.
+func (r *repairer) commitChunks(layout *segment.Layout, store chunkWriter) (*segment.Layout, error) {
 	size := int64(layout.GetStoredBytes())
 	r.term.BackgroundMemory.Acquire(context.Background(), size, sched.Forever)
 	defer r.term.BackgroundMemory.Release(size)
@@ -166,29 +199,5 @@ func (r *repairer) replaceChunks(layout *segment.Layout, store func(chunkstore.W
 		return nil, err
 	}
 	r.chunks.recordPresence(written, write)
-	replaced := chunksByNode{}
-	for position, chunk := range layout.Chunks {
-		if written.Layout.Chunks[position] != chunk {
-			replaced[chunk.Node] = append(replaced[chunk.Node], layout.GetChunkID(position))
-		}
-	}
-	return replaced, nil
-}
-
-func (r *repairer) rebuildChunks(layout *segment.Layout, positions []int, cause device.Cause) error {
-	replaced, err := r.replaceChunks(layout, func(write chunkstore.WriteID) (stripe.Written, state.Operation, error) {
-		written, err := r.term.Stripes.Rebuild(layout, positions, write, cause)
-		return written, &state.ReplaceChunksOperation{Layout: written.Layout}, err
-	})
-	if err != nil {
-		return err
-	}
-	r.chunks.callNodes(replaced, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
-		// Referencing shards follow the layouts of a draining node's chunks anyway.
-		if node.IsDraining {
-			return r.term.Chunks.Free(node.Address, ids)
-		}
-		return r.term.Chunks.Revoke(node.Address, ids)
-	})
-	return nil
+	return written.Layout, nil
 }
