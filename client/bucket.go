@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,40 +69,6 @@ func (c *Client) CreateBucket(ctx context.Context, name string) error {
 	return c.changeBucket(ctx, protocol.BucketRequest{Action: protocol.BucketCreate, Name: name})
 }
 
-// DeleteBucket deletes an empty bucket, and aborts its uploads. A concurrent put either fails with
-// ErrNoSuchBucket, or makes DeleteBucket fail with ErrBucketNotEmpty. It needs a leader in every shard.
-func (c *Client) DeleteBucket(ctx context.Context, name string) error {
-	// Puts wait while the bucket is closed, so a bucket in use is not closed at all.
-	if err := c.checkBucketEmpty(ctx, name); err != nil {
-		return err
-	}
-	if err := c.abortUploads(ctx, name, "", selectAllKeys); err != nil {
-		return err
-	}
-	closed, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketClose, Name: name})
-	if errors.Is(err, ErrUnknownOutcome) {
-		return cmp.Or(ctx.Err(), newRefusal(ErrUnavailable, "close the bucket: "+err.Error()))
-	} else if err != nil {
-		return err
-	}
-	request := protocol.BucketRequest{Action: protocol.BucketDelete, Name: name, ClosedVersion: closed.Buckets[name].ClosedVersion}
-	err = c.fenceShards(ctx, closed, protocol.MethodFenceBucket, protocol.FenceBucketRequest{Bucket: name, MapVersion: request.ClosedVersion})
-	if err == nil {
-		err = c.checkBucketEmpty(ctx, name)
-	}
-	if err == nil {
-		err = c.abortUploads(ctx, name, "", selectAllKeys)
-	}
-	if err == nil {
-		err = c.changeBucket(ctx, request)
-	}
-	if err != nil {
-		request.Action = protocol.BucketReopen
-		_ = c.changeBucket(context.WithoutCancel(ctx), request) // The control group reopens it after a timeout.
-	}
-	return err
-}
-
 // fenceShards sends fence to every shard of clusterMap.
 func (c *Client) fenceShards(ctx context.Context, clusterMap *clustermap.Map, method rpc.Method, fence protocol.FenceBucketRequest) error {
 	return c.runRequests(len(clusterMap.Shards), func(index int) error {
@@ -112,19 +77,14 @@ func (c *Client) fenceShards(ctx context.Context, clusterMap *clustermap.Map, me
 	})
 }
 
-func (c *Client) checkBucketEmpty(ctx context.Context, name string) error {
-	page, err := c.List(ctx, name, ListOptions{Limit: 1})
-	if err == nil && len(page.Tiles) > 0 {
-		return fmt.Errorf("%w: %q", ErrBucketNotEmpty, name)
-	}
-	return err
-}
-
 // SetBucketLifecycle replaces the bucket's lifecycle rules.
 func (c *Client) SetBucketLifecycle(ctx context.Context, name string, rules []LifecycleRule) error {
 	for _, rule := range rules {
-		if !utf8.ValidString(rule.Prefix) {
+		switch {
+		case !utf8.ValidString(rule.Prefix):
 			return fmt.Errorf("%w: the prefix %q is not valid UTF-8", ErrInvalid, rule.Prefix)
+		case rule.Age < 0, rule.Age > 0 && !rule.Date.IsZero():
+			return fmt.Errorf("%w: the rule for the prefix %q must have either a positive Age or a Date", ErrInvalid, rule.Prefix)
 		}
 	}
 	return c.changeBucket(ctx, protocol.BucketRequest{Action: protocol.BucketSetLifecycle, Name: name, Lifecycle: rules})
@@ -149,20 +109,52 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 		return nil, err
 	}
 	request.ID, request.OmitsOtherBuckets = router.NewRequestID(c.scheduler), true
-	response, isAmbiguous, err := c.control.call(ctx, protocol.MethodChangeBucket, request, true)
+	response, err := c.sendFencedChange(ctx, request)
 	switch {
-	case isAmbiguous && ctx.Err() != nil:
-		return nil, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())
-	case isAmbiguous:
-		return nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
 	case err != nil:
-		return nil, convertError(err)
+		return nil, err
 	case response.Outcome == protocol.OutcomeConditionFailed && request.Action == protocol.BucketCreate:
 		return nil, fmt.Errorf("%w: %q", ErrBucketExists, request.Name)
 	case response.Outcome == protocol.OutcomeConditionFailed:
-		return nil, newRefusal(ErrUnavailable, fmt.Sprintf("bucket %q was reopened during its deletion", request.Name))
+		return nil, newReopenedError(request.Name)
 	case response.Outcome == protocol.OutcomeNotFound:
 		return nil, newNoSuchBucketError(request.Name)
 	}
 	return response.Map, nil
+}
+
+// sendFencedChange sends request with one fence after another, until one is not stale.
+func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRequest) (protocol.MapResponse, error) {
+	// Another node may reach the control group while this one does not.
+	query := protocol.GetMapRequest{KnownVersion: c.maps.GetMap().Version, IsLinearizable: true, AcceptsBucketPages: true}
+	response, _, err := c.control.call(ctx, protocol.MethodGetMap, query, true)
+	if err != nil {
+		return response, convertError(err)
+	}
+	version := query.KnownVersion
+	for deadline := c.scheduler.Now() + c.timeout; ; {
+		if response.Map != nil {
+			version = response.Map.Version
+		}
+		fence, err := c.router.GetMapFence(ctx, version, c.timeout)
+		if err != nil {
+			return response, convertError(err)
+		}
+		if fence <= request.Fence || c.scheduler.Now() >= deadline {
+			return response, newRefusal(ErrOverloaded, fmt.Sprintf("bucket %q has changed since the request was signed or sent", request.Name))
+		}
+		request.Fence = fence
+		var isAmbiguous bool
+		response, isAmbiguous, err = c.control.call(ctx, protocol.MethodChangeBucket, request, true)
+		switch {
+		case isAmbiguous && ctx.Err() != nil:
+			return response, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())
+		case isAmbiguous:
+			return response, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+		case err != nil || !response.IsFenceStale:
+			return response, convertError(err)
+		case response.Map.Version-version > protocol.RememberedChangeCount:
+			return response, fmt.Errorf("%w: the control group has no record of the request", ErrUnknownOutcome)
+		}
+	}
 }

@@ -105,14 +105,11 @@ func (c *Client) SweepUploads(ctx context.Context, bucket string, now time.Time)
 		age := now.Sub(record.ModifiedAt)
 		// A wrong clock can date a record in the future, where it would not expire.
 		if age < -streamRenewInterval {
-			c.renewUpload(ctx, upload, record.Attributes)
+			_ = c.renewUpload(ctx, upload, record.Attributes) // The next sweep repeats it.
 		}
 		return age > multipartTimeout || age > streamTimeout && getUploadKind(upload.id) == uploadKindStream
 	})
 }
-
-// selectAllKeys is the isSelected of abortUploads for a whole prefix.
-func selectAllKeys(string) bool { return true }
 
 // abortUploads closes the uploads to the selected keys under prefix, and frees all pieces under prefix
 // that nothing refers to.

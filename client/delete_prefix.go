@@ -26,6 +26,10 @@ func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifi
 	if err := validatePrefix(bucket, prefix); err != nil {
 		return 0, err
 	}
+	if !modifiedBefore.IsZero() && isBeforeAllTiles(modifiedBefore) {
+		_, err := c.getMapWithBucket(ctx, bucket)
+		return 0, err
+	}
 	deletion := c.newPrefixDelete(bucket, prefix, modifiedBefore)
 	for cursor := (protocol.Cursor{HasMore: true}); cursor.HasMore && err == nil; {
 		var groups []*localityGroup
@@ -35,6 +39,9 @@ func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifi
 	}
 	return int(deletion.deletedCount.Load()), err
 }
+
+// isBeforeAllTiles reports whether no tile can have been modified before cutoff. A request cannot express such a time.
+func isBeforeAllTiles(cutoff time.Time) bool { return !cutoff.After(time.Unix(0, 0)) }
 
 // prefixDelete is the requests of one DeletePrefix, or of one round of an Expirer.
 type prefixDelete struct {

@@ -53,6 +53,9 @@ func (c *Client) NewExpirer(bucket, prefix string) *Expirer {
 // RunRound deletes the tiles that were modified before cutoff. now must not be after the cluster time.
 // A shard that fails delays no other one, and only it is visited again by the next round.
 func (e *Expirer) RunRound(ctx context.Context, cutoff, now time.Time) (deletedCount int, err error) {
+	if isBeforeAllTiles(cutoff) {
+		return 0, nil
+	}
 	isOutdated := e.round == nil && now.Sub(e.resetAt) >= e.client.maps.GetMap().Settings.ReclaimTime
 	if e.ages == nil || now.Before(e.lastRunAt) || isOutdated {
 		e.ages, e.round = map[clustermap.ShardID]*shardAges{}, nil

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,25 +90,39 @@ func validateLegalHolds(bucket string, holds []LegalHold) error {
 
 // ListLegalHolds returns the holds on any key that starts with prefix, in order. An empty bucket means all buckets.
 func (c *Client) ListLegalHolds(ctx context.Context, bucket, prefix string) ([]LegalHold, error) {
-	if bucket != "" {
-		if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
+	return c.fetchLegalHolds(ctx, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix)})
+}
+
+func (c *Client) fetchLegalHolds(ctx context.Context, request protocol.ListLegalHoldsRequest) ([]LegalHold, error) {
+	if request.Bucket != "" {
+		if _, err := c.getMapWithBucket(ctx, request.Bucket); err != nil {
 			return nil, err
 		}
 	}
 	if isLevel2, err := c.refreshLevel(ctx); err != nil || !isLevel2 {
 		return nil, err
 	}
-	response, _, err := c.control.call(ctx, protocol.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix)}, true)
+	response, _, err := c.control.call(ctx, protocol.MethodListLegalHolds, request, true)
 	return response.LegalHolds, convertError(err)
 }
 
-// checkNotHeld returns ErrLegalHold if a hold overlaps the keys that selection would hold.
+// CheckDeletable returns ErrLegalHold if a hold overlaps the keys that selection would hold. It needs the verb delete or admin.
+func (c *Client) CheckDeletable(ctx context.Context, selection LegalHold) error {
+	holds, err := c.fetchLegalHolds(ctx, protocol.ListLegalHoldsRequest{Bucket: selection.Bucket, Prefix: []byte(selection.Prefix), IsForDelete: true})
+	return cmp.Or(err, checkNoOverlap(holds, selection))
+}
+
+// checkNotHeld is CheckDeletable, but needs the verb admin.
 func (c *Client) checkNotHeld(ctx context.Context, selection LegalHold) error {
 	holds, err := c.ListLegalHolds(ctx, selection.Bucket, selection.Prefix)
+	return cmp.Or(err, checkNoOverlap(holds, selection))
+}
+
+func checkNoOverlap(holds []LegalHold, selection LegalHold) error {
 	for _, hold := range holds {
 		if hold.Overlaps(selection.Expand()) {
 			return convertError(protocol.NewLegalHoldError(&hold))
 		}
 	}
-	return err
+	return nil
 }

@@ -12,7 +12,7 @@ import (
 	"stripeseal/internal/tile"
 )
 
-// multipartRenewInterval is the age of an upload's record from which a part renews it.
+// multipartRenewInterval is the longest time between the renewal of an upload's record and the end of a part.
 const multipartRenewInterval = time.Hour
 
 // MultipartUpload describes an open multipart upload.
@@ -32,7 +32,8 @@ type Part struct {
 	// Checksum is the Attributes.Checksum with which the part was uploaded.
 	Checksum []byte
 
-	group string
+	upload uploadRef
+	group  string
 }
 
 // CreateUpload opens a multipart upload, and returns its ID. It expires 7 days after its last part.
@@ -71,8 +72,8 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	if err != nil {
 		return Part{}, err
 	}
-	if c.scheduler.WallTime().Sub(record.ModifiedAt).Abs() > multipartRenewInterval {
-		c.renewUpload(ctx, upload, record.Attributes)
+	if err := c.renewUpload(ctx, upload, record.Attributes); err != nil {
+		return Part{}, err
 	}
 	written, digest, err := c.writePieces(ctx, upload, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
 	var attributes Attributes
@@ -105,7 +106,7 @@ func decodePart(upload uploadRef, record *Info) (Part, error) {
 	if err != nil {
 		return Part{}, newMalformedRecordError("part record")
 	}
-	return Part{number, extents[0].size, record.MD5, record.ModifiedAt, record.Attributes.Checksum, extents[0].group}, nil
+	return Part{number, extents[0].size, record.MD5, record.ModifiedAt, record.Attributes.Checksum, upload, extents[0].group}, nil
 }
 
 // ListParts returns the first limit parts of an open upload whose numbers are above startAfter.
@@ -143,7 +144,7 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 	if err != nil {
 		return Info{}, err
 	}
-	extents, digest, err := combineParts(parts)
+	extents, digest, err := combineParts(upload, parts)
 	if err != nil {
 		return Info{}, err
 	}
@@ -166,12 +167,12 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 }
 
 // combineParts validates parts, and returns their extents and the MD5 of their MD5s.
-func combineParts(parts []Part) (extents []extent, digest [md5.Size]byte, err error) {
+func combineParts(upload uploadRef, parts []Part) (extents []extent, digest [md5.Size]byte, err error) {
 	var digests []byte
 	for index, part := range parts {
 		switch {
-		case part.group == "" || index > 0 && part.Number <= parts[index-1].Number:
-			return nil, digest, fmt.Errorf("%w: part %d is not from this client, or not in ascending order", ErrInvalid, part.Number)
+		case part.group == "" || part.upload != upload || index > 0 && part.Number <= parts[index-1].Number:
+			return nil, digest, fmt.Errorf("%w: part %d is not from this upload, or not in ascending order", ErrInvalid, part.Number)
 		case part.Size < MinPartSize && index < len(parts)-1:
 			return nil, digest, fmt.Errorf("%w: %w: part %d has %d bytes, and only the last may have under %d", ErrInvalid, ErrPartTooSmall, part.Number, part.Size, MinPartSize)
 		}
@@ -203,13 +204,27 @@ func (c *Client) readSmallPart(ctx context.Context, upload uploadRef, part exten
 	return piece.Data, piece.Err
 }
 
-// AbortUpload closes an open upload. Its parts are freed in the background.
+// AbortUpload closes an open upload. Its parts are freed in the background. It returns ErrNoSuchUpload if a
+// concurrent completion has succeeded, provided that the credential may read and delete the key.
 func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
 	upload, _, err := c.findMultipart(ctx, bucket, key, uploadID)
 	if err != nil {
 		return err
 	}
-	return c.closeUpload(ctx, upload)
+	if err := c.Delete(ctx, upload.getRecordBucket(), upload.getRecordKey()); err != nil {
+		return err
+	}
+	var object *manifest
+	if err = c.fenceCommits(detachContext(ctx), upload); err == nil {
+		object, err = c.findObject(ctx, upload)
+	}
+	switch {
+	case object != nil:
+		return ErrNoSuchUpload
+	case err != nil && !errors.Is(err, ErrDenied):
+		return fmt.Errorf("%w: the upload is closed, but a concurrent completion may have succeeded: %s", ErrUnknownOutcome, err.Error())
+	}
+	return nil
 }
 
 // ListUploadsOptions selects open multipart uploads. Prefix, Delimiter and Limit are as in ListOptions.

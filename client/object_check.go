@@ -3,9 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 	"strings"
 
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
 )
 
@@ -18,7 +19,7 @@ func (c *Collector) FindMissingPieces(ctx context.Context, object tile.RoutingKe
 		return "", ignoreNotFound(err)
 	}
 	upload := uploadRef{bucket, key, info.manifest.uploadID}
-	if err := c.client.checkPieces(ctx, upload, info.manifest); !errors.Is(err, ErrChanged) {
+	if err := c.client.checkPieces(ctx, upload, info.manifest); !errors.Is(err, ErrChanged) && !errors.Is(err, ErrPartLost) {
 		return "", err
 	}
 	// The pieces of an object that has just been replaced are gone too.
@@ -36,8 +37,7 @@ func ignoreNotFound(err error) error {
 	return err
 }
 
-// checkPieces returns ErrChanged if the table, the first piece in key order or the last is missing. The table is
-// written after all pieces, and they are deleted in key order.
+// checkPieces returns ErrChanged if a page of the table is missing, and otherwise the result of checkExtents.
 func (c *Client) checkPieces(ctx context.Context, upload uploadRef, object *manifest) error {
 	var extents []extent
 	for index := range object.pageEnds {
@@ -45,16 +45,32 @@ func (c *Client) checkPieces(ctx context.Context, upload uploadRef, object *mani
 		if err != nil {
 			return err
 		}
-		extents = append(extents, slices.DeleteFunc(page, func(part extent) bool { return part.size == 0 })...)
+		extents = append(extents, page...)
 	}
-	if len(extents) == 0 {
-		return nil
+	return c.checkExtents(ctx, upload, extents)
+}
+
+// checkExtents returns ErrPartLost unless every piece of extents is stored, and not marked as lost.
+func (c *Client) checkExtents(ctx context.Context, upload uploadRef, extents []extent) error {
+	storedSizes := map[string]int{}
+	options := ListOptions{Prefix: upload.getDirectory(), Limit: protocol.MaxScanCount - 1}
+	for hasMore := true; hasMore; {
+		items, err := c.listItems(ctx, upload.getPieceBucket(), options, true)
+		if err != nil {
+			return err
+		}
+		for index := range items {
+			item := &items[index]
+			if group, _, _ := strings.Cut(item.Key[len(options.Prefix):], groupEnd); !item.IsLost() {
+				storedSizes[group] += item.Info.Size
+			}
+			options.StartAfter = item.Key
+		}
+		hasMore = len(items) > options.Limit
 	}
-	slices.SortFunc(extents, func(a, b extent) int { return strings.Compare(a.group, b.group) })
-	last := extents[len(extents)-1]
-	for _, key := range [...]string{upload.getPieceKey(extents[0].group, 0), upload.getPieceKey(last.group, (last.size-1)/object.pieceSize)} {
-		if _, err := c.Head(ctx, upload.getPieceBucket(), key); err != nil {
-			return convertPieceError(err)
+	for index, part := range extents {
+		if storedSizes[part.group] != part.size {
+			return fmt.Errorf("%w: %w: the part at position %d has %d of its %d bytes", ErrInvalid, ErrPartLost, index+1, storedSizes[part.group], part.size)
 		}
 	}
 	return nil

@@ -77,7 +77,7 @@ func TestRangeReadOutlastsAnOverloadInMidStream(t *testing.T) {
 
 func TestPartsBeyondTheLargestObjectAreRefused(t *testing.T) {
 	parts := []Part{{Number: 1, Size: MaxObjectSize, group: "a"}, {Number: 2, Size: 1, group: "b"}}
-	if _, _, err := combineParts(parts); !errors.Is(err, ErrTooLarge) {
+	if _, _, err := combineParts(uploadRef{}, parts); !errors.Is(err, ErrTooLarge) {
 		t.Fatalf("error = %v, expected ErrTooLarge", err)
 	}
 }

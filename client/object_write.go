@@ -72,7 +72,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	var finished sched.Event
 	c.scheduler.Go(func() {
 		for !finished.Wait(context.Background(), c.scheduler, streamRenewInterval) {
-			c.renewUpload(context.Background(), upload, Attributes{})
+			_ = c.renewUpload(context.Background(), upload, Attributes{}) // The next renewal makes up for a failure.
 		}
 	})
 	info, err := c.streamObject(ctx, upload, &source, content, first)
@@ -80,6 +80,9 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	_ = c.closeUpload(context.WithoutCancel(ctx), upload) // The record expires if this fails.
 	if errors.Is(err, ErrNoSuchUpload) {
 		return Info{}, newRefusal(ErrUnavailable, "a purge, a bucket deletion or a timeout has aborted the upload")
+	}
+	if errors.Is(err, ErrPartLost) {
+		return Info{}, newRefusal(ErrUnavailable, "a purge or a forced recovery has removed content of the upload")
 	}
 	return info, err
 }
@@ -243,14 +246,27 @@ func (c *Client) tryInternalWrite(ctx context.Context, bucket string, method rpc
 	return failed, err
 }
 
-// repeatInternalWrite retries the tiles that have failed with err, since a whole upload would fail with
-// them. No object refers to them yet, so an unknown outcome becomes a refusal.
+// repeatInternalWrite retries the tiles that have failed with err, since a whole upload would fail with them.
 func (c *Client) repeatInternalWrite(ctx context.Context, bucket string, method rpc.Method, failed []Tile, err error) error {
+	_, err = c.retryTiles(ctx, bucket, method, failed, err)
+	return convertInternalError(ctx, err)
+}
+
+// retryTiles returns the ErrUnknownOutcome of any attempt before the last, and the error of the last.
+func (c *Client) retryTiles(ctx context.Context, bucket string, method rpc.Method, failed []Tile, err error) (unknownOutcome, lastError error) {
 	deadline := c.scheduler.Now() + internalRetryTimeout
 	for IsTransient(err) && ctx.Err() == nil && c.scheduler.Now() < deadline {
+		if errors.Is(err, ErrUnknownOutcome) {
+			unknownOutcome = err
+		}
 		c.sleep(ctx, retryInterval)
 		failed, err = c.tryInternalWrite(ctx, bucket, method, failed)
 	}
+	return unknownOutcome, err
+}
+
+// convertInternalError turns the unknown outcome of a write that no caller can observe into a refusal.
+func convertInternalError(ctx context.Context, err error) error {
 	if errors.Is(err, ErrUnknownOutcome) {
 		return cmp.Or(ctx.Err(), newRefusal(ErrUnavailable, "store the content: "+err.Error()))
 	}

@@ -33,6 +33,8 @@ var (
 	ErrNoSuchUpload = errors.New("multipart upload not found")
 	// ErrPartTooSmall means that a part other than the last is below MinPartSize. It also matches ErrInvalid.
 	ErrPartTooSmall = errors.New("part is too small")
+	// ErrPartLost means that content of a part is gone, as after a forced recovery. It also matches ErrInvalid.
+	ErrPartLost = errors.New("a part must be uploaded again")
 	// ErrDenied means that the credential is wrong or its scope excludes the request.
 	ErrDenied = errors.New("access denied")
 	// ErrRefused means that the cluster cannot serve the request now. A refused write has no

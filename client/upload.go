@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -115,8 +116,17 @@ func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Til
 		return uploadRef{}, err
 	}
 	upload := uploadRef{bucket, target.Key, c.newUploadID(kind)}
-	record := Tile{Key: upload.getRecordKey(), Attributes: target.Attributes, manifest: &manifest{uploadID: upload.id}}
-	return upload, c.writeInternal(ctx, upload.getRecordBucket(), protocol.MethodWrite, []Tile{record})
+	// An overwrite would count as the removal of the record, and close the upload.
+	record := Tile{Key: upload.getRecordKey(), Attributes: target.Attributes, Condition: Condition{IfAbsent: true}, manifest: &manifest{uploadID: upload.id}}
+	failed, err := c.tryInternalWrite(ctx, upload.getRecordBucket(), protocol.MethodWrite, []Tile{record})
+	unknownOutcome, err := c.retryTiles(ctx, upload.getRecordBucket(), protocol.MethodWrite, failed, err)
+	switch {
+	case err == nil, errors.Is(err, ErrConditionFailed): // The ID is new, so an earlier attempt has written the record.
+		return upload, nil
+	case kind == uploadKindMultipart: // ListUploads shows the record.
+		return uploadRef{}, cmp.Or(unknownOutcome, err)
+	}
+	return uploadRef{}, convertInternalError(ctx, err)
 }
 
 func checkRoomForManifest(attributes *Attributes) error {
@@ -136,10 +146,14 @@ func (c *Client) readUpload(ctx context.Context, upload uploadRef) (Info, error)
 	return record, err
 }
 
-// renewUpload postpones the expiry of an upload, if it is open. A later call makes up for a failure.
-func (c *Client) renewUpload(ctx context.Context, upload uploadRef, attributes Attributes) {
+// renewUpload postpones the expiry of an upload, or returns ErrNoSuchUpload. It also stops the aborts that have been abandoned.
+func (c *Client) renewUpload(ctx context.Context, upload uploadRef, attributes Attributes) error {
 	record := Tile{Key: upload.getRecordKey(), Attributes: attributes}
-	c.writeBatch(detachContext(ctx), upload.getRecordBucket(), protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{record})
+	err := c.writeBatch(detachContext(ctx), upload.getRecordBucket(), protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{record})[0].Err
+	if errors.Is(err, ErrNotFound) {
+		return ErrNoSuchUpload
+	}
+	return convertInternalError(ctx, err)
 }
 
 // closeUpload deletes the record. Its shard's leader then frees what the upload's key does not refer to.
@@ -147,8 +161,18 @@ func (c *Client) closeUpload(ctx context.Context, upload uploadRef) error {
 	return c.Delete(detachContext(ctx), upload.getRecordBucket(), upload.getRecordKey())
 }
 
-// commitUpload puts target, which refers to the upload, unless the upload has been closed.
+// commitUpload puts target, which refers to the upload, unless the upload has been closed or lacks a piece.
 func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile) (Info, error) {
+	if target.manifest.hasPieces() {
+		err := c.checkPieces(ctx, upload, target.manifest)
+		if errors.Is(err, ErrPartLost) || errors.Is(err, ErrChanged) {
+			_, recordError := c.readUpload(ctx, upload)
+			err = cmp.Or(recordError, err)
+		}
+		if err != nil {
+			return Info{}, err
+		}
+	}
 	var checkError error
 	result := c.PutBatch(router.WithFenceCheck(ctx, func() error {
 		_, checkError = c.readUpload(ctx, upload)

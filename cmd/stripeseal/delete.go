@@ -84,6 +84,12 @@ func (c *deleteCommand) askConfirmation(ctx context.Context) error {
 
 func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.Client) (deletedCount int, err error) {
 	keys, prefixes := c.expandSelection()
+	// A whole name takes several requests, and a hold may forbid only a later one.
+	if len(keys)+len(prefixes) > 1 {
+		if err := connection.CheckDeletable(ctx, client.LegalHold{Bucket: c.Bucket, Prefix: c.Prefix}); err != nil {
+			return 0, err
+		}
+	}
 	for _, key := range keys {
 		// Head only counts the tile. The delete does not depend on it, because it needs the verb read.
 		_, headError := connection.Head(ctx, c.Bucket, key)

@@ -59,6 +59,7 @@ type Agent struct {
 	client     leaderClient
 	cache      mapCache
 	state      atomic.Pointer[state]
+	versions   versionHistory
 	// group is the node's replica of the control group, or nil.
 	group           atomic.Pointer[group]
 	heartbeatSignal sched.Signal
@@ -112,6 +113,7 @@ func (a *Agent) loadMap() error {
 	cached, err := a.cache.load()
 	if err == nil {
 		a.state.Store(cached)
+		a.versions.addVersion(cached.Version, a.config.Scheduler.Now())
 		return a.checkOwnRecord(cached)
 	}
 	if !errors.Is(err, ErrCorrupt) {

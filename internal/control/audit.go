@@ -59,6 +59,7 @@ func listArguments(request AdminRequest) (fields map[string]any) {
 	decoder.UseNumber()
 	_ = decoder.Decode(&fields)
 	delete(fields, "id")
+	delete(fields, "fence")
 	delete(fields, "action")
 	for _, field := range fields {
 		if object, isObject := field.(map[string]any); isObject {

@@ -25,9 +25,6 @@ const (
 	kindNode     = 'n'
 	kindRequests = 'r'
 	kindShard    = 's'
-
-	// rememberedRequestCount is the number of changes over which a retry is deduplicated.
-	rememberedRequestCount = 256
 )
 
 // StateSpan holds the applied state of the control group.
@@ -178,7 +175,7 @@ func (g *group) applyCommand(applied *command, batch kv.Batch) error {
 		}
 	}
 	if applied.RequestID != (protocol.RequestID{}) {
-		g.requestIDs = append(g.requestIDs[max(0, len(g.requestIDs)+1-rememberedRequestCount):], applied.RequestID)
+		g.requestIDs = append(g.requestIDs[max(0, len(g.requestIDs)+1-protocol.RememberedChangeCount):], applied.RequestID)
 		store(kindRequests, 0, g.requestIDs)
 	}
 	for _, record := range applied.Counters {

@@ -107,7 +107,7 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 	} else if result, failure := a.callLeader(leaderRequest{Bucket: &request}, changeTimeout); failure != nil {
 		response.Status, response.Message = failure.Status, failure.Message
 	} else {
-		response.Outcome = result.Outcome
+		response.Outcome, response.IsFenceStale = result.Outcome, result.IsFenceStale
 		response.Map, _ = a.GetPublicMap()
 		if request.OmitsOtherBuckets {
 			response.Map.Buckets = selectBucket(response.Map.Buckets, request.Name)
@@ -120,11 +120,15 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
 		return AdminResponse{}, err
 	}
-	if _, failure := a.callLeader(leaderRequest{Admin: &request}, changeTimeout); failure != nil {
-		if failure.Status == protocol.StatusInterrupted {
-			return AdminResponse{}, fmt.Errorf("the outcome is unknown: %w", failure)
-		}
+	switch result, failure := a.callLeader(leaderRequest{Admin: &request}, changeTimeout); {
+	case failure != nil && failure.Status == protocol.StatusInterrupted:
+		return AdminResponse{}, fmt.Errorf("the outcome is unknown: %w", failure)
+	case failure != nil:
 		return AdminResponse{}, failure
+	case result.IsFenceStale && a.GetMap().Version-request.Fence > protocol.RememberedChangeCount:
+		return AdminResponse{}, errors.New("the outcome is unknown: the control group has no record of the request")
+	case result.IsFenceStale:
+		return AdminResponse{}, errConcurrentChange
 	}
 	response := AdminResponse{Credentials: map[string]clustermap.Credential{}}
 	for key, credential := range a.GetMap().Credentials {

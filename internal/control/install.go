@@ -48,6 +48,7 @@ func (a *Agent) install(changes *delta) error {
 		a.state.Store(next)
 		return nil
 	}
+	a.versions.addVersion(next.Version, a.config.Scheduler.Now())
 	switch {
 	case a.isProvisional.Load():
 	case changes.Access == nil && len(changes.BucketPages) == 0 && len(changes.Shards) == 0 && next.Settings == current.Settings:

@@ -25,6 +25,7 @@ type leader struct {
 	isStopped atomic.Bool
 	// commitLock admits one change at a time.
 	commitLock    *sched.Semaphore
+	subjects      subjectLog
 	monitorSignal sched.Signal
 	publishSignal sched.Signal
 
@@ -101,6 +102,7 @@ func (l *leader) commit(plan func(current *state) (command, error)) error {
 	if err := l.waitForProposal(); err != nil {
 		return err
 	}
+	l.subjects.prepare(l.group.getState())
 	entry, err := plan(l.group.getState())
 	if entry.Delta != nil && entry.Delta.isEmpty() {
 		entry.Delta = nil
@@ -177,13 +179,17 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	case request.Join != nil:
 		err = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) { return l.planJoin(current, request.Join, request.MaxLevel) })
 	case request.Bucket != nil:
-		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), func(current *state) (*delta, error) {
+		plan := func(current *state) (*delta, error) {
 			return planBucketChange(current, request.Bucket, l.config.Scheduler.WallTime())
-		})
+		}
+		// Closing a bucket must not make the fence of its own deletion stale.
+		plan = l.subjects.applyFence(request.Bucket.Fence, listBucketSubjects(request.Bucket), request.Bucket.Action != protocol.BucketClose, plan)
+		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), plan)
 	case request.Admin != nil && request.Admin.Action == FinalizeUpgrade:
 		err = l.finalizeUpgrade(request.Admin.ID, request.Admin.Level)
 	case request.Admin != nil:
-		err = l.commitChange(request.Admin.ID, sched.Forever, func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) })
+		plan := func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) }
+		err = l.commitChange(request.Admin.ID, sched.Forever, l.subjects.applyFence(request.Admin.Fence, listAdminSubjects(request.Admin), true, plan))
 	case request.Recovery != nil:
 		err = l.commitChange(request.Recovery.ID, sched.Forever, func(current *state) (*delta, error) { return planRecovery(current, &request.Recovery.RecoveryChange) })
 	case request.Split != nil:
@@ -198,6 +204,8 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	switch failure, hasStatus := errors.AsType[*protocol.Error](err); {
 	case errors.Is(err, errBucketExists), errors.Is(err, errBucketReopened):
 		response.Outcome = protocol.OutcomeConditionFailed
+	case errors.Is(err, errStaleFence):
+		response.Outcome, response.IsFenceStale = protocol.OutcomeConditionFailed, true
 	case errors.Is(err, errBucketNotFound):
 		response.Outcome = protocol.OutcomeNotFound
 	case hasStatus:

@@ -147,12 +147,20 @@ func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLe
 	}
 	prefix := string(request.Prefix)
 	credential := current.Credentials[accessKey]
-	if accessKey != "" && !credential.Allows(clustermap.VerbAdmin, request.Bucket, prefix) {
-		return protocol.MapResponse{Status: protocol.StatusDenied, Message: ErrNotAdmin.Error()}, nil
+	mayDelete := request.IsForDelete && credential.Allows(clustermap.VerbDelete, request.Bucket, prefix)
+	if accessKey != "" && !mayDelete && !credential.Allows(clustermap.VerbAdmin, request.Bucket, prefix) {
+		response = protocol.MapResponse{Status: protocol.StatusDenied, Message: ErrNotAdmin.Error()}
+		if request.IsForDelete {
+			response.Message = "the credential may not delete this prefix"
+		}
+		return response, nil
 	}
 	for _, hold := range current.LegalHolds.List() {
 		// A credential for "study-1" must not see the holds on "study-10".
 		if (request.Bucket == "" || hold.Bucket == request.Bucket) && hold.Overlaps(nil, []string{prefix}) && hold.Overlaps(tile.Scope(credential.Prefix).Expand()) {
+			if request.IsForDelete {
+				hold = clustermap.LegalHold{Bucket: hold.Bucket, Prefix: hold.Prefix, IsPartial: hold.IsPartial, Name: hold.Name}
+			}
 			response.LegalHolds = append(response.LegalHolds, hold)
 		}
 	}

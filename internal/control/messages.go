@@ -2,8 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -81,9 +79,10 @@ type leaderRequest struct {
 
 type leaderResponse struct {
 	// Status is StatusOK or StatusInvalid. The sender retries after any other.
-	Status  protocol.Status  `json:"status,omitempty"`
-	Message string           `json:"message,omitempty"`
-	Outcome protocol.Outcome `json:"outcome,omitempty"`
+	Status       protocol.Status  `json:"status,omitempty"`
+	Message      string           `json:"message,omitempty"`
+	Outcome      protocol.Outcome `json:"outcome,omitempty"`
+	IsFenceStale bool             `json:"is_fence_stale,omitempty"`
 	// LeaderAddress is a hint that comes with StatusNotLeader, or empty.
 	LeaderAddress string          `json:"leader_address,omitempty"`
 	Delta         *delta          `json:"delta,omitempty"`
@@ -113,8 +112,9 @@ const AutomaticScrubPeriod time.Duration = -1
 
 // AdminRequest changes nodes, a credential, the settings or the feature level. It needs a cluster-wide admin credential.
 type AdminRequest struct {
-	// ID is set by Administer, and deduplicates its attempts.
+	// Administer sets ID, which deduplicates its attempts, and Fence, which is as in protocol.BucketRequest.
 	ID         protocol.RequestID    `json:"id"`
+	Fence      uint64                `json:"fence,omitempty"`
 	Action     AdminAction           `json:"action"`
 	Node       clustermap.NodeID     `json:"node,omitempty"`
 	AccessKey  string                `json:"access_key,omitempty"`
@@ -144,19 +144,6 @@ func newRequestID(scheduler sched.Scheduler) (id protocol.RequestID) {
 		id[index] = byte(scheduler.Random())
 	}
 	return id
-}
-
-// Administer sends request to the first node of addresses that answers. Once it returns, every
-// reachable node has the change.
-func Administer(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string, request AdminRequest) (response AdminResponse, err error) {
-	request.ID = newRequestID(scheduler)
-	for _, address := range addresses {
-		response, err = rpc.CallJSON[AdminResponse](ctx, transport, address, methodAdminister, 2*changeTimeout, request)
-		if _, isAnswer := errors.AsType[rpc.RemoteError](err); err == nil || isAnswer {
-			return response, err
-		}
-	}
-	return response, fmt.Errorf("none of %d nodes answered: %w", len(addresses), err)
 }
 
 // RecordCounters durably merges counters into the control group's records, and returns the records

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 )
 
@@ -86,7 +88,6 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 			n.config.Logger.Warn("lifecycle rules are postponed", "bucket", bucket, "error", err)
 			return
 		}
-		// A rule that was removed before this point must not delete anything.
 		current, err := n.Agent.RefreshMap(ctx)
 		if err != nil || index >= len(current.Buckets[bucket].Lifecycle) {
 			return
@@ -100,10 +101,26 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 		if states[target] == nil {
 			states[target] = n.Client.NewExpirer(bucket, rule.Prefix)
 		}
-		if count, err := states[target].RunRound(ctx, cutoff, now.Elapsed); err != nil {
+		// A tile that is written after the removal of the rule is then after the fence of every slice.
+		fenced := router.WithFenceCheck(ctx, func() error { return n.checkRuleInForce(ctx, target, cutoff, now.Elapsed) })
+		if count, err := states[target].RunRound(fenced, cutoff, now.Elapsed); err != nil {
 			n.config.Logger.Warn("lifecycle rule failed", "bucket", bucket, "rule_index", index, "error", err)
 		} else if count > 0 {
 			n.config.Logger.Info("expired tiles", "bucket", bucket, "rule_index", index, "tile_count", count)
 		}
 	}
+}
+
+// checkRuleInForce returns nil if a current rule expires, at now, the tiles of target that were modified before cutoff.
+func (n *Node) checkRuleInForce(ctx context.Context, target ruleTarget, cutoff, now time.Time) error {
+	current, err := n.Agent.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	for _, rule := range current.Buckets[target.bucket].Lifecycle {
+		if ruleCutoff, isDue := rule.GetCutoff(now); isDue && rule.Prefix == target.prefix && !ruleCutoff.Before(cutoff) {
+			return nil
+		}
+	}
+	return protocol.NewError(protocol.StatusInvalid, "the rule has been changed or removed during its round")
 }

@@ -20,6 +20,13 @@ type GetMapRequest struct {
 	AcceptsBucketPages bool `json:"accepts_bucket_pages,omitempty"`
 }
 
+const (
+	// FirstMapVersion is the fence of a change whose caller is not known to have waited at any version.
+	FirstMapVersion = 1
+	// RememberedChangeCount is the number of changes of the map over which a retry is deduplicated.
+	RememberedChangeCount = 256
+)
+
 // BucketAction selects what a BucketRequest does.
 type BucketAction string
 
@@ -46,6 +53,8 @@ type BucketRequest struct {
 	// LegalHolds is those to set or release. A release is refused if one was set after the map version KnownVersion.
 	LegalHolds   []clustermap.LegalHold `json:"legal_holds,omitempty"`
 	KnownVersion uint64                 `json:"known_version,omitempty"`
+	// Fence, unless it is 0, is the map version after which what the request changes must be unchanged.
+	Fence uint64 `json:"fence,omitempty"`
 	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
 	OmitsOtherBuckets bool `json:"omits_other_buckets,omitempty"`
 }
@@ -58,6 +67,8 @@ type MapResponse struct {
 	// Outcome is OutcomeConditionFailed if a created bucket exists or ClosedVersion differs, and
 	// OutcomeNotFound if a changed bucket does not exist.
 	Outcome Outcome `json:"outcome,omitempty"`
+	// IsFenceStale means that BucketRequest.Fence has stopped this attempt and all later ones.
+	IsFenceStale bool `json:"is_fence_stale,omitempty"`
 	// Map is nil if the caller's known version is current.
 	Map *clustermap.Map `json:"map,omitempty"`
 	// HasBucketPages means that Map has only the buckets of BucketPages, and that the others are unchanged.

@@ -30,6 +30,8 @@ const MaxChangedLegalHoldCount = 100
 type ListLegalHoldsRequest struct {
 	Bucket string `json:"bucket"`
 	Prefix []byte `json:"prefix"`
+	// IsForDelete lets the verb delete suffice. The response then has only what a refused delete reveals of a hold.
+	IsForDelete bool `json:"is_for_delete,omitempty"`
 }
 
 // Protection keeps a Mutation from changing an existing tile. It needs feature level 2.

@@ -77,10 +77,16 @@ type Item struct {
 	Key            string
 	IsCommonPrefix bool
 	Info           tile.Info
-	// Segment and Offset are the location of a sealed tile. They are zero for any other item.
+	// Segment and Offset are the location of a sealed tile. They are zero for any other item, except for LostOffset.
 	Segment chunkstore.SegmentID
 	Offset  int
 }
+
+// LostOffset is the Item.Offset of a tile without a segment whose content a forced recovery has lost.
+const LostOffset = 1
+
+// IsLost needs ScanRequest.HasLocations.
+func (i *Item) IsLost() bool { return i.Segment == chunkstore.SegmentID{} && i.Offset == LostOffset }
 
 // Cursor says where a partial result continues, possibly in another shard.
 type Cursor struct {

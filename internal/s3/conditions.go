@@ -60,7 +60,7 @@ func isModifiedSince(date string, info *client.Info) (isModified, isValid bool) 
 
 // parseWriteCondition returns the precondition of a put, a copy or a delete.
 func (r *request) parseWriteCondition() (client.Condition, error) {
-	condition, err := parseIfMatch(r.Headers.Get("if-match"))
+	condition, err := r.checkIfMatch(r.key, r.Headers.Get("if-match"))
 	switch ifNoneMatch := r.Headers.Get("if-none-match"); {
 	case r.Headers.Has("if-unmodified-since"):
 		return condition, newNotImplemented("If-Unmodified-Since on a write")
@@ -74,7 +74,8 @@ func (r *request) parseWriteCondition() (client.Condition, error) {
 	return condition, err
 }
 
-func parseIfMatch(text string) (client.Condition, error) {
+// checkIfMatch returns the condition for the ETag text of key. A shard compares only the MD5, so it compares the part count itself.
+func (r *request) checkIfMatch(key, text string) (client.Condition, error) {
 	if text == "" {
 		return client.Condition{}, nil
 	}
@@ -85,7 +86,11 @@ func parseIfMatch(text string) (client.Condition, error) {
 	if !isValid {
 		return client.Condition{}, errPreconditionFailed
 	}
-	return client.Condition{IfMD5: &digest}, nil
+	info, err := r.server.store.Head(r.connection.ctx, r.bucket, key)
+	if err == nil && !matchesETag(text, &info) {
+		err = errPreconditionFailed
+	}
+	return client.Condition{IfMD5: &digest}, err
 }
 
 // parseRange applies a Range header to a tile of size bytes. It returns 206 and the selected

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 
@@ -33,6 +34,8 @@ type deleteEntry struct {
 	Unknown   unknownElements `xml:",any"`
 }
 
+var deleteStructure = xmlStructure{containers: []string{"Delete", "Object"}, leaves: []string{"Key", "VersionId", "ETag"}, repeatable: "Object"}
+
 type deleteOutcome struct {
 	Key     keyText
 	Code    string `xml:",omitempty"`
@@ -46,7 +49,11 @@ func (r *request) deleteTiles() error {
 		Quiet   bool
 		Entries []deleteEntry `xml:"Object"`
 	}
-	if err := r.readXML(&document); err != nil {
+	body, err := r.readBody()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(parseXML(body, &document), deleteStructure.checkDocument(body)); err != nil {
 		return err
 	}
 	if len(document.Entries) == 0 || len(document.Entries) > maxDeleteCount {
@@ -107,5 +114,5 @@ func (r *request) checkDeleteEntry(entry deleteEntry) (client.Condition, error) 
 	if err := entry.Unknown.check(); err != nil {
 		return client.Condition{}, err
 	}
-	return parseIfMatch(entry.ETag)
+	return r.checkIfMatch(entry.Key, entry.ETag)
 }

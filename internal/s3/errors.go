@@ -56,6 +56,7 @@ var errorMappings = []struct {
 	{client.ErrNotFound, http.StatusNotFound, "NoSuchKey"},
 	{client.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
 	{client.ErrPartTooSmall, http.StatusBadRequest, "EntityTooSmall"},
+	{client.ErrPartLost, http.StatusBadRequest, "InvalidPart"},
 	{client.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
 	{client.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
 	{client.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},

@@ -44,9 +44,15 @@ type lifecycleFilter struct {
 	Unknown unknownElements `xml:",any"`
 }
 
+var lifecycleStructure = xmlStructure{
+	containers: []string{"LifecycleConfiguration", "Rule", "Filter", "Expiration"},
+	leaves:     []string{"ID", "Prefix", "Status", "Days", "Date"},
+	repeatable: "Rule",
+}
+
 func parseLifecycle(body []byte) ([]client.LifecycleRule, error) {
 	var document lifecycleConfiguration
-	if err := cmp.Or(parseXML(body, &document), document.Unknown.check()); err != nil {
+	if err := cmp.Or(parseXML(body, &document), lifecycleStructure.checkDocument(body), document.Unknown.check()); err != nil {
 		return nil, err
 	}
 	if len(document.Rules) == 0 || len(document.Rules) > maxLifecycleRuleCount {

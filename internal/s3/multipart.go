@@ -255,18 +255,18 @@ func (r *request) getEscapedPath() string {
 
 func (r *request) commitParts(requested []completedPart, expected expectedChecksum) (info client.Info, err error) {
 	condition, err := r.parseWriteCondition()
+	// An earlier attempt may have committed without closing the upload. Its condition would now fail.
+	if condition != (client.Condition{}) {
+		if info, err := r.findCompletedUpload(requested); err == nil {
+			return info, nil
+		}
+	}
 	if err != nil {
 		return info, err
 	}
 	upload, checksum, err := r.loadUpload()
 	if err != nil {
 		return info, err
-	}
-	// An earlier attempt may have committed without closing the upload. Its condition would now fail.
-	if condition != (client.Condition{}) {
-		if info, err := r.findCompletedUpload(requested); err == nil {
-			return info, nil
-		}
 	}
 	stored, err := r.server.store.ListParts(r.connection.ctx, r.bucket, r.key, upload.ID, 0, client.MaxPartCount)
 	if err != nil {

@@ -135,6 +135,8 @@ func scanPage(source tileindex.Source, sender caller, scan keyScan, prefixLength
 		item := protocol.Item{Key: key, Info: entry.Info}
 		if entry.Location.IsSealed() {
 			item.Segment, item.Offset = entry.Location.Segment, entry.Location.Offset
+		} else if entry.IsLost() {
+			item.Offset = protocol.LostOffset
 		}
 		page.Items = append(page.Items, item)
 		return "", false

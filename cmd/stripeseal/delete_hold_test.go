@@ -1,0 +1,32 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	"stripeseal/client"
+	"stripeseal/internal/localcluster"
+	"stripeseal/internal/localcluster/clustertest"
+)
+
+func TestDeleteOfAPartlyHeldNameDeletesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, localcluster.Options{})
+	admin := dialCluster(t, createCredential(t, cluster, "--verbs", "read,write,admin"))
+	requireNoError(t, admin.CreateBucket(t.Context(), "slides"))
+	keys := []string{"case-1.dzi", "case-1/report", "case-1_files/0/0_0.jpeg"}
+	for _, key := range keys {
+		_, err := admin.Put(t.Context(), "slides", client.Tile{Key: key})
+		requireNoError(t, err)
+	}
+	requireNoError(t, admin.SetLegalHolds(t.Context(), "slides", client.LegalHold{Prefix: "case-1_files/", Name: "matter-7", Reason: "a court order"}))
+	requireFailure(t, "matter-7", "delete", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "case-1")
+	for _, result := range admin.HeadBatch(t.Context(), "slides", keys) {
+		requireNoError(t, result.Err)
+	}
+	deleter := dialCluster(t, createCredential(t, cluster, "--verbs", "delete"))
+	requireNoError(t, deleter.CheckDeletable(t.Context(), client.LegalHold{Bucket: "slides", Prefix: "case"}))
+	if err := deleter.CheckDeletable(t.Context(), client.LegalHold{Bucket: "slides", Prefix: "case-1"}); !errors.Is(err, client.ErrLegalHold) {
+		t.Errorf("CheckDeletable returned %v, expected ErrLegalHold", err)
+	}
+}

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// errConcurrentChange means that no attempt of an AdminRequest has an effect, because its fence is stale.
+var errConcurrentChange = protocol.NewError(protocol.StatusOverloaded, "concurrent requests kept changing the same part of the cluster map")
+
+// Administer sends request to the first node of addresses that answers. Once it succeeds, every reachable node has
+// the change. After an error, the request never replaces a change that starts later.
+func Administer(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string, request AdminRequest) (AdminResponse, error) {
+	request.ID = newRequestID(scheduler)
+	for deadline := scheduler.Now() + changeTimeout; ; {
+		response, err := sendWithNewFence(ctx, transport, addresses, request)
+		if !errors.Is(err, rpc.RemoteError(errConcurrentChange.Error())) || scheduler.Now() >= deadline {
+			return response, err
+		}
+	}
+}
+
+func sendWithNewFence(ctx context.Context, transport rpc.Transport, addresses []string, request AdminRequest) (response AdminResponse, err error) {
+	isAmbiguous := false
+	for _, address := range addresses {
+		if err = ctx.Err(); err == nil && request.Fence == 0 && len(listAdminSubjects(&request)) > 0 {
+			request.Fence, err = readMapVersion(ctx, transport, address)
+		}
+		isSent := err == nil
+		if isSent {
+			response, err = rpc.CallJSON[AdminResponse](ctx, transport, address, methodAdminister, 2*changeTimeout, request)
+		}
+		switch _, isAnswer := errors.AsType[rpc.RemoteError](err); {
+		case isAnswer && isAmbiguous:
+			return response, fmt.Errorf("the outcome of an earlier attempt is unknown: %w", err)
+		case isAnswer, err == nil:
+			return response, err
+		}
+		isAmbiguous = isAmbiguous || isSent && request.Action != ListCredentials && protocol.ClassifyCallError(err) == protocol.StatusInterrupted
+	}
+	err = fmt.Errorf("none of %d nodes answered: %w", len(addresses), err)
+	if isAmbiguous {
+		err = fmt.Errorf("the outcome is unknown: %w", err)
+	}
+	return response, err
+}
+
+// readMapVersion returns a version that was current while ctx was not done.
+func readMapVersion(ctx context.Context, transport rpc.Transport, address string) (uint64, error) {
+	response, err := rpc.CallJSON[protocol.MapResponse](ctx, transport, address, protocol.MethodGetMap, 2*refreshTimeout, protocol.GetMapRequest{IsLinearizable: true})
+	if err != nil {
+		return 0, err
+	}
+	if response.Map == nil {
+		return 0, rpc.RemoteError(response.Message)
+	}
+	return response.Map.Version, ctx.Err()
+}

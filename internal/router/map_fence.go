@@ -1,0 +1,40 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"stripeseal/internal/protocol"
+)
+
+// mapHistory is the clustermap.Source of a gateway.
+type mapHistory interface {
+	// GetVersionAt returns a version that the map had reached before a time of the Router's scheduler.
+	GetVersionAt(at time.Duration) uint64
+}
+
+// GetMapFence returns the fence for a change of the cluster map: a version that was committed while the caller of ctx still waited.
+// That is version, which has been read before this call, unless the request may have been delayed.
+func (r *Router) GetMapFence(ctx context.Context, version uint64, timeout time.Duration) (uint64, error) {
+	caller, isRemote := ctx.Value(callerKey{}).(Caller)
+	if !isRemote {
+		return version, ctx.Err()
+	}
+	timing, readAt := caller.GetTiming(), r.scheduler.Now()
+	openAt, err := caller.Confirm(readAt, timeout)
+	if err != nil {
+		return 0, protocol.NewError(protocol.StatusOverloaded, "the change is abandoned: %v", err)
+	}
+	waitingAt := min(openAt, timing.Deadline)
+	if timing.SignatureAge > protocol.MaxFreshSignatureAge {
+		waitingAt = min(waitingAt, timing.StartedAt-timing.SignatureAge)
+	}
+	if waitingAt > readAt {
+		return version, ctx.Err()
+	}
+	history, hasHistory := r.maps.(mapHistory)
+	if !hasHistory {
+		return protocol.FirstMapVersion, ctx.Err()
+	}
+	return history.GetVersionAt(waitingAt), ctx.Err()
+}

@@ -1,0 +1,10 @@
+# Abort and Complete of one upload both succeed (E11)
+
+- **Found by** the fleet tester, a model.
+- **How it showed:** 200 and 204 in 3 to 7% of concurrent rounds.
+- **Cause:** The abort deleted the record without looking at the key.
+- **Fix:** After that delete, the abort makes the fences of commits in flight stale, and reads the key. If the upload has written it, the abort gets `NoSuchUpload`.
+- **Test:** `TestAbortAndCompletionNeverBothSucceed`.
+- **Cost:** One more write and read for each abort.
+
+Not covered: a Go client whose credential may not read and delete the key, and an object that is replaced between its completion and that read. Claiming the record in the completion would cover both, but a writer that crashed after its claim would leave an upload that cannot be aborted.
