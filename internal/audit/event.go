@@ -103,6 +103,8 @@ type Caller struct {
 	// Source is the IP address of the connection, and ForwardedFor the last one in its X-Forwarded-For.
 	Source       string `json:"source,omitempty"`
 	ForwardedFor string `json:"forwarded_for,omitempty"`
+	// AuthenticatedOwner becomes Record.Owner if the credential is revoked during the request. It is not encoded.
+	AuthenticatedOwner string `json:"-"`
 }
 
 // NewRPCCaller returns the caller of an rpc.Request. An empty accessKey is a node.

@@ -45,6 +45,8 @@ type Sink interface {
 type Recorder struct {
 	scheduler sched.Scheduler
 	sink      atomic.Pointer[Sink]
+	// saveRecords is nil until SetWriteThrough.
+	saveRecords atomic.Pointer[func()]
 
 	mutex          sync.Mutex
 	accesses, acts *table
@@ -57,6 +59,9 @@ func NewRecorder(scheduler sched.Scheduler) *Recorder {
 
 // Attach starts the recording.
 func (r *Recorder) Attach(sink Sink) { r.sink.Store(&sink) }
+
+// SetWriteThrough makes every later Add call saveRecords before it returns, for a process that is about to exit.
+func (r *Recorder) SetWriteThrough(saveRecords func()) { r.saveRecords.Store(&saveRecords) }
 
 // getMap returns nil if nothing is recorded.
 func (r *Recorder) getMap() *clustermap.Map {
@@ -73,7 +78,7 @@ func (r *Recorder) getMap() *clustermap.Map {
 	return nil
 }
 
-// Add records count events. It does not block, and retains no string of event.
+// Add records count events. It does not block before SetWriteThrough, and retains no string of event.
 func (r *Recorder) Add(event *Event, count int) {
 	clusterMap, isAct := r.getMap(), event.Action.IsAdministrative()
 	if clusterMap == nil || !isAct && clusterMap.Settings.Audit == clustermap.AuditAdmin {
@@ -90,11 +95,14 @@ func (r *Recorder) Add(event *Event, count int) {
 	}
 	now := r.scheduler.Now()
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if isAct {
 		r.acts.add(added, count, now, actBudgetSize, clusterMap.Credentials)
 	} else {
 		r.accesses.add(added, count, now, accessBudgetRate*int(GetInterval(clusterMap)/time.Second), clusterMap.Credentials)
+	}
+	r.mutex.Unlock()
+	if saveRecords := r.saveRecords.Load(); saveRecords != nil {
+		(*saveRecords)()
 	}
 }
 

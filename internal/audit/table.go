@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -68,7 +69,7 @@ func (t *table) add(event Event, count int, now time.Duration, budgetSize int, c
 			return
 		}
 		if current == precisionCredential || t.spendBudget(&event, current, budgetSize) {
-			t.counters[string(t.encodedBuffer)] = &counter{owner: credentials[event.AccessKey].Owner, firstAt: now, lastAt: now, count: int64(count)}
+			t.counters[string(t.encodedBuffer)] = &counter{owner: cmp.Or(credentials[event.AccessKey].Owner, event.AuthenticatedOwner), firstAt: now, lastAt: now, count: int64(count)}
 			return
 		}
 		event = summarizeEvent(event, current+1)
@@ -105,7 +106,7 @@ func summarizeEvent(event Event, target precision) Event {
 		event.Slide = ""
 	}
 	if target >= precisionCredential {
-		event.Caller, event.Bucket = Caller{AccessKey: event.AccessKey, Protocol: event.Protocol}, ""
+		event.Caller, event.Bucket = Caller{AccessKey: event.AccessKey, Protocol: event.Protocol, AuthenticatedOwner: event.AuthenticatedOwner}, ""
 	}
 	return event
 }

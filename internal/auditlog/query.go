@@ -59,9 +59,11 @@ func (f *Filter) matchesSlide(record *audit.Record) bool {
 	case !record.IsPrefix:
 		return record.HasName(audit.GetSlide(f.Slide)) && !record.Action.IsAdministrative()
 	}
-	for length := len(record.Slide); length <= len(f.Slide); length++ {
-		if record.HasName(f.Slide[:length]) {
-			return true
+	for _, name := range []string{f.Slide, audit.GetSlide(f.Slide)} {
+		for length := len(record.Slide); length <= len(name); length++ {
+			if record.HasName(name[:length]) {
+				return true
+			}
 		}
 	}
 	return false

@@ -32,6 +32,8 @@ func TestFilterSelectsWholeNamesAndWhatMayIncludeThem(t *testing.T) {
 		{Filter{Slide: "study-1/s"}, summary("slides", "study-1/"), true},
 		{Filter{Slide: "study-1/s"}, summary("slides", "study-2/"), false},
 		{Filter{Slide: "study-1/s", Bucket: "slides", Subject: "user"}, summary("", ""), true},
+		{Filter{Slide: "S1.dzi"}, summary("slides", "S1_files/"), true},
+		{Filter{Slide: "S1.dzi"}, summary("slides", "S10_files/"), false},
 		{Filter{Credential: "other"}, summary("", ""), false},
 		{Filter{Credential: "owner"}, read(""), true},
 		{Filter{Slide: "study-1"}, audit.Event{Action: audit.ActionCreateBucket, Bucket: "slides"}, false},

@@ -85,11 +85,21 @@ func (w *Writer) markRunning(batches []*queuedBatch) {
 	}
 }
 
-// Stop saves the records that are not stored to the SSD, for the next start. The node must serve no more requests.
+// Stop saves the records that are not stored to the SSD, for the next start. Each later record is saved
+// before its request is answered.
 func (w *Writer) Stop() error {
 	if !w.isStarted.IsSet() {
 		return nil
 	}
+	w.Recorder.SetWriteThrough(func() {
+		if err := w.saveRecords(); err != nil {
+			w.Logger.Warn("cannot save an audit record", "error", err)
+		}
+	})
+	return w.saveRecords()
+}
+
+func (w *Writer) saveRecords() error {
 	w.cutRecords(math.MaxInt, kindActs, kindAccesses)
 	w.fileLock.Acquire(context.Background(), 1, sched.Forever)
 	defer w.fileLock.Release(1)

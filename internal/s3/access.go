@@ -89,7 +89,7 @@ func (r *request) authenticate() (err error) {
 	if err = r.connection.verifier.Verify(&r.Request, &r.authorization, r.scope.SecretKey); err != nil {
 		return err
 	}
-	r.audit.isAuthenticated = true
+	r.audit.isAuthenticated, r.audit.caller.AuthenticatedOwner = true, r.scope.Owner
 	if err = r.checkExpiry(r.authorization.ExpiresAt); err != nil {
 		return err
 	}

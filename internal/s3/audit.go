@@ -69,6 +69,10 @@ func (r *request) recordAudit(ended outcome) {
 	if !isAuthenticated && ended != outcomeDenied || r.Method == http.MethodOptions || r.audit.hasRecordedTiles && ended == outcomeOK {
 		return
 	}
+	// The caller of an interrupted download has a part of the content, whatever the error is.
+	if ended != outcomeOK && r.connection.hasStreamed && !r.audit.hasRecordedTiles {
+		ended = outcomeUnknown
+	}
 	recorder := r.server.config.Audit
 	event := audit.Event{Caller: r.audit.caller, Outcome: r.classifyForAudit(ended), Bucket: r.bucket}
 	switch {

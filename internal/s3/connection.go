@@ -45,6 +45,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	result.ctx = router.WithCaller(protocol.WithCreateOnly(withOrigin, result.request.scope.IsCreateOnly), &result.callerStream)
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
+	l.server.openConnections.Store(result, nil)
 	result.queueEntry = l.server.admissionQueue.add(result, l.server.config.MaxConnections)
 	return result, nil
 }
@@ -155,5 +156,6 @@ func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	current.releaseMemory()
 	if state == fasthttp.StateClosed {
 		current.releaseConnection()
+		current.request.server.openConnections.Delete(current)
 	}
 }

@@ -110,6 +110,8 @@ type Server struct {
 	credentials    credentialSource
 	// corsCache maps a bucket name to its *corsConfiguration.
 	corsCache sync.Map
+	// openConnections has each *connection as a key, until its last request has been recorded.
+	openConnections sync.Map
 	// attached is set once store and credentials may be used.
 	attached       sched.Event
 	requestCounts  requestCounts

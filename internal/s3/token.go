@@ -87,7 +87,7 @@ func (r *request) authenticateToken(text string) error {
 	if !hmac.Equal([]byte(text), []byte(token.Sign(r.scope.SecretKey))) {
 		return newTokenError("has an invalid signature")
 	}
-	r.audit.isAuthenticated, r.audit.caller.Subject = true, token.Subject
+	r.audit.isAuthenticated, r.audit.caller.Subject, r.audit.caller.AuthenticatedOwner = true, token.Subject, r.scope.Owner
 	if err := r.checkExpiry(token.ExpiresAt); err != nil {
 		return err
 	}

@@ -15,7 +15,11 @@ import (
 // AuditLog is what a purge needs of the audit log.
 type AuditLog = jobs.AuditLog
 
-func (c caller) getAuditCaller() audit.Caller { return audit.NewRPCCaller(c.accessKey, c.source) }
+func (c caller) getAuditCaller() audit.Caller {
+	result := audit.NewRPCCaller(c.accessKey, c.source)
+	result.AuthenticatedOwner = c.clusterMap.Credentials[c.accessKey].Owner
+	return result
+}
 
 // classifyFailure returns no outcome for an attempt without an effect, which its sender repeats or gives up.
 func classifyFailure(err error) audit.Outcome {

@@ -44,11 +44,13 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 		return nil, protocol.NewError(protocol.StatusInvalid, "listing starts at a key of %d bytes; the limit is %d", len(start), tile.MaxKeyLength)
 	}
 	startKey := tile.NewCatalogKey(request.Bucket, start)
-	// A prefix delete walks the catalog too.
-	if sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, startKey) != nil {
-		if err := sender.checkPrefixAccess(clustermap.VerbList, request.Bucket, request.Prefix, startKey); err != nil {
-			return nil, err
-		}
+	// A prefix delete walks the catalog too. With IsForDelete it fences puts, which the verb list does not permit.
+	err := sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, startKey)
+	if err != nil && !request.IsForDelete {
+		err = sender.checkPrefixAccess(clustermap.VerbList, request.Bucket, request.Prefix, startKey)
+	}
+	if err != nil {
+		return nil, err
 	}
 	if request.IsForDelete {
 		key := tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxStoredKeyLength)])

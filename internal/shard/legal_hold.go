@@ -85,7 +85,8 @@ func (w *tileWriter) fenceLegalHolds(sender caller, request *protocol.FenceBucke
 	return nil, w.term.Sequencer.Commit(&state.MapVersionOperation{Version: holds.GetVersion()})
 }
 
-// protectMutations sets the Protection of each mutation. Nodes collect only the pieces that no object refers to.
+// protectMutations sets the Protection of each mutation. Nodes collect only the pieces that no object refers to,
+// and a client only creates pieces, because an object may refer to any that exists.
 func protectMutations(sender caller, request *protocol.WriteRequest, holds *clustermap.LegalHolds) {
 	credential := sender.clusterMap.Credentials[sender.accessKey]
 	isInternal, isCreateOnly := tile.IsInternalBucket(request.Bucket), credential.IsCreateOnly()
@@ -98,7 +99,7 @@ func protectMutations(sender caller, request *protocol.WriteRequest, holds *clus
 		case isInternal && (sender.accessKey == "" || !tile.IsObjectContent(request.Bucket, mutation.Key)):
 		case holds.Find(request.Bucket, mutation.Key) != nil:
 			mutation.Protection = protocol.ProtectionLegalHold
-		case (isCreateOnly || isRequested) && mutation.Kind != protocol.MutationDelete:
+		case isInternal && sender.clusterMap.HasLevel(clustermap.Level2), (isCreateOnly || isRequested) && mutation.Kind != protocol.MutationDelete:
 			mutation.Protection = protocol.ProtectionCreateOnly
 		}
 	}
@@ -112,7 +113,11 @@ func newWriteResponse(request *protocol.WriteRequest, result state.WriteResult, 
 		case protocol.OutcomeLegalHold:
 			response.Denials = append(response.Denials, protocol.NewLegalHoldError(holds.Find(request.Bucket, request.Mutations[index].Key)).Message)
 		case protocol.OutcomeCreateOnly:
-			response.Denials = append(response.Denials, protocol.CreateOnlyMessage)
+			message := protocol.CreateOnlyMessage
+			if tile.IsInternalBucket(request.Bucket) {
+				message = "a client cannot change or delete a stored piece of a large object"
+			}
+			response.Denials = append(response.Denials, message)
 		default:
 		}
 	}
