@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"stripeseal/internal/authority"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/localcluster"
 	"stripeseal/internal/node"
 	"stripeseal/internal/recovery"
@@ -17,10 +18,11 @@ import (
 
 type recoverCommand struct {
 	connectionFlags
-	Authority string   `xor:"connection" type:"path" placeholder:"DIR" help:"After the loss of every SSD: use the node secret of the authority in DIR."`
-	Config    string   `xor:"connection" type:"path" placeholder:"FILE" help:"Instead, use that of a node's configuration."`
-	Nodes     []string `placeholder:"HOST:PORT" help:"With --authority or --config: the addresses of all nodes. The default is the seeds."`
-	Yes       bool     `help:"Execute the plan. Without this flag, nothing is changed."`
+	Authority    string               `xor:"connection" type:"path" placeholder:"DIR" help:"After the loss of every SSD: use the node secret of the authority in DIR."`
+	Config       string               `xor:"connection" type:"path" placeholder:"FILE" help:"Instead, use that of a node's configuration."`
+	Nodes        []string             `placeholder:"HOST:PORT" help:"With --authority or --config: the addresses of all nodes. The default is the seeds."`
+	AbandonShard []clustermap.ShardID `placeholder:"ID" help:"Let a shard that has neither a copy nor a checkpoint restart empty. That discards all of its tiles."`
+	Yes          bool                 `help:"Execute the plan. Without this flag, nothing is changed."`
 }
 
 func (c *recoverCommand) Help() string {
@@ -29,7 +31,7 @@ func (c *recoverCommand) Help() string {
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	command := &recovery.Command{Scheduler: sched.Real{}, Output: os.Stdout}
+	command := &recovery.Command{Scheduler: sched.Real{}, Output: os.Stdout, AbandonedShards: c.AbandonShard}
 	var endpoint *rpc.Endpoint
 	var err error
 	switch {

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,8 +56,6 @@ type Finder struct {
 	Addresses []string
 	// ClusterID, unless empty, excludes the disks of other clusters.
 	ClusterID string
-	// SkipsScanning leaves out the disks whose chunk headers are still being read.
-	SkipsScanning bool
 }
 
 type chunkCopy struct {
@@ -108,7 +107,7 @@ func (f *Finder) listNode(address string, shard clustermap.ShardID) (chunkstore.
 		switch {
 		case err != nil:
 			return listing, fmt.Errorf("list the chunks of %s: %w", address, err)
-		case !listing.IsScanning || f.SkipsScanning:
+		case !listing.IsScanning:
 			return listing, nil
 		case f.Scheduler.Now() > deadline:
 			return listing, fmt.Errorf("%s is still reading the chunk headers of its capacity disks; run the command again", address)
@@ -116,8 +115,25 @@ func (f *Finder) listNode(address string, shard clustermap.ShardID) (chunkstore.
 	}
 }
 
-// HasChunks reports whether the shard has ever stored anything that is still there.
-func (v *Inventory) HasChunks() bool { return len(v.copies) > 0 }
+// GetLastSegmentTerm returns the latest term in which the shard has created a segment of tiles, or 0 if the disks have none.
+func (v *Inventory) GetLastSegmentTerm() (term uint64) {
+	for id := range v.copies {
+		if !IsPart(id) {
+			term = max(term, id.Term)
+		}
+	}
+	return term
+}
+
+// GetMinNodeCount returns the number of nodes that the cluster has had at least, since a stripe has one chunk on each of its nodes.
+func (v *Inventory) GetMinNodeCount() (count int) {
+	for _, copies := range v.copies {
+		for _, stored := range copies {
+			count = max(count, int(stored.id.Position)+1)
+		}
+	}
+	return count
+}
 
 // GetGeneration returns the highest generation that has written a chunk of any shard.
 func (v *Inventory) GetGeneration() (generation clustermap.Generation) {
@@ -199,6 +215,13 @@ func (v *Inventory) ReadManifest(head PartID) (*Manifest, error) {
 // FindNewest returns the newest checkpoint that covers keys and has enough chunks of every part, or nil. A head
 // counts even if its writer never committed it, since it describes committed entries.
 func (v *Inventory) FindNewest(keys tile.Range) (*Manifest, error) {
+	newest, _, err := v.SearchHeads(keys)
+	return newest, err
+}
+
+// SearchHeads is FindNewest, and also returns the newest of the later checkpoints, which lack chunks, or nil.
+// incomplete has only its Term if its head is unreadable.
+func (v *Inventory) SearchHeads(keys tile.Range) (newest, incomplete *Manifest, err error) {
 	var narrow *Manifest
 	for _, head := range slices.Backward(slices.SortedFunc(maps.Keys(v.parts), PartID.Compare)) {
 		// Within a generation, a shard's range narrows only once other checkpoints have the rest.
@@ -208,20 +231,26 @@ func (v *Inventory) FindNewest(keys tile.Range) (*Manifest, error) {
 		manifest, err := v.ReadManifest(head)
 		switch {
 		case errors.Is(err, errTooFewChunks):
+			incomplete = cmp.Or(incomplete, &Manifest{Term: head.Term})
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		case !manifest.Covers(keys):
 			narrow = manifest
 		case !slices.ContainsFunc(slices.Collect(manifest.VisitParts), func(part PartID) bool { return !v.hasEnoughChunks(part) }):
-			return manifest, nil
+			return manifest, incomplete, nil
+		default:
+			incomplete = cmp.Or(incomplete, manifest)
 		}
 	}
-	return nil, nil
+	return nil, incomplete, nil
 }
+
+// MapKeys is a range that every checkpoint of MapShard covers.
+var MapKeys = tile.Range{End: "\x00"}
 
 // ReadMap returns the newest cluster map in an inventory of MapShard, and when it was current. content is nil if there is none.
 func (v *Inventory) ReadMap(secrets []string) (content []byte, exportedAt time.Time, err error) {
-	manifest, err := v.FindNewest(tile.Range{End: "\x00"})
+	manifest, err := v.FindNewest(MapKeys)
 	if manifest == nil {
 		return nil, exportedAt, err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 
@@ -174,7 +173,7 @@ func (s *Scanner) ListShard(shard clustermap.ShardID) Listing {
 			listing.ClusterID, listing.NodeID = disk.label.ClusterID, disk.label.NodeID
 		}
 		if disk.err != nil || disk.label.ClusterID != listing.ClusterID || disk.label.NodeID != listing.NodeID {
-			listing.HasFailedDisk = listing.HasFailedDisk || !errors.Is(disk.err, fs.ErrNotExist)
+			listing.HasFailedDisk = true // A missing file may be on a file system that is not mounted.
 			continue
 		}
 		for index := range disk.chunks {

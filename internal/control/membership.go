@@ -41,6 +41,8 @@ type membershipRequest struct {
 	// The response has the initial map if that contains Incarnation, or with IncludesInitial.
 	Incarnation     uint64 `json:"incarnation"`
 	IncludesInitial bool   `json:"includes_initial"`
+	// JoinerAddress is that of the sender, if it waits to join.
+	JoinerAddress string `json:"joiner_address,omitempty"`
 }
 
 type membershipResponse struct {
@@ -50,6 +52,8 @@ type membershipResponse struct {
 	Initial    *delta `json:"initial,omitempty"`
 	// MaxLevel is the highest feature level of the node; see getSupportedLevel.
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
+	// Contacts is described at NodeProbe. A joining node gets none.
+	Contacts []string `json:"contacts,omitempty"`
 }
 
 // Membership is a node's identity in a cluster.
@@ -59,6 +63,7 @@ type Membership struct {
 	// lock guards identity and its file.
 	lock     *sched.Semaphore
 	identity Identity
+	joiners  joinerSet
 }
 
 // Join returns once the node belongs to a cluster. An empty node takes a new incarnation, and
@@ -177,6 +182,11 @@ func (d *delta) hasIncarnation(incarnation uint64) bool {
 
 func (m *Membership) handleGetMembership(_ string, request membershipRequest) (membershipResponse, error) {
 	response := membershipResponse{Identity: m.GetIdentity(), Location: m.config.Location, MaxLevel: clustermap.LatestLevel}
+	if now := m.config.Scheduler.Now(); request.JoinerAddress != "" {
+		m.joiners.addAddress(request.JoinerAddress, now)
+	} else {
+		response.Contacts = slices.Concat(m.config.Seeds, m.joiners.listAddresses(now))
+	}
 	if response.NodeID == 0 {
 		return response, nil
 	}
@@ -239,7 +249,7 @@ func (m *Membership) acceptMap(admitted *state, isInitial bool) error {
 // joinThroughSeed returns nil without joining if the seed is empty too.
 func (m *Membership) joinThroughSeed(seed string, incarnation uint64) error {
 	ctx := context.Background()
-	peer, err := rpc.CallJSON[membershipResponse](ctx, m.config.Transport, seed, methodGetMembership, refreshTimeout, membershipRequest{Incarnation: incarnation})
+	peer, err := rpc.CallJSON[membershipResponse](ctx, m.config.Transport, seed, methodGetMembership, refreshTimeout, membershipRequest{Incarnation: incarnation, JoinerAddress: m.config.Location.Address})
 	if err == nil {
 		err = m.checkCluster(peer.ClusterID)
 	}

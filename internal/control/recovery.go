@@ -30,7 +30,8 @@ type RecoveryChange struct {
 }
 
 func (r *nodeRecord) replaceIncarnation(incarnation uint64) {
-	if r.Incarnation != FencedIncarnation {
+	// An interrupted admission has left incarnation in the map already.
+	if r.Incarnation != FencedIncarnation && r.Incarnation != incarnation {
 		r.FencedIncarnations = append(slices.Clip(r.FencedIncarnations), r.Incarnation)
 	}
 	r.Incarnation = incarnation
@@ -178,10 +179,12 @@ type NodeProbe struct {
 	Identity
 	Location
 	MaxLevel clustermap.Level
+	// Contacts is the addresses of the node's seeds, and of the empty nodes that wait to join through it.
+	Contacts []string
 }
 
 // ProbeNode asks the node at address for its identity.
 func ProbeNode(transport rpc.Transport, address string) (NodeProbe, error) {
 	response, err := rpc.CallJSON[membershipResponse](context.Background(), transport, address, methodGetMembership, refreshTimeout, membershipRequest{})
-	return NodeProbe{Identity: response.Identity, Location: response.Location, MaxLevel: getSupportedLevel(response.MaxLevel)}, err
+	return NodeProbe{Identity: response.Identity, Location: response.Location, MaxLevel: getSupportedLevel(response.MaxLevel), Contacts: response.Contacts}, err
 }

@@ -30,3 +30,11 @@ func (n *Node) exportMap() jobs.MapExport {
 	version, content, stableContent := n.Agent.ExportMap()
 	return jobs.MapExport{Version: version, Digest: checkpoint.GetMapDigest(secret, stableContent), Encrypted: checkpoint.EncryptMap(secret, content)}
 }
+
+func (n *Node) listNodeSecrets() []string {
+	secrets := []string{n.config.GetNodeSecret()}
+	if n.config.GetAcceptedNodeSecret != nil {
+		secrets = append(secrets, n.config.GetAcceptedNodeSecret())
+	}
+	return secrets
+}

@@ -69,6 +69,8 @@ type Config struct {
 
 	// GetNodeSecret returns the secret that encrypts the cluster map in checkpoints.
 	GetNodeSecret func() string
+	// GetAcceptedNodeSecret, unless nil, returns another secret that may have encrypted it.
+	GetAcceptedNodeSecret func() string
 	// Audit is nil if the node keeps no audit log.
 	Audit *audit.Recorder
 	// OnJoined, if not nil, receives the node's map source before the node serves.
@@ -159,7 +161,7 @@ func Start(config Config) (*Node, error) {
 	}
 	recovery.Serve(recovery.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
-		GetNodeSecret: config.GetNodeSecret, FindMissingPieces: node.collector.FindMissingPieces, SweepUploads: node.sweepUploads,
+		ListNodeSecrets: node.listNodeSecrets, FindMissingPieces: node.collector.FindMissingPieces, SweepUploads: node.sweepUploads,
 		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer, Audit: config.Audit,
 	})
 	if err := node.Agent.ConfirmMap(); err != nil {

@@ -187,7 +187,7 @@ func (p *process) serve(reloadSignals <-chan os.Signal) error {
 	config := Config{
 		Scheduler: sched.Real{}, Logger: p.logger, ClusterID: p.config.ClusterID, Location: p.config.getLocation(), Seeds: p.config.Seeds,
 		Server: p.service.GetCountingServer(), Transport: endpoint, JournalCapacity: int64(p.config.JournalSize), CacheSize: int64(p.config.CacheSize / 4 * 3),
-		GetNodeSecret:    endpoint.GetNodeSecret,
+		GetNodeSecret: endpoint.GetNodeSecret, GetAcceptedNodeSecret: endpoint.GetAcceptedNodeSecret,
 		EntryCacheSize:   int64(p.config.CacheSize / 16),
 		IsPacingDisabled: p.config.IsPacingDisabled, StagingCode: p.config.StagingCode, SplitTileCount: p.config.SplitTileCount,
 		WorkMemorySize: admission.MinMemorySize + int64(p.config.CacheSize/16),

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,8 +9,6 @@ import (
 
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/state"
@@ -29,7 +28,7 @@ type CheckpointSource struct {
 	// Head is zero if there is no checkpoint, and the shard starts empty.
 	Head checkpoint.PartID `json:"head,omitzero"`
 	Time time.Time         `json:"time,omitzero"`
-	// HasChunks means that the disks have chunks of a shard without a checkpoint.
+	// HasChunks means that the disks have segments of a shard without a checkpoint.
 	HasChunks bool `json:"has_chunks,omitempty"`
 }
 
@@ -41,61 +40,69 @@ type checkpointSearch struct {
 	// unlisted is the nodes that may have more chunks.
 	unlisted   []clustermap.NodeID
 	generation clustermap.Generation
-	// position is the end of the shard's own checkpoint, in the first term of its generation.
-	position replication.Position
+	// own is the manifest of source if the shard itself has written it.
+	own *checkpoint.Manifest
+	// incomplete is a later checkpoint of the shard that lacks chunks, or nil. hasIncomplete includes those of its ancestors.
+	incomplete    *checkpoint.Manifest
+	hasIncomplete bool
 }
 
-// isNewerThan reports whether the checkpoint has entries that a copy lacks, which an old member's may for days.
-func (c *checkpointSearch) isNewerThan(surviving *Copy) bool {
-	return replication.Position{Term: surviving.GetGeneration().GetStart(), Index: surviving.Last.Index}.IsBehind(c.position)
-}
-
-// listAnswering returns the addresses of the nodes that serve or are empty.
-func (s *survey) listAnswering() (addresses []string) {
-	for index, node := range s.clusterMap.Nodes {
-		if s.isServing(node.ID) || s.nodes[index].isEmpty {
-			addresses = append(addresses, node.Address)
-		}
+// isBehind reports whether a checkpoint, which may be nil, has entries that the copy lacks, which an old member's may for days.
+func (c *Copy) isBehind(manifest *checkpoint.Manifest) bool {
+	if manifest == nil {
+		return false
 	}
-	return addresses
+	if generation := clustermap.GetGeneration(manifest.Term); generation != c.GetGeneration() {
+		return generation > c.GetGeneration()
+	}
+	if c.Last.Term < manifest.Term {
+		// The later leader may have replaced the unapplied entries.
+		return c.Applied.Index < manifest.Index || !manifest.HasRuns()
+	}
+	return c.Last.Index < manifest.Index
 }
 
 // searchCheckpoints searches the capacity disks for the shards of plan.
 func (s *survey) searchCheckpoints(finder checkpoint.Finder, plan *Plan) error {
-	finder.Addresses, finder.ClusterID = s.listAnswering(), s.clusterMap.ClusterID
-	groups := slices.DeleteFunc(slices.Clone(plan.Groups), func(group Group) bool { return isControl(group.Shard) })
-	searches, failures := make([]checkpointSearch, len(groups)), make([]error, len(groups))
-	sched.RunLimited(finder.Scheduler, len(groups), searchConcurrency, func(index int) {
-		// A replica that has followed a leader since its node's start is not kept waiting for nodes that rebuild their slot tables.
-		group, finder := &groups[index], finder
-		finder.SkipsScanning = group.hasSource() && group.Copies[0].Age != nil
-		searches[index], failures[index] = s.searchShard(&finder, s.clusterMap.GetShard(groups[index].Shard))
+	shards := slices.DeleteFunc(plan.listShards(), isControl)
+	searches, failures := make([]checkpointSearch, len(shards)), make([]error, len(shards))
+	sched.RunLimited(finder.Scheduler, len(shards), searchConcurrency, func(index int) {
+		searches[index], failures[index] = s.searchShard(&finder, s.clusterMap.GetShard(shards[index]))
 	})
-	s.searches = map[clustermap.ShardID]checkpointSearch{}
-	for index, group := range groups {
+	s.searches, s.searchedAddresses = map[clustermap.ShardID]checkpointSearch{}, finder.Addresses
+	for index, id := range shards {
 		if failures[index] != nil {
-			return fmt.Errorf("search the checkpoints of shard %d: %w", group.Shard, failures[index])
+			return fmt.Errorf("search the checkpoints of shard %d: %w", id, failures[index])
 		}
-		s.searches[group.Shard] = searches[index]
+		s.searches[id] = searches[index]
 	}
 	return nil
 }
 
 func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard) (checkpointSearch, error) {
 	inventory, err := finder.ListChunks(record.ID)
-	if err != nil {
+	if err := cmp.Or(err, s.checkNodeCount(inventory)); err != nil {
 		return checkpointSearch{}, err
 	}
+	// The child of a split at feature level 1 has tiles in the segments of a parent that the map does not name.
+	hasSegments := inventory.GetLastSegmentTerm() > 0 || record.SplitFrom == 0 && len(record.Founders) > 0
 	search := checkpointSearch{
-		source: CheckpointSource{Shard: record.ID, HasChunks: inventory.HasChunks()}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
+		source: CheckpointSource{Shard: record.ID, HasChunks: hasSegments}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
 	}
 	for candidate := record; ; candidate = s.clusterMap.GetShard(candidate.SplitFrom) {
-		manifest, err := inventory.FindNewest(record.Range)
+		manifest, incomplete, err := inventory.SearchHeads(record.Range)
+		// A checkpoint follows every seal, and a small one may be wholly on unlisted nodes.
+		if term := inventory.GetLastSegmentTerm(); candidate == record && term > cmp.Or(incomplete, manifest, &checkpoint.Manifest{}).Term {
+			incomplete = &checkpoint.Manifest{Term: term}
+		}
+		if search.hasIncomplete = search.hasIncomplete || incomplete != nil; candidate == record {
+			search.incomplete = incomplete
+		}
 		if manifest.HasRecords() {
 			search.source = CheckpointSource{Shard: candidate.ID, Head: manifest.GetHead(), Time: time.UnixMilli(manifest.Time).UTC().Truncate(time.Second)}
 		}
 		if manifest.HasRecords() && candidate == record {
-			search.position = replication.Position{Term: clustermap.GetGeneration(manifest.Term).GetStart(), Index: manifest.Index}
+			search.own = manifest
 		}
 		if err != nil || manifest.HasRecords() || candidate.SplitFrom == 0 {
 			return search, err
@@ -103,8 +110,23 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 		if inventory, err = finder.ListChunks(candidate.SplitFrom); err != nil {
 			return search, err
 		}
-		search.source.HasChunks = search.source.HasChunks || inventory.HasChunks()
+		search.source.HasChunks = search.source.HasChunks || inventory.GetLastSegmentTerm() > 0
 	}
+}
+
+// checkNodeCount returns an error if the chunks prove that the cluster has nodes which neither the map nor the search has.
+func (s *survey) checkNodeCount(inventory *checkpoint.Inventory) error {
+	knownCount := len(s.clusterMap.Nodes)
+	for _, listing := range inventory.Listings {
+		if int(listing.NodeID) > len(s.clusterMap.Nodes) {
+			knownCount++
+		}
+	}
+	if minCount := inventory.GetMinNodeCount(); minCount > knownCount {
+		return fmt.Errorf("the capacity disks have stripes of at least %d nodes, but only %d nodes are known, so the cluster map is outdated; "+
+			"start all nodes, and list them in --nodes", minCount, knownCount)
+	}
+	return nil
 }
 
 // listUnlisted returns the nodes that are not removed, and of which the inventory may lack chunks.
@@ -127,11 +149,11 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 	if record.Parent != 0 {
 		search.source = CheckpointSource{Shard: record.Parent} // The parent still has all of its tiles.
 	}
-	isSilent := func(id clustermap.NodeID) bool { return !s.isServing(id) && !s.nodes[id-1].isEmpty }
+	isAbandoned := slices.Contains(s.abandoned, record.ID)
 	switch {
-	case !isSearched || !s.clusterMap.HasLevel(clustermap.Level2),
-		search.source.isEmpty() && search.source.HasChunks && slices.ContainsFunc(record.Nodes, isSilent):
-		return fmt.Sprintf("no node that serves has its index, and it has no readable checkpoint; start one of the nodes %v with its SSD", record.Nodes)
+	case !isSearched, !isAbandoned && (search.source.HasChunks || !s.clusterMap.HasLevel(clustermap.Level2)):
+		return fmt.Sprintf("no node that serves has its index, and it has no readable checkpoint; start one of the nodes %v with its SSD, "+
+			"or add --abandon-shard %d to discard all of its tiles", record.Nodes, record.ID)
 	case search.source.isEmpty() && len(search.unlisted) > maxUnlistedCount:
 		return fmt.Sprintf("no node that serves has its index or a readable checkpoint; start the nodes %v with their capacity disks", search.unlisted)
 	}
@@ -146,28 +168,21 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 	return ""
 }
 
-// fetchCheckpointedMap installs the map of the newest checkpoint if most nodes are gone, since those that
-// remain may have been stopped for long. It reports whether that map is newer than theirs.
-func (s *Service) fetchCheckpointedMap(answers *survey) (isNewer bool, err error) {
-	nodes := answers.clusterMap.Nodes
-	servingCount := len(slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return !answers.isServing(node.ID) }))
-	if 2*servingCount > len(nodes) {
-		return false, nil
+// findHiddenCheckpoint returns a problem if a checkpoint that is newer than the source of group may be readable with the unlisted nodes.
+func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
+	if isControl(group.Shard) {
+		return s.mapProblem
 	}
-	finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, Addresses: answers.listAnswering(), ClusterID: s.Identity.ClusterID}
-	inventory, err := finder.ListChunks(checkpoint.MapShard)
-	if err != nil {
-		return false, err
+	search := s.searches[group.Shard]
+	if len(search.unlisted) <= maxUnlistedCount || group.parent != 0 {
+		return ""
 	}
-	content, _, err := inventory.ReadMap([]string{s.GetNodeSecret()})
-	if content == nil {
-		return false, err
+	hasEvidence := search.hasIncomplete && (group.Checkpoint != nil || group.Copies[0].isBehind(search.incomplete))
+	nodes := slices.DeleteFunc(slices.Clone(s.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved })
+	if !hasEvidence && 2*len(search.unlisted) <= len(nodes) {
+		return ""
 	}
-	imported, err := control.ImportMap(content, nil)
-	if err != nil || imported.GetMap().Version <= answers.clusterMap.Version {
-		return false, err
-	}
-	return true, s.Agent.InstallMap(imported)
+	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, or with new ones if those are destroyed", search.unlisted)
 }
 
 // restoreShard makes this node's replica the first of a new generation, from a checkpoint.
@@ -192,10 +207,10 @@ func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) 
 	})
 }
 
-// reconcileShards makes all shards agree on their shared segments, the catalog and large objects, if any of the unreported
-// ones is from a checkpoint. Until the report, those free no segment.
+// reconcileShards makes all shards agree on their shared segments, the catalog and large objects, if any has an
+// unreported recovery. Until the report, those free no segment.
 func (s *Service) reconcileShards(unreported []clustermap.Shard) error {
-	if !slices.ContainsFunc(unreported, func(record clustermap.Shard) bool { return record.Recovery.IsFromCheckpoint }) {
+	if !slices.ContainsFunc(unreported, func(record clustermap.Shard) bool { return !isControl(record.ID) }) {
 		return nil
 	}
 	for _, step := range shard.ReconcileSteps {

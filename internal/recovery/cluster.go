@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -18,18 +17,20 @@ import (
 
 const mapSearchNotice = "No node that answers belongs to a cluster. Searching their capacity disks, which reads every chunk header.\n"
 
-// probeEmptyNodes returns the nodes that answer, or nil if any belongs to a cluster. It waits for nodes that are starting.
-func (c *Command) probeEmptyNodes() (probes []control.NodeProbe) {
+// probeEmptyNodes returns the nodes that answer, or nil if any belongs to a cluster. It waits for nodes that are
+// starting, and adds those that it discovers to Addresses.
+func (c *Command) probeEmptyNodes() []control.NodeProbe {
 	for deadline := c.Scheduler.Now() + settleTime; ; sched.Sleep(c.Scheduler, pollInterval) {
-		probes = make([]control.NodeProbe, len(c.Addresses))
-		sched.RunLimited(c.Scheduler, len(probes), callConcurrency, func(index int) {
-			probes[index], _ = control.ProbeNode(c.Transport, c.Addresses[index]) // The plan names the nodes that do not answer.
-		})
-		probes = slices.DeleteFunc(probes, func(probe control.NodeProbe) bool { return probe.Incarnation == 0 })
+		probes, isComplete := discoverNodes(c.Scheduler, c.Transport, c.Addresses)
+		for _, probe := range probes {
+			if !slices.Contains(c.Addresses, probe.Address) {
+				c.Addresses = append(slices.Clip(c.Addresses), probe.Address)
+			}
+		}
 		if slices.ContainsFunc(probes, func(probe control.NodeProbe) bool { return probe.NodeID != 0 }) {
 			return nil
 		}
-		if len(probes) == len(c.Addresses) || c.Scheduler.Now() >= deadline {
+		if isComplete || c.Scheduler.Now() >= deadline {
 			return probes
 		}
 	}
@@ -37,9 +38,6 @@ func (c *Command) probeEmptyNodes() (probes []control.NodeProbe) {
 
 // readCheckpointedMap returns the newest map on the disks of probes, with the addresses of those nodes.
 func (c *Command) readCheckpointedMap(finder checkpoint.Finder, probes []control.NodeProbe) (*control.ImportedMap, *checkpoint.Inventory, error) {
-	for _, probe := range probes {
-		finder.Addresses = append(finder.Addresses, probe.Address)
-	}
 	inventory, err := finder.ListChunks(checkpoint.MapShard)
 	if err != nil {
 		return nil, nil, err
@@ -75,22 +73,30 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 		return nil, err
 	}
 	finder := checkpoint.Finder{Scheduler: c.Scheduler, Transport: c.Transport}
+	for _, probe := range probes {
+		finder.Addresses = append(finder.Addresses, probe.Address)
+	}
 	imported, inventory, err := c.readCheckpointedMap(finder, probes)
 	if err != nil {
 		return nil, err
 	}
 	current := imported.GetMap()
-	answers := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes))}
+	answers := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes)), abandoned: c.AbandonedShards}
 	for index, node := range current.Nodes {
 		probeIndex := slices.IndexFunc(probes, func(probe control.NodeProbe) bool { return probe.Address == node.Address })
 		if probeIndex < 0 || node.State == clustermap.NodeRemoved {
 			continue
 		}
 		// A machine without labels has new capacity disks, and is known by its address.
-		if labeled := inventory.Listings[probeIndex].NodeID; labeled == node.ID || labeled == 0 {
+		if labeled := &inventory.Listings[probeIndex].NodeID; *labeled == node.ID || *labeled == 0 {
+			*labeled = node.ID // Another record may have the same address.
 			answers.nodes[index] = nodeSurvey{Incarnation: probes[probeIndex].Incarnation, isEmpty: true}
 		}
 	}
+	if err := answers.checkHiddenMap(inventory); err != nil {
+		return nil, err
+	}
+	finder.ClusterID = current.ClusterID
 	if err := answers.searchCheckpoints(finder, answers.buildPlan(selectAll)); err != nil {
 		return nil, err
 	}
@@ -107,8 +113,8 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
 		return nil, err
 	}
-	if controlGroup.Problem != "" {
-		return nil, errors.New("the control group cannot be recovered: " + controlGroup.Problem)
+	if err := plan.checkControlGroup(); err != nil {
+		return nil, err
 	}
 	if err := imported.Force(c.Scheduler, c.Transport, answers.buildChange(&Plan{Groups: plan.Groups[:1], Fenced: plan.Fenced})); err != nil {
 		return nil, fmt.Errorf("the recovery is incomplete, and it is safe to run it again: %w", err)

@@ -26,6 +26,8 @@ type Command struct {
 	// NodeSecrets, if not empty, means that Transport has the first of them, and that Addresses is all nodes.
 	// Only then can a cluster be recovered in which no node has a map.
 	NodeSecrets []string
+	// AbandonedShards may restart empty, which frees their segments, if they have neither a copy nor a checkpoint.
+	AbandonedShards []clustermap.ShardID
 }
 
 // callAnyNode returns the answer of the first node that serves, and its address. It waits for nodes that are starting.
@@ -43,8 +45,10 @@ func callAnyNode[Out any](ctx context.Context, c *Command, method rpc.Method, ti
 
 // Recover prints the plan. If isApproved, it executes the plan and prints what is lost.
 func (c *Command) Recover(ctx context.Context, isApproved bool) error {
+	options := planRequest{AbandonedShards: c.AbandonedShards}
 	if len(c.NodeSecrets) > 0 {
-		if probes := c.probeEmptyNodes(); len(probes) > 0 {
+		probes := c.probeEmptyNodes()
+		if options.Addresses = c.Addresses; len(probes) > 0 {
 			plan, err := c.recoverCluster(probes, isApproved)
 			if plan == nil {
 				return err
@@ -53,10 +57,12 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 			if err != nil {
 				return err
 			}
-			return c.executePlan(ctx, coordinator, plan, executeRequest{Groups: plan.listShards()[1:], WaitsForControl: true})
+			request := approvePlan(options, plan)
+			request.Groups, request.WaitsForControl = request.Groups[1:], true
+			return c.executePlan(ctx, coordinator, plan, request)
 		}
 	}
-	plan, coordinator, err := callAnyNode[*Plan](ctx, c, methodPlan, executionTimeout, struct{}{})
+	plan, coordinator, err := callAnyNode[*Plan](ctx, c, methodPlan, executionTimeout, options)
 	if err != nil {
 		return err
 	}
@@ -67,15 +73,16 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
 		return err
 	}
-	return c.executePlan(ctx, coordinator, plan, executeRequest{Groups: plan.listShards()})
+	return c.executePlan(ctx, coordinator, plan, approvePlan(options, plan))
 }
 
 func (c *Command) executePlan(ctx context.Context, coordinator string, plan *Plan, request executeRequest) error {
-	for _, node := range plan.Fenced {
-		request.Fenced = append(request.Fenced, node.ID)
+	if err := plan.checkControlGroup(); err != nil {
+		return err
 	}
 	done, err := rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodExecute, executionTimeout, request)
 	if err == nil {
+		done.Groups = append(done.Groups, slices.DeleteFunc(plan.Groups, func(group Group) bool { return !hasProblem(group) })...)
 		err = c.reportLosses(ctx, coordinator, done)
 	}
 	if err != nil {
@@ -105,6 +112,10 @@ func (c *Command) reportLosses(ctx context.Context, coordinator string, done *Pl
 		if _, err := fmt.Fprintf(c.Output, "Run `stripeseal unreadable` later, because %v\n", err); err != nil {
 			return err
 		}
+	}
+	if slices.ContainsFunc(done.Groups, hasProblem) {
+		// A shard that is not recovered may use segments that the recovered ones take for dead. The run that recovers it reports them again.
+		recovered = slices.DeleteFunc(recovered, func(record clustermap.Shard) bool { return !isControl(record.ID) })
 	}
 	_, err := rpc.CallJSON[struct{}](ctx, c.Transport, coordinator, methodMarkReported, executionTimeout, recovered)
 	return err

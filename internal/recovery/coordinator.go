@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ const (
 	methodSurvey         rpc.Method = 170              // surveyRequest, nodeSurvey
 	methodSalvage        rpc.Method = 171              // shard IDs, no response
 	methodForce          rpc.Method = 172              // forceRequest, no response
-	methodPlan                      = 173 | rpc.Public // no request, Plan
+	methodPlan                      = 173 | rpc.Public // planRequest, Plan
 	methodExecute                   = 174 | rpc.Public // executeRequest, Plan
 	methodMarkReported              = 175 | rpc.Public // groups, no response
 	methodListUnreadable            = 176 | rpc.Public // routing key, page
@@ -35,6 +36,8 @@ const (
 	// settleTime is how long a group must lack a quorum, so that nodes which are starting count.
 	settleTime   = 4 * time.Second
 	pollInterval = 250 * time.Millisecond
+	// stabilityTimeout bounds the wait for two consecutive surveys in which the same nodes are silent to all others.
+	stabilityTimeout = 20 * time.Second
 	// electionTimeout bounds the wait for the leaders of recovered groups.
 	electionTimeout = 30 * time.Second
 	// surveyTimeout bounds a survey of running replicas, and copyTimeout each call that reads whole indexes.
@@ -59,8 +62,8 @@ type Config struct {
 	FindMissingPieces func(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error)
 	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.
 	SweepUploads func(startedAt time.Duration)
-	// GetNodeSecret returns the secret that encrypts the map in checkpoints.
-	GetNodeSecret func() string
+	// ListNodeSecrets returns the secrets that may have encrypted the map in checkpoints.
+	ListNodeSecrets func() []string
 	// Server takes the handlers for other nodes, and ClientServer those that authorize clients.
 	Server, ClientServer rpc.Server
 }
@@ -73,14 +76,6 @@ type Service struct {
 	executionLock, setAsideLock *sched.Semaphore
 }
 
-// executeRequest is what the operator has approved. A recovery that needs more fails.
-type executeRequest struct {
-	Groups []clustermap.ShardID `json:"groups"`
-	Fenced []clustermap.NodeID  `json:"fenced"`
-	// WaitsForControl means that the command has just founded the control group.
-	WaitsForControl bool `json:"waits_for_control,omitempty"`
-}
-
 // Serve adds the handlers.
 func Serve(config Config) {
 	s := &Service{
@@ -91,8 +86,8 @@ func Serve(config Config) {
 	rpc.HandleJSON(config.Server, methodSalvage, s.handleSalvage)
 	rpc.HandleJSON(config.Server, methodForce, s.handleForce)
 	rpc.HandleJSON(config.ClientServer, methodListUnreadable, s.handlePage)
-	handleAdmin(s, methodPlan, func(struct{}) (*Plan, error) {
-		_, plan, err := s.planRecovery(selectAll)
+	handleAdmin(s, methodPlan, func(request planRequest) (*Plan, error) {
+		_, plan, err := s.planRecovery(request, selectAll)
 		return plan, err
 	})
 	handleAdmin(s, methodExecute, s.executeRecovery)
@@ -111,6 +106,10 @@ func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(In) (O
 		}
 		if err := s.Agent.AuthorizeAdmin(sender.AccessKey, ""); err != nil {
 			return response, err
+		}
+		// Only a holder of the node secret may have this node dial other addresses with it.
+		if options, isPlanned := any(request).(interface{ hasAddresses() bool }); isPlanned && options.hasAddresses() && sender.AccessKey != "" {
+			return response, errors.New("a recovery with a list of nodes needs the node secret")
 		}
 		acquireLock(s.executionLock)
 		defer s.executionLock.Release(1)
@@ -158,9 +157,9 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	case probe.MaxLevel < clustermap.Level2:
 		return nodeSurvey{}, fmt.Errorf("node %d (%s) runs a release without forced recovery; restart it with this one", node.ID, node.Address)
 	case probe.NodeID == 0:
-		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: probe.Incarnation != node.Incarnation}, nil
+		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true}, nil
 	case probe.ClusterID != s.Identity.ClusterID || probe.NodeID != node.ID:
-		return nodeSurvey{}, nil
+		return nodeSurvey{isDisplaced: true}, nil
 	}
 	timeout := surveyTimeout
 	if len(request.SetAsideShards) > 0 {
@@ -173,34 +172,63 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	return answer, nil
 }
 
-// planRecovery plans the selected groups that lack a quorum for settleTime.
-func (s *Service) planRecovery(isSelected func(clustermap.ShardID) bool) (*survey, *Plan, error) {
+// planRecovery plans the selected groups that lack a quorum for settleTime, and still lack it after the search for
+// their checkpoints, which may take long.
+func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.ShardID) bool) (*survey, *Plan, error) {
 	var request surveyRequest
+	searched := &survey{}
 	for deadline := s.Scheduler.Now() + settleTime; ; sched.Sleep(s.Scheduler, pollInterval) {
-		isLast := s.Scheduler.Now() >= deadline
-		if !isLast {
-			request.SetAsideShards = nil
-		}
 		answers, err := s.surveyNodes(request)
 		if err != nil {
 			return nil, nil, err
 		}
+		answers.abandoned = options.AbandonedShards
+		answers.searches, answers.searchedAddresses, answers.mapProblem = searched.searches, searched.searchedAddresses, searched.mapProblem
 		plan := answers.buildPlan(isSelected)
-		if len(plan.Groups) == 0 {
+		needed := surveyRequest{SetAsideShards: slices.DeleteFunc(plan.listShards(), isControl), ProbedAddresses: answers.listSilent()}
+		switch silenceErr := answers.checkSilentNodes(s.Identity.NodeID); {
+		case len(plan.Groups) == 0:
 			return answers, plan, nil
-		} else if isLast {
-			if isControl(plan.Groups[0].Shard) {
-				if isNewer, err := s.fetchCheckpointedMap(answers); err != nil {
-					return nil, nil, fmt.Errorf("read the checkpoint of the cluster map: %w", err)
-				} else if isNewer {
-					return s.planRecovery(isSelected)
-				}
+		case s.Scheduler.Now() < deadline:
+		case silenceErr != nil || !slices.Equal(request.SetAsideShards, needed.SetAsideShards) || !slices.Equal(request.ProbedAddresses, needed.ProbedAddresses):
+			if request, searched = needed, (&survey{}); s.Scheduler.Now() > deadline+stabilityTimeout {
+				return nil, nil, cmp.Or(silenceErr, errors.New("nodes are starting or stopping; run the command again"))
 			}
-			err := answers.searchCheckpoints(checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport}, plan)
-			return answers, answers.buildPlan(isSelected), err
+		case searched.searches != nil:
+			return answers, plan, nil
+		default:
+			if isMapReplaced, err := s.searchDisks(answers, plan, options.Addresses); err != nil {
+				return nil, nil, err
+			} else if isMapReplaced {
+				return s.planRecovery(options, isSelected)
+			}
+			searched, deadline = answers, s.Scheduler.Now()
 		}
-		request.SetAsideShards = slices.DeleteFunc(plan.listShards(), isControl)
 	}
+}
+
+// searchDisks searches every node that it can discover for the checkpoints of plan. It stops if it installs a newer map.
+func (s *Service) searchDisks(answers *survey, plan *Plan, addresses []string) (isMapReplaced bool, err error) {
+	finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, ClusterID: s.Identity.ClusterID}
+	for index, node := range answers.clusterMap.Nodes {
+		if answers.nodes[index].Incarnation != 0 || answers.nodes[index].isDisplaced {
+			finder.Addresses = append(finder.Addresses, node.Address)
+		}
+	}
+	probes, _ := discoverNodes(s.Scheduler, s.Transport, slices.Concat(finder.Addresses, addresses))
+	for _, probe := range probes {
+		if probe.MaxLevel >= clustermap.Level2 && !slices.Contains(finder.Addresses, probe.Address) {
+			finder.Addresses = append(finder.Addresses, probe.Address)
+		}
+	}
+	if isControl(plan.Groups[0].Shard) {
+		if isMapReplaced, err = s.fetchCheckpointedMap(answers, finder); err != nil {
+			return false, fmt.Errorf("read the checkpoint of the cluster map: %w", err)
+		} else if isMapReplaced {
+			return true, nil
+		}
+	}
+	return false, answers.searchCheckpoints(finder, plan)
 }
 
 func isControl(id clustermap.ShardID) bool { return id == clustermap.ControlShard }
@@ -222,22 +250,18 @@ func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 		}
 	}
 	for _, isControlStep := range []bool{true, false} {
-		answers, plan, err := s.planRecovery(func(id clustermap.ShardID) bool {
+		answers, plan, err := s.planRecovery(request.planRequest, func(id clustermap.ShardID) bool {
 			return isControl(id) == isControlStep && slices.Contains(request.Groups, id)
 		})
 		if err != nil {
 			return nil, err
 		}
-		for _, node := range plan.Fenced {
-			if !slices.Contains(request.Fenced, node.ID) {
-				return nil, fmt.Errorf("node %d (%s) does not answer, but the plan does not fence it; run the command again", node.ID, node.Address)
-			}
+		if err := cmp.Or(plan.checkControlGroup(), request.checkPlan(plan)); err != nil {
+			return nil, err
 		}
 		done.Groups, done.Fenced = append(done.Groups, plan.Groups...), append(done.Fenced, plan.Fenced...)
-		plan.Groups = slices.DeleteFunc(plan.Groups, func(group Group) bool { return group.Problem != "" })
+		plan.Groups = slices.DeleteFunc(plan.Groups, hasProblem)
 		switch {
-		case len(plan.Groups) == 0 && isControlStep && len(done.Groups) > 0:
-			return nil, fmt.Errorf("the control group cannot be recovered: %s", done.Groups[0].Problem)
 		case len(plan.Groups) == 0:
 			continue
 		case isControlStep:
@@ -253,6 +277,9 @@ func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 		}
 	}
 	done.Unreported = listUnreported(s.Agent.GetMap())
+	if request.HasRefusedGroups || slices.ContainsFunc(done.Groups, hasProblem) {
+		return done, nil
+	}
 	return done, s.reconcileShards(done.Unreported)
 }
 
@@ -264,7 +291,7 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 	salvaged := make([][]clustermap.ShardID, len(nodes))
 	for _, group := range plan.Groups {
 		for _, surviving := range group.Copies {
-			if surviving.SetAside != "" && slices.Contains(group.Members, surviving.Node) {
+			if surviving.SetAside != "" && group.Checkpoint == nil && slices.Contains(group.Members, surviving.Node) {
 				salvaged[surviving.Node-1] = append(salvaged[surviving.Node-1], group.Shard)
 			}
 		}
@@ -286,7 +313,7 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 			Checkpoint: group.Checkpoint, Recipients: answers.listRecipients(group),
 		}
 		if group.Checkpoint != nil {
-			request.Addresses = answers.listAnswering()
+			request.Addresses = answers.searchedAddresses
 		} else {
 			request.SetAside = group.Copies[0].SetAside
 		}

@@ -26,6 +26,8 @@ type SetAsideStates interface {
 type surveyRequest struct {
 	// SetAsideShards is the shards that are also searched in set-aside state, which reads their whole indexes.
 	SetAsideShards []clustermap.ShardID `json:"set_aside_shards,omitempty"`
+	// ProbedAddresses is the nodes that do not answer the coordinator.
+	ProbedAddresses []string `json:"probed_addresses,omitempty"`
 }
 
 // forceRequest goes to the node with the best copy of Group, which has its Founders and its Recovery.
@@ -86,14 +88,19 @@ func (s *Service) openSetAside(name string) (*replication.SetAsideState, error) 
 func selectAll[T any](T) bool { return true }
 
 func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, error) {
-	replicas, err := s.Host.SurveyReplicas(state.SummarizeRange)
+	replicas, err := s.Host.SurveyReplicas(state.Inspector{})
 	answer := nodeSurvey{Incarnation: s.Identity.Incarnation, MapVersion: s.Agent.GetNewestVersion(), Replicas: replicas}
+	for index, probe := range probeNodes(s.Scheduler, s.Transport, request.ProbedAddresses) {
+		if probe.Incarnation != 0 {
+			answer.ReachedAddresses = append(answer.ReachedAddresses, request.ProbedAddresses[index])
+		}
+	}
 	if err != nil || len(request.SetAsideShards) == 0 {
 		return answer, err
 	}
 	err = s.visitSetAside(selectAll, func(setAside *replication.SetAsideState) error {
 		for _, shard := range request.SetAsideShards {
-			if summary, isFound := s.Host.SurveySetAside(setAside, shard, state.SummarizeRange); isFound {
+			if summary, isFound := s.Host.SurveySetAside(setAside, shard, state.Inspector{}); isFound {
 				answer.Replicas = append(answer.Replicas, summary)
 			}
 		}
@@ -103,9 +110,9 @@ func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, err
 }
 
 func (s *Service) handleSalvage(_ string, shards []clustermap.ShardID) (struct{}, error) {
-	return struct{}{}, s.visitSetAside(selectAll, func(state *replication.SetAsideState) error {
+	return struct{}{}, s.visitSetAside(selectAll, func(setAside *replication.SetAsideState) error {
 		for _, shard := range shards {
-			if err := s.Host.SalvagePayloads(state, shard); err != nil {
+			if err := s.Host.SalvagePayloads(setAside, shard, state.Inspector{}); err != nil {
 				return err
 			}
 		}

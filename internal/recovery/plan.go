@@ -28,8 +28,10 @@ type nodeSurvey struct {
 	Incarnation uint64                       `json:"incarnation"`
 	MapVersion  uint64                       `json:"map_version"`
 	Replicas    []replication.ReplicaSummary `json:"replicas"`
-	// isEmpty means that the node waits to join.
-	isEmpty bool
+	// ReachedAddresses is those of surveyRequest.ProbedAddresses at which a node has answered this one.
+	ReachedAddresses []string `json:"reached_addresses,omitempty"`
+	// isEmpty means that the node waits to join, and isDisplaced that another node answers at its address.
+	isEmpty, isDisplaced bool
 }
 
 // survey is the answers of the nodes of clusterMap, by index.
@@ -38,7 +40,12 @@ type survey struct {
 	nodes      []nodeSurvey
 	time       time.Time
 	// searches has the shards for which searchCheckpoints has read the capacity disks.
-	searches map[clustermap.ShardID]checkpointSearch
+	searches          map[clustermap.ShardID]checkpointSearch
+	searchedAddresses []string
+	// mapProblem is why clusterMap may not be the newest map, or empty.
+	mapProblem string
+	// abandoned is Command.AbandonedShards.
+	abandoned []clustermap.ShardID
 }
 
 // Copy is a replica or a set-aside state on one node.
@@ -67,6 +74,27 @@ func (g *Group) hasSource() bool {
 	return isControl(g.Shard) || g.Checkpoint != nil || len(g.Copies) > 0 && g.Copies[0].HasState
 }
 
+// sourceKind orders the sources of a shard by how much they may lose.
+type sourceKind int
+
+const (
+	sourceCopy sourceKind = iota
+	sourceCheckpoint
+	sourceNothing
+)
+
+func (g *Group) getSourceKind() sourceKind {
+	switch {
+	case g.Checkpoint == nil:
+		return sourceCopy
+	case !g.Checkpoint.isEmpty():
+		return sourceCheckpoint
+	}
+	return sourceNothing
+}
+
+func hasProblem(group Group) bool { return group.Problem != "" }
+
 // Plan is what a recovery would do.
 type Plan struct {
 	// Groups is in ID order, so the control group comes first.
@@ -82,7 +110,7 @@ type Plan struct {
 
 func (s *survey) isServing(id clustermap.NodeID) bool {
 	node, answer := s.clusterMap.GetNode(id), &s.nodes[id-1]
-	return node.State != clustermap.NodeRemoved && answer.Incarnation == node.Incarnation
+	return node.State != clustermap.NodeRemoved && answer.Incarnation == node.Incarnation && !answer.isEmpty
 }
 
 func listGroups(current *clustermap.Map) []clustermap.Shard {
@@ -164,9 +192,7 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 		s.markUnfilledCopies(record, copies[record.ID])
 		group := s.planGroup(record, copies[record.ID], isUsable)
 		plan.Groups = append(plan.Groups, group)
-		if group.Checkpoint != nil {
-			plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
-		}
+		plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
 		if group.Problem == "" {
 			plan.RaisesLevel = !s.clusterMap.HasLevel(clustermap.Level2)
 			formerMembers = append(formerMembers, record.Nodes...)
@@ -183,6 +209,10 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 	return plan
 }
 
+func getEarlier(a, b time.Time) time.Time {
+	return slices.MinFunc([]time.Time{a, b}, time.Time.Compare)
+}
+
 func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func(clustermap.NodeID) bool) Group {
 	group := Group{Shard: record.ID, parent: record.Parent, Copies: copies, Members: s.chooseMembers(record, copies, isUsable)}
 	generation := record.Recovery.Generation
@@ -190,17 +220,26 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		generation = max(generation, surviving.GetGeneration())
 	}
 	group.Recovery.Generation = generation + 1
-	switch {
-	case isUnreported(record):
-		group.Recovery.IntactUntil, group.Recovery.IsFromCheckpoint = record.Recovery.IntactUntil, record.Recovery.IsFromCheckpoint
-	case len(copies) > 0 && copies[0].Age != nil:
-		group.Recovery.IntactUntil = s.time.Add(-*copies[0].Age).UTC().Truncate(time.Second)
-	case s.searches[record.ID].position.Index > 0:
-		// The copy is used only if it has all that the checkpoint has.
-		group.Recovery.IntactUntil = s.searches[record.ID].source.Time
+	search := s.searches[record.ID]
+	if len(copies) > 0 && copies[0].Age != nil {
+		// After a pause, Age is that of an append that had waited in a socket. It only bounds the error of a leader's clock.
+		group.Recovery.IntactUntil = getEarlier(copies[0].CommitTime, s.time.Add(-*copies[0].Age)).UTC().Truncate(time.Second)
 	}
-	if search := s.searches[record.ID]; !group.hasSource() || len(copies) > 0 && search.isNewerThan(&copies[0]) {
+	// The copy is used only if it has all that the checkpoint has.
+	if search.own != nil && search.source.Time.After(group.Recovery.IntactUntil) {
+		group.Recovery.IntactUntil = search.source.Time
+	}
+	if !group.hasSource() || len(copies) > 0 && copies[0].isBehind(search.own) {
 		group.Problem = s.planFromCheckpoint(&group, record)
+	}
+	if group.Problem == "" {
+		group.Problem = s.findHiddenCheckpoint(&group)
+	}
+	if isUnreported(record) {
+		if group.Checkpoint == nil {
+			group.Recovery.IntactUntil, group.Recovery.IsFromCheckpoint = record.Recovery.IntactUntil, record.Recovery.IsFromCheckpoint
+		}
+		group.Recovery.IntactUntil = getEarlier(group.Recovery.IntactUntil, record.Recovery.IntactUntil)
 	}
 	switch {
 	case group.Problem != "":

@@ -23,7 +23,7 @@ func (s *survey) markUnfilledCopies(record clustermap.Shard, copies []Copy) {
 	}
 	for index := range copies {
 		// An earlier release sends no Range. Its copy is used only if it is not behind a checkpoint, which follows the activation.
-		isActivated := s.searches[record.ID].position.Index > 0
+		isActivated := s.searches[record.ID].own != nil
 		if summary := copies[index].Range; summary != nil {
 			isActivated = summary.IsActivated
 		}

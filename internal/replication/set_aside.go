@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
@@ -69,13 +70,13 @@ func (h *Host) visitState(state *SetAsideState, shard clustermap.ShardID, visit 
 
 // SurveySetAside describes the replica of shard in state, if that has its index or any of its payloads.
 // It verifies the whole index of the shard.
-func (h *Host) SurveySetAside(state *SetAsideState, shard clustermap.ShardID, summarizeRange RangeSummarizer) (summary ReplicaSummary, isFound bool) {
+func (h *Host) SurveySetAside(state *SetAsideState, shard clustermap.ShardID, inspector StateInspector) (summary ReplicaSummary, isFound bool) {
 	stored, err := h.visitState(state, shard, func(_, _ []byte) error { return nil })
 	if err == nil {
 		log := state.findLog(&stored)
 		summary = summarizeReplica(&stored, log.getLastID())
 		err = state.ReadStore(func(store kv.Reader) (err error) {
-			summary.Range, err = summarizeRange(stored.shard, store, h.listProposals(&log, stored.applied.index))
+			summary.Range, err = inspector.SummarizeRange(stored.shard, store, h.listProposals(&log, stored.applied.index))
 			return err
 		})
 		summary.HasState = err == nil
@@ -99,15 +100,29 @@ func (h *Host) copySetAside(state *SetAsideState, shard clustermap.ShardID, forc
 	return stored, state.findLog(&stored), nil
 }
 
-// SalvagePayloads copies the parts of shard's payloads from state into the journal, unless that has one.
-// The next replica of the shard releases those that it does not need.
-func (h *Host) SalvagePayloads(state *SetAsideState, shard clustermap.ShardID) error {
+// SalvagePayloads copies the parts of shard's payloads from state into the journal, unless that has one, or the index
+// in state has released the payload. The next replica of the shard releases those that it does not need.
+func (h *Host) SalvagePayloads(state *SetAsideState, shard clustermap.ShardID, inspector StateInspector) error {
+	// Beside a damaged index, the shard may continue from an older copy, which needs the released payloads too.
+	stored, indexErr := h.visitState(state, shard, func(_, _ []byte) error { return nil })
+	var retained []uint64
+	if indexErr == nil {
+		indexErr = state.ReadStore(func(store kv.Reader) (err error) {
+			retained, err = inspector.ListPayloads(shard, store)
+			return err
+		})
+	}
+	isReleased := func(id journal.PayloadID) bool {
+		_, isRetained := slices.BinarySearch(retained, id.Index)
+		return indexErr == nil && stored.state == stateActive && id.Index <= stored.applied.index && !isRetained
+	}
 	var sequence journal.Sequence
 	err := state.Journal.VisitPayloads(shard, func(payload journal.Payload) error {
-		if h.journal.HasPayload(payload.ID) {
+		if h.journal.HasPayload(payload.ID) || isReleased(payload.ID) {
 			return nil
 		}
-		if !packSpace(h.refreshUsage()).hasCapacity(wire.SumLengths(payload.Parts), reserveLimit) {
+		// The journal in state has admitted payloads up to hardLimit, and each copy needs a record of its own.
+		if !packSpace(h.refreshUsage()).hasCapacity(wire.SumLengths(payload.Parts), logLimit) {
 			return fmt.Errorf("salvage the payloads of shard %d from %s: %w", shard, state.Name, ErrStagingFull)
 		}
 		sequence = h.journal.Append(journal.Record{Log: emptyRecord, Cause: device.CauseRepair, Payloads: []journal.Payload{payload}})

@@ -26,6 +26,8 @@ type ReplicaSummary struct {
 	Outgoing []uint64 `json:"outgoing,omitempty"`
 	// Age is the time since an append last brought the log up to date. It is nil if none has since the node's start.
 	Age *time.Duration `json:"age,omitempty"`
+	// CommitTime is from a committed entry, so the log has every change that was acknowledged before it. It is zero if unknown.
+	CommitTime time.Time `json:"commit_time,omitzero"`
 	// Range is nil for the control group, without HasState, and from an earlier release.
 	Range *RangeSummary `json:"range,omitempty"`
 }
@@ -37,8 +39,18 @@ type RangeSummary struct {
 	IsActivated bool `json:"is_activated,omitempty"`
 }
 
-// RangeSummarizer reads the applied state of shard in store, which may have the effects of a prefix of unapplied.
-type RangeSummarizer func(shard clustermap.Shard, store kv.Reader, unapplied []Entry) (*RangeSummary, error)
+// StateInspector interprets the applied state and the entries of a shard for a forced recovery.
+type StateInspector interface {
+	// SummarizeRange reads the applied state in store, which may have the effects of a prefix of unapplied.
+	SummarizeRange(shard clustermap.Shard, store kv.Reader, unapplied []Entry) (*RangeSummary, error)
+	// FindLatestTime returns the latest time that a leader has written into entries before it proposed them, or zero.
+	FindLatestTime(entries []Entry) time.Time
+	// ListPayloads returns the ascending indexes of the payloads that the applied state in store refers to.
+	ListPayloads(shard clustermap.ShardID, store kv.Reader) ([]uint64, error)
+}
+
+// timedEntryCount bounds the committed entries that a survey searches for a time.
+const timedEntryCount = 256
 
 // Position identifies a log entry.
 type Position struct {
@@ -73,12 +85,12 @@ func summarizeReplica(stored *descriptor, last entryID) ReplicaSummary {
 }
 
 // SurveyReplicas describes the node's replicas. It waits for a quorum to confirm each leader.
-func (h *Host) SurveyReplicas(summarizeRange RangeSummarizer) (summaries []ReplicaSummary, err error) {
+func (h *Host) SurveyReplicas(inspector StateInspector) (summaries []ReplicaSummary, err error) {
 	var confirmations []Confirmation
 	for _, r := range h.replicas.list() {
 		confirmation := r.ConfirmLeadership(r.leadingTerm.Load())
 		var shard clustermap.Shard
-		var unapplied []Entry
+		var unapplied, committed []Entry
 		r.runLocked(func() {
 			if r.state == stateRemoved {
 				return
@@ -91,10 +103,14 @@ func (h *Host) SurveyReplicas(summarizeRange RangeSummarizer) (summaries []Repli
 			summaries, confirmations = append(summaries, summary), append(confirmations, confirmation)
 			if summary.HasState {
 				shard, unapplied = r.shard, h.listProposals(&r.log, r.applied.index)
+				committed = h.listProposals(&r.log, max(r.commit, r.log.baseIndex+timedEntryCount)-timedEntryCount)
+				committed = slices.DeleteFunc(committed, func(entry Entry) bool { return entry.Index > r.commit })
 			}
 		})
 		if shard.ID != clustermap.ControlShard {
-			if summaries[len(summaries)-1].Range, err = summarizeRange(shard, h.config.Store, unapplied); err != nil {
+			summary := &summaries[len(summaries)-1]
+			summary.CommitTime = inspector.FindLatestTime(committed)
+			if summary.Range, err = inspector.SummarizeRange(shard, h.config.Store, unapplied); err != nil {
 				return nil, h.checkStorage(err)
 			}
 		}

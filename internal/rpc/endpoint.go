@@ -131,6 +131,9 @@ func (e *Endpoint) SetNodeSecrets(secret, acceptedSecret string) {
 // GetNodeSecret returns the secret with which the endpoint dials.
 func (e *Endpoint) GetNodeSecret() string { return e.getNodeSecrets()[0] }
 
+// GetAcceptedNodeSecret returns the other secret of a rotation, or an empty string.
+func (e *Endpoint) GetAcceptedNodeSecret() string { return e.getNodeSecrets()[1] }
+
 func (e *Endpoint) getNodeSecrets() []string {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

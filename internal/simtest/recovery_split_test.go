@@ -54,3 +54,19 @@ func TestRecoveryIgnoresReplicasThatASplitHasNotFilled(t *testing.T) {
 		s.verifyAfterUndo(stagedBytes)
 	})
 }
+
+// The only surviving replica of the parent, on node 1, was paused before the split, and the child keeps its quorum.
+func TestRecoveryNarrowsAParentThatHasMissedItsSplit(t *testing.T) {
+	runRecoveryScenario(t, splittingOptions, func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		s.Machines[0].Kill()
+		s.Machines[1].Kill()
+		s.Sleep(2 * failoverTime)
+		s.splitShard()
+		s.Sleep(300 * time.Millisecond)
+		loseSSDs(s.Machines[2:5])
+		startIfStopped(s.Machines...)
+		s.requireRecovery(true, "Recovered groups")
+		s.verifyAfterUndo(stagedBytes)
+	})
+}

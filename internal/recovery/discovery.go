@@ -1,0 +1,63 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// probeNodes returns the zero value for each address that does not answer.
+func probeNodes(scheduler sched.Scheduler, transport rpc.Transport, addresses []string) []control.NodeProbe {
+	probes := make([]control.NodeProbe, len(addresses))
+	sched.RunLimited(scheduler, len(addresses), callConcurrency, func(index int) {
+		probes[index], _ = control.ProbeNode(transport, addresses[index]) // The plan names the nodes that do not answer.
+	})
+	return probes
+}
+
+// discoverNodes returns the running nodes at addresses and, transitively, at their Contacts, which an outdated map may lack.
+// isComplete means that every address has answered.
+func discoverNodes(scheduler sched.Scheduler, transport rpc.Transport, addresses []string) (found []control.NodeProbe, isComplete bool) {
+	isProbed, isFound, isComplete := map[string]bool{}, map[string]bool{}, true
+	for pending := addresses; len(pending) > 0; {
+		var contacts []string
+		for index, probe := range probeNodes(scheduler, transport, pending) {
+			isProbed[pending[index]], isComplete = true, isComplete && probe.Incarnation != 0
+			if probe.Incarnation != 0 && !isFound[probe.Address] {
+				found, contacts, isFound[probe.Address] = append(found, probe), append(contacts, probe.Contacts...), true
+			}
+		}
+		slices.Sort(contacts)
+		pending = slices.DeleteFunc(slices.Compact(contacts), func(address string) bool { return isProbed[address] })
+	}
+	return found, isComplete
+}
+
+// listSilent returns the addresses of the nodes that are not removed and have not answered.
+func (s *survey) listSilent() (addresses []string) {
+	for index, node := range s.clusterMap.Nodes {
+		if node.State != clustermap.NodeRemoved && s.nodes[index].Incarnation == 0 && !s.nodes[index].isDisplaced {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// checkSilentNodes returns an error if any node reaches one that the coordinator does not. That one may be part of a quorum.
+func (s *survey) checkSilentNodes(coordinator clustermap.NodeID) (err error) {
+	silent := s.listSilent()
+	for index, answer := range s.nodes {
+		for _, address := range answer.ReachedAddresses {
+			if slices.Contains(silent, address) {
+				err = cmp.Or(err, fmt.Errorf("%s answers node %d, but not the survey of node %d, so its groups may have a quorum; "+
+					"repair that link, stop that node, or pass another node's --address", address, index+1, coordinator))
+			}
+		}
+	}
+	return err
+}

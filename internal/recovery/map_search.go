@@ -1,0 +1,53 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
+)
+
+// fetchCheckpointedMap installs the map of the newest checkpoint, since the surviving nodes may have been
+// stopped for long. It reports whether that map is newer than theirs.
+func (s *Service) fetchCheckpointedMap(answers *survey, finder checkpoint.Finder) (isNewer bool, err error) {
+	inventory, err := finder.ListChunks(checkpoint.MapShard)
+	if err != nil {
+		return false, err
+	}
+	content, _, err := inventory.ReadMap(s.ListNodeSecrets())
+	if err != nil && !errors.Is(err, checkpoint.ErrWrongSecret) {
+		return false, err
+	}
+	if content != nil {
+		imported, err := control.ImportMap(content, nil)
+		if err != nil {
+			return false, err
+		} else if imported.GetMap().Version > answers.clusterMap.Version {
+			return true, s.Agent.InstallMap(imported)
+		}
+	}
+	// Every running node receives each version, so a majority of the nodes outweighs an unreadable checkpoint.
+	nodes := answers.clusterMap.Nodes
+	if serving := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return !answers.isServing(node.ID) }); 2*len(serving) > len(nodes) {
+		return false, nil
+	}
+	return false, errors.Join(err, answers.checkHiddenMap(inventory))
+}
+
+// checkHiddenMap sets mapProblem if the newest checkpoint of the map may be readable only with the nodes that do not answer.
+func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory) error {
+	silent := s.listSilent()
+	if len(silent) <= maxUnlistedCount {
+		return nil
+	}
+	_, incomplete, err := inventory.SearchHeads(checkpoint.MapKeys)
+	copies := s.collectCopies()[checkpoint.MapShard]
+	if incomplete == nil || len(copies) > 0 && copies[0].HasState && !copies[0].isBehind(incomplete) {
+		return err
+	}
+	s.mapProblem = fmt.Sprintf("the newest checkpoint of the cluster map lacks chunks; start the nodes %v with their capacity disks, or with new ones if those are destroyed", silent)
+	return nil
+}

@@ -1,0 +1,76 @@
+package simtest
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+)
+
+// The recovery of the control group raises the level, which gives shard 1 no checkpoint, in that run or a later one.
+func TestRecoveryEmptiesAShardWithSegmentsOnlyIfItIsAbandoned(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 10, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(s *recoveryScenario) {
+		chunkCount := s.countChunks()
+		loseSSDs(s.chooseMembers(1, 5))
+		for range 2 {
+			s.requireRefusal("shard 1 is not recovered")
+			if s.Sleep(time.Minute); s.countChunks() < chunkCount {
+				s.Fatalf("the disks have %d chunks, expected all %d", s.countChunks(), chunkCount)
+			}
+		}
+		command := s.newCommand(&strings.Builder{})
+		command.AbandonedShards = []clustermap.ShardID{1}
+		s.Require(command.Recover(background, true))
+		s.WaitUntilHealthy()
+	})
+}
+
+func TestRecoveryReadsTheMapWithTheAcceptedNodeSecret(t *testing.T) {
+	var secret string
+	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) {
+		config.GetAcceptedNodeSecret = config.GetNodeSecret
+		config.GetNodeSecret = func() string { return simcluster.NodeSecret + secret }
+	}}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		loseSSDs(s.Machines[:3])
+		secret = ", rotated"
+		s.runRecovery(true, "Recovered groups")
+		s.verifyRecovered(stagedBytes)
+		secret = ""
+	})
+}
+
+// The payloads of sealed tiles in each set-aside journal exceed the capacity of the new one.
+func TestRecoverySalvagesOnlyRetainedPayloads(t *testing.T) {
+	isJournalSmall := false
+	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) {
+		if isJournalSmall {
+			config.JournalCapacity = 8 << 20
+		}
+	}}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		for index := range 800 {
+			s.putTiles([]client.Tile{{Key: fmt.Sprint("burst/", index), Data: bytes.Repeat([]byte{byte(index)}, 40<<10)}})
+		}
+		s.waitForCheckpoints()
+		isJournalSmall = true
+		for _, machine := range s.Machines[:3] {
+			s.Require(machine.Store.Attach(s.Main).Flush())
+			machine.Kill()
+			machine.SSD.CorruptBytes("journal.manifest", 0, 2*device.BlockSize)
+		}
+		startIfStopped(s.Machines...)
+		s.runRecovery(true, "Recovered groups")
+		isJournalSmall = false
+		s.WaitUntilHealthy()
+		s.requireOnlyStagedLoss(0)
+	})
+}
