@@ -32,6 +32,8 @@ func ListMixedFaultNames() []string {
 type upgrader struct {
 	*injector
 	previousExecutable, nextExecutable string
+	// previousLevel is the highest feature level of previousExecutable.
+	previousLevel clustermap.Level
 }
 
 // RunUpgrade is RunFaults for a cluster that runs the previous release. It upgrades every node to
@@ -53,7 +55,12 @@ func RunUpgrade(ctx context.Context, cluster *localcluster.Cluster, executable s
 }
 
 func newUpgrader(i *injector, executable string) *upgrader {
-	return &upgrader{injector: i, previousExecutable: i.cluster.Options.Executable, nextExecutable: executable}
+	u := &upgrader{injector: i, previousExecutable: i.cluster.Options.Executable, nextExecutable: executable}
+	u.waitUntil("a feature level", func(current *status.Status) bool {
+		u.previousLevel = current.FeatureLevel
+		return u.previousLevel > 0
+	})
+	return u
 }
 
 // listNodes returns the indexes of the nodes that run executable, in random order.
@@ -66,7 +73,7 @@ func (u *upgrader) upgradeNodes(nodes []int) {
 }
 
 func (u *upgrader) rollBackNodes(nodes []int) {
-	u.installRelease(rollbackFaultName, nodes, u.previousExecutable, clustermap.LatestLevel-1)
+	u.installRelease(rollbackFaultName, nodes, u.previousExecutable, u.previousLevel)
 }
 
 // installRelease restarts the nodes in turn, and requires that status then shows maxLevel for each.
@@ -89,7 +96,9 @@ func (u *upgrader) installRelease(name string, nodes []int, executable string, m
 
 // swapReleases requires that the mixture cannot be finalized, and that the attempt prevents no rollback.
 func (u *upgrader) swapReleases() {
-	u.finalize(false)
+	if u.previousLevel < clustermap.LatestLevel {
+		u.finalize(false)
+	}
 	previous, next := u.listNodes(u.previousExecutable), u.listNodes(u.nextExecutable)
 	u.upgradeNodes(previous[:min(1, len(previous))])
 	u.rollBackNodes(next[:min(1, len(next))])
@@ -107,7 +116,7 @@ func (u *upgrader) finalize(isExpectedToSucceed bool) {
 	}
 	u.name = finalizeFaultName
 	u.beginFault(nil)
-	expectedLevel := clustermap.LatestLevel - 1
+	expectedLevel := u.previousLevel
 	if isExpectedToSucceed {
 		expectedLevel = clustermap.LatestLevel
 	}

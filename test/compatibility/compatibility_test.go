@@ -20,7 +20,7 @@ import (
 	"stripeseal/internal/status"
 )
 
-var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new file, whose name ends with "+splitSuffix)
+var newArchive = flag.String("write-archive", "", "write a cluster in the current format to this new file, whose name ends with "+level2Suffix)
 
 const (
 	bucket    = "slides"
@@ -76,9 +76,10 @@ func TestWriteArchive(t *testing.T) {
 	if *newArchive == "" {
 		t.Skip("needs -write-archive")
 	}
-	cluster := clustertest.Start(t, localcluster.Options{SplitTileCount: splitTileCount, BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 16 << 20})
+	cluster := clustertest.Start(t, localcluster.Options{SplitTileCount: splitTileCount, BasePort: basePort, ShardCount: 2, ChunkSize: 128 << 10, CapacitySize: 32 << 20})
 	connected, ctx := dial(t, cluster), t.Context()
 	writeSplitSlide(t, cluster, connected)
+	writeLevel2Data(t, cluster, connected)
 	require(t, connected.CreateBucket(ctx, bucket))
 	tiles := make([]client.Tile, tileCount)
 	for index := range tiles {
@@ -101,6 +102,9 @@ func TestWriteArchive(t *testing.T) {
 		}
 	}
 	verifyTiles(t, connected)
+	waitForStatus(t, cluster, "current checkpoints", func(current *status.Status) bool {
+		return current.CheckpointBytes > 0 && current.CheckpointLagSeconds == 0
+	})
 	require(t, cluster.Down())
 	runTar(t, "-czf", *newArchive, "--sparse", "--exclude=logs/*", "--exclude=run/*", "-C", cluster.Options.Directory, ".")
 }
@@ -170,9 +174,7 @@ func startArchive(t *testing.T, archive string) *localcluster.Cluster {
 }
 
 func finalizeUpgrade(t *testing.T, cluster *localcluster.Cluster) {
-	if output, err := exec.Command(clustertest.GetExecutable(t), "upgrade", "finalize", "--dir", cluster.Options.Directory).CombinedOutput(); err != nil {
-		t.Fatalf("upgrade finalize: %v\n%s", err, output)
-	}
+	runCommand(t, cluster, "upgrade", "finalize")
 }
 
 func TestReleasedFormatsOpen(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,10 +54,10 @@ func writeSplitSlide(t *testing.T, cluster *localcluster.Cluster, connected *cli
 	waitForStatus(t, cluster, "a split", func(current *status.Status) bool { return current.ShardCount > cluster.Options.ShardCount })
 }
 
-// verifySplitSlide reads the tiles from index first on.
-func verifySplitSlide(t *testing.T, connected *client.Client, first int) {
+// verifySplitSlide reads the tiles from index first up to end.
+func verifySplitSlide(t *testing.T, connected *client.Client, first, end int) {
 	t.Helper()
-	for index := first; index < splitSlideTileCount; index++ {
+	for index := first; index < end; index++ {
 		expected := getSplitTile(index)
 		if data, _, err := connected.Get(t.Context(), splitBucket, expected.Key); err != nil || !bytes.Equal(data, expected.Data) {
 			t.Fatalf("tile %d of the divided slide: got %d bytes and error %v", index, len(data), err)
@@ -92,7 +93,7 @@ func TestSharedSegmentsOfAReleaseAreFreed(t *testing.T) {
 			}
 			cluster := startArchive(t, archive)
 			connected := dial(t, cluster)
-			verifySplitSlide(t, connected, 0)
+			verifySplitSlide(t, connected, 0, splitSlideTileCount)
 			finalizeUpgrade(t, cluster)
 
 			const deletedCount = splitSlideTileCount - 100
@@ -101,9 +102,12 @@ func TestSharedSegmentsOfAReleaseAreFreed(t *testing.T) {
 			}
 			_, err := connected.Purge(t.Context(), splitBucket, "large")
 			require(t, err)
-			verifySplitSlide(t, connected, deletedCount)
+			verifySplitSlide(t, connected, deletedCount, splitSlideTileCount)
 			verifyTiles(t, connected)
 
+			if strings.HasSuffix(archive, level2Suffix) {
+				deleteLevel2Data(t, connected)
+			}
 			for _, name := range []string{bucket, splitBucket} {
 				_, err := connected.DeletePrefix(t.Context(), name, "", time.Time{})
 				require(t, err)
