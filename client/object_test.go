@@ -23,7 +23,7 @@ func TestRangeOfTheLargestObjectReadsOnlyItsPieces(t *testing.T) {
 		for index := range extents {
 			extents[index] = extent{fmt.Sprintf("%016x", index), partSize}
 		}
-		object, err := client.writeTable(ctx, upload, extents)
+		object, err := client.writeTablePages(ctx, upload, extents)
 		if err != nil {
 			t.Fatal(err)
 		}

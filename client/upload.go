@@ -161,18 +161,8 @@ func (c *Client) closeUpload(ctx context.Context, upload uploadRef) error {
 	return c.Delete(detachContext(ctx), upload.getRecordBucket(), upload.getRecordKey())
 }
 
-// commitUpload puts target, which refers to the upload, unless the upload has been closed or lacks a piece.
+// commitUpload puts target, which refers to the upload, unless the upload has been closed.
 func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile) (Info, error) {
-	if target.manifest.hasPieces() {
-		err := c.checkPieces(ctx, upload, target.manifest)
-		if errors.Is(err, ErrPartLost) || errors.Is(err, ErrChanged) {
-			_, recordError := c.readUpload(ctx, upload)
-			err = cmp.Or(recordError, err)
-		}
-		if err != nil {
-			return Info{}, err
-		}
-	}
 	var checkError error
 	result := c.PutBatch(router.WithFenceCheck(ctx, func() error {
 		_, checkError = c.readUpload(ctx, upload)
@@ -190,8 +180,18 @@ func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile
 	return result.Info, result.Err
 }
 
-// writeTable stores the extents of an object's parts, and returns its manifest.
+// writeTable stores the extents of an object's parts, and returns its manifest if all their pieces exist.
 func (c *Client) writeTable(ctx context.Context, upload uploadRef, extents []extent) (*manifest, error) {
+	check := c.startTask(func() error { return c.checkExtents(ctx, upload, extents) })
+	table, err := c.writeTablePages(ctx, upload, extents)
+	if err = cmp.Or(err, c.waitForTask(check)); errors.Is(err, ErrPartLost) {
+		_, recordError := c.readUpload(ctx, upload)
+		err = cmp.Or(recordError, err)
+	}
+	return table, err
+}
+
+func (c *Client) writeTablePages(ctx context.Context, upload uploadRef, extents []extent) (*manifest, error) {
 	result := &manifest{uploadID: upload.id, table: c.newGroupID(), pieceSize: c.getPieceSize()}
 	var pages []Tile
 	end := 0
