@@ -21,12 +21,21 @@ import (
 // progressInterval is that of the lines which replace the progress bar without a terminal.
 const progressInterval = 10 * time.Second
 
+// transferTimeout is long, because a transfer does not repeat a write with an unknown outcome. It is below the 30 s
+// for which replicas deduplicate the client's own retries.
+const transferTimeout = 20 * time.Second
+
 // transferWords name a transfer and what it copies.
 type transferWords struct{ verb, noun string }
 
 // runTransfer prints the progress, the failures and the summary of copyTree.
 func (f *connectionFlags) runTransfer(ctx context.Context, words transferWords, copyTree func(*client.Client, transfer.Observer) (transfer.Summary, error)) error {
-	connection, err := f.dial(ctx)
+	config, err := f.getClientConfig()
+	if err != nil {
+		return err
+	}
+	config.Timeout = transferTimeout
+	connection, err := client.Dial(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package s3source
 import (
 	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -18,7 +19,7 @@ type Headers struct {
 	// IsEncrypted means that the ETag is no MD5 of the content, even if it looks like one.
 	IsEncrypted bool
 
-	etag string
+	etag, checksumType string
 }
 
 func parseResponseHeaders(metadata middleware.Metadata) (headers Headers) {
@@ -45,6 +46,8 @@ func (h *Headers) setHeader(name, value string) {
 		attributes.CacheControl = value
 	case "expires":
 		attributes.Expires = value
+	case "x-amz-checksum-type":
+		h.checksumType = value
 	case "x-amz-server-side-encryption":
 		h.IsEncrypted = value != "AES256"
 	case "x-amz-checksum-crc32", "x-amz-checksum-crc32c", "x-amz-checksum-crc64nvme", "x-amz-checksum-md5",
@@ -74,6 +77,19 @@ func (h *Headers) setChecksum(algorithm, value string) {
 		h.Attributes.ChecksumAlgorithm, h.Attributes.Checksum = algorithm, checksum
 	}
 }
+
+// removeAmbiguousChecksum removes the checksum of a multipart object unless its type is stated, and reports whether it has.
+// Garage returns a composite one in the form of a checksum of the content.
+func (h *Headers) removeAmbiguousChecksum(listed Entry) bool {
+	algorithm := h.Attributes.ChecksumAlgorithm
+	if algorithm == "" || strings.Contains(algorithm, "-") || h.checksumType == "FULL_OBJECT" || !multipartETagPattern.MatchString(listed.ETag) {
+		return false
+	}
+	h.Attributes.ChecksumAlgorithm, h.Attributes.Checksum = "", nil
+	return true
+}
+
+var multipartETagPattern = regexp.MustCompile(`^[[:xdigit:]]{32}-\d+$`)
 
 // checkVersion fails unless the headers are those of listed. Not every store has ETags.
 func (h *Headers) checkVersion(listed Entry) error {

@@ -67,6 +67,19 @@ func (b *Bucket) FindEntry(ctx context.Context, prefix string) (*Entry, error) {
 	return nil, nil
 }
 
+// FindKey returns the entry of key, or nil. It does not rely on the order of the listing.
+func (b *Bucket) FindKey(ctx context.Context, key string) (*Entry, error) {
+	for entries, err := range b.ListPages(ctx, key, "") {
+		if err != nil {
+			return nil, err
+		}
+		if index := slices.IndexFunc(entries, func(entry Entry) bool { return entry.Key == key }); index >= 0 {
+			return &entries[index], nil
+		}
+	}
+	return nil, nil
+}
+
 func (b *Bucket) listPages(ctx context.Context, prefix, delimiter string, limit int32) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
 		input := s3.ListObjectsV2Input{Bucket: &b.config.Bucket, Prefix: &prefix, MaxKeys: &limit, EncodingType: types.EncodingTypeUrl}

@@ -55,8 +55,17 @@ func (b *Bucket) OpenObject(ctx context.Context, listed Entry) (*Reader, error) 
 	if _, err := reader.sendRequest(s3.GetObjectInput{ChecksumMode: types.ChecksumModeEnabled}); err != nil {
 		return nil, err
 	}
+	if reader.removeAmbiguousChecksum(listed) {
+		_ = reader.Close()
+		if _, err := reader.sendRequest(s3.GetObjectInput{}); err != nil {
+			return nil, err
+		}
+	}
 	return reader, nil
 }
+
+// GetOffset returns the offset in the object of the next byte to read.
+func (r *Reader) GetOffset() int { return r.offset }
 
 // OpenPart returns a reader of one of several parts of a multipart object, or ErrNoParts.
 func (b *Bucket) OpenPart(ctx context.Context, listed Entry, number int) (*Reader, error) {
@@ -160,6 +169,7 @@ func (b *Bucket) HeadObject(ctx context.Context, listed Entry) (Headers, error) 
 		return Headers{}, convertReadError(err)
 	}
 	headers := parseResponseHeaders(output.ResultMetadata)
+	headers.removeAmbiguousChecksum(listed)
 	return headers, headers.checkVersion(listed)
 }
 

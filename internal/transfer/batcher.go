@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"stripeseal/client"
@@ -44,14 +45,19 @@ func (b *batcher[Item]) flush() {
 	b.items, b.byteCount, b.slideByteCount = nil, 0, 0
 }
 
-// runWithRetries returns one Result for each of items. It repeats those that fail transiently, for up to retryTimeout.
+// isRepeatable is false for an unknown outcome: a second write could undo what another caller has done after the first.
+func isRepeatable(err error) bool {
+	return client.IsTransient(err) && !errors.Is(err, client.ErrUnknownOutcome)
+}
+
+// runWithRetries returns one Result for each of items. It repeats those that are refused transiently, for up to retryTimeout.
 func runWithRetries[Item any](ctx context.Context, items []Item, run func([]Item) []client.Result) (results []client.Result, wasRepeated bool) {
 	results = run(items)
 	for deadline := time.Now().Add(retryTimeout); ; wasRepeated = true {
 		var failed []Item
 		var indexes []int
 		for index, result := range results {
-			if client.IsTransient(result.Err) {
+			if isRepeatable(result.Err) {
 				failed, indexes = append(failed, items[index]), append(indexes, index)
 			}
 		}

@@ -88,7 +88,10 @@ func (i *bucketImporter) prepareImport(ctx context.Context) error {
 			err = ensureBucket(ctx, i.store, i.Destination.Bucket)
 		}
 	}
-	i.policy = copyPolicy{overwritesNewer: i.OverwritesNewer || i.Deletes, lifecycle: bucket.Lifecycle}
+	i.policy = copyPolicy{overwritesNewer: i.OverwritesNewer || i.Deletes, bucket: i.Destination.Bucket, lifecycle: bucket.Lifecycle}
+	if len(bucket.Lifecycle) > 0 {
+		i.policy.holds, err = i.listHolds(ctx)
+	}
 	i.Source.DetectBatchReads(ctx, i.SourceLocation.Prefix)
 	return err
 }
@@ -237,16 +240,21 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 	return copies, nil
 }
 
+func (i *bucketImporter) listHolds(ctx context.Context) (*clustermap.LegalHolds, error) {
+	listed, err := i.store.ListLegalHolds(ctx, i.Destination.Bucket, i.Destination.Prefix)
+	return clustermap.NewLegalHolds(0, listed), err
+}
+
 // listUnreadable returns the keys in the destination that have an index entry but no content, each with a hold on it or nil.
 func (i *bucketImporter) listUnreadable(ctx context.Context) (map[string]*clustermap.LegalHold, error) {
 	if i.VisitUnreadable == nil {
 		return nil, nil
 	}
-	listed, err := i.store.ListLegalHolds(ctx, i.Destination.Bucket, i.Destination.Prefix)
+	holds, err := i.listHolds(ctx)
 	if err != nil {
 		return nil, err
 	}
-	holds, unreadable := clustermap.NewLegalHolds(0, listed), map[string]*clustermap.LegalHold{}
+	unreadable := map[string]*clustermap.LegalHold{}
 	err = i.VisitUnreadable(func(bucket, key string) {
 		if bucket == i.Destination.Bucket && strings.HasPrefix(key, i.Destination.Prefix) {
 			unreadable[key] = holds.Find(bucket, key)

@@ -120,7 +120,7 @@ func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) e
 	if len(conflicts) == 0 {
 		return nil
 	}
-	// Most are up to date: an attempt with an unknown outcome, or another process, has written them.
+	// Most are up to date: another process has written them.
 	remaining, err := i.planCopies(ctx, conflicts)
 	for index := 0; err == nil && index < len(remaining); index++ {
 		err = i.repeatTileCopy(ctx, remaining[index], client.ErrConditionFailed)
@@ -133,8 +133,8 @@ func isConflict(err error) bool {
 	return errors.Is(err, client.ErrConditionFailed) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNoSuchUpload)
 }
 
-// isFatalWriteError reports whether the destination would refuse the remaining tiles too.
+// isFatalWriteError reports whether the destination would refuse the remaining tiles too, or has not answered in time.
 func isFatalWriteError(err error) bool {
 	isDenied := errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrLegalHold)
-	return isDenied || errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
+	return isDenied || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrFull) || errors.Is(err, client.ErrNoSuchBucket) || errors.Is(err, context.Canceled)
 }

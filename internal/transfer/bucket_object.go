@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/md5"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -38,14 +40,21 @@ func (i *bucketImporter) repeatCopy(ctx context.Context, planned objectCopy, fai
 			return fmt.Errorf("copy %q: %w", key, cmp.Or(ctx.Err(), failure))
 		}
 		listed, err := i.Source.FindEntry(ctx, key)
-		isListed := listed != nil && listed.Key == key
-		mayDiffer := errors.Is(failure, s3source.ErrMismatch) || errors.Is(failure, s3source.ErrNotFound) || isConflict(failure)
-		switch {
+		if err != nil {
+			return err
+		}
+		mayDiffer := errors.Is(failure, s3source.ErrMismatch) || errors.Is(failure, s3source.ErrNotFound) || isConflict(failure) || errors.Is(failure, client.ErrPartLost)
+		if mayDiffer && (listed == nil || listed.Key != key) {
+			// An error leaves the key to the listing, and then to the report of failure.
+			if isAbsent, _ := i.Source.IsAbsent(ctx, key); isAbsent {
+				i.addSummary(Summary{VanishedCount: 1})
+				return nil
+			}
+			listed, err = i.Source.FindKey(ctx, key)
+		}
+		switch isListed := listed != nil && listed.Key == key; {
 		case err != nil:
 			return err
-		case !isListed && mayDiffer:
-			i.addSummary(Summary{VanishedCount: 1})
-			return nil
 		case isListed && client.IsTransient(failure):
 			time.Sleep(retryDelay)
 		case !isListed || !mayDiffer || attemptCount >= maxCopyAttemptCount:
@@ -111,7 +120,7 @@ func (i *bucketImporter) copyParts(ctx context.Context, planned objectCopy, part
 	}
 	parts := make([]client.Part, partCount)
 	for _, part := range stored {
-		if part.Number <= partCount {
+		if part.Number <= partCount && len(part.Checksum) > 0 {
 			parts[part.Number-1] = part
 		}
 	}
@@ -124,10 +133,16 @@ func (i *bucketImporter) copyParts(ctx context.Context, planned objectCopy, part
 	return err
 }
 
+// encodeOffset returns the Part.Checksum of the part at offset in the source. The object does not keep it.
+func encodeOffset(offset int) []byte { return binary.BigEndian.AppendUint64(nil, uint64(offset)) }
+
 func (i *bucketImporter) completeUpload(ctx context.Context, planned objectCopy, uploadID string, parts []client.Part, headers s3source.Headers) error {
 	var digests []byte
 	size := 0
 	for _, part := range parts {
+		if !bytes.Equal(part.Checksum, encodeOffset(size)) {
+			return s3source.ErrNoParts
+		}
 		digests = append(digests, part.MD5[:]...)
 		size += part.Size
 	}
@@ -188,7 +203,8 @@ func (i *bucketImporter) uploadMissingParts(ctx context.Context, planned objectC
 				return err
 			}
 			defer content.Close()
-			parts[index], err = i.store.UploadPart(ctx, i.Destination.Bucket, uploadID, index+1, client.Object{Key: planned.key, Content: content})
+			source := client.Object{Key: planned.key, Content: content, Attributes: client.Attributes{Checksum: encodeOffset(content.GetOffset())}}
+			parts[index], err = i.store.UploadPart(ctx, i.Destination.Bucket, uploadID, index+1, source)
 			return err
 		})
 	}

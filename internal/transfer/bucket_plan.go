@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/s3source"
 )
 
@@ -18,7 +19,7 @@ import (
 // sourceETagName is the metadata that keeps the source's ETag, if the copy has a different one.
 const sourceETagName = "stripeseal-source-etag"
 
-var errNewer = errors.New("the destination has a different and newer version; --overwrite-newer replaces it")
+var errNewer = errors.New("the destination has a different version that may be newer; --overwrite-newer replaces it")
 
 // objectCopy is the copy of one version of an object.
 type objectCopy struct {
@@ -40,8 +41,10 @@ const (
 // copyPolicy decides what is copied.
 type copyPolicy struct {
 	overwritesNewer bool
-	// lifecycle is that of the destination.
+	// bucket, lifecycle and holds are those of the destination.
+	bucket    string
 	lifecycle []client.LifecycleRule
+	holds     *clustermap.LegalHolds
 }
 
 // decideCopy compares a listed object with existing, which is nil if the destination lacks its key.
@@ -50,14 +53,19 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 	if existing != nil {
 		hasContent := existing.Size == listed.Size &&
 			(formatETag(existing.MD5, existing.GetPartCount()) == strings.ToLower(listed.ETag) || existing.Attributes.Metadata[sourceETagName] == listed.ETag)
-		isProtected := listed.CompareTime(existing.ModifiedAt) < 0 && !p.overwritesNewer
+		// Neither a time in the future nor the same whole second shows that the source's version is the later one.
+		order, isInFuture := listed.CompareTime(existing.ModifiedAt), listed.ModifiedAt.After(now)
+		isProtected := !p.overwritesNewer && (order < 0 || isInFuture || order == 0 && listed.ModifiedAt.Nanosecond() == 0)
 		switch {
 		// Without an ETag, only an equal time shows that the content is the same.
-		case hasContent && (listed.CompareTime(existing.ModifiedAt) == 0 || isProtected && listed.ETag != ""):
+		case hasContent && (order == 0 || (isProtected || isInFuture) && listed.ETag != ""):
 			return decisionCurrent
 		case isProtected:
 			return decisionNewer
 		}
+	}
+	if p.holds.Find(p.bucket, planned.key) != nil {
+		return decisionCopy
 	}
 	// Every run would copy such a tile again, for the rule to delete it.
 	for _, rule := range p.lifecycle {

@@ -37,6 +37,8 @@ func TestImportBucket(t *testing.T) {
 	for name, run := range map[string]func(*importTrial){
 		"keys": testUnusualKeys, "changes": testChanges, "etags": testETags, "parts": testParts, "reads": testFailedReads,
 		"listings": testFailedListings, "deletes": testDeletes, "partitions": testPartitions, "lifecycle": testLifecycle, "holds": testLegalHolds,
+		"held": testHeldObjectsDoNotExpire, "same-second": testTileOfTheSameSecondIsKept, "future": testFutureTime,
+		"repeated-part": testRepeatedPart, "unsorted": testUnsortedLookup, "composite": testCompositeChecksumWithoutPartCount,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -33,8 +33,12 @@ type exporter struct {
 // Export copies the tiles below source to outputDirectory, which it creates if needed, and replaces
 // existing files. It never writes outside outputDirectory, or through a link at a file's own name.
 // What a file cannot hold of its tile goes into the manifest of its directory, for Import.
-// A nil error does not imply that Summary.FailureCount is zero.
+// A nil error implies that the copies are durable, but not that Summary.FailureCount is zero.
 func Export(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
+	return exportAndSync(ctx, store, source, outputDirectory, observer, syncFileSystem)
+}
+
+func exportAndSync(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer, syncOutput func(*os.File) error) (Summary, error) {
 	options := client.ListOptions{Prefix: source.Prefix}
 	page, err := store.List(ctx, source.Bucket, options)
 	if err != nil {
@@ -51,6 +55,12 @@ func Export(ctx context.Context, store Store, source Location, outputDirectory s
 		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
 	}
 	defer e.root.Close()
+	// The sync reports only the write errors from after this open.
+	output, err := e.root.Open(".")
+	if err != nil {
+		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
+	}
+	defer output.Close()
 
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(batchConcurrency)
@@ -70,6 +80,9 @@ func Export(ctx context.Context, store Store, source Location, outputDirectory s
 	// A failed download cancels the listing, so its error is the cause.
 	if downloadError := downloads.Wait(); downloadError != nil {
 		err = downloadError
+	}
+	if syncError := syncOutput(output); syncError != nil {
+		err = errors.Join(err, fmt.Errorf("sync the output directory %q: %w", outputDirectory, syncError))
 	}
 	return e.summary, err
 }
@@ -176,15 +189,21 @@ func (e *exporter) openDirectory(name string) (*os.Root, error) {
 
 // writeFile creates a new file, so that it cannot write through a symbolic or hard link.
 func writeFile(directory *os.Root, name string, content io.WriterTo) error {
-	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL | syscall.O_NONBLOCK
-	file, err := directory.OpenFile(name, flags, 0o666)
+	err := createFile(directory, name, content, false)
 	if errors.Is(err, fs.ErrExist) {
 		return replaceFile(directory, name, content)
 	}
+	return err
+}
+
+func createFile(directory *os.Root, name string, content io.WriterTo, needsSync bool) error {
+	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666)
 	if err != nil {
 		return err
 	}
-	_, err = content.WriteTo(file)
+	if _, err = content.WriteTo(file); err == nil && needsSync {
+		err = file.Sync()
+	}
 	if closeError := file.Close(); err == nil {
 		err = closeError
 	}
@@ -194,9 +213,10 @@ func writeFile(directory *os.Root, name string, content io.WriterTo) error {
 	return err
 }
 
-// replaceFile keeps an existing regular file until its replacement is completely written.
+// replaceFile keeps an existing regular file until its replacement is durable.
 func replaceFile(directory *os.Root, name string, content io.WriterTo) error {
-	switch info, err := directory.Lstat(name); {
+	info, err := directory.Lstat(name)
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
@@ -206,10 +226,10 @@ func replaceFile(directory *os.Root, name string, content io.WriterTo) error {
 		return fmt.Errorf("the destination is a symbolic link or a special file (mode %v)", info.Mode())
 	}
 	temporaryName := reservedPrefix + rand.Text()
-	if err := writeFile(directory, temporaryName, content); err != nil {
+	if err := createFile(directory, temporaryName, content, info != nil); err != nil {
 		return err
 	}
-	err := directory.Rename(temporaryName, name)
+	err = directory.Rename(temporaryName, name)
 	if err != nil {
 		_ = directory.Remove(temporaryName)
 	}

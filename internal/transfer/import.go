@@ -24,6 +24,7 @@ import (
 // contentTypes has the extensions of slide formats, which the system's table may lack.
 var contentTypes = map[string]string{
 	".dzi": "application/xml", ".dcm": "application/dicom", ".jp2": "image/jp2", ".jxl": "image/jxl",
+	".jpeg": "image/jpeg", ".jpg": "image/jpeg", ".png": "image/png", ".webp": "image/webp", ".avif": "image/avif", ".json": "application/json",
 	".tif": "image/tiff", ".tiff": "image/tiff",
 	".zarray": "application/json", ".zattrs": "application/json", ".zgroup": "application/json",
 }
@@ -112,6 +113,8 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		entries, err := os.ReadDir(entryPath)
 		i.addEntries(ctx, entryPath, key+"/", entries)
 		return err
+	case temporaryNamePattern.MatchString(info.Name()):
+		return nil
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("not a regular file (mode %v)", info.Mode())
 	case info.Size() > int64(i.store.GetMaxObjectSize()):
@@ -175,7 +178,7 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 	return err
 }
 
-// uploadTiles repeats the tiles that fail transiently, which is safe because their content is the same.
+// uploadTiles repeats the tiles that are refused transiently.
 func (i *importer) uploadTiles(ctx context.Context, files []sourceFile, tiles []client.Tile) (wasRepeated bool, err error) {
 	if len(tiles) == 0 {
 		return false, nil
@@ -220,9 +223,15 @@ func readFile(filePath string, content []byte) error {
 
 // getContentType returns "" for an unknown extension.
 func getContentType(key string) string {
-	extension := strings.ToLower(path.Ext(key))
-	if contentType, isKnown := contentTypes[extension]; isKnown {
+	if contentType, isPortable := getPortableContentType(key); isPortable {
 		return contentType
 	}
-	return mime.TypeByExtension(extension)
+	return mime.TypeByExtension(strings.ToLower(path.Ext(key)))
+}
+
+// getPortableContentType returns the type of key if that is the same on every machine.
+func getPortableContentType(key string) (contentType string, isPortable bool) {
+	extension := strings.ToLower(path.Ext(key))
+	contentType, isKnown := contentTypes[extension]
+	return contentType, isKnown || extension == ""
 }

@@ -15,7 +15,7 @@ import (
 
 var errSizeChanged = errors.New("the size changed during the import")
 
-// uploadLargeFile streams a file that exceeds a tile, and repeats that after a transient failure.
+// uploadLargeFile streams a file that exceeds a tile, and repeats that after a transient refusal.
 func (i *importer) uploadLargeFile(ctx context.Context, file sourceFile) error {
 	var deadline time.Time
 	for {
@@ -31,7 +31,7 @@ func (i *importer) uploadLargeFile(ctx context.Context, file sourceFile) error {
 		case isFileError || isTileError(err) || errors.Is(err, errSizeChanged):
 			i.addFailure(file.path, err)
 			return nil
-		case !client.IsTransient(err) || time.Now().After(deadline):
+		case !isRepeatable(err) || time.Now().After(deadline):
 			return fmt.Errorf("upload %q: %w", file.path, err)
 		}
 		time.Sleep(retryDelay)

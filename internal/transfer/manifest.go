@@ -59,9 +59,10 @@ func newManifestRecord(file exportedFile, info *client.Info) manifestRecord {
 	return record
 }
 
-// isImplied reports whether an import gives the same tile without the record.
+// isImplied reports whether an import on any machine gives the same tile without the record.
 func (r manifestRecord) isImplied() bool {
-	return reflect.DeepEqual(r, manifestRecord{Version: manifestVersion, File: r.File, ContentType: getContentType(r.File)})
+	contentType, isPortable := getPortableContentType(r.File)
+	return isPortable && reflect.DeepEqual(r, manifestRecord{Version: manifestVersion, File: r.File, ContentType: contentType})
 }
 
 // getAttributes omits the checksum if the file was edited after the export.

@@ -3,6 +3,7 @@ package transfer
 import (
 	"crypto/sha256"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -14,6 +15,9 @@ const (
 	escapedPrefix     = reservedPrefix + "tile-"
 	maxFileNameLength = 255
 )
+
+// temporaryNamePattern matches the unfinished files that a killed export leaves.
+var temporaryNamePattern = regexp.MustCompile("^" + regexp.QuoteMeta(reservedPrefix) + "[A-Z2-7]{26,}$")
 
 // exportedFile is where a tile is written.
 type exportedFile struct {

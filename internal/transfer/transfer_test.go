@@ -201,7 +201,10 @@ func TestImportDoesNotReuseTheBufferOfAnUnknownOutcome(t *testing.T) {
 	directory := createTree(t, map[string]string{"a": "aaaa", "b": "bbbb", "c": "cccc"})
 	uploader := &importer{tracker: tracker{observer: recordFailures(nil)}, store: store}
 	for _, name := range []string{"a", "b", "c"} {
-		requireNoError(t, uploader.uploadBatch(t.Context(), []sourceFile{{path: filepath.Join(directory, name), key: name, size: 4}}, 4))
+		err := uploader.uploadBatch(t.Context(), []sourceFile{{path: filepath.Join(directory, name), key: name, size: 4}}, 4)
+		if expected := map[string]error{"a": client.ErrUnknownOutcome}[name]; !errors.Is(err, expected) {
+			t.Fatalf("the upload of %s returned %v, expected %v", name, err, expected)
+		}
 	}
 	if contents := fmt.Sprintf("%s %s %s", store.retained[0].Data, store.tiles["b"].Data, store.tiles["c"].Data); contents != "aaaa bbbb cccc" {
 		t.Errorf("the retained tile and the later ones are %q", contents)
