@@ -45,13 +45,16 @@ func (c *Client) GetBucket(ctx context.Context, name string) (Bucket, error) {
 	if err != nil {
 		return Bucket{}, err
 	}
+	if clusterMap.IsBucketHidden(name) {
+		return Bucket{}, convertError(protocol.NewError(protocol.StatusDenied, "bucket %q is outside the scope of the credential", name))
+	}
 	if !hasBucket(clusterMap, name) {
 		return Bucket{}, newNoSuchBucketError(name)
 	}
 	return newBucket(clusterMap, name), nil
 }
 
-// ListBuckets returns all buckets, ordered by name.
+// ListBuckets returns the buckets in the credential's scope, ordered by name.
 func (c *Client) ListBuckets(ctx context.Context) ([]Bucket, error) {
 	clusterMap, err := c.refreshMap(ctx)
 	if err != nil {

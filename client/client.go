@@ -81,7 +81,8 @@ func (c *Client) getMapWithBucket(ctx context.Context, bucket string) (*clusterm
 		return nil, err
 	}
 	clusterMap, err := c.refreshMap(ctx)
-	if err == nil && !hasBucket(clusterMap, bucket) {
+	// A leader denies and records the request for a hidden bucket.
+	if err == nil && !hasBucket(clusterMap, bucket) && !clusterMap.IsBucketHidden(tile.GetOwnerBucket(bucket)) {
 		return nil, newNoSuchBucketError(bucket)
 	}
 	return clusterMap, err

@@ -124,7 +124,7 @@ func (c *Client) abortUploads(ctx context.Context, bucket, prefix string, isSele
 func (c *Client) sweepPrefix(ctx context.Context, bucket, prefix string, isAbandoned func(upload uploadRef, record *Info) bool) error {
 	var failure errorCollector
 	visitKey := func(internalKey string, visit func(upload uploadRef) error) {
-		if key, id, isValid := tile.ParseUploadKey(internalKey); isValid && strings.HasPrefix(key, prefix) {
+		if key, id, isValid := tile.ParseUploadKey(internalKey); isValid && strings.HasPrefix(key+tile.UploadKeySeparator, prefix) {
 			failure.addError(visit(uploadRef{bucket, key, id}))
 		}
 	}
@@ -215,18 +215,12 @@ func (c *Client) listGarbage(ctx context.Context, upload uploadRef) ([]string, e
 	if err != nil || !object.hasPieces() {
 		return []string{upload.getDirectory()}, err
 	}
-	isUsed := map[string]bool{upload.getGroupPrefix(object.table): true}
-	for index := range object.pageEnds {
-		extents, err := c.readTablePage(ctx, upload, object, index)
-		if errors.Is(err, ErrChanged) {
-			return nil, c.explainMissingPage(ctx, upload, object)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, part := range extents {
-			isUsed[upload.getGroupPrefix(part.group)] = true
-		}
+	isUsed, err := c.listUsedGroups(ctx, upload, object)
+	if errors.Is(err, ErrChanged) {
+		return nil, c.explainMissingPage(ctx, upload, object)
+	}
+	if err != nil {
+		return nil, err
 	}
 	var unused []string
 	for page, err := range c.listPages(ctx, upload.getPieceBucket(), ListOptions{Prefix: upload.getDirectory(), Delimiter: groupEnd}) {
@@ -236,6 +230,21 @@ func (c *Client) listGarbage(ctx context.Context, upload uploadRef) ([]string, e
 		unused = append(unused, slices.DeleteFunc(page.CommonPrefixes, func(prefix string) bool { return isUsed[prefix] })...)
 	}
 	return unused, nil
+}
+
+// listUsedGroups returns the key prefixes that object refers to, or ErrChanged.
+func (c *Client) listUsedGroups(ctx context.Context, upload uploadRef, object *manifest) (map[string]bool, error) {
+	isUsed := map[string]bool{upload.getGroupPrefix(object.table): true}
+	for index := range object.pageEnds {
+		extents, err := c.readTablePage(ctx, upload, object, index)
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range extents {
+			isUsed[upload.getGroupPrefix(part.group)] = true
+		}
+	}
+	return isUsed, nil
 }
 
 // explainMissingPage returns nil if object has been removed, and another collector is freeing it.

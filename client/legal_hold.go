@@ -108,13 +108,13 @@ func (c *Client) fetchLegalHolds(ctx context.Context, request protocol.ListLegal
 
 // CheckDeletable returns ErrLegalHold if a hold overlaps the keys that selection would hold. It needs the verb delete or admin.
 func (c *Client) CheckDeletable(ctx context.Context, selection LegalHold) error {
-	holds, err := c.fetchLegalHolds(ctx, protocol.ListLegalHoldsRequest{Bucket: selection.Bucket, Prefix: []byte(selection.Prefix), IsForDelete: true})
+	holds, err := c.fetchLegalHolds(ctx, protocol.ListLegalHoldsRequest{Bucket: selection.Bucket, Prefix: []byte(selection.Prefix), IsForDelete: true, IsPartial: selection.IsPartial})
 	return cmp.Or(err, checkNoOverlap(holds, selection))
 }
 
-// checkNotHeld is CheckDeletable, but needs the verb admin.
+// checkNotHeld is CheckDeletable for a purge, which needs the verb admin.
 func (c *Client) checkNotHeld(ctx context.Context, selection LegalHold) error {
-	holds, err := c.ListLegalHolds(ctx, selection.Bucket, selection.Prefix)
+	holds, err := c.fetchLegalHolds(ctx, protocol.ListLegalHoldsRequest{Bucket: selection.Bucket, Prefix: []byte(selection.Prefix), IsForPurge: true, IsPartial: selection.IsPartial})
 	return cmp.Or(err, checkNoOverlap(holds, selection))
 }
 

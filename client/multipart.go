@@ -150,9 +150,12 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 	}
 	target := Tile{Key: key, Attributes: attributes, Condition: condition, MD5: &digest, ModifiedAt: modifiedAt, manifest: &manifest{uploadID: uploadID}}
 	// A part of several pieces may be sealed already, and a tile would write it to the capacity disks again.
-	if sumExtentSizes(extents) <= c.getPieceSize() {
+	isSmall := sumExtentSizes(extents) <= c.getPieceSize()
+	if isSmall {
 		target.Data, err = c.readSmallPart(ctx, upload, extents[0])
-	} else {
+	}
+	// A credential that may not read the piece cannot copy it into a tile.
+	if !isSmall || errors.Is(err, ErrDenied) {
 		target.manifest, err = c.writeTable(ctx, upload, extents)
 	}
 	if err != nil {

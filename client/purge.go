@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -56,8 +57,7 @@ func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isPart
 	if err := c.checkNotHeld(ctx, LegalHold{Bucket: bucket, Prefix: prefix, IsPartial: isPartial}); err != nil {
 		return PurgeResult{}, err
 	}
-	isAborted := func(key string) bool { return isPartial || tile.Scope(prefix).Contains(key) }
-	if err := c.abortUploads(ctx, bucket, prefix, isAborted); err != nil {
+	if err := c.abortPurgedUploads(ctx, bucket, prefix, isPartial); err != nil {
 		return PurgeResult{}, err
 	}
 	var counts protocol.PurgeCounts
@@ -81,6 +81,19 @@ func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isPart
 		}
 		c.sleep(ctx, purgeRetryDelay)
 	}
+}
+
+// abortPurgedUploads also frees the unused pieces of longer names, unless those are outside the credential's scope.
+func (c *Client) abortPurgedUploads(ctx context.Context, bucket, prefix string, isPartial bool) error {
+	isAborted := func(key string) bool { return isPartial || tile.Scope(prefix).Contains(key) }
+	if err := c.abortUploads(ctx, bucket, prefix, isAborted); isPartial || !errors.Is(err, ErrDenied) {
+		return err
+	}
+	keys, prefixes := tile.Scope(prefix).Expand()
+	for _, key := range keys {
+		prefixes = append(prefixes, key+tile.UploadKeySeparator)
+	}
+	return c.runRequests(len(prefixes), func(index int) error { return c.abortUploads(ctx, bucket, prefixes[index], isAborted) })
 }
 
 func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string) (PurgeResult, error) {

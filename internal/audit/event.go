@@ -41,6 +41,9 @@ const (
 	ActionRenewCertificate Action = "renew_certificate"
 	ActionRecover          Action = "recover"
 	ActionDiscardRecords   Action = "discard_records"
+	// ActionListLegalHolds and ActionReadStatus are recorded only if they are denied.
+	ActionListLegalHolds Action = "list_legal_holds"
+	ActionReadStatus     Action = "read_status"
 	// ActionGap says that records may be missing.
 	ActionGap Action = "gap"
 	// ActionUnknown replaces a name that a caller has made up, so that the actions stay few.
@@ -51,7 +54,7 @@ const (
 var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
 	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS,
-	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionGap, ActionUnknown,
+	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionListLegalHolds, ActionReadStatus, ActionGap, ActionUnknown,
 	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance",
 }

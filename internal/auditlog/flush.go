@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
 )
 
 const (
@@ -26,9 +28,10 @@ func (w *Writer) Serve(server rpc.Server) {
 	rpc.HandleJSONFrom(server, methodDiscard, w.discardBatch)
 	rpc.HandleJSON(server, methodFlushForPurge, w.serveFlushForPurge)
 	rpc.HandleJSONFrom(server, protocol.MethodLogPurge, w.logPurge)
-	rpc.HandleJSON(server, methodFlush, func(accessKey string, _ struct{}) (struct{}, error) {
-		credential := w.GetMap().Credentials[accessKey]
-		if accessKey != "" && !credential.MayReadAuditLog() {
+	rpc.HandleJSONFrom(server, methodFlush, func(sender rpc.Sender, _ struct{}) (struct{}, error) {
+		credential := w.GetMap().Credentials[sender.AccessKey]
+		if sender.AccessKey != "" && !credential.MayReadAuditLog() {
+			w.Recorder.Add(&audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRead, Outcome: audit.OutcomeDenied, Bucket: tile.AuditBucket}, 1)
 			return struct{}{}, ErrNotAuditor
 		}
 		return struct{}{}, w.Flush(flushTimeout)

@@ -2,6 +2,7 @@ package clustermap
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/tile"
@@ -78,6 +79,9 @@ type Credential struct {
 // DefaultMaxTokenLifetime is the MaxTokenLifetime of a credential that is created at Level2 without one.
 const DefaultMaxTokenLifetime = 7 * 24 * time.Hour
 
+// StaleCredentialsMessage explains the refusal of a node that may have missed a revocation.
+const StaleCredentialsMessage = "the node cannot check for revoked credentials: it reaches neither the control group nor half of the nodes, or its SSD hangs"
+
 // IsExpired calls getTime only if the credential has an expiry.
 func (c *Credential) IsExpired(getTime func() time.Time) bool {
 	return !c.ExpiresAt.IsZero() && !getTime().Before(c.ExpiresAt)
@@ -103,6 +107,10 @@ func (c *Credential) Allows(verb Verb, bucket, key string) bool {
 
 // AllowsPrefix reports whether the scope includes verb on every key that starts with prefix.
 func (c *Credential) AllowsPrefix(verb Verb, bucket, prefix string) bool {
+	// An administrator lists the uploads of one key in order to purge it.
+	if key, isOfOneKey := strings.CutSuffix(prefix, tile.UploadKeySeparator); isOfOneKey && verb == VerbList && tile.IsInternalBucket(bucket) && c.Allows(VerbAdmin, bucket, key) {
+		return true
+	}
 	_, _, isOfOneUpload := tile.ParseUploadKey(prefix)
 	isOfOneUpload = isOfOneUpload && tile.IsInternalBucket(bucket)
 	return c.Allows(verb, bucket, prefix) && (isOfOneUpload || tile.Scope(c.Prefix).ContainsPrefix(prefix))
@@ -110,6 +118,7 @@ func (c *Credential) AllowsPrefix(verb Verb, bucket, prefix string) bool {
 
 // allowsInternal applies the scope to the object that a key of an internal bucket belongs to. A writer
 // also manages the uploads whose IDs it knows, and an administrator cleans up all. Neither may read pieces.
+// Leaders also protect the pieces that an object refers to, from every credential.
 func (c *Credential) allowsInternal(verb Verb, bucket, internalKey string) bool {
 	owner := tile.GetOwnerBucket(bucket)
 	key, _, isOfOneUpload := tile.ParseUploadKey(internalKey)
@@ -121,8 +130,6 @@ func (c *Credential) allowsInternal(verb Verb, bucket, internalKey string) bool 
 		return false
 	case verb == VerbWrite:
 		return isOfOneUpload && c.Allows(verb, owner, key)
-	case verb == VerbDelete && c.IsCreateOnly() && tile.IsObjectContent(bucket, internalKey):
-		return c.Allows(verb, owner, key) || c.Allows(VerbAdmin, owner, key)
 	case verb == VerbAdmin, verb == VerbRead && bucket == owner+tile.PiecesSuffix:
 		return c.Allows(verb, owner, key)
 	}

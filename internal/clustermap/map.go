@@ -123,6 +123,8 @@ type Map struct {
 	// PendingShards is the children of unfinished splits. They serve no client yet.
 	PendingShards []Shard           `json:"pending_shards,omitempty"`
 	Buckets       map[string]Bucket `json:"buckets"`
+	// OnlyBucket, unless nil, is the only name that Buckets can have for the client that gets this map.
+	OnlyBucket *string `json:"only_bucket,omitempty"`
 	// Credentials is keyed by access key. It is empty in a map that is sent to a client.
 	Credentials map[string]Credential `json:"credentials,omitempty"`
 	// LegalHolds is nil in a map that is sent to a client.

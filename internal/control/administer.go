@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -29,7 +30,16 @@ func sendWithNewFence(ctx context.Context, transport rpc.Transport, addresses []
 	isAmbiguous := false
 	for _, address := range addresses {
 		if err = ctx.Err(); err == nil && request.Fence == 0 && len(listAdminSubjects(&request)) > 0 {
-			request.Fence, err = readMapVersion(ctx, transport, address)
+			var current *clustermap.Map
+			if current, err = readMap(ctx, transport, address); err == nil {
+				request.Fence = current.Version
+			}
+		}
+		if err == nil {
+			err = checkCredentialLevel(request.Credential, func() (*clustermap.Map, error) { return readMap(ctx, transport, address) })
+			if _, isInvalid := errors.AsType[*protocol.Error](err); isInvalid {
+				return response, err
+			}
 		}
 		isSent := err == nil
 		if isSent {
@@ -50,14 +60,14 @@ func sendWithNewFence(ctx context.Context, transport rpc.Transport, addresses []
 	return response, err
 }
 
-// readMapVersion returns a version that was current while ctx was not done.
-func readMapVersion(ctx context.Context, transport rpc.Transport, address string) (uint64, error) {
+// readMap returns a map that was current while ctx was not done.
+func readMap(ctx context.Context, transport rpc.Transport, address string) (*clustermap.Map, error) {
 	response, err := rpc.CallJSON[protocol.MapResponse](ctx, transport, address, protocol.MethodGetMap, 2*refreshTimeout, protocol.GetMapRequest{IsLinearizable: true})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	if response.Map == nil {
-		return 0, rpc.RemoteError(response.Message)
+		return nil, rpc.RemoteError(response.Message)
 	}
-	return response.Map.Version, ctx.Err()
+	return response.Map, ctx.Err()
 }

@@ -71,6 +71,8 @@ type Agent struct {
 	// isProvisional means that state may be older than a map that the node has used.
 	isProvisional atomic.Bool
 	isSuspended   atomic.Bool
+	// leaseEnd is a scheduler time. See credential_lease.go.
+	leaseEnd atomic.Int64
 
 	mutex  sync.Mutex
 	source Source
@@ -139,6 +141,7 @@ func (a *Agent) Start(source Source) {
 	a.mutex.Unlock()
 	source.NotifyMapChanged()
 	a.config.Scheduler.Go(func() { a.runHeartbeats(source) })
+	a.config.Scheduler.Go(a.runWitnessPolls)
 }
 
 // SendHeartbeat makes the next heartbeat leave at once. It does not block.
@@ -206,6 +209,7 @@ func (a *Agent) runRefreshes() {
 
 // callLeader installs the changes that come with the response.
 func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leaderResponse, *protocol.Error) {
+	sentAt := a.config.Scheduler.Now()
 	response, failure := a.client.call(context.Background(), a.GetMap(), request, timeout)
 	if failure != nil {
 		a.exchangeSignal.Notify()
@@ -214,6 +218,7 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 	if err := a.install(response.Delta); err != nil {
 		return response, protocol.NewError(protocol.StatusInterrupted, "install the cluster map: %v", err)
 	}
+	a.renewLease(sentAt)
 	return response, nil
 }
 

@@ -37,7 +37,12 @@ func ClassifyAct(err error) audit.Outcome {
 
 // auditAdminRequest is handleAdminRequest with a record.
 func (a *Agent) auditAdminRequest(sender rpc.Sender, request AdminRequest) (AdminResponse, error) {
+	before := a.state.Load()
 	response, err := a.handleAdminRequest(sender.AccessKey, request)
+	// An access key that does not exist may be a secret key in the wrong field.
+	if !before.hasCredential(request.AccessKey) && !a.state.Load().hasCredential(request.AccessKey) && (err != nil || request.Action != RevokeCredential) {
+		request.AccessKey = ""
+	}
 	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.Action(request.Action), Outcome: ClassifyAct(err)}
 	if !slices.Contains(audit.Actions, event.Action) && event.Outcome != audit.OutcomeOK {
 		event.Action = audit.ActionUnknown
@@ -114,4 +119,23 @@ func (a *Agent) addLegalHoldEvents(event audit.Event, holds []clustermap.LegalHo
 		event.Slide, event.IsPrefix, event.Detail = hold.Prefix, true, string(detail)
 	}
 	return event
+}
+
+// auditLegalHoldListing is handleLegalHoldListing with a record of the purge or the delete that it refuses.
+func (a *Agent) auditLegalHoldListing(sender rpc.Sender, request protocol.ListLegalHoldsRequest) (protocol.MapResponse, error) {
+	response, err := a.handleLegalHoldListing(sender.AccessKey, request)
+	action, selection := audit.ActionListLegalHolds, clustermap.LegalHold{Prefix: string(request.Prefix), IsPartial: request.IsPartial}
+	if request.IsForPurge {
+		action = audit.ActionPurge
+	} else if request.IsForDelete {
+		action = audit.ActionDelete
+	}
+	isHeld := slices.ContainsFunc(response.LegalHolds, func(hold clustermap.LegalHold) bool { return hold.Overlaps(selection.Expand()) })
+	if response.Status == protocol.StatusDenied || isHeld && action != audit.ActionListLegalHolds {
+		a.config.Audit.Add(&audit.Event{
+			Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: action, Outcome: audit.OutcomeDenied,
+			Bucket: request.Bucket, Slide: selection.Prefix, IsPrefix: true,
+		}, 1)
+	}
+	return response, err
 }

@@ -94,6 +94,9 @@ func (c *mapCache) load() (*state, error) {
 		if err != nil {
 			return nil, err
 		}
+		if updated == loaded && len(loaded.Credentials) == 0 {
+			return nil, fmt.Errorf("%w: the map is from the lockout of an outdated release", ErrCorrupt)
+		}
 		if updated == loaded {
 			c.baseSize, c.tail, c.stored = baseSize, tail, loaded
 			return loaded, nil

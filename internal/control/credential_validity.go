@@ -29,3 +29,19 @@ func limitTokenLifetime(settings clustermap.Settings, credential clustermap.Cred
 	}
 	return credential
 }
+
+// checkCredentialLevel returns an error if credential has a restriction that the current feature level cannot store.
+// The sender checks this too, because a node of the first release drops the fields that it does not know.
+func checkCredentialLevel(credential clustermap.Credential, readMap func() (*clustermap.Map, error)) error {
+	validate := func(current *state) error {
+		return cmp.Or(validateReadLimits(current.Settings, credential), validateValidity(current, credential))
+	}
+	if validate(&state{}) == nil {
+		return nil
+	}
+	current, err := readMap()
+	if err != nil {
+		return err
+	}
+	return validate(&state{Map: *current})
+}

@@ -24,7 +24,7 @@ func (a *Agent) addHandlers() {
 	rpc.HandleJSONFrom(server, methodAdminister, a.auditAdminRequest)
 	rpc.HandleJSON(server, methodRecordCounters, a.handleCounters)
 	rpc.HandleJSON(server, protocol.MethodGetMap, a.handleGetMap)
-	rpc.HandleJSON(server, protocol.MethodListLegalHolds, a.handleLegalHoldListing)
+	rpc.HandleJSONFrom(server, protocol.MethodListLegalHolds, a.auditLegalHoldListing)
 	rpc.HandleJSONFrom(server, protocol.MethodChangeBucket, a.auditBucketRequest)
 }
 
@@ -43,6 +43,9 @@ func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResp
 	}
 	if request.ClusterID != "" && request.ClusterID != a.identity.ClusterID {
 		return leaderResponse{}, fmt.Errorf("the request is for cluster %s, but this node belongs to cluster %s", request.ClusterID, a.identity.ClusterID)
+	}
+	if current := a.state.Load(); current.isFromOutdatedNode(&request) {
+		return leaderResponse{Delta: current.getLockoutDelta(&request)}, nil
 	}
 	if current := a.getLeader(); current != nil && !isLaterGeneration(request.KnownVersion, current.term) {
 		return current.handleRequest(&request), nil
@@ -94,8 +97,16 @@ func (a *Agent) handleGetMap(accessKey string, request protocol.GetMapRequest) (
 	}
 	if response.Status == protocol.StatusOK && a.GetMap().Version > request.KnownVersion {
 		response = a.state.Load().describeMap(request)
+		a.restrictBuckets(response.Map, accessKey)
 	}
 	return response, nil
+}
+
+// restrictBuckets removes from a response's map what a client may not see.
+func (a *Agent) restrictBuckets(public *clustermap.Map, accessKey string) {
+	if accessKey != "" {
+		public.RestrictBuckets(a.GetMap().Credentials[accessKey])
+	}
 }
 
 func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketRequest) (response protocol.MapResponse) {
@@ -112,12 +123,16 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 		if request.OmitsOtherBuckets {
 			response.Map.Buckets = selectBucket(response.Map.Buckets, request.Name)
 		}
+		a.restrictBuckets(response.Map, accessKey)
 	}
 	return response
 }
 
 func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (AdminResponse, error) {
 	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
+		return AdminResponse{}, err
+	}
+	if err := checkCredentialLevel(request.Credential, func() (*clustermap.Map, error) { return a.RefreshMap(context.Background()) }); err != nil {
 		return AdminResponse{}, err
 	}
 	switch result, failure := a.callLeader(leaderRequest{Admin: &request}, changeTimeout); {
@@ -129,6 +144,10 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 		return AdminResponse{}, errors.New("the outcome is unknown: the control group has no record of the request")
 	case result.IsFenceStale:
 		return AdminResponse{}, errConcurrentChange
+	case request.Action == RevokeCredential:
+		if err := a.confirmRevocation(a.state.Load().access.Version); err != nil {
+			return AdminResponse{}, err
+		}
 	}
 	response := AdminResponse{Credentials: map[string]clustermap.Credential{}}
 	for key, credential := range a.GetMap().Credentials {

@@ -82,6 +82,8 @@ func (n *Node) recordNodeChanges(previous, current *clustermap.Map) {
 			n.config.Scheduler.Go(func() { auditlog.AddGap(n.config.Audit, node.ID, "the node has returned with an empty SSD") })
 		case before.State == clustermap.NodeUp && node.State == clustermap.NodeDown:
 			n.config.Scheduler.Go(func() { auditlog.AddGap(n.config.Audit, node.ID, "the node is down, and may have crashed") })
+		case before.State == clustermap.NodeUp && node.State == clustermap.NodeRemoved:
+			n.config.Scheduler.Go(func() { auditlog.AddGap(n.config.Audit, node.ID, "the node was removed while it was serving") })
 		}
 	}
 }
@@ -93,4 +95,13 @@ func (p *process) recordAct(sender rpc.Sender, action audit.Action, err error) {
 		event.Outcome = audit.OutcomeFailed // No other node takes part.
 	}
 	p.audit.AddAct(event, map[string]any{"address": p.config.Address})
+}
+
+// stopAfterRemoval stores the last audit records, for which a removed node has no next start.
+func (p *process) stopAfterRemoval() {
+	const flushTimeout = 5 * time.Second
+	p.stopGateway()
+	if err := p.node.Load().AuditLog.Flush(flushTimeout); err != nil {
+		p.logger.Warn("cannot store the last audit records", "error", err)
+	}
 }

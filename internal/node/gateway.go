@@ -11,7 +11,10 @@ import (
 // startGateway serves s3_address before the node has started, so that probes get an answer. The
 // returned function gives the started node to the gateway and to p.service.
 func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err error) {
-	p.gateway = s3.NewServer(s3.Config{Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime, Audit: p.audit})
+	p.gateway = s3.NewServer(s3.Config{
+		Logger: p.logger, TLS: tlsConfigs.S3, Domains: p.config.S3Domains, ExtraHandler: p.service, GetTime: p.getTime, Audit: p.audit,
+		HasCurrentCredentials: func() bool { return p.node.Load().Agent.HasCurrentCredentials() },
+	})
 	if p.config.S3Address != "" {
 		listener, err := net.Listen("tcp", p.config.S3Address)
 		if err != nil {
@@ -29,7 +32,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,
 			Logger: p.logger, SSD: running.config.SSD, IsSSDHung: running.IsSSDHung, GetRefusal: running.Shards.GetRefusal,
 			GetDiskStatuses: running.GetDiskStatuses, GetJournalUsage: running.Host.GetJournalUsage,
-			GetStagingCounts: running.Host.GetStagingCounts, VisitS3RequestCounts: p.gateway.VisitRequestCounts,
+			GetStagingCounts: running.Host.GetStagingCounts, VisitS3RequestCounts: p.gateway.VisitRequestCounts, HasCurrentCredentials: running.Agent.HasCurrentCredentials,
 		})
 	}, nil
 }

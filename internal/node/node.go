@@ -224,6 +224,7 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		ExportMap:      n.exportMap,
 		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
 		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, OnManifestsRemoved: n.collector.NoteRemovals,
+		ArePiecesUnused: n.collector.ArePiecesUnused, HasCurrentCredentials: n.Agent.HasCurrentCredentials,
 	})
 	sources.scanner.Stop()
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{

@@ -94,7 +94,7 @@ func Run(ctx context.Context, configPath string) error {
 	case err = <-p.failures:
 	}
 	if errors.Is(err, control.ErrRemoved) && p.node.Load() != nil {
-		p.stopGateway()
+		p.stopAfterRemoval()
 	}
 	if time.Since(startedAt) > ioErrorResetTime {
 		p.ioErrorCount = 0

@@ -61,6 +61,8 @@ type Node struct {
 	GetJournalUsage  func() journal.Usage
 	GetStagingCounts func() replication.StagingCounts
 	IsSSDHung        func() bool
+	// HasCurrentCredentials is that of control.Agent.
+	HasCurrentCredentials func() bool
 	// GetRefusal is (*shard.Service).GetRefusal.
 	GetRefusal func() string
 	// VisitS3RequestCounts is (*s3.Server).VisitRequestCounts.
@@ -153,7 +155,7 @@ func writeProbeResult(writer http.ResponseWriter, isOK bool) {
 // every gateway when one shard is unavailable.
 func (s *Service) isReady() bool {
 	node := s.node.Load()
-	return node != nil && !s.isStopping.Load() && !node.IsSSDHung() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
+	return node != nil && !s.isStopping.Load() && !node.IsSSDHung() && node.HasCurrentCredentials() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
 }
 
 // pingPeers reports whether any of a random sample of the other nodes answers.

@@ -32,6 +32,9 @@ type ListLegalHoldsRequest struct {
 	Prefix []byte `json:"prefix"`
 	// IsForDelete lets the verb delete suffice. The response then has only what a refused delete reveals of a hold.
 	IsForDelete bool `json:"is_for_delete,omitempty"`
+	// IsForPurge and IsPartial describe the sender's next step, for the audit record of its refusal.
+	IsForPurge bool `json:"is_for_purge,omitempty"`
+	IsPartial  bool `json:"is_partial,omitempty"`
 }
 
 // Protection keeps a Mutation from changing an existing tile. It needs feature level 2.

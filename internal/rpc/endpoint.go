@@ -112,7 +112,7 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 func (e *Endpoint) GetAddress() string { return e.config.AdvertisedAddress }
 
 // SetNodeSecrets replaces Config.NodeSecret and Config.AcceptedNodeSecret, and disconnects the nodes
-// that have proven any other secret.
+// that have proven any other secret, as dialers or as acceptors.
 func (e *Endpoint) SetNodeSecrets(secret, acceptedSecret string) {
 	e.mutex.Lock()
 	e.nodeSecrets = [2]string{secret, acceptedSecret}
@@ -120,6 +120,11 @@ func (e *Endpoint) SetNodeSecrets(secret, acceptedSecret string) {
 	for socket, proven := range e.incoming {
 		if proven != "" && !slices.Contains(e.nodeSecrets[:], proven) {
 			revoked = append(revoked, socket)
+		}
+	}
+	for _, connection := range e.outgoing {
+		if !slices.Contains(e.nodeSecrets[:], connection.secret) {
+			connection.close(errSecretReplaced)
 		}
 	}
 	e.mutex.Unlock()
@@ -278,7 +283,7 @@ func (e *Endpoint) getConnection(key connectionKey) (*outgoingConnection, error)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, errEndpointClosed)
 	}
 	if e.outgoing[key] == known {
-		e.outgoing[key] = openConnection(e, key.address)
+		e.outgoing[key] = openConnection(e, key.address, cmp.Or(e.nodeSecrets[0], e.config.SecretKey))
 	}
 	return e.outgoing[key], nil
 }

@@ -23,13 +23,16 @@ const (
 var (
 	// errConnectionClosed means that a call was not queued, and needs a new connection.
 	errConnectionClosed = errors.New("connection is closed")
+	errSecretReplaced   = errors.New("node secret was replaced")
 	errPeerSilent       = errors.New("peer is silent")
 	errConnectionIdle   = errors.New("connection is idle")
 )
 
 // outgoingConnection is the dialer's side. It accepts frames while it is still connecting.
 type outgoingConnection struct {
-	endpoint   *Endpoint
+	endpoint *Endpoint
+	// secret is the one that both sides prove.
+	secret     string
 	writer     frameWriter
 	cancelDial context.CancelFunc
 	isClosed   atomic.Bool
@@ -55,9 +58,9 @@ type outgoingConnection struct {
 	closedAt        time.Duration
 }
 
-func openConnection(endpoint *Endpoint, address string) *outgoingConnection {
+func openConnection(endpoint *Endpoint, address, secret string) *outgoingConnection {
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &outgoingConnection{endpoint: endpoint, cancelDial: cancel, calls: map[uint32]*pendingCall{}}
+	c := &outgoingConnection{endpoint: endpoint, secret: secret, cancelDial: cancel, calls: map[uint32]*pendingCall{}}
 	c.writer.onError = c.close
 	c.recordRead(false)
 	go func() {
@@ -108,8 +111,7 @@ func (c *outgoingConnection) authenticate(tcp *net.TCPConn, address string) (*so
 	if err != nil {
 		return nil, err
 	}
-	secret := cmp.Or(c.endpoint.getNodeSecrets()[0], config.SecretKey)
-	if err := authenticateAsDialer(socket.getStream(), config.AccessKey, secret, func() { c.recordRead(false) }); err != nil {
+	if err := authenticateAsDialer(socket.getStream(), config.AccessKey, c.secret, func() { c.recordRead(false) }); err != nil {
 		return nil, err
 	}
 	c.recordRead(false)

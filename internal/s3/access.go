@@ -19,12 +19,14 @@ const (
 var (
 	errUnknownAccessKey       = newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist")
 	errCredentialExpired      = newError(http.StatusForbidden, "AccessDenied", "the credential has expired")
+	errStaleCredentials       = newError(http.StatusServiceUnavailable, "ServiceUnavailable", clustermap.StaleCredentialsMessage)
 	errCredentialsUnavailable = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the access key is not cached and the control group is unreachable")
 )
 
 // credentialSource finds credentials in the cluster map.
 type credentialSource struct {
-	maps clustermap.Source
+	maps      clustermap.Source
+	isCurrent func() bool
 
 	// mutex is held during a refresh.
 	mutex        sync.Mutex
@@ -34,12 +36,15 @@ type credentialSource struct {
 
 // findCredential reports an access key as unknown only after a refresh that started after the call.
 func (c *credentialSource) findCredential(accessKey string) (clustermap.Credential, error) {
-	if cached := c.maps.GetMap(); cached != nil {
+	if cached := c.maps.GetMap(); cached != nil && c.isCurrent() {
 		if credential, isKnown := cached.Credentials[accessKey]; isKnown {
 			return credential, nil
 		}
 	}
 	refreshed := c.refreshMap()
+	if !c.isCurrent() {
+		return clustermap.Credential{}, errStaleCredentials
+	}
 	if refreshed == nil {
 		return clustermap.Credential{}, errCredentialsUnavailable
 	}
@@ -169,7 +174,7 @@ func (r *request) authorize() error {
 		return r.checkScope(r.operation.verb, r.bucket, r.scope.Prefix)
 	case r.operation.verb != "":
 		return r.checkScope(r.operation.verb, r.bucket, r.key)
-	case r.bucket != "" && !r.isBucketVisible(r.bucket):
+	case r.bucket != "" && !r.scope.MaySeeBucket(r.bucket):
 		return errOutOfScope
 	}
 	return nil
@@ -180,8 +185,4 @@ func (r *request) checkScope(verb clustermap.Verb, bucket, key string) error {
 		return errOutOfScope
 	}
 	return nil
-}
-
-func (r *request) isBucketVisible(bucket string) bool {
-	return r.scope.Bucket == "" || r.scope.Bucket == bucket
 }

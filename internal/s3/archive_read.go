@@ -38,10 +38,10 @@ func (r *request) isArchiveRead() bool {
 
 // archiveAccess is what an archive read may return.
 type archiveAccess struct {
-	maps      clustermap.Source
-	getTime   func() time.Time
-	accessKey string
-	secretKey string
+	credentials *credentialSource
+	getTime     func() time.Time
+	accessKey   string
+	secretKey   string
 	// tokenScope and expiresAt are zero unless the request has a token.
 	tokenScope tile.Scope
 	expiresAt  time.Time
@@ -49,7 +49,7 @@ type archiveAccess struct {
 
 // getCredentialAccess returns an access that only the revocation or the expiry of the credential ends.
 func (r *request) getCredentialAccess() archiveAccess {
-	return archiveAccess{maps: r.server.credentials.maps, getTime: r.server.config.GetTime, accessKey: r.connection.readOrigin.AccessKey, secretKey: r.scope.SecretKey}
+	return archiveAccess{credentials: &r.server.credentials, getTime: r.server.config.GetTime, accessKey: r.connection.readOrigin.AccessKey, secretKey: r.scope.SecretKey}
 }
 
 func (r *request) getArchiveAccess() (archiveAccess, error) {
@@ -65,7 +65,10 @@ func (r *request) getArchiveAccess() (archiveAccess, error) {
 
 // checkValidity is repeated during a stream, which can outlast its credential or token.
 func (a archiveAccess) checkValidity() error {
-	credential := a.maps.GetMap().Credentials[a.accessKey]
+	credential, err := a.credentials.findCredential(a.accessKey)
+	if err != nil {
+		return err
+	}
 	if credential.SecretKey != a.secretKey {
 		return errUnknownAccessKey
 	}

@@ -22,6 +22,8 @@ type requestAudit struct {
 	hasLargeSource bool
 	// failedKey is the key for which a batch read or a tar upload has been refused, or empty.
 	failedKey string
+	// arguments is the bucket configuration that the request has sent to the control group, or nil.
+	arguments any
 }
 
 // startAudit precedes the authentication.
@@ -133,15 +135,13 @@ func (r *request) describeTileRequest(ended outcome) (action audit.Action, slide
 	return audit.ActionWrite, audit.GetSlide(r.key)
 }
 
-// recordBucketChange records a PUT or DELETE of a bucket or of its configuration, with the new configuration.
+// recordBucketChange records a PUT or DELETE of a bucket or of its configuration, with the requested configuration.
 func (r *request) recordBucketChange(event audit.Event) {
-	bucket := r.server.credentials.maps.GetMap().Buckets[r.bucket]
-	var arguments any
 	switch {
 	case r.Query.Has("lifecycle"):
-		event.Action, arguments = audit.ActionSetLifecycle, map[string]any{"lifecycle": bucket.Lifecycle}
+		event.Action = audit.ActionSetLifecycle
 	case r.Query.Has("cors"):
-		event.Action, arguments = audit.ActionSetCORS, map[string]any{"cors": bucket.CORS}
+		event.Action = audit.ActionSetCORS
 	case r.operation == nil && len(r.Query) > 0 && r.audit.isAuthenticated:
 		return // The gateway does not implement it.
 	case r.Method == http.MethodDelete:
@@ -149,10 +149,7 @@ func (r *request) recordBucketChange(event audit.Event) {
 	default:
 		event.Action = audit.ActionCreateBucket
 	}
-	if event.Outcome != audit.OutcomeOK {
-		arguments = nil
-	}
-	r.server.config.Audit.AddAct(event, arguments)
+	r.server.config.Audit.AddAct(event, r.audit.arguments)
 }
 
 // recordTiles records count tiles of a batch. getTile returns the key of each, and its error.

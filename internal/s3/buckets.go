@@ -90,7 +90,7 @@ func (r *request) listBuckets() error {
 	response.Owner = clusterOwner
 	previousName := r.Query.Get("continuation-token")
 	for _, bucket := range buckets {
-		if bucket.Name <= previousName || !strings.HasPrefix(bucket.Name, r.Query.Get("prefix")) || !r.isBucketVisible(bucket.Name) {
+		if bucket.Name <= previousName || !strings.HasPrefix(bucket.Name, r.Query.Get("prefix")) || !r.scope.MaySeeBucket(bucket.Name) {
 			continue
 		}
 		if len(response.Buckets.Bucket) == limit {

@@ -158,7 +158,7 @@ func (r *request) putCORS() error {
 	if err != nil {
 		return err
 	}
-	return r.server.store.SetBucketCORS(r.connection.ctx, r.bucket, configuration.document)
+	return r.setCORS(configuration.document)
 }
 
 func (r *request) getCORS() error {
@@ -175,5 +175,10 @@ func (r *request) getCORS() error {
 }
 
 func (r *request) deleteCORS() error {
-	return r.setNoContent(r.server.store.SetBucketCORS(r.connection.ctx, r.bucket, ""))
+	return r.setNoContent(r.setCORS(""))
+}
+
+func (r *request) setCORS(document string) error {
+	r.audit.arguments = map[string]any{"cors": document}
+	return r.server.store.SetBucketCORS(r.connection.ctx, r.bucket, document)
 }

@@ -33,7 +33,7 @@ func TestCredentialsAndTokensExpireByTheConfiguredTime(t *testing.T) {
 	gateway.checkRequest(denied, "", "GET", short, "")
 	gateway.checkRequest("200", "", "GET", longest, "")
 	gateway.checkRequest("200", "viewer", "GET", target, "")
-	stream := archiveAccess{maps: gateway.store, getTime: gateway.server.config.GetTime, accessKey: "viewer", secretKey: secretKey}
+	stream := archiveAccess{credentials: &gateway.server.credentials, getTime: gateway.server.config.GetTime, accessKey: "viewer", secretKey: secretKey}
 	requireNoError(t, stream.checkValidity())
 
 	offset.Store(int64(3 * time.Hour))

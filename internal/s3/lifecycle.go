@@ -104,7 +104,7 @@ func (r *request) putLifecycle() error {
 	if err != nil {
 		return err
 	}
-	return r.server.store.SetBucketLifecycle(r.connection.ctx, r.bucket, rules)
+	return r.setLifecycle(rules)
 }
 
 func (r *request) getLifecycle() error {
@@ -137,5 +137,10 @@ func (r *request) getLifecycle() error {
 }
 
 func (r *request) deleteLifecycle() error {
-	return r.setNoContent(r.server.store.SetBucketLifecycle(r.connection.ctx, r.bucket, nil))
+	return r.setNoContent(r.setLifecycle(nil))
+}
+
+func (r *request) setLifecycle(rules []client.LifecycleRule) error {
+	r.audit.arguments = map[string]any{"lifecycle": rules}
+	return r.server.store.SetBucketLifecycle(r.connection.ctx, r.bucket, rules)
 }

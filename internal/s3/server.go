@@ -79,6 +79,8 @@ type Config struct {
 	Audit *audit.Recorder
 	// GetTime returns the time by which credentials, tokens and presigned URLs expire. The default is time.Now.
 	GetTime func() time.Time
+	// HasCurrentCredentials reports whether Maps has missed no revocation. The default is true.
+	HasCurrentCredentials func() bool
 	// TLS, if not nil, makes the server accept only TLS.
 	TLS *tls.Config
 	// Domains enables host addressing: BUCKET.DOMAIN selects a bucket. localhost is always included.
@@ -132,11 +134,15 @@ func NewServer(config Config) *Server {
 	if config.GetTime == nil {
 		config.GetTime = time.Now
 	}
+	if config.HasCurrentCredentials == nil {
+		config.HasCurrentCredentials = func() bool { return true }
+	}
 	if config.ExtraHandler == nil {
 		config.ExtraHandler = http.NotFoundHandler()
 	}
 	server := &Server{
 		config:       config,
+		credentials:  credentialSource{isCurrent: config.HasCurrentCredentials},
 		extraHandler: fasthttpadaptor.NewFastHTTPHandler(config.ExtraHandler),
 	}
 	if config.Client != nil {

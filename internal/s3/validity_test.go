@@ -82,3 +82,13 @@ func TestBodySentAfterRevocationOrExpiryHasNoEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayWithStaleCredentialsRefusesRequests(t *testing.T) {
+	var isStale atomic.Bool
+	gateway := startGateway(t, Config{HasCurrentCredentials: func() bool { return !isStale.Load() }})
+	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k", "data")
+	isStale.Store(true)
+	token := Token{AccessKey: adminKey, Bucket: testBucket, ExpiresAt: time.Now().Add(time.Hour)}
+	gateway.checkRequest("503 ServiceUnavailable", adminKey, "GET", "/tiles/k", "")
+	gateway.checkRequest("503 ServiceUnavailable", "", "GET", "/tiles/k?"+TokenParameter+"="+token.Sign(secretKey), "")
+}

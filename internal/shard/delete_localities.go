@@ -46,6 +46,9 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 	if err != nil {
 		return nil, err
 	}
+	if err := w.service.checkPieceDelete(sender, request.Bucket, request.Prefix); err != nil {
+		return nil, err
+	}
 	precondition.LegalHolds = holds
 	if request.ModifiedBefore == 0 {
 		w.term.Sequencer.FenceLocalities(localities...)

@@ -42,6 +42,9 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if err != nil {
 		return nil, err
 	}
+	if err := w.service.checkPieceDelete(sender, request.Bucket, request.Prefix); err != nil {
+		return nil, err
+	}
 	precondition.LegalHolds = holds
 	if isUnverifiedExpiry(sender, request) {
 		now, err := w.term.ReadClusterTime()

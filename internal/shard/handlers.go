@@ -124,6 +124,9 @@ func (s *Service) findLeader(shard clustermap.ShardID, origin rpc.Sender, method
 	if method&rpc.Public != 0 && hosted.state.IsImporting() {
 		return nil, sender, describeError(hosted.raft, codec.ErrWrongShard)
 	}
+	if sender.accessKey != "" && !s.HasCurrentCredentials() {
+		return nil, sender, protocol.Header{Status: protocol.StatusUnavailable, Message: clustermap.StaleCredentialsMessage}
+	}
 	sender.keys = hosted.state.GetRange()
 	return current, sender, protocol.Header{}
 }
@@ -177,13 +180,20 @@ func validateBucket(bucket string) error {
 
 // checkAccess checks that the caller may apply verb to key, and that this shard holds routingKey.
 func (c caller) checkAccess(verb clustermap.Verb, bucket, key string, routingKey tile.RoutingKey) error {
+	if err := c.checkRouting(bucket, routingKey); err != nil {
+		return err
+	}
+	return c.authorize(verb, bucket, key)
+}
+
+func (c caller) checkRouting(bucket string, routingKey tile.RoutingKey) error {
 	if err := validateBucket(bucket); err != nil {
 		return err
 	}
 	if !c.keys.Contains(routingKey) {
 		return codec.ErrWrongShard
 	}
-	return c.authorize(verb, bucket, key)
+	return nil
 }
 
 // purge serves protocol.MethodPurge.

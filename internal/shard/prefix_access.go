@@ -8,11 +8,28 @@ import (
 
 // checkPrefixAccess is checkAccess for every key that starts with prefix.
 func (c caller) checkPrefixAccess(verb clustermap.Verb, bucket, prefix string, routingKey tile.RoutingKey) error {
-	if err := c.checkAccess(verb, bucket, prefix, routingKey); err != nil || c.accessKey == "" {
+	if err := c.checkRouting(bucket, routingKey); err != nil || c.accessKey == "" {
 		return err
 	}
-	if credential := c.clusterMap.Credentials[c.accessKey]; !credential.AllowsPrefix(verb, bucket, prefix) {
-		return protocol.NewError(protocol.StatusDenied, "access key %q may not %s the longer names that start with this prefix in bucket %q", c.accessKey, verb, bucket)
+	if credential := c.clusterMap.Credentials[c.accessKey]; credential.AllowsPrefix(verb, bucket, prefix) {
+		return nil
+	}
+	if err := c.authorize(verb, bucket, prefix); err != nil {
+		return err
+	}
+	return protocol.NewError(protocol.StatusDenied, "access key %q may not %s the longer names that start with this prefix in bucket %q", c.accessKey, verb, bucket)
+}
+
+// checkPieceDelete denies a client's prefix delete of pieces that an object may refer to.
+func (s *Service) checkPieceDelete(sender caller, bucket, prefix string) error {
+	if sender.accessKey == "" || !tile.IsObjectContent(bucket, prefix) {
+		return nil
+	}
+	switch areUnused, err := s.ArePiecesUnused(bucket, prefix); {
+	case err != nil:
+		return protocol.NewError(protocol.StatusUnavailable, "check whether the pieces are in use: %v", err)
+	case !areUnused:
+		return protocol.NewError(protocol.StatusDenied, "a client may delete only the unused pieces of one closed upload")
 	}
 	return nil
 }

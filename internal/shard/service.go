@@ -60,6 +60,9 @@ type Config struct {
 	AuditLog AuditLog
 	// OnManifestsRemoved, unless nil, is called by leaders. It must not block.
 	OnManifestsRemoved func([]tile.RemovedManifest)
+	// ArePiecesUnused is that of client.Collector, and HasCurrentCredentials that of control.Agent.
+	ArePiecesUnused       func(pieceBucket, prefix string) (bool, error)
+	HasCurrentCredentials func() bool
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
 	// ExportMap returns the cluster map for a checkpoint.

@@ -71,3 +71,23 @@ func TestDeniedPrefixDeleteIsNotCommitted(t *testing.T) {
 		requireErrors(r.Cluster, client.ErrDenied, map[string]error{"DeletePrefix": getError(lister.DeletePrefix(background, simcluster.Bucket, "", time.Time{}))})
 	})
 }
+
+func TestClientCannotDeletePiecesThatAnObjectMayUse(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 2, Configure: enableAudit}, func(r *trial) {
+		admin, partContent := r.observer.client, r.newObjectContent(300_000)
+		content, pieceKeys := r.putObjectAndListPieces(largeKey)
+		_, committedID, _ := tile.ParseUploadKey(pieceKeys[0])
+		openID, parts, err := uploadParts(background, admin, "open", partContent)
+		r.Require(err)
+		for _, prefix := range append(pieceKeys, "", largeKey, tile.NewUploadKey(largeKey, committedID)+"/", tile.NewUploadKey("open", openID)+"/") {
+			requireErrors(r.Cluster, client.ErrDenied, map[string]error{"DeletePrefix " + prefix: getError(admin.DeletePrefix(background, pieceBucket, prefix, time.Time{}))})
+		}
+		r.Require(getError(admin.CompleteUpload(background, simcluster.Bucket, "open", openID, parts, client.Attributes{}, client.Condition{})))
+		r.requireObject("open", partContent)
+		r.requireObject(largeKey, content)
+		if count, _ := r.countAudited(auditlog.Filter{Slide: largeKey, Actions: []audit.Action{audit.ActionDelete}, Outcomes: []audit.Outcome{audit.OutcomeDenied}}); count == 0 {
+			r.Fatalf("the audit log has no denied delete")
+		}
+	})
+}

@@ -66,11 +66,7 @@ func (r *trial) requireContent(key string, expected []byte) {
 
 func (r *trial) dialWithVerbs(name string, verbs ...clustermap.Verb) *client.Client {
 	r.T.Helper()
-	_, err := r.Administer(control.AdminRequest{Action: control.CreateCredential, AccessKey: name, Credential: clustermap.Credential{SecretKey: simcluster.SecretKey, Verbs: verbs}})
-	r.Require(err)
-	scoped, err := client.DialTransport(background, r.Main, r.Network.Attach(r.Main, name+":1", name), client.Config{Addresses: r.GetAddresses()})
-	r.Require(err)
-	return scoped
+	return r.dialWithScope(name, "", "", verbs...)
 }
 
 // protectedCase is a slide and a large object of heldBucket that must not change.

@@ -27,6 +27,8 @@ const (
 
 	// UploadIDLength is the length of an upload ID, in hexadecimal digits.
 	UploadIDLength = 32
+	// UploadKeySeparator follows the object's key in an upload key.
+	UploadKeySeparator = "\x00"
 	// UploadKeyEnd is the last byte of an upload key.
 	UploadKeyEnd = "\xff"
 	// MaxStoredKeyLength is the limit of a key in an internal bucket.
@@ -60,7 +62,9 @@ func GetMaxKeyLength(bucket string) int {
 }
 
 // NewUploadKey returns the start of all keys of an upload.
-func NewUploadKey(key, uploadID string) string { return key + "\x00" + uploadID + UploadKeyEnd }
+func NewUploadKey(key, uploadID string) string {
+	return key + UploadKeySeparator + uploadID + UploadKeyEnd
+}
 
 // ParseUploadKey returns the object's key and the upload ID of a key in an internal bucket.
 func ParseUploadKey(internalKey string) (key, uploadID string, isValid bool) {

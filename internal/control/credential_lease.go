@@ -1,0 +1,84 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+)
+
+// A node serves data to clients only for credentialLeaseTime after evidence that it has missed no revocation:
+// an answer of the control leader, or the answers of half of the witnesses, which are nodes that all nodes choose
+// alike. A revocation succeeds only once more than half of the witnesses have it, so the two sets overlap.
+
+const (
+	credentialLeaseTime = 10 * time.Second
+	// witnessPollDelay is the age of the lease from which a node asks the witnesses.
+	witnessPollDelay = 3 * time.Second
+	maxWitnessCount  = 15
+)
+
+// HasCurrentCredentials reports whether the node's map has every revocation that is older than the lease time.
+func (a *Agent) HasCurrentCredentials() bool { return a.getRemainingLease() > 0 }
+
+func (a *Agent) getRemainingLease() time.Duration {
+	return time.Duration(a.leaseEnd.Load()) - a.config.Scheduler.Now()
+}
+
+// renewLease takes the time at which the requests were sent.
+func (a *Agent) renewLease(sentAt time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.leaseEnd.Store(max(a.leaseEnd.Load(), int64(sentAt+credentialLeaseTime)))
+}
+
+// listWitnesses orders the nodes by a multiplicative hash, which spreads the witnesses over racks of consecutive IDs.
+func listWitnesses(clusterMap *clustermap.Map) []clustermap.Node {
+	const hashMultiplier = 0x9e3779b97f4a7c15
+	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), isRemoved)
+	slices.SortFunc(nodes, func(left, right clustermap.Node) int {
+		return cmp.Compare(uint64(left.ID)*hashMultiplier, uint64(right.ID)*hashMultiplier)
+	})
+	return nodes[:min(len(nodes), maxWitnessCount)]
+}
+
+func (a *Agent) runWitnessPolls() {
+	for ; ; sched.Sleep(a.config.Scheduler, heartbeatInterval) {
+		if a.getRemainingLease() < credentialLeaseTime-witnessPollDelay {
+			a.pollWitnesses()
+		}
+	}
+}
+
+// pollWitnesses installs the revocations that the witnesses have.
+func (a *Agent) pollWitnesses() {
+	witnesses, sentAt := listWitnesses(a.GetMap()), a.config.Scheduler.Now()
+	var answerCount atomic.Int64
+	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
+		if _, err := a.handleFenceNotice("", witnesses[index].Address); err == nil && 2*int(answerCount.Add(1)) >= len(witnesses) {
+			a.renewLease(sentAt)
+		}
+	})
+}
+
+// confirmRevocation sends the map change of version to the witnesses, and returns an error unless most have it.
+func (a *Agent) confirmRevocation(version uint64) error {
+	witnesses, changes := listWitnesses(a.GetMap()), a.state.Load().getDelta(version-1)
+	var informedCount atomic.Int64
+	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
+		known, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, witnesses[index].Address, methodPushDelta, refreshTimeout, changes)
+		if err == nil && known >= version {
+			informedCount.Add(1)
+		}
+	})
+	if 2*int(informedCount.Load()) <= len(witnesses) {
+		return fmt.Errorf("the credential is revoked, but only %d of %d sampled nodes confirm it; the unreachable ones may accept it until they reconnect", informedCount.Load(), len(witnesses))
+	}
+	return nil
+}
