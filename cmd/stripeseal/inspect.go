@@ -118,7 +118,20 @@ func (c *inspectDiskCommand) Run() error {
 	if corruptCount > 0 {
 		err = fmt.Errorf("%d of %d chunks are corrupt", corruptCount, len(headers))
 	}
+	if c.Verify && device.IsBlockDevice(file) {
+		fmt.Fprintln(table, "\nNot verified: chunks with a destroyed header, which look like freed space on a raw device. The node's scrub finds them.")
+	} else if c.Verify {
+		err = errors.Join(err, checkUnidentifiedData(file, &label))
+	}
 	return errors.Join(table.Flush(), err)
+}
+
+func checkUnidentifiedData(file device.File, label *chunkstore.Label) error {
+	offsets, err := chunkstore.FindUnidentifiedData(file, label)
+	if err == nil && len(offsets) > 0 {
+		return fmt.Errorf("the data at offsets %v has no valid chunk header: the header is corrupt, or a write was interrupted", offsets)
+	}
+	return err
 }
 
 type inspectSegmentCommand struct {

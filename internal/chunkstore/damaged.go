@@ -40,6 +40,22 @@ func (d *capacityDisk) listDamaged() (ids []ChunkID) {
 	return ids
 }
 
+// startVerification verifies a chunk on the device, in the background.
+func (d *capacityDisk) startVerification(id ChunkID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if _, isStarted := d.verifying[id]; isStarted {
+		return
+	}
+	d.verifying[id] = struct{}{}
+	d.store.config.Scheduler.Go(func() {
+		d.scrubChunk(id)
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		delete(d.verifying, id)
+	})
+}
+
 // recordVerification notes the result of a read of verified, unless the chunk was freed meanwhile.
 func (d *capacityDisk) recordVerification(verified slot, isIntact bool) {
 	id := verified.getID()

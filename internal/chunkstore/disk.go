@@ -19,6 +19,7 @@ type capacityDisk struct {
 	file   device.File
 	io     *diskScheduler
 	log    *tableLog
+	syncs  syncState
 
 	// formatLock is shared by writes, and held alone by an upgrade.
 	formatLock                 *sched.Semaphore
@@ -44,7 +45,9 @@ type capacityDisk struct {
 	// changeCount counts the table's changes that must be durable; committedCount of them are.
 	changeCount, committedCount int64
 	// damaged has the stored chunks whose last verification has failed.
-	damaged           map[ChunkID]struct{}
+	damaged map[ChunkID]struct{}
+	// verifying has the chunks with an unfinished startVerification.
+	verifying         map[ChunkID]struct{}
 	corruptChunkCount int64
 	scrubbedBytes     int64
 }

@@ -74,14 +74,14 @@ func (d *capacityDisk) discardRanges(ranges []byteRange) error {
 	if len(ranges) == 0 {
 		return nil
 	}
-	return d.checkWriteError(d.useFiles(func() error {
+	return d.changeBlocks(func() error {
 		for _, discarded := range ranges {
 			if err := d.file.Discard(discarded.offset, discarded.size); err != nil {
 				return err
 			}
 		}
-		return d.file.Sync()
-	}))
+		return nil
+	})
 }
 
 func (d *capacityDisk) runDiscards() {

@@ -83,6 +83,9 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 			return fmt.Errorf("%s is in service with %d chunks; drain it, or set it offline, before its removal", status.Path, status.ChunkCount)
 		}
 	}
+	if err := s.failDisplacedDisks(configs, previous); err != nil {
+		return err
+	}
 	disks := slices.Clone(previous)
 	var openings []*diskOpening
 	var deferredConfigs []DiskConfig
@@ -92,9 +95,9 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 			deferredConfigs = configs
 			continue
 		}
-		if previous[index] == nil || !config.IsOffline && previous[index].prepareToReopen(config) {
-			disks[index] = s.newDisk(config)
-			openings = append(openings, &diskOpening{disk: disks[index], isRequired: previous[index] == nil && s.isOpen.Load() && !config.IsOffline})
+		if previous[index] == nil || !config.IsOffline && previous[index].getState() == DiskFailed && previous[index].waitForClose() {
+			opening := s.newOpening(config, previous[index])
+			disks[index], openings = opening.disk, append(openings, opening)
 		}
 	}
 	if err := s.openDisks(openings); err != nil {
@@ -123,17 +126,45 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 	return nil
 }
 
-// prepareToReopen reports whether the disk is out of service and closed. It first fails a disk that
-// is no longer at its path, because the next start would not find its chunks.
-func (d *capacityDisk) prepareToReopen(config DiskConfig) bool {
-	if d.getState() != DiskFailed {
-		err := d.checkPath(config)
-		if err == nil {
-			return false
+func (s *Store) newOpening(config DiskConfig, previous *capacityDisk) *diskOpening {
+	return &diskOpening{disk: s.newDisk(config), isRequired: previous == nil && s.isOpen.Load() && !config.IsOffline}
+}
+
+// failDisplacedDisks fails the disks that are not at their paths, because the next start would not find
+// their chunks. It fails none if configs is refused. previous has the disk of each config, or nil.
+func (s *Store) failDisplacedDisks(configs []DiskConfig, previous []*capacityDisk) error {
+	var openings []*diskOpening
+	var replaced []*capacityDisk
+	pathErrors := make([]error, len(configs))
+	for index, disk := range previous {
+		if disk != nil {
+			state := disk.getStatus().State
+			if configs[index].IsOffline || state == DiskHung {
+				continue
+			}
+			if state != DiskFailed {
+				if pathErrors[index] = disk.checkPath(configs[index]); pathErrors[index] == nil {
+					continue
+				}
+			}
+			if replaced = append(replaced, disk); state == DiskFailed && !disk.closed.IsSet() {
+				continue
+			}
 		}
-		d.fail(err)
+		openings = append(openings, s.newOpening(configs[index], disk))
 	}
-	return d.waitForClose()
+	if errors.Join(pathErrors...) == nil {
+		return nil
+	}
+	if err := s.validateDisks(openings, replaced); err != nil {
+		return err
+	}
+	for index, err := range pathErrors {
+		if err != nil {
+			previous[index].fail(err)
+		}
+	}
+	return nil
 }
 
 func (s *Store) startDisks(openings []*diskOpening) {

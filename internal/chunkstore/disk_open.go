@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
@@ -31,9 +33,34 @@ type diskOpening struct {
 
 // openDisks formats a disk only if no other is refused. After an error it closes all of them.
 func (s *Store) openDisks(openings []*diskOpening) error {
+	return s.runOpeningSteps(openings, (*diskOpening).claimTable, (*diskOpening).formatDisk, (*diskOpening).verifyFormat)
+}
+
+// validateDisks returns the error with which openDisks would refuse openings once the disks of
+// replaced are closed. It changes nothing, and closes the disks of openings.
+func (s *Store) validateDisks(openings []*diskOpening, replaced []*capacityDisk) error {
+	s.mutex.Lock()
+	owners := maps.Clone(s.tableOwners)
+	s.mutex.Unlock()
+	maps.DeleteFunc(owners, func(_ uint64, owner *capacityDisk) bool { return slices.Contains(replaced, owner) })
+	if err := s.runOpeningSteps(openings, func(o *diskOpening) error { return o.addOwner(owners) }); err != nil {
+		return err
+	}
+	closeOpenings(openings)
+	return nil
+}
+
+func closeOpenings(openings []*diskOpening) {
+	for _, opening := range openings {
+		opening.disk.closeFiles()
+	}
+}
+
+// runOpeningSteps inspects all disks, and then runs each step on all. After a refusal it closes them.
+func (s *Store) runOpeningSteps(openings []*diskOpening, steps ...func(*diskOpening) error) error {
 	sched.RunParallel(s.config.Scheduler, len(openings), func(index int) { openings[index].err = openings[index].inspectDisk() })
 	var refusal error
-	for _, step := range []func(*diskOpening) error{(*diskOpening).claimTable, (*diskOpening).formatDisk, (*diskOpening).verifyFormat} {
+	for _, step := range steps {
 		for _, opening := range openings {
 			if opening.err == nil {
 				opening.err = step(opening)
@@ -43,9 +70,7 @@ func (s *Store) openDisks(openings []*diskOpening) error {
 			}
 		}
 		if refusal != nil {
-			for _, opening := range openings {
-				opening.disk.closeFiles()
-			}
+			closeOpenings(openings)
 			return refusal
 		}
 	}
@@ -79,8 +104,8 @@ func (o *diskOpening) inspectDisk() (err error) {
 		return fmt.Errorf("%w: it belongs to node %d of cluster %q, not to node %d of cluster %q",
 			ErrIncompatible, d.label.NodeID, d.label.ClusterID, config.NodeID, config.ClusterID)
 	case config.MaxChunkSize > d.label.UnitCount*d.label.UnitSize:
-		return fmt.Errorf("%w: its %d units of %d bytes cannot hold chunks of %d bytes",
-			ErrIncompatible, d.label.UnitCount, d.label.UnitSize, config.MaxChunkSize)
+		return newSizeError(o.isLabelRecovered,
+			fmt.Errorf("its %d units of %d bytes cannot hold chunks of %d bytes", d.label.UnitCount, d.label.UnitSize, config.MaxChunkSize))
 	}
 	// The sync covers chunks that were written without one before the disk was last closed.
 	if err := d.file.Sync(); err != nil {
@@ -95,6 +120,14 @@ func (o *diskOpening) inspectDisk() (err error) {
 		o.table, o.suspects = loaded, suspects
 	}
 	return nil
+}
+
+// newSizeError marks err as a configuration error, unless the file may be truncated, which fails only that disk.
+func newSizeError(mayBeTruncated bool, err error) error {
+	if mayBeTruncated {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrIncompatible, err)
 }
 
 func (d *capacityDisk) needsNewFile() bool { return d.file == nil || d.file.Size() <= labelSize }
@@ -119,7 +152,7 @@ func (o *diskOpening) planFormat() error {
 	d.label = d.planLabel(o.formatSize)
 	d.label.DiskID = config.Scheduler.Random()
 	if d.label.UnitCount*d.label.UnitSize < 2*roundUpTo(config.MaxChunkSize, d.label.UnitSize) {
-		return fmt.Errorf("%w: its size of %d bytes cannot hold two chunks of %d bytes", ErrIncompatible, o.formatSize, config.MaxChunkSize)
+		return newSizeError(!d.needsNewFile(), fmt.Errorf("its size of %d bytes cannot hold two chunks of %d bytes", o.formatSize, config.MaxChunkSize))
 	}
 	d.log, o.table = newTableLog(config.MetadataDisk, &d.label), d.newTable(d.label.Version)
 	o.table.resetAllocator()
@@ -129,13 +162,18 @@ func (o *diskOpening) planFormat() error {
 
 // claimTable gives the disk the exclusive use of its slot table, until closeFiles.
 func (o *diskOpening) claimTable() error {
-	s, id := o.disk.store, o.disk.label.DiskID
+	s := o.disk.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if owner := s.tableOwners[id]; owner != nil {
+	return o.addOwner(s.tableOwners)
+}
+
+func (o *diskOpening) addOwner(owners map[uint64]*capacityDisk) error {
+	id := o.disk.label.DiskID
+	if owner := owners[id]; owner != nil {
 		return fmt.Errorf("%w: %s has the same ID %016x", ErrIncompatible, owner.config.Path, id)
 	}
-	s.tableOwners[id] = o.disk
+	owners[id] = o.disk
 	return nil
 }
 
@@ -206,6 +244,15 @@ func (d *capacityDisk) checkPath(config DiskConfig) error {
 // startDisk puts the disk in service, or out of service. It blocks during a rebuild.
 func (o *diskOpening) startDisk() {
 	d, err := o.disk, o.err
+	if err == nil && o.table != nil {
+		err = d.useFiles(func() error {
+			headerless, mismatch := d.checkRebuiltSlots(o.table, o.suspects)
+			if o.suspects = append(o.suspects, headerless...); mismatch != nil {
+				o.table, o.rebuildReason = nil, mismatch
+			}
+			return nil
+		})
+	}
 	if err == nil && o.table == nil {
 		d.store.config.Logger.Warn("rebuilding the slot table from chunk headers", "file", d.config.Path, "reason", o.rebuildReason)
 		if err = d.useFiles(func() (err error) { o.table, err = d.rebuildTable(); return err }); err != nil {

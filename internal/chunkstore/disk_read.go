@@ -56,6 +56,9 @@ func (d *capacityDisk) readRange(entry slot, extent Extent, class ioClass, cause
 	if !d.hasSlot(entry) {
 		return nil, ErrMissing
 	}
+	if errors.Is(err, ErrMissing) {
+		d.startVerification(entry.getID())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +83,12 @@ func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Caus
 	if errors.Is(err, ErrBusy) {
 		return Header{}, nil, err
 	}
-	d.recordVerification(entry, stored.isIntact)
+	if !stored.isIntact || cause == device.CauseScrub {
+		d.recordVerification(entry, stored.isIntact)
+	} else if d.isDamaged(entry.getID()) {
+		// The page cache can hold an intact copy of a damaged chunk.
+		d.startVerification(entry.getID())
+	}
 	if !stored.isIntact {
 		return Header{}, nil, ErrMissing
 	}

@@ -16,6 +16,7 @@ func (s *Store) newDisk(config DiskConfig) *capacityDisk {
 	scheduler := s.config.Scheduler
 	return &capacityDisk{
 		store: s, config: config, state: DiskRebuilding, isDraining: config.IsDraining, damaged: map[ChunkID]struct{}{},
+		verifying: map[ChunkID]struct{}{}, syncs: syncState{lock: sched.NewSemaphore(scheduler, 1)},
 		discardSignal: scheduler.NewSignal(), drainSignal: scheduler.NewSignal(),
 		formatLock: sched.NewSemaphore(scheduler, upgradeWeight),
 		commitLock: sched.NewSemaphore(scheduler, 1), discardLock: sched.NewSemaphore(scheduler, 1),
@@ -35,7 +36,8 @@ func (d *capacityDisk) startService(current *table, isNew bool, suspects []Chunk
 	d.mutex.Lock()
 	suspects = d.markSuspects(current, suspects)
 	d.table, d.io, d.watchdog = current, newDiskScheduler(scheduler, d.file), d.startWatchdog()
-	if isNew {
+	current.lastSequence = max(current.lastSequence, d.log.marker.lastSequence)
+	if isNew || d.log.marker.needsSave {
 		d.log.needsCheckpoint = true
 		d.changeCount++
 	}
@@ -122,8 +124,8 @@ func (d *capacityDisk) closeFiles() {
 	if d.file != nil {
 		_ = d.file.Close()
 	}
-	if d.log != nil && d.log.file != nil {
-		_ = d.log.file.Close()
+	if d.log != nil {
+		d.log.closeFile()
 	}
 	s := d.store
 	s.mutex.Lock()

@@ -31,6 +31,11 @@ func (d *capacityDisk) checkWriteError(err error) error {
 	return ErrFull
 }
 
+// changeBlocks is writeDurably with the results of checkWriteError.
+func (d *capacityDisk) changeBlocks(change func() error) error {
+	return d.checkWriteError(d.useFiles(func() error { return d.writeDurably(change) }))
+}
+
 // beginWrite returns nil if no slot is ready. canRetry means that a discard or a split may provide one.
 func (d *capacityDisk) beginWrite(header Header, cause device.Cause, maySplit bool) (write *diskWrite, canRetry bool) {
 	d.mutex.Lock()
@@ -72,7 +77,7 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMeth
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.state != DiskOK {
-		// A failed sync of another write may have consumed the error of this one.
+		// The chunks of a disk that is out of service count as missing.
 		err = ErrFull
 	}
 	if entry := d.table.index.find(header.ID); err == nil {
@@ -90,10 +95,15 @@ func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMeth
 func (d *capacityDisk) writeSlot(allocated allocation, header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
 	if size := int64(len(buffer)); allocated.dirtySize > size {
 		// The tail is durably discarded first, so that an intact chunk implies a clean tail.
-		if err := errors.Join(d.file.Discard(getBlockOffset(allocated.runs[0].first)+size, allocated.dirtySize-size), d.file.Sync()); err != nil {
+		tailOffset := getBlockOffset(allocated.runs[0].first) + size
+		if err := d.writeDurably(func() error { return d.file.Discard(tailOffset, allocated.dirtySize-size) }); err != nil {
 			return err
 		}
 	}
+	return d.writeDurably(func() error { return d.writeParts(allocated, header, buffer, method, class, cause) })
+}
+
+func (d *capacityDisk) writeParts(allocated allocation, header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
 	for part := range iterateParts(allocated.runs, header.Length) {
 		stored := buffer
 		if part.number > 0 {
@@ -105,5 +115,5 @@ func (d *capacityDisk) writeSlot(allocated allocation, header Header, buffer []b
 			return err
 		}
 	}
-	return d.file.Sync()
+	return nil
 }

@@ -31,4 +31,7 @@
 //
 // A chunk's intent record is durable before its slot is written. Its completion record is
 // committed with the next frame. After a restart, a chunk without one is verified.
+//
+// A table that was rebuilt from the headers also has a file with the suffix ".rebuilt": the highest
+// sequence (4) of a slot whose write order is unknown. Releases that lack it ignore the file.
 package chunkstore

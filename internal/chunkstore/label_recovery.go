@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The search for a chunk header reads at most this many units that are not holes, behind a blank
+	// The search for a chunk header starts with this many units that are not holes, behind a blank
 	// first block and behind any other.
 	blankProbeUnitCount, usedProbeUnitCount = 256, 1 << 14
 	// maxLabelDamageSize is the number of bytes in which a damaged label may differ from the original.
@@ -33,7 +33,7 @@ func (d *capacityDisk) recoverLabel(planned Label) (original Label, hasChunks bo
 		probeUnitCount = blankProbeUnitCount
 	}
 	original = planned
-	if original.DiskID, hasChunks, err = findDiskID(d.file, planned, probeUnitCount); err != nil || !hasChunks {
+	if original.DiskID, hasChunks, err = d.searchHeaders(planned, probeUnitCount); err != nil || !hasChunks {
 		return Label{}, false, err
 	}
 	// The damage may have preceded or interrupted the upgrade of the label.
@@ -44,29 +44,6 @@ func (d *capacityDisk) recoverLabel(planned Label) (original Label, hasChunks bo
 		err = fmt.Errorf("%w (disk ID %016x)", errUnlabeledChunks, original.DiskID)
 	}
 	return original, true, err
-}
-
-// findDiskID returns the disk ID of the first intact header that is at its own position.
-func findDiskID(file device.File, label Label, probeUnitCount int) (diskID uint64, isFound bool, err error) {
-	reader, probeCount := blockReader{file: file}, probeUnitCount*label.getAlignment(unitVersion)
-	for block := 0; probeCount > 0; block++ {
-		if block, err = findDataBlock(file, &label, block); err != nil || block == label.getBlockCount() {
-			return 0, false, err
-		}
-		header, err := reader.readStart(block, label.getBlockCount())
-		if err != nil {
-			return 0, false, err
-		}
-		// A chunk counts even if a truncation has cut off its end.
-		candidate := Label{DiskID: binary.LittleEndian.Uint64(header[headerDiskIDOffset:]), UnitSize: label.UnitSize, UnitCount: maxUnitCount}
-		if hasValidChecksum(header) {
-			if _, isValid := candidate.decodeHeader(header, block); isValid {
-				return candidate.DiskID, true, nil
-			}
-		}
-		probeCount--
-	}
-	return 0, false, nil
 }
 
 // isDamagedCopy requires that stored has the checksum of expected or all of its fields. The label of

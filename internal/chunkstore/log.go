@@ -30,6 +30,7 @@ type tableLog struct {
 	offset int64
 	// needsCheckpoint is set if the current checkpoint's nonce is not known for certain.
 	needsCheckpoint bool
+	marker          rebuildMarker
 }
 
 func getTableName(diskID uint64) string { return fmt.Sprintf("%s%016x", tableFilePrefix, diskID) }
@@ -92,6 +93,13 @@ func (l *tableLog) load() (version byte, batches [][]byte, err error) {
 	return version, append([][]byte{records}, frames...), err
 }
 
+// closeFile ignores errors, because every acknowledged frame was synced.
+func (l *tableLog) closeFile() {
+	if l.file != nil {
+		_ = l.file.Close()
+	}
+}
+
 func (l *tableLog) canAppend(recordsSize int) bool {
 	return !l.needsCheckpoint && l.offset+getFrameSize(recordsSize) <= l.file.Size()
 }
@@ -120,6 +128,9 @@ func (l *tableLog) writeCheckpoint(state *snapshot, nonce uint64) error {
 			return err
 		}
 		l.file = file
+	}
+	if err := l.saveMarker(); err != nil {
+		return err
 	}
 	if err := l.disk.WriteFile(l.name+".checkpoint", state.appendRecords(wire.AppendUint64([]byte{state.encoder.version}, nonce))); err != nil {
 		return err

@@ -30,6 +30,7 @@ func (d *capacityDisk) newTable(version byte) *table {
 // loadTable returns the stored table, after it has resolved the writes that a crash interrupted.
 // Its suspects may be torn, or else acknowledged and then damaged, which only their shard can tell.
 func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error) {
+	d.log.loadMarker()
 	version, batches, err := d.log.load()
 	if err != nil {
 		return nil, nil, err
@@ -41,6 +42,9 @@ func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error
 	loaded = d.newTable(version)
 	if err := loaded.replay(batches); err != nil {
 		return nil, nil, err
+	}
+	if d.log.marker.needsSave {
+		d.log.marker.cover(loaded)
 	}
 	for entry := range loaded.index.iterate(slotWriting) {
 		stored, err := d.verifySlot(loaded, entry)
@@ -67,20 +71,49 @@ func (d *capacityDisk) verifySlot(current *table, entry *slot) (storedChunk, err
 	return d.label.readSlot(entry, current.getRuns(entry), newFileReader(d.file, device.CauseMetadata))
 }
 
-// checkStoredSlots detects a disk that lacks chunks of the table, as an old copy of it does. It
-// returns a single chunk without a readable header as a suspect, because a rebuild would discard its data.
-func (d *capacityDisk) checkStoredSlots(loaded *table) (headerless []ChunkID, err error) {
-	var newest, sample []*slot
-	stride, entryCount := loaded.index.count/sampleCheckCount+1, 0
-	for entry := range loaded.index.iterate(slotStored) {
+// sampleSlots returns fewer than limit stored slots, evenly spread over the table.
+func (t *table) sampleSlots(limit int) (sample []*slot) {
+	stride, entryCount := t.index.count/limit+1, 0
+	for entry := range t.index.iterate(slotStored) {
 		if entryCount++; entryCount%stride == 0 {
 			sample = append(sample, entry)
 		}
+	}
+	return sample
+}
+
+// checkStoredSlots detects a disk that lacks the newest chunks of the table, as an old copy of it does.
+func (d *capacityDisk) checkStoredSlots(loaded *table) (headerless []ChunkID, err error) {
+	var newest []*slot
+	for entry := range loaded.index.iterate(slotStored) {
 		index, _ := slices.BinarySearchFunc(newest, entry, func(a, b *slot) int { return cmp.Compare(b.sequence, a.sequence) })
 		newest = slices.Insert(newest, index, entry)
 		newest = newest[:min(len(newest), newestCheckCount)]
 	}
-	for _, entry := range append(newest, sample...) {
+	return d.checkHeaders(append(newest, loaded.sampleSlots(sampleCheckCount)...))
+}
+
+// checkRebuiltSlots reads every header unless the disk has a chunk that was written after the last rebuild.
+// Without one, the table does not show which chunks are the newest.
+func (d *capacityDisk) checkRebuiltSlots(loaded *table, suspects []ChunkID) (headerless []ChunkID, err error) {
+	var rebuilt []*slot
+	for entry := range loaded.index.iterate(slotStored) {
+		if entry.sequence > d.log.marker.lastSequence && !slices.Contains(suspects, entry.getID()) {
+			return nil, nil
+		}
+		rebuilt = append(rebuilt, entry)
+	}
+	slices.SortFunc(rebuilt, func(a, b *slot) int { return cmp.Compare(a.block, b.block) })
+	return d.checkHeaders(rebuilt)
+}
+
+// checkHeaders returns an error if the disk does not hold the chunks of entries. It returns a single
+// chunk without a readable header as a suspect, because a rebuild would discard its data.
+func (d *capacityDisk) checkHeaders(entries []*slot) (headerless []ChunkID, err error) {
+	for _, entry := range entries {
+		if d.stopped.IsSet() {
+			return nil, errOutOfService
+		}
 		header, isValid, err := readHeader(d.file, &d.label, entry.block)
 		id := entry.getID()
 		if !isValid && !slices.Contains(headerless, id) {
@@ -171,6 +204,7 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 	}
 	rebuilt.addFreedRuns(slices.Collect(unknown.iterateRuns())...)
 	rebuilt.resetAllocator()
+	d.log.marker.cover(rebuilt)
 	return rebuilt, errors.Join(err, slotErr, d.file.Sync())
 }
 

@@ -2,7 +2,6 @@ package chunkstore
 
 import (
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -40,9 +39,7 @@ func (d *capacityDisk) runUpgrade() {
 func (d *capacityDisk) upgradeLabel() error {
 	label := d.label
 	label.Version = blockVersion
-	return d.checkWriteError(d.useFiles(func() error {
-		return errors.Join(d.file.WriteAt(encodeLabel(label), 0, device.CauseMetadata), d.file.Sync())
-	}))
+	return d.changeBlocks(func() error { return d.file.WriteAt(encodeLabel(label), 0, device.CauseMetadata) })
 }
 
 // upgradeTable waits until no write, discard or commit is in progress.
