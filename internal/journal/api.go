@@ -96,8 +96,8 @@ type Usage struct {
 
 // Journal is safe for concurrent use. Only ReadPayload, VerifyPayload, Confirm and Erase block.
 type Journal interface {
-	// Append queues a record. It never refuses: the caller bounds its appends by GetUsage. If no
-	// extent is free, the record waits for one.
+	// Append queues a record. It never refuses: the caller bounds its appends by GetUsage. At the
+	// capacity, a record with payloads waits for a free extent, or for a later record without payloads.
 	Append(record Record) Sequence
 	// GetDurableSequence returns the sequence of the last synced record.
 	GetDurableSequence() Sequence
@@ -118,7 +118,7 @@ type Journal interface {
 	// verifying them. The result must not be modified.
 	ReadPayload(id PayloadID, offset, length int, cause device.Cause) ([]byte, error)
 	// VerifyPayload reads a payload from the device. If its checksum does not match, it sets aside
-	// and releases the payload, and returns ErrCorrupt.
+	// and releases the payload, calls Config.OnCorruptPayload, and returns ErrCorrupt.
 	VerifyPayload(id PayloadID) error
 	// ReleasePayload frees a payload, if it is held.
 	ReleasePayload(id PayloadID)

@@ -67,6 +67,7 @@ func (e *extent) attachPayload(payload *storedPayload, offset int64) {
 	e.payloadSize += int64(payload.size)
 	e.liveCount++
 	e.liveSize += int64(payload.size)
+	e.hasGarbage = e.hasGarbage || payload.isCorrupt
 }
 
 // readPrefix reads in pieces, so that concurrent commits do not queue behind one long request.
@@ -155,7 +156,7 @@ func (j *extentJournal) selectExtent(frame *frameBuilder) *extent {
 		*open = nil
 		j.updateExtents()
 	}
-	if !frame.isMove && j.usedSize >= j.config.Capacity {
+	if !frame.isMove && j.usedSize >= j.config.Capacity && frame.firstSequence > j.lastExemptSequence {
 		return nil
 	}
 	selected := &extent{size: max(j.config.ExtentSize, frame.getSize()), generation: j.nextGeneration, isMove: frame.isMove, isWriting: true}

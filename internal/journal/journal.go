@@ -27,8 +27,8 @@ const (
 type Config struct {
 	Scheduler sched.Scheduler
 	Disk      device.Disk
-	// Capacity is the size of used extents at which appends wait. Moves take the extents that
-	// they need on top of it, so that they can always free space.
+	// Capacity is the size of used extents at which appends of payloads wait. Moves and records
+	// without payloads take the extents that they need on top of it, so that they can always free space.
 	Capacity int64
 	// ExtentSize is a multiple of device.BlockSize. A larger record gets an extent of its own.
 	// The default is DefaultExtentSize, or Capacity/16 if that is less.
@@ -41,6 +41,9 @@ type Config struct {
 	// OnFailure is called once, when a background read, write or sync fails for any reason but
 	// lack of space. No later record becomes durable.
 	OnFailure func(error)
+	// OnCorruptPayload, if not nil, is called without a lock when the journal stops holding a payload
+	// because it fails its checksum. It is not called for the payloads that Open finds corrupt.
+	OnCorruptPayload func(PayloadID)
 }
 
 func (c *Config) applyDefaults() error {
@@ -80,6 +83,8 @@ type extentJournal struct {
 	window          commitWindow
 	nextSequence    Sequence
 	durableSequence Sequence
+	// lastExemptSequence is the last record without payloads. No record up to it waits for Config.Capacity.
+	lastExemptSequence Sequence
 	// confirmationTime is when the manifest is due, if it lacks a durable record.
 	confirmationTime time.Duration
 	// releasedSequence is the highest argument of ReleaseLog; logStart is the same, limited to

@@ -108,12 +108,10 @@ func (m *mover) copyPayload(source *extent, payload *storedPayload) error {
 	if err != nil {
 		return err
 	}
-	if wire.Checksum(content) != payload.checksum {
-		if err := setAside(m.journal.config.Disk, corruptPayload{id: payload.id, content: content}); err != nil {
-			return err
-		}
-		m.journal.runLocked(func() { m.journal.releasePayload(payload) })
-		return nil
+	isCorrupt := wire.Checksum(content) != payload.checksum
+	m.journal.runLocked(func() { isCorrupt = isCorrupt || payload.isCorrupt })
+	if isCorrupt {
+		return m.journal.dropCorruptPayload(payload, content)
 	}
 	if err := m.reserveRoom(payload.size + maxDescriptorSize); err != nil {
 		return err

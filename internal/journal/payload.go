@@ -27,6 +27,8 @@ type storedPayload struct {
 	// headSize bytes of a split payload precede their offset by the frame's header.
 	headSize   int
 	isReleased bool
+	// isCorrupt marks a copy that is not indexed, and pins its extent until it is set aside.
+	isCorrupt bool
 }
 
 func (j *extentJournal) HasPayload(id PayloadID) bool {
@@ -72,11 +74,18 @@ func (j *extentJournal) indexPayload(payload *storedPayload) *storedPayload {
 	return previous
 }
 
-func (j *extentJournal) releasePayload(payload *storedPayload) {
-	if j.payloads[payload.id] == payload {
+// unindexPayload reports whether payload was the current copy.
+func (j *extentJournal) unindexPayload(payload *storedPayload) bool {
+	isCurrent := j.payloads[payload.id] == payload
+	if isCurrent {
 		delete(j.payloads, payload.id)
 		j.livePayloadSize -= int64(payload.size)
 	}
+	return isCurrent
+}
+
+func (j *extentJournal) releasePayload(payload *storedPayload) {
+	j.unindexPayload(payload)
 	payload.isReleased, payload.parts = true, nil
 	j.detachPayload(payload)
 }
@@ -167,12 +176,9 @@ func (j *extentJournal) VerifyPayload(id PayloadID) error {
 	if err != nil || wire.Checksum(content) == state.checksum {
 		return err
 	}
-	if err := setAside(j.config.Disk, corruptPayload{id: id, content: content}); err != nil {
-		if !errors.Is(err, device.ErrNoSpace) {
-			j.reportFailure(err)
-		}
+	if err := j.dropCorruptPayload(payload, content); err != nil && !errors.Is(err, device.ErrNoSpace) {
+		j.reportFailure(err)
 		return err
 	}
-	j.runLocked(func() { j.releasePayload(payload) })
 	return fmt.Errorf("%w: payload of shard %d, term %d, index %d", ErrCorrupt, id.Shard, id.Term, id.Index)
 }

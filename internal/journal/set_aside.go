@@ -33,6 +33,26 @@ func setAside(disk device.Disk, payload corruptPayload) error {
 	return disk.WriteFile(name, payload.content)
 }
 
+// dropCorruptPayload stops counting payload as held, and releases it once content is set aside.
+// After an error, the next move of its extent tries again.
+func (j *extentJournal) dropCorruptPayload(payload *storedPayload, content []byte) error {
+	wasCurrent := false
+	j.runLocked(func() {
+		wasCurrent, payload.isCorrupt = j.unindexPayload(payload), true
+		if payload.extent != nil {
+			payload.extent.hasGarbage = true
+		}
+	})
+	if wasCurrent && j.config.OnCorruptPayload != nil {
+		j.config.OnCorruptPayload(payload.id)
+	}
+	if err := setAside(j.config.Disk, corruptPayload{id: payload.id, content: content}); err != nil {
+		return err
+	}
+	j.runLocked(func() { j.releasePayload(payload) })
+	return nil
+}
+
 // setAsideScanned saves the corrupt payloads of which the journal has no intact copy.
 func (j *extentJournal) setAsideScanned(scanned []*scannedExtent) error {
 	for _, e := range scanned {

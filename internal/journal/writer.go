@@ -75,7 +75,11 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	j.queuedSize += int64(size)
 	previousDeadline := frame.timing.deadline
 	j.window.addRecord(&frame.timing, record, now, frame.getUnpaddedSize()-frame.offeredSize)
-	if frame.timing.deadline < previousDeadline {
+	isExempt := len(record.Payloads) == 0
+	if isExempt {
+		j.lastExemptSequence = sequence
+	}
+	if frame.timing.deadline < previousDeadline || isExempt && j.usedSize >= j.config.Capacity {
 		j.writerSignal.Notify()
 	}
 	return sequence, frame, destination

@@ -179,7 +179,12 @@ func (h *Host) eraseReleased(span kv.Span) error {
 	if err := h.journal.Erase(); err != nil {
 		return err
 	}
-	return h.checkStorage(h.config.Store.Compact(span))
+	err := h.config.Store.Compact(span)
+	if errors.Is(err, device.ErrNoSpace) {
+		h.config.Logger.Warn("cannot purge the index, because the SSD has no room for its rewritten tables", "error", err)
+		return err
+	}
+	return h.checkStorage(err)
 }
 
 func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) {

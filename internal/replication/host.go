@@ -167,6 +167,7 @@ func (h *Host) recoverState() error {
 	h.journal, err = journal.Open(journal.Config{
 		Scheduler: h.scheduler, Disk: h.config.Disk, Capacity: h.config.JournalCapacity,
 		ExtentSize: h.config.JournalExtentSize, MustExist: len(bootFileNames) > 0, OnFailure: h.fail,
+		OnCorruptPayload: h.handleCorruptPayload,
 	}, recovered.replayRecord)
 	if err != nil {
 		return err

@@ -191,8 +191,7 @@ func (r *replica) admitProposal(term uint64, size int64, payloadSize int, usesRe
 	if usesReserve || payloadSize == 0 {
 		limit, pendingLimit = reserveLimit, 2*pendingLimit
 	}
-	if pendingSize > 0 && pendingSize+size > pendingLimit || r.waitsForStore() ||
-		!space.hasCapacity(0, logLimit) && h.isCheckpointDue(usage) {
+	if pendingSize > 0 && pendingSize+size > pendingLimit || r.waitsForStore() || h.isLogFull(usage, 0) {
 		return 0, ErrOverloaded
 	}
 	if payloadSize == 0 {

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -164,15 +163,19 @@ func (r *replica) releaseRecoverable() {
 	}
 }
 
-// verifyPayload has a corrupt copy replaced.
-func (h *Host) verifyPayload(id journal.PayloadID) {
-	if r := h.replicas.get(id.Shard); errors.Is(h.journal.VerifyPayload(id), journal.ErrCorrupt) && r != nil {
+// verifyPayload needs no result, because the journal calls handleCorruptPayload or fail.
+func (h *Host) verifyPayload(id journal.PayloadID) { _ = h.journal.VerifyPayload(id) }
+
+// handleCorruptPayload has the leader replace the copy.
+func (h *Host) handleCorruptPayload(id journal.PayloadID) {
+	if r := h.replicas.get(id.Shard); r != nil {
 		r.logger.Warn("dropped a corrupt payload", "term", id.Term, "index", id.Index)
 		r.runLocked(func() { r.payloads.hasLostCopy = true })
+		h.noteActivity()
 	}
 }
 
-// runScrub also has the leaders audit, which finds copies that the journal dropped by itself.
+// runScrub also has the leaders audit, which finds the lost copies that no replica has reported.
 func (h *Host) runScrub() {
 	for {
 		sched.Sleep(h.scheduler, h.config.ScrubInterval)

@@ -82,7 +82,14 @@ func (r *replica) gatherRanges(reads []payloadRead, cause device.Cause) [][]byte
 	first := &rangeGather{replica: r, reads: reads, contents: contents, cause: cause}
 	first.run()
 	if first.hasMismatch {
-		(&rangeGather{replica: r, reads: reads, contents: contents, cause: cause, verifiesFragments: true}).run()
+		// This includes the reads that other fragments have completed.
+		second := &rangeGather{replica: r, reads: reads, contents: make([][]byte, len(reads)), cause: cause, verifiesFragments: true}
+		second.run()
+		for index, content := range second.contents {
+			if content != nil {
+				contents[index] = content
+			}
+		}
 	}
 	return contents
 }
@@ -125,7 +132,12 @@ func (g *rangeGather) run() {
 	}
 	g.answered = h.scheduler.NewSignal()
 	var asked []*peer
-	for sources := g.replica.listPayloadSources(); len(indexes) > 0; {
+	sources := g.replica.listPayloadSources()
+	if g.verifiesFragments {
+		// Any of them may hold the corrupt fragment.
+		neededCount = len(sources)
+	}
+	for len(indexes) > 0 {
 		// A call to a dead peer can outlast the timeout of its liveness.
 		asked = slices.DeleteFunc(asked, func(source *peer) bool { return !source.isLive.Load() })
 		for len(sources) > 0 && len(asked) < neededCount {

@@ -41,6 +41,9 @@ func (r *replica) handleAppend(m *message) {
 	if usage.Queued > maxBacklogSize || r.getApplyBacklog() > maxBacklogSize {
 		return
 	}
+	if slices.ContainsFunc(m.entries, isProposal) && r.host.isLogFull(usage, sumDataSizes(m.entries)) {
+		return
+	}
 	if len(m.payloads) > 0 && !packSpace(usage).hasCapacity(wire.SumLengths(m.payloads), hardLimit) {
 		// The committed entries need no payload, and may be the seals that make room.
 		if m.commit <= m.index {
@@ -64,6 +67,13 @@ func (r *replica) handleAppend(m *message) {
 	if m.term == r.term && r.commit >= m.commit {
 		r.upToDateTime = r.host.scheduler.Now()
 	}
+}
+
+func sumDataSizes(entries []*raftpb.Entry) (size int) {
+	for _, entry := range entries {
+		size += len(entry.GetData())
+	}
+	return size
 }
 
 func (r *replica) processOffered() {

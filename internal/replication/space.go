@@ -80,5 +80,11 @@ func (h *Host) isCheckpointDue(usage journal.Usage) bool {
 	return logSize >= h.config.CheckpointLogSize || usage.SinceLogRelease > usage.Capacity*3/8 || usage.Used > usage.Capacity*5/8
 }
 
+// isLogFull reports whether size bytes of entries must wait for a checkpoint. If none can free space,
+// entries are taken, because they may be the seals and deletes that do.
+func (h *Host) isLogFull(usage journal.Usage, size int) bool {
+	return !packSpace(usage).hasCapacity(size, logLimit) && h.isCheckpointDue(usage)
+}
+
 // getPendingLimit bounds the bytes that this node has proposed and not applied.
 func getPendingLimit(usage journal.Usage) int64 { return min(64<<20, usage.Capacity/16) }

@@ -1,0 +1,8 @@
+# A purge on nearly full SSDs made all five voters exit (F4)
+
+- **Found by** the storage tester, a model (`storage/purge_exits_on_full_ssd`).
+- **Showed** as five exits with "no space left on device".
+- **Cause:** `eraseReleased` took the `ErrNoSpace` of an index compaction for a device failure.
+- **Fix:** the node logs a warning and returns the error, so the purge lists it as pending.
+- **Test:** `TestEraseWithoutSpaceLeavesNodesPendingAndRunning`.
+- **Cost:** none.
