@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/BurntSushi/toml"
 
@@ -25,6 +26,8 @@ type configFlag struct {
 	Config string `required:"" type:"path" placeholder:"FILE" help:"TOML configuration of a node."`
 }
 
+const errorOutputTimeout = 5 * time.Second
+
 type nodeRunCommand struct {
 	configFlag
 	Check bool `help:"Validate the configuration and its certificates, print its values without secrets, and exit."`
@@ -32,7 +35,12 @@ type nodeRunCommand struct {
 
 func (c *nodeRunCommand) Run(ctx context.Context) error {
 	if !c.Check {
-		return node.Run(ctx, c.Config)
+		err := node.Run(ctx, c.Config)
+		if err != nil {
+			// Printing err blocks if the reader of standard error has stalled.
+			time.AfterFunc(errorOutputTimeout, func() { os.Exit(1) })
+		}
+		return err
 	}
 	config, err := node.LoadConfig(c.Config)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"stripeseal/internal/device"
+	"stripeseal/internal/filelimit"
 )
 
 // The defaults of PebbleOptions.
@@ -83,7 +84,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		TargetFileSizes:             [...]int64{2 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
 		MaxManifestFileSize:         1, // replaceManifests needs a rotation at any size
-		MaxOpenFiles:                4096,
+		MaxOpenFiles:                filelimit.IndexTables.LimitCount(4096),
 		BytesPerSync:                1 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = p.classifyError(err) },

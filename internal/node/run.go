@@ -55,6 +55,10 @@ type process struct {
 func Run(ctx context.Context, configPath string) error {
 	reloadSignals := make(chan os.Signal, 1)
 	signal.Notify(reloadSignals, syscall.SIGHUP)
+	// Otherwise a write to a closed standard error ends the process.
+	signal.Ignore(syscall.SIGPIPE)
+	logOutput := startLogWriter(os.Stderr)
+	defer logOutput.flushRecords()
 	config, err := LoadConfig(configPath)
 	if err != nil {
 		return err
@@ -62,7 +66,7 @@ func Run(ctx context.Context, configPath string) error {
 	p := &process{
 		configPath: configPath,
 		config:     config,
-		logger:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})),
+		logger:     slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: config.LogLevel})),
 		failures:   make(chan error, 1),
 		audit:      audit.NewRecorder(sched.Real{}),
 		written:    sched.Real{}.NewSignal(),
@@ -102,6 +106,7 @@ func Run(ctx context.Context, configPath string) error {
 	if err := p.prepareRestart(err); err != nil {
 		return err
 	}
+	logOutput.flushRecords()
 	return fmt.Errorf("restart %s: %w", executable, syscall.Exec(executable, os.Args, os.Environ()))
 }
 

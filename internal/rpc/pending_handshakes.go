@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"stripeseal/internal/filelimit"
 )
 
 const (
@@ -47,7 +49,7 @@ func (p *pendingHandshakes) waitForRoom() {
 func (p *pendingHandshakes) makeRoom() (hasRoom bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.handshakes.Len() < maxPendingHandshakes {
+	if p.handshakes.Len() < filelimit.RPCHandshakes.LimitCount(maxPendingHandshakes) {
 		return true
 	}
 	oldest := p.handshakes.Front().Value.(pendingHandshake)

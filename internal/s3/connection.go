@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,7 +19,10 @@ import (
 	"stripeseal/internal/sigv4"
 )
 
-const lingerTimeout = 2 * time.Second
+const (
+	lingerTimeout    = 2 * time.Second
+	acceptRetryDelay = 100 * time.Millisecond
+)
 
 // listener attaches a connection's state to every accepted socket.
 type listener struct {
@@ -26,8 +30,20 @@ type listener struct {
 	server *Server
 }
 
+// acceptSocket retries until the listener is closed, because any error ends the HTTP server.
+func (l *listener) acceptSocket() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err == nil || errors.Is(err, net.ErrClosed) {
+			return accepted, err
+		}
+		l.server.config.Logger.Warn("cannot accept an S3 connection", "error", err)
+		time.Sleep(acceptRetryDelay)
+	}
+}
+
 func (l *listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
+	accepted, err := l.acceptSocket()
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +62,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
 	l.server.openConnections.Store(result, nil)
-	result.queueEntry = l.server.admissionQueue.add(result, l.server.config.MaxConnections)
+	result.queueEntry = l.server.admissionQueue.add(result, l.server.getConnectionLimit())
 	return result, nil
 }
 

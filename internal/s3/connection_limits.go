@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/filelimit"
 	"stripeseal/internal/sched"
 )
 
@@ -43,6 +44,10 @@ func (c *connection) evict() {
 	go func() { _ = c.socket.Close() }()
 }
 
+func (s *Server) getConnectionLimit() int {
+	return filelimit.S3Connections.LimitCount(s.config.MaxConnections)
+}
+
 // admitConnection follows authentication. It moves the connection out of the admission queue.
 func (r *request) admitConnection() error {
 	server, current := r.server, r.connection
@@ -50,7 +55,7 @@ func (r *request) admitConnection() error {
 	if current.isAdmitted {
 		return nil
 	}
-	if !server.connections.acquire(current, 1, int64(server.config.MaxConnections), 2*stallTimeout) {
+	if !server.connections.acquire(current, 1, int64(server.getConnectionLimit()), 2*stallTimeout) {
 		return errTooManyConnections
 	}
 	current.isAdmitted = true
