@@ -60,6 +60,9 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, maySplit bo
 
 // writeChunk stores buffer, which has room for the header before the data.
 func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
+	if err := d.checkWriteError(d.useFiles(func() error { return d.checkFileSystemSpace(len(buffer), cause) })); err != nil {
+		return err
+	}
 	d.formatLock.Acquire(context.Background(), 1, sched.Forever)
 	defer d.formatLock.Release(1)
 	write, canRetry := d.beginWrite(header, cause, false)

@@ -90,6 +90,8 @@ type File interface {
 	// Discard deallocates whole blocks, which then read as zeros. On a raw block device, which may
 	// have to write them, they count as written.
 	Discard(offset, length int64) error
+	// GetFileSystemSpace has no meaning for a raw block device.
+	GetFileSystemSpace() (Space, error)
 	Size() int64
 	Close() error
 }

@@ -201,5 +201,5 @@ func (b *directoryBackend) list() ([]string, error) {
 func (b *directoryBackend) getFreeSpace() (int64, error) {
 	var stats unix.Statfs_t
 	err := unix.Statfs(b.path, &stats)
-	return int64(stats.Bavail * uint64(stats.Bsize)), err
+	return convertToSpace(&stats).Free, err
 }

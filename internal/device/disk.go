@@ -41,6 +41,7 @@ type backendFile interface {
 	sync() error
 	discard(offset, length int64) error
 	findData(offset int64) (int64, error)
+	getFileSystemSpace() (Space, error)
 	getSize() int64
 	isBlockDevice() bool
 	close() error

@@ -102,14 +102,8 @@ func (b *memoryBackend) list() (names []string, err error) {
 }
 
 func (b *memoryBackend) getFreeSpace() (int64, error) {
-	freeSpace := int64(unlimitedSpace)
-	err := b.runLocked(func() error {
-		if b.disk.capacity > 0 {
-			freeSpace = max(0, b.disk.capacity-b.disk.sumAllocatedSize())
-		}
-		return nil
-	})
-	return freeSpace, err
+	space, err := b.getSpace()
+	return space.Free, err
 }
 
 type memoryFile struct {

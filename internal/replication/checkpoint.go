@@ -18,10 +18,11 @@ const (
 	// checkpointPause lets the journal's usage reflect one checkpoint before the next is considered.
 	checkpointPause = 10 * time.Millisecond
 	// laggingLogFactor times its share of the log is what a leader keeps for a live follower.
-	laggingLogFactor    = 16
-	appliedPollInterval = 10 * time.Millisecond
-	eraseApplyTimeout   = 5 * time.Second
-	eraseConcurrency    = 32
+	laggingLogFactor      = 16
+	appliedPollInterval   = 10 * time.Millisecond
+	eraseApplyTimeout     = 5 * time.Second
+	eraseHangPollInterval = time.Second
+	eraseConcurrency      = 32
 )
 
 var (
@@ -188,19 +189,37 @@ func (h *Host) eraseReleased(span kv.Span) error {
 }
 
 func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) {
-	r, index, span := h.findReplica(key), reader.Uvarint(), kv.Span{Start: reader.Bytes(), End: reader.Bytes()}
-	switch {
-	case reader.Err() != nil:
+	index, span := reader.Uvarint(), kv.Span{Start: slices.Clone(reader.Bytes()), End: slices.Clone(reader.Bytes())}
+	if reader.Err() != nil {
 		return nil, reader.Err()
+	}
+	var done sched.Event
+	var err error
+	h.scheduler.Go(func() {
+		err = h.eraseLocally(key, index, span)
+		done.Set()
+	})
+	// On a hung SSD, the erase blocks for as long as the device does.
+	for !done.Wait(context.Background(), h.scheduler, eraseHangPollInterval) {
+		if h.isSuspended.Load() {
+			return nil, device.ErrHung
+		}
+	}
+	return nil, err
+}
+
+func (h *Host) eraseLocally(key replicaKey, index uint64, span kv.Span) error {
+	r := h.findReplica(key)
+	switch {
 	case key.id == 0:
-		return nil, h.eraseFormerReplica(key.shard, span)
+		return h.eraseFormerReplica(key.shard, span)
 	case r == nil:
-		return nil, errReplicaMissing
+		return errReplicaMissing
 	case !r.waitForApplied(index, eraseApplyTimeout):
-		return nil, errNotApplied
+		return errNotApplied
 	}
 	if err := h.Checkpoint(); err != nil {
-		return nil, err
+		return err
 	}
 	r.runLocked(func() {
 		// The checkpoint has made the commit index durable, but its completion may still be queued.
@@ -211,5 +230,5 @@ func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) 
 		}
 		r.releaseRecoverable()
 	})
-	return nil, h.eraseReleased(span)
+	return h.eraseReleased(span)
 }

@@ -72,6 +72,18 @@ func runFullCluster(t *testing.T, smallNodeCount int) {
 	})
 }
 
+// waitForLevelingToEnd returns after 20 s without a move. Each move can make room for another seal.
+func (r *trial) waitForLevelingToEnd() {
+	r.waitUntil(func() error {
+		before := r.GetStatus().CapacityBytesWritten["leveling"]
+		r.Sleep(20 * time.Second)
+		if movedBytes := r.GetStatus().CapacityBytesWritten["leveling"] - before; movedBytes != 0 {
+			return fmt.Errorf("leveling has moved %d bytes in 20 s", movedBytes)
+		}
+		return nil
+	})
+}
+
 func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
 	for name, limitSpace := range map[string]func(r *trial){
 		"slots": func(*trial) {},
@@ -87,7 +99,7 @@ func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
 				limitSpace(r)
 				r.fillUntilRefused()
 				r.fillUntilRefused()
-				r.Sleep(20 * time.Second)
+				r.waitForLevelingToEnd()
 				before := r.GetStatus().CapacityBytesWritten.GetTotal()
 				r.Sleep(time.Minute)
 				if written := r.GetStatus().CapacityBytesWritten.GetTotal() - before; written != 0 {

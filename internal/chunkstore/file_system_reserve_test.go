@@ -1,0 +1,28 @@
+package chunkstore
+
+import (
+	"testing"
+
+	"stripeseal/internal/device"
+)
+
+func TestFullFileSystemKeepsRoomForCompactionAndTheJournal(t *testing.T) {
+	const fileSystemSize = 8 << 20
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.capacityDisks[0].SetCapacity(fileSystemSize)
+		n.start()
+		number := 0
+		for _, cause := range []device.Cause{device.CauseSeal, device.CauseRepair, device.CauseCompaction} {
+			first := number
+			for n.write(number, fullLength, cause) == nil {
+				number++
+			}
+			if number == first {
+				t.Fatalf("the file system has no room for a chunk with the cause %v", cause)
+			}
+		}
+		if freeSize := fileSystemSize - n.capacityDisks[0].GetAllocatedSize(); freeSize < testChunkSize {
+			t.Fatalf("chunks have left %d bytes free, expected at least %d", freeSize, testChunkSize)
+		}
+	})
+}
