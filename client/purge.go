@@ -93,7 +93,14 @@ func (c *Client) abortPurgedUploads(ctx context.Context, bucket, prefix string, 
 	for _, key := range keys {
 		prefixes = append(prefixes, key+tile.UploadKeySeparator)
 	}
-	return c.runRequests(len(prefixes), func(index int) error { return c.abortUploads(ctx, bucket, prefixes[index], isAborted) })
+	return c.runRequests(len(prefixes), func(index int) error {
+		// The scope "study-1" has the key "study-1.dzi", but none of the others that this name selects.
+		_, err := c.List(ctx, bucket+tile.UploadsSuffix, ListOptions{Prefix: prefixes[index], Limit: 1})
+		if errors.Is(err, ErrDenied) && prefixes[index] != prefix+tile.UploadKeySeparator {
+			return nil
+		}
+		return c.abortUploads(ctx, bucket, prefixes[index], isAborted)
+	})
 }
 
 func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string) (PurgeResult, error) {

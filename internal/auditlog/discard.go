@@ -23,7 +23,10 @@ const (
 )
 
 func (w *Writer) discardBatch(sender rpc.Sender, key string) (struct{}, error) {
+	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionDiscardRecords, Outcome: audit.OutcomeOK}
 	if credential := w.GetMap().Credentials[sender.AccessKey]; sender.AccessKey != "" && !credential.Allows(clustermap.VerbAdmin, "", "") {
+		event.Outcome = audit.OutcomeDenied
+		w.Recorder.AddAct(event, nil)
 		return struct{}{}, errors.New("access denied: discarding audit records needs the verb admin, without a bucket or prefix")
 	}
 	ctx := context.Background()
@@ -38,7 +41,6 @@ func (w *Writer) discardBatch(sender rpc.Sender, key string) (struct{}, error) {
 	if err != nil {
 		return struct{}{}, err
 	}
-	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionDiscardRecords, Outcome: audit.OutcomeOK}
 	_, err = w.Client.Put(ctx, tile.AuditBucket, client.Tile{Key: key, Data: audit.EncodeRecord(gap), Condition: client.Condition{IfMD5: &info.MD5}})
 	if err != nil {
 		event.Outcome = audit.OutcomeUnknown

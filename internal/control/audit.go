@@ -123,7 +123,7 @@ func (a *Agent) addLegalHoldEvents(event audit.Event, holds []clustermap.LegalHo
 
 // auditLegalHoldListing is handleLegalHoldListing with a record of the purge or the delete that it refuses.
 func (a *Agent) auditLegalHoldListing(sender rpc.Sender, request protocol.ListLegalHoldsRequest) (protocol.MapResponse, error) {
-	response, err := a.handleLegalHoldListing(sender.AccessKey, request)
+	response := a.handleLegalHoldListing(sender.AccessKey, request)
 	action, selection := audit.ActionListLegalHolds, clustermap.LegalHold{Prefix: string(request.Prefix), IsPartial: request.IsPartial}
 	if request.IsForPurge {
 		action = audit.ActionPurge
@@ -137,5 +137,16 @@ func (a *Agent) auditLegalHoldListing(sender rpc.Sender, request protocol.ListLe
 			Bucket: request.Bucket, Slide: selection.Prefix, IsPrefix: true,
 		}, 1)
 	}
-	return response, err
+	return response, nil
+}
+
+// AuditDenials returns handler with a record of each denial, for a query that needs the verb admin.
+func AuditDenials[In, Out any](recorder *audit.Recorder, action audit.Action, handler func(accessKey string, request In) (Out, error)) func(rpc.Sender, In) (Out, error) {
+	return func(sender rpc.Sender, request In) (Out, error) {
+		response, err := handler(sender.AccessKey, request)
+		if errors.Is(err, ErrNotAdmin) {
+			recorder.AddAct(audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: action, Outcome: audit.OutcomeDenied}, nil)
+		}
+		return response, err
+	}
 }

@@ -139,11 +139,11 @@ func (s *state) indexLegalHolds() {
 	s.LegalHolds, s.LegalHoldCount = clustermap.NewLegalHolds(version, holds), len(holds)
 }
 
-func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLegalHoldsRequest) (response protocol.MapResponse, _ error) {
+func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLegalHoldsRequest) (response protocol.MapResponse) {
 	current, err := a.RefreshMap(context.Background())
 	if err != nil {
 		response.Status, response.Message = protocol.StatusUnavailable, err.Error()
-		return response, nil //nolint:nilerr // The status has the error.
+		return response
 	}
 	prefix := string(request.Prefix)
 	credential := current.Credentials[accessKey]
@@ -153,7 +153,7 @@ func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLe
 		if request.IsForDelete {
 			response.Message = "the credential may not delete this prefix"
 		}
-		return response, nil
+		return response
 	}
 	for _, hold := range current.LegalHolds.List() {
 		// A credential for "study-1" must not see the holds on "study-10".
@@ -164,5 +164,5 @@ func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLe
 			response.LegalHolds = append(response.LegalHolds, hold)
 		}
 	}
-	return response, nil
+	return response
 }

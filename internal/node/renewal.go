@@ -13,6 +13,7 @@ import (
 
 	"stripeseal/internal/audit"
 	"stripeseal/internal/authority"
+	"stripeseal/internal/control"
 	"stripeseal/internal/rpc"
 )
 
@@ -75,7 +76,7 @@ type renewer struct {
 
 // serve must follow the node's start, because an endpoint with a public method rejects the credentials that it lacks.
 func (r *renewer) serve() {
-	rpc.HandleJSON(r.endpoint, methodOfferKey, r.offerKey)
+	rpc.HandleJSONFrom(r.endpoint, methodOfferKey, control.AuditDenials(r.audit, audit.ActionRenewCertificate, r.offerKey))
 	rpc.HandleJSONFrom(r.endpoint, methodInstallCertificate, func(sender rpc.Sender, certificate string) (struct{}, error) {
 		none, err := r.installCertificate(sender.AccessKey, certificate)
 		r.recordAct(sender, audit.ActionRenewCertificate, err)

@@ -125,18 +125,17 @@ func appendQuery(fields sigv4.Fields, query string) (sigv4.Fields, error) {
 	return fields, nil
 }
 
-// findHostBucket returns the bucket of a host of the form BUCKET.DOMAIN[:PORT], or "".
-func findHostBucket(host string, domains []string) string {
-	host, _, _ = strings.Cut(host, ":")
+// findHostBucket returns the bucket of a host of the form BUCKET.DOMAIN[:PORT], or "". The longest domain applies.
+func findHostBucket(host string, domains []string) (bucket string) {
+	host, _, _ = strings.Cut(strings.ToLower(host), ":")
+	matchedLength := 0
 	for _, domain := range domains {
-		if host == domain {
-			return ""
-		}
-		if labels, isSubdomain := strings.CutSuffix(host, domain); isSubdomain && strings.HasSuffix(labels, ".") {
-			return labels[:len(labels)-1]
+		labels, hasSuffix := strings.CutSuffix(host, strings.ToLower(domain))
+		if hasSuffix && len(domain) > matchedLength && (labels == "" || strings.HasSuffix(labels, ".")) {
+			bucket, matchedLength = strings.TrimSuffix(labels, "."), len(domain)
 		}
 	}
-	return ""
+	return bucket
 }
 
 func checkKey(key string) error {

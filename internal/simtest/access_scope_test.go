@@ -72,6 +72,7 @@ func TestAdminOfNamePurgesThatName(t *testing.T) {
 			r.Require(err)
 		}
 		scoped := r.dialWithScope("STUDY", simcluster.Bucket, "study-1", clustermap.VerbAdmin, clustermap.VerbRead, clustermap.VerbDelete)
+		r.Require(getError(scoped.PurgeName(background, simcluster.Bucket, "study-1.dzi")))
 		r.Require(getError(scoped.PurgeName(background, simcluster.Bucket, "study-1")))
 		page, err := r.observer.client.ListUploads(background, simcluster.Bucket, client.ListUploadsOptions{Limit: len(keys)})
 		if err != nil || len(page.Uploads) != 1 || page.Uploads[0].Key != keys[0] {
