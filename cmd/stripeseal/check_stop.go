@@ -16,6 +16,8 @@ type nodeCheckStopCommand struct {
 	IDs   []clustermap.NodeID `arg:"" optional:"" name:"id" help:"IDs of the nodes to stop together, as status shows them."`
 	Racks []string            `name:"rack" placeholder:"RACK" help:"Stop all nodes of this rack as well."`
 	Wait  time.Duration       `placeholder:"DURATION" help:"Wait this long for the health to become ok."`
+
+	AllowStagingOnly bool `help:"Succeed even if fewer than five nodes remain. A shard then refuses puts once its staging is full."`
 }
 
 func (c *nodeCheckStopCommand) Help() string {
@@ -40,7 +42,9 @@ func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case err == nil:
+		case errors.Is(err, status.ErrCannotSeal) && !c.AllowStagingOnly:
+			return fmt.Errorf("stopping the nodes %v is not safe: %w; add a node, or pass --allow-staging-only", verdict.Nodes, err)
+		case err == nil || errors.Is(err, status.ErrCannotSeal):
 			fmt.Printf("Stopping the nodes %v is safe. Survivable failures afterwards: %d\n", verdict.Nodes, verdict.SurvivableFailures)
 			return nil
 		case !errors.Is(err, status.ErrNotHealthy) || time.Now().After(deadline):

@@ -1,6 +1,25 @@
 package clustermap
 
-import "math"
+import (
+	"math"
+	"slices"
+)
+
+// CanStoreChunks reports whether the node is a member with a capacity disk in service, which may be full.
+// A node of feature level 1 reports no CapacityBytes.
+func (n *Node) CanStoreChunks() bool {
+	return n.IsMember() && (n.CapacityBytes > 0 || n.FillPercent < 100 || n.IsRebuilding)
+}
+
+// CountStorageNodes returns the number of nodes that can store chunks, apart from excluded. A seal needs VoterCount.
+func CountStorageNodes(nodes []Node, excluded ...NodeID) (count int) {
+	for index := range nodes {
+		if node := &nodes[index]; node.CanStoreChunks() && !slices.Contains(excluded, node.ID) {
+			count++
+		}
+	}
+	return count
+}
 
 // GetCapacity returns CapacityBytes, or defaultCapacity if the node has not reported it.
 func (n *Node) GetCapacity(defaultCapacity float64) float64 {

@@ -83,7 +83,7 @@ func planJoin(current *state, request *joinRequest) (*delta, error) {
 func planNodeState(node clustermap.Node, last *heartbeat, silence time.Duration, settings clustermap.Settings) clustermap.Node {
 	switch {
 	case node.State == clustermap.NodeRemoved:
-	case silence >= downTimeout+settings.RepairDelay && node.HoldTime == 0:
+	case silence-downTimeout >= settings.RepairDelay && node.HoldTime == 0:
 		node.State = clustermap.NodeLost
 	case silence >= downTimeout:
 		if node.State == clustermap.NodeUp {
@@ -147,14 +147,9 @@ func planNodeChange(current *state, action AdminAction, id clustermap.NodeID) (*
 	if node := current.GetNode(id); node == nil || node.State == clustermap.NodeRemoved {
 		return nil, newInvalidError("the cluster has no node with ID %d", id)
 	}
-	remainingCount := 0
-	for _, node := range current.Nodes {
-		if node.ID != id && node.State != clustermap.NodeRemoved && !node.IsDraining {
-			remainingCount++
-		}
-	}
+	remainingCount := clustermap.CountStorageNodes(current.Nodes, id)
 	if action != UndrainNode && remainingCount < clustermap.VoterCount {
-		return nil, newInvalidError("without node %d the cluster would have %d nodes, below the minimum of %d; add a node first", id, remainingCount, clustermap.VoterCount)
+		return nil, newInvalidError("without node %d the cluster would have %d nodes that can store chunks, below the minimum of %d; add a node first", id, remainingCount, clustermap.VoterCount)
 	}
 	record := current.nodeRecords[id-1]
 	record.IsDraining = action == DrainNode

@@ -112,7 +112,8 @@ type Status struct {
 	// HealthyVoterCount counts the voters that are reachable and caught up.
 	HealthyVoterCount int
 	// MinPayloadCopies is the least number of reachable voters whose failure loses a retained payload,
-	// capped at clustermap.PayloadCopyCount. It is 0 until the holders have been queried.
+	// capped at clustermap.PayloadCopyCount. It is 0 until the holders have been queried, and a lower
+	// bound from a change of the voters until they have been queried again.
 	MinPayloadCopies int
 	// LostPayloads is the indexes of retained payloads from before a forced recovery that all five
 	// voters together cannot decode. It must not be modified.

@@ -203,13 +203,10 @@ func (r *replica) switchMembership(changes []*raftpb.ConfChangeV2, next *members
 			r.payloads.addFormerHolder(previous.peers[index])
 		}
 	}
-	if l := r.leader; l != nil {
+	if r.leader != nil {
 		r.updateFollowers()
 		r.selectActiveFollowers(0, clientLimit, 1)
 		if previous.outgoing != 0 {
-			if len(r.payloads.retained) > 0 {
-				l.audit.minCopies = min(l.audit.minCopies, toleratedFailureCount)
-			}
 			r.requestAudit(true)
 		}
 	}

@@ -42,7 +42,10 @@ type auditState struct {
 	isForced  bool
 	isRunning bool
 	retryTick int64
+	// minCopies is the last result, less one for each voter that has departed since its audit began.
 	minCopies int
+	// departureCount sums countDepartedVoters over all changes of conditions.
+	departureCount int
 	// lostPayloads is described at Status.
 	lostPayloads []uint64
 }
@@ -61,6 +64,8 @@ func (r *replica) pollAudit(current *clustermap.Map, tick int64) {
 	a := &l.audit
 	if conditions := table.getVoterConditions(current, tick); conditions != a.conditions || r.payloads.hasLostCopy {
 		r.requestAudit(r.payloads.hasLostCopy)
+		departedCount := table.countDepartedVoters(&a.conditions)
+		a.minCopies, a.departureCount = max(a.minCopies-departedCount, 0), a.departureCount+departedCount
 		a.conditions, a.retryTick, r.payloads.hasLostCopy = conditions, 0, false
 	}
 	if a.isClean() || a.isRunning || tick < a.retryTick || table.outgoing != 0 {
@@ -87,12 +92,29 @@ func (t *memberTable) getVoterConditions(current *clustermap.Map, tick int64) (c
 		} else if !p.isLive.Load() && p != p.host.self {
 			silence := time.Duration(tick-p.livenessTick.Load()) * tickInterval
 			condition.mayReturn = current == nil || silence < current.Settings.RepairDelay
-			condition.awaitsReplacement = !condition.mayReturn && silence < current.Settings.RepairDelay+replacementTimeout && hasReplacement(current, p.node)
+			condition.awaitsReplacement = !condition.mayReturn && silence-replacementTimeout < current.Settings.RepairDelay && hasReplacement(current, p.node)
 		}
 		conditions[count] = condition
 		count++
 	}
 	return conditions
+}
+
+// countDepartedVoters returns how many live voters of earlier have since been replaced, fallen silent or restarted.
+func (t *memberTable) countDepartedVoters(earlier *[clustermap.VoterCount]voterCondition) (count int) {
+	for _, condition := range earlier {
+		index := t.findIndex(condition.id)
+		isUnchanged := index >= 0 && t.members[index].isVoter && t.isLive(index) && t.peers[index].bootID.Load()|1 == condition.bootID
+		if condition.bootID != 0 && !isUnchanged {
+			count++
+		}
+	}
+	return count
+}
+
+// getMinCopies returns Status.MinPayloadCopies.
+func (a *auditState) getMinCopies(table *memberTable) int {
+	return max(a.minCopies-table.countDepartedVoters(&a.conditions), 0)
 }
 
 // hasReplacement reports whether a group can have all its voters without the node silent.
@@ -142,7 +164,8 @@ func (a *audit) execute() {
 		state := &a.leader.audit
 		state.isRunning = false
 		if !a.hasFailed {
-			state.minCopies, state.lostPayloads = a.minCopies, a.lostPayloads
+			departedCount := state.departureCount - a.state.departureCount
+			state.minCopies, state.lostPayloads = max(a.minCopies-departedCount, 0), a.lostPayloads
 		}
 		if a.hasFailed || a.isIncomplete || a.minCopies < clustermap.PayloadCopyCount {
 			if state.conditions == a.state.conditions {

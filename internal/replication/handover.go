@@ -34,6 +34,9 @@ func (h *Host) HandOver(timeout time.Duration) (leaderCount int) {
 	}
 }
 
+// IsStopping reports whether HandOver has been called.
+func (h *Host) IsStopping() bool { return h.isStopping.Load() }
+
 // hasSuccessor reports whether a live voter accepts leadership, and has a quorum without this node.
 func (r *replica) hasSuccessor() bool {
 	table := r.table.Load()

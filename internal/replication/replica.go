@@ -340,10 +340,10 @@ func (r *replica) GetStatus() Status {
 		r.host.noteActivity()
 		return status
 	}
-	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.audit.minCopies
+	table := r.table.Load()
+	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.audit.getMinCopies(table)
 	status.LostPayloads = r.leader.audit.lostPayloads
 	status.IsStagingUnderPressure, status.Refusal = r.host.getSpace().isUnderPressure(), r.findRefusal()
-	table := r.table.Load()
 	for _, id := range table.listIDs(isVoter) {
 		status.Voters = append(status.Voters, replicaID(id).getNode())
 	}

@@ -22,6 +22,9 @@ const spareVoterCount = clustermap.VoterCount - clustermap.QuorumSize
 // ErrNotHealthy means that no node is safe to stop until the health is HealthOK.
 var ErrNotHealthy = errors.New("the health is not ok")
 
+// ErrCannotSeal means that all tiles stay readable, but that too few nodes remain for a stripe. The StopVerdict is valid.
+var ErrCannotSeal = errors.New("a shard refuses puts once its staging is full")
+
 // StopVerdict is the result of CheckStop for nodes that are safe to stop.
 type StopVerdict struct {
 	Nodes []clustermap.NodeID
@@ -109,6 +112,9 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 	if margin = max(margin, worstMargin); margin < 0 {
 		return 0, errors.New(reason)
 	}
+	if count := clustermap.CountStorageNodes(v.clusterMap.Nodes, stopped...); count < clustermap.VoterCount {
+		return margin, fmt.Errorf("without them, %d nodes can store chunks, but a seal needs %d, so %w", count, clustermap.VoterCount, ErrCannotSeal)
+	}
 	return margin, nil
 }
 
@@ -126,7 +132,7 @@ func (v *view) findPlacementMargin(summary *Status, stopped, holders []clusterma
 		limitMargin(spareVoterCount-count, "%s has %d of its %d voters on them", getGroupName(id), count, clustermap.VoterCount)
 	}
 	for _, group := range v.clusterMap.Shards {
-		if report := v.shards[group.ID]; report.Placement == nil {
+		if report := v.shards[group.ID]; report.Placement == nil || report.Placement.FutureStopMargin == nil {
 			limitMargin(-1, "node %d runs an earlier release, which reports no placement", report.leader)
 		} else {
 			limitMargin(report.Placement.StopMargin, "a segment of shard %d has more chunks on them than parity chunks", group.ID)
@@ -141,6 +147,11 @@ func (v *view) findPlacementMargin(summary *Status, stopped, holders []clusterma
 	limitMargin(spareVoterCount-*plannedCount, "a split or a move can put %d voters of one shard on them", *plannedCount)
 	limitMargin(stripe.PredictMargin(v.clusterMap.Nodes, func(node *clustermap.Node) bool { return slices.Contains(holders, node.ID) }),
 		"the present data can do without them, but the next stripe can have more chunks on them than parity chunks")
+	for _, group := range v.clusterMap.Shards {
+		if placement := v.shards[group.ID].Placement; placement != nil && placement.FutureStopMargin != nil {
+			limitMargin(*placement.FutureStopMargin, "a move or an unfinished write can leave a segment of shard %d with more chunks on them than parity chunks", group.ID)
+		}
+	}
 	return margin, reason
 }
 

@@ -23,7 +23,7 @@ func buildRackCluster() (*clustermap.Map, []*NodeReport) {
 	for index := range current.Nodes {
 		current.Nodes[index].Rack = fmt.Sprint(index % 7)
 	}
-	reports[0].PlannedVoterCount, reports[1].Shards[0].Placement = new(1), &shard.PlacementReport{}
+	reports[0].PlannedVoterCount, reports[1].Shards[0].Placement = new(1), &shard.PlacementReport{FutureStopMargin: new(0)}
 	return current, reports
 }
 

@@ -180,6 +180,8 @@ func (s *Status) checkNodes(v *view) {
 			problem = "does not answer"
 		case !report.isInService():
 			problem = "is out of service, because its SSD is " + report.DeviceInfos[0].Failure
+		case report.IsStopping:
+			problem = "is shutting down"
 		case node.State != clustermap.NodeUp:
 			problem = "answers, but is " + string(node.State) + " in the cluster map"
 		case report.Incarnation != node.Incarnation || report.StorageEpoch != node.StorageEpoch:

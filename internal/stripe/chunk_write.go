@@ -30,7 +30,10 @@ const (
 	maxWriteUnresponsiveDuration = 250 * time.Millisecond
 )
 
-var errNodeSilent = errors.New("node does not answer")
+var (
+	errNodeSilent = errors.New("node does not answer")
+	errNodeLeft   = errors.New("node was lost or removed during the write")
+)
 
 // chunkWrite is the write of one chunk to one node.
 type chunkWrite struct {
@@ -96,7 +99,12 @@ func (w *stripeWrite) writeChunks(writes []chunkWrite, storedCount int, urgency 
 	written := Written{Layout: new(*w.layout), StorageEpochs: make(map[clustermap.NodeID]uint64, len(writes))}
 	written.Layout.Chunks = slices.Clone(w.layout.Chunks)
 	var err error
-	for _, write := range writes {
+	clusterMap := s.getMap()
+	for index := range writes {
+		write := &writes[index]
+		if node := clusterMap.GetNode(write.node.ID); node == nil || node.State == clustermap.NodeLost || node.State == clustermap.NodeRemoved {
+			write.err = errNodeLeft
+		}
 		if write.err != nil {
 			err = write.describeError()
 			continue

@@ -101,7 +101,7 @@ func (g *Groups) getTable(geometry segment.Geometry) *groupTable {
 		return g.tables[geometry]
 	}
 	table := &groupTable{hashes: map[uint64]struct{}{}}
-	shares, rackLimit, width := newNodeShares(g.nodes, geometry, (*clustermap.Node).IsMember), getRackLimit(g.nodes, chunkstore.FullPercent), geometry.GetWidth()
+	shares, rackLimit, width := newNodeShares(g.nodes, geometry, (*clustermap.Node).IsMember), getMoveRackLimit(g.nodes, geometry), geometry.GetWidth()
 	for ring, order := range g.rings {
 		for start := range order {
 			group := g.chooseGroup(uint64(ring), start, width, candidateFactor*width, shares, rackLimit)

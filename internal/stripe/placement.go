@@ -28,9 +28,9 @@ func (s *store) ChooseGeometry(cause device.Cause) (segment.Geometry, error) {
 			return geometry, nil
 		}
 	}
-	// A node without space counts as full, unless that ends with its rebuild.
+	// A node with disks but no space counts as full, unless that ends with its rebuild.
 	upCount := countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool {
-		return node.State == clustermap.NodeUp && !node.IsDraining && !node.IsRebuilding
+		return node.State == clustermap.NodeUp && node.CanStoreChunks() && !node.IsRebuilding
 	})
 	if _, isPossible := segment.ChooseGeometry(countMembers(nodes), upCount); isPossible {
 		return segment.Geometry{}, fmt.Errorf("%w: %w", ErrTooFewNodes, chunkstore.ErrFull)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/segment"
 )
@@ -84,6 +85,21 @@ func getRackLimit(nodes []clustermap.Node, maxFillPercent int) int {
 		return noRackLimit
 	}
 	return full.ParityCount
+}
+
+// getMoveRackLimit returns the rack limit of the placement groups of geometry. A stripe from before the cluster
+// grew has fewer parity chunks than a new one. nodes is a result of levelNodes.
+func getMoveRackLimit(nodes []clustermap.Node, geometry segment.Geometry) int {
+	limit := getRackLimit(nodes, chunkstore.FullPercent)
+	if limit != noRackLimit && countDestinations(nodes, geometry.ParityCount, (*clustermap.Node).IsMember) >= geometry.GetWidth() {
+		return min(limit, geometry.ParityCount)
+	}
+	return limit
+}
+
+// PredictMoveMargin is PredictMargin for a stripe of geometry that a rebalance or leveling moves.
+func PredictMoveMargin(nodes []clustermap.Node, geometry segment.Geometry, isStopped func(node *clustermap.Node) bool) int {
+	return geometry.ParityCount - countDestinations(nodes, getMoveRackLimit(levelNodes(nodes), geometry), isStopped)
 }
 
 // PredictMargin returns the fewest parity chunks that a stripe has left without the stopped nodes, if

@@ -148,13 +148,7 @@ func (r *repairer) repairSegment(record state.SegmentRecord, found repairTask) e
 
 // isWiderThanCluster compares a stripe with the nodes that take chunks now or are expected back.
 func (r *repairer) isWiderThanCluster(layout *segment.Layout) bool {
-	nodes, remainingCount := r.term.Maps.GetMap().Nodes, 0
-	for index := range nodes {
-		if !isLostOrRemoved(&nodes[index]) && !nodes[index].IsDraining {
-			remainingCount++
-		}
-	}
-	return remainingCount < layout.GetWidth()
+	return clustermap.CountStorageNodes(r.term.Maps.GetMap().Nodes) < layout.GetWidth()
 }
 
 // narrowSegment rewrites a reserved segment with the current geometry, if there is one.

@@ -65,7 +65,7 @@ type Report struct {
 	DegradedSegmentCount int `json:"degraded_segment_count"`
 	// RebalanceRemainingBytes is what a requested rebalance still writes. It is nil until the leader has planned it.
 	RebalanceRemainingBytes *int64 `json:"rebalance_remaining_bytes,omitempty"`
-	// DrainingChunkCount counts the chunks that are still on each draining node.
+	// DrainingChunkCount counts the chunks that are still on each draining node, or that an open write may put there.
 	DrainingChunkCount map[clustermap.NodeID]int `json:"draining_chunk_count,omitempty"`
 }
 
@@ -83,7 +83,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		HealthyVoterCount:     status.HealthyVoterCount,
 		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
 		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - clustermap.QuorumSize,
-		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8},
+		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8, FutureStopMargin: new(math.MaxInt8)},
 		Range:                 new(j.state.GetRange()),
 		IsHandingOff:          j.state.GetRangeState().Phase == state.PhaseHandingOff,
 		IsFull:                j.Sealer.isFull(),
@@ -105,10 +105,39 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 			j.addSegmentToReport(&report, counted, clusterMap)
 			if counted.IsReferenced() || j.locks.isFilling(counted) {
 				analyzer.addSegment(report.Placement, counted.Layout)
+				analyzer.addMoves(report.Placement, counted.Layout.Geometry)
 			}
 		}
 	}
+	for _, writeMap := range j.locks.writeMaps {
+		if writeMap.Version != clusterMap.Version {
+			report.addOpenWrite(writeMap, clusterMap)
+			analyzer.addOpenWrite(report.Placement, writeMap)
+		}
+	}
 	return report
+}
+
+// addOpenWrite accounts for a write that began under writeMap, and may commit chunks on any node that was a member then.
+func (r *Report) addOpenWrite(writeMap, clusterMap *clustermap.Map) {
+	for index := range clusterMap.Nodes {
+		node := &clusterMap.Nodes[index]
+		if earlier := writeMap.GetNode(node.ID); earlier == nil || earlier.IsMember() {
+			r.countDrainingChunk(node)
+			r.IsFullyRedundant = r.IsFullyRedundant && !isLostOrRemoved(node)
+		}
+	}
+}
+
+// countDrainingChunk counts one chunk on node, if that is draining. node may be nil.
+func (r *Report) countDrainingChunk(node *clustermap.Node) {
+	if node == nil || !node.IsDraining {
+		return
+	}
+	if r.DrainingChunkCount == nil {
+		r.DrainingChunkCount = map[clustermap.NodeID]int{}
+	}
+	r.DrainingChunkCount[node.ID]++
 }
 
 func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, clusterMap *clustermap.Map) {
@@ -133,17 +162,17 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 		report.ReclaimBacklogBytes += deadBytes
 	}
 	if !counted.IsReferenced() {
+		// A checkpoint or a split may still need a segment without live tiles.
+		if !j.locks.isFreeable(counted) {
+			for _, chunk := range layout.Chunks {
+				report.countDrainingChunk(clusterMap.GetNode(chunk.Node))
+			}
+		}
 		return
 	}
 	margin := layout.ParityCount
 	j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
-		node := clusterMap.GetNode(layout.Chunks[position].Node)
-		if node != nil && node.IsDraining {
-			if report.DrainingChunkCount == nil {
-				report.DrainingChunkCount = map[clustermap.NodeID]int{}
-			}
-			report.DrainingChunkCount[node.ID]++
-		}
+		report.countDrainingChunk(clusterMap.GetNode(layout.Chunks[position].Node))
 		report.IsFullyRedundant = report.IsFullyRedundant && health <= chunkDraining
 		if health >= chunkOffline {
 			margin--

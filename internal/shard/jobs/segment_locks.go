@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/shard/state"
 )
 
@@ -14,12 +15,14 @@ type segmentLocks struct {
 	// openWrites is the stripe writes whose chunks may still become referenced.
 	openWrites        map[chunkstore.WriteID]struct{}
 	lastWriteSequence uint64
+	// writeMaps has the cluster map from the start of each open write.
+	writeMaps map[chunkstore.WriteID]*clustermap.Map
 	// checkpointedIndex is the log index through which no checkpoint needs the segments that tiles have left.
 	checkpointedIndex uint64
 }
 
 func newSegmentLocks() *segmentLocks {
-	return &segmentLocks{locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, openWrites: map[chunkstore.WriteID]struct{}{}}
+	return &segmentLocks{locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, openWrites: map[chunkstore.WriteID]struct{}{}, writeMaps: map[chunkstore.WriteID]*clustermap.Map{}}
 }
 
 // isIdle reports that no task uses the segment, so that its live bytes can only fall.
