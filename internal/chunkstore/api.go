@@ -121,6 +121,9 @@ type Client interface {
 	Erase(address string, shard clustermap.ShardID) error
 	// FindMissing returns the indexes in ids of the chunks that the node does not hold.
 	FindMissing(address string, ids []ChunkID) (missing []int, storageEpoch uint64, err error)
+	// BindNode returns a Client whose requests, other than reads, fail unless node answers them. Another node may
+	// be listening at its address.
+	BindNode(node *clustermap.Node) Client
 	// NewRelayed returns a Client that can only read, through the node at relayAddress.
 	NewRelayed(relayAddress string) Client
 }

@@ -28,6 +28,9 @@ type rpcClient struct {
 	transport rpc.Transport
 	// incarnation is that of the calling node, or 0.
 	incarnation uint64
+	// recipient is the node of BindNode, or 0, and recipientEpoch its storage epoch in the map.
+	recipient      clustermap.NodeID
+	recipientEpoch uint64
 }
 
 // NewClient returns a Client that calls nodes through transport.
@@ -38,6 +41,40 @@ func NewClient(_ sched.Scheduler, transport rpc.Transport) Client {
 // NewNodeClient returns a Client that can free no chunk once a forced recovery has fenced incarnation.
 func NewNodeClient(transport rpc.Transport, incarnation uint64) Client {
 	return rpcClient{transport: transport, incarnation: incarnation}
+}
+
+func (c rpcClient) BindNode(node *clustermap.Node) Client {
+	c.recipient, c.recipientEpoch = node.ID, node.StorageEpoch
+	return c
+}
+
+// checkResponder reads the last field of a response. An earlier release sends none, and is identified by
+// storageEpoch, which is random.
+func (c rpcClient) checkResponder(address string, reader *wire.Reader, storageEpoch uint64) error {
+	if c.recipient == 0 || reader.Err() != nil {
+		return reader.Err()
+	}
+	if reader.Len() == 0 {
+		if storageEpoch != c.recipientEpoch {
+			return fmt.Errorf("%s has storage epoch %d, but node %d has %d in the cluster map", address, storageEpoch, c.recipient, c.recipientEpoch)
+		}
+	} else if responder := clustermap.NodeID(reader.Uvarint()); responder != c.recipient {
+		return fmt.Errorf("%s is node %d, expected node %d", address, responder, c.recipient)
+	}
+	return nil
+}
+
+// callWithoutResult calls a method whose response has only the node's ID.
+func (c rpcClient) callWithoutResult(address string, method rpc.Method, request []byte) error {
+	response, err := c.call(address, method, defaultTimeout, request)
+	if err != nil {
+		return err
+	}
+	if c.recipient != 0 && len(response) == 0 {
+		_, _, err := c.FindMissing(address, nil) // Its response has the storage epoch.
+		return err
+	}
+	return c.checkResponder(address, wire.NewReader(response), 0)
 }
 
 func newRequest() []byte { return append(make([]byte, 0, 64), protocolVersion) }
@@ -76,7 +113,8 @@ func (c rpcClient) sendChunk(address string, method rpc.Method, id ChunkID, part
 		return 0, err
 	}
 	reader := wire.NewReader(response)
-	return reader.Uint64(), reader.Err()
+	storageEpoch := reader.Uint64()
+	return storageEpoch, c.checkResponder(address, reader, storageEpoch)
 }
 
 func getReadTimeout(priority Priority) time.Duration {
@@ -121,7 +159,8 @@ func (c rpcClient) Revoke(address string, ids []ChunkID) error {
 
 func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) error {
 	for batch := range slices.Chunk(ids, maxBatchSize) {
-		if _, err := c.call(address, method, defaultTimeout, wire.AppendUint64(appendIDs(newRequest(), batch), c.incarnation)); err != nil {
+		request := wire.AppendUvarint(wire.AppendUint64(appendIDs(newRequest(), batch), c.incarnation), c.recipient)
+		if err := c.callWithoutResult(address, method, request); err != nil {
 			return err
 		}
 	}
@@ -129,8 +168,7 @@ func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) err
 }
 
 func (c rpcClient) Erase(address string, shard clustermap.ShardID) error {
-	_, err := c.call(address, methodErase, defaultTimeout, wire.AppendUvarint(newRequest(), shard))
-	return err
+	return c.callWithoutResult(address, methodErase, wire.AppendUvarint(newRequest(), shard))
 }
 
 // FindMissing returns the epoch of its first request, so a loss during later ones shows as a change.
@@ -142,13 +180,14 @@ func (c rpcClient) FindMissing(address string, ids []ChunkID) (missing []int, st
 			return nil, 0, err
 		}
 		reader := wire.NewReader(response)
-		if epoch := reader.Uint64(); start == 0 {
+		epoch := reader.Uint64()
+		if start == 0 {
 			storageEpoch = epoch
 		}
 		for range reader.Int(len(batch)) {
 			missing = append(missing, start+reader.Int(len(batch)-1))
 		}
-		if err := reader.Err(); err != nil {
+		if err := c.checkResponder(address, reader, epoch); err != nil {
 			return nil, 0, err
 		}
 	}

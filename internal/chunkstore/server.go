@@ -12,14 +12,15 @@ import (
 
 // A request is protocolVersion (1 byte) and the fields on the left. A response is the fields on
 // the right and then an index in statusErrors (1 byte); after an error it is only that index.
+// Earlier releases neither send nor read the node IDs.
 const (
-	methodWrite        = 64 | rpc.Bulk  // ID, cause, checksum, data -> epoch
+	methodWrite        = 64 | rpc.Bulk  // ID, cause, checksum, data -> epoch, node
 	methodRead         = rpc.Method(65) // ID, priority, cause, offset, length, flow unless 0 -> data
 	methodReadBulk     = 66 | rpc.Bulk  // as methodRead
 	methodReadVerified = 67 | rpc.Bulk  // ID, priority, cause -> data
-	methodFree         = rpc.Method(68) // count, IDs, the sender's incarnation -> nothing
-	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes
-	methodErase        = rpc.Method(70) // shard -> nothing
+	methodFree         = rpc.Method(68) // count, IDs, the sender's incarnation, the recipient or 0 -> node
+	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes, node
+	methodErase        = rpc.Method(70) // shard -> node
 	methodAbandon      = rpc.Method(71) // as methodFree
 	methodRevoke       = rpc.Method(72) // as methodFree
 	methodWriteThrough = 73 | rpc.Bulk  // as methodWrite
@@ -42,8 +43,8 @@ func (s *Store) addHandlers() {
 	server.Handle(methodFree, s.newFreeHandler(s.freeChunks))
 	server.Handle(methodAbandon, s.newFreeHandler(s.abandonChunks))
 	server.Handle(methodRevoke, s.newFreeHandler(s.revokeChunks))
-	server.Handle(methodErase, newHandler(s.handleErase))
-	server.Handle(methodFindMissing, newHandler(s.handleFindMissing))
+	server.Handle(methodErase, s.newIdentifiedHandler(s.handleErase))
+	server.Handle(methodFindMissing, s.newIdentifiedHandler(s.handleFindMissing))
 }
 
 func newHandler(handle func(reader *wire.Reader) ([]byte, error)) rpc.Handler {
@@ -63,6 +64,14 @@ func newHandler(handle func(reader *wire.Reader) ([]byte, error)) rpc.Handler {
 		}
 		return nil, err
 	}
+}
+
+// newIdentifiedHandler is newHandler with the node's ID after the fields of each response.
+func (s *Store) newIdentifiedHandler(handle func(reader *wire.Reader) ([]byte, error)) rpc.Handler {
+	return newHandler(func(reader *wire.Reader) ([]byte, error) {
+		response, err := handle(reader)
+		return wire.AppendUvarint(response, s.config.NodeID), err
+	})
 }
 
 func readCause(reader *wire.Reader) device.Cause {
@@ -88,7 +97,7 @@ func readIDs(reader *wire.Reader) []ChunkID {
 }
 
 func (s *Store) newWriteHandler(write writeMethod) rpc.Handler {
-	return newHandler(func(reader *wire.Reader) ([]byte, error) { return s.handleWrite(reader, write) })
+	return s.newIdentifiedHandler(func(reader *wire.Reader) ([]byte, error) { return s.handleWrite(reader, write) })
 }
 
 func (s *Store) handleWrite(reader *wire.Reader, write writeMethod) ([]byte, error) {
@@ -127,14 +136,21 @@ func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
 
 // newFreeHandler returns the handler of a method whose request is chunk IDs.
 func (s *Store) newFreeHandler(free func(ids []ChunkID) error) rpc.Handler {
-	return newHandler(func(reader *wire.Reader) ([]byte, error) {
+	return s.newIdentifiedHandler(func(reader *wire.Reader) ([]byte, error) {
 		ids := readIDs(reader)
 		if err := reader.Err(); err != nil {
 			return nil, err
 		}
 		// The first release sends no incarnation.
-		if reader.Len() > 0 && s.config.IsFenced != nil && s.config.IsFenced(reader.Uint64()) {
-			return nil, errors.New("a forced recovery has fenced the sender")
+		if reader.Len() > 0 {
+			if incarnation := reader.Uint64(); s.config.IsFenced != nil && s.config.IsFenced(incarnation) {
+				return nil, errors.New("a forced recovery has fenced the sender")
+			}
+		}
+		if reader.Len() > 0 {
+			if recipient := clustermap.NodeID(reader.Uvarint()); recipient != 0 && recipient != s.config.NodeID {
+				return nil, fmt.Errorf("the request is for node %d, but this is node %d", recipient, s.config.NodeID)
+			}
 		}
 		return nil, free(ids)
 	})

@@ -214,10 +214,11 @@ func (w *stripeWrite) startWrite(race *chunkRace, write chunkWrite, spares *plac
 // sendChunk sets the result of write.
 func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	s, position := w.store, write.position
-	send := s.Chunks.Write
+	destination := s.Chunks.BindNode(write.node)
+	send := destination.Write
 	if w.cause == device.CauseSeal && position < w.layout.DataCount {
 		// New slides are the most viewed. See journal/devices.md.
-		send = s.Chunks.WriteThrough
+		send = destination.WriteThrough
 	}
 	startedAt := s.Scheduler.Now()
 	write.err = s.callNode(write.node.ID, func() (err error) {

@@ -135,6 +135,8 @@ func (c *fakeCluster) FindMissing(address string, _ []chunkstore.ChunkID) ([]int
 	return nil, 7, nil
 }
 
+func (c *fakeCluster) BindNode(*clustermap.Node) chunkstore.Client { return c }
+
 // NewRelayed has the same faults, because the cluster has no partitions.
 func (c *fakeCluster) NewRelayed(string) chunkstore.Client { return c }
 

@@ -261,6 +261,8 @@ func BenchmarkWarmRead(b *testing.B) {
 
 type discardingClient struct{ chunkstore.Client }
 
+func (c discardingClient) BindNode(*clustermap.Node) chunkstore.Client { return c }
+
 func (discardingClient) WriteThrough(string, chunkstore.ChunkID, [][]byte, uint32, device.Cause) (uint64, error) {
 	return 1, nil
 }

@@ -112,7 +112,7 @@ func (c *chunkTracker) recordPresence(written stripe.Written, write chunkstore.W
 
 func (c *chunkTracker) queryChunkPresence(unverified chunksByNode) {
 	c.callNodes(unverified, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
-		missing, storageEpoch, err := c.term.Chunks.FindMissing(node.Address, ids)
+		missing, storageEpoch, err := c.term.Chunks.BindNode(node).FindMissing(node.Address, ids)
 		if err != nil {
 			return err
 		}
@@ -161,14 +161,14 @@ func (c *chunkTracker) callNodes(chunks chunksByNode, call func(node *clustermap
 // freeChunks returns the nodes that have not confirmed. Their orphan sweep frees the chunks later.
 func (c *chunkTracker) freeChunks(chunks chunksByNode) []clustermap.NodeID {
 	return c.callNodes(chunks, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
-		return c.term.Chunks.Free(node.Address, ids)
+		return c.term.Chunks.BindNode(node).Free(node.Address, ids)
 	})
 }
 
 // abandonChunks frees a stripe that no log entry refers to.
 func (c *chunkTracker) abandonChunks(layout *segment.Layout) {
 	c.callNodes(listChunks(layout), func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
-		return c.term.Chunks.Abandon(node.Address, ids)
+		return c.term.Chunks.BindNode(node).Abandon(node.Address, ids)
 	})
 }
 

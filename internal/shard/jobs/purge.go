@@ -138,7 +138,7 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 		}
 	}
 	pending = append(pending, p.chunks.callNodes(chunks, func(node *clustermap.Node, _ []chunkstore.ChunkID) error {
-		return p.term.Chunks.Erase(node.Address, p.term.ID)
+		return p.term.Chunks.BindNode(node).Erase(node.Address, p.term.ID)
 	})...)
 	p.state.RLock()
 	appliedIndex := p.state.GetTotals().AppliedIndex

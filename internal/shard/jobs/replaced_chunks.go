@@ -77,7 +77,7 @@ func (c *chunkTracker) findIntactChunks(chunks chunksByNode) map[locatedChunk]bo
 	var mutex sync.Mutex
 	isIntact := map[locatedChunk]bool{}
 	c.callNodes(chunks, func(node *clustermap.Node, ids []chunkstore.ChunkID) error {
-		missing, _, err := c.term.Chunks.FindMissing(node.Address, ids)
+		missing, _, err := c.term.Chunks.BindNode(node).FindMissing(node.Address, ids)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for index, id := range ids {

@@ -1,0 +1,30 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+)
+
+// Three nodes listen at the addresses of three others, which are stopped but still up in the map.
+func TestSealDoesNotCountChunksOnAnotherNodeAtTheAddress(t *testing.T) {
+	t.Parallel()
+	options := simcluster.Options{NodeCount: 12, ShardCount: 1, Configure: func(config *node.Config) { config.PayloadCacheSize, config.CacheSize = -1, 1 }}
+	runTrial(t, options, func(r *trial) {
+		moved, stopped := r.Machines[6:9], r.Machines[9:]
+		for index := range moved {
+			moved[index].Kill()
+			stopped[index].Kill()
+			moved[index].Address, stopped[index].Address = stopped[index].Address, moved[index].Address
+		}
+		startIfStopped(moved...)
+		r.Sleep(time.Second)
+		r.uploadSlides(4)
+		startIfStopped(stopped...)
+		r.Sleep(2 * time.Second)
+		r.readAll()
+		r.checkHistory()
+	})
+}
