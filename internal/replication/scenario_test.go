@@ -346,6 +346,14 @@ func TestRemovedReplicasKeepPayloadsUntilRestored(t *testing.T) {
 		c.changePlacement(0, []clustermap.NodeID{4, 5, 6, 7, 8})
 		c.publishMap(c.nodes...)
 		c.sleepFor(15 * time.Second)
+		if status := c.findLeader(0).getMachine(0).replica.GetStatus(); status.MinPayloadCopies != 2 {
+			t.Fatalf("status is %+v; expected that only one live holder is replaced", status)
+		}
+		// Silent voters are replaced whatever they hold.
+		for _, id := range c.findLeader(0).getMachine(0).replica.GetStatus().Voters[:2] {
+			c.crashNode(c.nodes[id-1])
+		}
+		c.sleepFor(15 * time.Second)
 		if status := c.findLeader(0).getMachine(0).replica.GetStatus(); status.Voters[0] != 4 || status.MinPayloadCopies != 0 {
 			t.Fatalf("status is %+v; expected new voters without copies", status)
 		}

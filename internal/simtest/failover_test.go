@@ -237,6 +237,10 @@ func TestUploadDoesNotWaitForAPendingHandover(t *testing.T) {
 		for _, machine := range r.Machines {
 			machine.CapacityDisks[0].InjectDelay(0)
 		}
+		// A node counts as failed from its handover until its next start.
+		r.Sleep(5 * time.Second)
+		voters[0].KillProcess()
+		voters[0].Start()
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 func TestRebuildingNodeDoesNotMakeTheClusterFull(t *testing.T) {
 	runSimulation(t, 1, 5, func(cluster *fakeCluster, store Store) {
+		cluster.clusterMap.Nodes[0].CapacityBytes = 1 << 30
 		for _, isRebuilding := range []bool{false, true} {
 			cluster.clusterMap.Nodes[0].FillPercent, cluster.clusterMap.Nodes[0].IsRebuilding = 100, isRebuilding
 			if _, err := store.ChooseGeometry(device.CauseSeal); !errors.Is(err, ErrTooFewNodes) || errors.Is(err, chunkstore.ErrFull) == isRebuilding {
