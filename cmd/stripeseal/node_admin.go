@@ -13,8 +13,9 @@ type nodeSelection struct {
 	ID clustermap.NodeID `arg:"" help:"ID of the node, as status shows it."`
 }
 
-func (s *nodeSelection) changeNode(ctx context.Context, action control.AdminAction, result string) error {
-	if _, err := s.administer(ctx, control.AdminRequest{Action: action, Node: s.ID}); err != nil {
+func (s *nodeSelection) changeNode(ctx context.Context, request control.AdminRequest, result string) error {
+	request.Node = s.ID
+	if _, err := s.administer(ctx, request); err != nil {
 		return err
 	}
 	fmt.Printf("Node %d %s.\n", s.ID, result)
@@ -24,13 +25,13 @@ func (s *nodeSelection) changeNode(ctx context.Context, action control.AdminActi
 type nodeDrainCommand struct{ nodeSelection }
 
 func (c *nodeDrainCommand) Run(ctx context.Context) error {
-	return c.changeNode(ctx, control.DrainNode, "is draining; status shows its progress")
+	return c.changeNode(ctx, control.AdminRequest{Action: control.DrainNode}, "is draining; status shows its progress")
 }
 
 type nodeUndrainCommand struct{ nodeSelection }
 
 func (c *nodeUndrainCommand) Run(ctx context.Context) error {
-	return c.changeNode(ctx, control.UndrainNode, "is not draining")
+	return c.changeNode(ctx, control.AdminRequest{Action: control.UndrainNode}, "is not draining")
 }
 
 type nodeRemoveCommand struct {
@@ -39,6 +40,7 @@ type nodeRemoveCommand struct {
 }
 
 func (c *nodeRemoveCommand) Run(ctx context.Context) error {
+	request := control.AdminRequest{Action: control.RemoveNode}
 	if !c.Force {
 		current, err := c.getStatus(ctx)
 		if err != nil {
@@ -47,6 +49,7 @@ func (c *nodeRemoveCommand) Run(ctx context.Context) error {
 		if err := current.CheckRemoval(c.ID); err != nil {
 			return fmt.Errorf("%w, or pass --force", err)
 		}
+		request.CheckedVersion = current.MapVersion
 	}
-	return c.changeNode(ctx, control.RemoveNode, "is removed. Its SSD and its configuration still hold the cluster's secrets: erase them, or rotate the secrets")
+	return c.changeNode(ctx, request, "is removed. Its SSD and its configuration still hold the cluster's secrets: erase them, or rotate the secrets")
 }

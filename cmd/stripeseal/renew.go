@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/internal/authority"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/status"
@@ -74,7 +75,7 @@ func (c *renewCommand) listMembers(ctx context.Context, clusterID string) ([]sta
 		return nil, err
 	case current.ControlLeader == 0:
 		return nil, fmt.Errorf("without a control leader it is unknown which nodes are removed: %s", strings.Join(current.Problems, "; "))
-	case current.ClusterID != clusterID:
+	case !control.MatchesClusterID(current.ClusterID, clusterID):
 		return nil, fmt.Errorf("%s is the authority of cluster %s, but this is cluster %s", c.Authority, clusterID, current.ClusterID)
 	}
 	return slices.DeleteFunc(current.Nodes, func(member status.Node) bool { return member.State == clustermap.NodeRemoved }), nil

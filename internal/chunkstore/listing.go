@@ -3,7 +3,6 @@ package chunkstore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -119,22 +118,6 @@ func (s *Scanner) Stop() {
 		lock.Acquire(context.Background(), 1, sched.Forever)
 		lock.Release(1)
 	}
-}
-
-// CheckUnused returns an error if a disk has a label, which only the member of a cluster writes.
-func (s *Scanner) CheckUnused() error {
-	for index, config := range s.configs {
-		var label Label
-		err := s.useFile(index, func(file device.File) (err error) {
-			label, err = ReadLabel(file)
-			return err
-		})
-		if err == nil {
-			return fmt.Errorf("capacity disk %s belongs to node %d of cluster %s; run `stripeseal recover` to restore that cluster, or erase the disk if its tiles are not needed",
-				config.Path, label.NodeID, label.ClusterID)
-		}
-	}
-	return nil
 }
 
 func (s *Scanner) scanDisks() {

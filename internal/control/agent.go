@@ -37,7 +37,9 @@ type AgentConfig struct {
 	ClientServer rpc.Server
 	// CheckFounder returns an error if the node must not become a founder of a new cluster.
 	CheckFounder func() error
-	Transport    rpc.Transport
+	// FindDiskOwner returns the node that the labels of the capacity disks name, 0 if they have none, or an error if that is unknown.
+	FindDiskOwner func() (clusterID string, id clustermap.NodeID, err error)
+	Transport     rpc.Transport
 	// Audit may be nil.
 	Audit *audit.Recorder
 	// OnFailure receives an error of the SSD, ErrRemoved, ErrUnsupportedLevel or replication.ErrRolledBack.

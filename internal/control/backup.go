@@ -72,9 +72,12 @@ func (m *Membership) restoreIdentity(cause error) error {
 		return err
 	}
 	if err == nil {
-		// A cached map always has the incarnation of its own SSD.
-		if record := cached.findNodeByAddress(m.config.Location.Address); identity.NodeID == 0 && record != nil {
-			identity = Identity{ClusterID: cached.ClusterID, NodeID: record.ID, Incarnation: record.Incarnation}
+		if identity.NodeID == 0 {
+			// A cached map always has the incarnation of its own SSD. Without a readable label, the ID is unknown.
+			clusterID, id, _ := m.config.FindDiskOwner()
+			if record := cached.GetNode(id); record != nil && clusterID == cached.ClusterID {
+				identity = Identity{ClusterID: clusterID, NodeID: id, Incarnation: record.Incarnation}
+			}
 		}
 		identity.Format = max(identity.Format, cached.Settings.GetLevel())
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/bytesize"
@@ -25,6 +26,9 @@ const (
 
 	bootstrapTimeout     = 30 * time.Second
 	bootstrapConcurrency = 32
+
+	// foundingSeparator precedes the random suffix of a cluster ID.
+	foundingSeparator = "@"
 )
 
 // DefaultSettings are those of a deployed cluster.
@@ -95,7 +99,7 @@ func Bootstrap(ctx context.Context, scheduler sched.Scheduler, transport rpc.Tra
 	}
 	members := make([]membershipResponse, len(options.Addresses))
 	if err := callNodes(ctx, scheduler, options.Addresses, func(index int, address string) (err error) {
-		members[index], err = rpc.CallJSON[membershipResponse](ctx, transport, address, methodGetMembership, changeTimeout, membershipRequest{})
+		members[index], err = rpc.CallJSON[membershipResponse](ctx, transport, address, methodGetMembership, bootstrapTimeout, membershipRequest{ChecksFounder: true})
 		return err
 	}); err != nil {
 		return nil, err
@@ -161,7 +165,14 @@ func chooseInitialMap(ctx context.Context, transport rpc.Transport, options Boot
 		}
 		return holder.Initial, err
 	}
+	// A cluster that is founded again under the same name must not take the disks of the earlier one for its own.
+	options.ClusterID = fmt.Sprintf("%s%s%08x", options.ClusterID, foundingSeparator, members[0].Incarnation>>32)
 	return planInitialMap(options, members)
+}
+
+// MatchesClusterID reports whether clusterID is configured, with or without the suffix that Bootstrap adds.
+func MatchesClusterID(clusterID, configured string) bool {
+	return clusterID == configured || strings.HasPrefix(clusterID, configured+foundingSeparator)
 }
 
 func planInitialMap(options BootstrapOptions, members []membershipResponse) (*delta, error) {
@@ -175,6 +186,9 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 	for index, member := range members {
 		if member.NodeID != 0 {
 			return nil, fmt.Errorf("node %s already belongs to cluster %s", member.Address, member.ClusterID)
+		}
+		if member.FounderRefusal != "" {
+			return nil, fmt.Errorf("node %s: %s", member.Address, member.FounderRefusal)
 		}
 		if slices.ContainsFunc(initial.Nodes, func(other nodeRecord) bool { return other.Address == member.Address }) {
 			return nil, fmt.Errorf("node %s is listed twice", member.Address)

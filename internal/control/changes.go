@@ -43,41 +43,6 @@ func (l Location) copyTo(node *clustermap.Node) {
 	node.Address, node.S3Endpoint, node.Rack = l.Address, l.S3Endpoint, l.Rack
 }
 
-// findNodeByAddress returns the node at address that is not removed, or nil.
-func (s *state) findNodeByAddress(address string) *nodeRecord {
-	for index := range s.nodeRecords {
-		if record := &s.nodeRecords[index]; record.Address == address && record.State != clustermap.NodeRemoved {
-			return record
-		}
-	}
-	return nil
-}
-
-func isRemoved(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved }
-
-// planJoin admits an empty node, under the ID of its address if that is known. The change is
-// empty unless request.Replaces is the current incarnation at that address, so a delayed request
-// cannot displace a later incarnation.
-func planJoin(current *state, request *joinRequest) (*delta, error) {
-	changes := current.newDelta()
-	var record nodeRecord
-	switch known := current.findNodeByAddress(request.Address); {
-	case known != nil && known.Incarnation == request.Replaces:
-		record = *known
-	case known != nil || request.Replaces != 0:
-		return changes, nil
-	case len(slices.DeleteFunc(slices.Clone(current.Nodes), isRemoved)) >= maxNodeCount:
-		return nil, newInvalidError("the cluster has reached the limit of %d nodes; remove one first", maxNodeCount)
-	default:
-		record.ID = clustermap.NodeID(len(current.Nodes) + 1)
-		record.RingPosition = buildRing(current.nodeRecords).choosePosition(request.Rack)
-	}
-	request.copyTo(&record.Node)
-	record.State, record.Incarnation, record.StorageEpoch = clustermap.NodeUp, request.Incarnation, 0
-	changes.setNode(record)
-	return changes, nil
-}
-
 // planNodeState returns node as its last heartbeat describes it, or as down or lost after silence.
 // last is nil if the leader has received no heartbeat of the node's incarnation.
 func planNodeState(node clustermap.Node, last *heartbeat, silence time.Duration, settings clustermap.Settings) clustermap.Node {
@@ -124,6 +89,9 @@ func planAccess(current *state, access accessRecord) (*delta, error) {
 func planAdminChange(current *state, request *AdminRequest) (*delta, error) {
 	switch request.Action {
 	case DrainNode, UndrainNode, RemoveNode:
+		if id := request.Node; request.CheckedVersion != 0 && current.GetNode(id) != nil && current.nodeRecords[id-1].HealthVersion > request.CheckedVersion {
+			return nil, newInvalidError("node %d has changed since it was checked; run the command again", id)
+		}
 		return planNodeChange(current, request.Action, request.Node)
 	case CreateCredential:
 		return planCredentialCreation(current, request.AccessKey, request.Credential)

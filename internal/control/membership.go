@@ -43,6 +43,8 @@ type membershipRequest struct {
 	IncludesInitial bool   `json:"includes_initial"`
 	// JoinerAddress is that of the sender, if it waits to join.
 	JoinerAddress string `json:"joiner_address,omitempty"`
+	// ChecksFounder makes an empty node fill in FounderRefusal.
+	ChecksFounder bool `json:"checks_founder,omitempty"`
 }
 
 type membershipResponse struct {
@@ -54,6 +56,8 @@ type membershipResponse struct {
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 	// Contacts is described at NodeProbe. A joining node gets none.
 	Contacts []string `json:"contacts,omitempty"`
+	// FounderRefusal is the error of AgentConfig.CheckFounder, or empty.
+	FounderRefusal string `json:"founder_refusal,omitempty"`
 }
 
 // Membership is a node's identity in a cluster.
@@ -90,6 +94,9 @@ func Join(config AgentConfig) (*Membership, error) {
 	for attempt := config.Scheduler.Random(); !membership.joined.IsSet(); attempt++ {
 		delay := joinRetryInterval
 		err := membership.joinThroughSeed(config.Seeds[attempt%uint64(len(config.Seeds))], incarnation)
+		if errors.Is(err, ErrRemoved) {
+			return nil, err
+		}
 		if errors.Is(err, rpc.ErrNotSent) {
 			delay /= time.Duration(len(config.Seeds))
 		} else if err != nil && err.Error() != lastFailure {
@@ -128,7 +135,7 @@ func (m *Membership) loadIdentity() error {
 }
 
 func (m *Membership) checkCluster(clusterID string) error {
-	if expected := m.config.ClusterID; expected != "" && clusterID != "" && clusterID != expected {
+	if expected := m.config.ClusterID; expected != "" && clusterID != "" && !MatchesClusterID(clusterID, expected) {
 		return fmt.Errorf("the SSD or the seed belongs to cluster %s, but cluster_id is %s", clusterID, expected)
 	}
 	return nil
@@ -188,6 +195,11 @@ func (m *Membership) handleGetMembership(_ string, request membershipRequest) (m
 		response.Contacts = slices.Concat(m.config.Seeds, m.joiners.listAddresses(now))
 	}
 	if response.NodeID == 0 {
+		if request.ChecksFounder {
+			if err := m.config.CheckFounder(); err != nil {
+				response.FounderRefusal = err.Error()
+			}
+		}
 		return response, nil
 	}
 	initial, _, err := readDelta(m.config.Disk, initialMapFileName)
@@ -214,14 +226,14 @@ func (m *Membership) acceptMap(admitted *state, isInitial bool) error {
 	m.acquireLock()
 	defer m.lock.Release(1)
 	identity := m.identity
-	record := admitted.findNodeByAddress(m.config.Location.Address)
+	record := admitted.findNodeByIncarnation(identity.Incarnation)
 	switch {
 	case identity.NodeID != 0 && identity.ClusterID == admitted.ClusterID:
 		return nil
 	case identity.NodeID != 0:
 		return fmt.Errorf("the node already belongs to cluster %s", identity.ClusterID)
-	case record == nil || record.Incarnation != identity.Incarnation:
-		return fmt.Errorf("the map does not contain incarnation %d at %s", identity.Incarnation, m.config.Location.Address)
+	case record == nil:
+		return fmt.Errorf("the map does not contain incarnation %d", identity.Incarnation)
 	}
 	err := m.checkCluster(admitted.ClusterID)
 	if err == nil && isInitial {
@@ -244,39 +256,4 @@ func (m *Membership) acceptMap(admitted *state, isInitial bool) error {
 	m.config.Logger.Info("joined the cluster", "cluster", identity.ClusterID, "id", identity.NodeID)
 	m.joined.Set()
 	return nil
-}
-
-// joinThroughSeed returns nil without joining if the seed is empty too.
-func (m *Membership) joinThroughSeed(seed string, incarnation uint64) error {
-	ctx := context.Background()
-	peer, err := rpc.CallJSON[membershipResponse](ctx, m.config.Transport, seed, methodGetMembership, refreshTimeout, membershipRequest{Incarnation: incarnation, JoinerAddress: m.config.Location.Address})
-	if err == nil {
-		err = m.checkCluster(peer.ClusterID)
-	}
-	if err != nil || peer.NodeID == 0 {
-		return err
-	}
-	if peer.Initial != nil {
-		return m.acceptInitialMap(peer.Initial)
-	}
-	client := leaderClient{scheduler: m.config.Scheduler, transport: m.config.Transport, seeds: m.config.Seeds}
-	client.leaderAddress.Store(&seed)
-	known := &state{Map: clustermap.Map{ClusterID: peer.ClusterID}}
-	request := joinRequest{Location: m.config.Location, Incarnation: incarnation}
-	for {
-		response, failure := client.call(ctx, &known.Map, leaderRequest{Join: &request}, changeTimeout)
-		if failure != nil {
-			return failure
-		}
-		if known, err = known.apply(response.Delta); err != nil {
-			return err
-		}
-		request.Replaces = 0
-		if record := known.findNodeByAddress(request.Address); record != nil {
-			request.Replaces = record.Incarnation
-		}
-		if request.Replaces == incarnation {
-			return m.acceptMap(known, false)
-		}
-	}
 }

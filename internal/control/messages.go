@@ -52,13 +52,6 @@ type heartbeat struct {
 	NodeReport
 }
 
-type joinRequest struct {
-	Location
-	Incarnation uint64 `json:"incarnation"`
-	// Replaces is the incarnation that the map has at Address, or 0 if the address is unknown.
-	Replaces uint64 `json:"replaces"`
-}
-
 // leaderRequest has at most one operation. Without any, it is a linearizable read of the map.
 type leaderRequest struct {
 	Format       clustermap.Level        `json:"format"`
@@ -120,6 +113,8 @@ type AdminRequest struct {
 	AccessKey  string                `json:"access_key,omitempty"`
 	Credential clustermap.Credential `json:"credential,omitzero"`
 	Level      clustermap.Level      `json:"level,omitempty"`
+	// CheckedVersion, unless 0, is the map version in which the sender has checked Node. A later change of Node fails the request.
+	CheckedVersion uint64 `json:"checked_version,omitempty"`
 	// Nodes and HoldTime are for HoldNodes. A HoldTime of 0 releases the nodes.
 	Nodes    []clustermap.NodeID `json:"nodes,omitempty"`
 	HoldTime time.Duration       `json:"hold_time,omitempty"`

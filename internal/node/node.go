@@ -132,6 +132,7 @@ func Start(config Config) (*Node, error) {
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
 		ClientServer: clientServer, Audit: config.Audit, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
+		FindDiskOwner: sources.scanner.FindOwner,
 	}
 	clock.Serve(config.Server, config.Scheduler)
 	membership, err := control.Join(agentConfig)

@@ -1,0 +1,59 @@
+package chunkstore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+)
+
+// readLabel returns the zero Label if a disk has none, or if its file does not exist yet and may be created.
+func (s *Scanner) readLabel(index int) (label Label, err error) {
+	config := &s.configs[index]
+	err = s.useFile(index, func(file device.File) (err error) {
+		label, err = ReadLabel(file)
+		return err
+	})
+	if errors.Is(err, ErrNoLabel) || errors.Is(err, fs.ErrNotExist) && config.MayFormat {
+		return Label{}, nil
+	} else if err != nil {
+		return Label{}, fmt.Errorf("capacity disk %s may hold chunks, but cannot be read: %w; mount it, set may_format if it is new, or take it out of the configuration", config.Path, err)
+	}
+	return label, nil
+}
+
+// FindOwner returns the node that the labels name. The result is zero only if every disk is known to have no label.
+func (s *Scanner) FindOwner() (clusterID string, id clustermap.NodeID, err error) {
+	var readErr error
+	for index, config := range s.configs {
+		switch label, err := s.readLabel(index); {
+		case label.NodeID == 0:
+			readErr = errors.Join(readErr, err)
+		case id == 0:
+			clusterID, id = label.ClusterID, label.NodeID
+		case label.ClusterID != clusterID || label.NodeID != id:
+			return "", 0, fmt.Errorf("capacity disk %s belongs to node %d of cluster %s, but another to node %d of cluster %s", config.Path, label.NodeID, label.ClusterID, id, clusterID)
+		}
+	}
+	if id == 0 {
+		return "", 0, readErr
+	}
+	return clusterID, id, nil
+}
+
+// CheckUnused returns an error unless every disk is known to have no label, which only the member of a cluster writes.
+func (s *Scanner) CheckUnused() error {
+	for index, config := range s.configs {
+		label, err := s.readLabel(index)
+		if err != nil {
+			return err
+		}
+		if label.NodeID != 0 {
+			return fmt.Errorf("capacity disk %s belongs to node %d of cluster %s; run `stripeseal recover` to restore that cluster, or erase the disk if its tiles are not needed",
+				config.Path, label.NodeID, label.ClusterID)
+		}
+	}
+	return nil
+}
