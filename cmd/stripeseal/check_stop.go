@@ -44,7 +44,10 @@ func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
 			return ctx.Err()
 		case errors.Is(err, status.ErrCannotSeal) && !c.AllowStagingOnly:
 			return fmt.Errorf("stopping the nodes %v is not safe: %w; add a node, or pass --allow-staging-only", verdict.Nodes, err)
-		case err == nil || errors.Is(err, status.ErrCannotSeal):
+		case errors.Is(err, status.ErrCannotSeal):
+			fmt.Printf("Every tile stays readable without the nodes %v, but %v. Survivable failures afterwards: %d\n", verdict.Nodes, status.ErrCannotSeal, verdict.SurvivableFailures)
+			return nil
+		case err == nil:
 			fmt.Printf("Stopping the nodes %v is safe. Survivable failures afterwards: %d\n", verdict.Nodes, verdict.SurvivableFailures)
 			return nil
 		case !errors.Is(err, status.ErrNotHealthy) || time.Now().After(deadline):
