@@ -177,7 +177,7 @@ func Start(config Config) (*Node, error) {
 	}
 	clientServer.Register(config.Server)
 	node.counters = startCounterWriter(&node.config)
-	rpc.HandleJSON(config.Server, status.MethodGetReport, node.handleGetReport)
+	rpc.HandleJSONFrom(config.Server, status.MethodGetReport, control.AuditDenials(config.Audit, audit.ActionReadStatus, node.handleGetReport))
 	rpc.HandleJSON(config.Server, status.MethodEstimateRebalance, node.handleEstimateRebalance)
 	node.Agent.Start(node)
 	config.Scheduler.Go(node.runLifecycle)

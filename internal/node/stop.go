@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"time"
+
+	"stripeseal/internal/auditlog"
 )
 
 const (
@@ -48,5 +50,6 @@ func (p *process) stop() {
 func (p *process) stopGateway() {
 	if err := p.gateway.Shutdown(); err != nil {
 		p.logger.Warn("S3 requests are still in flight", "error", err)
+		auditlog.AddGap(p.audit, p.node.Load().Identity.NodeID, "the node has stopped during a request")
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
 )
 
 func (r *trial) dialWithScope(name, bucket, prefix string, verbs ...clustermap.Verb) *client.Client {
@@ -107,7 +108,9 @@ func TestRefusedPurgeAndDeniedQueriesAreAudited(t *testing.T) {
 			"Purge under hold": getError(r.observer.client.Purge(background, simcluster.Bucket, "held/")),
 			"CheckDeletable":   reader.CheckDeletable(background, client.LegalHold{Bucket: simcluster.Bucket, Prefix: "study-1/"}),
 		})
-		if _, err := auditlog.FlushCluster(background, r.Main, r.Network.Attach(r.Main, "READER:2", "READER"), r.GetAddresses()); !errors.Is(err, auditlog.ErrNotAuditor) {
+		transport := r.Network.Attach(r.Main, "READER:2", "READER")
+		status.Collect(background, r.Main, transport, r.GetAddresses())
+		if _, err := auditlog.FlushCluster(background, r.Main, transport, r.GetAddresses()); !errors.Is(err, auditlog.ErrNotAuditor) {
 			r.Fatalf("FlushCluster returned %v, expected ErrNotAuditor", err)
 		}
 		for _, filter := range []auditlog.Filter{
@@ -115,6 +118,7 @@ func TestRefusedPurgeAndDeniedQueriesAreAudited(t *testing.T) {
 			{Slide: "held", Actions: []audit.Action{audit.ActionPurge}},
 			{Credential: "READER", Slide: "study-1", Actions: []audit.Action{audit.ActionDelete}},
 			{Credential: "READER", Actions: []audit.Action{audit.ActionRead}},
+			{Credential: "READER", Actions: []audit.Action{audit.ActionReadStatus}},
 		} {
 			filter.Outcomes = []audit.Outcome{audit.OutcomeDenied}
 			if count, _ := r.countAudited(filter); count == 0 {
