@@ -60,6 +60,8 @@ type Observation struct {
 	KeyLogSize   int
 	// FreeDelay is how long a free may wait.
 	FreeDelay time.Duration
+	// MapLag is for how long a version of the cluster map has been waiting. It makes no run due.
+	MapLag time.Duration
 }
 
 // Pacer trades the age of a shard's checkpoint against the overhead of small runs. The zero value is ready.
@@ -104,12 +106,15 @@ func (p *Pacer) Observe(o Observation) bool {
 // RecordRun charges a run that has been written.
 func (p *Pacer) RecordRun() { p.credit, p.recentBytes = max(p.credit-1, -maxDebt), 0 }
 
-// GetLag returns for how long an urgent change has been waiting.
-func (p *Pacer) GetLag() time.Duration {
-	if !p.isWaiting {
-		return 0
+// GetLag returns for how long an urgent change has been waiting, or the map if that is over QuietDelay.
+func (p *Pacer) GetLag() (lag time.Duration) {
+	if p.previous.MapLag > QuietDelay {
+		lag = p.previous.MapLag
 	}
-	return p.previous.Now - p.waitingSince
+	if p.isWaiting {
+		lag = max(lag, p.previous.Now-p.waitingSince)
+	}
+	return lag
 }
 
 // GetAllowance returns the bytes that the next run may store, so that seals and checkpoints together stay

@@ -19,7 +19,9 @@ const (
 	// ReserveHalf leaves a fortieth. Repair frees nothing, and a purge of a shared segment nothing at
 	// first, so either could take the slots that compaction needs to free any.
 	ReserveHalf
-	// ReserveAll is for compaction.
+	// ReserveMost leaves an eightieth. It is for compaction, whose frees wait for a checkpoint.
+	ReserveMost
+	// ReserveAll is for checkpoints.
 	ReserveAll
 	ReserveLevelCount
 )
@@ -30,6 +32,8 @@ func GetReserveLevel(cause device.Cause) ReserveLevel {
 	case device.CauseSeal:
 		return ReserveNone
 	case device.CauseCompaction, device.CausePressure:
+		return ReserveMost
+	case device.CauseCheckpoint:
 		return ReserveAll
 	default:
 		return ReserveHalf

@@ -15,7 +15,7 @@ const fillerLength = 7*device.BlockSize - HeaderSize
 func (n *testNode) fragmentDisks() {
 	const first = 1 << 20
 	var ids []ChunkID
-	for number := range n.fill(first, fillerLength, device.CauseCompaction) - first {
+	for number := range n.fill(first, fillerLength, device.CauseCheckpoint) - first {
 		if _, entry := n.store.findChunk(makeID(first + number)); entry.block/countStoredBlocks(fillerLength)%2 == 0 {
 			ids = append(ids, entry.getID())
 		}

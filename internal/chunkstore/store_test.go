@@ -59,9 +59,13 @@ func TestFullDiskKeepsReserveAndChangesSlotSize(t *testing.T) {
 		if count, percent := sealEnd-smallEnd, n.store.GetStatus().FillPercent; count != 95 || percent != 95 {
 			t.Fatalf("sealed %d chunks to %d%%, expected 95 and 95%%", count, percent)
 		}
+		compactionEnd := n.fill(sealEnd, fullLength, device.CauseCompaction)
+		if count := compactionEnd - sealEnd; count != 3 {
+			t.Fatalf("compaction wrote %d chunks, expected 3", count)
+		}
 		// A split slot has a further header, so the last chunk may lack a block.
-		if count := n.fill(sealEnd, fullLength, device.CauseCompaction) - sealEnd; count < 4 {
-			t.Fatalf("compaction wrote %d chunks, expected 4 or 5", count)
+		if count := n.fill(compactionEnd, fullLength, device.CauseCheckpoint) - sealEnd; count < 4 {
+			t.Fatalf("compaction and checkpoints wrote %d chunks, expected 4 or 5", count)
 		}
 	})
 }

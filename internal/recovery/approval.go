@@ -12,6 +12,10 @@ type planRequest struct {
 	// Addresses is nodes to search beside those of the map.
 	Addresses       []string             `json:"addresses,omitempty"`
 	AbandonedShards []clustermap.ShardID `json:"abandoned_shards,omitempty"`
+	// RefusedShards had a Problem in the approved plan. They may continue only from a copy, which an admitted node may have set aside.
+	RefusedShards []clustermap.ShardID `json:"refused_shards,omitempty"`
+	// AcceptsRedirect permits Plan.Redirect.
+	AcceptsRedirect bool `json:"accepts_redirect,omitempty"`
 }
 
 func (r planRequest) hasAddresses() bool { return len(r.Addresses) > 0 }
@@ -23,16 +27,17 @@ type executeRequest struct {
 	Fenced []clustermap.NodeID  `json:"fenced"`
 	// Sources has the groups that do not continue from a copy.
 	Sources map[clustermap.ShardID]sourceKind `json:"sources"`
-	// HasRefusedGroups means that groups stay without a quorum, so that the shards cannot be reconciled yet.
-	HasRefusedGroups bool `json:"has_refused_groups,omitempty"`
 	// WaitsForControl means that the command has just founded the control group.
 	WaitsForControl bool `json:"waits_for_control,omitempty"`
 }
 
-// approvePlan leaves out the groups with a Problem.
 func approvePlan(options planRequest, plan *Plan) executeRequest {
-	request := executeRequest{planRequest: options, Sources: map[clustermap.ShardID]sourceKind{}, HasRefusedGroups: slices.ContainsFunc(plan.Groups, hasProblem)}
-	for _, group := range slices.DeleteFunc(slices.Clone(plan.Groups), hasProblem) {
+	request := executeRequest{planRequest: options, Sources: map[clustermap.ShardID]sourceKind{}}
+	for _, group := range plan.Groups {
+		if hasProblem(group) {
+			request.RefusedShards = append(request.RefusedShards, group.Shard)
+			continue
+		}
 		request.Groups = append(request.Groups, group.Shard)
 		if kind := group.getSourceKind(); kind != sourceCopy {
 			request.Sources[group.Shard] = kind

@@ -149,13 +149,15 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 	if record.Parent != 0 {
 		search.source = CheckpointSource{Shard: record.Parent} // The parent still has all of its tiles.
 	}
-	isAbandoned := slices.Contains(s.abandoned, record.ID)
+	isAbandoned := slices.Contains(s.options.AbandonedShards, record.ID)
 	switch {
 	case !isSearched, !isAbandoned && (search.source.HasChunks || !s.clusterMap.HasLevel(clustermap.Level2)):
 		return fmt.Sprintf("no node that serves has its index, and it has no readable checkpoint; start one of the nodes %v with its SSD, "+
 			"or add --abandon-shard %d to discard all of its tiles", record.Nodes, record.ID)
 	case search.source.isEmpty() && len(search.unlisted) > maxUnlistedCount:
 		return fmt.Sprintf("no node that serves has its index or a readable checkpoint; start the nodes %v with their capacity disks", search.unlisted)
+	case slices.Contains(s.options.RefusedShards, record.ID):
+		return "the approved plan has no source for it; run the command again"
 	}
 	group.Checkpoint = &search.source
 	if parent, isParentLost := s.searches[record.Parent]; isParentLost {

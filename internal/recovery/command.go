@@ -62,7 +62,7 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 			return c.executePlan(ctx, coordinator, plan, request)
 		}
 	}
-	plan, coordinator, err := callAnyNode[*Plan](ctx, c, methodPlan, executionTimeout, options)
+	plan, coordinator, err := c.fetchPlan(ctx, options)
 	if err != nil {
 		return err
 	}
@@ -76,13 +76,22 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 	return c.executePlan(ctx, coordinator, plan, approvePlan(options, plan))
 }
 
+func (c *Command) fetchPlan(ctx context.Context, options planRequest) (plan *Plan, coordinator string, err error) {
+	first := options
+	first.AcceptsRedirect = true
+	if plan, coordinator, err = callAnyNode[*Plan](ctx, c, methodPlan, executionTimeout, first); err == nil && plan.Redirect != "" {
+		coordinator = plan.Redirect
+		plan, err = rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodPlan, executionTimeout, options)
+	}
+	return plan, coordinator, err
+}
+
 func (c *Command) executePlan(ctx context.Context, coordinator string, plan *Plan, request executeRequest) error {
 	if err := plan.checkControlGroup(); err != nil {
 		return err
 	}
 	done, err := rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodExecute, executionTimeout, request)
 	if err == nil {
-		done.Groups = append(done.Groups, slices.DeleteFunc(plan.Groups, func(group Group) bool { return !hasProblem(group) })...)
 		err = c.reportLosses(ctx, coordinator, done)
 	}
 	if err != nil {

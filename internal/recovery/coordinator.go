@@ -88,6 +88,9 @@ func Serve(config Config) {
 	rpc.HandleJSON(config.ClientServer, methodListUnreadable, s.handlePage)
 	handleAdmin(s, methodPlan, func(request planRequest) (*Plan, error) {
 		_, plan, err := s.planRecovery(request, selectAll)
+		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {
+			return &Plan{Redirect: brokenLink.witness.Address}, nil
+		}
 		return plan, err
 	})
 	handleAdmin(s, methodExecute, s.executeRecovery)
@@ -182,7 +185,7 @@ func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.S
 		if err != nil {
 			return nil, nil, err
 		}
-		answers.abandoned = options.AbandonedShards
+		answers.options = options
 		answers.searches, answers.searchedAddresses, answers.mapProblem = searched.searches, searched.searchedAddresses, searched.mapProblem
 		plan := answers.buildPlan(isSelected)
 		needed := surveyRequest{SetAsideShards: slices.DeleteFunc(plan.listShards(), isControl), ProbedAddresses: answers.listSilent()}
@@ -251,7 +254,7 @@ func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 	}
 	for _, isControlStep := range []bool{true, false} {
 		answers, plan, err := s.planRecovery(request.planRequest, func(id clustermap.ShardID) bool {
-			return isControl(id) == isControlStep && slices.Contains(request.Groups, id)
+			return isControl(id) == isControlStep && (slices.Contains(request.Groups, id) || slices.Contains(request.RefusedShards, id))
 		})
 		if err != nil {
 			return nil, err
@@ -277,7 +280,7 @@ func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 		}
 	}
 	done.Unreported = listUnreported(s.Agent.GetMap())
-	if request.HasRefusedGroups || slices.ContainsFunc(done.Groups, hasProblem) {
+	if slices.ContainsFunc(done.Groups, hasProblem) {
 		return done, nil
 	}
 	return done, s.reconcileShards(done.Unreported)

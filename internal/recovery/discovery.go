@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -48,16 +47,27 @@ func (s *survey) listSilent() (addresses []string) {
 	return addresses
 }
 
-// checkSilentNodes returns an error if any node reaches one that the coordinator does not. That one may be part of a quorum.
-func (s *survey) checkSilentNodes(coordinator clustermap.NodeID) (err error) {
+// brokenLinkError means that witness reaches the node at address, which may be part of a quorum, and the coordinator does not.
+type brokenLinkError struct {
+	address     string
+	witness     *clustermap.Node
+	coordinator clustermap.NodeID
+}
+
+func (e *brokenLinkError) Error() string {
+	return fmt.Sprintf("%s answers node %d, but not the survey of node %d, so its groups may have a quorum; "+
+		"repair that link, or stop that node", e.address, e.witness.ID, e.coordinator)
+}
+
+// checkSilentNodes returns a brokenLinkError or nil.
+func (s *survey) checkSilentNodes(coordinator clustermap.NodeID) error {
 	silent := s.listSilent()
 	for index, answer := range s.nodes {
 		for _, address := range answer.ReachedAddresses {
 			if slices.Contains(silent, address) {
-				err = cmp.Or(err, fmt.Errorf("%s answers node %d, but not the survey of node %d, so its groups may have a quorum; "+
-					"repair that link, stop that node, or pass another node's --address", address, index+1, coordinator))
+				return &brokenLinkError{address: address, witness: &s.clusterMap.Nodes[index], coordinator: coordinator}
 			}
 		}
 	}
-	return err
+	return nil
 }

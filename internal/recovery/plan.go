@@ -44,8 +44,7 @@ type survey struct {
 	searchedAddresses []string
 	// mapProblem is why clusterMap may not be the newest map, or empty.
 	mapProblem string
-	// abandoned is Command.AbandonedShards.
-	abandoned []clustermap.ShardID
+	options    planRequest
 }
 
 // Copy is a replica or a set-aside state on one node.
@@ -106,6 +105,8 @@ type Plan struct {
 	// Unreported is the groups whose last recovery has not been reported, because it was interrupted.
 	Unreported  []clustermap.Shard `json:"unreported"`
 	RaisesLevel bool               `json:"raises_level"`
+	// Redirect, unless empty, replaces the plan. It is the address of a node that reaches one which the coordinator does not.
+	Redirect string `json:"redirect,omitempty"`
 }
 
 func (s *survey) isServing(id clustermap.NodeID) bool {

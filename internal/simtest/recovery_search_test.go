@@ -87,7 +87,7 @@ func TestRecoveryWaitsForTheCheckpointThatAPausedMemberLacks(t *testing.T) {
 }
 
 // Shard 2 serves on three nodes, but the coordinator does not reach its leader.
-func TestRecoveryRefusesWhileAMemberAnswersOnlyOtherNodes(t *testing.T) {
+func TestRecoveryLeavesAShardWhoseLeaderAnswersOnlyOtherNodes(t *testing.T) {
 	runRecoveryScenario(t, simcluster.Options{NodeCount: 12, Settings: longRepairDelay}, func(s *recoveryScenario) {
 		members := s.chooseMembers(2, 5)
 		if slices.Contains(members, s.Machines[1]) {
@@ -102,9 +102,7 @@ func TestRecoveryRefusesWhileAMemberAnswersOnlyOtherNodes(t *testing.T) {
 		s.Network.Partition([]string{s.Machines[1].Address}, []string{leader.Address})
 		command := s.newCommand(&strings.Builder{})
 		command.Addresses = []string{s.Machines[1].Address}
-		if err := command.Recover(background, true); err == nil || !strings.Contains(err.Error(), leader.Address+" answers node") {
-			s.Fatalf("recover returned %v, expected an error that names %s", err, leader.Address)
-		}
+		s.Require(command.Recover(background, true))
 		if generationSum := sumGenerations(s.findNewestMap()); generationSum > 0 {
 			s.Fatalf("%d groups were recovered, expected none", generationSum)
 		}

@@ -1,7 +1,9 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"time"
 
@@ -20,12 +22,12 @@ import (
 const (
 	// checkpointRetryDelay is the pause after a failure.
 	checkpointRetryDelay = 2 * time.Second
-	// maxFreeWait is how long frees wait while checkpoints fail.
+	// maxFreeWait bounds the time until a run is due for a free.
 	maxFreeWait = 30 * time.Second
 	// freeDelayDivisor gives the share of the reclaim time for which a free may wait for the next run.
 	freeDelayDivisor = 16
 	// The map is compared with the checkpoint's after a change, and after mapCheckInterval for a new node secret.
-	// It is written at up to mapBytesPerSecond.
+	// It is written at up to mapBytesPerSecond, unless a credential is created or revoked.
 	mapCheckInterval  = 10 * time.Second
 	mapBytesPerSecond = 16 << 10
 )
@@ -50,11 +52,16 @@ type Checkpointer struct {
 	lastNumber uint64
 	// requiredBytes is the allowance that a run which has exceeded it waits for.
 	requiredBytes int64
-	// failingSince is the first of the consecutive failures, or 0.
-	failingSince time.Duration
+	// isAwaitedByParent is CheckpointRequest.isAwaited, until the next run.
+	isAwaitedByParent bool
 	// mapVersion is the last one known to be in the checkpoint. The next comparison is from mapCheckAt on.
 	mapVersion uint64
 	mapCheckAt time.Duration
+	// mapWriteTime is the size of the last run for the map at mapBytesPerSecond. mapCredentials is those at the start of the last run.
+	mapWriteTime   time.Duration
+	mapCredentials map[string]clustermap.Credential
+	// mapWaitingSince is when a version after mapVersion was first seen, or 0.
+	mapWaitingSince time.Duration
 	// isMapRequested means that another shard waits for the map.
 	isMapRequested bool
 }
@@ -68,8 +75,9 @@ type checkpointPlan struct {
 	// isOnlyForMap means a run without records, which is written only if the map has changed.
 	isOnlyForMap bool
 	cause        device.Cause
-	// allowance bounds the stored bytes.
+	// allowance bounds the stored bytes, unless a free waits for the run, which isAwaited means.
 	allowance int64
+	isAwaited bool
 }
 
 // scheduleCheckpoint starts a run if one is due. The caller holds the runner's lock.
@@ -87,6 +95,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
 	// The chunks of an earlier generation's checkpoints are kept until this one has its own.
 	isRecovered := clustermap.GetGeneration(c.term.Number) > 0 && !status.Manifest.IsOfGeneration(c.term.Number)
+	isMapDue := c.observeMap(clusterMap)
 	if !c.runner.canStart(jobCheckpoint) {
 		return
 	}
@@ -95,13 +104,14 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 		if isRecovered {
 			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
 		}
-		if plan.allowance >= c.requiredBytes {
+		plan.isAwaited = c.isAwaitedByParent || c.mayHaveCheckpoint() && c.isFreeWaiting(status)
+		if plan.allowance >= c.requiredBytes || plan.isAwaited {
 			c.startRun(plan, nil)
 			return
 		}
-		c.recordFailure(errOverAllowance)
+		c.recordFailure()
 	}
-	if !isRecovered && c.isMapDue(clusterMap) {
+	if !isRecovered && isMapDue {
 		c.startRun(checkpointPlan{previous: status.Manifest, isOnlyForMap: true, cause: device.CauseCheckpoint, allowance: math.MaxInt64}, nil)
 	}
 }
@@ -118,6 +128,9 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 		Now: c.term.Now(), Activity: status.Activity, TrafficBytes: 2*totals.LogicalWritten - totals.LiveBytes,
 		KeyLogSize: c.state.GetKeyLog().GetSize(), FreeDelay: min(clusterMap.Settings.ReclaimTime/freeDelayDivisor, maxFreeWait),
 	}
+	if c.mapWaitingSince != 0 {
+		observation.MapLag = observation.Now - c.mapWaitingSince
+	}
 	if status.Manifest != nil {
 		observation.CoveredIndex = status.Manifest.Index
 	}
@@ -127,14 +140,20 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 	return observation
 }
 
-// isMapDue is false until the cluster has had a bucket, so that an unused one writes nothing.
-func (c *Checkpointer) isMapDue(clusterMap *clustermap.Map) bool {
+// observeMap reports whether a comparison of the map with the checkpoint's is due. None is until the cluster
+// has had a bucket, so that an unused one writes nothing.
+func (c *Checkpointer) observeMap(clusterMap *clustermap.Map) bool {
 	isUsed := len(clusterMap.Buckets) > 0 || c.isMapRequested || c.state.GetCheckpointStatus().Manifest != nil
-	checkAt := c.mapCheckAt
-	if clusterMap.Version == c.mapVersion {
-		checkAt += mapCheckInterval
+	if c.term.ID != checkpoint.MapShard || !isUsed {
+		return false
 	}
-	return c.term.ID == checkpoint.MapShard && isUsed && c.term.Now() >= checkAt
+	now := c.term.Now()
+	if clusterMap.Version <= c.mapVersion {
+		return now >= c.mapCheckAt+c.mapWriteTime+mapCheckInterval
+	}
+	c.mapWaitingSince = cmp.Or(c.mapWaitingSince, now)
+	hasSameKeys := maps.EqualFunc(clusterMap.Credentials, c.mapCredentials, func(_, _ clustermap.Credential) bool { return true })
+	return now >= c.mapCheckAt+c.mapWriteTime || now >= c.mapCheckAt && !hasSameKeys
 }
 
 func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause) checkpointPlan {
@@ -171,8 +190,10 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 		c.isRequested, c.needsBase = false, false
 	}
 	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber}
+	credentials := c.term.Maps.GetMap().Credentials
 	c.runner.start(task{kind: jobCheckpoint, run: run.writeCheckpoint, finish: func(err error) {
 		if err == nil {
+			c.mapCredentials = credentials
 			c.recordSuccess(run)
 		} else {
 			c.isRequested, c.needsBase = c.isRequested || wasRequested, c.needsBase || neededBase || errors.Is(err, errUnreadableChain)
@@ -180,7 +201,7 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 				c.requiredBytes = run.getRequiredBytes()
 			}
 			if !plan.isOnlyForMap {
-				c.recordFailure(err)
+				c.recordFailure()
 			}
 			c.runner.postpone(jobCheckpoint, checkpointRetryDelay)
 		}
@@ -196,26 +217,45 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 
 func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 	c.mapVersion, c.mapCheckAt = run.export.Version, c.term.Now()+time.Second
+	c.mapWriteTime, c.mapWaitingSince = 0, 0
 	if run.manifest == nil {
 		return
 	}
 	if run.isOnlyForMap {
-		c.mapCheckAt += time.Duration(len(run.export.Encrypted)) * time.Second / mapBytesPerSecond
+		c.mapWriteTime = time.Duration(len(run.export.Encrypted)) * time.Second / mapBytesPerSecond
 		return
 	}
-	c.failingSince, c.requiredBytes = 0, 0
+	c.isAwaitedByParent, c.requiredBytes = false, 0
+	if run.storedBytes > run.allowance {
+		c.requiredBytes = run.storedBytes
+	}
 	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, run.manifest.Index)
 	c.pacer.RecordRun()
 }
 
-// recordFailure lets the frees go ahead if they would otherwise wait for long, or are what a run waits for.
-func (c *Checkpointer) recordFailure(err error) {
-	if c.failingSince == 0 {
-		c.failingSince = c.term.Now()
-	}
-	if errors.Is(err, chunkstore.ErrFull) || errors.Is(err, errOverAllowance) || c.term.Now()-c.failingSince >= maxFreeWait {
+// recordFailure lets the frees go ahead if no checkpoint can name their segments.
+func (c *Checkpointer) recordFailure() {
+	if !c.mayHaveCheckpoint() {
 		c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, c.state.GetCommittedIndex())
 	}
+}
+
+// mayHaveCheckpoint reports whether a recovery may restore the shard from its own checkpoint or that of an ancestor.
+func (c *Checkpointer) mayHaveCheckpoint() bool {
+	return c.state.GetCheckpointStatus().Manifest.HasRecords() || c.state.GetRangeState().Depth > 0 || clustermap.GetGeneration(c.term.Number) > 0
+}
+
+// isFreeWaiting reports whether a segment is kept only until the next run.
+func (c *Checkpointer) isFreeWaiting(status state.CheckpointStatus) bool {
+	return status.VacatedIndex > c.locks.checkpointedIndex && len(c.state.SelectSegments(func(candidate *state.Segment) bool {
+		return !candidate.IsReferenced() && candidate.VacatedIndex > c.locks.checkpointedIndex
+	})) > 0
+}
+
+// isCompactionPostponed reports whether the allowance lacks the run that the frees of a compaction would need. The
+// caller holds the runner's lock.
+func (c *Checkpointer) isCompactionPostponed() bool {
+	return c.requiredBytes > 0 && c.mayHaveCheckpoint() && c.planRun(c.state.GetCheckpointStatus(), device.CauseCheckpoint).allowance < c.requiredBytes
 }
 
 // requestBase replaces all parts, because one cannot be repaired or must be rewritten. The caller holds the runner's lock.

@@ -13,7 +13,6 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/stripe"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
@@ -105,29 +104,14 @@ func hasSameInfo(key tile.RoutingKey, a, b []byte) bool {
 	return key.IsCatalog() || bytes.Equal(skipLocation(a), skipLocation(b))
 }
 
-// replaceCheckpoint writes a base. If no stripe can be written, the shard is left without a checkpoint for now.
+// replaceCheckpoint writes a base, once no checkpoint is being written. After an error, the previous checkpoint stays.
 func (c *Checkpointer) replaceCheckpoint() error {
-	err := c.runExclusively(func(finish func(error)) {
-		c.needsBase = true
-		c.startRun(c.planRun(c.state.GetCheckpointStatus(), device.CausePurge), finish)
-	})
-	if !errors.Is(err, stripe.ErrTooFewNodes) && !errors.Is(err, chunkstore.ErrFull) {
-		return err
-	}
-	drop := &state.CheckpointOperation{Cause: device.CausePurge, Manifest: &checkpoint.Manifest{Term: c.term.Number}}
-	return c.runExclusively(func(finish func(error)) {
-		c.runner.start(task{kind: jobCheckpoint, run: func() error { return c.term.CommitWithRetry(drop, nil) }, finish: finish})
-	})
-}
-
-// runExclusively calls start once no checkpoint is being written, and returns the result of the task that it starts.
-func (c *Checkpointer) runExclusively(start func(finish func(error))) error {
 	isStarted, isFinished := false, false
 	var result error
 	err := c.runner.waitUntil(func() bool {
 		if !isStarted && c.runner.countRunning(jobCheckpoint) == 0 {
-			isStarted = true
-			start(func(err error) { isFinished, result = true, err })
+			isStarted, c.needsBase = true, true
+			c.startRun(c.planRun(c.state.GetCheckpointStatus(), device.CausePurge), func(err error) { isFinished, result = true, err })
 		}
 		return isFinished
 	})

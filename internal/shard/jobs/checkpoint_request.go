@@ -21,10 +21,15 @@ const (
 type CheckpointRequest struct {
 	// mapVersion, unless 0, asks only for a checkpoint of the map, of that version or later.
 	mapVersion uint64
+	// isAwaited means that a free or a purge in the sender waits for the checkpoint. An earlier release omits it.
+	isAwaited bool
 }
 
 // Decode reads what waitForCheckpoint wrote.
-func (r *CheckpointRequest) Decode(reader *wire.Reader) { r.mapVersion = reader.Uvarint() }
+func (r *CheckpointRequest) Decode(reader *wire.Reader) {
+	r.mapVersion = reader.Uvarint()
+	r.isAwaited = reader.Len() > 0 && reader.Bool()
+}
 
 type checkpointResponse struct {
 	exists bool
@@ -49,15 +54,16 @@ func (c *Checkpointer) RequireCheckpoint(request *CheckpointRequest) (codec.Enco
 	case manifest.HasRecords():
 		return &checkpointResponse{exists: true, keys: manifest.Keys}, nil
 	case c.runner.countRunning(jobCheckpoint) == 0:
-		c.isRequested = true
+		c.isRequested, c.isAwaitedByParent = true, c.isAwaitedByParent || request.isAwaited
 	}
 	return &checkpointResponse{}, nil
 }
 
 // waitForCheckpoint returns the range of another shard's checkpoint.
-func waitForCheckpoint(term *leadership.Term, shard clustermap.ShardID, mapVersion uint64) (tile.Range, error) {
+func waitForCheckpoint(term *leadership.Term, shard clustermap.ShardID, request CheckpointRequest) (tile.Range, error) {
+	body := wire.AppendBool(wire.AppendUvarint(nil, request.mapVersion), request.isAwaited)
 	for deadline := term.Now() + checkpointWaitTimeout; term.Now() < deadline; {
-		reader, err := term.Router.Call(context.Background(), shard, codec.MethodRequireCheckpoint, splitCallTimeout, wire.AppendUvarint(nil, mapVersion))
+		reader, err := term.Router.Call(context.Background(), shard, codec.MethodRequireCheckpoint, splitCallTimeout, body)
 		if err != nil {
 			return tile.Range{}, fmt.Errorf("ask shard %d for a checkpoint: %w", shard, err)
 		}

@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/admission"
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/sched"
@@ -22,6 +23,9 @@ import (
 
 // applyMargin covers the writes that are acknowledged at their commit, before they are applied.
 const applyMargin = time.Second
+
+// The widest geometry of a part while no stripe of tiles can be written.
+const narrowDataCount, narrowParityCount = 2, 2
 
 var (
 	errOverAllowance   = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
@@ -71,7 +75,7 @@ func (r *checkpointRun) writeCheckpoint() (err error) {
 			return nil
 		}
 	}
-	if r.limits, err = r.relocator.chooseStripeLimits(r.cause); err != nil {
+	if r.limits, err = r.choosePartLimits(r.cause); err != nil {
 		return err
 	}
 	if err := r.term.ReadConfirmed(func() error { return nil }); err != nil {
@@ -91,6 +95,23 @@ func (r *checkpointRun) writeCheckpoint() (err error) {
 		r.manifest = operation.Manifest
 	}
 	return err
+}
+
+// choosePartLimits gives parts fewer data chunks than a stripe of tiles may have if only three or four nodes take
+// chunks, so that a shard with a quorum can replace its checkpoint.
+func (e *environment) choosePartLimits(cause device.Cause) (stripeLimits, error) {
+	limits, err := e.relocator.chooseStripeLimits(cause)
+	if err == nil {
+		return limits, nil
+	}
+	nodes := slices.DeleteFunc(slices.Clone(e.term.Maps.GetMap().Nodes), func(node clustermap.Node) bool {
+		return node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= chunkstore.FullPercent
+	})
+	if len(nodes) <= narrowParityCount {
+		return limits, err
+	}
+	limits.geometry = segment.Geometry{DataCount: min(len(nodes)-narrowParityCount, narrowDataCount), ParityCount: narrowParityCount}
+	return limits, nil
 }
 
 func (r *checkpointRun) newWriter(encryptedMap []byte) *checkpoint.Writer {
@@ -192,7 +213,7 @@ func (r *checkpointRun) addRecords(snapshot kv.Reader, keys []string, writer *ch
 func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead bool) error {
 	geometry, storedBytes := checkpoint.ChooseGeometry(r.limits.geometry, r.limits.maxChunkSize, len(content))
 	r.storedBytes, r.hasReachedHead = r.storedBytes+int64(storedBytes), isHead
-	if r.storedBytes > r.allowance {
+	if r.storedBytes > r.allowance && !r.isAwaited {
 		return errOverAllowance
 	}
 	if err := r.term.Sleep(r.term.Governor.Reserve(admission.Checkpoint, int64(len(content)))); err != nil {
@@ -255,7 +276,7 @@ func (r *checkpointRun) waitForOtherShards() error {
 		return fmt.Errorf("map version %d does not have the shard's range yet", clusterMap.Version)
 	}
 	for start := keys.End; isNarrowed && start != "" && r.previous.Keys.Contains(start); {
-		covered, err := waitForCheckpoint(r.term, clusterMap.FindShard(start).ID, 0)
+		covered, err := waitForCheckpoint(r.term, clusterMap.FindShard(start).ID, CheckpointRequest{isAwaited: r.isAwaited || r.cause != device.CauseCheckpoint})
 		if err != nil {
 			return err
 		} else if !covered.Contains(start) {
@@ -266,6 +287,6 @@ func (r *checkpointRun) waitForOtherShards() error {
 	if r.term.ID == checkpoint.MapShard {
 		return nil
 	}
-	_, err := waitForCheckpoint(r.term, checkpoint.MapShard, clusterMap.Version)
+	_, err := waitForCheckpoint(r.term, checkpoint.MapShard, CheckpointRequest{mapVersion: clusterMap.Version})
 	return err
 }

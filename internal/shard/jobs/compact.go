@@ -27,7 +27,7 @@ type compactor struct {
 func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 	for c.runner.canStart(jobCompaction) {
 		isPaused := c.term.Governor.GetPause(admission.Compaction) > 0
-		if isPaused && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
+		if (isPaused || c.Checkpointer.isCompactionPostponed()) && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
 			return
 		}
 		victims, cause := c.chooseVictims(clusterMap)

@@ -130,7 +130,8 @@ func (j *Set) ListUnreadable(clusterMap *clustermap.Map, keys tile.Range) (page 
 	}
 	checksStaged := j.term.Replica.GetStatus().MinPayloadCopies == 0
 	// A split gives lost tiles to shards that were never recovered.
-	hasRecovery := slices.ContainsFunc(clusterMap.Shards, func(shard clustermap.Shard) bool { return shard.Recovery.Generation > 0 })
+	hasRecovery := clustermap.GetGeneration(j.term.Number) > 0 ||
+		slices.ContainsFunc(clusterMap.Shards, func(shard clustermap.Shard) bool { return shard.Recovery.Generation > 0 })
 	if len(broken) == 0 && !checksStaged && !hasRecovery {
 		return page, nil
 	}
