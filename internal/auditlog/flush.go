@@ -15,10 +15,15 @@ import (
 )
 
 const (
-	// methodFlush has no request and no response.
+	// methodFlush has a flushRequest and no response.
 	methodFlush  = 120 | rpc.Public
 	flushTimeout = 3 * time.Second
 )
+
+type flushRequest struct {
+	// Recipient, unless 0, is the only node that may confirm. Another may have taken its address.
+	Recipient clustermap.NodeID `json:"recipient,omitempty"`
+}
 
 // ErrNotAuditor is the error of FlushCluster for a credential that may not read the log.
 var ErrNotAuditor = errors.New("access denied: the audit log needs the verb audit or admin, without a bucket or prefix")
@@ -28,11 +33,14 @@ func (w *Writer) Serve(server rpc.Server) {
 	rpc.HandleJSONFrom(server, methodDiscard, w.discardBatch)
 	rpc.HandleJSON(server, methodFlushForPurge, w.serveFlushForPurge)
 	rpc.HandleJSONFrom(server, protocol.MethodLogPurge, w.logPurge)
-	rpc.HandleJSONFrom(server, methodFlush, func(sender rpc.Sender, _ struct{}) (struct{}, error) {
+	rpc.HandleJSONFrom(server, methodFlush, func(sender rpc.Sender, request flushRequest) (struct{}, error) {
 		credential := w.GetMap().Credentials[sender.AccessKey]
 		if sender.AccessKey != "" && !credential.MayReadAuditLog() {
 			w.Recorder.Add(&audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRead, Outcome: audit.OutcomeDenied, Bucket: tile.AuditBucket}, 1)
 			return struct{}{}, ErrNotAuditor
+		}
+		if request.Recipient != 0 && request.Recipient != w.NodeID {
+			return struct{}{}, fmt.Errorf("the request is for node %d, but this is node %d", request.Recipient, w.NodeID)
 		}
 		return struct{}{}, w.Flush(flushTimeout)
 	})
@@ -57,7 +65,7 @@ func FlushCluster(ctx context.Context, scheduler sched.Scheduler, transport rpc.
 	failures := make([]error, len(nodes))
 	sched.RunParallel(scheduler, len(nodes), func(index int) {
 		if nodes[index].State != clustermap.NodeRemoved {
-			_, failures[index] = rpc.CallJSON[struct{}](ctx, transport, nodes[index].Address, methodFlush, 2*flushTimeout, struct{}{})
+			_, failures[index] = rpc.CallJSON[struct{}](ctx, transport, nodes[index].Address, methodFlush, 2*flushTimeout, flushRequest{Recipient: nodes[index].ID})
 		}
 	})
 	for index, failure := range failures {

@@ -54,6 +54,19 @@ func (s *Scanner) CheckUnused() error {
 			return fmt.Errorf("capacity disk %s belongs to node %d of cluster %s; run `stripeseal recover` to restore that cluster, or erase the disk if its tiles are not needed",
 				config.Path, label.NodeID, label.ClusterID)
 		}
+		if err := s.useFile(index, checkNoChunks); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("capacity disk %s: %w", config.Path, err)
+		}
 	}
 	return nil
+}
+
+// checkNoChunks searches the start of a file without a label. A format also samples the rest.
+func checkNoChunks(file device.File) error {
+	label := Label{UnitSize: device.BlockSize, UnitCount: int(min(max(file.Size()-labelSize, 0)/device.BlockSize, maxUnitCount))}
+	_, hasChunks, err := findDiskID(file, label, blockRun{count: label.UnitCount}, minSampleWindowSize/device.BlockSize)
+	if hasChunks {
+		return errors.New("it holds chunks, but its label is damaged; erase the whole disk if its tiles are not needed")
+	}
+	return err
 }

@@ -148,7 +148,7 @@ func (r *replica) eraseOnOtherNodes(table *memberTable, body []byte) (pending []
 	header, isErased := replicaKey{shard: r.key.shard}.appendTo([]byte{formatVersion}), make([]bool, len(nodes))
 	sched.RunLimited(h.scheduler, len(nodes), eraseConcurrency, func(index int) {
 		if nodes[index].State == clustermap.NodeUp {
-			_, err := h.config.Transport.Call(context.Background(), nodes[index].Address, methodErase, callTimeouts[methodErase], header, body)
+			_, err := h.config.Transport.Call(context.Background(), nodes[index].Address, methodErase, callTimeouts[methodErase], header, body, wire.AppendUvarint(nil, nodes[index].ID))
 			isErased[index] = err == nil
 		}
 	})
@@ -192,6 +192,10 @@ func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) 
 	index, span := reader.Uvarint(), kv.Span{Start: slices.Clone(reader.Bytes()), End: slices.Clone(reader.Bytes())}
 	if reader.Err() != nil {
 		return nil, reader.Err()
+	}
+	// A request without a replica ID ends with its recipient, unless an earlier release has sent it.
+	if reader.Len() > 0 && readNodeID(reader) != h.config.NodeID {
+		return nil, errors.New("the erase request is for another node")
 	}
 	var done sched.Event
 	var err error

@@ -1,12 +1,30 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"stripeseal/internal/auditlog"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
+
+func TestAuditFlushIsNotConfirmedByAnotherNodeAtTheAddress(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{Configure: enableAudit}, func(r *trial) {
+		moved, stopped := r.Machines[5], r.Machines[6]
+		moved.Kill()
+		stopped.Kill()
+		moved.Address = stopped.Address
+		moved.Start()
+		r.Sleep(10 * time.Second)
+		if pending, err := auditlog.FlushCluster(background, r.Main, r.Admin, r.GetAddresses()); !slices.Equal(pending, []clustermap.NodeID{7}) {
+			r.Fatalf("the pending nodes are %v with error %v, expected node 7", pending, err)
+		}
+	})
+}
 
 // Three nodes listen at the addresses of three others, which are stopped but still up in the map.
 func TestSealDoesNotCountChunksOnAnotherNodeAtTheAddress(t *testing.T) {
