@@ -62,7 +62,7 @@ func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isPart
 	}
 	var counts protocol.PurgeCounts
 	for attempt := 1; ; attempt++ {
-		result, err := c.purgeOnce(ctx, bucket, prefix)
+		result, err := c.purgeOnce(ctx, bucket, prefix, isPartial)
 		counts.Add(result.Receipt.PurgeCounts)
 		result.Receipt.PurgeCounts = counts
 		if err != nil || len(result.PendingNodes) == 0 || attempt == purgeAttemptCount {
@@ -103,8 +103,8 @@ func (c *Client) abortPurgedUploads(ctx context.Context, bucket, prefix string, 
 	})
 }
 
-func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
-	request := protocol.PurgeRequest{ID: router.NewRequestID(c.scheduler), Bucket: bucket, Prefix: prefix}
+func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
+	request := protocol.PurgeRequest{ID: router.NewRequestID(c.scheduler), Bucket: bucket, Prefix: prefix, IsWholeName: !isPartial}
 	var result PurgeResult
 	var running []clustermap.ShardID
 	isStarted := map[clustermap.ShardID]bool{}

@@ -66,19 +66,20 @@ func (w *Writer) FlushForPurge(id protocol.RequestID) (pending []clustermap.Node
 
 // redaction is the state of one Redact.
 type redaction struct {
-	client         *client.Client
-	bucket, prefix string
-	isDeadByName   map[string]bool
+	client       *client.Client
+	request      *protocol.PurgeRequest
+	holds        *clustermap.LegalHolds
+	isDeadByName map[string]bool
 }
 
-// Redact removes the names in bucket that extend prefix, and have no live tile, from the batches in keys.
-func (w *Writer) Redact(keys tile.Range, bucket, prefix string) error {
+// Redact removes the names that request selects, and that have no live tile and no hold, from the batches in keys.
+func (w *Writer) Redact(keys tile.Range, request *protocol.PurgeRequest) error {
 	ctx := context.Background()
 	days, err := listDays(ctx, w.Client)
 	if err != nil {
 		return err
 	}
-	current := &redaction{client: w.Client, bucket: bucket, prefix: prefix, isDeadByName: map[string]bool{}}
+	current := &redaction{client: w.Client, request: request, holds: w.GetMap().LegalHolds, isDeadByName: map[string]bool{}}
 	for _, day := range days {
 		if start := tile.NewRoutingKey(tile.AuditBucket, day); tile.GetPrefixEnd(start) <= keys.Start || keys.End != "" && keys.End <= start {
 			continue
@@ -100,7 +101,7 @@ func (r *redaction) rewriteBatches(batches []client.Result) error {
 		var data []byte
 		err := batch.Err
 		if err == nil {
-			data, err = audit.RedactBatch(batch.Data, r.bucket, r.prefix, r.isDead)
+			data, err = audit.RedactBatch(batch.Data, r.request.Bucket, r.request.Prefix, r.isErasable)
 		}
 		if err != nil {
 			return fmt.Errorf("redact the batch %s: %w", batch.Info.Key, err)
@@ -117,12 +118,19 @@ func (r *redaction) rewriteBatches(batches []client.Result) error {
 	return nil
 }
 
+func (r *redaction) isErasable(name string) (bool, error) {
+	if r.request.IsWholeName && !tile.Scope(r.request.Prefix).Contains(name) || r.holds.FindOverlap(r.request.Bucket, name) != nil {
+		return false, nil
+	}
+	return r.isDead(name)
+}
+
 // isDead reports whether no key starts with name.
 func (r *redaction) isDead(name string) (bool, error) {
 	if isDead, isChecked := r.isDeadByName[name]; isChecked {
 		return isDead, nil
 	}
-	page, err := r.client.List(context.Background(), r.bucket, client.ListOptions{Prefix: name, Limit: 1})
+	page, err := r.client.List(context.Background(), r.request.Bucket, client.ListOptions{Prefix: name, Limit: 1})
 	if err != nil {
 		return false, err
 	}

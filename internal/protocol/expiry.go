@@ -64,17 +64,24 @@ type PurgeRequest struct {
 	ID     RequestID
 	Bucket string
 	Prefix string
+	// IsWholeName limits the redaction of the audit log to the names that Prefix selects as a tile.Scope.
+	IsWholeName bool
 }
 
 // Encode returns the request's slices.
 func (r *PurgeRequest) Encode() [][]byte {
-	return [][]byte{wire.AppendBytes(wire.AppendBytes(append([]byte(nil), r.ID[:]...), r.Bucket), r.Prefix)}
+	buffer := wire.AppendBytes(wire.AppendBytes(append([]byte(nil), r.ID[:]...), r.Bucket), r.Prefix)
+	if r.IsWholeName {
+		buffer = wire.AppendBool(buffer, true)
+	}
+	return [][]byte{buffer}
 }
 
 // Decode reads what Encode wrote.
 func (r *PurgeRequest) Decode(reader *wire.Reader) {
 	copy(r.ID[:], reader.Raw(len(r.ID)))
 	r.Bucket, r.Prefix = reader.Text(), reader.Text()
+	r.IsWholeName = reader.Len() > 0 && reader.Bool()
 }
 
 // PurgeResponse is the progress of a purge in one shard. It is complete if IsRunning is false

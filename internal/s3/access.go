@@ -166,6 +166,8 @@ func isHeaderParameter(name string) bool {
 // check the further keys that they access.
 func (r *request) authorize() error {
 	switch {
+	case r.authorization.IsVersion2() && r.key == "" && r.Query.Get("prefix") != "":
+		return newError(http.StatusForbidden, "AccessDenied", "Signature Version 2 does not cover prefix, so the URL would not be limited to it; presign with Version 4")
 	case r.operation.subresource == extractParameter:
 		// r.key is a prefix, which the names of the members may extend into the scope or out of it.
 		if !strings.HasPrefix(r.key, r.scope.Prefix) && !strings.HasPrefix(r.scope.Prefix, r.key) {

@@ -122,6 +122,7 @@ func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 			"token":     gateway.formatHead("", method, target+"&"+token, length),
 			"none":      gateway.formatHead("", method, target, length),
 		}
+		isRefused := map[string]bool{"none": true, "token": !rule.permitsToken, "version 2": rule.unsigned != ""}
 		for verbs := range strings.FieldsSeq("read list write create delete admin monitor audit read+list") {
 			hasVerb := slices.ContainsFunc(strings.Fields(rule.verbs), func(required string) bool { return strings.Contains(verbs, required) })
 			for scopeIndex, credential := range matrixScopes {
@@ -133,7 +134,7 @@ func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 					store.setCredential(accessKey, &credential)
 					response := gateway.sendText(head + rule.body)
 					isDenied := strings.HasPrefix(response.outcome, "403") || strings.Contains(response.body, "AccessDenied")
-					isPermitted := hasVerb && scopeIndex <= rule.narrowestScope && signature != "none" && (signature != "token" || rule.permitsToken)
+					isPermitted := hasVerb && scopeIndex <= rule.narrowestScope && !isRefused[signature]
 					if isDenied == isPermitted || strings.HasPrefix(response.outcome, "5") {
 						t.Errorf("%s with the signature %q of %+v = %s, expected permitted = %v", rule.line, signature, credential, response.outcome, isPermitted)
 					}

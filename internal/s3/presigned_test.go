@@ -61,3 +61,12 @@ func TestPresignedPutVerifiesContentSHA256(t *testing.T) {
 	gateway.checkRequest("404 NoSuchKey", adminKey, "GET", path, "")
 	gateway.checkRequest("200", "", "PUT", target, "expected", http.CanonicalHeaderKey(name)+": "+digest)
 }
+
+func TestVersion2URLListsOnlyWholeBucket(t *testing.T) {
+	gateway := startGateway(t, Config{})
+	// boto3 signs the path of a bucket with a final slash, and sends it without.
+	target := "/tiles?" + presignVersion2(adminKey, "GET", "/tiles/")
+	gateway.checkRequest("200", "", "GET", target, "")
+	gateway.checkRequest("403 AccessDenied", "", "GET", target+"&prefix=study-1/", "")
+	gateway.checkRequest("403 SignatureDoesNotMatch", "", "GET", "/tiles/k?"+presignVersion2(adminKey, "GET", "/tiles/k/"), "")
+}

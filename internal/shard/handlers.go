@@ -204,6 +204,9 @@ func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Enc
 	if err := l.term.ReadConfirmed(func() error { return nil }); err != nil {
 		return nil, err
 	}
+	if credential := sender.clusterMap.Credentials[sender.accessKey]; !tile.Scope(credential.Prefix).ContainsPrefix(request.Prefix) {
+		request.IsWholeName = true
+	}
 	return l.jobs.Purger.PollPurge(sender.clusterMap, request, l.service.AuditLog)
 }
 

@@ -15,7 +15,7 @@ type Verifier struct {
 // Verify checks that authorization signs request, its host and all its x-amz headers.
 func (v *Verifier) Verify(request *Request, authorization *Authorization, secretKey string) error {
 	if authorization.isVersion2 {
-		return checkSignature(signVersion2(request, secretKey), authorization.signature)
+		return verifyVersion2(request, authorization.signature, secretKey)
 	}
 	for _, header := range request.Headers {
 		// The canonical request covers the payload hash on a line of its own.

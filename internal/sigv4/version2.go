@@ -33,7 +33,19 @@ func parseVersion2(query Fields, now time.Time) (Authorization, error) {
 	return result, nil
 }
 
-func signVersion2(request *Request, secretKey string) []byte {
+// verifyVersion2 also accepts the signature of a bucket's path with a final slash, which boto3 adds.
+func verifyVersion2(request *Request, signature, secretKey string) error {
+	err := checkSignature(signVersion2(request, request.Path, secretKey), signature)
+	if err != nil && request.HostBucket == "" && strings.Count(request.Path, "/") == 1 {
+		return checkSignature(signVersion2(request, request.Path+"/", secretKey), signature)
+	}
+	return err
+}
+
+// IsVersion2 reports whether the signature covers no query parameters but the subresources.
+func (a *Authorization) IsVersion2() bool { return a.isVersion2 }
+
+func signVersion2(request *Request, path, secretKey string) []byte {
 	text := appendStrings(nil, request.Method, "\n", request.Headers.Get("content-md5"), "\n",
 		request.Headers.Get("content-type"), "\n", request.Query.Get("Expires"), "\n")
 
@@ -53,7 +65,7 @@ func signVersion2(request *Request, secretKey string) []byte {
 	if request.HostBucket != "" {
 		text = appendStrings(text, "/", request.HostBucket)
 	}
-	text = AppendEscapedPath(text, request.Path)
+	text = AppendEscapedPath(text, path)
 	separator := "?"
 	names := slices.Concat(version2Subresources, request.Subresources)
 	slices.Sort(names)

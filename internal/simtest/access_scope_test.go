@@ -160,3 +160,21 @@ func TestUnknownOutcomeRecordsOnlyExistingAccessKey(t *testing.T) {
 		}))
 	})
 }
+
+func TestPurgeOfNameKeepsLongerNamesInAuditLog(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 2, Configure: enableAudit}, func(r *trial) {
+		r.putAuditedSlide("study-1/a", 1)
+		r.putAuditedSlide("study-10/b", 1)
+		r.Require(getError(r.observer.client.DeletePrefix(background, simcluster.Bucket, "study-1", time.Time{})))
+		r.Require(getError(r.observer.client.PurgeName(background, simcluster.Bucket, "study-1")))
+		isPurged := map[string]bool{}
+		r.Require(auditlog.Query(background, r.observer.client, auditlog.Filter{Actions: []audit.Action{audit.ActionWrite}}, func(record *audit.Record) error {
+			isPurged[record.Slide] = record.IsPurged()
+			return nil
+		}))
+		if expected := "map[study-1:true study-10/b_files/:false]"; fmt.Sprint(isPurged) != expected {
+			r.Fatalf("the written slides are %v, expected %s", isPurged, expected)
+		}
+	})
+}

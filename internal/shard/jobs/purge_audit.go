@@ -9,7 +9,7 @@ import (
 // AuditLog is the part of *auditlog.Writer that a purge uses.
 type AuditLog interface {
 	FlushForPurge(id protocol.RequestID) (pending []clustermap.NodeID)
-	Redact(keys tile.Range, bucket, prefix string) error
+	Redact(keys tile.Range, request *protocol.PurgeRequest) error
 }
 
 // redactAuditLog removes the purged names from this shard's part of the log, and returns the nodes that may
@@ -25,7 +25,7 @@ func (p *Purger) redactAuditLog(auditLog AuditLog, request *protocol.PurgeReques
 	if hasNoBatch {
 		return pending
 	}
-	if err := auditLog.Redact(p.state.GetRange(), request.Bucket, request.Prefix); err != nil {
+	if err := auditLog.Redact(p.state.GetRange(), request); err != nil {
 		p.term.Logger.Warn("a purge cannot remove names from the audit log", "shard", p.term.ID, "error", err)
 		return append(pending, p.term.Replica.GetStatus().Voters...)
 	}
