@@ -76,6 +76,7 @@ func (d *MemoryDisk) Attach(scheduler sched.Scheduler) Disk {
 func (d *MemoryDisk) AttachObserved(scheduler sched.Scheduler, observe func(Operation)) Disk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.busyUntil = 0 // It is a time of the previous scheduler.
 	backend := &memoryBackend{disk: d, scheduler: scheduler, observe: observe, crashCount: d.crashCount}
 	return &meteredDisk{meter: d.meter, scheduler: scheduler, backend: backend}
 }

@@ -10,11 +10,6 @@ const (
 	// MaxFreshSignatureAge is the greatest Timing.SignatureAge of a request that has not waited, and
 	// whose signer's clock is right. X-Amz-Date is rounded down to a second.
 	MaxFreshSignatureAge = 1100 * time.Millisecond
-	// A Timing.SignatureAge above maxDelayedSignatureAge is attributed to the signer's clock.
-	maxDelayedSignatureAge = time.Minute
-	// ResignInterval is the least time between a write with an old signature and its StatusDelayed at
-	// the caller. The retry then has a later X-Amz-Date, which shows a slow clock for what it is.
-	ResignInterval = time.Second
 
 	timingVersion = 1
 )
@@ -31,13 +26,13 @@ type Timing struct {
 	// clock of the leader of the fence's term. IsLate means that the fence may be from after Deadline.
 	StartedAt, Deadline time.Duration
 	IsLate              bool
-	// CallID is equal in the writes of one call that must keep their order, or 0.
-	CallID uint32
+	// CallID is equal only in the writes of one call, which sends those of a key one after the other. It may be 0.
+	CallID uint64
 }
 
 // HasOldSignature reports whether the request may have waited before it reached the gateway.
 func (t Timing) HasOldSignature() bool {
-	return t.SignatureAge > MaxFreshSignatureAge && t.SignatureAge <= maxDelayedSignatureAge
+	return t.SignatureAge > MaxFreshSignatureAge
 }
 
 // MayBeAbandoned reports whether the write's fence is no evidence that its caller was waiting.
@@ -47,7 +42,7 @@ func (t Timing) MayBeAbandoned() bool { return t.IsLate || t.HasOldSignature() }
 func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
-	return wire.AppendUvarint(buffer, uint64(t.CallID))
+	return wire.AppendUvarint(buffer, t.CallID)
 }
 
 // readTiming reads what Timing.Append wrote. It returns the zero value at the end of the request.
@@ -60,6 +55,6 @@ func readTiming(reader *wire.Reader) Timing {
 	}
 	return Timing{
 		Age: time.Duration(reader.Uvarint()), SignatureAge: time.Duration(reader.Uvarint()),
-		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(), CallID: uint32(reader.Uvarint()),
+		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(), CallID: reader.Uvarint(),
 	}
 }

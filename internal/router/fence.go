@@ -13,12 +13,6 @@ const (
 	fenceSampleInterval = 500 * time.Millisecond
 	// A shard that does not answer PrefetchFence within prefetchTimeout is left to its write.
 	prefetchTimeout = 250 * time.Millisecond
-	// ClockDriftDivisor bounds the rates of two monotonic clocks: they differ by at most one part in it.
-	ClockDriftDivisor = 1000
-	maxClockAge       = 10 * time.Second
-	// The round trip of a reading makes a late write's deadline earlier. Above maxClockError, it takes up to maxClockReadCount.
-	maxClockError     = 20 * time.Millisecond
-	maxClockReadCount = 3
 )
 
 // Caller is the remote process on whose behalf a gateway writes. Its times are those of the
@@ -43,29 +37,7 @@ type CallerTiming struct {
 	// SignatureAge is protocol.Timing.SignatureAge.
 	SignatureAge time.Duration
 	// CallID is protocol.Timing.CallID.
-	CallID uint32
-}
-
-// leaderClock is a reading of the monotonic clock of a term's leader, taken between requestedAt and receivedAt.
-type leaderClock struct {
-	term                             uint64
-	reading, requestedAt, receivedAt time.Duration
-}
-
-// convertTime returns the bounds of a local time on the leader's clock.
-func (c leaderClock) convertTime(local time.Duration) (earliest, latest time.Duration) {
-	drift := (local - c.receivedAt).Abs() / ClockDriftDivisor
-	return c.reading + local - c.receivedAt - drift, c.reading + local - c.requestedAt + drift
-}
-
-func (c leaderClock) isOld(now time.Duration) bool { return now-c.receivedAt > maxClockAge }
-
-// update keeps the recent reading with the shortest round trip.
-func (c *leaderClock) update(other leaderClock) {
-	isBetter := c.isOld(other.receivedAt) || other.receivedAt-other.requestedAt <= c.receivedAt-c.requestedAt
-	if other.term > c.term || other.term == c.term && isBetter {
-		*c = other
-	}
+	CallID uint64
 }
 
 type callerKey struct{}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"stripeseal/internal/admission"
@@ -27,6 +28,10 @@ const (
 	resendFenceCount = 3
 	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
 	resendTimePerByte = 10 * time.Nanosecond
+	// The refusal of a signature of up to maxResignDelay is delayed until its signer's clock, if that is slow, has
+	// passed the conflicting change. The retry then succeeds. resignMargin is the resolution of X-Amz-Date.
+	maxResignDelay = 10 * time.Second
+	resignMargin   = time.Second
 )
 
 // ErrUnknownOutcome means that a write may have been applied, or may still be. Its fence keeps it
@@ -62,10 +67,13 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state := writeState{request: r.newRequest(ctx, write.Shard, write.Timeout), write: write, id: NewRequestID(r.scheduler)}
 	state.calledAt = state.startedAt
 	state.caller, _ = ctx.Value(callerKey{}).(Caller)
+	if state.caller != nil {
+		state.calledAt = state.caller.GetTiming().StartedAt
+	}
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
-	if isRefusal && refusal.Status == protocol.StatusDelayed && state.timing.HasOldSignature() {
-		sched.Sleep(r.scheduler, protocol.ResignInterval)
+	if isRefusal && refusal.Status == protocol.StatusDelayed && state.timing.HasOldSignature() && state.timing.SignatureAge <= maxResignDelay {
+		r.scheduler.NewSignal().Wait(ctx, state.timing.SignatureAge+resignMargin)
 	}
 	return reader, err
 }
@@ -106,9 +114,6 @@ type writeState struct {
 	calledAt time.Duration
 	// timing is sent with fence.
 	timing protocol.Timing
-	// clockTerm is the term of the leader whose clock this write has last read.
-	clockTerm      uint64
-	clockReadCount int
 	// minFence is the fence that the last refusal gave.
 	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
@@ -128,9 +133,11 @@ func (w *writeState) run() (*wire.Reader, error) {
 		needsFence := !w.isAmbiguous && (latest.Fence == (protocol.Fence{}) || (now-latest.requestedAt > maxFenceAge && !hasJustFetched))
 		isFresh := isLeader && now-latest.receivedAt < maxLargeWriteFenceAge
 		if needsFence || (w.write.Size >= largeWriteSize && !isFresh && !hasJustFetched) {
-			if hasJustFetched, err = w.fetchFence(node); err != nil {
+			clock, err := w.fetchFence(node)
+			if err != nil {
 				return nil, err
 			}
+			hasJustFetched = clock.term != 0
 			continue
 		}
 		hasJustFetched = false
@@ -143,25 +150,18 @@ func (w *writeState) run() (*wire.Reader, error) {
 			if err != nil {
 				return nil, err
 			}
-			// A late write is judged by the leader's clock, so it takes a reading of its own.
-			isLate, clock := w.caller != nil && waitingAt <= chosen.receivedAt, w.getLeaderClock()
-			isImprecise := isLate && clock.receivedAt-clock.requestedAt > maxClockError && w.clockReadCount < maxClockReadCount
-			if w.hasTiming() && (clock.term < chosen.Term || isImprecise || (isLate || clock.isOld(now)) && w.clockTerm < chosen.Term) {
-				if hasJustFetched, err = w.fetchFence(node); err != nil {
-					return nil, err
-				}
-				if hasJustFetched && w.clockTerm < chosen.Term {
-					w.increaseBackoff()
-				}
+			if isTimed, err := w.setTiming(node, chosen, waitingAt); err != nil {
+				return nil, err
+			} else if !isTimed {
 				continue
 			}
 			w.fence, w.rejectionCount = chosen, 0
 			w.fenceCount++
-			body = w.encodeBody(clock, waitingAt)
+			body = prependShardID(w.shardID, w.write.Encode(w.id, w.fence.Fence))
 		}
 		sentAt := w.router.scheduler.Now()
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
-		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, body)
+		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, w.appendTiming(body))
 		if result.IsFinalRefusal(w.fence.Fence) {
 			w.isAmbiguous, w.minFence = false, result.Fence
 		}
@@ -204,16 +204,10 @@ func (w *writeState) getCachedFences(node clustermap.NodeID) (fences fenceCache,
 	return w.shard.fences, (w.shard.leader == node || w.shard.relay == node) && w.shard.isLeaderConfirmed
 }
 
-// hasTiming reports whether the request ends with a protocol.Timing. That of a local caller lets the
-// leader order another caller's late write before this one.
+// hasTiming reports whether the request ends with a protocol.Timing. That of a local caller lets
+// another caller's late write follow this one.
 func (w *writeState) hasTiming() bool {
 	return w.write.Method == protocol.MethodWrite || w.write.Method == protocol.MethodWriteDirect
-}
-
-func (w *writeState) getLeaderClock() leaderClock {
-	w.router.mutex.Lock()
-	defer w.router.mutex.Unlock()
-	return w.shard.clock
 }
 
 func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
@@ -246,48 +240,58 @@ func (w *writeState) confirmCaller(since time.Duration) (waitingAt time.Duration
 	return min(openAt, deadline), w.ctx.Err()
 }
 
-// encodeBody returns the request for the current fence.
-func (w *writeState) encodeBody(clock leaderClock, waitingAt time.Duration) [][]byte {
-	body := prependShardID(w.shardID, w.write.Encode(w.id, w.fence.Fence))
+// setTiming prepares the timing for fence. It returns false if node does not lead in the fence's term.
+func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waitingAt time.Duration) (bool, error) {
+	if !w.hasTiming() {
+		return true, nil
+	}
+	var timing protocol.Timing
+	if w.caller != nil {
+		known := w.caller.GetTiming()
+		timing = protocol.Timing{SignatureAge: known.SignatureAge, CallID: known.CallID, IsLate: waitingAt <= fence.receivedAt}
+	}
+	clock, err := w.readLeaderClock(node, fence.Term, timing.MayBeAbandoned())
+	if err != nil || clock.term != fence.Term {
+		if clock.term != 0 {
+			w.increaseBackoff()
+		}
+		return false, err
+	}
+	_, timing.StartedAt = clock.convertTime(w.calledAt)
+	timing.Deadline, _ = clock.convertTime(waitingAt)
+	w.timing = timing
+	return true, nil
+}
+
+// appendTiming returns the request of the next attempt. An earlier attempt may still be sending body.
+func (w *writeState) appendTiming(body [][]byte) [][]byte {
 	if !w.hasTiming() {
 		return body
 	}
-	timing := CallerTiming{StartedAt: w.calledAt}
-	if w.caller != nil {
-		timing = w.caller.GetTiming()
-	}
-	w.timing = protocol.Timing{
-		Age: w.router.scheduler.Now() - timing.StartedAt, SignatureAge: timing.SignatureAge, CallID: timing.CallID,
-		IsLate: w.caller != nil && waitingAt <= w.fence.receivedAt,
-	}
-	_, w.timing.StartedAt = clock.convertTime(timing.StartedAt)
-	w.timing.Deadline, _ = clock.convertTime(waitingAt)
-	return append(body, w.timing.Append(make([]byte, 0, 48)))
+	w.timing.Age = w.router.scheduler.Now() - w.calledAt
+	return append(slices.Clip(body), w.timing.Append(make([]byte, 0, 56)))
 }
 
-// fetchFence sends an empty write, and reports whether node answered it as the leader.
-func (w *writeState) fetchFence(node *clustermap.Node) (bool, error) {
+// fetchFence sends an empty write. The term of the result is 0, unless node has answered as the leader.
+func (w *writeState) fetchFence(node *clustermap.Node) (leaderClock, error) {
 	requestedAt := w.router.scheduler.Now()
 	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, encodeFenceRequest(w.write.Bucket)))
 	switch {
-	case err != nil:
-		return false, err
-	case isRetryable(result.Status):
-		return false, nil
+	case err != nil, isRetryable(result.Status):
+		return leaderClock{}, err
 	case result.Status != protocol.StatusOK && !isFenceRejection(result.Status):
-		return false, result.getError()
+		return leaderClock{}, result.getError()
 	case result.Fence == (protocol.Fence{}):
 		w.increaseBackoff()
-		return false, nil
+		return leaderClock{}, nil
 	default:
 		var response protocol.WriteResponse
 		response.Decode(result.reader)
-		w.clockTerm = result.Fence.Term
-		w.clockReadCount++
+		clock := leaderClock{result.Fence.Term, time.Duration(response.ModifiedAt), requestedAt, w.router.scheduler.Now()}
 		w.router.mutex.Lock()
 		defer w.router.mutex.Unlock()
-		w.shard.clock.update(leaderClock{w.clockTerm, time.Duration(response.ModifiedAt), requestedAt, w.router.scheduler.Now()})
-		return true, nil
+		w.shard.clock.update(clock)
+		return clock, nil
 	}
 }
 

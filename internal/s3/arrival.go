@@ -67,5 +67,5 @@ func (c *callerStream) GetTiming() router.CallerTiming {
 	// lastReadAt is loaded first, so that the latest pause is not older than it.
 	lastReadAt := time.Duration(c.socket.lastReadAt.Load())
 	deadline := c.arrival.getDeadline(lastReadAt, processPauses.getLatestPause(sched.Real{}.Now()))
-	return router.CallerTiming{StartedAt: c.arrival.readAt, Deadline: deadline, SignatureAge: c.arrival.signatureAge, CallID: uint32(c.arrival.readAt) | 1}
+	return router.CallerTiming{StartedAt: c.arrival.readAt, Deadline: deadline, SignatureAge: c.arrival.signatureAge, CallID: uint64(c.arrival.readAt) | 1}
 }

@@ -18,8 +18,8 @@ import (
 	"stripeseal/internal/wire"
 )
 
-// A leader's ChangeLog may be too short for a late write, because the replica has just restarted or
-// the shard has just split. And only the replica that accepted a change knows when its caller waited.
+// A leader's ChangeLog may be too short for a delayed write, because the replica has just restarted or
+// the shard has just split. And only the replica that accepted a change knows when its call began.
 // The leader then asks the other replicas, and those of the parent. Any one answer is enough.
 
 const (
@@ -38,11 +38,17 @@ type historyQuery struct {
 	// The replica must have applied position, and have handed off the range from childStart, unless that is empty.
 	position   replication.LogPosition
 	childStart tile.RoutingKey
+	// isAbsent is sequencer.HistoryQuery.IsAbsent. Version 2 neither sends nor reads it.
+	isAbsent []bool
 }
 
 func (q *historyQuery) encode() []byte {
 	buffer := wire.AppendUvarint(codec.AppendRoutingKeys(wire.AppendUvarint(nil, q.shard), q.keys), uint64(q.minAge))
-	return wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(buffer, q.position.Term), q.position.Index), q.childStart)
+	buffer = wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(buffer, q.position.Term), q.position.Index), q.childStart)
+	for _, isAbsent := range q.isAbsent {
+		buffer = wire.AppendBool(buffer, isAbsent)
+	}
+	return buffer
 }
 
 // Decode reads what encode wrote.
@@ -50,6 +56,11 @@ func (q *historyQuery) Decode(reader *wire.Reader) {
 	q.shard, q.keys, q.minAge = clustermap.ShardID(reader.Uvarint()), codec.ReadRoutingKeys(reader), time.Duration(reader.Uvarint())
 	q.position = replication.LogPosition{Term: reader.Uvarint(), Index: reader.Uvarint()}
 	q.childStart = tile.RoutingKey(reader.Text())
+	if reader.Len() > 0 {
+		for range q.keys {
+			q.isAbsent = append(q.isAbsent, reader.Bool())
+		}
+	}
 	if len(q.keys) == 0 {
 		reader.Fail()
 	}
@@ -81,55 +92,47 @@ func (s *Service) serveHistory(incoming rpc.Request) ([][]byte, error) {
 		}
 	}
 	since := s.Scheduler.Now() - query.minAge - queryDelayMargin
-	history := hosted.changeLog.Describe(query.keys, since)
-	known := history.Keys
+	history := hosted.changeLog.Describe(sequencer.HistoryQuery{Keys: query.keys, Since: since, IsAbsent: query.isAbsent})
+	known := history.StartedBy
 	// A parent that has just been split off itself asks its own parent.
 	if query.childStart != "" && history.ImportedBy > since {
-		search := &historySearch{service: s, keys: query.keys, since: since, history: history, isSufficient: newStartCheck(since)}
+		search := &historySearch{service: s, history: history}
 		known = search.run(0, hosted.state.GetRange().Start, historyTimeout/2)
 	}
 	var response []byte
-	for _, answer := range known {
-		response = answer.Append(response, s.Scheduler.Now())
+	for _, startedBy := range known {
+		response = sequencer.AppendStartBound(response, startedBy, s.Scheduler.Now())
 	}
 	return [][]byte{response}, nil
-}
-
-// newStartCheck returns the test whether all changes of a key have started by since.
-func newStartCheck(since time.Duration) func(sequencer.KeyHistory) bool {
-	return func(known sequencer.KeyHistory) bool { return known.StartedBy <= since }
 }
 
 // historySearch is the queries that complete one History.
 type historySearch struct {
 	service *Service
-	keys    []tile.RoutingKey
-	since   time.Duration
-	// done is set when the history is sufficient, no query is left, or the search has timed out.
-	done         sched.Event
-	isSufficient func(sequencer.KeyHistory) bool
+	// done is set when the history is conclusive, no query is left, or the search has timed out.
+	done sched.Event
 
 	mutex        sync.Mutex
 	history      *sequencer.History
 	pendingCount int
 }
 
-// completeHistory returns the keys of history, which is ChangeLog.Describe(keys, since) of the term's replica, with
-// what other replicas add until each is sufficient.
-func (s *Service) completeHistory(term *leadership.Term, keys []tile.RoutingKey, since time.Duration, history *sequencer.History, isSufficient func(sequencer.KeyHistory) bool) []sequencer.KeyHistory {
-	search := &historySearch{service: s, keys: keys, since: since, history: history, isSufficient: isSufficient}
+// completeHistory returns the StartedBy of history, which is from the term's replica, with what other
+// replicas add until it is conclusive.
+func (s *Service) completeHistory(term *leadership.Term, history *sequencer.History) []time.Duration {
+	search := &historySearch{service: s, history: history}
 	return search.run(term.ID, term.State.GetRange().Start, historyTimeout)
 }
 
 // run asks the replicas of shard, unless that is 0, and those of the parent that has handed off the range from start.
-func (h *historySearch) run(shard clustermap.ShardID, start tile.RoutingKey, timeout time.Duration) []sequencer.KeyHistory {
-	if h.isComplete() {
-		return h.history.Keys
+func (h *historySearch) run(shard clustermap.ShardID, start tile.RoutingKey, timeout time.Duration) []time.Duration {
+	if h.history.IsConclusive() {
+		return h.history.StartedBy
 	}
 	h.mutex.Lock()
-	h.startQueries(historyQuery{shard: shard, keys: h.keys, position: h.history.Position}, h.history.MergePeer)
-	if h.history.ImportedBy > h.since {
-		h.startQueries(historyQuery{shard: h.history.Parent, keys: h.keys, childStart: start}, h.history.MergeParent)
+	h.startQueries(historyQuery{shard: shard, position: h.history.Position}, h.history.MergePeer)
+	if h.history.ImportedBy > h.history.Query.Since {
+		h.startQueries(historyQuery{shard: h.history.Parent, childStart: start}, h.history.MergeParent)
 	}
 	if h.pendingCount == 0 {
 		h.done.Set()
@@ -139,15 +142,12 @@ func (h *historySearch) run(shard clustermap.ShardID, start tile.RoutingKey, tim
 	h.done.Set()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return slices.Clone(h.history.Keys)
-}
-
-func (h *historySearch) isComplete() bool {
-	return !slices.ContainsFunc(h.history.Keys, func(known sequencer.KeyHistory) bool { return !h.isSufficient(known) })
+	return slices.Clone(h.history.StartedBy)
 }
 
 // startQueries requires the mutex.
-func (h *historySearch) startQueries(query historyQuery, merge func(int, sequencer.KeyHistory)) {
+func (h *historySearch) startQueries(query historyQuery, merge func(int, time.Duration)) {
+	query.keys, query.isAbsent = h.history.Query.Keys, h.history.Query.IsAbsent
 	clusterMap := h.service.Maps.GetMap()
 	if query.shard == 0 || clusterMap.GetShard(query.shard) == nil {
 		return
@@ -166,7 +166,7 @@ func (h *historySearch) startQueries(query historyQuery, merge func(int, sequenc
 				merge(index, answer)
 			}
 			h.pendingCount--
-			if h.pendingCount == 0 || h.isComplete() {
+			if h.pendingCount == 0 || h.history.IsConclusive() {
 				h.done.Set()
 			}
 		})
@@ -174,21 +174,20 @@ func (h *historySearch) startQueries(query historyQuery, merge func(int, sequenc
 }
 
 // askReplica returns nil if the replica fails, or is behind until the search ends.
-func (h *historySearch) askReplica(address string, query historyQuery) []sequencer.KeyHistory {
+func (h *historySearch) askReplica(address string, query historyQuery) []time.Duration {
 	scheduler := h.service.Scheduler
 	for {
-		sentAt := scheduler.Now()
-		query.minAge = max(sentAt-h.since, 0)
+		query.minAge = sequencer.GetMinAge(h.history.Query.Since, scheduler.Now())
 		response, err := h.service.Transport.Call(context.Background(), address, codec.MethodReadHistory, historyTimeout, query.encode())
 		if err != nil {
 			return nil
 		}
-		var answers []sequencer.KeyHistory
+		var answers []time.Duration
 		reader := wire.NewReader(response)
 		for reader.Len() > 0 {
-			answers = append(answers, sequencer.ReadKeyHistory(reader, sentAt, scheduler.Now()))
+			answers = append(answers, sequencer.ReadStartBound(reader, scheduler.Now()))
 		}
-		if reader.Err() == nil && len(answers) == len(h.history.Keys) {
+		if reader.Err() == nil && len(answers) == len(h.history.StartedBy) {
 			return answers
 		}
 		if h.done.Wait(context.Background(), scheduler, historyPollInterval) {

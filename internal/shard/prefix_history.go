@@ -38,12 +38,12 @@ func (l *leader) servePrefixQuery(sender caller, request *catalog.PrefixQuery) (
 	var history *sequencer.History
 	since := l.term.Now() - request.MinAge - queryDelayMargin
 	err := l.term.ReadInRange(sender.keys, func() error {
-		startedAt, history = l.changeLog.FindPrefixDelete(request.Keys), l.changeLog.Describe(request.Keys, since)
+		startedAt, history = l.changeLog.FindPrefixDelete(request.Keys), l.changeLog.Describe(sequencer.HistoryQuery{Keys: request.Keys, Since: since})
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	startedBy := l.service.completeHistory(l.term, request.Keys, since, history, newStartCheck(since))[0].StartedBy
+	startedBy := l.service.completeHistory(l.term, history)[0]
 	return &catalog.PrefixReport{DeleteAge: l.term.Now() - min(startedAt, startedBy), BoundAge: l.term.Now() - startedBy, End: sender.keys.End}, nil
 }

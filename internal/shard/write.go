@@ -27,7 +27,6 @@ type tileWriter struct {
 	catalog   *catalog.Registry
 	jobs      *jobs.Set
 	uploads   uploadLocks
-	batches   sequencer.RunningBatches
 	holds     holdGate
 }
 
@@ -49,15 +48,17 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	if len(request.Mutations) == 0 {
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
-	precondition := &sequencer.WritePrecondition{ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, Timing: request.Timing, ReceivedAt: w.term.Now()}
+	precondition := w.term.Sequencer.NewPrecondition(request)
 	result, err := w.commitRequest(sender, request, maxBytes, precondition, commit)
 	if err != nil {
 		result, err = w.term.Sequencer.Refuse(precondition, err)
 	}
+	if !errors.Is(err, sequencer.ErrStaleFence) {
+		w.term.Sequencer.EndAttempt(request.ID, false)
+	} else {
+		defer func() { w.term.Sequencer.EndAttempt(request.ID, err != nil) }()
+	}
 	switch {
-	case errors.Is(err, errSuperseded):
-		w.term.Sequencer.Reservations.Release(precondition)
-		result, err = w.newResolvedResult(), nil
 	case len(request.Mutations) != 1 || len(precondition.Keys) != 1:
 	case errors.Is(err, replication.ErrNotLeader):
 		// After a handover that fails, the write returns with the same fence and needs its reservation.
@@ -72,9 +73,6 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	if err != nil {
 		return nil, err
 	}
-	if len(request.Mutations) > 1 {
-		w.batches.Remove(request.ID)
-	}
 	return newWriteResponse(request, result, precondition.LegalHolds)
 }
 
@@ -84,7 +82,10 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 		return state.WriteResult{}, err
 	}
 	w.jobs.Splitter.WaitForCopy(precondition.Keys)
-	w.term.Sequencer.Reservations.BeginAttempt(w.term.Scheduler, precondition)
+	precondition.IsOverwrite = isOverwrite(request.Mutations)
+	if err := w.term.Sequencer.BeginAttempt(precondition); err != nil {
+		return state.WriteResult{}, err
+	}
 	for _, key := range precondition.Keys {
 		w.jobs.Splitter.RecordWrite(key)
 	}
@@ -100,15 +101,11 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 		return state.WriteResult{}, err
 	}
 	protectMutations(sender, request, precondition.LegalHolds)
-	precondition.IsOverwrite = isOverwrite(request.Mutations)
-	if err := w.batches.Admit(precondition, w.term.Sequencer); err != nil {
-		return state.WriteResult{}, err
-	}
+	precondition.IsOverwrite = isOverwrite(request.Mutations) // A protection acts as a condition.
 	if request.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
 		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {
 			return state.WriteResult{}, err
 		}
-		putKeys = selectPutKeys(write.Mutations, precondition.Keys)
 	}
 	precondition.PutLocalities, err = w.catalog.PinLocalities(putKeys)
 	defer w.catalog.Unpin(precondition.PutLocalities)

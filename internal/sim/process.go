@@ -18,6 +18,7 @@ type Process struct {
 	WallClockOffset time.Duration
 
 	world     *World
+	clock     monotonicClock
 	tasks     []*task
 	idleTasks []*task
 	suspended []*task
@@ -40,7 +41,7 @@ type killedPanic struct{}
 
 // NewProcess returns a process without tasks.
 func (w *World) NewProcess() *Process {
-	process := &Process{world: w}
+	process := &Process{world: w, clock: monotonicClock{rate: 1}}
 	w.processes = append(w.processes, process)
 	return process
 }
@@ -107,15 +108,13 @@ func (p *Process) IsPaused() bool { return p.isPaused }
 // Pause stops running the tasks of the process. Its clocks continue.
 func (p *Process) Pause() { p.isPaused = true }
 
-// Resume reverses Pause.
+// Resume reverses Pause and PauseWithClock.
 func (p *Process) Resume() {
+	p.setClockStopped(false)
 	p.isPaused = false
 	p.world.runnable = append(p.world.runnable, p.suspended...)
 	p.suspended = nil
 }
-
-// Now implements sched.Scheduler.
-func (p *Process) Now() time.Duration { return p.world.now }
 
 // WallTime implements sched.Scheduler.
 func (p *Process) WallTime() time.Time { return wallClockOrigin.Add(p.world.now + p.WallClockOffset) }
@@ -156,7 +155,7 @@ func (s *signal) Wait(ctx context.Context, timeout time.Duration) bool {
 		s.waiter = current
 		var expiry *timer
 		if timeout != sched.Forever {
-			expiry = s.world.addTimer(timeout, s.wakeWaiter)
+			current.process.startTimer(&expiry, current.process.Now()+timeout, s.wakeWaiter)
 		}
 		isAlive := current.yield(struct{}{})
 		s.world.removeTimer(expiry)

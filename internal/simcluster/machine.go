@@ -68,6 +68,7 @@ func (m *Machine) Start() {
 		wallClockOffset = m.Process.WallClockOffset
 	}
 	process := c.World.NewProcess()
+	process.SetUptime(0)
 	m.Process, m.Node, process.WallClockOffset = process, nil, wallClockOffset
 	config := m.buildConfig()
 	config.OnFailure = func(err error) {

@@ -39,6 +39,8 @@ var allFaults = []fault{
 	{"hung disk", 2, (*round).hangDisk},
 	{"clock jump", 1, (*round).jumpClock},
 	{"wrong leader clock", 3, (*round).misadjustLeaderClock},
+	{"stopped clock", 3, (*round).pauseVirtualMachine},
+	{"slewed clock", 1, (*round).slewClock},
 	{"failed sync", 2, (*round).failSyncs},
 	{"full file system", 2, (*round).fillFileSystem},
 	{"dead disk", 2, (*round).breakDisk},

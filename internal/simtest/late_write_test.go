@@ -41,7 +41,8 @@ func (c lateCall) send(write batchWriter, tiles ...client.Tile) (err error) {
 	return err
 }
 
-func TestLateUploadSkipsOnlyTheKeysThatWereOverwritten(t *testing.T) {
+// Only clocks show that the upload began before the other writes ended, so it must not succeed as the earlier one.
+func TestLateUploadOfOverwrittenKeysIsRefused(t *testing.T) {
 	for name, event := range map[string]func(r *trial){
 		"same leader": func(*trial) {},
 		"new leader": func(r *trial) {
@@ -60,9 +61,13 @@ func TestLateUploadSkipsOnlyTheKeysThatWereOverwritten(t *testing.T) {
 				r.Require(errors.Join(r.observer.deleteTiles(background, tiles[0].Key), r.observer.putTiles(background, later)))
 				event(r)
 				r.Sleep(time.Second)
-				r.Require(call.send(gateway.Upload, tiles...))
-				expectedSize := len(later.Data)
-				for _, source := range tiles[2:] {
+				err := call.send(gateway.Upload, tiles...)
+				if size, _ := r.observer.getTiles(background, r.keys...); !errors.Is(err, client.ErrRefused) || size != int64(len(later.Data)) {
+					r.Fatalf("Upload returned %v and the tiles have %d bytes, expected ErrRefused and %d", err, size, len(later.Data))
+				}
+				r.Require(r.startLateCall().send(gateway.Upload, tiles...))
+				expectedSize := 0
+				for _, source := range tiles {
 					expectedSize += len(source.Data)
 				}
 				if size, err := r.observer.getTiles(background, r.keys...); err != nil || size != int64(expectedSize) {
@@ -110,12 +115,22 @@ func TestOnlyOneLateConditionalWritePrecedesAnOverwrite(t *testing.T) {
 		r.Require(r.observer.putTiles(background, original))
 		calls := []lateCall{r.startLateCall(), r.startLateCall()}
 		r.Require(r.observer.putTiles(background, original))
-		for index, call := range calls {
+		successCount := 0
+		sched.RunParallel(r.Main, len(calls)+1, func(index int) {
+			if index == len(calls) {
+				// The first overwrite returns a fence from after the arrival of both calls, which the second uses.
+				r.Sleep(100 * time.Millisecond)
+				r.Require(errors.Join(r.observer.putTiles(background, original), r.observer.putTiles(background, original)))
+				return
+			}
 			source := r.newTile(original.Key, 100)
 			source.Condition.IfMD5 = original.MD5
-			if err := call.send(gateway.PutBatch, source); (err == nil) != (index == 0) {
-				r.Fatalf("conditional write %d returned %v, expected only the first to succeed", index, err)
+			if calls[index].send(gateway.PutBatch, source) == nil {
+				successCount++
 			}
+		})
+		if successCount != 1 {
+			r.Fatalf("%d conditional writes succeeded, expected 1", successCount)
 		}
 	})
 }
@@ -163,13 +178,18 @@ func TestLatePutsSucceedAfterSplits(t *testing.T) {
 			}
 			return nil
 		})
-		for _, name := range []string{"unchanged", "overwritten", "new"} {
-			r.Require(call.send(gateway.PutBatch, newTiles(name)...))
+		r.Require(call.send(gateway.PutBatch, newTiles("unchanged")...))
+		for _, result := range gateway.PutBatch(call.ctx, simcluster.Bucket, newTiles("overwritten")) {
+			if !errors.Is(result.Err, client.ErrRefused) {
+				r.Fatalf("the put of an overwritten key returned %v, expected ErrRefused", result.Err)
+			}
 		}
+		r.Require(call.send(gateway.PutBatch, newTiles("new")...))
 	})
 }
 
-// TestGatewayUploadsSurviveOverlaps runs one seed for every sixteen of TestRandomFaults.
+// TestGatewayUploadsSurviveOverlaps runs one seed for every sixteen of TestRandomFaults. An upload that is
+// overtaken while its gateway holds it may be refused. It must succeed within the three attempts of an SDK.
 func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/16+1, runtime.GOMAXPROCS(0), func(index int) {
@@ -187,7 +207,12 @@ func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
 						if index == 3 {
 							r.Require(errors.Join(sender.deleteTiles(background, key), sender.putTiles(background, tiles[0])))
 						} else {
-							r.Require(lateCall{r, ctx, calledAt}.send(sender.client.Upload, tiles...))
+							err := lateCall{r, ctx, calledAt}.send(sender.client.Upload, tiles...)
+							for retryCount := 0; retryCount < 2 && errors.Is(err, client.ErrOverloaded); retryCount++ {
+								ctx = router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond))
+								err = lateCall{r, ctx, r.World.Now()}.send(sender.client.Upload, r.newSlide("slide", 40)...)
+							}
+							r.Require(err)
 						}
 						_ = sender.headTile(background, key)
 					}
@@ -250,10 +275,12 @@ func TestAbandonedPutDoesNotUndoASupersededDelete(t *testing.T) {
 						r.Sleep(2 * minWaitingTime)
 						return router.WithCaller(background, remote)
 					}
-					overwrite, conditional, abandoned, deletion := startCall(time.Hour), startCall(time.Hour), startCall(minWaitingTime), startCall(minWaitingTime)
+					first, overwrite, conditional, abandoned := startCall(minWaitingTime), startCall(time.Hour), startCall(time.Hour), startCall(minWaitingTime)
+					// The first put makes the delete's fence stale, and the overwrite its second one.
+					r.Require(getError(r.Dial(r.Main, "writer:2").Put(first, scratchBucket, r.newTile(key, 100))))
 					last := r.newTile(key, 100)
-					r.Require(getError(gateway.Put(overwrite, scratchBucket, last)))
-					r.Require(gateway.Delete(deletion, scratchBucket, key))
+					deletion := &stalledCaller{newRemoteCaller(r.Main, time.Millisecond), 1, func() { r.Require(getError(gateway.Put(overwrite, scratchBucket, last))) }}
+					r.Require(gateway.Delete(router.WithCaller(background, deletion), scratchBucket, key))
 					if hasConditionalWrite {
 						next := r.newTile(key, 100)
 						next.Condition.IfMD5 = last.MD5

@@ -233,7 +233,8 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	gateway.process.Pause()
 	timeout := w.drawDuration(500 * time.Millisecond)
 	w.Sleep(timeout)
-	remote.hasLeft, remote.isBehindProxy = true, timeout >= minCallerTimeout
+	// Only time shows that a caller has left behind a proxy, and a fast clock overstates the age of the later write.
+	remote.hasLeft, remote.isBehindProxy = true, timeout >= minCallerTimeout && w.coverage[fastClockEvent] == 0
 	w.recordOperation(describeWrite(history.Put, "paused Put", source), calledAt, err)
 	switch w.random.IntN(3) {
 	case 0:

@@ -34,6 +34,7 @@ func (q *PrefixQuery) Decode(reader *wire.Reader) {
 
 // PrefixReport is the results of FindPrefixDelete in one shard as ages, and the end of its range.
 type PrefixReport struct {
+	// Only version 2 reads DeleteAge, which ignores the deletes that the log has lost.
 	DeleteAge, BoundAge time.Duration
 	End                 tile.RoutingKey
 }
@@ -43,13 +44,13 @@ func (r *PrefixReport) Encode() [][]byte {
 	return [][]byte{wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(nil, uint64(r.DeleteAge)), uint64(r.BoundAge)), r.End)}
 }
 
-// FindPrefixDelete returns the last start of a known prefix delete that covers one of putKeys, and a time by which all
-// such deletes have started, which it may overstate up to since. It asks all catalog shards that a delete of one of
+// FindPrefixDelete returns a time by which all prefix deletes that cover one of putKeys
+// have started, which it may overstate up to since. It asks all catalog shards that a delete of one of
 // their prefixes reads: those from the key's locality to the key.
-func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (startedAt, startedBy time.Duration, _ error) {
-	startedAt, startedBy = sequencer.Never, sequencer.Never
+func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (time.Duration, error) {
+	startedBy := sequencer.Never
 	if len(putKeys) == 0 || !clusterMap.HasLevel(clustermap.Level2) {
-		return startedAt, startedBy, nil
+		return startedBy, nil
 	}
 	var keys, localities []tile.RoutingKey
 	for _, putKey := range putKeys {
@@ -60,18 +61,18 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 	slices.Sort(keys)
 	for start := slices.Min(localities); start != "" && start <= keys[len(keys)-1]; {
 		holder, body := clusterMap.FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), keys)
-		body = wire.AppendUvarint(body, uint64(max(r.term.Now()-since, 0)))
+		body = wire.AppendUvarint(body, uint64(sequencer.GetMinAge(since, r.term.Now())))
 		reader, err := leadership.RunWhileLeading(r.term, func() (*wire.Reader, error) {
 			return r.term.Router.CallAfterPing(context.Background(), holder, codec.MethodFindPrefixDelete, catalogTimeout, body)
 		})
 		if err == nil {
-			startedAt = max(startedAt, r.term.Now()-time.Duration(reader.Uvarint()))
-			startedBy = max(startedBy, r.term.Now()-time.Duration(reader.Uvarint()))
+			_, boundAge := reader.Uvarint(), time.Duration(reader.Uvarint())
+			startedBy = max(startedBy, sequencer.ConvertAge(boundAge, r.term.Now()))
 			start, err = tile.RoutingKey(reader.Text()), reader.Err()
 		}
 		if err != nil {
-			return 0, 0, protocol.NewError(protocol.StatusUnavailable, "read the prefix deletes of catalog shard %d: %v", holder, err)
+			return 0, protocol.NewError(protocol.StatusUnavailable, "read the prefix deletes of catalog shard %d: %v", holder, err)
 		}
 	}
-	return startedAt, startedBy, nil
+	return startedBy, nil
 }

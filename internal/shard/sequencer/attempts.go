@@ -167,7 +167,8 @@ func (p *Sequencer) recordRefusal(precondition *WritePrecondition) (*Submission,
 		refused.minSequence = max(refused.minSequence, precondition.Fence.Index+1)
 	}
 	// The response then has a fence that the next attempt can use.
-	refused.firstSequence = cmp.Or(refused.firstSequence, p.AdvanceFence())
+	p.AdvanceFence()
+	refused.firstSequence = cmp.Or(refused.firstSequence, precondition.arrivalSequence+1)
 	refused.attemptCount++
 	p.refusals.add(precondition.ID, refused, p.GetFence(), p.Scheduler.Now())
 	return nil, nil

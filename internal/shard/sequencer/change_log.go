@@ -7,13 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
 )
 
@@ -29,17 +26,21 @@ const (
 type ChangeOrigin struct {
 	// StartedAt is not before the start of the call. In a ChangeLog, that includes the calls that it supersedes.
 	StartedAt time.Duration
-	// WaitingAt is a time before the change at which its caller still waited. It is Never unless the
-	// change is an overwrite that this replica has accepted as the leader.
-	WaitingAt time.Duration
 	// signatureAge is protocol.Timing.SignatureAge, or 0 if that is unknown.
 	signatureAge time.Duration
-	callID       uint32
+	callID       uint64
+	// isExact means that this replica has accepted the change, so that no other knows an earlier StartedAt.
+	isExact bool
 }
 
 // NewUnknownOrigin describes a change of which only a bound of its start is known.
 func NewUnknownOrigin(startedAt time.Duration) ChangeOrigin {
-	return ChangeOrigin{StartedAt: startedAt, WaitingAt: Never}
+	return ChangeOrigin{StartedAt: startedAt}
+}
+
+// IsSameCall reports whether both changes are known to be of one call, which keeps them in order.
+func (o ChangeOrigin) IsSameCall(other ChangeOrigin) bool {
+	return o.callID != 0 && o.callID == other.callID
 }
 
 // GetSignedAt returns when the call was signed, if its signer's clock is right.
@@ -70,8 +71,7 @@ type ChangeLog struct {
 func (c *ChangeLog) Reset(appliedIndex uint64, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.writes = keyLog{current: changeGeneration{createdAt: now}, coveredFrom: now}
-	c.imports = keyLog{current: changeGeneration{createdAt: now}, coveredFrom: Never}
+	c.writes, c.imports = newKeyLog(now, now), newKeyLog(now, Never)
 	c.prefixes, c.prefixesCoveredFrom, c.importedAt = nil, now, Never
 	c.parent, c.position = 0, replication.LogPosition{Index: appliedIndex}
 }
@@ -88,7 +88,7 @@ func (c *ChangeLog) AddEntries(entries []replication.Entry, applied *state.Appli
 	var origins []ChangeOrigin
 	for index, entry := range entries {
 		if current != nil && applied.Commands[index].Position.Term == current.Term {
-			origins = current.appendOrigins(origins[:0], entry)
+			origins = current.appendOrigins(origins[:0], entry, &applied.Commands[index])
 		}
 		c.addEntry(entry, &applied.Commands[index], applied.Results[index], origins, after)
 	}
@@ -119,7 +119,8 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 		case *state.ImportOperation:
 			if applied.Sequence != 0 {
 				for _, record := range applied.Records {
-					c.imports.add(hashKey(record.Key), origin, nil, entry.ReceivedBy)
+					// Any record may stand for a delete.
+					c.imports.add(loggedChange{newLoggedKey(record.Key), origin, origin.StartedAt}, entry.ReceivedBy)
 				}
 				c.importedAt = max(c.importedAt, origin.StartedAt)
 			}
@@ -129,20 +130,17 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 	}
 }
 
-func hashKey(key tile.RoutingKey) uint64 { return xxh3.HashString(string(key)) }
-
 // addWrite requires the mutex.
 func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Outcome, origin ChangeOrigin, now time.Duration) {
 	for position, changed := range write.Records {
 		if len(outcomes) > 0 && outcomes[position] != protocol.OutcomeOK && outcomes[position] != protocol.OutcomeUnchanged {
 			continue
 		}
-		replaced := write.GetReplaced(position)
-		if origin.WaitingAt == Never {
-			c.writes.add(hashKey(changed.Key), origin, nil, now)
-		} else {
-			c.writes.add(hashKey(changed.Key), origin, &replaced, now)
+		change := loggedChange{newLoggedKey(changed.Key), origin, Never}
+		if write.Mutations[position].Kind == protocol.MutationDelete {
+			change.deletedAt = now
 		}
+		c.writes.add(change, now)
 	}
 }
 
@@ -153,19 +151,6 @@ func (c *ChangeLog) addPrefix(added deletedPrefix) {
 		c.prefixesCoveredFrom = max(c.prefixesCoveredFrom, c.prefixes[0].startedAt)
 		c.prefixes = c.prefixes[1:]
 	}
-}
-
-// FindChanges returns the change of each key that started last, if it started after since.
-func (c *ChangeLog) FindChanges(keys []tile.RoutingKey, since time.Duration) (origins []ChangeOrigin) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, key := range keys {
-		latest := c.imports.findLatestStarted(hashKey(key), c.writes.findLatestStarted(hashKey(key), NewUnknownOrigin(since)))
-		if latest.StartedAt > since {
-			origins = append(origins, latest)
-		}
-	}
-	return origins
 }
 
 // FindPrefixDelete returns the last start of a logged prefix delete that covers one of the sorted catalog keys, or Never.
@@ -187,51 +172,34 @@ func (c *ChangeLog) findPrefixDelete(keys []tile.RoutingKey) (startedAt time.Dur
 }
 
 // Describe returns the history of each key, or, if they are catalog keys, one history of their prefix deletes.
-// It may overstate a StartedBy that is not after since.
-func (c *ChangeLog) Describe(keys []tile.RoutingKey, since time.Duration) *History {
+// It may overstate a StartedBy that is not after query.Since.
+func (c *ChangeLog) Describe(query HistoryQuery) *History {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	history := &History{Parent: c.parent, ImportedBy: Never, Position: c.position}
-	if keys[0].IsCatalog() {
-		history.add(KeyHistory{StartedBy: max(c.findPrefixDelete(keys), c.prefixesCoveredFrom), WaitingAt: Never}, c.importedAt)
+	history := &History{Query: HistoryQuery{Keys: query.Keys, Since: query.Since}, Parent: c.parent, ImportedBy: Never, Position: c.position}
+	if query.Keys[0].IsCatalog() {
+		history.add(max(c.findPrefixDelete(query.Keys), c.prefixesCoveredFrom), c.importedAt)
 		return history
 	}
-	for _, key := range keys {
-		history.add(c.writes.describe(hashKey(key), since), c.imports.describe(hashKey(key), since).StartedBy)
+	for index := range query.Keys {
+		own := c.writes.describe(&query, index)
+		history.Query.IsAbsent = append(history.Query.IsAbsent, own.wasAbsent)
+		history.isChanged = history.isChanged || own.isChanged
+		history.add(own.startedBy, c.imports.describe(&history.Query, index).startedBy)
 	}
 	return history
 }
 
-// OrderBeforeLastChange returns the outcome that a conditional put or delete has just before the last
-// change of its key, if that change supersedes it. Only one write can succeed there.
-func (c *ChangeLog) OrderBeforeLastChange(mutation *protocol.Mutation, refused *WritePrecondition) (outcome protocol.Outcome, isOrdered bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	last, generation := c.writes.findLast(hashKey(refused.Keys[0]))
-	if last == nil || last.replacedNumber == replacedUnknown || mutation.Kind == protocol.MutationSetAttributes || mutation.Protection != protocol.ProtectionNone ||
-		!refused.IsSupersededBy(KeyHistory{WaitingAt: last.origin.WaitingAt, CallID: last.origin.callID}) {
-		return 0, false
-	}
-	var replaced tileindex.Record
-	if last.replacedNumber != replacedAbsent {
-		replaced.Exists, replaced.Entry.Info.MD5 = true, generation.replaced[last.replacedNumber-1].MD5
-	}
-	outcome = state.CheckCondition(mutation, &replaced)
-	if outcome == protocol.OutcomeOK {
-		last.replacedNumber = replacedUnknown
-	}
-	return outcome, true
-}
-
-// appendOrigins appends the origin of each operation of an entry that is in flight.
-func (p *Sequencer) appendOrigins(origins []ChangeOrigin, entry replication.Entry) []ChangeOrigin {
+// appendOrigins appends the origin of each operation of an entry that is in flight, and sets Submission.applied.
+func (p *Sequencer) appendOrigins(origins []ChangeOrigin, entry replication.Entry, command *state.Command) []ChangeOrigin {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	position := slices.IndexFunc(p.inFlight, func(proposed proposedEntry) bool { return proposed.index == entry.Index })
 	if position < 0 {
 		return origins
 	}
-	for _, submitted := range p.inFlight[position].submissions {
+	for index, submitted := range p.inFlight[position].submissions {
+		submitted.applied = command.Operations[index]
 		origin := NewUnknownOrigin(p.inFlight[position].proposedAt)
 		if precondition := submitted.Precondition; precondition != nil && precondition.DeletedPrefix == "" && !precondition.IsLocalityBatch {
 			origin = precondition.describeLoggedOrigin(p.createdAt)

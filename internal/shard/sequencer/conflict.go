@@ -8,21 +8,26 @@ import (
 	"stripeseal/internal/sched"
 )
 
-// WaitUntilSuperseded reports whether a concurrent write has overwritten the key of a refused write.
-// The refused write then counts as applied just before it, where nothing can observe it.
+// supersedes reports whether refused may count as applied just before other, where nothing can observe it.
+// It requires the mutex.
 //
-// The other write's fence must be from after the refused write's first refusal. Its caller was then
-// still waiting after the refused call began; an abandoned write must not come after that call. The
-// ChangeLog must also date the other write after that beginning, because it will have no other trace of it.
+// The other write's fence must be from after the refused write's first arrival. Its caller was then still
+// waiting after the refused call began, whatever any clock shows. The ChangeLog must also date the other
+// write after that beginning, because it will have no other trace of it.
+func (p *Sequencer) supersedes(other, refused *WritePrecondition) bool {
+	if other == nil || !other.canSupersede() || !slices.Contains(other.Keys, refused.Keys[0]) {
+		return false
+	}
+	record, isRecorded := p.refusals.find(refused.ID)
+	return isRecorded && other.Fence.Index >= record.firstSequence &&
+		(other.Timing == protocol.Timing{} || other.describeLoggedOrigin(p.createdAt).StartedAt >= refused.GetStartedAt())
+}
+
+// WaitUntilSuperseded reports whether a concurrent write that supersedes a refused write is committed.
 func (p *Sequencer) WaitUntilSuperseded(refused *WritePrecondition) bool {
 	unfinished := p.listUnfinished()
 	p.mutex.Lock()
-	record, isRecorded := p.refusals.find(refused.ID)
-	supersedes := func(other *WritePrecondition) bool {
-		return isRecorded && other != nil && !other.Timing.MayBeAbandoned() &&
-			other.Fence.Index >= record.firstSequence && other.IsOverwrite && slices.Contains(other.Keys, refused.Keys[0]) &&
-			(other.Timing == protocol.Timing{} || other.describeLoggedOrigin(p.createdAt).StartedAt >= refused.GetStartedAt())
-	}
+	supersedes := func(other *WritePrecondition) bool { return p.supersedes(other, refused) }
 	isSuperseded := slices.ContainsFunc(p.recentWrites.preconditions[:], supersedes)
 	index := slices.IndexFunc(unfinished, func(other *Submission) bool { return supersedes(other.Precondition) })
 	p.mutex.Unlock()

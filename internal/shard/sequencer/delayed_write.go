@@ -1,24 +1,19 @@
 package sequencer
 
 import (
-	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
 )
 
 // A fence protects the changes that are accepted after it was given out. A proxy can hide that the
 // caller had given up before that, so a write that has waited is also compared with the ChangeLog:
 //
-//   - A late write may follow the changes that started by its deadline. If the last change of a key is
-//     an overwrite whose caller still waited when the late write began, that one supersedes it: it counts
-//     as applied just before, where nothing can observe it. Otherwise it is refused. All these times
-//     are from monotonic clocks.
-//   - A write with an old signature is refused if a change started after it was signed, unless the
-//     signer's clock is seen to be slow. Wall clocks thus only add refusals.
+//   - A late write is refused, unless all changes of its keys started by its deadline.
+//   - A write with an old signature is refused, unless they started or were signed before it was signed.
+//
+// These times only choose between applying a write and refusing it. No time lets a write succeed without
+// effect: see Sequencer.supersedes.
 //
 // See journal/abandoned-writes.md.
 
@@ -33,40 +28,56 @@ const (
 var ErrDelayed = protocol.NewError(protocol.StatusDelayed,
 	"the request was delayed or is signed with a slow clock, and could replace a later write; sign and send it again")
 
+// NewPrecondition describes a request that has just arrived.
+func (p *Sequencer) NewPrecondition(request *protocol.WriteRequest) *WritePrecondition {
+	arrived := &WritePrecondition{
+		ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, Timing: request.Timing,
+		ReceivedAt: p.Scheduler.Now(), arrivalSequence: p.GetFence().Index,
+	}
+	if request.Fence.Term != p.Term && request.Timing != (protocol.Timing{}) {
+		arrived.Timing.StartedAt = arrived.ReceivedAt // It was on another leader's clock.
+	}
+	return arrived
+}
+
 // GetStartedAt returns a time that is not before the start of the write's call.
 func (g *WritePrecondition) GetStartedAt() time.Duration {
-	if g.Timing == (protocol.Timing{}) {
-		return g.ReceivedAt
+	// Only such a write has its own reading of this node's clock. A cached one is wrong once either clock has stopped.
+	if g.Timing.MayBeAbandoned() {
+		return min(g.ReceivedAt-g.Timing.Age, g.Timing.StartedAt)
 	}
-	return min(g.ReceivedAt-g.Timing.Age, g.Timing.StartedAt)
+	return g.ReceivedAt - g.Timing.Age
 }
 
-// IsSupersededBy reports whether the write may be ordered just before the last change of a key. The
-// writes of one call keep their order.
-func (g *WritePrecondition) IsSupersededBy(history KeyHistory) bool {
-	return history.WaitingAt >= g.GetStartedAt() && (history.CallID == 0 || history.CallID != g.Timing.CallID)
+func (g *WritePrecondition) describeOrigin() ChangeOrigin {
+	return ChangeOrigin{StartedAt: g.GetStartedAt(), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID, isExact: true}
 }
 
-// DescribeOrigin is for an accepted write of the term that began at termStart.
-func (g *WritePrecondition) DescribeOrigin(termStart time.Duration) ChangeOrigin {
-	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), WaitingAt: max(termStart, g.fencedAfter), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID}
-	switch {
-	case !g.IsOverwrite, g.Timing.HasOldSignature():
-		origin.WaitingAt = Never
-	case g.Timing.IsLate:
-		origin.WaitingAt = min(g.Timing.Deadline, g.ReceivedAt)
-	default:
-		origin.WaitingAt = max(origin.WaitingAt, min(g.Timing.Deadline, g.ReceivedAt))
+// ListHistoryQueries returns a query for each reason why the write may be abandoned.
+func (g *WritePrecondition) ListHistoryQueries() (queries []HistoryQuery) {
+	own := g.describeOrigin()
+	if g.Timing.IsLate {
+		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: g.Timing.Deadline, IsEarlier: own.IsSameCall})
 	}
-	return origin
+	if g.Timing.HasOldSignature() {
+		isEarlier := func(other ChangeOrigin) bool { return own.IsSameCall(other) || !IsSignedBefore(own, other) }
+		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: own.GetSignedAt(), IsEarlier: isEarlier})
+	}
+	return queries
 }
 
-// describeLoggedOrigin is DescribeOrigin for the ChangeLog. A superseded write leaves no change, so its overwrite
-// stands for it.
+// canSupersede reports whether the write is an overwrite whose caller still waited after its fence was given out.
+func (g *WritePrecondition) canSupersede() bool { return g.IsOverwrite && !g.Timing.MayBeAbandoned() }
+
+// describeLoggedOrigin is for an accepted write of the term that began at termStart. A superseded write leaves no
+// change, so its overwrite stands for it in the ChangeLog, with the last time at which its own caller waited.
 func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) ChangeOrigin {
-	origin := g.DescribeOrigin(termStart)
+	origin := g.describeOrigin()
+	if !g.canSupersede() {
+		return origin
+	}
 	// A write without a Timing starts when it is received, and so after all that it supersedes.
-	startedAt := max(origin.StartedAt, origin.WaitingAt)
+	startedAt := max(origin.StartedAt, termStart, g.fencedAfter, min(g.Timing.Deadline, g.ReceivedAt))
 	if extension := startedAt - origin.StartedAt; extension > maxSignedExtension {
 		origin.signatureAge = 0
 	} else if origin.signatureAge != 0 {
@@ -88,24 +99,4 @@ func IsSignedBefore(delayed, other ChangeOrigin) bool {
 	default:
 		return difference > -signatureResolution/2 && delayed.StartedAt-other.StartedAt > protocol.MaxFreshSignatureAge
 	}
-}
-
-// OldSignatures is the writes that were recently refused for their signature's age, by their first key.
-type OldSignatures struct {
-	mutex   sync.Mutex
-	refused history[uint64, ChangeOrigin]
-}
-
-// NoteAttempt reports whether attempt was signed again after a refusal, and is as old all the same.
-// Its signer's clock is then slow. The requests that a proxy releases together differ in age instead.
-func (s *OldSignatures) NoteAttempt(key tile.RoutingKey, attempt ChangeOrigin) (isClockSlow bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	keyHash := xxh3.HashString(string(key))
-	first, isKnown := s.refused.find(keyHash)
-	if !isKnown || (attempt.signatureAge-first.signatureAge).Abs() > protocol.MaxFreshSignatureAge {
-		s.refused.add(keyHash, attempt, protocol.Fence{}, attempt.StartedAt)
-		return false
-	}
-	return attempt.StartedAt-first.StartedAt >= protocol.ResignInterval && attempt.GetSignedAt()-first.GetSignedAt() > signatureResolution/2
 }

@@ -1,76 +1,87 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
+	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
 
-// KeyHistory is what is known about the changes of one key. Its times are on this node's monotonic clock.
-type KeyHistory struct {
-	// The call of every change has started by StartedBy, which is Never if there is none.
-	StartedBy time.Duration
-	// WaitingAt and CallID are those of the last change's ChangeOrigin.
-	WaitingAt time.Duration
-	CallID    uint32
+// HistoryQuery asks whether a change of Keys has started after Since, which is on this node's monotonic clock.
+type HistoryQuery struct {
+	Keys  []tile.RoutingKey
+	Since time.Duration
+	// IsAbsent is nil, or has an element for each key. An absent key has changed only if it has been deleted.
+	IsAbsent []bool
+	// IsEarlier, unless nil, reports whether a change may precede the write, whenever it started.
+	IsEarlier func(ChangeOrigin) bool
 }
 
-// merge combines two descriptions of the same changes.
-func (h KeyHistory) merge(other KeyHistory) KeyHistory {
-	if other.WaitingAt > h.WaitingAt {
-		h.WaitingAt, h.CallID = other.WaitingAt, other.CallID
-	}
-	h.StartedBy = min(h.StartedBy, other.StartedBy)
-	return h
+func (q *HistoryQuery) excludes(origin ChangeOrigin) bool {
+	return q.IsEarlier != nil && q.IsEarlier(origin)
 }
 
-// Append appends the times as ages, which mean the same on another node.
-func (h KeyHistory) Append(buffer []byte, now time.Duration) []byte {
-	for _, value := range [...]time.Duration{h.StartedBy, h.WaitingAt} {
-		buffer = wire.AppendUvarint(buffer, uint64(now-value))
-	}
-	return wire.AppendUvarint(buffer, uint64(h.CallID))
+// AppendStartBound appends startedBy as an age, which means the same on another node. Version 2 reads two
+// more fields, whose values here say that the change supersedes no write.
+func AppendStartBound(buffer []byte, startedBy, now time.Duration) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(now-startedBy)), uint64(now-Never)), 0)
 }
 
-// ReadKeyHistory reads what another node has appended between sentAt and receivedAt. Each time errs on its safe side.
-func ReadKeyHistory(reader *wire.Reader, sentAt, receivedAt time.Duration) KeyHistory {
-	startAge, waitAge := time.Duration(reader.Uvarint()), time.Duration(reader.Uvarint())
-	return KeyHistory{
-		StartedBy: receivedAt - startAge + startAge.Abs()/router.ClockDriftDivisor,
-		WaitingAt: max(sentAt-waitAge-waitAge.Abs()/router.ClockDriftDivisor, Never),
-		CallID:    uint32(reader.Uvarint()),
-	}
+// ReadStartBound reads what another node has appended before receivedAt.
+func ReadStartBound(reader *wire.Reader, receivedAt time.Duration) time.Duration {
+	age, _, _ := reader.Uvarint(), reader.Uvarint(), reader.Uvarint()
+	return ConvertAge(time.Duration(age), receivedAt)
+}
+
+// ConvertAge returns the latest time of an event whose age another node has measured before receivedAt.
+func ConvertAge(age, receivedAt time.Duration) time.Duration {
+	return receivedAt - age + age.Abs()/router.ClockDriftDivisor
+}
+
+// GetMinAge returns an age that ConvertAge does not place after since.
+func GetMinAge(since, now time.Duration) time.Duration {
+	age := max(now-since, 0)
+	return age + 2*age/router.ClockDriftDivisor
 }
 
 // History is what a replica knows about the changes of some keys, and what other replicas have added.
 type History struct {
-	// Keys has the best description of each key.
-	Keys []KeyHistory
+	// Query is what to ask other replicas. Its IsAbsent is false for the keys whose delete this replica knows.
+	Query HistoryQuery
+	// StartedBy has, for each key, a time by which the call of every change has started.
+	StartedBy []time.Duration
 	// A replica of the same shard describes the same changes once it has applied the log through Position.
 	Position replication.LogPosition
 	// Parent, unless 0, is the shard that had the keys before a split. Its changes of them started by ImportedBy.
 	Parent     clustermap.ShardID
 	ImportedBy time.Duration
-	// own is the changes since that split.
-	own []KeyHistory
+	// own is StartedBy for the changes since that split.
+	own []time.Duration
+	// isChanged is keyReport.isChanged of any key.
+	isChanged bool
 }
 
-func (h *History) add(own KeyHistory, importedBy time.Duration) {
+func (h *History) add(own, importedBy time.Duration) {
 	h.own, h.ImportedBy = append(h.own, own), max(h.ImportedBy, importedBy)
-	own.StartedBy = max(own.StartedBy, importedBy)
-	h.Keys = append(h.Keys, own)
+	h.StartedBy = append(h.StartedBy, max(own, importedBy))
 }
 
-// MergePeer adds the description of the key at index by a replica of the same shard.
-func (h *History) MergePeer(index int, peer KeyHistory) { h.Keys[index] = h.Keys[index].merge(peer) }
+// IsUnchanged reports whether all changes are known to have started by Query.Since.
+func (h *History) IsUnchanged() bool { return slices.Max(h.StartedBy) <= h.Query.Since }
 
-// MergeParent adds the description of the key at index by a replica of Parent that has handed it off.
-func (h *History) MergeParent(index int, parent KeyHistory) {
-	if own := h.own[index]; own.StartedBy != Never {
-		parent = KeyHistory{max(own.StartedBy, parent.StartedBy), own.WaitingAt, own.CallID}
-	}
-	h.MergePeer(index, parent)
+// IsConclusive reports whether no other replica can change the result of IsUnchanged.
+func (h *History) IsConclusive() bool { return h.isChanged || h.IsUnchanged() }
+
+// MergePeer adds the bound for the key at index from a replica of the same shard.
+func (h *History) MergePeer(index int, startedBy time.Duration) {
+	h.StartedBy[index] = min(h.StartedBy[index], startedBy)
+}
+
+// MergeParent adds the bound for the key at index from a replica of Parent that has handed it off.
+func (h *History) MergeParent(index int, startedBy time.Duration) {
+	h.MergePeer(index, max(h.own[index], startedBy))
 }

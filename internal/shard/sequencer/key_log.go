@@ -3,26 +3,38 @@ package sequencer
 import (
 	"time"
 
-	"stripeseal/internal/shard/state"
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/tile"
 )
 
-// A keyLog starts a new generation after keyLogDuration or keyLogCapacity keys, and keeps two.
 const (
-	keyLogDuration = time.Minute
-	keyLogCapacity = 1 << 17
+	// A keyLog starts a new generation at keyLogCapacity changes, or after keyLogDuration if it has
+	// minKeyLogLength of them. It keeps two.
+	keyLogDuration  = time.Minute
+	keyLogCapacity  = 1 << 17
+	minKeyLogLength = 1 << 10
+	// summaryCount bounds the summaries of a keyLog. Localities that share one can cause each other's refusals.
+	summaryCount = 1 << 12
+	// A routing key starts with the hash of its locality.
+	localityHashLength = 8
 )
 
-// Values of loggedChange.replacedNumber that are no position.
-const (
-	replacedUnknown = -1
-	replacedAbsent  = 0
-)
+// loggedKey identifies a key, and the summary of its locality.
+type loggedKey struct {
+	hash         uint64
+	summaryIndex uint16
+}
+
+func newLoggedKey(key tile.RoutingKey) loggedKey {
+	return loggedKey{xxh3.HashString(string(key)), uint16(xxh3.HashString(string(key[:min(len(key), localityHashLength)])) % summaryCount)}
+}
 
 type loggedChange struct {
-	keyHash uint64
-	origin  ChangeOrigin
-	// replacedNumber counts from 1 in changeGeneration.replaced.
-	replacedNumber int32
+	key    loggedKey
+	origin ChangeOrigin
+	// deletedAt is Never, unless the change is a delete. All earlier changes of the key had then started by it.
+	deletedAt time.Duration
 }
 
 // keyPositions is two changes of one key: the last, and that with the greatest StartedAt.
@@ -30,22 +42,20 @@ type keyPositions struct{ last, latestStarted int32 }
 
 // changeGeneration is indexed on demand, because only delayed writes read it.
 type changeGeneration struct {
-	changes []loggedChange
-	// replaced is the tiles that this replica's overwrites as a leader have replaced.
-	replaced  []state.ReplacedTile
+	changes   []loggedChange
 	createdAt time.Duration
-	// maxStartedAt is the greatest StartedAt in changes, unless that is empty.
-	maxStartedAt time.Duration
+	// maxTime is the greatest StartedAt or deletedAt in changes, unless that is empty.
+	maxTime time.Duration
 	// positions has the keys of changes[:indexedCount].
 	positions    map[uint64]keyPositions
 	indexedCount int
 }
 
-func (g *changeGeneration) getMaxStartedAt() time.Duration {
+func (g *changeGeneration) getMaxTime() time.Duration {
 	if len(g.changes) == 0 {
 		return Never
 	}
-	return g.maxStartedAt
+	return g.maxTime
 }
 
 // find returns nil for both if the generation has no change of the key.
@@ -55,12 +65,12 @@ func (g *changeGeneration) find(keyHash uint64) (last, latestStarted *loggedChan
 	}
 	for ; g.indexedCount < len(g.changes); g.indexedCount++ {
 		added := &g.changes[g.indexedCount]
-		positions, isKnown := g.positions[added.keyHash]
+		positions, isKnown := g.positions[added.key.hash]
 		positions.last = int32(g.indexedCount)
 		if !isKnown || added.origin.StartedAt >= g.changes[positions.latestStarted].origin.StartedAt {
 			positions.latestStarted = positions.last
 		}
-		g.positions[added.keyHash] = positions
+		g.positions[added.key.hash] = positions
 	}
 	positions, isKnown := g.positions[keyHash]
 	if !isKnown {
@@ -69,65 +79,87 @@ func (g *changeGeneration) find(keyHash uint64) (last, latestStarted *loggedChan
 	return &g.changes[positions.last], &g.changes[positions.latestStarted]
 }
 
-// keyLog is recent changes of keys. It has every change that started after coveredFrom.
+// changeSummary bounds the changes of some localities in the generations that a keyLog has dropped. It
+// lets an upload outlast the log, although the upload itself and the writers of other slides fill it.
+type changeSummary struct {
+	// latest started last. The changes of all other calls started by othersStartedBy.
+	latest                     ChangeOrigin
+	othersStartedBy, deletedAt time.Duration
+}
+
+func (s changeSummary) add(change loggedChange) changeSummary {
+	earlier := change.origin
+	if earlier.StartedAt > s.latest.StartedAt {
+		earlier, s.latest = s.latest, earlier
+	}
+	if !earlier.IsSameCall(s.latest) {
+		s.othersStartedBy = max(s.othersStartedBy, earlier.StartedAt)
+	}
+	s.deletedAt = max(s.deletedAt, change.deletedAt)
+	return s
+}
+
+// keyLog is recent changes of keys. It has every change that started after coveredFrom, at least in a summary.
 type keyLog struct {
 	current, previous changeGeneration
+	summaries         map[uint16]changeSummary
 	coveredFrom       time.Duration
 }
 
-// add logs a change. replaced is nil if it is unknown.
-func (l *keyLog) add(keyHash uint64, origin ChangeOrigin, replaced *state.ReplacedTile, now time.Duration) {
-	if len(l.current.changes) >= keyLogCapacity || now-l.current.createdAt >= keyLogDuration {
-		l.coveredFrom = max(l.coveredFrom, l.previous.getMaxStartedAt())
+func newKeyLog(now, coveredFrom time.Duration) keyLog {
+	return keyLog{current: changeGeneration{createdAt: now}, summaries: map[uint16]changeSummary{}, coveredFrom: coveredFrom}
+}
+
+func (l *keyLog) getSummary(key loggedKey) changeSummary {
+	if summary, isKnown := l.summaries[key.summaryIndex]; isKnown {
+		return summary
+	}
+	return changeSummary{latest: NewUnknownOrigin(Never), othersStartedBy: Never, deletedAt: Never}
+}
+
+func (l *keyLog) add(change loggedChange, now time.Duration) {
+	if length := len(l.current.changes); length >= keyLogCapacity || length >= minKeyLogLength && now-l.current.createdAt >= keyLogDuration {
+		for _, dropped := range l.previous.changes {
+			l.summaries[dropped.key.summaryIndex] = l.getSummary(dropped.key).add(dropped)
+		}
 		l.previous = l.current
-		l.current = changeGeneration{changes: make([]loggedChange, 0, len(l.previous.changes)), createdAt: now}
+		l.current = changeGeneration{changes: make([]loggedChange, 0, length), createdAt: now}
 	}
-	current := &l.current
-	added := loggedChange{keyHash: keyHash, origin: origin, replacedNumber: replacedAbsent}
-	if replaced == nil {
-		added.replacedNumber = replacedUnknown
-	} else if replaced.Exists {
-		current.replaced = append(current.replaced, *replaced)
-		added.replacedNumber = int32(len(current.replaced))
-	}
-	current.maxStartedAt = max(current.getMaxStartedAt(), origin.StartedAt)
-	current.changes = append(current.changes, added)
+	l.current.maxTime = max(l.current.getMaxTime(), change.origin.StartedAt, change.deletedAt)
+	l.current.changes = append(l.current.changes, change)
 }
 
-// describe returns the history of a key. It may overstate a StartedBy that is not after since.
-func (l *keyLog) describe(keyHash uint64, since time.Duration) KeyHistory {
-	history := KeyHistory{StartedBy: l.coveredFrom, WaitingAt: Never}
+// keyReport is what a keyLog knows about one key of a HistoryQuery.
+type keyReport struct {
+	// The changes that the query does not exclude have started by startedBy. That may overstate a time up to Since.
+	startedBy time.Duration
+	// isChanged means that the exact start of one of them is after Since.
+	isChanged bool
+	// wasAbsent means that the key is absent, and that the log has no delete of it after Since.
+	wasAbsent bool
+}
+
+func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
+	key := newLoggedKey(query.Keys[index])
+	summary := l.getSummary(key)
+	report, deletedAt := keyReport{startedBy: summary.latest.StartedAt}, summary.deletedAt
+	if query.excludes(summary.latest) {
+		report.startedBy = summary.othersStartedBy
+	}
 	for _, generation := range [...]*changeGeneration{&l.previous, &l.current} {
-		if generation == &l.previous && generation.getMaxStartedAt() <= since {
-			history.StartedBy = max(history.StartedBy, generation.getMaxStartedAt())
-			continue
-		}
-		if last, latestStarted := generation.find(keyHash); last != nil {
-			history = KeyHistory{max(history.StartedBy, latestStarted.origin.StartedAt), last.origin.WaitingAt, last.origin.callID}
-		}
-	}
-	return history
-}
-
-// findLatestStarted returns the change of a key that started last, or latest if none started after it.
-func (l *keyLog) findLatestStarted(keyHash uint64, latest ChangeOrigin) ChangeOrigin {
-	for _, generation := range [...]*changeGeneration{&l.current, &l.previous} {
-		if generation.getMaxStartedAt() <= latest.StartedAt {
-			continue
-		}
-		if _, found := generation.find(keyHash); found != nil && found.origin.StartedAt > latest.StartedAt {
-			latest = found.origin
+		if maxTime := generation.getMaxTime(); maxTime <= query.Since && generation == &l.previous {
+			report.startedBy, deletedAt = max(report.startedBy, maxTime), max(deletedAt, maxTime)
+		} else if last, latestStarted := generation.find(key.hash); last != nil {
+			deletedAt = max(deletedAt, last.deletedAt)
+			if origin := latestStarted.origin; !query.excludes(last.origin) || !query.excludes(origin) {
+				report.startedBy = max(report.startedBy, origin.StartedAt)
+				report.isChanged = report.isChanged || origin.isExact && origin.StartedAt > query.Since
+			}
 		}
 	}
-	return latest
-}
-
-// findLast returns the last change of a key and its generation, or nil.
-func (l *keyLog) findLast(keyHash uint64) (*loggedChange, *changeGeneration) {
-	for _, generation := range [...]*changeGeneration{&l.current, &l.previous} {
-		if last, _ := generation.find(keyHash); last != nil {
-			return last, generation
-		}
+	if query.IsAbsent != nil && query.IsAbsent[index] && deletedAt <= query.Since {
+		report = keyReport{startedBy: min(report.startedBy, deletedAt), wasAbsent: true}
 	}
-	return nil, nil
+	report.startedBy = max(report.startedBy, l.coveredFrom)
+	return report
 }

@@ -117,6 +117,16 @@ func (r *Reservations) Release(precondition *WritePrecondition) {
 	r.removeOwn(precondition)
 }
 
+// releaseAll lets the waiting writes of a deposed leader fail, and go to the next one.
+func (r *Reservations) releaseAll() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, held := range r.held {
+		held.released.Set()
+	}
+	r.held = nil
+}
+
 // findOwn returns the index of a write's reservation, or -1. It requires the mutex.
 func (r *Reservations) findOwn(precondition *WritePrecondition) int {
 	return slices.IndexFunc(r.held, func(held *reservation) bool { return held.holder == precondition.ID })

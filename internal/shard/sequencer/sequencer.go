@@ -42,9 +42,11 @@ type Submission struct {
 	// Keys is the records that an operation without a precondition changes for another shard.
 	Keys []tile.RoutingKey
 
-	done   sched.Event
-	result state.WriteResult
-	err    error
+	// applied is the decoded copy of operation that the state machine has applied.
+	applied state.Operation
+	done    sched.Event
+	result  state.WriteResult
+	err     error
 }
 
 // WritePrecondition is what the leader checks before it accepts a client's write.
@@ -71,6 +73,8 @@ type WritePrecondition struct {
 	// Timing is that of a gateway's write, which reached the leader at ReceivedAt. See delayed_write.go.
 	Timing     protocol.Timing
 	ReceivedAt time.Duration
+	// arrivalSequence is the index of the current fence at ReceivedAt.
+	arrivalSequence uint64
 	// fencedAfter is a time before the fence was given out, or 0.
 	fencedAfter time.Duration
 }
@@ -102,7 +106,6 @@ type Sequencer struct {
 	// stagedPutCount counts the tiles in the payloads of all writes that were accepted so far.
 	stagedPutCount atomic.Int64
 	Reservations   Reservations
-	OldSignatures  OldSignatures
 	// createdAt is before every fence of the term.
 	createdAt time.Duration
 
@@ -131,6 +134,8 @@ type Sequencer struct {
 	resultsLoad    *PendingCall // the running read of earlierResults, or nil
 	refusals       history[protocol.RequestID, refusal]
 	recentWrites   recentWrites
+	watches        []*OverwriteWatch
+	running        runningWrites
 }
 
 // Config is the dependencies of a sequencer.
@@ -150,11 +155,11 @@ type Config struct {
 func New(config Config) *Sequencer {
 	return &Sequencer{
 		Config: config, pending: map[protocol.RequestID]*Submission{},
-		createdAt: config.Scheduler.Now(), OldSignatures: OldSignatures{refused: history[uint64, ChangeOrigin]{duration: changeDuration}},
-		changes:  history[uint64, keyChange]{duration: changeDuration},
-		floors:   history[uint64, uint64]{duration: changeDuration},
-		results:  history[protocol.RequestID, state.WriteResult]{duration: state.ResultDuration},
-		refusals: history[protocol.RequestID, refusal]{duration: changeDuration},
+		createdAt: config.Scheduler.Now(),
+		changes:   history[uint64, keyChange]{duration: changeDuration},
+		floors:    history[uint64, uint64]{duration: changeDuration},
+		results:   history[protocol.RequestID, state.WriteResult]{duration: state.ResultDuration},
+		refusals:  history[protocol.RequestID, refusal]{duration: changeDuration},
 	}
 }
 
@@ -311,6 +316,7 @@ func (p *Sequencer) finish(finished *Submission, result state.WriteResult, err e
 		delete(p.pending, finished.Precondition.ID)
 		if err == nil {
 			p.recentWrites.add(finished.Precondition)
+			p.notifyWatches(finished)
 		}
 	}
 	finished.result, finished.err = result, err
@@ -324,6 +330,7 @@ func (p *Sequencer) Stop() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isStopped = true
+	p.Reservations.releaseAll()
 	for _, entry := range p.inFlight {
 		for _, interrupted := range entry.submissions {
 			p.finish(interrupted, state.WriteResult{}, ErrInterrupted)

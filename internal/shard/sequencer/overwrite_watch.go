@@ -1,0 +1,60 @@
+package sequencer
+
+import (
+	"slices"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+)
+
+// OverwriteWatch waits for the next overwrite that supersedes a refused write of one key.
+type OverwriteWatch struct {
+	// Once Done is set, Outcome is that of the write just before the overwrite.
+	Done    sched.Event
+	Outcome protocol.Outcome
+
+	refused  *WritePrecondition
+	mutation *protocol.Mutation
+}
+
+// WatchOverwrites starts a watch for a write that has had a final refusal. stop ends it.
+func (p *Sequencer) WatchOverwrites(mutation *protocol.Mutation, refused *WritePrecondition) (watch *OverwriteWatch, stop func()) {
+	watch = &OverwriteWatch{refused: refused, mutation: mutation}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// The outcomes of the others depend on more than a state.ReplacedTile.
+	if mutation.Kind != protocol.MutationSetAttributes && mutation.Protection == protocol.ProtectionNone {
+		p.watches = append(p.watches, watch)
+	}
+	return watch, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.watches = slices.DeleteFunc(p.watches, func(other *OverwriteWatch) bool { return other == watch })
+	}
+}
+
+// notifyWatches resolves the watches that an applied write supersedes. Only one conditional write of a key can
+// succeed just before it. It requires the mutex.
+func (p *Sequencer) notifyWatches(finished *Submission) {
+	write, isWrite := finished.applied.(*state.WriteOperation)
+	var claimedIndexes []int
+	for _, watch := range p.watches {
+		if !isWrite || watch.Done.IsSet() || !p.supersedes(finished.Precondition, watch.refused) {
+			continue
+		}
+		index := slices.Index(finished.Precondition.Keys, watch.refused.Keys[0])
+		var replaced tileindex.Record
+		replaced.Exists, replaced.Entry.Info.MD5 = write.GetReplaced(index).Exists, write.GetReplaced(index).MD5
+		outcome := state.CheckCondition(watch.mutation, &replaced)
+		if !watch.refused.IsOverwrite && outcome == protocol.OutcomeOK {
+			if slices.Contains(claimedIndexes, index) {
+				continue
+			}
+			claimedIndexes = append(claimedIndexes, index)
+		}
+		watch.Outcome = outcome
+		watch.Done.Set()
+	}
+}

@@ -1,0 +1,155 @@
+package sequencer
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
+)
+
+const (
+	maxRunningWriteCount = 512
+	// A write of one key is usually not late before minProtectedAge. Until then, those of a hot key need no order.
+	minProtectedAge = 50 * time.Millisecond
+	// A write whose fence was stale counts as running for retryTimeout, in which its next attempt should arrive.
+	retryTimeout = 200 * time.Millisecond
+)
+
+type runningWrite struct {
+	id protocol.RequestID
+	// keys is sorted.
+	keys        []tile.RoutingKey
+	isOverwrite bool
+	// arrivalSequence and startedAt are those of the first attempt.
+	arrivalSequence uint64
+	startedAt       time.Duration
+	// The calls that arrive from protectedFrom to expiresAt must not overtake the write.
+	protectedFrom, expiresAt time.Duration
+	// attemptEnded is replaced for each attempt.
+	attemptEnded *sched.Event
+}
+
+func (w *runningWrite) contains(key tile.RoutingKey) bool {
+	_, isFound := slices.BinarySearch(w.keys, key)
+	return isFound
+}
+
+// runningWrites is the writes of gateways that have arrived and have no final result. One that a later call
+// overtakes after its deadline is refused, so such calls wait for it. That affects only the order of
+// writes, and no answer depends on it.
+type runningWrites struct {
+	mutex  sync.Mutex
+	writes []*runningWrite
+}
+
+// find requires the mutex.
+func (r *runningWrites) find(id protocol.RequestID) int {
+	return slices.IndexFunc(r.writes, func(running *runningWrite) bool { return running.id == id })
+}
+
+// add records the attempt of a gateway's write, and returns the start by which any write is ordered.
+func (r *runningWrites) add(arrived *WritePrecondition) (startedAt time.Duration) {
+	if arrived.Timing.CallID == 0 {
+		return arrived.GetStartedAt()
+	}
+	keys := arrived.Keys
+	if !slices.IsSorted(keys) {
+		keys = slices.Sorted(slices.Values(keys))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.writes = slices.DeleteFunc(r.writes, func(running *runningWrite) bool { return running.expiresAt <= arrived.ReceivedAt })
+	index := r.find(arrived.ID)
+	if index < 0 && len(r.writes) == maxRunningWriteCount {
+		return arrived.GetStartedAt()
+	}
+	if index < 0 {
+		index = len(r.writes)
+		r.writes = append(r.writes, &runningWrite{
+			id: arrived.ID, keys: keys, isOverwrite: arrived.IsOverwrite, arrivalSequence: arrived.arrivalSequence,
+			startedAt: min(arrived.GetStartedAt(), arrived.Timing.StartedAt), attemptEnded: &sched.Event{},
+		})
+	}
+	running := r.writes[index]
+	running.protectedFrom, running.expiresAt = running.startedAt, sched.Forever
+	if len(keys) == 1 && !arrived.Timing.IsLate {
+		running.protectedFrom += minProtectedAge
+	}
+	return running.startedAt
+}
+
+// findOvertaken returns a copy of a running write that arrived would overtake without superseding it, or nil.
+// needsFence means that arrived would supersede it with a new fence.
+func (r *runningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now time.Duration) (overtaken *runningWrite, needsFence bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, running := range r.writes {
+		if running.startedAt >= startedAt || running.protectedFrom > arrived.ReceivedAt || running.expiresAt <= now || running.id == arrived.ID ||
+			!slices.ContainsFunc(arrived.Keys, running.contains) {
+			continue
+		}
+		canSupersede := arrived.canSupersede() && len(arrived.Keys) == 1 && running.isOverwrite && len(running.keys) == 1
+		if !canSupersede || arrived.Fence.Index <= running.arrivalSequence {
+			return new(*running), canSupersede
+		}
+	}
+	return nil, false
+}
+
+// isFromBacklog reports whether the first attempt of a gateway's write of a hot key has waited on its way, as for
+// a paused leader. Earlier calls may then arrive just after it, and they do so before its second attempt.
+func (p *Sequencer) isFromBacklog(arrived *WritePrecondition) bool {
+	if timing := arrived.Timing; timing.CallID == 0 || len(arrived.Keys) > 1 || arrived.ReceivedAt-timing.Age-timing.StartedAt < minProtectedAge {
+		return false
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, isHot := p.changes.find(xxh3.HashString(string(arrived.Keys[0])))
+	_, wasRefused := p.refusals.find(arrived.ID)
+	return isHot && !wasRefused
+}
+
+// BeginAttempt waits for the earlier calls and the reservations that have a key of arrived. It returns
+// ErrStaleFence if arrived should take a new fence instead. EndAttempt must follow.
+func (p *Sequencer) BeginAttempt(arrived *WritePrecondition) error {
+	startedAt, deadline := p.running.add(arrived), arrived.ReceivedAt+AdmissionTimeout
+	if p.isFromBacklog(arrived) {
+		return ErrStaleFence
+	}
+	for now := p.Scheduler.Now(); now < deadline && arrived.Fence.Term == p.Term; now = p.Scheduler.Now() {
+		overtaken, needsFence := p.running.findOvertaken(arrived, startedAt, now)
+		if overtaken == nil {
+			break
+		}
+		if needsFence {
+			return ErrStaleFence
+		}
+		p.Reservations.Release(arrived)
+		overtaken.attemptEnded.Wait(context.Background(), p.Scheduler, min(overtaken.expiresAt, deadline)-now)
+	}
+	p.Reservations.BeginAttempt(p.Scheduler, arrived)
+	return nil
+}
+
+// EndAttempt lets later calls proceed, unless expectsRetry.
+func (p *Sequencer) EndAttempt(id protocol.RequestID, expectsRetry bool) {
+	p.running.mutex.Lock()
+	defer p.running.mutex.Unlock()
+	index := p.running.find(id)
+	if index < 0 {
+		return
+	}
+	running := p.running.writes[index]
+	running.attemptEnded.Set()
+	if expectsRetry {
+		running.expiresAt, running.attemptEnded = p.Scheduler.Now()+retryTimeout, &sched.Event{}
+	} else {
+		p.running.writes = slices.Delete(p.running.writes, index, index+1)
+	}
+}

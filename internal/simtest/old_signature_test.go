@@ -1,0 +1,103 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/node"
+	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
+)
+
+// requireRefusedPut sends the abandoned put of a key that has since been deleted.
+func (r *trial) requireRefusedPut(gateway *client.Client, remote router.Caller, key string) {
+	_, putError := gateway.Put(router.WithCaller(background, remote), simcluster.Bucket, r.newTile(key, 100))
+	if err := r.observer.headTile(background, key); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, client.ErrRefused) {
+		r.Fatalf("the abandoned put of the deleted key %q returned %v and Head returned %v, expected ErrRefused and ErrNotFound", key, putError, err)
+	}
+}
+
+func TestOldSignatureDoesNotUndoDeleteBeforeSplit(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.SplitTileCount = 60 }}
+	runScenario(t, options, func(r *trial) {
+		gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+		r.Sleep(2 * time.Second)
+		var keys []string
+		for index := range 12 {
+			keys = append(keys, fmt.Sprintf("deleted-%d/0", index))
+		}
+		r.Require(r.observer.deleteTiles(background, keys...))
+		for index := 0; len(r.Machines[0].Node.Agent.GetMap().Shards) == 1; index++ {
+			r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("present-%d/0", index%100), 100)))
+			r.Sleep(10 * time.Millisecond)
+		}
+		r.Sleep(3 * time.Second)
+		sched.RunParallel(r.Main, len(keys), func(index int) {
+			r.requireRefusedPut(gateway, release(), keys[index])
+			r.Require(lateCall{r, router.WithCaller(background, release()), r.World.Now()}.send(gateway.PutBatch, r.newTile(keys[index]+"-new", 100)))
+		})
+	})
+}
+
+func TestOldSignatureDoesNotUndoDelete(t *testing.T) {
+	for name, event := range map[string]func(r *trial){
+		"after 10 minutes": func(r *trial) { r.Sleep(10 * time.Minute) },
+		"after a restart of all replicas": func(r *trial) {
+			// A purge flushes the index, so that the restart does not apply the delete again.
+			r.Require(r.observer.putTiles(background, r.newTile("purged/0", 100)))
+			r.Require(getError(r.observer.purgePrefix(background, "purged/")))
+			r.killAll()
+			startIfStopped(r.Machines...)
+			r.WaitUntilHealthy()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+				gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+				r.Sleep(2 * time.Second)
+				r.Require(r.observer.deleteTiles(background, "slide/0"))
+				event(r)
+				r.requireRefusedPut(gateway, release(), "slide/0")
+			})
+		})
+	}
+}
+
+func TestOldSignatureDoesNotUndoDeleteInSnapshot(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway, release, leader := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true), r.findShard()[0]
+		r.Sleep(2 * time.Second)
+		r.Require(r.observer.deleteTiles(background, "slide/0"))
+		leader.Destroy()
+		leader.Start()
+		r.WaitUntilHealthy()
+		r.waitUntil(func() error {
+			if voters := r.findShard(); len(voters) == 0 || voters[0] != leader {
+				return errors.New("the emptied machine does not lead")
+			}
+			return nil
+		})
+		r.requireRefusedPut(gateway, release(), "slide/0")
+	})
+}
+
+// A proxy holds a put and its retry equally long, which is also how a slow clock looks.
+func TestEquallyDelayedRetryDoesNotUndoDelete(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway := r.Dial(r.Main, "writer:1")
+		sched.RunParallel(r.Main, 3, func(index int) {
+			r.Sleep(time.Duration(index) * 2 * time.Second)
+			if index == 2 {
+				r.Require(r.observer.deleteTiles(background, "slide/0"))
+				return
+			}
+			release := r.abandonBehindProxy(true)
+			r.Sleep(5 * time.Second)
+			r.requireRefusedPut(gateway, release(), "slide/0")
+		})
+	})
+}
