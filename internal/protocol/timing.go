@@ -26,7 +26,7 @@ type Timing struct {
 	// clock of the leader of the fence's term. IsLate means that the fence may be from after Deadline.
 	StartedAt, Deadline time.Duration
 	IsLate              bool
-	// CallID is equal only in the writes of one call, which sends those of a key one after the other. It may be 0.
+	// CallID is equal only in the writes of one caller's connection, which sends those of a key one after the other. It may be 0.
 	CallID uint64
 }
 

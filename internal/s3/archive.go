@@ -242,9 +242,10 @@ func (e *extraction) storeTiles(batch []client.Tile) error {
 // so a refusal after a stored tile becomes 500.
 func (e *extraction) describeFailure(err error) error {
 	failure := convertError(err)
-	status, code := failure.Status, failure.Code
+	status, code, message := failure.Status, failure.Code, failure.Message
 	if status == http.StatusServiceUnavailable && e.storedCount > 0 {
 		status, code = http.StatusInternalServerError, "InternalError"
+		message = "the archive is stored in part: " + strings.ReplaceAll(message, client.ErrRefused.Error()+": ", "")
 	}
-	return newError(status, code, "%s (%d tiles of the archive were stored)", failure.Message, e.storedCount)
+	return newError(status, code, "%s (%d tiles of the archive were stored)", message, e.storedCount)
 }

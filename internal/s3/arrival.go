@@ -1,58 +1,71 @@
 package s3
 
 import (
+	"errors"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 )
 
-const (
-	// minCallerTimeout is how long a caller counts as waiting after its request has arrived, unless
-	// its connection is seen to be closed. Behind a proxy, an open connection shows nothing.
-	minCallerTimeout = 100 * time.Millisecond
-	// For bufferedBodyTime after a delay, body bytes may come from buffers that have outlived the caller.
-	bufferedBodyTime = 10 * time.Second
-)
+// minCallerTimeout is how long a caller counts as waiting after the head of its request has arrived, unless its
+// connection is seen to be closed. Behind a proxy, an open connection shows nothing. Nor does a body that still
+// arrives, because buffers outlive the caller.
+const minCallerTimeout = 100 * time.Millisecond
 
-// arrival is when a request reached this machine.
+// arrival is when some input reached this machine: between earliest and readAt.
 type arrival struct {
-	// The request's first byte arrived between earliest and readAt.
 	earliest, readAt time.Duration
-	signatureAge     time.Duration
+	// signatureAge is set for the head of a write.
+	signatureAge time.Duration
 }
 
-// newArrival describes a request that was read at readAt, and sent after its connection's idleSince.
-func newArrival(idleSince, readAt time.Duration, latest pause) arrival {
-	earliest := readAt - maxTickGap
-	if readAt <= latest.backlogEnd {
-		earliest = min(earliest, latest.start)
+// getEarliestArrival bounds the arrival of input that a waiting reader was offered at receivedAt.
+func getEarliestArrival(receivedAt time.Duration, latest pause) time.Duration {
+	if receivedAt <= latest.backlogEnd {
+		return min(receivedAt-maxTickGap, latest.start)
 	}
-	return arrival{earliest: max(earliest, idleSince), readAt: readAt}
+	return receivedAt - maxTickGap
 }
 
-// getDeadline returns the time until which the caller was waiting. It advances while the body
-// arrives, of which the latest part was read at lastReadAt.
-func (a arrival) getDeadline(lastReadAt time.Duration, latest pause) time.Duration {
-	sentAt := lastReadAt - maxTickGap
-	if latest.end > a.earliest && lastReadAt < latest.end+bufferedBodyTime {
-		sentAt = min(sentAt, latest.start)
-	}
-	return max(a.earliest, sentAt) + minCallerTimeout
-}
-
-// noteArrival precedes everything that a request may wait for.
-func (r *request) noteArrival() {
-	if r.exchange.IsGet() {
+// checkInput advances inputAfter if the kernel has no unread input. A busy connection needs no system call for that.
+func (s *callerSocket) checkInput(now time.Duration) {
+	if now-time.Duration(s.inputAfter.Load()) <= pauseTickInterval {
 		return
 	}
-	stream, now := &r.connection.callerStream, sched.Real{}.Now()
-	idleSince := stream.socket.establishedAt
-	if stream.hasResponded {
-		idleSince = stream.GetLastContact()
-	}
-	stream.arrival = newArrival(idleSince, now, processPauses.getLatestPause(now))
+	_ = s.Control(func(descriptor uintptr) { // Fails only after Close.
+		if _, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK); errors.Is(err, unix.EAGAIN) {
+			s.inputAfter.Store(int64(now))
+		}
+	})
 }
+
+// Read sets lastArrival.
+func (s *callerSocket) Read(buffer []byte) (int, error) {
+	s.firstUse.Do(s.register)
+	startedAt := sched.Real{}.Now()
+	s.checkInput(startedAt)
+	earliest := time.Duration(s.inputAfter.Load())
+	size, err := s.Conn.Read(buffer)
+	readAt := sched.Real{}.Now()
+	// Otherwise the input was there before the read, as a pipelined request is.
+	if startedAt-earliest <= pauseTickInterval {
+		receivedAt := readAt
+		// The ticker does not see a delay of this goroutine alone.
+		if readAt-startedAt > maxTickGap {
+			_ = s.Control(func(descriptor uintptr) { receivedAt -= getTimeSinceReceive(int(descriptor)) }) // Fails only after Close.
+		}
+		earliest = max(earliest, getEarliestArrival(receivedAt, processPauses.getLatestPause(readAt)))
+		s.inputAfter.Store(int64(earliest))
+	}
+	s.lastArrival = arrival{earliest: earliest, readAt: readAt}
+	return size, err
+}
+
+// noteArrival precedes every read of the body, so the last read has returned the end of the head.
+func (r *request) noteArrival() { r.connection.arrival = r.connection.socket.lastArrival }
 
 // noteSignatureAge follows authenticate.
 func (r *request) noteSignatureAge() error {
@@ -64,8 +77,5 @@ func (r *request) noteSignatureAge() error {
 
 // GetTiming implements router.Caller.
 func (c *callerStream) GetTiming() router.CallerTiming {
-	// lastReadAt is loaded first, so that the latest pause is not older than it.
-	lastReadAt := time.Duration(c.socket.lastReadAt.Load())
-	deadline := c.arrival.getDeadline(lastReadAt, processPauses.getLatestPause(sched.Real{}.Now()))
-	return router.CallerTiming{StartedAt: c.arrival.readAt, Deadline: deadline, SignatureAge: c.arrival.signatureAge, CallID: uint64(c.arrival.readAt) | 1}
+	return router.CallerTiming{StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout, SignatureAge: c.arrival.signatureAge, CallID: c.socket.callID}
 }

@@ -5,29 +5,13 @@ import (
 	"time"
 )
 
-func TestDeadlineOfRequest(t *testing.T) {
+func TestEarliestArrival(t *testing.T) {
 	const second = time.Second
 	paused := pause{start: 10 * second, end: 12 * second, backlogEnd: 12*second + maxBacklogTime}
-	for _, test := range []struct {
-		name                                          string
-		idleSince, readAt, lastReadAt, expectedSentAt time.Duration
-	}{
-		{"after the backlog", second, 13 * second, 13 * second, 13*second - maxTickGap},
-		{"in the kernel during the pause", second, paused.end, paused.end, paused.start},
-		{"on a connection that was answered during the pause's first tick", 11 * second, paused.end, paused.end, 11 * second},
-		{"on a connection that was answered after the pause", paused.end + 5, paused.end + 9, paused.end + 9, paused.end + 5},
-		{"read before the pause", second, 9 * second, 9 * second, 9*second - maxTickGap},
-		{"with a body that buffers deliver after the pause", second, 9 * second, 14 * second, paused.start},
-		{"with a body that outlasts all buffers", second, 9 * second, 30 * second, 30*second - maxTickGap},
-		{"with a slow body", second, 13 * second, 15 * second, 15*second - maxTickGap},
-	} {
-		latestAtRead := paused
-		if test.readAt < paused.end {
-			latestAtRead = pause{}
-		}
-		deadline := newArrival(test.idleSince, test.readAt, latestAtRead).getDeadline(test.lastReadAt, paused)
-		checkEqual(t, "deadline of a request "+test.name, deadline, test.expectedSentAt+minCallerTimeout)
-	}
+	checkEqual(t, "arrival after the backlog", getEarliestArrival(13*second, paused), 13*second-maxTickGap)
+	checkEqual(t, "arrival in the backlog", getEarliestArrival(paused.backlogEnd, paused), paused.start)
+	checkEqual(t, "arrival during the pause", getEarliestArrival(paused.end, paused), paused.start)
+	checkEqual(t, "arrival before the pause", getEarliestArrival(9*second, paused), 9*second-maxTickGap)
 }
 
 func TestPauseDetector(t *testing.T) {

@@ -37,9 +37,8 @@ const (
 type callerStream struct {
 	// Conn is socket, or TLS on top of it.
 	net.Conn
-	socket       callerSocket
-	arrival      arrival
-	hasResponded bool
+	socket  callerSocket
+	arrival arrival
 
 	probeMutex sync.Mutex
 	// probeOffset is the length of the prefix of statusLinePrefix that the stream ends with.
@@ -75,14 +74,11 @@ func (c *callerStream) Confirm(since, timeout time.Duration) (time.Duration, err
 }
 
 // sendProbe returns a time after since at which the socket sent data. Once statusLinePrefix is used up, it
-// returns the last time at which the socket sent or received data, which a long body keeps recent.
+// returns the last time at which the socket sent data.
 func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) (time.Duration, error) {
 	c.probeMutex.Lock()
 	defer c.probeMutex.Unlock()
-	for c.GetLastContact() <= since {
-		if c.probeOffset+probeSegmentCount > len(statusLinePrefix) {
-			return max(c.GetLastContact(), time.Duration(c.socket.lastReadAt.Load())), nil
-		}
+	for c.GetLastContact() <= since && c.probeOffset+probeSegmentCount <= len(statusLinePrefix) {
 		if err := c.SetWriteDeadline(deadline); err != nil {
 			return 0, err
 		}
@@ -99,7 +95,7 @@ func (c *callerStream) sendProbe(since time.Duration, deadline time.Time) (time.
 // Write sends response bytes, and omits those that probes have sent.
 func (c *callerStream) Write(buffer []byte) (int, error) {
 	offset := c.probeOffset
-	c.probeOffset, c.hasResponded = 0, true
+	c.probeOffset = 0
 	size, err := c.Conn.Write(buffer[offset:])
 	return offset + size, err
 }

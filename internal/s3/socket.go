@@ -3,7 +3,6 @@ package s3
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/sched"
@@ -21,9 +20,12 @@ const (
 // callerSocket records when it last sent and received data, and can be written without blocking.
 type callerSocket struct {
 	*rawsocket.Conn
-	lastWriteStart, lastReadAt atomic.Int64
-	// establishedAt is when the kernel completed the TCP handshake. The first Read sets it.
-	establishedAt time.Duration
+	lastWriteStart atomic.Int64
+	// All unread input has arrived after inputAfter. lastArrival describes the input of the last Read.
+	inputAfter  atomic.Int64
+	lastArrival arrival
+	// callID is router.CallerTiming.CallID of all requests of the connection, which are served in the order of their arrival.
+	callID uint64
 	// firstUse registers the socket with processPauses, unless Close comes first.
 	firstUse     sync.Once
 	isRegistered atomic.Bool
@@ -35,20 +37,13 @@ type callerSocket struct {
 	queued []byte
 }
 
-func (s *callerSocket) Read(buffer []byte) (int, error) {
-	s.firstUse.Do(s.register)
-	size, err := s.Conn.Read(buffer)
-	if size > 0 {
-		s.lastReadAt.Store(int64(sched.Real{}.Now()))
-	}
-	return size, err
-}
-
 func (s *callerSocket) register() {
 	now := sched.Real{}.Now()
-	s.establishedAt = now
-	_ = s.Control(func(descriptor uintptr) { s.establishedAt -= getTimeSinceSend(int(descriptor)) }) // Fails only after Close.
-	processPauses.addSocket(s.establishedAt, now)
+	establishedAt := now
+	_ = s.Control(func(descriptor uintptr) { establishedAt -= getTimeSinceSend(int(descriptor)) }) // Fails only after Close.
+	processPauses.addSocket(establishedAt, now)
+	s.inputAfter.Store(int64(establishedAt))
+	s.callID = sched.Real{}.Random() | 1
 	s.isRegistered.Store(true)
 }
 
@@ -78,6 +73,7 @@ func (s *callerSocket) Write(buffer []byte) (size int, err error) {
 
 func (s *callerSocket) send(write func(*rawsocket.Conn, []byte) (int, error), buffer []byte) (int, error) {
 	start := sched.Real{}.Now()
+	s.checkInput(start) // A request that answers this response must not count as pipelined.
 	size, err := write(s.Conn, buffer)
 	if size > 0 {
 		s.lastWriteStart.Store(int64(start))

@@ -23,3 +23,6 @@ func getSocketState(descriptor int) socketState {
 
 // getTimeSinceSend returns 0, because macOS does not report it.
 func getTimeSinceSend(int) time.Duration { return 0 }
+
+// getTimeSinceReceive returns 0, because macOS does not report it.
+func getTimeSinceReceive(int) time.Duration { return 0 }

@@ -33,3 +33,12 @@ func getTimeSinceSend(descriptor int) time.Duration {
 	}
 	return time.Duration(info.Last_data_sent)*time.Millisecond + maxKernelTick
 }
+
+// getTimeSinceReceive returns the age of the last input, to within maxKernelTick.
+func getTimeSinceReceive(descriptor int) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}

@@ -38,7 +38,7 @@ func NewUnknownOrigin(startedAt time.Duration) ChangeOrigin {
 	return ChangeOrigin{StartedAt: startedAt}
 }
 
-// IsSameCall reports whether both changes are known to be of one call, which keeps them in order.
+// IsSameCall reports whether both changes have the same protocol.Timing.CallID, which keeps them in order.
 func (o ChangeOrigin) IsSameCall(other ChangeOrigin) bool {
 	return o.callID != 0 && o.callID == other.callID
 }

@@ -60,7 +60,10 @@ func (g *WritePrecondition) ListHistoryQueries() (queries []HistoryQuery) {
 		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: g.Timing.Deadline, IsEarlier: own.IsSameCall})
 	}
 	if g.Timing.HasOldSignature() {
-		isEarlier := func(other ChangeOrigin) bool { return own.IsSameCall(other) || !IsSignedBefore(own, other) }
+		isEarlier := func(other ChangeOrigin) bool {
+			// A proxy can send a request that it has held after a later one, on the same connection.
+			return own.IsSameCall(other) && own.signatureAge == other.signatureAge || !IsSignedBefore(own, other)
+		}
 		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: own.GetSignedAt(), IsEarlier: isEarlier})
 	}
 	return queries
@@ -73,7 +76,7 @@ func (g *WritePrecondition) canSupersede() bool { return g.IsOverwrite && !g.Tim
 // change, so its overwrite stands for it in the ChangeLog, with the last time at which its own caller waited.
 func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) ChangeOrigin {
 	origin := g.describeOrigin()
-	if !g.canSupersede() {
+	if !g.canSupersede() || g.precedesBatch {
 		return origin
 	}
 	// A write without a Timing starts when it is received, and so after all that it supersedes.

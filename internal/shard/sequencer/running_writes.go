@@ -102,6 +102,15 @@ func (r *runningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now
 	return nil, false
 }
 
+// hasBatchWith reports whether another running batch has a key of arrived.
+func (r *runningWrites) hasBatchWith(arrived *WritePrecondition) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
+		return len(running.keys) > 1 && running.id != arrived.ID && slices.ContainsFunc(arrived.Keys, running.contains)
+	})
+}
+
 // isFromBacklog reports whether the first attempt of a gateway's write of a hot key has waited on its way, as for
 // a paused leader. Earlier calls may then arrive just after it, and they do so before its second attempt.
 func (p *Sequencer) isFromBacklog(arrived *WritePrecondition) bool {
@@ -133,6 +142,7 @@ func (p *Sequencer) BeginAttempt(arrived *WritePrecondition) error {
 		p.Reservations.Release(arrived)
 		overtaken.attemptEnded.Wait(context.Background(), p.Scheduler, min(overtaken.expiresAt, deadline)-now)
 	}
+	arrived.precedesBatch = p.running.hasBatchWith(arrived)
 	p.Reservations.BeginAttempt(p.Scheduler, arrived)
 	return nil
 }

@@ -75,6 +75,8 @@ type WritePrecondition struct {
 	ReceivedAt time.Duration
 	// arrivalSequence is the index of the current fence at ReceivedAt.
 	arrivalSequence uint64
+	// precedesBatch means that a running batch has one of the keys, and can follow only if the write keeps its own start.
+	precedesBatch bool
 	// fencedAfter is a time before the fence was given out, or 0.
 	fencedAfter time.Duration
 }

@@ -1,0 +1,126 @@
+package s3
+
+import (
+	"context"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
+)
+
+// stallingStore runs onPut before each put.
+type stallingStore struct {
+	*fakeStore
+	onPut func(key string)
+}
+
+func (s *stallingStore) Put(ctx context.Context, bucket string, tile client.Tile) (client.Info, error) {
+	s.onPut(tile.Key)
+	return s.fakeStore.Put(ctx, bucket, tile)
+}
+
+// serveTimedPuts serves one connection. Each put calls stall, and then sends the timing of its caller.
+func serveTimedPuts(t *testing.T, stall func(key string)) (*testGateway, net.Conn, <-chan router.CallerTiming) {
+	store, timings := &stallingStore{fakeStore: newFakeStore()}, make(chan router.CallerTiming, 2)
+	socket, accepted := connectCaller(t, Config{Client: store, Maps: store})
+	store.onPut = func(key string) {
+		stall(key)
+		timings <- accepted.GetTiming()
+	}
+	go func() { _ = accepted.request.server.http.ServeConn(accepted) }()
+	return &testGateway{t: t, address: socket.RemoteAddr().String()}, socket, timings
+}
+
+// sendTimed returns the latest deadline of a request whose head is in text.
+func sendTimed(t *testing.T, socket net.Conn, text string) time.Duration {
+	t.Helper()
+	_, err := io.WriteString(socket, text)
+	requireNoError(t, err)
+	return sched.Real{}.Now() + minCallerTimeout
+}
+
+func checkDeadline(t *testing.T, timing router.CallerTiming, maxDeadline time.Duration) {
+	t.Helper()
+	if timing.Deadline > maxDeadline {
+		t.Errorf("the deadline is %v, expected at most %v", timing.Deadline, maxDeadline)
+	}
+}
+
+func TestBodyDoesNotExtendDeadline(t *testing.T) {
+	gateway, socket, timings := serveTimedPuts(t, func(string) {})
+	sendTimed(t, socket, gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 4", "expect: 100-continue"))
+	checkEqual(t, "interim outcome", gateway.readResponse(socket, "PUT").outcome, "100")
+	maxDeadline := sched.Real{}.Now() + minCallerTimeout
+	time.Sleep(3 * minCallerTimeout)
+	sendTimed(t, socket, "body")
+	checkDeadline(t, <-timings, maxDeadline)
+	checkEqual(t, "outcome", gateway.readResponse(socket, "PUT").outcome, "200")
+}
+
+func TestLaterPauseDoesNotExtendDeadline(t *testing.T) {
+	t.Cleanup(func() { processPauses.latest.Store(nil) })
+	gateway, socket, timings := serveTimedPuts(t, func(string) {
+		now := sched.Real{}.Now()
+		processPauses.latest.Store(&pause{now, now + 1, now + 1})
+	})
+	// The first request starts the ticker.
+	sendTimed(t, socket, gateway.formatHead(adminKey, "HEAD", "/tiles"))
+	checkEqual(t, "outcome", gateway.readResponse(socket, "HEAD").outcome, "200")
+	time.Sleep(2 * time.Second) // The gateway must be waiting for the next request, also on a saturated machine.
+	now := sched.Real{}.Now()
+	processPauses.latest.Store(&pause{0, now, now + time.Hour})
+	sendTimed(t, socket, gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 1")+"a")
+	checkDeadline(t, <-timings, now)
+	checkEqual(t, "outcome", gateway.readResponse(socket, "PUT").outcome, "200")
+}
+
+func TestPipelinedRequestKeepsItsArrival(t *testing.T) {
+	for name, isReadTogether := range map[string]bool{"in the read buffer": true, "in the kernel": false} {
+		t.Run(name, func(t *testing.T) {
+			stalled, resumed := make(chan struct{}), make(chan struct{})
+			gateway, socket, timings := serveTimedPuts(t, func(key string) {
+				if key == "first" {
+					close(stalled)
+					<-resumed
+				}
+			})
+			first := gateway.formatHead(adminKey, "PUT", "/tiles/first", "content-length: 1") + "a"
+			second := gateway.formatHead(adminKey, "PUT", "/tiles/second", "content-length: 1", "connection: close") + "b"
+			var maxDeadline time.Duration
+			if isReadTogether {
+				sendTimed(t, socket, first+second)
+				<-stalled
+				maxDeadline = sched.Real{}.Now() + minCallerTimeout
+			} else {
+				sendTimed(t, socket, first)
+				<-stalled
+				maxDeadline = sendTimed(t, socket, second)
+			}
+			time.Sleep(3 * minCallerTimeout)
+			close(resumed)
+			<-timings
+			checkDeadline(t, <-timings, maxDeadline)
+			responses, err := io.ReadAll(socket)
+			requireNoError(t, err)
+			checkEqual(t, "count of successes", strings.Count(string(responses), "200 OK"), 2)
+		})
+	}
+}
+
+// Received bytes may come from the send buffer of a socket that is closed.
+func TestReadDoesNotConfirmCaller(t *testing.T) {
+	socket, accepted := connectCaller(t, Config{})
+	accepted.probeOffset = len(statusLinePrefix)
+	since := sched.Real{}.Now()
+	sendTimed(t, socket, "a")
+	_, err := accepted.Read(make([]byte, 1))
+	requireNoError(t, err)
+	openAt, err := accepted.Confirm(since, time.Minute)
+	requireNoError(t, err)
+	checkEqual(t, "is confirmed after since", openAt > since, false)
+}
