@@ -249,3 +249,7 @@ the writes without a trace, on every replica. `TestAbandonedPutDoesNotUndoASuper
 Under load, `TestWriteBehindProxyDoesNotUndoLaterWrite` failed in 1 of 72 runs. The caller had connected during the pause and given up after 101 ms, and its next write followed within 0.1 ms.
 `TCP_INFO` counts a connection's age in ticks of 4 ms, so the deadline could be that much too late. The error was old, but the start of a Go client's write had been known only from its arrival,
 and its new timing removed that margin. The age now includes the longest tick.
+
+# Later changes
+
+Superseding by time [lost acknowledged writes](bug-stopped-leader-clock-loses-put.md), and is gone. [bug-hidden-close.md](bug-hidden-close.md) has the exceptions that remain.

@@ -101,3 +101,21 @@ func TestEquallyDelayedRetryDoesNotUndoDelete(t *testing.T) {
 		})
 	})
 }
+
+// newSignedCaller is newRemoteCaller for a request whose X-Amz-Date is signatureAge old.
+func (r *trial) newSignedCaller(signatureAge time.Duration) *remoteCaller {
+	remote := newRemoteCaller(r.Main, time.Millisecond)
+	remote.timing.SignatureAge = signatureAge
+	return remote
+}
+
+// The delete has the earlier date, but the two ages are not those of one slow clock.
+func TestOldSignatureDoesNotUndoDeleteBySlowClock(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+		r.Sleep(2 * time.Second)
+		r.Require(r.observer.deleteTiles(router.WithCaller(background, r.newSignedCaller(5*time.Second)), "slide/0"))
+		r.Sleep(20 * time.Second)
+		r.requireRefusedPut(gateway, release(), "slide/0")
+	})
+}

@@ -91,15 +91,8 @@ func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) Change
 }
 
 // IsSignedBefore reports whether the call of other may have started after that of delayed was given
-// up. The writes of one slow clock have ascending dates, and those with equal dates arrive within a second.
+// up. The writes of one slow clock have ascending dates, and ages that differ only by the rounding of those.
 func IsSignedBefore(delayed, other ChangeOrigin) bool {
-	difference := other.GetSignedAt() - delayed.GetSignedAt()
-	switch {
-	case other.StartedAt <= delayed.GetSignedAt():
-		return false
-	case other.signatureAge == 0, difference > signatureResolution/2:
-		return true
-	default:
-		return difference > -signatureResolution/2 && delayed.StartedAt-other.StartedAt > protocol.MaxFreshSignatureAge
-	}
+	isSameClock := other.signatureAge != 0 && (other.signatureAge-delayed.signatureAge).Abs() <= protocol.MaxFreshSignatureAge
+	return other.StartedAt > delayed.GetSignedAt() && (!isSameClock || other.GetSignedAt()-delayed.GetSignedAt() > signatureResolution/2)
 }

@@ -1,0 +1,81 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/router"
+	"stripeseal/internal/simcluster"
+)
+
+// Each case deletes a key after a put's caller has given up, and returns that caller as the gateway sees it.
+func TestKnownBugHiddenCloseUndoesDelete(t *testing.T) {
+	const key, holdTime = "slide/0", 5 * time.Second
+	holdInProxy := func(holdTime, putSignatureAge, deleteSignatureAge time.Duration) func(*trial, *caller) *remoteCaller {
+		return func(r *trial, _ *caller) *remoteCaller {
+			r.Sleep(holdTime / 2)
+			r.Require(r.observer.deleteTiles(router.WithCaller(background, r.newSignedCaller(deleteSignatureAge)), key))
+			r.Sleep(holdTime / 2)
+			return r.newSignedCaller(putSignatureAge)
+		}
+	}
+	for name, abandon := range map[string]func(*trial, *caller) *remoteCaller{
+		"held for under a second":       holdInProxy(300*time.Millisecond, 300*time.Millisecond, 150*time.Millisecond),
+		"presigned":                     holdInProxy(holdTime, 0, time.Millisecond),
+		"signed by a fast clock":        holdInProxy(holdTime, time.Millisecond, time.Millisecond),
+		"delete signed by a slow clock": holdInProxy(holdTime, holdTime, holdTime),
+		"given up after 5 ms": func(r *trial, gateway *caller) *remoteCaller {
+			remote := newRemoteCaller(gateway.process, time.Millisecond)
+			r.Sleep(5 * time.Millisecond)
+			r.Require(r.observer.deleteTiles(background, key))
+			return remote
+		},
+		"the gateway's clock stops": func(r *trial, gateway *caller) *remoteCaller {
+			remote := newRemoteCaller(gateway.process, time.Millisecond)
+			gateway.process.PauseWithClock()
+			r.Sleep(holdTime)
+			r.Require(r.observer.deleteTiles(background, key))
+			gateway.process.Resume()
+			return remote
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "the abandoned put of the deleted key", func(t *testing.T) {
+				runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+					gateway := r.newCaller("gateway:1")
+					r.requireRefusedPut(gateway.client, abandon(r, gateway), key)
+				})
+			})
+		})
+	}
+}
+
+func TestKnownBugHiddenCloseUndoesPrefixDeleteAtLevel1(t *testing.T) {
+	knownbug.ExpectFailure(t, "the abandoned put of the deleted key", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
+			release := r.abandonBehindProxy(false)
+			r.Sleep(time.Second)
+			r.Require(r.observer.deletePrefix(background, "slide/"))
+			r.requireRefusedPut(r.Dial(r.Main, "gateway:1"), release(), "slide/0")
+		})
+	})
+}
+
+func TestKnownBugOvertakenWriteOfWaitingCallerIsRefused(t *testing.T) {
+	for name, delay := range map[string]struct{ inGateway, signatureAge time.Duration }{
+		"waits in the gateway": {inGateway: 300 * time.Millisecond}, "signed by a slow clock": {signatureAge: 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "could replace a later write", func(t *testing.T) {
+				runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+					remote := r.newSignedCaller(delay.signatureAge)
+					r.Sleep(delay.inGateway)
+					r.Require(r.observer.putTiles(background, r.newTile("slide/0", 100)))
+					r.Require(r.newCaller("gateway:1").putTiles(router.WithCaller(background, remote), r.newTile("slide/0", 100)))
+				})
+			})
+		})
+	}
+}
