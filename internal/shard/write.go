@@ -27,6 +27,7 @@ type tileWriter struct {
 	catalog   *catalog.Registry
 	jobs      *jobs.Set
 	uploads   uploadLocks
+	running   sequencer.RunningWrites
 	holds     holdGate
 }
 
@@ -48,15 +49,15 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	if len(request.Mutations) == 0 {
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
-	precondition := w.term.Sequencer.NewPrecondition(request)
+	precondition := sequencer.NewPrecondition(request, w.term.Sequencer)
 	result, err := w.commitRequest(sender, request, maxBytes, precondition, commit)
 	if err != nil {
 		result, err = w.term.Sequencer.Refuse(precondition, err)
 	}
 	if !errors.Is(err, sequencer.ErrStaleFence) {
-		w.term.Sequencer.EndAttempt(request.ID, false)
+		w.running.EndAttempt(request.ID, false, w.term.Now())
 	} else {
-		defer func() { w.term.Sequencer.EndAttempt(request.ID, err != nil) }()
+		defer func() { w.running.EndAttempt(request.ID, err != nil, w.term.Now()) }()
 	}
 	switch {
 	case len(request.Mutations) != 1 || len(precondition.Keys) != 1:
@@ -83,7 +84,7 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	}
 	w.jobs.Splitter.WaitForCopy(precondition.Keys)
 	precondition.IsOverwrite = isOverwrite(request.Mutations)
-	if err := w.term.Sequencer.BeginAttempt(precondition); err != nil {
+	if err := w.running.BeginAttempt(precondition, w.term.Sequencer); err != nil {
 		return state.WriteResult{}, err
 	}
 	for _, key := range precondition.Keys {

@@ -68,7 +68,7 @@ func hasEffect(mutation *protocol.Mutation, current *tileindex.Record) bool {
 // resolveDelayedWrite answers a write of one key that has had a final refusal with ErrDelayed. A late
 // write of a contended key waits for the next change that lets it be ordered where it has no effect.
 func (w *tileWriter) resolveDelayedWrite(sender caller, mutation *protocol.Mutation, refused *sequencer.WritePrecondition) (state.WriteResult, error) {
-	watch, stop := w.term.Sequencer.WatchOverwrites(mutation, refused)
+	watch, stop := sequencer.WatchOverwrites(mutation, refused, w.term.Sequencer)
 	defer stop()
 	w.term.Sequencer.Reservations.Release(refused)
 	for deadline := w.term.Now() + maxSupersedeWait; !watch.Done.IsSet(); {

@@ -29,12 +29,12 @@ var ErrDelayed = protocol.NewError(protocol.StatusDelayed,
 	"the request was delayed or is signed with a slow clock, and could replace a later write; sign and send it again")
 
 // NewPrecondition describes a request that has just arrived.
-func (p *Sequencer) NewPrecondition(request *protocol.WriteRequest) *WritePrecondition {
+func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WritePrecondition {
 	arrived := &WritePrecondition{
 		ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, Timing: request.Timing,
-		ReceivedAt: p.Scheduler.Now(), arrivalSequence: p.GetFence().Index,
+		ReceivedAt: current.Scheduler.Now(), arrivalSequence: current.GetFence().Index,
 	}
-	if request.Fence.Term != p.Term && request.Timing != (protocol.Timing{}) {
+	if request.Fence.Term != current.Term && request.Timing != (protocol.Timing{}) {
 		arrived.Timing.StartedAt = arrived.ReceivedAt // It was on another leader's clock.
 	}
 	return arrived

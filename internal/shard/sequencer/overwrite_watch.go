@@ -20,18 +20,18 @@ type OverwriteWatch struct {
 }
 
 // WatchOverwrites starts a watch for a write that has had a final refusal. stop ends it.
-func (p *Sequencer) WatchOverwrites(mutation *protocol.Mutation, refused *WritePrecondition) (watch *OverwriteWatch, stop func()) {
+func WatchOverwrites(mutation *protocol.Mutation, refused *WritePrecondition, current *Sequencer) (watch *OverwriteWatch, stop func()) {
 	watch = &OverwriteWatch{refused: refused, mutation: mutation}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
 	// The outcomes of the others depend on more than a state.ReplacedTile.
 	if mutation.Kind != protocol.MutationSetAttributes && mutation.Protection == protocol.ProtectionNone {
-		p.watches = append(p.watches, watch)
+		current.watches = append(current.watches, watch)
 	}
 	return watch, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.watches = slices.DeleteFunc(p.watches, func(other *OverwriteWatch) bool { return other == watch })
+		current.mutex.Lock()
+		defer current.mutex.Unlock()
+		current.watches = slices.DeleteFunc(current.watches, func(other *OverwriteWatch) bool { return other == watch })
 	}
 }
 

@@ -40,21 +40,21 @@ func (w *runningWrite) contains(key tile.RoutingKey) bool {
 	return isFound
 }
 
-// runningWrites is the writes of gateways that have arrived and have no final result. One that a later call
+// RunningWrites is the writes of gateways that have arrived and have no final result. One that a later call
 // overtakes after its deadline is refused, so such calls wait for it. That affects only the order of
 // writes, and no answer depends on it.
-type runningWrites struct {
+type RunningWrites struct {
 	mutex  sync.Mutex
 	writes []*runningWrite
 }
 
 // find requires the mutex.
-func (r *runningWrites) find(id protocol.RequestID) int {
+func (r *RunningWrites) find(id protocol.RequestID) int {
 	return slices.IndexFunc(r.writes, func(running *runningWrite) bool { return running.id == id })
 }
 
 // add records the attempt of a gateway's write, and returns the start by which any write is ordered.
-func (r *runningWrites) add(arrived *WritePrecondition) (startedAt time.Duration) {
+func (r *RunningWrites) add(arrived *WritePrecondition) (startedAt time.Duration) {
 	if arrived.Timing.CallID == 0 {
 		return arrived.GetStartedAt()
 	}
@@ -86,7 +86,7 @@ func (r *runningWrites) add(arrived *WritePrecondition) (startedAt time.Duration
 
 // findOvertaken returns a copy of a running write that arrived would overtake without superseding it, or nil.
 // needsFence means that arrived would supersede it with a new fence.
-func (r *runningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now time.Duration) (overtaken *runningWrite, needsFence bool) {
+func (r *RunningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now time.Duration) (overtaken *runningWrite, needsFence bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, running := range r.writes {
@@ -103,7 +103,7 @@ func (r *runningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now
 }
 
 // hasBatchWith reports whether another running batch has a key of arrived.
-func (r *runningWrites) hasBatchWith(arrived *WritePrecondition) bool {
+func (r *RunningWrites) hasBatchWith(arrived *WritePrecondition) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
@@ -113,53 +113,53 @@ func (r *runningWrites) hasBatchWith(arrived *WritePrecondition) bool {
 
 // isFromBacklog reports whether the first attempt of a gateway's write of a hot key has waited on its way, as for
 // a paused leader. Earlier calls may then arrive just after it, and they do so before its second attempt.
-func (p *Sequencer) isFromBacklog(arrived *WritePrecondition) bool {
+func isFromBacklog(arrived *WritePrecondition, current *Sequencer) bool {
 	if timing := arrived.Timing; timing.CallID == 0 || len(arrived.Keys) > 1 || arrived.ReceivedAt-timing.Age-timing.StartedAt < minProtectedAge {
 		return false
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	_, isHot := p.changes.find(xxh3.HashString(string(arrived.Keys[0])))
-	_, wasRefused := p.refusals.find(arrived.ID)
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	_, isHot := current.changes.find(xxh3.HashString(string(arrived.Keys[0])))
+	_, wasRefused := current.refusals.find(arrived.ID)
 	return isHot && !wasRefused
 }
 
 // BeginAttempt waits for the earlier calls and the reservations that have a key of arrived. It returns
 // ErrStaleFence if arrived should take a new fence instead. EndAttempt must follow.
-func (p *Sequencer) BeginAttempt(arrived *WritePrecondition) error {
-	startedAt, deadline := p.running.add(arrived), arrived.ReceivedAt+AdmissionTimeout
-	if p.isFromBacklog(arrived) {
+func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequencer) error {
+	startedAt, deadline := r.add(arrived), arrived.ReceivedAt+AdmissionTimeout
+	if isFromBacklog(arrived, current) {
 		return ErrStaleFence
 	}
-	for now := p.Scheduler.Now(); now < deadline && arrived.Fence.Term == p.Term; now = p.Scheduler.Now() {
-		overtaken, needsFence := p.running.findOvertaken(arrived, startedAt, now)
+	for now := current.Scheduler.Now(); now < deadline && arrived.Fence.Term == current.Term; now = current.Scheduler.Now() {
+		overtaken, needsFence := r.findOvertaken(arrived, startedAt, now)
 		if overtaken == nil {
 			break
 		}
 		if needsFence {
 			return ErrStaleFence
 		}
-		p.Reservations.Release(arrived)
-		overtaken.attemptEnded.Wait(context.Background(), p.Scheduler, min(overtaken.expiresAt, deadline)-now)
+		current.Reservations.Release(arrived)
+		overtaken.attemptEnded.Wait(context.Background(), current.Scheduler, min(overtaken.expiresAt, deadline)-now)
 	}
-	arrived.precedesBatch = p.running.hasBatchWith(arrived)
-	p.Reservations.BeginAttempt(p.Scheduler, arrived)
+	arrived.precedesBatch = r.hasBatchWith(arrived)
+	current.Reservations.BeginAttempt(current.Scheduler, arrived)
 	return nil
 }
 
 // EndAttempt lets later calls proceed, unless expectsRetry.
-func (p *Sequencer) EndAttempt(id protocol.RequestID, expectsRetry bool) {
-	p.running.mutex.Lock()
-	defer p.running.mutex.Unlock()
-	index := p.running.find(id)
+func (r *RunningWrites) EndAttempt(id protocol.RequestID, expectsRetry bool, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := r.find(id)
 	if index < 0 {
 		return
 	}
-	running := p.running.writes[index]
+	running := r.writes[index]
 	running.attemptEnded.Set()
 	if expectsRetry {
-		running.expiresAt, running.attemptEnded = p.Scheduler.Now()+retryTimeout, &sched.Event{}
+		running.expiresAt, running.attemptEnded = now+retryTimeout, &sched.Event{}
 	} else {
-		p.running.writes = slices.Delete(p.running.writes, index, index+1)
+		r.writes = slices.Delete(r.writes, index, index+1)
 	}
 }

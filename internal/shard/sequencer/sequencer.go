@@ -137,7 +137,6 @@ type Sequencer struct {
 	refusals       history[protocol.RequestID, refusal]
 	recentWrites   recentWrites
 	watches        []*OverwriteWatch
-	running        runningWrites
 }
 
 // Config is the dependencies of a sequencer.
