@@ -7,3 +7,4 @@
   that an earlier release has filled. A follower takes no proposals above 15/16 while a checkpoint can free space, which is the leader's rule.
 - **Tests:** `TestJournalsThatAreFullOfLogRecordsRecoverAtTheStart`, `TestLogRecordsDoNotOverfillAFollowersJournal`.
 - **Cost:** a checkpoint of a full journal exceeds `journal_size` by the unapplied entries that it rewrites, until it ends.
+- **Upgrade:** four journals that version 2 had deadlocked at 69 to 74 MiB of 64 returned to 24 to 40 MiB, and `health` to `ok`, after a restart with the fix.

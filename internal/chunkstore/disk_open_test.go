@@ -9,6 +9,10 @@ import (
 )
 
 func TestOldDiskIsDetectedAfterATableRebuild(t *testing.T) {
+	checkOldDiskAfterRebuild(t, func(*testNode) {})
+}
+
+func checkOldDiskAfterRebuild(t *testing.T, changeSSD func(n *testNode)) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.start()
 		n.writeRange(0, 100)
@@ -21,10 +25,24 @@ func TestOldDiskIsDetectedAfterATableRebuild(t *testing.T) {
 		n.start()
 		n.sleep(1000 * time.Second) // The scrub that follows a rebuild ends.
 		n.crash()
+		changeSSD(n)
 		n.capacityDisks[0] = oldDisk
 		n.start()
 		n.requireMissingCount(makeIDs(4, 104), 4)
 	})
+}
+
+// prepareUnlabeledRawDisk leaves a stopped node whose disk has chunk 100 behind freed space, and a blank label.
+func (n *testNode) prepareUnlabeledRawDisk(diskSize int64) {
+	n.diskSize = diskSize
+	n.useBlockDevices()
+	n.start()
+	n.writeRange(0, 101)
+	n.requireError(n.client.Free(testAddress, makeIDs(0, 100)), nil)
+	n.sleep(2 * discardDelay)
+	n.crash()
+	file := n.openChunkFile()
+	n.requireError(errors.Join(file.Discard(0, labelSize), file.Sync()), nil)
 }
 
 func TestRawDiskWithChunksBehindFreedSpaceIsNotFormatted(t *testing.T) {
@@ -38,15 +56,7 @@ func TestRawDiskWithChunksBehindFreedSpaceIsNotFormatted(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, 1, 1, func(n *testNode) {
-				n.diskSize = test.diskSize
-				n.useBlockDevices()
-				n.start()
-				n.writeRange(0, 101)
-				n.requireError(n.client.Free(testAddress, makeIDs(0, 100)), nil)
-				n.sleep(2 * discardDelay)
-				n.crash()
-				file := n.openChunkFile()
-				n.requireError(errors.Join(file.Discard(0, labelSize), file.Sync()), nil)
+				n.prepareUnlabeledRawDisk(test.diskSize)
 				if test.isSSDLost {
 					n.ssd = device.NewMemoryDisk()
 				}

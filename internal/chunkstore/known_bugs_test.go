@@ -59,3 +59,24 @@ func TestFreeSucceedsWhileADrainsDestinationHangs(t *testing.T) {
 		})
 	})
 }
+
+func TestOldDiskIsDetectedAfterAnEarlierReleasesRebuild(t *testing.T) {
+	knownbug.ExpectFailure(t, `FindMissing returned \[\]`, func(t *testing.T) {
+		checkOldDiskAfterRebuild(t, func(n *testNode) {
+			n.requireError(n.ssd.Attach(n.main).Remove(n.store.getDisks()[0].log.name+rebuildMarkerSuffix), nil)
+		})
+	})
+}
+
+func TestNearlyEmptyRawDiskWithoutLabelAndTableIsNotFormatted(t *testing.T) {
+	knownbug.ExpectFailure(t, "the disk is in service, 0 chunks", func(t *testing.T) {
+		runSimulation(t, 1, 1, func(n *testNode) {
+			n.prepareUnlabeledRawDisk(1 << 40)
+			n.ssd = device.NewMemoryDisk()
+			n.start()
+			if status := n.store.GetStatus().Disks[0]; status.State != DiskFailed {
+				t.Fatalf("the disk is %s, expected it to be out of service", status)
+			}
+		})
+	})
+}

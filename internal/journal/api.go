@@ -92,6 +92,8 @@ type Usage struct {
 	SinceLogRelease int64
 	// ExtentSize is the step in which Used and SinceLogRelease change.
 	ExtentSize int64
+	// IsDiskNearlyFull means that the file system has little room beyond the smallest journal.
+	IsDiskNearlyFull bool
 }
 
 // Journal is safe for concurrent use. Only ReadPayload, VerifyPayload, Confirm and Erase block.

@@ -29,7 +29,7 @@ func (j *extentJournal) runCleaner() {
 		var timeout time.Duration
 		j.runLocked(func() {
 			now := j.config.Scheduler.Now()
-			if checkedGeneration != j.nextGeneration || j.isShortOfSpace() && now >= nextSpaceCheck {
+			if checkedGeneration != j.nextGeneration || now >= nextSpaceCheck {
 				checkedGeneration, nextSpaceCheck = j.nextGeneration, now+spaceCheckInterval
 				j.isCleanerOutOfSpace = false
 				step = j.updateCapacity

@@ -14,6 +14,8 @@ const (
 	// indexSpaceDivisor gives the part of Capacity that is left free on the file system, so that
 	// the index can still flush and thereby release the log.
 	indexSpaceDivisor = 8
+	// nearlyFullExtentCount is the room for the smallest journal, and as much for the index to flush it.
+	nearlyFullExtentCount = 2 * minExtentCount
 )
 
 // sequenceRange is the records from first up to but excluding end.
@@ -256,7 +258,7 @@ func (j *extentJournal) updateCapacity() error {
 		return err
 	}
 	j.runLocked(func() {
-		available := freeSpace - j.config.Capacity/indexSpaceDivisor
+		available := freeSpace
 		for _, e := range j.extents {
 			if j.isOpen(e) || e.isSpare {
 				available += e.writeOffset
@@ -264,13 +266,14 @@ func (j *extentJournal) updateCapacity() error {
 				available += e.size
 			}
 		}
-		j.capacity = min(j.config.Capacity, max(available, minExtentCount*j.config.ExtentSize))
+		j.capacity = min(j.config.Capacity, max(available-j.config.Capacity/indexSpaceDivisor, minExtentCount*j.config.ExtentSize))
+		j.isDiskNearlyFull = available < nearlyFullExtentCount*j.config.ExtentSize
 	})
 	return nil
 }
 
 func (j *extentJournal) isShortOfSpace() bool {
-	return j.capacity < j.config.Capacity || j.isWriterOutOfSpace || j.isCleanerOutOfSpace
+	return j.capacity < j.config.Capacity || j.isDiskNearlyFull || j.isWriterOutOfSpace || j.isCleanerOutOfSpace
 }
 
 func (j *extentJournal) hasExtent(matches func(*extent) bool) bool {

@@ -109,6 +109,7 @@ type extentJournal struct {
 	queuedSize      int64
 	// capacity is Config.Capacity, lowered to what the file system can hold.
 	capacity            int64
+	isDiskNearlyFull    bool
 	isWriterOutOfSpace  bool
 	isCleanerOutOfSpace bool
 
@@ -142,6 +143,7 @@ func (j *extentJournal) GetUsage() Usage {
 	usage := Usage{
 		Capacity: j.capacity, Used: j.usedSize + j.queuedSize, LivePayloads: j.livePayloadSize,
 		Queued: j.queuedSize, SinceLogRelease: j.logPinnedSize, ExtentSize: j.config.ExtentSize,
+		IsDiskNearlyFull: j.isDiskNearlyFull,
 	}
 	if j.isWriterOutOfSpace {
 		usage.Capacity = min(j.capacity, max(j.usedSize, j.config.ExtentSize))

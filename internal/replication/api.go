@@ -156,6 +156,8 @@ type Replica interface {
 	// same. It returns the nodes that have not confirmed this.
 	Erase(index uint64, span kv.Span) (pending []clustermap.NodeID)
 	GetStatus() Status
+	// HasSSDSpace reports whether a quorum of voters has room for a larger index. It takes no lock.
+	HasSSDSpace() bool
 	// HasApplied reports whether the StateMachine has loaded or applied the log through position.
 	HasApplied(position LogPosition) bool
 }

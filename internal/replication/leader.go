@@ -260,6 +260,7 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 	}
 	if r.isServing() {
 		r.pollAudit(current, tick)
+		r.handOverIfSSDIsFull(tick)
 		r.reconcileGroup(current, tick)
 	}
 }

@@ -164,7 +164,7 @@ func (p *peer) acceptBatch(received *batch) bool {
 	p.space.Store(uint64(received.space))
 	if heard := &received.heartbeat; received.hasHeartbeat {
 		p.isReceivingFromThisNode = heard.hearsRecipient && heard.recipientPosition.bootID == p.host.boots.getCurrent().bootID
-		p.declinesLeadership.Store(heard.declinesLeadership)
+		p.declinesLeadership.Store(heard.declinesLeadership || received.space.isSSDNearlyFull() && !p.host.getSpace().isSSDNearlyFull())
 		p.updateLiveness()
 	}
 	return true

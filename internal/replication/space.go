@@ -16,13 +16,15 @@ const (
 const idleCheckpointTicks = 20
 
 // journalSpace is a journal.Usage packed into one word: the capacity and the used size in units of
-// spaceUnit, and a bit for pressure.
+// spaceUnit, a bit for pressure, and nearlyFullSSDBit.
 type journalSpace uint64
 
 const (
 	spaceUnit      = 4096
 	spaceFieldBits = 31
-	spaceFieldMask = 1<<spaceFieldBits - 1
+	spaceFieldMask = 1<<(spaceFieldBits-1) - 1
+	// nearlyFullSSDBit is the top bit of the used size, so versions 1 and 2 read it as a full journal.
+	nearlyFullSSDBit = 1 << spaceFieldBits
 )
 
 func packSpace(usage journal.Usage) journalSpace {
@@ -30,6 +32,9 @@ func packSpace(usage journal.Usage) journalSpace {
 	space := getUnits(usage.Capacity)<<(spaceFieldBits+1) | getUnits(usage.Used)<<1
 	if needsSeals(usage) {
 		space |= 1
+	}
+	if usage.IsDiskNearlyFull {
+		space |= nearlyFullSSDBit
 	}
 	return space
 }
@@ -48,6 +53,8 @@ func needsSeals(usage journal.Usage) bool {
 func getRetainedLogSize(usage journal.Usage) int64 { return max(usage.ExtentSize, usage.Capacity/16) }
 
 func (s journalSpace) isUnderPressure() bool { return s&1 != 0 }
+
+func (s journalSpace) isSSDNearlyFull() bool { return s&nearlyFullSSDBit != 0 }
 
 func (s journalSpace) hasCapacity(size int, limit int64) bool {
 	capacity, used := int64(s>>(spaceFieldBits+1))*spaceUnit, int64(s>>1&spaceFieldMask)*spaceUnit
