@@ -6,3 +6,4 @@
 - **Fix:** Any upgraded node answers its heartbeat with a delta of format 1 that has no credentials, and its own record as draining. A removed node exits, and another denies every request and is not ready. After its upgrade, the node discards that cache and fetches the map.
 - **Test:** `TestFirstReleaseNodeLosesCredentialsAfterFinalization` in `internal/control`.
 - **Cost:** None. The node can still serve between its start and its first heartbeat.
+- **Failed attempt:** The cache first looked for the lockout after it had applied its files. After a forced recovery that failed earlier, and the upgraded node did not start.

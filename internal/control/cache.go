@@ -62,6 +62,9 @@ func readDelta(disk device.Disk, name string) (stored *delta, size int, err erro
 	case err == nil:
 		err = json.Unmarshal(content, &stored)
 	}
+	if err == nil && stored.isLockout() {
+		err = fmt.Errorf("%w: the map is from the lockout of an outdated release", ErrCorrupt)
+	}
 	if err != nil {
 		return nil, 0, fmt.Errorf("read %s: %w", name, err)
 	}
@@ -93,9 +96,6 @@ func (c *mapCache) load() (*state, error) {
 		}
 		if err != nil {
 			return nil, err
-		}
-		if updated == loaded && len(loaded.Credentials) == 0 {
-			return nil, fmt.Errorf("%w: the map is from the lockout of an outdated release", ErrCorrupt)
 		}
 		if updated == loaded {
 			c.baseSize, c.tail, c.stored = baseSize, tail, loaded

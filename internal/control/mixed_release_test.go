@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -63,11 +64,12 @@ func TestFirstReleaseNodeLosesCredentialsAfterFinalization(t *testing.T) {
 		}
 		// After its upgrade, the node must fetch the whole map.
 		cache := mapCache{disk: device.NewMemoryDisk().Attach(sched.Real{})}
-		if err := cache.save(next); err != nil {
+		next.Version += 1 << 32 // The version is from after a forced recovery.
+		if err := errors.Join(cache.save(cached), cache.save(next)); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := cache.load(); err == nil {
-			t.Error("the cache accepts a map without credentials")
+		if _, err := cache.load(); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("loading the cache returned %v, expected ErrCorrupt", err)
 		}
 	}
 }

@@ -24,3 +24,7 @@ func (s *state) getLockoutDelta(request *leaderRequest) *delta {
 	}
 	return changes
 }
+
+func (d *delta) isLockout() bool {
+	return d != nil && d.Access != nil && len(d.Access.Credentials) == 0
+}
