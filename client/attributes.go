@@ -100,6 +100,12 @@ func appendAttributes(buffer []byte, attributes *Attributes) []byte {
 	return buffer
 }
 
+// EncodeAttributes returns the stored form of attributes. Gateways and imports use it.
+func EncodeAttributes(attributes *Attributes) []byte { return appendAttributes(nil, attributes) }
+
+// DecodeAttributes is the inverse of EncodeAttributes.
+func DecodeAttributes(encoded []byte) (Attributes, error) { return decodeAttributes(encoded) }
+
 func appendText(buffer []byte, text string) []byte {
 	if strings.Trim(text, packedAlphabet) != "" {
 		return append(wire.AppendUvarint(buffer, 2*len(text)), text...)

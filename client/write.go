@@ -131,7 +131,27 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 			_ = c.sendSequence(ctx, batch, sequences[index]) // The results have the error.
 		})
 	})
+	c.readUnchangedTimes(ctx, bucket, batch.results)
 	return batch.results
+}
+
+// readUnchangedTimes gives each put that has kept an equal tile the time of that tile, or the zero time if it cannot be read.
+func (c *Client) readUnchangedTimes(ctx context.Context, bucket string, results []Result) {
+	var keys []string
+	var infos []*Info
+	for index := range results {
+		if result := &results[index]; result.isUnchanged {
+			keys, infos = append(keys, result.Info.Key), append(infos, &result.Info)
+		}
+	}
+	if len(keys) == 0 {
+		return
+	}
+	for index, stored := range c.HeadBatch(ctx, bucket, keys) {
+		if infos[index].ModifiedAt = (time.Time{}); stored.Err == nil && stored.Info.MD5 == infos[index].MD5 {
+			infos[index].ModifiedAt = stored.Info.ModifiedAt
+		}
+	}
 }
 
 // sendSequence sends requests in order and sets their results. It returns the last error. A direct

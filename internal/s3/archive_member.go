@@ -102,12 +102,20 @@ func (b *memberBuffer) setRecords(info *client.Info) {
 			b.records[record.name] = record.value
 		}
 	}
+	hasOmission := false
 	for name, value := range attributes.Metadata {
 		if httpguts.ValidHeaderFieldName(name) {
 			b.records[headerRecordPrefix+metadataPrefix+name] = value
+		} else {
+			hasOmission = true
 		}
 	}
 	if checksum, partCount := parseStoredChecksum(attributes); checksum.algorithm != nil {
 		b.records[headerRecordPrefix+checksum.algorithm.header] = string(appendPartCount(base64.StdEncoding.AppendEncode(nil, attributes.Checksum), partCount))
+	} else if attributes.ChecksumAlgorithm != "" || len(attributes.Checksum) > 0 {
+		hasOmission = true
+	}
+	if hasOmission {
+		b.records[headerRecordPrefix+exactAttributesHeader] = formatExactAttributes(attributes)
 	}
 }

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"crypto/md5"
+	"encoding/base64"
 	"encoding/hex"
 	"strconv"
 	"strings"
@@ -90,6 +91,16 @@ func (r *request) setAttributeHeaders(attributes *client.Attributes) {
 			r.exchange.Response.Header.Set(metadataPrefix+name, value)
 		}
 	}
+	if r.Headers.Has(exactAttributesHeader) {
+		r.setHeader(exactAttributesHeader, formatExactAttributes(attributes))
+	}
+}
+
+// exactAttributesHeader has all attributes, since the other headers alter or omit some that the Go client can store.
+const exactAttributesHeader = "x-stripeseal-attributes"
+
+func formatExactAttributes(attributes *client.Attributes) string {
+	return "1:" + base64.StdEncoding.EncodeToString(client.EncodeAttributes(attributes))
 }
 
 // setCacheHeaders sets the headers that both a 200 and a 304 response have.

@@ -228,7 +228,7 @@ func (r *request) completeUpload() error {
 	}
 	info, err := r.commitParts(document.Parts, expected)
 	if errors.Is(err, client.ErrNoSuchUpload) {
-		info, err = r.findCompletedUpload(document.Parts)
+		info, err = r.findCompletedUpload(document.Parts, r.keepsEqualObject())
 	}
 	if err != nil {
 		return err
@@ -257,7 +257,7 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 	condition, err := r.parseWriteCondition()
 	// An earlier attempt may have committed without closing the upload. Its condition would now fail.
 	if condition != (client.Condition{}) {
-		if info, err := r.findCompletedUpload(requested); err == nil {
+		if info, err := r.findCompletedUpload(requested, false); err == nil {
 			return info, nil
 		}
 	}
@@ -291,12 +291,17 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 
 // findCompletedUpload answers the retry of a request whose response was lost. A request with other parts
 // is no retry, and must not be acknowledged.
-func (r *request) findCompletedUpload(requested []completedPart) (client.Info, error) {
+func (r *request) findCompletedUpload(requested []completedPart, acceptsEqualObject bool) (client.Info, error) {
 	info, err := r.server.store.Head(r.connection.ctx, r.bucket, r.key)
-	if errors.Is(err, client.ErrNotFound) || err == nil && (!info.IsFromUpload(r.getUploadID()) || !hasParts(&info, requested)) {
+	if errors.Is(err, client.ErrNotFound) || err == nil && (!acceptsEqualObject && !info.IsFromUpload(r.getUploadID()) || !hasParts(&info, requested)) {
 		return info, client.ErrNoSuchUpload
 	}
 	return info, err
+}
+
+// keepsEqualObject reports whether a completion leaves an equal object with the ID of its own upload.
+func (r *request) keepsEqualObject() bool {
+	return r.scope.IsCreateOnly() || r.server.credentials.maps.GetMap().LegalHolds.Find(r.bucket, r.key) != nil
 }
 
 // hasParts reports whether the content of an object is exactly parts.

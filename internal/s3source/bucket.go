@@ -19,6 +19,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
@@ -78,6 +79,7 @@ func NewBucket(config Config) (*Bucket, error) {
 		b.endpoints = append(b.endpoints, &endpoint{url: base, client: s3.New(s3.Options{
 			BaseEndpoint: &base, Region: config.Region, UsePathStyle: true, Credentials: b.credentials, HTTPClient: b.httpClient,
 			Retryer: aws.NopRetryer{}, DisableLogOutputChecksumValidationSkipped: true,
+			APIOptions: []func(*middleware.Stack) error{smithyhttp.SetHeaderValue(exactAttributesHeader, "1")},
 		})})
 	}
 	return b, nil

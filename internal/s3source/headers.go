@@ -20,6 +20,9 @@ type Headers struct {
 	IsEncrypted bool
 
 	etag, checksumType string
+	// isExact means that Attributes is from exactAttributesHeader.
+	isExact         bool
+	attributesError error
 }
 
 func parseResponseHeaders(metadata middleware.Metadata) (headers Headers) {
@@ -30,8 +33,13 @@ func parseResponseHeaders(metadata middleware.Metadata) (headers Headers) {
 }
 
 func (h *Headers) setHeader(name, value string) {
+	if h.isExact && name != "etag" {
+		return
+	}
 	attributes := &h.Attributes
 	switch name {
+	case exactAttributesHeader:
+		h.setExactAttributes(value)
 	case "etag":
 		h.etag = trimETag(value)
 	case "content-type":
@@ -59,6 +67,17 @@ func (h *Headers) setHeader(name, value string) {
 	}
 }
 
+// exactAttributesHeader asks a Stripeseal source for the attributes that other headers cannot hold. See docs/s3.md.
+const exactAttributesHeader = "x-stripeseal-attributes"
+
+func (h *Headers) setExactAttributes(value string) {
+	encoded, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(value, "1:"))
+	h.isExact, h.attributesError = true, err
+	if err == nil {
+		h.Attributes, h.attributesError = client.DecodeAttributes(encoded)
+	}
+}
+
 // SetMetadata sets one field of the user metadata.
 func (h *Headers) SetMetadata(name, value string) {
 	if h.Attributes.Metadata == nil {
@@ -82,7 +101,7 @@ func (h *Headers) setChecksum(algorithm, value string) {
 // Garage returns a composite one in the form of a checksum of the content.
 func (h *Headers) removeAmbiguousChecksum(listed Entry) bool {
 	algorithm := h.Attributes.ChecksumAlgorithm
-	if algorithm == "" || strings.Contains(algorithm, "-") || h.checksumType == "FULL_OBJECT" || !multipartETagPattern.MatchString(listed.ETag) {
+	if algorithm == "" || h.isExact || strings.Contains(algorithm, "-") || h.checksumType == "FULL_OBJECT" || !multipartETagPattern.MatchString(listed.ETag) {
 		return false
 	}
 	h.Attributes.ChecksumAlgorithm, h.Attributes.Checksum = "", nil
@@ -95,6 +114,9 @@ var multipartETagPattern = regexp.MustCompile(`^[[:xdigit:]]{32}-\d+$`)
 func (h *Headers) checkVersion(listed Entry) error {
 	if h.etag != listed.ETag && h.etag != "" && listed.ETag != "" {
 		return fmt.Errorf("%w: it has the ETag %q, expected %q", ErrMismatch, h.etag, listed.ETag)
+	}
+	if h.attributesError != nil {
+		return fmt.Errorf("decode the header %s: %s", exactAttributesHeader, h.attributesError.Error())
 	}
 	return nil
 }

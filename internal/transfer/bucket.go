@@ -204,6 +204,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 		switch {
 		case result.Err == nil:
 			existing, planned.condition = &result.Info, client.Condition{IfMD5: new(result.Info.MD5)}
+			planned.replacedAt = existing.ModifiedAt
 		case planned.key == "" && planned.listed.Size == 0:
 			counts.CurrentCount++ // The root of a bucket has no directory marker.
 			continue
@@ -228,6 +229,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 				// A put of the same content would succeed, and replace nothing.
 				i.addFailure(planned.listed.Key, fmt.Errorf("the destination's copy is unreadable, and has the legal hold %s", hold.Describe()))
 			default:
+				planned.restored = new(existing.Attributes)
 				copies = append(copies, planned)
 			}
 		case decisionExpired:

@@ -79,8 +79,8 @@ func (i *bucketImporter) acceptTile(target *tileCopy, headers *s3source.Headers)
 		return err
 	}
 	target.tile = client.Tile{
-		Key: target.key, Data: target.content, MD5: &digest, Attributes: headers.Attributes,
-		ModifiedAt: target.listed.ModifiedAt, Condition: target.condition,
+		Key: target.key, Data: target.content, MD5: &digest, Attributes: target.getAttributes(headers),
+		ModifiedAt: target.getModifiedAt(), Condition: target.condition,
 	}
 	return nil
 }
@@ -99,11 +99,13 @@ func (i *bucketImporter) repeatTileCopy(ctx context.Context, planned objectCopy,
 }
 
 func (i *bucketImporter) uploadCopies(ctx context.Context, copies []*tileCopy) error {
-	tiles := make([]client.Tile, len(copies))
-	for index, each := range copies {
-		tiles[index] = each.tile
-	}
-	results, _ := runWithRetries(ctx, tiles, func(tiles []client.Tile) []client.Result { return i.store.Upload(ctx, i.Destination.Bucket, tiles) })
+	results, _ := runWithRetries(ctx, copies, func(copies []*tileCopy) []client.Result {
+		tiles, planned := make([]client.Tile, len(copies)), make([]*objectCopy, len(copies))
+		for index, each := range copies {
+			tiles[index], planned[index] = each.tile, &each.objectCopy
+		}
+		return i.writeIfUnchanged(ctx, planned, func(ctx context.Context) []client.Result { return i.store.Upload(ctx, i.Destination.Bucket, tiles) })
+	})
 	var conflicts []s3source.Entry
 	for index, result := range results {
 		switch target := copies[index]; {

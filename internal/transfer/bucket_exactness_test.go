@@ -74,3 +74,48 @@ func testCompositeChecksumWithoutPartCount(r *importTrial) {
 		}
 	}
 }
+
+// The destination's attributes change while the source is read.
+func testConcurrentChangeOfAttributes(r *importTrial) {
+	r.requireSummary(Summary{CopiedCount: 7})
+	later := sourceTime.Add(time.Hour)
+	for key, size := range map[string]int{"a/1": 10, "a/2": 10, "b/1": 5 << 20} {
+		r.putObject(key, sourceObject{content: generateContent(size), modifiedAt: later})
+	}
+	r.putObject("b/2", sourceObject{content: generateContent(6 << 20), modifiedAt: later, partSize: 5 << 20})
+	expected := map[string]string{"a/1": "--overwrite-newer", "b/1": "--overwrite-newer", "b/2": "--overwrite-newer"}
+	r.setIntercept(func(_ http.ResponseWriter, _ *http.Request, key string) bool {
+		if expected[key] != "" {
+			if _, err := r.store.SetAttributes(r.Context(), r.job.Destination.Bucket, "copy/"+key, client.Attributes{}, client.Condition{}); err != nil {
+				r.Error(err)
+			}
+		}
+		return false
+	})
+	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 3, FailureCount: 3})
+	checkFailures(r.T, r.failures, expected)
+}
+
+func testRestoreKeepsNewerAttributes(r *importTrial) {
+	r.putObject("large", sourceObject{content: generateContent(5 << 20)})
+	r.putObject("parts", sourceObject{content: generateContent(6 << 20), partSize: 5 << 20})
+	r.requireSummary(Summary{CopiedCount: 9})
+	keys := []string{"c", "large", "parts"}
+	for _, key := range keys {
+		_, err := r.store.SetAttributes(r.Context(), r.job.Destination.Bucket, "copy/"+key, client.Attributes{ContentType: "text/plain"}, client.Condition{})
+		requireNoError(r.T, err)
+	}
+	expected := r.listCopies()
+	r.job.VisitUnreadable = func(visit func(bucket, key string)) error {
+		for _, key := range keys {
+			visit(r.job.Destination.Bucket, "copy/"+key)
+		}
+		return nil
+	}
+	r.requireSummary(Summary{CopiedCount: 3, CurrentCount: 6})
+	for key, info := range r.listCopies() {
+		if info.Attributes.ContentType != expected[key].Attributes.ContentType || !info.ModifiedAt.Equal(expected[key].ModifiedAt) {
+			r.Errorf("%q is %+v, expected %+v", key, info, expected[key])
+		}
+	}
+}

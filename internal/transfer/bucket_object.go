@@ -93,13 +93,16 @@ func (i *bucketImporter) streamObject(ctx context.Context, planned objectCopy) e
 	}
 	defer content.Close()
 	isVerified := false
-	_, err = i.store.PutObject(ctx, i.Destination.Bucket, client.Object{
-		Key: planned.key, Content: content, Attributes: content.Attributes, Condition: planned.condition, ModifiedAt: planned.listed.ModifiedAt,
+	source := client.Object{
+		Key: planned.key, Content: content, Attributes: content.Attributes, Condition: planned.condition, ModifiedAt: planned.getModifiedAt(),
 		Verify: func(info *client.Info) (err error) {
 			isVerified, err = verifyETag(planned.listed, &content.Headers, info.MD5, 0, i.HasOpaqueETags)
-			info.Attributes = content.Attributes
+			info.Attributes = planned.getAttributes(&content.Headers)
 			return err
 		},
+	}
+	err = i.writeObjectIfUnchanged(ctx, planned, func(ctx context.Context) (client.Info, error) {
+		return i.store.PutObject(ctx, i.Destination.Bucket, source)
 	})
 	if err == nil {
 		i.addCopied(planned, isVerified)
@@ -151,7 +154,9 @@ func (i *bucketImporter) completeUpload(ctx context.Context, planned objectCopy,
 	}
 	isVerified, err := verifyETag(planned.listed, &headers, md5.Sum(digests), len(parts), i.HasOpaqueETags)
 	if err == nil {
-		_, err = i.store.CompleteUploadAt(ctx, i.Destination.Bucket, planned.key, uploadID, parts, headers.Attributes, planned.condition, planned.listed.ModifiedAt)
+		err = i.writeObjectIfUnchanged(ctx, planned, func(ctx context.Context) (client.Info, error) {
+			return i.store.CompleteUploadAt(ctx, i.Destination.Bucket, planned.key, uploadID, parts, planned.getAttributes(&headers), planned.condition, planned.getModifiedAt())
+		})
 	}
 	if err == nil {
 		i.addCopied(planned, isVerified)

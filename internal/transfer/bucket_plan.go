@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/hex"
 	"errors"
@@ -25,8 +26,23 @@ var errNewer = errors.New("the destination has a different version that may be n
 type objectCopy struct {
 	listed s3source.Entry
 	key    string
-	// condition holds while the destination is as it was when the copy was planned.
+	// condition holds while the destination has the content that it had when the copy was planned.
 	condition client.Condition
+	// replacedAt is the modification time of that content, if there was any.
+	replacedAt time.Time
+	// restored is the attributes of an unreadable tile that gets only its content back, or nil.
+	restored *client.Attributes
+}
+
+func (c *objectCopy) getModifiedAt() time.Time {
+	if c.restored != nil {
+		return c.replacedAt
+	}
+	return c.listed.ModifiedAt
+}
+
+func (c *objectCopy) getAttributes(source *s3source.Headers) client.Attributes {
+	return *cmp.Or(c.restored, &source.Attributes)
 }
 
 type copyDecision int

@@ -39,6 +39,7 @@ func TestImportBucket(t *testing.T) {
 		"listings": testFailedListings, "deletes": testDeletes, "partitions": testPartitions, "lifecycle": testLifecycle, "holds": testLegalHolds,
 		"held": testHeldObjectsDoNotExpire, "same-second": testTileOfTheSameSecondIsKept, "future": testFutureTime,
 		"repeated-part": testRepeatedPart, "unsorted": testUnsortedLookup, "composite": testCompositeChecksumWithoutPartCount,
+		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
