@@ -64,8 +64,8 @@ func TestFirstReleaseNodeLosesCredentialsAfterFinalization(t *testing.T) {
 		}
 		// After its upgrade, the node must fetch the whole map.
 		cache := mapCache{disk: device.NewMemoryDisk().Attach(sched.Real{})}
-		next.Version += 1 << 32 // The version is from after a forced recovery.
-		if err := errors.Join(cache.save(cached), cache.save(next)); err != nil {
+		response.Delta.Version += 1 << 32 // The version is from after a forced recovery.
+		if err := errors.Join(cache.save(cached), cache.disk.WriteFile(changesFileName, mustEncode(t, response.Delta))); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := cache.load(); !errors.Is(err, ErrCorrupt) {

@@ -85,7 +85,7 @@ func Serve(config Config) {
 	rpc.HandleJSON(config.Server, methodSurvey, s.handleSurvey)
 	rpc.HandleJSON(config.Server, methodSalvage, s.handleSalvage)
 	rpc.HandleJSON(config.Server, methodForce, s.handleForce)
-	rpc.HandleJSON(config.ClientServer, methodListUnreadable, s.handlePage)
+	rpc.HandleJSONFrom(config.ClientServer, methodListUnreadable, control.AuditDenials(s.Audit, audit.ActionReadStatus, s.handlePage))
 	handleAdmin(s, methodPlan, func(request planRequest) (*Plan, error) {
 		_, plan, err := s.planRecovery(request, selectAll)
 		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {
@@ -101,12 +101,12 @@ func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, 
 
 func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(In) (Out, error)) {
 	rpc.HandleJSONFrom(s.ClientServer, method, func(sender rpc.Sender, request In) (response Out, err error) {
-		if method == methodExecute {
-			defer func() {
+		defer func() {
+			if method == methodExecute || errors.Is(err, control.ErrNotAdmin) {
 				event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRecover, Outcome: control.ClassifyAct(err)}
 				s.Audit.AddAct(event, request)
-			}()
-		}
+			}
+		}()
 		if err := s.Agent.AuthorizeAdmin(sender.AccessKey, ""); err != nil {
 			return response, err
 		}

@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/auditlog"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 )
@@ -109,6 +110,8 @@ func TestRefusedPurgeAndDeniedQueriesAreAudited(t *testing.T) {
 			"CheckDeletable":   reader.CheckDeletable(background, client.LegalHold{Bucket: simcluster.Bucket, Prefix: "study-1/"}),
 		})
 		transport := r.Network.Attach(r.Main, "READER:2", "READER")
+		const methodPlanRecovery = 173 | rpc.Public
+		_, _ = rpc.CallJSON[any](background, transport, r.Machines[0].Address, methodPlanRecovery, time.Second, nil)
 		status.Collect(background, r.Main, transport, r.GetAddresses())
 		if _, err := auditlog.FlushCluster(background, r.Main, transport, r.GetAddresses()); !errors.Is(err, auditlog.ErrNotAuditor) {
 			r.Fatalf("FlushCluster returned %v, expected ErrNotAuditor", err)
@@ -118,6 +121,7 @@ func TestRefusedPurgeAndDeniedQueriesAreAudited(t *testing.T) {
 			{Slide: "held", Actions: []audit.Action{audit.ActionPurge}},
 			{Credential: "READER", Slide: "study-1", Actions: []audit.Action{audit.ActionDelete}},
 			{Credential: "READER", Actions: []audit.Action{audit.ActionRead}},
+			{Credential: "READER", Actions: []audit.Action{audit.ActionRecover}},
 			{Credential: "READER", Actions: []audit.Action{audit.ActionReadStatus}},
 		} {
 			filter.Outcomes = []audit.Outcome{audit.OutcomeDenied}
