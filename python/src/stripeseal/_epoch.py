@@ -4,8 +4,10 @@ The shuffled ranges form one sequence of tiles. Each rank gets an equal slice of
 rank's. A worker divides its slice into equal blocks that fit its buffer, and shuffles the tiles of each.
 """
 
+import math
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -54,17 +56,41 @@ def plan_worker(
     return positions, int(sizes[-1][:skipped_batch_count].sum()), sizes[-1][skipped_batch_count:].tolist()
 
 
+def _divide_by_weight(
+    positions: range, range_starts: NDArray[np.int64], weight_starts: NDArray[np.float64], max_weight: int
+) -> list[int]:
+    """Return the positions between blocks of equal weight."""
+    start_weight, end_weight = np.interp([positions.start, positions.stop], range_starts, weight_starts)
+    edge_weights = np.linspace(start_weight, end_weight, math.ceil((end_weight - start_weight) / max_weight) + 1)
+    return [round(edge) for edge in np.interp(edge_weights[1:-1], weight_starts, range_starts)]
+
+
 def plan_blocks(
-    tile_counts: Sequence[int], seed: int, epoch: int, positions: range, skipped_count: int, max_block_length: int
+    tile_counts: Sequence[int],
+    seed: int,
+    epoch: int,
+    positions: range,
+    skipped_count: int,
+    max_block_length: int,
+    range_weights: NDArray[np.float64] | None = None,
 ) -> Iterator[Block]:
-    """Yield the blocks of `positions`, without their first `skipped_count` tiles."""
+    """Yield the blocks of `positions`, without their first `skipped_count` tiles.
+
+    `max_block_length` and `range_weights` are in tiles of the mean size. Without weights, every tile counts as one.
+    """
+    if not positions:
+        return
     range_order = np.random.RandomState([seed, epoch]).permutation(len(tile_counts))
     range_starts = np.concatenate(([0], np.cumsum(np.asarray(tile_counts)[range_order])))
-    block_count = -(-len(positions) // max_block_length)
+    if range_weights is None:
+        block_count = -(-len(positions) // max_block_length)
+        edges = [positions.start + len(positions) * edge // block_count for edge in range(1, block_count)]
+    else:
+        weight_starts = np.concatenate(([0], np.cumsum(range_weights[range_order])))
+        edges = _divide_by_weight(positions, range_starts, weight_starts, max_block_length)
     resume_position = positions.start + skipped_count
-    for block_index in range(block_count):
-        start, end = (positions.start + len(positions) * edge // block_count for edge in (block_index, block_index + 1))
-        if end <= resume_position:
+    for start, end in pairwise([positions.start, *edges, positions.stop]):
+        if end <= max(start, resume_position):
             continue
         first, last = np.searchsorted(range_starts, [start, end - 1], side="right") - 1
         order = np.random.RandomState([seed, epoch, *divmod(start, 1 << 32)]).permutation(end - start)

@@ -12,11 +12,14 @@ from typing import Self
 from stripeseal._client import Client, split_run
 from stripeseal._concurrency import map_ordered
 
-_FORMAT_VERSION = 1
+# Version 1 lacks the column range_sizes.
+_FORMAT_VERSION = 2
 _SCHEMA = f"""
 PRAGMA user_version = {_FORMAT_VERSION};
 CREATE TABLE ranges (range_index INTEGER PRIMARY KEY, keys BLOB NOT NULL);
-CREATE TABLE summary (fingerprint TEXT NOT NULL, total_size INTEGER NOT NULL, tile_counts TEXT NOT NULL);
+CREATE TABLE summary (
+    fingerprint TEXT NOT NULL, total_size INTEGER NOT NULL, tile_counts TEXT NOT NULL, range_sizes TEXT NOT NULL
+);
 """
 
 
@@ -37,10 +40,11 @@ class StorageIndex:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).resolve(strict=True)
         with closing(self._connect()) as database:
-            fingerprint, total_size, tile_counts = database.execute("SELECT * FROM summary").fetchone()
+            fingerprint, total_size, tile_counts, *range_sizes = database.execute("SELECT * FROM summary").fetchone()
         self.fingerprint: str = fingerprint
         self.total_size: int = total_size
         self.tile_counts: list[int] = json.loads(tile_counts)
+        self.range_sizes: list[int] | None = json.loads(range_sizes[0]) if range_sizes else None
 
     @classmethod
     def build(
@@ -69,7 +73,8 @@ class StorageIndex:
                 raise ValueError(f"no tile of bucket {client.bucket!r} has the prefix {prefix!r}")
             return ranges
 
-        digest, total_size = hashlib.sha256(), 0
+        digest = hashlib.sha256()
+        range_sizes: list[int] = []
         tile_counts: list[int] = []
         disjoint_prefixes = _remove_nested([prefixes] if isinstance(prefixes, str) else prefixes)
         with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
@@ -79,13 +84,13 @@ class StorageIndex:
                 for ranges in map_ordered(list_ranges, disjoint_prefixes, client.concurrency):
                     for keys, tile_count, size in ranges:
                         database.execute("INSERT INTO ranges VALUES (?, ?)", (len(tile_counts), keys))
-                        digest.update(keys)
+                        digest.update(b"%b%d," % (keys, size))
                         tile_counts.append(tile_count)
-                        total_size += size
+                        range_sizes.append(size)
                 if not tile_counts:
                     raise ValueError("prefixes and select match no tile")
-                summary = (digest.hexdigest(), total_size, json.dumps(tile_counts))
-                database.execute("INSERT INTO summary VALUES (?, ?, ?)", summary)
+                summary = (digest.hexdigest(), sum(range_sizes), json.dumps(tile_counts), json.dumps(range_sizes))
+                database.execute("INSERT INTO summary VALUES (?, ?, ?, ?)", summary)
             temporary_path.replace(path)
         return cls(path)
 
@@ -104,7 +109,7 @@ class StorageIndex:
     def _connect(self) -> sqlite3.Connection:
         database = sqlite3.connect(f"{self.path.as_uri()}?immutable=1", uri=True)
         (version,) = database.execute("PRAGMA user_version").fetchone()
-        if version != _FORMAT_VERSION:
+        if not 1 <= version <= _FORMAT_VERSION:
             database.close()
-            raise ValueError(f"{self.path} has format version {version}, expected {_FORMAT_VERSION}")
+            raise ValueError(f"{self.path} has format version {version}, expected 1 to {_FORMAT_VERSION}")
         return database

@@ -1,10 +1,12 @@
 """A shuffling, resumable dataset that reads hard disks in ranges."""
 
+import copy
 import os
 from collections.abc import Callable, Iterator, Mapping
 from itertools import chain, islice
-from typing import Any
+from typing import Any, Self
 
+import numpy as np
 import torch
 import torch.distributed
 from torch.utils.data import DataLoader, IterableDataset, get_worker_info
@@ -12,8 +14,9 @@ from torch.utils.data import DataLoader, IterableDataset, get_worker_info
 from stripeseal._archive import Tile
 from stripeseal._client import Client
 from stripeseal._concurrency import map_ordered
-from stripeseal._epoch import Block, plan_blocks, plan_rank, plan_worker
+from stripeseal._epoch import Block, RankSlice, plan_blocks, plan_rank, plan_worker
 from stripeseal._index import StorageIndex
+from stripeseal._position import Position
 
 __all__ = ["ShuffledTiles", "TileLoader"]
 
@@ -25,10 +28,17 @@ def _has_process_group() -> bool:
     return torch.distributed.is_available() and torch.distributed.is_initialized()
 
 
-def _find_rank() -> tuple[int, int]:
-    if _has_process_group():
-        return torch.distributed.get_rank(), torch.distributed.get_world_size()
-    return int(os.environ.get("RANK", "0")), int(os.environ.get("WORLD_SIZE", "1"))
+def _read_rank_variables() -> tuple[int, int]:
+    world_size = int(os.environ.get("WORLD_SIZE", "1"))
+    if world_size > 1 and "RANK" not in os.environ:
+        raise ValueError(f"WORLD_SIZE is {world_size}, but RANK is not set and no process group is initialized")
+    return _check_rank(int(os.environ.get("RANK", "0")), world_size)
+
+
+def _check_rank(rank: int, world_size: int) -> tuple[int, int]:
+    if not 0 <= rank < world_size:
+        raise ValueError(f"out of range: {rank=} with {world_size=}")
+    return rank, world_size
 
 
 class ShuffledTiles(IterableDataset[Any]):
@@ -62,54 +72,94 @@ class ShuffledTiles(IterableDataset[Any]):
             buffer_size: The bytes that a worker shuffles at a time. It reads the next buffer meanwhile.
             drop_last: Yield only full batches, and leave out the remainder, which differs in each epoch.
             skip_missing: Leave a deleted tile out of its batch, instead of raising NotFoundError.
-            rank: The default is that of the process group, or else the variable RANK, or else 0.
+            rank: The default is that of the process group at the time of use, or else the variable RANK, or else 0.
             world_size: Must be given together with `rank`.
         """
         if (rank is None) != (world_size is None):
             raise ValueError("pass both rank and world_size, or neither")
-        is_collective = rank is None and _has_process_group()
-        if rank is None or world_size is None:
-            rank, world_size = _find_rank()
-        if batch_size < 1 or buffer_size < 1 or not 0 <= rank < world_size or not 0 <= seed < 1 << 32:
-            raise ValueError(f"out of range: {batch_size=}, {buffer_size=}, {rank=}, {world_size=} or {seed=}")
+        if batch_size < 1 or buffer_size < 1 or not 0 <= seed < 1 << 32:
+            raise ValueError(f"out of range: {batch_size=}, {buffer_size=} or {seed=}")
         self._client, self._index, self._collate = client, index, collate
         self._seed, self._skip_missing = seed, skip_missing
-        self._max_block_length = max(buffer_size // (index.total_size // len(index) + _TILE_OVERHEAD), 1)
-        self._rank_slice = plan_rank(len(index), batch_size, rank, world_size, drop_last)
-        # The epoch and the batch index are in shared memory, so that persistent workers see set_epoch.
-        self._position = torch.zeros(2, dtype=torch.int64).share_memory_()
-        self.order_parameters: dict[str, Any] = {
-            "index": index.fingerprint,
-            "batch_size": batch_size,
-            "seed": seed,
-            "buffer_size": buffer_size,
-            "drop_last": drop_last,
-            "world_size": world_size,
+        self._batch_size, self._buffer_size, self._drop_last = batch_size, buffer_size, drop_last
+        self._explicit_rank = None if rank is None or world_size is None else _check_rank(rank, world_size)
+        self._group_rank: tuple[int, int] | None = None
+        self._has_compared_ranks = False
+        self._position = Position()
+        self._compare_ranks()
+
+    def __getstate__(self) -> dict[str, Any]:
+        self._record_group_rank()  # A spawned worker has no process group.
+        return self.__dict__
+
+    def __copy__(self) -> Self:
+        duplicate = object.__new__(type(self))
+        vars(duplicate).update(vars(self), _position=copy.copy(self._position))
+        return duplicate
+
+    @property
+    def order_parameters(self) -> dict[str, Any]:
+        """The values that decide the order of an epoch, apart from the number of workers."""
+        return {
+            "index": self._index.fingerprint,
+            "batch_size": self._batch_size,
+            "seed": self._seed,
+            "buffer_size": self._buffer_size,
+            "drop_last": self._drop_last,
+            "world_size": self._find_rank()[1],
         }
-        if is_collective:
-            gathered: list[object] = [None] * world_size
-            torch.distributed.all_gather_object(gathered, self.order_parameters)
-            if any(parameters != self.order_parameters for parameters in gathered):
-                raise ValueError(f"the ranks have different indexes or parameters: {gathered}")
 
     def __len__(self) -> int:
         """Return the number of batches of an epoch, which is the same on every rank."""
-        return len(self._rank_slice.batch_sizes)
+        return len(self._plan_rank().batch_sizes)
 
     def set_epoch(self, epoch: int, batch_index: int = 0) -> None:
-        """Start the next iteration at `batch_index` of `epoch`. The order depends on the number of workers."""
+        """Start the next iteration at `batch_index` of `epoch`. The order depends on the number of workers.
+
+        If the process group is newer than a dataset without `rank`, all ranks must make the first call together.
+        """
+        self._compare_ranks()
         if epoch < 0 or not 0 <= batch_index <= len(self):
             raise ValueError(f"{epoch=} is negative, or {batch_index=} is outside 0 to {len(self)}")
-        self._position.copy_(torch.tensor([epoch, batch_index]))
+        self._position.set_value(epoch, batch_index)
 
     def __iter__(self) -> Iterator[Any]:
-        epoch, batch_index = self._position.tolist()
+        return self._generate_batches(*self._position.start_iteration())
+
+    def _record_group_rank(self) -> None:
+        if _has_process_group():
+            self._group_rank = torch.distributed.get_rank(), torch.distributed.get_world_size()
+
+    def _find_rank(self) -> tuple[int, int]:
+        """Return the rank and the world size. A trainer may initialize the process group after __init__."""
+        self._record_group_rank()
+        return self._explicit_rank or self._group_rank or _read_rank_variables()
+
+    def _compare_ranks(self) -> None:
+        if self._has_compared_ranks or self._explicit_rank or not _has_process_group() or get_worker_info():
+            return
+        gathered: list[object] = [None] * torch.distributed.get_world_size()
+        torch.distributed.all_gather_object(gathered, self.order_parameters)
+        if any(parameters != self.order_parameters for parameters in gathered):
+            raise ValueError(f"the ranks have different indexes or parameters: {gathered}")
+        self._has_compared_ranks = True
+
+    def _plan_rank(self) -> RankSlice:
+        return plan_rank(len(self._index), self._batch_size, *self._find_rank(), self._drop_last)
+
+    def _plan_blocks(self, epoch: int, positions: range, skipped_count: int) -> Iterator[Block]:
+        index = self._index
+        mean_size = index.total_size // len(index) + _TILE_OVERHEAD
+        max_length, weights = max(self._buffer_size // mean_size, 1), None
+        if index.range_sizes is not None:
+            weights = (np.asarray(index.range_sizes) + np.asarray(index.tile_counts) * _TILE_OVERHEAD) / mean_size
+        return plan_blocks(index.tile_counts, self._seed, epoch, positions, skipped_count, max_length, weights)
+
+    def _generate_batches(self, epoch: int, batch_index: int) -> Iterator[Any]:
         worker = get_worker_info()
         worker_id, worker_count = (worker.id, worker.num_workers) if worker else (0, 1)
-        positions, skipped_count, batch_sizes = plan_worker(self._rank_slice, batch_index, worker_id, worker_count)
-        blocks = plan_blocks(
-            self._index.tile_counts, self._seed, epoch, positions, skipped_count, self._max_block_length
-        )
+        positions, skipped_count, batch_sizes = plan_worker(self._plan_rank(), batch_index, worker_id, worker_count)
+        blocks = self._plan_blocks(epoch, positions, skipped_count)
         tiles = chain.from_iterable(map_ordered(self._read_block, blocks, concurrency=1))
         for batch_size in batch_sizes:
             yield self._collate([tile for tile in islice(tiles, batch_size) if tile is not None])
@@ -136,13 +186,16 @@ class TileLoader(DataLoader[Any]):
         super().__init__(dataset, batch_size=None, collate_fn=_keep_batch, in_order=True, **options)
         self.epoch = 0
         self.batch_index = 0
+        self._position = Position()
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
-        self.dataset.set_epoch(self.epoch, self.batch_index)
-        for batch in super().__iter__():
-            self.batch_index += 1
+        epoch, start_index, batch_count = self.epoch, self.batch_index, len(self.dataset)
+        for batch_index, batch in enumerate(self._start_iterator(), start_index + 1):
+            # A caller that takes exactly len(self) batches never resumes the generator after the last one.
+            self._move_to_batch(epoch, batch_index, batch_count)
             yield batch
-        self.set_epoch(self.epoch + 1)
+        if start_index == batch_count:
+            self.set_epoch(epoch + 1)
 
     def set_epoch(self, epoch: int) -> None:
         """Go to the start of `epoch`, unless it is the current one."""
@@ -160,7 +213,23 @@ class TileLoader(DataLoader[Any]):
                 raise ValueError(
                     f"the state was saved within an epoch with {name}={state[name]}, but it is now {value}"
                 )
-        self.epoch, self.batch_index = state["epoch"], state["batch_index"]
+        self._move_to_batch(state["epoch"], state["batch_index"], len(self.dataset))
+
+    def _move_to_batch(self, epoch: int, batch_index: int, batch_count: int) -> None:
+        self.epoch, self.batch_index = (epoch + 1, 0) if 0 < batch_index == batch_count else (epoch, batch_index)
+
+    def _start_iterator(self) -> Iterator[Any]:
+        """Iterate over a shallow copy with this loader's position, which other loaders of the dataset cannot change."""
+        dataset = self.dataset
+        dataset.set_epoch(self.epoch, self.batch_index)
+        self._position.set_value(self.epoch, self.batch_index)
+        # DataLoader.__setattr__ rejects an assignment to dataset.
+        vars(self)["dataset"] = copy.copy(dataset)
+        self.dataset._position = self._position
+        try:
+            return super().__iter__()
+        finally:
+            vars(self)["dataset"] = dataset
 
     def _get_order_parameters(self) -> dict[str, Any]:
         return {**self.dataset.order_parameters, "num_workers": max(self.num_workers, 1)}
