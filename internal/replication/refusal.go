@@ -25,6 +25,8 @@ func (r *replica) findRefusal() error {
 		}
 	}
 	switch {
+	case !r.HasSSDSpace():
+		return ErrSSDsFull
 	case r.waitsForStore():
 		return errIndexStalled
 	case !r.host.getSpace().hasCapacity(1, clientLimit):

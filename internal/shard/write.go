@@ -93,6 +93,9 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	write := &state.WriteOperation{ID: request.ID, Bucket: request.Bucket, Mutations: request.Mutations}
 	putKeys := selectPutKeys(write.Mutations, precondition.Keys)
 	if len(putKeys) > 0 {
+		if !w.term.Replica.HasSSDSpace() {
+			return state.WriteResult{}, protocol.NewError(protocol.StatusFull, "shard %d: %v", w.term.ID, replication.ErrSSDsFull)
+		}
 		if err := w.checkBucket(sender.clusterMap, request.Bucket, putKeys[0]); err != nil {
 			return state.WriteResult{}, err
 		}
