@@ -48,8 +48,10 @@ func listWitnesses(clusterMap *clustermap.Map) []clustermap.Node {
 	return nodes[:min(len(nodes), maxWitnessCount)]
 }
 
+// runWitnessPolls leaves the first lease to the first heartbeat, so that a start opens no connections to the witnesses.
 func (a *Agent) runWitnessPolls() {
-	for ; ; sched.Sleep(a.config.Scheduler, heartbeatInterval) {
+	for {
+		sched.Sleep(a.config.Scheduler, heartbeatInterval)
 		if a.getRemainingLease() < credentialLeaseTime-witnessPollDelay {
 			a.pollWitnesses()
 		}
