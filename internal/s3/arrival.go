@@ -65,7 +65,15 @@ func (s *callerSocket) Read(buffer []byte) (int, error) {
 }
 
 // noteArrival precedes every read of the body, so the last read has returned the end of the head.
-func (r *request) noteArrival() { r.connection.arrival = r.connection.socket.lastArrival }
+func (r *request) noteArrival() {
+	socket, current := &r.connection.socket, r.connection.socket.lastArrival
+	// The first request waits at its sender while a pause delays the TLS handshake.
+	if isFirst := r.connection.arrival == (arrival{}); isFirst {
+		sentAfter := getEarliestArrival(current.readAt, processPauses.getLatestPause(current.readAt))
+		current.earliest = min(current.earliest, max(sentAfter, socket.establishedAt))
+	}
+	r.connection.arrival = current
+}
 
 // noteSignatureAge follows authenticate.
 func (r *request) noteSignatureAge() error {

@@ -124,3 +124,23 @@ func TestReadDoesNotConfirmCaller(t *testing.T) {
 	requireNoError(t, err)
 	checkEqual(t, "is confirmed after since", openAt > since, false)
 }
+
+// A proxy holds its first request until the resumed gateway has completed the TLS handshake.
+func TestFirstRequestIncludesPauseDuringHandshake(t *testing.T) {
+	t.Cleanup(func() { processPauses.latest.Store(nil) })
+	socket, accepted := connectCaller(t, Config{})
+	receiveByte := func() {
+		sendTimed(t, socket, "a")
+		_, err := accepted.socket.Read(make([]byte, 1))
+		requireNoError(t, err)
+	}
+	receiveByte()
+	pausedAt := sched.Real{}.Now()
+	time.Sleep(3 * minCallerTimeout)
+	processPauses.latest.Store(&pause{pausedAt, sched.Real{}.Now(), pausedAt + time.Hour})
+	_, err := accepted.socket.Write([]byte("b"))
+	requireNoError(t, err)
+	receiveByte()
+	accepted.request.noteArrival()
+	checkDeadline(t, accepted.GetTiming(), pausedAt+minCallerTimeout)
+}

@@ -3,6 +3,7 @@ package s3
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"stripeseal/internal/rawsocket"
 	"stripeseal/internal/sched"
@@ -26,6 +27,8 @@ type callerSocket struct {
 	lastArrival arrival
 	// callID is router.CallerTiming.CallID of all requests of the connection, which are served in the order of their arrival.
 	callID uint64
+	// establishedAt is when the kernel completed the TCP handshake. The first Read sets it.
+	establishedAt time.Duration
 	// firstUse registers the socket with processPauses, unless Close comes first.
 	firstUse     sync.Once
 	isRegistered atomic.Bool
@@ -39,10 +42,10 @@ type callerSocket struct {
 
 func (s *callerSocket) register() {
 	now := sched.Real{}.Now()
-	establishedAt := now
-	_ = s.Control(func(descriptor uintptr) { establishedAt -= getTimeSinceSend(int(descriptor)) }) // Fails only after Close.
-	processPauses.addSocket(establishedAt, now)
-	s.inputAfter.Store(int64(establishedAt))
+	s.establishedAt = now
+	_ = s.Control(func(descriptor uintptr) { s.establishedAt -= getTimeSinceSend(int(descriptor)) }) // Fails only after Close.
+	processPauses.addSocket(s.establishedAt, now)
+	s.inputAfter.Store(int64(s.establishedAt))
 	s.callID = sched.Real{}.Random() | 1
 	s.isRegistered.Store(true)
 }
