@@ -151,7 +151,11 @@ func (s *Scanner) getDisks() []scannedDisk {
 func (s *Scanner) ListShard(shard clustermap.ShardID) Listing {
 	disks := s.getDisks()
 	listing := Listing{IsScanning: disks == nil}
-	for _, disk := range disks {
+	isUnlabeled := !slices.ContainsFunc(disks, func(disk scannedDisk) bool { return disk.label.NodeID != 0 })
+	for diskIndex, disk := range disks {
+		if isUnlabeled && s.configs[diskIndex].MayFormat {
+			continue // The machine is new.
+		}
 		if listing.NodeID == 0 {
 			listing.ClusterID, listing.NodeID = disk.label.ClusterID, disk.label.NodeID
 		}

@@ -42,3 +42,9 @@ func (m *Map) MayFreeOrphan(shard ShardID, writeTerm, leaderTerm uint64) bool {
 	record := m.GetShard(shard)
 	return record != nil && record.Recovery.IsReported && record.Recovery.Generation >= generation
 }
+
+// IsShardUndone reports whether a reported recovery of the control group has undone the split that created the
+// shard which wrote a chunk in writeTerm. A shard that is created later has at least the control group's generation.
+func (m *Map) IsShardUndone(shard ShardID, writeTerm uint64) bool {
+	return m.GetShard(shard) == nil && m.Control.Recovery.IsReported && GetGeneration(writeTerm) < m.Control.Recovery.Generation
+}

@@ -48,7 +48,7 @@ type Conditions struct {
 	BudgetBytes int64
 	Cluster     Allowance
 	// StripeCapacity is the tile bytes that fit one stripe beside their directory. Survivors under
-	// MinStripeBytes are restaged.
+	// MinStripeBytes get a stripe with smaller chunks.
 	StripeCapacity, MinStripeBytes int
 	ReclaimTime                    time.Duration
 	FillPercent                    int

@@ -176,15 +176,21 @@ func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
 		return s.mapProblem
 	}
 	search := s.searches[group.Shard]
-	if len(search.unlisted) <= maxUnlistedCount || group.parent != 0 {
-		return ""
-	}
 	hasEvidence := search.hasIncomplete && (group.Checkpoint != nil || group.Copies[0].isBehind(search.incomplete))
-	nodes := slices.DeleteFunc(slices.Clone(s.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved })
-	if !hasEvidence && 2*len(search.unlisted) <= len(nodes) {
-		return ""
+	if group.parent == 0 && s.mayHideCheckpoint(len(search.unlisted), hasEvidence) {
+		return describeHiddenCheckpoint(search.unlisted)
 	}
-	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, or with new ones if those are destroyed", search.unlisted)
+	return ""
+}
+
+// mayHideCheckpoint reports whether so many unsearched nodes block a recovery. hasEvidence means that the other disks have later chunks than its source.
+func (s *survey) mayHideCheckpoint(unsearchedCount int, hasEvidence bool) bool {
+	nodes := slices.DeleteFunc(slices.Clone(s.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved })
+	return unsearchedCount > maxUnlistedCount && (hasEvidence || 2*unsearchedCount > len(nodes))
+}
+
+func describeHiddenCheckpoint[Node string | clustermap.NodeID](unsearched []Node) string {
+	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, or with new ones if those are destroyed", unsearched)
 }
 
 // restoreShard makes this node's replica the first of a new generation, from a checkpoint.

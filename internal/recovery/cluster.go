@@ -93,7 +93,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 			answers.nodes[index] = nodeSurvey{Incarnation: probes[probeIndex].Incarnation, isEmpty: true}
 		}
 	}
-	if err := answers.checkHiddenMap(inventory); err != nil {
+	if err := answers.checkHiddenMap(inventory, finder.Addresses); err != nil {
 		return nil, err
 	}
 	finder.ClusterID = current.ClusterID

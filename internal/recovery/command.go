@@ -9,13 +9,16 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
 
-// executionTimeout bounds a call of the coordinator.
-const executionTimeout = 4 * copyTimeout
+const (
+	// executionTimeout bounds a call of the coordinator.
+	executionTimeout = 4 * copyTimeout
+	// admissionTimeout bounds the time in which an admitted node opens its capacity disks.
+	admissionTimeout = 2 * time.Minute
+)
 
 // Command is the operator's side of a recovery. Its transport needs an admin credential.
 type Command struct {
@@ -53,9 +56,9 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 			if plan == nil {
 				return err
 			}
-			_, coordinator, err := callAnyNode[struct{}](ctx, c, protocol.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
+			coordinator, err := c.waitForCoordinator(ctx)
 			if err != nil {
-				return err
+				return fmt.Errorf("no admitted node serves yet, and it is safe to run the command again: %w", err)
 			}
 			request := approvePlan(options, plan)
 			request.Groups, request.WaitsForControl = request.Groups[1:], true
@@ -74,6 +77,16 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 		return err
 	}
 	return c.executePlan(ctx, coordinator, plan, approvePlan(options, plan))
+}
+
+// waitForCoordinator returns the address of a node that has the handlers of this package. Transport must have the node secret.
+func (c *Command) waitForCoordinator(ctx context.Context) (address string, err error) {
+	for deadline := c.Scheduler.Now() + admissionTimeout; ; {
+		_, address, err = callAnyNode[nodeSurvey](ctx, c, methodSurvey, surveyTimeout, surveyRequest{})
+		if address != "" || c.Scheduler.Now() >= deadline {
+			return address, err
+		}
+	}
 }
 
 func (c *Command) fetchPlan(ctx context.Context, options planRequest) (plan *Plan, coordinator string, err error) {

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"stripeseal/internal/checkpoint"
@@ -34,20 +33,21 @@ func (s *Service) fetchCheckpointedMap(answers *survey, finder checkpoint.Finder
 	if serving := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return !answers.isServing(node.ID) }); 2*len(serving) > len(nodes) {
 		return false, nil
 	}
-	return false, errors.Join(err, answers.checkHiddenMap(inventory))
+	return false, errors.Join(err, answers.checkHiddenMap(inventory, finder.Addresses))
 }
 
-// checkHiddenMap sets mapProblem if the newest checkpoint of the map may be readable only with the nodes that do not answer.
-func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory) error {
-	silent := s.listSilent()
-	if len(silent) <= maxUnlistedCount {
-		return nil
+// checkHiddenMap sets mapProblem if the newest checkpoint of the map may be readable only with disks that were not searched.
+func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory, addresses []string) error {
+	unsearched := s.listSilent()
+	for index, listing := range inventory.Listings {
+		if listing.HasFailedDisk {
+			unsearched = append(unsearched, addresses[index])
+		}
 	}
 	_, incomplete, err := inventory.SearchHeads(checkpoint.MapKeys)
 	copies := s.collectCopies()[checkpoint.MapShard]
-	if incomplete == nil || len(copies) > 0 && copies[0].HasState && !copies[0].isBehind(incomplete) {
-		return err
+	if s.mayHideCheckpoint(len(unsearched), incomplete != nil && (len(copies) == 0 || !copies[0].HasState || copies[0].isBehind(incomplete))) {
+		s.mapProblem = describeHiddenCheckpoint(unsearched)
 	}
-	s.mapProblem = fmt.Sprintf("the newest checkpoint of the cluster map lacks chunks; start the nodes %v with their capacity disks, or with new ones if those are destroyed", silent)
-	return nil
+	return err
 }

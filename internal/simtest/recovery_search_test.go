@@ -59,25 +59,35 @@ func TestRecoverySearchesNodesThatTheSurvivingMapLacks(t *testing.T) {
 	})
 }
 
+var smallChunkOptions = simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 16 << 10}}
+
+func (s *recoveryScenario) writeManyChunks() {
+	for number := range 12 {
+		tiles := s.newTiles(fmt.Sprint("later-", number), 300)
+		for index := range tiles {
+			tiles[index].Data = bytes.Repeat(tiles[index].Data, 3)
+		}
+		s.putTiles(tiles)
+	}
+}
+
+func throttleCapacityDisks(machines []*simcluster.Machine) {
+	for _, machine := range machines {
+		machine.CapacityDisks[0].SetThrottle(device.ThrottleHDD)
+	}
+}
+
 // The other nodes need about 10 s to read their chunk headers.
 func TestRecoveryWaitsForTheCheckpointThatAPausedMemberLacks(t *testing.T) {
-	runRecoveryScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 16 << 10}}, func(s *recoveryScenario) {
+	runRecoveryScenario(t, smallChunkOptions, func(s *recoveryScenario) {
 		resume := pauseMachines(s.Machines[4:])
 		s.Sleep(failoverTime)
 		s.AddMachine().Start()
 		s.Sleep(2 * time.Second)
-		for number := range 12 {
-			tiles := s.newTiles(fmt.Sprint("later-", number), 300)
-			for index := range tiles {
-				tiles[index].Data = bytes.Repeat(tiles[index].Data, 3)
-			}
-			s.putTiles(tiles)
-		}
+		s.writeManyChunks()
 		stagedBytes := s.waitForCheckpoints().StagedBytes
 		lost := slices.Concat(s.Machines[:4], s.Machines[5:])
-		for _, machine := range lost {
-			machine.CapacityDisks[0].SetThrottle(device.ThrottleHDD)
-		}
+		throttleCapacityDisks(lost)
 		loseSSDs(lost)
 		resume()
 		s.runRecovery(true, "it continues from its checkpoint")
@@ -176,5 +186,49 @@ func TestRecoveryRestartsAShardThatHasSealedNothing(t *testing.T) {
 		s.requireRecovery(true, "Recovered groups: 3")
 		s.writeSlides("new")
 		s.WaitForStatus("a segment", time.Minute, func(current *status.Status) bool { return current.SegmentCount > 0 })
+	})
+}
+
+// Every node has a second disk with the newest checkpoints, which is not mounted when it starts with an empty SSD.
+func TestRecoveryRefusesWhileMostNodesLackADisk(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, CapacityDiskCount: 2}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		for _, machine := range s.Machines {
+			machine.CapacityDisks = append(machine.CapacityDisks, device.NewMemoryDisk())
+			machine.StartReload()
+		}
+		s.Sleep(5 * time.Second)
+		s.putTiles(s.newTiles("later", 100))
+		s.Require(s.client.CreateBucket(background, "second"))
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		var unmounted []*device.MemoryDisk
+		for _, machine := range s.Machines {
+			unmounted, machine.CapacityDisks[2] = append(unmounted, machine.CapacityDisks[2]), device.NewMemoryDisk()
+		}
+		loseSSDs(s.Machines)
+		if output, err := s.recoverAsNode(true, simcluster.NodeSecret); err == nil || s.findNewestMap().Version > 0 {
+			s.Fatalf("recover returned %v, expected a refusal before it admits a node. Its output:\n%s", err, output)
+		}
+		for index, machine := range s.Machines {
+			machine.CapacityDisks[2] = unmounted[index]
+		}
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "Recovered groups")
+		s.WaitUntilHealthy()
+		s.requireOnlyStagedLoss(stagedBytes)
+	})
+}
+
+// An admitted node serves only after 5 s, since it first waits for its slot table.
+func TestRecoveryWaitsForAdmittedNodesWithSlowDisks(t *testing.T) {
+	runRecoveryScenario(t, smallChunkOptions, func(s *recoveryScenario) {
+		s.writeManyChunks()
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		throttleCapacityDisks(s.Machines)
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "Recovered groups")
+		s.WaitUntilHealthy()
+		s.requireOnlyStagedLoss(stagedBytes)
 	})
 }

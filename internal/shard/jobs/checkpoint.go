@@ -245,6 +245,11 @@ func (c *Checkpointer) mayHaveCheckpoint() bool {
 	return c.state.GetCheckpointStatus().Manifest.HasRecords() || c.state.GetRangeState().Depth > 0 || clustermap.GetGeneration(c.term.Number) > 0
 }
 
+// needsRedundancy reports whether a shard refers to the segment, or the last checkpoint may. The caller holds the runner's lock.
+func (c *Checkpointer) needsRedundancy(candidate *state.Segment) bool {
+	return candidate.IsReferenced() || candidate.VacatedIndex > c.locks.checkpointedIndex
+}
+
 // isFreeWaiting reports whether a segment is kept only until the next run.
 func (c *Checkpointer) isFreeWaiting(status state.CheckpointStatus) bool {
 	return status.VacatedIndex > c.locks.checkpointedIndex && len(c.state.SelectSegments(func(candidate *state.Segment) bool {

@@ -181,6 +181,16 @@ func (r *Reclaimer) mayFreeOrphan(id chunkstore.ChunkID, clusterMap *clustermap.
 
 // QueryOrphans asks the leader of shard which of a node's chunks are orphans.
 func QueryOrphans(shards *router.Router, shard clustermap.ShardID, node clustermap.NodeID, ids []chunkstore.ChunkID) (orphans, undecided []int, err error) {
+	if current := shards.GetMap(); current.GetShard(shard) == nil {
+		for index, id := range ids {
+			if current.IsShardUndone(shard, id.Write.Term) {
+				orphans = append(orphans, index)
+			} else {
+				undecided = append(undecided, index)
+			}
+		}
+		return orphans, undecided, nil
+	}
 	reader, err := shards.Call(context.Background(), shard, codec.MethodFindOrphans, findOrphansTimeout, codec.AppendSlice(wire.AppendUvarint(nil, node), ids))
 	if err != nil {
 		return nil, nil, err

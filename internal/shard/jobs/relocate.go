@@ -210,8 +210,8 @@ func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency 
 		return nil, tiles, err
 	}
 	packed, rest := packStripes(tiles, limits, func(int, int) bool { return false })
-	// In staging, tiles that have long been sealed would survive fewer failures.
-	if cause == device.CauseRebalance {
+	// In staging, tiles that have long been sealed would not survive the loss of the SSDs.
+	if cause != device.CauseSeal {
 		packed, rest = packRest(packed, rest, limits)
 	}
 	stripes = make([]*WrittenStripe, len(packed))

@@ -44,7 +44,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 	var repairs []repairTask
 	var referenced []*state.Segment
 	needsWork := func(candidate *state.Segment) (isNeeded bool) {
-		if candidate.IsReferenced() {
+		if r.Checkpointer.needsRedundancy(candidate) {
 			r.chunks.visitChunks(candidate.Layout, clusterMap, func(_ int, health chunkHealth) {
 				isNeeded = isNeeded || (health != chunkPresent && (health != chunkOffline || candidate.OwnerShard != 0))
 			})
@@ -83,7 +83,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 		}
 		if len(found.positions) > holder.Layout.ParityCount && checkpoint.IsPart(holder.Layout.ID) {
 			r.Checkpointer.requestBase(holder.Layout.ID)
-		} else if len(lostPositions) > holder.Layout.ParityCount {
+		} else if len(lostPositions) > holder.Layout.ParityCount && holder.IsReferenced() {
 			r.scheduleSalvage(holder, lostPositions)
 		}
 	}

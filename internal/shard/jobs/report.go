@@ -161,7 +161,7 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 	if compaction.IsDue(counted.AttributedBytes, counted.LiveBytes) && (counted.LiveBytes > 0 || len(counted.References) == 0) {
 		report.ReclaimBacklogBytes += deadBytes
 	}
-	if !counted.IsReferenced() {
+	if !j.Checkpointer.needsRedundancy(counted) {
 		// A checkpoint or a split may still need a segment without live tiles.
 		if !j.locks.isFreeable(counted) {
 			for _, chunk := range layout.Chunks {
