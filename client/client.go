@@ -154,6 +154,10 @@ func (c *Client) callShard(ctx context.Context, shard clustermap.ShardID, method
 // writeShard sends a fenced request, and decodes its response.
 func (c *Client) writeShard(ctx context.Context, write router.Write, response decoder) error {
 	reader, err := c.router.Write(ctx, write)
+	return decodeWriteResponse(write, reader, err, response)
+}
+
+func decodeWriteResponse(write router.Write, reader *wire.Reader, err error, response decoder) error {
 	if err != nil {
 		return convertError(err)
 	}

@@ -204,8 +204,7 @@ func newMutation(kind protocol.MutationKind, bucket string, source *Tile, maxTil
 func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part shardBatch) error {
 	mutations, size := batch.selectMutations(part.entries)
 	hasChecksums := false
-	var response protocol.WriteResponse
-	err := c.writeShard(ctx, router.Write{
+	write := router.Write{
 		Shard:         part.shard,
 		Method:        batch.method,
 		Bucket:        batch.bucket,
@@ -221,8 +220,10 @@ func (c *Client) sendMutations(ctx context.Context, batch *mutationBatch, part s
 			request := protocol.WriteRequest{ID: id, Fence: fence, Bucket: batch.bucket, Mutations: mutations}
 			return request.Encode()
 		},
-	}, &response)
-	if err != nil {
+	}
+	var response protocol.WriteResponse
+	reader, err := c.router.WriteMutations(ctx, write, mutations)
+	if err := decodeWriteResponse(write, reader, err, &response); err != nil {
 		return err
 	}
 	if len(response.Outcomes) != 0 && len(response.Outcomes) != len(mutations) {

@@ -76,6 +76,7 @@ func listAccessRules(t *testing.T) []accessRule {
 		{"PUT /tiles/study-1?extract=tar", "", buildArchive(t, tar.Header{Name: "0/k"}), writers, nameScope, false},
 		{"PUT /tiles?extract=tar", "", buildArchive(t, tar.Header{Name: "study-10/k"}), writers, nameScope, false},
 		{"POST /tiles?delete", "", "<Delete><Object><Key>study-10/k</Key></Object></Delete>", "delete", nameScope, false},
+		{"POST /tiles?issue-ticket=" + strings.Repeat("0", callIDLength), "", `["study-10/k"]`, writers + " delete", nameScope, false},
 		{"GET /tiles?location", "", "", anyVerb, otherNameScope, false},
 		{"GET /tiles?versioning", "", "", anyVerb, otherNameScope, false},
 		{"HEAD /tiles", "", "", anyVerb, otherNameScope, false},

@@ -50,6 +50,8 @@ type extraction struct {
 	upload      errgroup.Group
 	storedCount int
 	storedSize  int
+	// memberErrors is used only with a ticket. The upload then continues after a failed tile.
+	memberErrors []memberError
 }
 
 // extractArchive stores each regular file of a tar body under the request's key, which is a prefix.
@@ -80,7 +82,8 @@ func (r *request) extractArchive() error {
 		XMLName   xml.Name `xml:"ExtractResult"`
 		TileCount int
 		Size      int
-	}{TileCount: state.storedCount, Size: state.storedSize})
+		Errors    []memberError `xml:"Error"`
+	}{TileCount: state.storedCount, Size: state.storedSize, Errors: state.memberErrors})
 }
 
 // openArchive returns the tar stream, and reserves the memory of one batch.
@@ -228,10 +231,13 @@ func (e *extraction) storeTiles(batch []client.Tile) error {
 	e.request.recordTiles(audit.ActionWrite, len(batch), func(index int) (string, error) { return batch[index].Key, results[index].Err })
 	var failure error
 	for index, result := range results {
-		if result.Err == nil {
+		switch {
+		case result.Err == nil:
 			e.storedCount++
 			e.storedSize += len(batch[index].Data)
-		} else if failure == nil || errors.Is(result.Err, client.ErrUnknownOutcome) {
+		case e.request.ticket != nil:
+			e.memberErrors = append(e.memberErrors, memberError{e.storedCount + len(e.memberErrors), *convertError(result.Err)})
+		case failure == nil || errors.Is(result.Err, client.ErrUnknownOutcome):
 			failure = result.Err
 		}
 	}
@@ -242,6 +248,11 @@ func (e *extraction) storeTiles(batch []client.Tile) error {
 // so a refusal after a stored tile becomes 500.
 func (e *extraction) describeFailure(err error) error {
 	failure := convertError(err)
+	for index := range e.memberErrors {
+		if member := &e.memberErrors[index]; member.Status == http.StatusInternalServerError {
+			failure = &member.apiError
+		}
+	}
 	status, code, message := failure.Status, failure.Code, failure.Message
 	if status == http.StatusServiceUnavailable && e.storedCount > 0 {
 		status, code = http.StatusInternalServerError, "InternalError"

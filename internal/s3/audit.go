@@ -87,7 +87,7 @@ func (r *request) recordAudit(ended outcome) {
 		if r.Query.Get(archiveParameter) == "keys" {
 			event.Action = audit.ActionList
 		}
-	case r.Query.Has(extractParameter) && r.Method == http.MethodPut:
+	case r.Query.Has(extractParameter) && r.Method == http.MethodPut, r.Query.Has(issueTicketParameter) && r.Method == http.MethodPost && r.key == "":
 		event.Action, event.Slide, event.IsPrefix = audit.ActionWrite, r.key, true
 	case r.key != "":
 		event.Action, event.Slide = r.describeTileRequest(ended)

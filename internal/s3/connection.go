@@ -58,7 +58,8 @@ func (l *listener) Accept() (net.Conn, error) {
 		result.Conn = tls.Server(&result.socket, l.server.config.TLS)
 	}
 	withOrigin := protocol.WithReadOrigin(context.Background(), &result.readOrigin)
-	result.ctx = router.WithCaller(protocol.WithCreateOnly(withOrigin, result.request.scope.IsCreateOnly), &result.callerStream)
+	withTicket := router.WithTicketRequest(withOrigin, result.request.getTicket)
+	result.ctx = router.WithCaller(protocol.WithCreateOnly(withTicket, result.request.scope.IsCreateOnly), &result.callerStream)
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
 	l.server.openConnections.Store(result, nil)

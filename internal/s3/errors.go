@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/client"
+	"stripeseal/internal/router"
 	"stripeseal/internal/sigv4"
 )
 
@@ -51,6 +52,7 @@ var errorMappings = []struct {
 	code   string
 }{
 	{client.ErrUnknownOutcome, http.StatusInternalServerError, "InternalError"},
+	{router.ErrNotApplied, http.StatusConflict, "WriteNotApplied"},
 	{client.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{client.ErrRefused, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{client.ErrNotFound, http.StatusNotFound, "NoSuchKey"},

@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/sigv4"
 	"stripeseal/internal/tile"
@@ -32,6 +33,7 @@ type request struct {
 	// scope is what the signature or the token permits.
 	scope      clustermap.Credential
 	operation  *operation
+	ticket     *router.TicketRequest
 	body       bodyDescription
 	isPrepared bool
 	parsedAt   time.Duration

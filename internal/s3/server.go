@@ -66,6 +66,7 @@ type Store interface {
 	SetBucketLifecycle(ctx context.Context, name string, rules []client.LifecycleRule) error
 	SetBucketCORS(ctx context.Context, name, document string) error
 	GetMaxTileSize() int
+	IssueWriteTicket(ctx context.Context, callID, bucket string, keys []string) (string, error)
 }
 
 // Config configures a Server. Zero values mean the defaults.
@@ -286,7 +287,7 @@ func (r *request) admit() error {
 	for _, step := range [...]func(*request) error{
 		(*request).checkPutLimit, (*request).authenticate, (*request).noteSignatureAge,
 		(*request).admitConnection,
-		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).prepareBody,
+		(*request).checkHeaders, (*request).route, (*request).authorize, (*request).parseTicket, (*request).prepareBody,
 	} {
 		if err := step(r); err != nil {
 			return err

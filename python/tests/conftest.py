@@ -84,3 +84,10 @@ def disposable_cluster(tmp_path: Path) -> Iterator[Cluster]:
 def client(cluster: Cluster) -> Iterator[Client]:
     with cluster.create_bucket() as connected:
         yield connected
+
+
+@pytest.fixture(scope="session")
+def plain_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """A cluster without TLS, for tests with a proxy. No test may disturb its nodes."""
+    with run_cluster(tmp_path_factory.mktemp("plain-cluster")) as running:
+        yield running

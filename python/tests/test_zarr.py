@@ -46,11 +46,11 @@ def test_array_round_trip(client: Client, options: dict[str, Any]) -> None:
 
 def test_concurrent_chunks_share_requests(client: Client) -> None:
     array = zarr.create_array(StripesealStore(client, "slide.zarr"), shape=IMAGE.shape, chunks=(32, 32), dtype="u1")
-    spy = mock.patch.object(client._transport, "send_request", wraps=client._transport.send_request)
-    with zarr.config.set({"async.concurrency": 256}), spy as send_request:
+    spy = mock.patch.object(client._transport, "send_attempt", wraps=client._transport.send_attempt)
+    with zarr.config.set({"async.concurrency": 256}), spy as send_attempt:
         array[:] = IMAGE
         np.testing.assert_array_equal(array[:], IMAGE)
-    assert send_request.call_count < 2 * array.nchunks / 4
+    assert send_attempt.call_count < 2 * array.nchunks / 4
 
 
 def test_rejected_key_fails_only_its_own_call(client: Client) -> None:

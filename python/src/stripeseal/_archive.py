@@ -69,11 +69,14 @@ def _parse_members(buffer: bytes, tiles: list[Tile]) -> tuple[int, int]:
         if data_start > buffer_size:
             return offset, data_start - offset
         name, data_size = unpack_header(buffer, data_start - BLOCK_SIZE)
-        data_end = data_start + int(data_size, 8)
+        records, size = buffer[offset + BLOCK_SIZE : records_end], int(data_size, 8)
+        if not size and b" size=" in records:  # The header's field ends below 8 GiB.
+            size = int(dict(_parse_records(records)).get("size", 0))
+        data_end = data_start + size
         member_end = (data_end + BLOCK_SIZE - 1) & -BLOCK_SIZE
         if member_end > buffer_size:
             return offset, member_end - offset
-        records, data = buffer[offset + BLOCK_SIZE : records_end], buffer[data_start:data_end]
+        data = buffer[data_start:data_end]
         key = name.partition(b"\0")[0].decode()
         if b" path=" in records:
             key = dict(_parse_records(records)).get("path", key)
@@ -86,9 +89,12 @@ def _parse_members(buffer: bytes, tiles: list[Tile]) -> tuple[int, int]:
     return offset, _MIN_MEMBER_SIZE
 
 
-def parse_archive(chunks: Iterable[bytes]) -> list[Tile]:
-    """Return the members of a complete archive, after verifying each checksum and the end marker."""
-    tiles: list[Tile] = []
+def parse_archive(chunks: Iterable[bytes], tiles: list[Tile] | None = None) -> list[Tile]:
+    """Return the members of a complete archive, after verifying each checksum and the end marker.
+
+    They are appended to `tiles`, which thus keeps the first members after an error.
+    """
+    tiles = [] if tiles is None else tiles
     pending: list[bytes] = []
     missing_size = _MIN_MEMBER_SIZE
     for chunk in chunks:

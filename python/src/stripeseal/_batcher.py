@@ -2,8 +2,6 @@ import asyncio
 from collections.abc import Callable, Sequence
 from typing import Generic, TypeVar
 
-from stripeseal._errors import RequestError
-
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -15,10 +13,11 @@ _MAX_BATCH_LENGTH = 1024
 class Batcher(Generic[Item, Result]):
     """Joins the concurrent calls of one event loop into calls of `send`, which runs in a thread.
 
-    While `concurrency` batches are in flight, further calls join the next one.
+    `send` returns the result or the error of each item. While `concurrency` batches are in flight, further calls
+    join the next one.
     """
 
-    def __init__(self, send: Callable[[list[Item]], Sequence[Result]], concurrency: int) -> None:
+    def __init__(self, send: Callable[[list[Item]], Sequence[Result | Exception]], concurrency: int) -> None:
         self._send = send
         self._concurrency = concurrency
         self._waiting: list[tuple[Item, asyncio.Future[Result]]] = []
@@ -58,15 +57,11 @@ class Batcher(Generic[Item, Result]):
         try:
             results = await asyncio.to_thread(self._send, [item for item, _ in batch])
         except Exception as error:  # noqa: BLE001 (each caller receives it)
-            if isinstance(error, RequestError | ValueError) and len(batch) > 1:
-                # One rejected item must not fail the calls that happened to share its batch.
-                middle = len(batch) // 2
-                await asyncio.gather(self._send_batch(batch[:middle]), self._send_batch(batch[middle:]))
-                return
-            for _, future in batch:
-                if not future.done():
-                    future.set_exception(error)
-            return
+            results = [error] * len(batch)
         for (_, future), result in zip(batch, results, strict=True):
-            if not future.done():
+            if future.done():
+                continue
+            if isinstance(result, Exception):
+                future.set_exception(result)
+            else:
                 future.set_result(result)

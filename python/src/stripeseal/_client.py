@@ -1,4 +1,3 @@
-import hashlib
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -7,30 +6,36 @@ from itertools import islice
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import unquote
-from xml.etree import ElementTree
-from xml.sax.saxutils import escape
 
 from urllib3 import BaseHTTPResponse
 
-from stripeseal._archive import END_MARKER, Tile, encode_member, is_member_name, parse_archive
+from stripeseal._archive import Tile
+from stripeseal._cancellation import Cancellation
 from stripeseal._concurrency import map_ordered
-from stripeseal._errors import RequestError, RetryableError
-from stripeseal._transport import Request, Transport, normalize_endpoint
+from stripeseal._errors import RetryableError
+from stripeseal._read import read_range, read_size, read_tiles, verify_content
+from stripeseal._transport import Request, Transport, normalize_endpoint, parse_xml
+from stripeseal._write import Mutation, send_single_write, send_writes
+from stripeseal._write_requests import get_tile_path, plan_deletes, plan_put, plan_upload
 
 _MAX_READ_KEY_COUNT = 1024
 _READ_REQUEST_SIZE = 8 << 20
-_MAX_CHUNK_SIZE = 4 << 20
-_MAX_DELETE_KEY_COUNT = 1000
-# The gateway verifies an archive of up to this size before it stores any tile.
-_MAX_ARCHIVE_SIZE = 32 << 20
-_MAX_MEMBER_SIZE = 4 << 20
 
 
-def _parse_xml(response: BaseHTTPResponse) -> ElementTree.Element:
-    try:
-        return ElementTree.fromstring(response.data)
-    except ElementTree.ParseError as error:
-        raise RetryableError(f"the response is not XML: {error}") from error
+def _copy_content(key: str, data: bytes) -> bytes:
+    """Return content that is the same in every attempt, which that of a file or an iterator is not."""
+    if not isinstance(data, bytes | bytearray | memoryview):
+        raise TypeError(f"the content of {key!r} is {type(data).__name__}, expected bytes")
+    return bytes(data)
+
+
+def _convert_tiles(tiles: Iterable[tuple[str, bytes]], cancellation: Cancellation) -> Iterator[Mutation]:
+    seen_keys: set[str] = set()
+    for key, data in tiles:
+        if key in seen_keys:
+            raise ValueError(f"key {key!r} occurs twice in the upload")
+        seen_keys.add(key)
+        yield Mutation(key, _copy_content(key, data), cancellation)
 
 
 def _parse_json(response: BaseHTTPResponse) -> Any:
@@ -40,10 +45,14 @@ def _parse_json(response: BaseHTTPResponse) -> Any:
         raise RetryableError(f"the response is not JSON: {error}") from error
 
 
-def _split_keys(keys: Iterable[str], get_count: Callable[[], int]) -> Iterator[list[str]]:
+def _iterate_keys(keys: Iterable[str]) -> Iterator[str]:
     if isinstance(keys, str):
         raise TypeError("keys must be an iterable of keys, not one str")
-    remaining = iter(keys)
+    return iter(keys)
+
+
+def _split_keys(keys: Iterable[str], get_count: Callable[[], int]) -> Iterator[list[str]]:
+    remaining = _iterate_keys(keys)
     return iter(lambda: list(islice(remaining, get_count())), [])
 
 
@@ -86,7 +95,7 @@ class Client:
             ca_file: The CA certificate for https. The default is AWS_CA_BUNDLE, or else the system's.
             concurrency: The requests that one call has in flight.
             timeout: The seconds without a byte from a gateway after which another is tried.
-            retry_timeout: The seconds after which a failing request is not retried.
+            retry_timeout: The seconds from a request's first failure after which it is not retried.
         """
         if not bucket or "/" in bucket:
             raise ValueError(f"bucket {bucket!r} is empty or contains a slash")
@@ -139,33 +148,15 @@ class Client:
 
     def get(self, key: str) -> bytes:
         """Return the content of one tile, or raise NotFoundError."""
-
-        def verify_content(response: BaseHTTPResponse) -> bytes:
-            # The ETag of a multipart object has a part count, and is not the MD5 of its content.
-            etag = response.headers.get("ETag", "").strip('"')
-            if "-" not in etag and hashlib.md5(response.data, usedforsecurity=False).hexdigest() != etag:
-                raise RetryableError(f"the content of {key!r} does not match its ETag")
-            return response.data
-
         return self._transport.send_request(Request("GET", self._get_path(key)), verify_content)
 
     def get_range(self, key: str, start: int, end: int | None = None) -> bytes:
         """Return content[start:end], or raise NotFoundError. A negative `start` without `end` selects a suffix."""
-        if end is not None and not 0 <= start <= end:
-            raise ValueError(f"start is {start} and end is {end}, expected 0 <= start <= end")
-        byte_range = str(start) if start < 0 else f"{start}-{'' if end is None else max(end - 1, start)}"
-        request = Request("GET", self._get_path(key), headers={"Range": f"bytes={byte_range}"}, accepted_statuses=[416])
-        return self._transport.send_request(
-            request, lambda reply: b"" if reply.status == 416 or start == end else reply.data
-        )
+        return read_range(self._transport, self._get_path(key), start, end)[0]
 
     def get_size(self, key: str) -> int:
         """Return the size of a tile, or raise NotFoundError."""
-        # The response to a HEAD has no body that tells a missing key from a missing bucket.
-        request = Request("GET", self._get_path(key), headers={"Range": "bytes=0-0"}, accepted_statuses=[416])
-        return self._transport.send_request(
-            request, lambda response: int(response.headers.get("Content-Range", "/0").rpartition("/")[2])
-        )
+        return read_size(self._transport, self._get_path(key))
 
     def get_batch(self, keys: Iterable[str], *, skip_missing: bool = False) -> list[Tile]:
         """Return the tiles of `keys` in order. A missing one raises NotFoundError, or is left out with `skip_missing`."""
@@ -193,7 +184,7 @@ class Client:
         """Yield keys in byte order. Those with `delimiter` after `prefix` are folded into their common prefix."""
         query = {"list-type": "2", "encoding-type": "url", "prefix": prefix, "delimiter": delimiter}
         while True:
-            page = self._transport.send_request(Request("GET", f"/{self.bucket}", query), _parse_xml)
+            page = self._transport.send_request(Request("GET", f"/{self.bucket}", query), parse_xml)
             elements = page.findall("{*}Contents/{*}Key") + page.findall("{*}CommonPrefixes/{*}Prefix")
             yield from sorted(unquote(element.text or "") for element in elements)
             token = page.findtext("{*}NextContinuationToken")
@@ -203,27 +194,28 @@ class Client:
 
     def put(self, key: str, data: bytes, *, headers: Mapping[str, str] | None = None, if_absent: bool = False) -> None:
         """Store one tile with `headers` as its attributes. With `if_absent`, an existing tile is kept."""
-        all_headers = {**(headers or {}), **({"If-None-Match": "*"} if if_absent else {})}
-        request = Request("PUT", self._get_path(key), {}, all_headers, data, True, [412] if if_absent else [])
-        self._transport.send_request(request, lambda _: None)
+        mutation = Mutation(key, _copy_content(key, data), Cancellation())
+        send_single_write(self._transport, plan_put(self.bucket, mutation, headers or {}, if_absent))
 
     def upload(self, tiles: Mapping[str, bytes] | Iterable[tuple[str, bytes]]) -> int:
         """Store (key, content) pairs with distinct keys by direct seal, and return their number.
 
         The gateway verifies a SHA-256 before it stores anything. The upload is not atomic, and can be repeated.
         """
-        requests = self._plan_upload(tiles.items() if isinstance(tiles, Mapping) else tiles)
-        return sum(map_ordered(self._send_upload, requests, self.concurrency))
+        cancellation = Cancellation()
+        mutations = _convert_tiles(tiles.items() if isinstance(tiles, Mapping) else tiles, cancellation)
+        return send_writes(self._transport, plan_upload(self.bucket, mutations), self.concurrency, cancellation)
 
     def delete_batch(self, keys: Iterable[str]) -> None:
         """Delete tiles. A missing one succeeds."""
-        for _ in map_ordered(self._delete_group, _split_keys(keys, lambda: _MAX_DELETE_KEY_COUNT), self.concurrency):
-            pass
+        self._delete_keys(keys, Cancellation())
+
+    def _delete_keys(self, keys: Iterable[str], cancellation: Cancellation) -> None:
+        mutations = (Mutation(key, b"", cancellation) for key in _iterate_keys(keys))
+        send_writes(self._transport, plan_deletes(self.bucket, mutations), self.concurrency, cancellation)
 
     def _get_path(self, key: str) -> str:
-        if not key:
-            raise ValueError("key is empty")
-        return f"/{self.bucket}/{key}"
+        return get_tile_path(self.bucket, key)
 
     def _list_storage_pages(self, prefix: str) -> Iterator[list[list[tuple[str, int]]]]:
         query = {"archive": "keys"}
@@ -239,69 +231,7 @@ class Client:
             yield from tiles
 
     def _read_group(self, keys: list[str], skip_missing: bool) -> list[Tile]:
-        def decode_tiles(response: BaseHTTPResponse) -> list[Tile]:
-            tiles = parse_archive(response.stream(_MAX_CHUNK_SIZE, decode_content=False))
-            names, remaining = [tile.key for tile in tiles], iter(keys)
-            if names != keys and not (skip_missing and all(name in remaining for name in names)):
-                raise RetryableError("the members of the archive are not the requested keys")
-            return tiles
-
-        query = {"archive": "tar", "missing": "skip"} if skip_missing else {"archive": "tar"}
-        body = json.dumps(keys, ensure_ascii=False).encode()
-        request = Request("POST", f"/{self.bucket}", query, body=body, is_streamed=True)
-        tiles = self._transport.send_request(request, decode_tiles)
+        tiles = read_tiles(self._transport, self.bucket, keys, skip_missing)
         total_size = sum(len(tile.data) for tile in tiles)
         self._read_key_count = max(min(_READ_REQUEST_SIZE * len(keys) // (total_size + 1), _MAX_READ_KEY_COUNT), 1)
         return tiles
-
-    def _plan_upload(self, tiles: Iterable[tuple[str, bytes]]) -> Iterator[tuple[Request, int]]:
-        """Yield each request with its number of tiles."""
-        seen_keys: set[str] = set()
-        members: list[bytes] = []
-        archive_size = len(END_MARKER)
-
-        def build_archive() -> tuple[Request, int]:
-            body = b"".join([*members, END_MARKER])
-            return Request("PUT", f"/{self.bucket}", {"extract": "tar"}, body=body, is_write=True), len(members)
-
-        for key, data in tiles:
-            if key in seen_keys:
-                raise ValueError(f"key {key!r} occurs twice in the upload")
-            if not isinstance(data, bytes | bytearray):
-                raise TypeError(f"the content of {key!r} is {type(data).__name__}, expected bytes")
-            seen_keys.add(key)
-            if len(data) > _MAX_MEMBER_SIZE or not is_member_name(key):
-                yield Request("PUT", self._get_path(key), body=bytes(data), is_write=True), 1
-                continue
-            member = encode_member(key, data)
-            if archive_size + len(member) > _MAX_ARCHIVE_SIZE:
-                yield build_archive()
-                members, archive_size = [], len(END_MARKER)
-            members.append(member)
-            archive_size += len(member)
-        if members:
-            yield build_archive()
-
-    def _send_upload(self, upload: tuple[Request, int]) -> int:
-        request, tile_count = upload
-        self._transport.send_request(request, lambda _: None)
-        return tile_count
-
-    def _delete_group(self, keys: list[str]) -> None:
-        # XML cannot hold most control characters.
-        for key in (key for key in keys if not key.isprintable()):
-            self._transport.send_request(Request("DELETE", self._get_path(key), is_write=True), lambda _: None)
-        objects = "".join(f"<Object><Key>{escape(key)}</Key></Object>" for key in keys if key.isprintable())
-        if not objects:
-            return
-
-        def check_errors(response: BaseHTTPResponse) -> None:
-            for error in _parse_xml(response).findall("{*}Error"):
-                code = error.findtext("{*}Code")
-                is_transient = code in ("InternalError", "ServiceUnavailable", "SlowDown")
-                error_type = RetryableError if is_transient else RequestError
-                raise error_type(f"200 {code}: key {error.findtext('{*}Key')!r}: {error.findtext('{*}Message')}")
-
-        body = f"<Delete><Quiet>true</Quiet>{objects}</Delete>".encode()
-        request = Request("POST", f"/{self.bucket}", {"delete": ""}, body=body, is_write=True)
-        self._transport.send_request(request, check_errors)

@@ -15,8 +15,16 @@ class UnavailableError(StripesealError):
 
 
 class UnknownOutcomeError(StripesealError):
-    """A write failed until `retry_timeout`, and may have been applied."""
+    """A write may have been applied, at most once."""
 
 
 class RetryableError(StripesealError):
     """A response is truncated, fails a checksum or reports a transient failure. The transport retries it."""
+
+
+class RefusedError(RetryableError):
+    """A transient failure of a request that has had no effect."""
+
+
+class CancelledWriteError(RefusedError):
+    """A request was not sent, because the caller of one of its mutations has given up."""

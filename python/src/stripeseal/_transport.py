@@ -1,9 +1,10 @@
 """Signed requests to a set of gateways, with retries."""
 
+import math
 import os
 import random
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -14,11 +15,19 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
-from stripeseal._errors import NotFoundError, RequestError, RetryableError, UnavailableError, UnknownOutcomeError
+from stripeseal._cancellation import Cancellation
+from stripeseal._connection import create_pool, request_cancellations
+from stripeseal._errors import (
+    NotFoundError,
+    RefusedError,
+    RequestError,
+    RetryableError,
+    UnavailableError,
+    UnknownOutcomeError,
+)
 
 Result = TypeVar("Result")
 
-_CONNECT_TIMEOUT_SECONDS = 3.0
 # A gateway that failed is avoided for this long, unless all have.
 _AVOIDANCE_SECONDS = 10.0
 _MIN_BACKOFF_SECONDS = 0.02
@@ -36,6 +45,7 @@ class Request:
     query: Mapping[str, str] = field(default_factory=dict)
     headers: Mapping[str, str] = field(default_factory=dict)
     body: bytes = b""
+    # Only for send_request, and so for a write that is safe to repeat.
     is_write: bool = False
     # Error statuses that the caller's `decode` handles.
     accepted_statuses: Sequence[int] = ()
@@ -50,12 +60,38 @@ def normalize_endpoint(endpoint: str) -> str:
     return f"{url.scheme}://{url.netloc}"
 
 
+def parse_xml(response: urllib3.BaseHTTPResponse) -> ElementTree.Element:
+    try:
+        return ElementTree.fromstring(response.data)
+    except ElementTree.ParseError as error:
+        raise RetryableError(f"the response is not XML: {error}") from error
+
+
 def _describe_error(response: urllib3.BaseHTTPResponse) -> str:
     try:
         document = ElementTree.fromstring(response.data)
     except ElementTree.ParseError:
         return f"{response.status} {response.reason}"
     return f"{response.status} {document.findtext('Code')}: {document.findtext('Message')}"
+
+
+def _convert_error(response: urllib3.BaseHTTPResponse) -> RequestError | RetryableError:
+    failure = _describe_error(response)
+    if failure.startswith("404 NoSuchKey:"):
+        return NotFoundError(failure)
+    if response.status == _REFUSED_STATUS:
+        return RefusedError(failure)
+    # http.client takes the end of the stream for the end of the headers.
+    is_truncated = not response.data and not response.headers.get("Content-Length")
+    if is_truncated or response.status in (500, 502, 504) or failure.startswith("400 RequestTimeout:"):
+        return RetryableError(failure)
+    return RequestError(failure)
+
+
+class _Signer(S3SigV4Auth):
+    def _header_value(self, value: str) -> str:
+        """Fold only ASCII whitespace, as the gateway does."""
+        return b" ".join(value.encode().split()).decode()
 
 
 @dataclass
@@ -81,52 +117,59 @@ class Transport:
 
     def send_request(self, request: Request, decode: Callable[[urllib3.BaseHTTPResponse], Result]) -> Result:
         """Return decode(response). Outages and damaged responses are retried on other gateways."""
-        deadline = time.monotonic() + self.retry_timeout
-        backoff, may_be_applied = _MIN_BACKOFF_SECONDS, False
+        retries, may_be_applied = Retries(self), False
         while True:
-            endpoint = self._choose_endpoint()
             try:
-                response = self._send_once(endpoint, request)
-                try:
-                    if response.status < 300 or response.status in request.accepted_statuses:
-                        return decode(response)
-                    failure = _describe_error(response)
-                finally:
-                    # A connection has returned to its pool if its response was read to the end. This closes any other.
-                    response.close()
-                if failure.startswith("404 NoSuchKey:"):
-                    raise NotFoundError(failure)
-                if (
-                    response.status not in (500, 502, _REFUSED_STATUS, 504)
-                    and "400 RequestTimeout:" not in failure[:20]
-                ):
-                    raise RequestError(failure)
-                may_be_applied |= response.status != _REFUSED_STATUS
-            except (urllib3.exceptions.HTTPError, RetryableError) as error:
-                failure = f"{type(error).__name__}: {error}"
-                if "CERTIFICATE_VERIFY_FAILED" in failure:
-                    raise RequestError(
-                        f"the certificate of {endpoint} is not trusted; check ca_file: {error}"
-                    ) from error
-                may_be_applied |= not isinstance(error, urllib3.exceptions.ConnectTimeoutError)
-            self._failure_times[endpoint] = time.monotonic()
-            if time.monotonic() >= deadline:
-                error_type = UnknownOutcomeError if request.is_write and may_be_applied else UnavailableError
-                raise error_type(f"{request.method} failed for {self.retry_timeout} s, last on {endpoint}: {failure}")
-            time.sleep(_random.uniform(0, backoff))
-            backoff = min(2 * backoff, _MAX_BACKOFF_SECONDS)
+                return self.send_attempt(retries.choose_endpoint(), request, decode)
+            except RequestError as error:
+                if may_be_applied:
+                    raise UnknownOutcomeError(f"the write may have been applied before {error}") from error
+                raise
+            except RetryableError as error:
+                may_be_applied |= request.is_write and not isinstance(error, RefusedError)
+                if not retries.wait_after_failure():
+                    error_type = UnknownOutcomeError if may_be_applied else UnavailableError
+                    raise error_type(retries.describe_timeout(error)) from error
 
-    def _choose_endpoint(self) -> str:
+    def send_attempt(
+        self,
+        endpoint: str,
+        request: Request,
+        decode: Callable[[urllib3.BaseHTTPResponse], Result],
+        cancellations: Collection[Cancellation] = (),
+    ) -> Result:
+        """Return decode(response), or raise RequestError or RetryableError."""
+        token = request_cancellations.set(cancellations)
+        try:
+            response = self._send_once(endpoint, request)
+            try:
+                if response.status < 300 or response.status in request.accepted_statuses:
+                    return decode(response)
+                raise _convert_error(response)
+            finally:
+                # A connection has returned to its pool if its response was read to the end. This closes any other.
+                response.close()
+        except urllib3.exceptions.HTTPError as error:
+            failure = f"{type(error).__name__}: {error}"
+            if "CERTIFICATE_VERIFY_FAILED" in failure:
+                raise RequestError(f"the certificate of {endpoint} is not trusted; check ca_file: {error}") from error
+            is_unsent = isinstance(error, urllib3.exceptions.ConnectTimeoutError)
+            raise (RefusedError if is_unsent else RetryableError)(failure) from error
+        finally:
+            request_cancellations.reset(token)
+
+    def record_failure(self, endpoint: str) -> None:
+        self._failure_times[endpoint] = time.monotonic()
+
+    def choose_endpoint(self, candidates: Sequence[str]) -> str:
         oldest_time = time.monotonic() - _AVOIDANCE_SECONDS
-        healthy = [each for each in self.endpoints if self._failure_times.get(each, oldest_time) <= oldest_time]
-        return _random.choice(healthy or self.endpoints)
+        healthy = [each for each in candidates if self._failure_times.get(each, oldest_time) <= oldest_time]
+        return _random.choice(healthy or candidates)
 
     def _get_pool(self, endpoint: str) -> urllib3.HTTPConnectionPool:
         pool_key = (os.getpid(), endpoint)
         if pool_key not in self._pools:
-            options: dict[str, Any] = {"ca_certs": self.ca_file} if endpoint.startswith("https:") else {}
-            timeout = urllib3.Timeout(connect=min(self.timeout, _CONNECT_TIMEOUT_SECONDS), read=self.timeout)
-            pool = urllib3.connection_from_url(endpoint, maxsize=_MAX_IDLE_CONNECTION_COUNT, timeout=timeout, **options)
+            pool = create_pool(endpoint, self.ca_file, self.timeout, _MAX_IDLE_CONNECTION_COUNT)
             self._pools.setdefault(pool_key, pool)
         return self._pools[pool_key]
 
@@ -136,14 +179,51 @@ class Transport:
         if request.query:
             target += "?" + urlencode(request.query, quote_via=quote)
         signed = AWSRequest(request.method, endpoint + target, dict(request.headers), request.body)
-        S3SigV4Auth(Credentials(self.access_key, self.secret_key), "s3", "us-east-1").add_auth(signed)
+        _Signer(Credentials(self.access_key, self.secret_key), "s3", "us-east-1").add_auth(signed)
+        # The signature is of UTF-8, and http.client would send a str as Latin-1.
+        headers: dict[str, Any] = {name.title(): value.encode() for name, value in signed.headers.items()}
         return self._get_pool(endpoint).urlopen(
             request.method,
             target,
             body=None if request.method in ("GET", "HEAD") else request.body,
-            headers=dict(signed.headers.items()),
+            headers=headers,
             retries=False,
             redirect=False,
             decode_content=False,
             preload_content=not request.is_streamed,
         )
+
+
+class Retries:
+    """The attempts of one request. Each goes to a gateway that has failed it least often."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._failure_counts = dict.fromkeys(transport.endpoints, 0)
+        self._endpoint = ""
+        self.restart_timeout()
+
+    def restart_timeout(self) -> None:
+        """Count `retry_timeout` from the next failure."""
+        self._deadline, self._backoff = math.inf, _MIN_BACKOFF_SECONDS
+
+    def choose_endpoint(self) -> str:
+        min_count = min(self._failure_counts.values())
+        candidates = [endpoint for endpoint, count in self._failure_counts.items() if count == min_count]
+        self._endpoint = self._transport.choose_endpoint(candidates)
+        return self._endpoint
+
+    def wait_after_failure(self) -> bool:
+        """Record a failure of the last chosen endpoint, and back off. Return False once `retry_timeout` has passed."""
+        self._failure_counts[self._endpoint] += 1
+        self._transport.record_failure(self._endpoint)
+        now = time.monotonic()
+        self._deadline = min(self._deadline, now + self._transport.retry_timeout)
+        if now >= self._deadline:
+            return False
+        time.sleep(_random.uniform(0, self._backoff))
+        self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
+        return True
+
+    def describe_timeout(self, error: Exception) -> str:
+        return f"the request failed for {self._transport.retry_timeout} s, last on {self._endpoint}: {error}"

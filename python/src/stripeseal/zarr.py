@@ -2,30 +2,56 @@
 
 import asyncio
 import builtins
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextvars import ContextVar
+from functools import partial
 from itertools import islice
 from typing import Any, NamedTuple, Self
 
-from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store
+from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from stripeseal._batcher import Batcher
+from stripeseal._cancellation import cancel_on_exit
 from stripeseal._client import Client
-from stripeseal._errors import NotFoundError
+from stripeseal._concurrency import map_ordered
+from stripeseal._errors import NotFoundError, RequestError, UnavailableError
+from stripeseal._read import read_range
+from stripeseal._write import Mutation, Write, send_single_write, send_write
+from stripeseal._write_requests import check_key, plan_deletes, plan_put, plan_upload
 
 __all__ = ["StripesealStore"]
 
 _LIST_PAGE_LENGTH = 1000
 
+# The ETag by path of the tile whose range this task, or the task that started it, has read last.
+_range_versions: ContextVar[dict[str, str | None]] = ContextVar("range_versions")
+
 
 class _Batchers(NamedTuple):
     gets: Batcher[str, bytes | None]
-    sets: Batcher[tuple[str, bytes], None]
-    deletes: Batcher[str, None]
+    sets: Batcher[Mutation, None]
+    deletes: Batcher[Mutation, None]
 
 
 def _convert_directory(path: str) -> str:
     return path.rstrip("/") + "/" if path.rstrip("/") else ""
+
+
+def _convert_range(byte_range: ByteRequest) -> tuple[int, int | None]:
+    if isinstance(byte_range, RangeByteRequest):
+        return byte_range.start, byte_range.end
+    if isinstance(byte_range, OffsetByteRequest):
+        return byte_range.offset, None
+    if isinstance(byte_range, SuffixByteRequest):
+        return -byte_range.suffix, None if byte_range.suffix else 0
+    raise TypeError(f"Unexpected byte_range, got {byte_range!r}")
+
+
+def _convert_buffer(value: Buffer) -> bytes:
+    if not isinstance(value, Buffer):
+        raise TypeError(f"value is {type(value).__name__}, expected a Buffer")
+    return value.to_bytes()
 
 
 class StripesealStore(Store):
@@ -57,7 +83,7 @@ class StripesealStore(Store):
         if byte_range is None:
             data = await self._get_batchers().gets.submit(self._root + key)
         else:
-            data = await asyncio.to_thread(self._read_range, self._root + key, byte_range)
+            data = await self._read_range(self._root + key, byte_range)
         return None if data is None else prototype.buffer.from_bytes(data)
 
     async def get_partial_values(
@@ -80,20 +106,24 @@ class StripesealStore(Store):
 
     async def set(self, key: str, value: Buffer) -> None:
         self._check_writable()
-        await self._get_batchers().sets.submit((self._root + key, value.to_bytes()))
+        await self._submit_mutation(self._get_batchers().sets, key, _convert_buffer(value))
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         self._check_writable()
-        await asyncio.to_thread(self._client.put, self._root + key, value.to_bytes(), if_absent=True)
+        with cancel_on_exit() as cancellation:
+            mutation = Mutation(self._root + key, _convert_buffer(value), cancellation)
+            write = plan_put(self._client.bucket, mutation, {}, if_absent=True)
+            await asyncio.to_thread(send_single_write, self._client._transport, write)
 
     async def delete(self, key: str) -> None:
         self._check_writable()
-        await self._get_batchers().deletes.submit(self._root + key)
+        await self._submit_mutation(self._get_batchers().deletes, key, b"")
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
         keys = self._client.list_keys(self._root + _convert_directory(prefix))
-        await asyncio.to_thread(self._client.delete_batch, keys)
+        with cancel_on_exit() as cancellation:
+            await asyncio.to_thread(self._client._delete_keys, keys, cancellation)
 
     def list(self) -> AsyncIterator[str]:
         return self.list_prefix("")
@@ -108,6 +138,10 @@ class StripesealStore(Store):
             if key != directory:
                 yield key.removeprefix(directory).removesuffix("/")
 
+    def _check_writable(self) -> None:
+        super()._check_writable()
+        _range_versions.set({})  # A task that writes expects a new version.
+
     def _get_identity(self) -> tuple[object, ...]:
         return self._client.endpoints, self._client.bucket, self._root, self.read_only
 
@@ -120,32 +154,58 @@ class StripesealStore(Store):
             concurrency = self._client.concurrency
             self._batchers[loop] = _Batchers(
                 Batcher(self._get_many_tiles, concurrency),
-                Batcher(self._set_many_tiles, concurrency),
-                Batcher(self._delete_many_tiles, concurrency),
+                Batcher(partial(self._write_many_tiles, plan_upload), concurrency),
+                Batcher(partial(self._write_many_tiles, plan_deletes), concurrency),
             )
         return self._batchers[loop]
 
-    def _get_many_tiles(self, keys: builtins.list[str]) -> builtins.list[bytes | None]:
-        contents = {tile.key: tile.data for tile in self._client.get_batch(dict.fromkeys(keys), skip_missing=True)}
+    async def _submit_mutation(self, batcher: Batcher[Mutation, None], key: str, data: bytes) -> None:
+        check_key(self._root + key)
+        with cancel_on_exit() as cancellation:
+            await batcher.submit(Mutation(self._root + key, data, cancellation))
+
+    def _get_many_tiles(self, keys: builtins.list[str]) -> builtins.list[bytes | Exception | None]:
+        try:
+            tiles = self._client.get_batch(dict.fromkeys(keys), skip_missing=True)
+        except (RequestError, ValueError) as error:
+            # One rejected key must not fail the calls that happened to share its batch.
+            middle = len(keys) // 2
+            return self._get_many_tiles(keys[:middle]) + self._get_many_tiles(keys[middle:]) if middle else [error]
+        contents = {tile.key: tile.data for tile in tiles}
         return [contents.get(key) for key in keys]
 
-    def _set_many_tiles(self, tiles: builtins.list[tuple[str, bytes]]) -> builtins.list[None]:
-        self._client.upload(dict(tiles))
-        return [None] * len(tiles)
+    def _write_many_tiles(
+        self, plan_writes: Callable[[str, Iterable[Mutation]], Iterable[Write]], mutations: builtins.list[Mutation]
+    ) -> builtins.list[Exception | None]:
+        """Apply the mutations of one key in order, each in a pass of its own."""
+        send = partial(send_write, self._client._transport, isolate_rejections=True)
+        results: builtins.list[Exception | None] = [None] * len(mutations)
+        remaining = dict(enumerate(mutations))
+        while remaining:
+            first_indexes = {mutation.key: index for index, mutation in reversed(remaining.items())}
+            writes = plan_writes(
+                self._client.bucket, [remaining.pop(index) for index in sorted(first_indexes.values())]
+            )
+            for failures in map_ordered(send, writes, self._client.concurrency):
+                for key, error in failures.items():
+                    results[first_indexes[key]] = error
+        return results
 
-    def _delete_many_tiles(self, keys: builtins.list[str]) -> builtins.list[None]:
-        self._client.delete_batch(dict.fromkeys(keys))
-        return [None] * len(keys)
-
-    def _read_range(self, key: str, byte_range: ByteRequest) -> bytes | None:
+    async def _read_range(self, key: str, byte_range: ByteRequest) -> bytes | None:
+        """Zarr reads a shard's index and then its chunks in one task, and the offsets fit only one version."""
+        path = self._client._get_path(key)
         try:
-            if isinstance(byte_range, RangeByteRequest):
-                return self._client.get_range(key, byte_range.start, byte_range.end)
-            if isinstance(byte_range, OffsetByteRequest):
-                return self._client.get_range(key, byte_range.offset)
-            return self._client.get_range(key, -byte_range.suffix, None if byte_range.suffix else 0)
+            data, etag = await asyncio.to_thread(read_range, self._client._transport, path, *_convert_range(byte_range))
+            if etag is None:  # The range is beyond the end, which that of a shorter version can be.
+                _, etag = await asyncio.to_thread(read_range, self._client._transport, path, -1, None)
         except NotFoundError:
             return None
+        # A suffix is an index, which starts a read.
+        if _range_versions.get({}).get(path, etag) != etag and not isinstance(byte_range, SuffixByteRequest):
+            _range_versions.get().clear()
+            raise UnavailableError(f"{key!r} was replaced between two reads of its byte ranges; repeat the read")
+        _range_versions.set({path: etag})
+        return data
 
     async def _list_keys(self, prefix: str, delimiter: str) -> AsyncIterator[str]:
         keys = self._client.list_keys(prefix, delimiter=delimiter)

@@ -1,0 +1,131 @@
+package router
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/tile"
+	"stripeseal/internal/wire"
+)
+
+// ErrNotApplied is the result of resolving a write that has had no effect, and whose attempts in flight will have none.
+var ErrNotApplied = errors.New("the write was not applied")
+
+var errTicketOutdated = protocol.NewError(protocol.StatusUnavailable, "the shard's range or leader has changed since the write ticket was issued")
+
+// TicketRequest is a gateway request that carries a Ticket.
+type TicketRequest struct {
+	Ticket
+	AccessKey string
+	// IsResolving means that the request is a copy of an earlier one, and asks only for the results of that one.
+	IsResolving bool
+}
+
+type ticketRequestKey struct{}
+
+// WithTicketRequest returns a context for WriteMutations. getRequest returns nil while there is no ticket.
+func WithTicketRequest(ctx context.Context, getRequest func() *TicketRequest) context.Context {
+	return context.WithValue(ctx, ticketRequestKey{}, getRequest)
+}
+
+// deriveRequestID returns the same ID on every gateway.
+func (t *TicketRequest) deriveRequestID(write Write, mutations []protocol.Mutation) (id protocol.RequestID) {
+	buffer := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(nil, t.AccessKey), t.CallID), write.Bucket)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, write.Shard), write.Method)
+	for index := range mutations {
+		buffer = wire.AppendBytes(append(buffer, byte(mutations[index].Kind)), mutations[index].Key)
+	}
+	digest := sha256.Sum256(buffer)
+	copy(id[:], digest[:])
+	return id
+}
+
+// WriteMutations is Write for a protocol.WriteRequest of mutations. It follows the TicketRequest of ctx, if there is one.
+func (r *Router) WriteMutations(ctx context.Context, write Write, mutations []protocol.Mutation) (*wire.Reader, error) {
+	// The pieces of a large object have new keys in each request.
+	if getRequest, hasGetter := ctx.Value(ticketRequestKey{}).(func() *TicketRequest); hasGetter && !tile.IsInternalBucket(write.Bucket) {
+		if current := getRequest(); current != nil {
+			return r.writeWithTicket(ctx, current, write, mutations)
+		}
+	}
+	return r.Write(ctx, write)
+}
+
+func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, write Write, mutations []protocol.Mutation) (*wire.Reader, error) {
+	id := current.deriveRequestID(write, mutations)
+	issued, isListed := current.shards[write.Shard]
+	shard := r.maps.GetMap().GetShard(write.Shard)
+	hasSameRange := isListed && shard != nil && hashRange(shard) == issued.rangeHash
+	// A probe is invalid, because its first key is empty. A leader answers it with the result of an attempt
+	// with the same ID, or else refuses it and all attempts with that ID and at most that fence.
+	encodeProbe := func(fence protocol.Fence) [][]byte {
+		probe := protocol.WriteRequest{ID: id, Fence: fence, Bucket: write.Bucket, Mutations: slices.Clone(mutations)}
+		probe.Mutations[0].Key = ""
+		return probe.Encode()
+	}
+	switch {
+	case current.IsResolving && (!hasSameRange || issued.fence.Term == 0):
+		return nil, fmt.Errorf("%w: the write ticket has no fence for the current range of shard %d", ErrUnknownOutcome, write.Shard)
+	case current.IsResolving:
+		return r.resolveWrite(ctx, write, issued.fence, encodeProbe)
+	case !hasSameRange:
+		return nil, errTicketOutdated
+	}
+	// The ticket's fence says nothing about the attempts of another term.
+	encode, isOtherTerm := write.Encode, false
+	write.Encode = func(_ protocol.RequestID, fence protocol.Fence) [][]byte {
+		if isOtherTerm = issued.fence.Term != 0 && fence.Term != issued.fence.Term; isOtherTerm {
+			return encodeProbe(fence)
+		}
+		return encode(id, fence)
+	}
+	reader, err := r.Write(ctx, write)
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && isOtherTerm && refusal.Status == protocol.StatusInvalid {
+		return nil, errTicketOutdated
+	}
+	return reader, err
+}
+
+// resolveWrite returns the response to an earlier attempt of write, ErrNotApplied or ErrUnknownOutcome.
+func (r *Router) resolveWrite(ctx context.Context, write Write, fence protocol.Fence, encodeProbe func(protocol.Fence) [][]byte) (*wire.Reader, error) {
+	state := r.newRequest(ctx, write.Shard, write.Timeout)
+	// The first probe covers the time since the ticket. The second stops the attempts in flight, whose fences may be newer.
+	for range 2 {
+		// A request without a Timing gets the outcomes of the first release.
+		body := append(prependShardID(write.Shard, encodeProbe(fence)), (&protocol.Timing{CallID: 1}).Append(nil))
+		answer, err := state.sendProbe(write, fence, body)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %s", ErrUnknownOutcome, err.Error())
+		}
+		if answer.Status == protocol.StatusOK {
+			return answer.reader, nil
+		}
+		fence = answer.Fence
+	}
+	if write.Method == protocol.MethodWriteDirect {
+		// The client then divides the write as it does for staging, and resolves those writes.
+		return nil, protocol.NewError(protocol.StatusCannotSeal, "the write may have been staged")
+	}
+	return nil, ErrNotApplied
+}
+
+// sendProbe returns a result that is protocol.StatusOK or a final refusal.
+func (r *request) sendProbe(write Write, fence protocol.Fence, body [][]byte) (result, error) {
+	for {
+		node, err := r.waitForNode()
+		if err != nil {
+			return result{}, err
+		}
+		answer, err := r.send(node, write.Method, max(r.getRemainingTime(), 0)+r.timeout/2, body)
+		if err != nil || answer.Status == protocol.StatusOK || answer.IsFinalRefusal(fence) {
+			return answer, err
+		}
+		if !isRetryable(answer.Status) {
+			return answer, answer.getError()
+		}
+	}
+}
