@@ -7,3 +7,4 @@
   adds a random suffix to the cluster ID, and the old labels never match.
 - **Tests.** `TestInitWithUnmountedDisksKeepsTheirChunks`, `TestDiskWithChunksAndNoLabelIsNotUnused`.
 - **Cost.** Every listed disk must work during `init`. A node of an earlier release with `cluster_id` set does not match the longer ID of a new cluster.
+- **Failed attempt.** Adding the suffix always failed `test/upgrade`. It is left out if a founder runs an earlier release.

@@ -166,7 +166,10 @@ func chooseInitialMap(ctx context.Context, transport rpc.Transport, options Boot
 		return holder.Initial, err
 	}
 	// A cluster that is founded again under the same name must not take the disks of the earlier one for its own.
-	options.ClusterID = fmt.Sprintf("%s%s%08x", options.ClusterID, foundingSeparator, members[0].Incarnation>>32)
+	// An earlier release would refuse the suffix.
+	if !slices.ContainsFunc(members, func(member membershipResponse) bool { return member.FounderRefusal == nil }) {
+		options.ClusterID = fmt.Sprintf("%s%s%08x", options.ClusterID, foundingSeparator, members[0].Incarnation>>32)
+	}
 	return planInitialMap(options, members)
 }
 
@@ -187,8 +190,8 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 		if member.NodeID != 0 {
 			return nil, fmt.Errorf("node %s already belongs to cluster %s", member.Address, member.ClusterID)
 		}
-		if member.FounderRefusal != "" {
-			return nil, fmt.Errorf("node %s: %s", member.Address, member.FounderRefusal)
+		if member.FounderRefusal != nil && *member.FounderRefusal != "" {
+			return nil, fmt.Errorf("node %s: %s", member.Address, *member.FounderRefusal)
 		}
 		if slices.ContainsFunc(initial.Nodes, func(other nodeRecord) bool { return other.Address == member.Address }) {
 			return nil, fmt.Errorf("node %s is listed twice", member.Address)

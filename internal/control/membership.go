@@ -56,8 +56,8 @@ type membershipResponse struct {
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 	// Contacts is described at NodeProbe. A joining node gets none.
 	Contacts []string `json:"contacts,omitempty"`
-	// FounderRefusal is the error of AgentConfig.CheckFounder, or empty.
-	FounderRefusal string `json:"founder_refusal,omitempty"`
+	// FounderRefusal is the error of AgentConfig.CheckFounder, or empty. It is nil from an earlier release.
+	FounderRefusal *string `json:"founder_refusal,omitempty"`
 }
 
 // Membership is a node's identity in a cluster.
@@ -196,8 +196,9 @@ func (m *Membership) handleGetMembership(_ string, request membershipRequest) (m
 	}
 	if response.NodeID == 0 {
 		if request.ChecksFounder {
+			response.FounderRefusal = new("")
 			if err := m.config.CheckFounder(); err != nil {
-				response.FounderRefusal = err.Error()
+				*response.FounderRefusal = err.Error()
 			}
 		}
 		return response, nil
