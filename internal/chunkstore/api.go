@@ -114,9 +114,6 @@ type Client interface {
 	Free(address string, ids []ChunkID) error
 	// Abandon is Free for the chunks of a stripe that was never committed. The node counts their size.
 	Abandon(address string, ids []ChunkID) error
-	// Revoke is Free for chunks that another shard may still count as present. If the node held
-	// any, it changes its storage epoch.
-	Revoke(address string, ids []ChunkID) error
 	// Erase frees the node's orphan chunks of a shard, and returns once all free slots are discarded.
 	Erase(address string, shard clustermap.ShardID) error
 	// FindMissing returns the indexes in ids of the chunks that the node does not hold.

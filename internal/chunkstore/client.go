@@ -153,10 +153,6 @@ func (c rpcClient) Abandon(address string, ids []ChunkID) error {
 	return c.sendIDs(address, methodAbandon, ids)
 }
 
-func (c rpcClient) Revoke(address string, ids []ChunkID) error {
-	return c.sendIDs(address, methodRevoke, ids)
-}
-
 func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) error {
 	for batch := range slices.Chunk(ids, maxBatchSize) {
 		request := wire.AppendUvarint(wire.AppendUint64(appendIDs(newRequest(), batch), c.incarnation), c.recipient)

@@ -34,7 +34,7 @@ func TestCorruptChunkIsKeptUntilItIsFreed(t *testing.T) {
 				n.requireReadableStart(number)
 				n.restart()
 			}
-			n.requireError(n.client.Revoke(testAddress, makeIDs(number, number+1)), nil)
+			n.requireError(n.client.(rpcClient).sendIDs(testAddress, methodRevoke, makeIDs(number, number+1)), nil)
 			n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
 			n.requireErased(number)
 			n.writeRange(number, number+1)

@@ -11,6 +11,9 @@ import (
 
 // readLabel returns the zero Label if a disk has none, or if its file does not exist yet and may be created.
 func (s *Scanner) readLabel(index int) (label Label, err error) {
+	if scanned := s.scanLabels[index].Load(); scanned != nil {
+		return *scanned, nil
+	}
 	config := &s.configs[index]
 	err = s.useFile(index, func(file device.File) (err error) {
 		label, err = ReadLabel(file)

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
 )
 
 func TestDiskWithChunksAndNoLabelIsNotUnused(t *testing.T) {
@@ -19,6 +21,23 @@ func TestDiskWithChunksAndNoLabelIsNotUnused(t *testing.T) {
 		n.requireError(errors.Join(file.WriteAt(make([]byte, labelSize), 0, device.CauseMetadata), file.Close()), nil)
 		if err := NewScanner(n.main, n.listDiskConfigs(true)).CheckUnused(); err == nil || !strings.Contains(err.Error(), "holds chunks") {
 			t.Errorf("CheckUnused returned %v, expected a refusal", err)
+		}
+	})
+}
+
+func TestFindOwnerDoesNotWaitForAScan(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 50)
+		n.crash()
+		n.process = n.main
+		n.capacityDisks[0].InjectDelay(time.Second)
+		scanner := NewScanner(n.main, n.listDiskConfigs(false))
+		scanner.ListShard(1)
+		sched.Sleep(n.main, 5*time.Second)
+		startTime := n.main.Now()
+		if _, id, err := scanner.FindOwner(); id != n.config.NodeID || n.main.Now() > startTime {
+			t.Errorf("FindOwner returned node %d and error %v after %v", id, err, n.main.Now()-startTime)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
@@ -59,6 +60,8 @@ type Scanner struct {
 	configs   []DiskConfig
 	// fileLocks has one lock for each disk, which is held while its file is open.
 	fileLocks []*sched.Semaphore
+	// scanLabels has the label of each disk whose lock a scan holds, which may take hours.
+	scanLabels []atomic.Pointer[Label]
 
 	mutex                sync.Mutex
 	isStarted, isStopped bool
@@ -76,7 +79,7 @@ var errScannerStopped = errors.New("the node is opening its capacity disks")
 
 // NewScanner reads nothing until it is asked.
 func NewScanner(scheduler sched.Scheduler, configs []DiskConfig) *Scanner {
-	s := &Scanner{scheduler: scheduler, configs: configs}
+	s := &Scanner{scheduler: scheduler, configs: configs, scanLabels: make([]atomic.Pointer[Label], len(configs))}
 	for range configs {
 		s.fileLocks = append(s.fileLocks, sched.NewSemaphore(scheduler, 1))
 	}
@@ -123,6 +126,10 @@ func (s *Scanner) Stop() {
 func (s *Scanner) scanDisks() {
 	disks := make([]scannedDisk, len(s.configs))
 	sched.RunParallel(s.scheduler, len(disks), func(index int) {
+		if label, err := s.readLabel(index); err == nil {
+			s.scanLabels[index].Store(&label)
+			defer s.scanLabels[index].Store(nil)
+		}
 		disk := &disks[index]
 		disk.err = s.useFile(index, func(file device.File) (err error) {
 			disk.label, disk.chunks, err = listChunksWhile(file, func() bool { return s.checkRunning() == nil })

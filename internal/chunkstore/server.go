@@ -22,7 +22,7 @@ const (
 	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes, node
 	methodErase        = rpc.Method(70) // shard -> node
 	methodAbandon      = rpc.Method(71) // as methodFree
-	methodRevoke       = rpc.Method(72) // as methodFree
+	methodRevoke       = rpc.Method(72) // as methodFree; only earlier releases send it
 	methodWriteThrough = 73 | rpc.Bulk  // as methodWrite
 
 	protocolVersion = 1

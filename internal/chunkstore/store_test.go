@@ -170,7 +170,7 @@ func TestRevokeChangesTheEpochOnlyIfAChunkWasHeld(t *testing.T) {
 		n.writeRange(0, 2)
 		for _, isHeld := range []bool{true, false} {
 			epoch := n.store.GetStatus().StorageEpoch
-			n.requireError(n.client.Revoke(testAddress, makeIDs(0, 1)), nil)
+			n.requireError(n.client.(rpcClient).sendIDs(testAddress, methodRevoke, makeIDs(0, 1)), nil)
 			if isChanged := n.store.GetStatus().StorageEpoch != epoch; isChanged != isHeld {
 				t.Fatalf("epoch changed: %v, expected %v", isChanged, isHeld)
 			}
