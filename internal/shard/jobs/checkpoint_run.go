@@ -224,7 +224,7 @@ func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead
 	*r.lastNumber = part.Number
 	id := chunkstore.SegmentID{Shard: r.term.ID, WriteID: part.GetWriteID(geometry, isHead)}
 	r.runner.lock()
-	r.locks.openWrites[id.WriteID] = struct{}{}
+	r.locks.openWrites[id.WriteID] = r.term.Maps.GetMap()
 	r.runner.unlock()
 	written, err := r.term.Stripes.Write(id, geometry, []segment.Tile{{Size: len(content), Data: content}}, r.cause, stripe.Paced)
 	if err != nil {

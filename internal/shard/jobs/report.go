@@ -109,7 +109,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 			}
 		}
 	}
-	for _, writeMap := range j.locks.writeMaps {
+	for _, writeMap := range j.locks.openWrites {
 		if writeMap.Version != clusterMap.Version {
 			report.addOpenWrite(writeMap, clusterMap)
 			analyzer.addOpenWrite(report.Placement, writeMap)

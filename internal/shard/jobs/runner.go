@@ -212,7 +212,7 @@ func (r *runner) openWrite() chunkstore.WriteID {
 	defer r.unlock()
 	r.locks.lastWriteSequence++
 	id := chunkstore.WriteID{Term: r.term.Number, Sequence: r.locks.lastWriteSequence}
-	r.locks.openWrites[id], r.locks.writeMaps[id] = struct{}{}, r.term.Maps.GetMap()
+	r.locks.openWrites[id] = r.term.Maps.GetMap()
 	return id
 }
 
@@ -222,5 +222,4 @@ func (r *runner) closeWrite(id chunkstore.WriteID) {
 	r.lock()
 	defer r.unlock()
 	delete(r.locks.openWrites, id)
-	delete(r.locks.writeMaps, id)
 }

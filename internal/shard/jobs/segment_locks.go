@@ -12,17 +12,15 @@ type segmentLocks struct {
 	locked map[chunkstore.SegmentID]struct{}
 	// pinned is the segments that a split has sent to a child. They are not freed.
 	pinned map[chunkstore.SegmentID]struct{}
-	// openWrites is the stripe writes whose chunks may still become referenced.
-	openWrites        map[chunkstore.WriteID]struct{}
+	// openWrites is the stripe writes whose chunks may still become referenced, with the cluster map of their start.
+	openWrites        map[chunkstore.WriteID]*clustermap.Map
 	lastWriteSequence uint64
-	// writeMaps has the cluster map from the start of each open write.
-	writeMaps map[chunkstore.WriteID]*clustermap.Map
 	// checkpointedIndex is the log index through which no checkpoint needs the segments that tiles have left.
 	checkpointedIndex uint64
 }
 
 func newSegmentLocks() *segmentLocks {
-	return &segmentLocks{locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, openWrites: map[chunkstore.WriteID]struct{}{}, writeMaps: map[chunkstore.WriteID]*clustermap.Map{}}
+	return &segmentLocks{locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, openWrites: map[chunkstore.WriteID]*clustermap.Map{}}
 }
 
 // isIdle reports that no task uses the segment, so that its live bytes can only fall.
