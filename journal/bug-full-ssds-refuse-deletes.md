@@ -3,8 +3,13 @@
 - **Found by** the storage and stress testers, models (`storage/full_ssd_blocks_deletes_and_restart`, `stress/full_ssds_refuse_deletes`).
 - **Showed** as failed reads and deletes, and as refusals that blamed the capacity disks.
 - **Cause:** nothing refused puts by the SSD's free space, so the index took the last byte.
-- **Fix:** an SSD is nearly full once its free space and its journal are below eight extents. Peers learn that from one bit of the journal's
+- **Fix:** an SSD is nearly full once its free space and its journal are below a reserve. Peers learn that from one bit of the journal's
   space, which earlier releases read as a full journal. A shard refuses every put while three of its voters are nearly full, so a quorum keeps that room.
-- **Test:** `TestNearlyFullSSDsRefusePutsAndServeDeletes`.
-- **Cost:** 128 MiB of each SSD at the default `journal_size`, and one `statfs` a second while the journal is written.
+  Index compactions leave an eighth of the SSD free, up to 64 MiB.
+- **Tests:** `TestNearlyFullSSDsRefusePutsAndServeDeletes`, `TestIndexCompactionLeavesTheLastSpaceToFlushes`.
+- **Cost:** 1 GiB of each SSD at the default `journal_size`, and one `statfs` a second while the journal is written.
+- **Failed attempts:** refusing puts alone passed both cases, but index compactions then took the reserve, and the groups lost their leaders. With those limited,
+  `delete --all` still filled the SSDs, until unflushed log records counted against the reserve.
+- **Still open:** in one run on SSDs of 256 MiB, `delete --all` removed 115,731 tiles and left 22 MiB free. No index compaction fits that, so puts were still
+  refused 15 s later, and a purge had not ended when the run was stopped. Such SSDs must be enlarged.
 - **Not covered:** the room is not allocated. Another program, or the index on up to two voters of a shard, can take it, and such a node needs space to restart.

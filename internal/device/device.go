@@ -72,8 +72,6 @@ type Disk interface {
 	WriteFile(name string, content []byte) error
 	// GetCounters returns the traffic so far. It does not block.
 	GetCounters() Counters
-	// GetFreeSpace returns the bytes that the file system can still allocate.
-	GetFreeSpace() (int64, error)
 }
 
 // File is a file of fixed size.

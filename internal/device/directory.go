@@ -197,9 +197,3 @@ func (b *directoryBackend) list() ([]string, error) {
 	}
 	return names, err
 }
-
-func (b *directoryBackend) getFreeSpace() (int64, error) {
-	var stats unix.Statfs_t
-	err := unix.Statfs(b.path, &stats)
-	return convertToSpace(&stats).Free, err
-}

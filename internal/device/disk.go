@@ -31,7 +31,6 @@ type backend interface {
 	replace(name string, blocks []byte) error
 	remove(name string) error
 	list() ([]string, error)
-	getFreeSpace() (int64, error)
 }
 
 // backendFile receives only ranges that are within the file and, except for reads, aligned.
@@ -86,9 +85,6 @@ func (d *meteredDisk) List(prefix string) ([]string, error) {
 	slices.Sort(names)
 	return names, err
 }
-
-// GetFreeSpace implements Disk.
-func (d *meteredDisk) GetFreeSpace() (int64, error) { return d.backend.getFreeSpace() }
 
 // ReadFile implements Disk. Damaged content gives an error that matches ErrChecksum.
 func (d *meteredDisk) ReadFile(name string) ([]byte, error) {

@@ -21,6 +21,9 @@ const (
 	spaceRetryInterval = 100 * time.Millisecond
 	compactionBackoff  = 3 * time.Second
 	compactionCategory = vfs.DiskWriteCategory("pebble-compaction")
+	// A compaction leaves an eighth of the file system free, up to maxCompactionReserveSize.
+	compactionReserveDivisor = 8
+	maxCompactionReserveSize = 64 << 20
 )
 
 // IndexFS is Pebble's file system on a Directory. Its I/O is counted as CauseIndex, and shares
@@ -32,6 +35,7 @@ const (
 type IndexFS struct {
 	vfs.FS
 	directory *Directory
+	getSpace  func() (Space, error)
 
 	waiterCount   atomic.Int32
 	backoffExpiry atomic.Int64
@@ -39,7 +43,9 @@ type IndexFS struct {
 }
 
 // NewIndexFS returns a file system for paths below GetPath.
-func (d *Directory) NewIndexFS() *IndexFS { return &IndexFS{FS: vfs.Default, directory: d} }
+func (d *Directory) NewIndexFS() *IndexFS {
+	return &IndexFS{FS: vfs.Default, directory: d, getSpace: d.files.getSpace}
+}
 
 // IsOutOfSpace reports that a write is waiting for space.
 func (s *IndexFS) IsOutOfSpace() bool { return s.waiterCount.Load() > 0 }
@@ -70,6 +76,15 @@ func (s *IndexFS) admitWithRetry(category vfs.DiskWriteCategory, io request, per
 	for errors.Is(err, ErrNoSpace) && !s.isAborted.Load() {
 		time.Sleep(spaceRetryInterval)
 		err = s.admit(io, perform)
+	}
+	return err
+}
+
+// checkCompactionSpace keeps a compaction from taking the space of the journal, flushes and the manifest.
+func (s *IndexFS) checkCompactionSpace(size int64) error {
+	space, err := s.getSpace()
+	if err == nil && space.Free-size < min(space.Total/compactionReserveDivisor, maxCompactionReserveSize) {
+		return ErrNoSpace
 	}
 	return err
 }
@@ -182,6 +197,11 @@ func (w *indexWriter) writePending() error {
 		piece := w.pending[:min(len(w.pending), appendSize)]
 		write := request{operation: OperationWrite, name: w.name, offset: w.writtenSize, length: int64(len(piece))}
 		if err := w.fileSystem.admitWithRetry(w.category, write, func() error {
+			if w.category == compactionCategory {
+				if err := w.fileSystem.checkCompactionSpace(write.length); err != nil {
+					return err
+				}
+			}
 			_, err := w.WriteAt(piece, w.writtenSize)
 			return err
 		}); err != nil {

@@ -101,11 +101,6 @@ func (b *memoryBackend) list() (names []string, err error) {
 	return names, err
 }
 
-func (b *memoryBackend) getFreeSpace() (int64, error) {
-	space, err := b.getSpace()
-	return space.Free, err
-}
-
 type memoryFile struct {
 	backend  *memoryBackend
 	content  *memoryContent

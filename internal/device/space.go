@@ -17,13 +17,17 @@ func (f *directFile) getFileSystemSpace() (Space, error) {
 	return convertToSpace(&stats), f.describeError("fstatfs", err)
 }
 
-func (f *memoryFile) getFileSystemSpace() (Space, error) { return f.backend.getSpace() }
+func (b *directoryBackend) getSpace() (Space, error) {
+	var stats unix.Statfs_t
+	err := unix.Statfs(b.path, &stats)
+	return convertToSpace(&stats), err
+}
 
-func (b *memoryBackend) getSpace() (Space, error) {
+func (f *memoryFile) getFileSystemSpace() (Space, error) {
 	space := Space{Total: unlimitedSpace, Free: unlimitedSpace}
-	err := b.runLocked(func() error {
-		if capacity := b.disk.capacity; capacity > 0 {
-			space = Space{Total: capacity, Free: max(0, capacity-b.disk.sumAllocatedSize())}
+	err := f.runLocked(func() error {
+		if capacity := f.backend.disk.capacity; capacity > 0 {
+			space = Space{Total: capacity, Free: max(0, capacity-f.backend.disk.sumAllocatedSize())}
 		}
 		return nil
 	})

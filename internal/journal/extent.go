@@ -14,8 +14,6 @@ const (
 	// indexSpaceDivisor gives the part of Capacity that is left free on the file system, so that
 	// the index can still flush and thereby release the log.
 	indexSpaceDivisor = 8
-	// nearlyFullExtentCount is the room for the smallest journal, and as much for the index to flush it.
-	nearlyFullExtentCount = 2 * minExtentCount
 )
 
 // sequenceRange is the records from first up to but excluding end.
@@ -253,23 +251,33 @@ func (j *extentJournal) removeExtent(e *extent) error {
 
 // updateCapacity lowers or restores the capacity according to the file system's free space.
 func (j *extentJournal) updateCapacity() error {
-	freeSpace, err := j.config.Disk.GetFreeSpace()
+	space, err := j.manifestFile.GetFileSystemSpace()
 	if err != nil {
 		return err
 	}
 	j.runLocked(func() {
-		available := freeSpace
+		available, unflushedSize := space.Free, int64(0)
 		for _, e := range j.extents {
+			size := e.size
 			if j.isOpen(e) || e.isSpare {
-				available += e.writeOffset
-			} else {
-				available += e.size
+				size = e.writeOffset
+			}
+			available += size
+			if e.logEnd > j.logStart {
+				// The index may grow by as much before these records are released.
+				unflushedSize += size
 			}
 		}
 		j.capacity = min(j.config.Capacity, max(available-j.config.Capacity/indexSpaceDivisor, minExtentCount*j.config.ExtentSize))
-		j.isDiskNearlyFull = available < nearlyFullExtentCount*j.config.ExtentSize
+		j.isDiskNearlyFull = available-unflushedSize < j.getDiskReserveSize(space)
 	})
 	return nil
+}
+
+// getDiskReserveSize returns the room for the log records, index flushes and index compactions of
+// deletes. It is at least twice the smallest journal.
+func (j *extentJournal) getDiskReserveSize(space device.Space) int64 {
+	return max(2*minExtentCount*j.config.ExtentSize, min(j.config.Capacity/2, space.Total/4))
 }
 
 func (j *extentJournal) isShortOfSpace() bool {

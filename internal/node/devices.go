@@ -110,4 +110,3 @@ func (d unopenedDisk) List(string) ([]string, error)             { return nil, d
 func (d unopenedDisk) ReadFile(string) ([]byte, error)           { return nil, d.err }
 func (d unopenedDisk) WriteFile(string, []byte) error            { return d.err }
 func (d unopenedDisk) GetCounters() device.Counters              { return d.counters }
-func (d unopenedDisk) GetFreeSpace() (int64, error)              { return 0, d.err }

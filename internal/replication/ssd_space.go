@@ -7,7 +7,7 @@ import (
 )
 
 // ErrSSDsFull describes a group whose Replica.HasSSDSpace is false.
-var ErrSSDsFull = errors.New("the SSDs of three or more replicas are nearly full; delete tiles, enlarge the SSDs or add nodes")
+var ErrSSDsFull = errors.New("the SSDs of three or more replicas are nearly full; enlarge the SSDs or add nodes")
 
 // HasSSDSpace implements Replica.
 func (r *replica) HasSSDSpace() bool {
