@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -63,10 +64,20 @@ func (a *Agent) pollWitnesses() {
 	witnesses, sentAt := listWitnesses(a.GetMap()), a.config.Scheduler.Now()
 	var answerCount atomic.Int64
 	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
-		if _, err := a.handleFenceNotice("", witnesses[index].Address); err == nil && 2*int(answerCount.Add(1)) >= len(witnesses) {
+		if a.fetchRevocations(witnesses[index].Address) && 2*int(answerCount.Add(1)) >= len(witnesses) {
 			a.renewLease(sentAt)
 		}
 	})
+}
+
+// fetchRevocations reports whether this node then has every revocation that the node at address has.
+func (a *Agent) fetchRevocations(address string) bool {
+	if _, err := a.handleFenceNotice("", address); !errors.Is(err, rpc.ErrNotSent) || a.GetMap().HasLevel(clustermap.Level2) {
+		return err == nil
+	}
+	// A node of the first release does not serve its map, but answers an empty push with the map's version.
+	version, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, address, methodPushDelta, refreshTimeout, (*delta)(nil))
+	return err == nil && version <= a.GetMap().Version
 }
 
 // confirmRevocation sends the map change of version to the witnesses, and returns an error unless most have it.
