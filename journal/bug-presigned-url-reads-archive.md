@@ -5,4 +5,4 @@
 - **Cause:** `sigv4` kept its own list of signed subresources, which lacked `archive`. The check of tokens had a similar list, and let GetObjectTagging through.
 - **Fix:** The gateway passes the subresources of its route table to the verifier. A token is checked against the operation that the route table selects.
 - **Test:** `TestVersion2SignatureCoversEverySubresource` in `internal/s3`.
-- **Cost:** None. Version 2 does not sign a listing's `prefix`, as in Amazon S3; a server cannot tell such a URL from one for the whole bucket.
+- **Cost:** None. A listing's unsigned `prefix` was [another bug](bug-presigned-listing-ignores-prefix.md).

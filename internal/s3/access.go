@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -36,16 +37,18 @@ type credentialSource struct {
 
 // findCredential reports an access key as unknown only after a refresh that started after the call.
 func (c *credentialSource) findCredential(accessKey string) (clustermap.Credential, error) {
-	if cached := c.maps.GetMap(); cached != nil && c.isCurrent() {
-		if credential, isKnown := cached.Credentials[accessKey]; isKnown {
-			return credential, nil
-		}
+	if credential, isKnown := c.findCachedCredential(accessKey); isKnown {
+		return credential, nil
 	}
 	refreshed := c.refreshMap()
 	if !c.isCurrent() {
 		return clustermap.Credential{}, errStaleCredentials
 	}
 	if refreshed == nil {
+		// The witnesses may have renewed the lease during the refresh.
+		if credential, isKnown := c.findCachedCredential(accessKey); isKnown {
+			return credential, nil
+		}
 		return clustermap.Credential{}, errCredentialsUnavailable
 	}
 	credential, isKnown := refreshed.Credentials[accessKey]
@@ -53,6 +56,17 @@ func (c *credentialSource) findCredential(accessKey string) (clustermap.Credenti
 		return credential, errUnknownAccessKey
 	}
 	return credential, nil
+}
+
+// findCachedCredential checks the lease first, because a renewal follows the installation of its revocations.
+func (c *credentialSource) findCachedCredential(accessKey string) (credential clustermap.Credential, isKnown bool) {
+	if !c.isCurrent() {
+		return credential, false
+	}
+	if cached := c.maps.GetMap(); cached != nil {
+		credential, isKnown = cached.Credentials[accessKey]
+	}
+	return credential, isKnown
 }
 
 // refreshMap returns a current map, or nil. Concurrent callers share a refresh, and refreshes
@@ -166,8 +180,8 @@ func isHeaderParameter(name string) bool {
 // check the further keys that they access.
 func (r *request) authorize() error {
 	switch {
-	case r.authorization.IsVersion2() && r.key == "" && r.Query.Get("prefix") != "":
-		return newError(http.StatusForbidden, "AccessDenied", "Signature Version 2 does not cover prefix, so the URL would not be limited to it; presign with Version 4")
+	case r.authorization.IsVersion2() && slices.Contains(r.operation.parameters, "prefix"):
+		return newError(http.StatusForbidden, "AccessDenied", "Signature Version 2 does not cover the prefix of a listing; presign with Version 4")
 	case r.operation.subresource == extractParameter:
 		// r.key is a prefix, which the names of the members may extend into the scope or out of it.
 		if !strings.HasPrefix(r.key, r.scope.Prefix) && !strings.HasPrefix(r.scope.Prefix, r.key) {

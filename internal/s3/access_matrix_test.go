@@ -123,7 +123,7 @@ func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 			"token":     gateway.formatHead("", method, target+"&"+token, length),
 			"none":      gateway.formatHead("", method, target, length),
 		}
-		isRefused := map[string]bool{"none": true, "token": !rule.permitsToken, "version 2": rule.unsigned != ""}
+		isRefused := map[string]bool{"none": true, "token": !rule.permitsToken, "version 2": rule.unsigned != "" || rule.line == "GET /"}
 		for verbs := range strings.FieldsSeq("read list write create delete admin monitor audit read+list") {
 			hasVerb := slices.ContainsFunc(strings.Fields(rule.verbs), func(required string) bool { return strings.Contains(verbs, required) })
 			for scopeIndex, credential := range matrixScopes {

@@ -62,11 +62,35 @@ func TestPresignedPutVerifiesContentSHA256(t *testing.T) {
 	gateway.checkRequest("200", "", "PUT", target, "expected", http.CanonicalHeaderKey(name)+": "+digest)
 }
 
-func TestVersion2URLListsOnlyWholeBucket(t *testing.T) {
+func TestVersion2URLCannotList(t *testing.T) {
 	gateway := startGateway(t, Config{})
-	// boto3 signs the path of a bucket with a final slash, and sends it without.
-	target := "/tiles?" + presignVersion2(adminKey, "GET", "/tiles/")
-	gateway.checkRequest("200", "", "GET", target, "")
-	gateway.checkRequest("403 AccessDenied", "", "GET", target+"&prefix=study-1/", "")
+	// The signature of a listing is the same with any prefix. boto3 signs the path of a bucket with a final slash.
+	for _, target := range []string{
+		"/tiles?" + presignVersion2(adminKey, "GET", "/tiles"),
+		"/tiles?" + presignVersion2(adminKey, "GET", "/tiles/"),
+		"/tiles/?list-type=2&" + presignVersion2(adminKey, "GET", "/tiles/"),
+		"/?" + presignVersion2(adminKey, "GET", "/"),
+	} {
+		gateway.checkRequest("403 AccessDenied", "", "GET", target, "")
+		gateway.checkRequest("403 AccessDenied", "", "GET", target+"&prefix=study-1/", "")
+	}
+	gateway.checkRequest("200", "", "GET", gateway.presignVersion4(adminKey, "GET", "/tiles?prefix=study-1"), "")
+	gateway.checkRequest("200", "", "HEAD", "/tiles?"+presignVersion2(adminKey, "HEAD", "/tiles/"), "")
 	gateway.checkRequest("403 SignatureDoesNotMatch", "", "GET", "/tiles/k?"+presignVersion2(adminKey, "GET", "/tiles/k/"), "")
+}
+
+func TestVersion2URLCannotMergeSignedHeaders(t *testing.T) {
+	gateway := startGateway(t, Config{})
+	gateway.checkRequest("200", adminKey, "PUT", "/tiles/source", "data")
+	target := "/tiles/copy?" + presignVersion2(adminKey, "PUT", "x-amz-copy-source:tiles/source\nx-amz-meta-time:12:30\n/tiles/copy")
+	// Each query has the same string to sign.
+	for _, query := range []string{
+		"&x-amz-copy-source:tiles/source%0Ax-amz-meta-time=12:30",
+		"&x-amz-copy-source=tiles/source%0Ax-amz-meta-time:12:30",
+		"&x-amz-copy-source=tiles/source&x-amz-meta-time:12=30",
+	} {
+		gateway.checkRequest("403 SignatureDoesNotMatch", "", "PUT", target+query, "")
+	}
+	gateway.checkRequest("404 NoSuchKey", adminKey, "GET", "/tiles/copy", "")
+	gateway.checkRequest("200", "", "PUT", target+"&x-amz-copy-source=tiles/source&x-amz-meta-time=12:30", "")
 }

@@ -35,11 +35,19 @@ func parseVersion2(query Fields, now time.Time) (Authorization, error) {
 
 // verifyVersion2 also accepts the signature of a bucket's path with a final slash, which boto3 adds.
 func verifyVersion2(request *Request, signature, secretKey string) error {
+	if slices.ContainsFunc(request.Query, isAmbiguousHeader) {
+		return fmt.Errorf("%w: an x-amz parameter has a line break, or a colon in its name", ErrMismatch)
+	}
 	err := checkSignature(signVersion2(request, request.Path, secretKey), signature)
 	if err != nil && request.HostBucket == "" && strings.Count(request.Path, "/") == 1 {
 		return checkSignature(signVersion2(request, request.Path+"/", secretKey), signature)
 	}
 	return err
+}
+
+// isAmbiguousHeader reports whether other x-amz headers have the same string to sign as parameter.
+func isAmbiguousHeader(parameter Field) bool {
+	return strings.HasPrefix(strings.ToLower(parameter.Name), "x-amz-") && (strings.ContainsAny(parameter.Name, ":\n") || strings.Contains(parameter.Value, "\n"))
 }
 
 // IsVersion2 reports whether the signature covers no query parameters but the subresources.
