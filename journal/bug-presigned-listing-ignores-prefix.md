@@ -6,3 +6,6 @@
 - **Fix:** Every operation that takes a `prefix` is refused with Version 2, and the error names Version 4.
 - **Test:** `TestVersion2URLCannotList` in `internal/s3`. It replaces `TestVersion2URLListsOnlyWholeBucket`, which required 200 for exactly the edited URL.
 - **Cost:** A listing of a whole bucket, or of the buckets, must be presigned with Version 4 too. Amazon S3 accepts Version 2 for them.
+
+Refusing every such listing also broke URLs that are signed by hand for the bare path `/BUCKET`, which the release served and C1's case requires. Those are accepted again without a
+prefix. One that is issued with a prefix never works as issued, but its holder can still remove the prefix; docs/s3.md says so.

@@ -180,8 +180,8 @@ func isHeaderParameter(name string) bool {
 // check the further keys that they access.
 func (r *request) authorize() error {
 	switch {
-	case r.authorization.IsVersion2() && slices.Contains(r.operation.parameters, "prefix"):
-		return newError(http.StatusForbidden, "AccessDenied", "Signature Version 2 does not cover the prefix of a listing; presign with Version 4")
+	case r.authorization.IsVersion2() && slices.Contains(r.operation.parameters, "prefix") && !r.isWholeBucketListing():
+		return sigv4.ErrUnsignedPrefix
 	case r.operation.subresource == extractParameter:
 		// r.key is a prefix, which the names of the members may extend into the scope or out of it.
 		if !strings.HasPrefix(r.key, r.scope.Prefix) && !strings.HasPrefix(r.scope.Prefix, r.key) {
@@ -201,4 +201,9 @@ func (r *request) checkScope(verb clustermap.Verb, bucket, key string) error {
 		return errOutOfScope
 	}
 	return nil
+}
+
+// isWholeBucketListing is true only for the bare path of a bucket. boto3 signs a final slash, with or without a prefix.
+func (r *request) isWholeBucketListing() bool {
+	return r.bucket != "" && r.Path == "/"+r.bucket && r.operation.subresource == "" && r.Query.Get("prefix") == ""
 }

@@ -66,7 +66,6 @@ func TestVersion2URLCannotList(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	// The signature of a listing is the same with any prefix. boto3 signs the path of a bucket with a final slash.
 	for _, target := range []string{
-		"/tiles?" + presignVersion2(adminKey, "GET", "/tiles"),
 		"/tiles?" + presignVersion2(adminKey, "GET", "/tiles/"),
 		"/tiles/?list-type=2&" + presignVersion2(adminKey, "GET", "/tiles/"),
 		"/?" + presignVersion2(adminKey, "GET", "/"),
@@ -74,6 +73,9 @@ func TestVersion2URLCannotList(t *testing.T) {
 		gateway.checkRequest("403 AccessDenied", "", "GET", target, "")
 		gateway.checkRequest("403 AccessDenied", "", "GET", target+"&prefix=study-1/", "")
 	}
+	whole := "/tiles?" + presignVersion2(adminKey, "GET", "/tiles")
+	gateway.checkRequest("200", "", "GET", whole, "")
+	gateway.checkRequest("403 AccessDenied", "", "GET", whole+"&prefix=study-1/", "")
 	gateway.checkRequest("200", "", "GET", gateway.presignVersion4(adminKey, "GET", "/tiles?prefix=study-1"), "")
 	gateway.checkRequest("200", "", "HEAD", "/tiles?"+presignVersion2(adminKey, "HEAD", "/tiles/"), "")
 	gateway.checkRequest("403 SignatureDoesNotMatch", "", "GET", "/tiles/k?"+presignVersion2(adminKey, "GET", "/tiles/k/"), "")

@@ -33,6 +33,9 @@ func parseVersion2(query Fields, now time.Time) (Authorization, error) {
 	return result, nil
 }
 
+// ErrUnsignedPrefix refuses a listing whose signer may have given it a prefix, which its holder can remove.
+var ErrUnsignedPrefix = fmt.Errorf("%w: Signature Version 2 does not cover the prefix of a listing; presign with Version 4", ErrUnsigned)
+
 // verifyVersion2 also accepts the signature of a bucket's path with a final slash, which boto3 adds.
 func verifyVersion2(request *Request, signature, secretKey string) error {
 	if slices.ContainsFunc(request.Query, isAmbiguousHeader) {
@@ -40,7 +43,11 @@ func verifyVersion2(request *Request, signature, secretKey string) error {
 	}
 	err := checkSignature(signVersion2(request, request.Path, secretKey), signature)
 	if err != nil && request.HostBucket == "" && strings.Count(request.Path, "/") == 1 {
-		return checkSignature(signVersion2(request, request.Path+"/", secretKey), signature)
+		err = checkSignature(signVersion2(request, request.Path+"/", secretKey), signature)
+		hasSubresource := slices.ContainsFunc(slices.Concat(version2Subresources, request.Subresources), request.Query.Has)
+		if err == nil && request.Method == "GET" && !hasSubresource {
+			return ErrUnsignedPrefix
+		}
 	}
 	return err
 }
