@@ -122,13 +122,21 @@ func (c *Client) runWithMap(ctx context.Context, bucket string, operation func(*
 		default:
 			c.sleep(ctx, retryInterval)
 		}
-		if c.maps.GetMap().Version > clusterMap.Version {
+		if c.findNewerMap(ctx, clusterMap) {
 			continue
 		}
 		if _, err := c.refreshMap(ctx); err != nil {
 			return err
 		}
 	}
+}
+
+// findNewerMap reports whether the Client, or a node, has a map after outdated. That needs no control group.
+func (c *Client) findNewerMap(ctx context.Context, outdated *clustermap.Map) bool {
+	if remote, isRemote := c.maps.(*remoteMaps); isRemote && remote.GetMap().Version <= outdated.Version {
+		_, _ = remote.fetchMap(ctx, protocol.GetMapRequest{}) // The caller asks the control group next.
+	}
+	return c.maps.GetMap().Version > outdated.Version
 }
 
 func (c *Client) sleep(ctx context.Context, duration time.Duration) {

@@ -60,5 +60,7 @@ func DialTransport(ctx context.Context, scheduler sched.Scheduler, transport rpc
 	if _, err := maps.fetchMap(ctx, protocol.GetMapRequest{}); err != nil {
 		return nil, convertError(err)
 	}
-	return newClient(maps.control), nil
+	client := newClient(maps.control)
+	client.router.AdaptToLink()
+	return client, nil
 }

@@ -36,7 +36,8 @@ func newMalformedResponseError(shard clustermap.ShardID) error {
 
 // convertError maps an error of the router or of a map source to the errors of this package.
 func convertError(err error) error {
-	if err == nil || errors.Is(err, ErrUnknownOutcome) || errors.Is(err, router.ErrNotApplied) || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+	if err == nil || errors.Is(err, ErrUnknownOutcome) || errors.Is(err, router.ErrNotApplied) || errors.Is(err, router.ErrWriteTooLarge) ||
+		errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	failure := &protocol.Error{Status: protocol.StatusUnavailable, Message: err.Error()}

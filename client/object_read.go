@@ -174,8 +174,8 @@ func (r *RangeReader) takeNextBatch() error {
 	return err
 }
 
-// repeatOverloadedBatch reads current again while it is refused as overloaded. The batches after it may
-// have used up the credential's read rate, and a failure in mid-stream wastes the whole read.
+// repeatOverloadedBatch reads current again while it is refused as overloaded. A failure in
+// mid-stream would waste the whole read.
 func (r *RangeReader) repeatOverloadedBatch(err error) error {
 	deadline := r.client.scheduler.Now() + internalRetryTimeout
 	for errors.Is(err, ErrOverloaded) && r.ctx.Err() == nil && r.client.scheduler.Now() < deadline {

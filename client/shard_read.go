@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +10,10 @@ import (
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
+
+// A batch that has exceeded its read rate waits for up to maxRateDelay, which is within the rate's burst.
+// The delay does not grow, because newer batches would then starve older ones.
+const minRateDelay, maxRateDelay = 100 * time.Millisecond, 500 * time.Millisecond
 
 var (
 	// ErrLost means that a forced recovery could not restore the content of a tile. It also matches ErrUnavailable.
@@ -23,8 +28,10 @@ type shardRead struct {
 	batch protocol.ReadRequest
 	// pending is the keys that need an attempt.
 	pending []batchEntry
-	// stalledAt is the time of the first of the consecutive responses that completed no key.
+	// stalledAt is the time of the first of the consecutive responses that completed no key, or 0.
 	stalledAt time.Duration
+	// isRateLimited means that the last attempt was refused for the read rate. That never times out.
+	isRateLimited bool
 
 	// copies is nil unless the attempt may use them. With a cached copy, the request is for the Info alone.
 	copies  *hotTiles
@@ -35,6 +42,7 @@ type shardRead struct {
 // prepareAttempt makes r.Read the request for the pending keys.
 func (r *shardRead) prepareAttempt(c *Client) {
 	request := r.batch
+	request.Origin.IsRefusable = true
 	if len(r.batch.Keys) > 1 {
 		request.Keys = make([]string, len(r.pending))
 		for index, entry := range r.pending {
@@ -55,6 +63,11 @@ func (r *shardRead) prepareAttempt(c *Client) {
 // acceptResponse sets the results of the pending keys, and keeps those pending that were deferred,
 // unavailable or corrupt. Deferred keys go first, so that unreadable tiles cannot fill every response.
 func (r *shardRead) acceptResponse(reader *wire.Reader, err error, results []Result) {
+	refusal, isRefusal := errors.AsType[*protocol.Error](err)
+	r.isRateLimited = isRefusal && refusal.Status == protocol.StatusRateLimited && !r.batch.Origin.IsRefusable
+	if r.isRateLimited {
+		return
+	}
 	sent := r.pending
 	r.pending = nil
 	reads, err := r.decodeResponse(reader, err)
@@ -100,9 +113,11 @@ func (r *shardRead) decodeResponse(reader *wire.Reader, err error) ([]protocol.R
 func (r *shardRead) prepareRetry(c *Client) bool {
 	now := c.scheduler.Now()
 	switch {
+	case r.isRateLimited:
+		r.stalledAt, r.Delay = 0, minRateDelay+time.Duration(c.scheduler.Random()%uint64(maxRateDelay-minRateDelay))
 	case len(r.pending) < r.KeyCount:
-		r.Delay = 0
-	case r.Delay == 0:
+		r.stalledAt, r.Delay = 0, 0
+	case r.stalledAt == 0:
 		r.stalledAt = now
 		r.Delay = time.Millisecond
 	case now-r.stalledAt >= c.timeout:

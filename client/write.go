@@ -125,7 +125,7 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 				c.router.PrefetchFence(ctx, shardBatches[index].shard, bucket)
 			})
 		}
-		sequences := batch.planRequests(shardBatches)
+		sequences := batch.planRequests(shardBatches, c.router.GetMaxDirectWriteSize())
 		limit := min(max(maxBytesInFlight*len(sequences)/(totalSize+1), 1), maxParallelRequests)
 		sched.RunLimited(c.scheduler, len(sequences), limit, func(index int) {
 			_ = c.sendSequence(ctx, batch, sequences[index]) // The results have the error.
@@ -165,12 +165,19 @@ func (c *Client) sendSequence(ctx context.Context, batch *mutationBatch, request
 		if errors.Is(err, errCannotSeal) && batch.method == protocol.MethodWriteDirect {
 			staged := *batch
 			staged.method = protocol.MethodWrite
-			err = c.sendSequence(ctx, &staged, slices.Concat(staged.planRequests([]shardBatch{request})...))
+			err = c.sendInParts(ctx, &staged, request, protocol.MaxWriteBytes)
+		} else if errors.Is(err, router.ErrWriteTooLarge) {
+			err = c.sendInParts(ctx, batch, request, c.router.GetMaxDirectWriteSize())
 		} else if err != nil {
 			failEntries(request.entries, batch.results, err)
 		}
 	}
 	return err
+}
+
+// sendInParts is sendSequence for a request that had no effect, in requests of up to maxContentBytes.
+func (c *Client) sendInParts(ctx context.Context, batch *mutationBatch, request shardBatch, maxContentBytes int) error {
+	return c.sendSequence(ctx, batch, slices.Concat(batch.planRequests([]shardBatch{request}, maxContentBytes)...))
 }
 
 // newMutation validates source. It leaves the checksums unset.

@@ -37,10 +37,9 @@ func (b *mutationBatch) getLoad(entries []batchEntry) requestLoad {
 
 // planRequests splits shardBatches into requests, and returns sequences of them. Sequences may run
 // in parallel. Consecutive requests of one sequence share a key, so they must run in order.
-func (b *mutationBatch) planRequests(shardBatches []shardBatch) [][]shardBatch {
-	maxContentBytes := protocol.MaxWriteBytes
-	if b.method == protocol.MethodWriteDirect {
-		maxContentBytes = protocol.MaxDirectWriteBytes
+func (b *mutationBatch) planRequests(shardBatches []shardBatch, maxContentBytes int) [][]shardBatch {
+	if b.method != protocol.MethodWriteDirect {
+		maxContentBytes = min(maxContentBytes, protocol.MaxWriteBytes)
 	}
 	sequences := make([][]shardBatch, 0, len(shardBatches))
 	for _, whole := range shardBatches {

@@ -58,7 +58,7 @@ func (r *Read) enterWindow(timeout time.Duration) error {
 	if r.KeyCount <= 1 {
 		return nil
 	}
-	share, err := r.state.router.enterWindow(r.state.ctx, windowKey{r.Shard, readWindow}, int64(min(r.KeyCount, maxReadWeight)), timeout)
+	share, err := r.state.router.enterWindow(r.state.ctx, windowKey{r.Shard, readWindow}, int64(min(r.KeyCount, maxReadWeight)), timeout, true)
 	if err == nil {
 		r.share = &share.shard
 	}

@@ -120,6 +120,8 @@ func (r *request) checkTimeout() error {
 	if elapsed < r.timeout && (!isLeaderless || now >= r.shard.outageUntil) {
 		return nil
 	}
+	r.router.timeoutCount++
+	r.shard.timeoutCount++
 	status, cause := protocol.StatusUnavailable, cmp.Or(r.lastFailure.Message, "no leader is reachable")
 	if isOverloaded {
 		status = protocol.StatusOverloaded

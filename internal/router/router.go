@@ -51,6 +51,8 @@ type Router struct {
 	transport rpc.Transport
 	maps      clustermap.Source
 
+	// link is nil in a node.
+	link         *clientLink
 	uploadWindow *sched.Window
 	// uploadBacklog is the bytes that wait for uploadWindow.
 	uploadBacklog atomic.Int64
@@ -62,6 +64,8 @@ type Router struct {
 	isRefreshingMap   bool
 	nextMapRefresh    time.Duration
 	requiresPingUntil time.Duration
+	// timeoutCount is the number of requests that have timed out. Each shardState has its own too.
+	timeoutCount int
 }
 
 type shardState struct {
@@ -71,8 +75,9 @@ type shardState struct {
 	fences            fenceCache
 	clock             leaderClock
 	// relay is the follower that has last reached leader for this router, or 0.
-	relay       clustermap.NodeID
-	outageUntil time.Duration
+	relay        clustermap.NodeID
+	outageUntil  time.Duration
+	timeoutCount int
 }
 
 type nodeState struct {

@@ -29,18 +29,28 @@ const (
 // enterUploadWindow waits until a direct write of size bytes may be sent. The caller notifies ended
 // once the write has ended. The error is that of ctx or a *protocol.Error.
 func (r *Router) enterUploadWindow(ctx context.Context, shard clustermap.ShardID, size int64, timeout time.Duration) (ended sched.Signal, err error) {
+	var hasProgress func() bool
 	if r.uploadBacklog.Add(size) > maxUploadBacklog {
 		timeout = min(timeout, uploadBacklogTimeout)
 	} else {
-		timeout = max(timeout, uploadWaitTimeout)
+		timeout, hasProgress = max(timeout, uploadWaitTimeout), r.newProgressCheck(&r.timeoutCount)
 	}
-	share, isAdmitted := r.uploadWindow.Enter(ctx, size, timeout)
+	share, isAdmitted := r.uploadWindow.EnterWhile(ctx, size, timeout, hasProgress)
+	var linkShare sched.WindowShare
+	if isAdmitted && r.link != nil {
+		if linkShare, isAdmitted = r.link.window.EnterWhile(ctx, size, timeout, hasProgress); !isAdmitted {
+			share.Leave()
+		}
+	}
 	if backlog := r.uploadBacklog.Add(-size); !isAdmitted {
 		return nil, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier uploads did not complete in time, and %d more bytes are waiting", backlog))
 	}
 	ended = r.scheduler.NewSignal()
 	r.scheduler.Go(func() {
 		defer share.Leave()
+		if r.link != nil {
+			defer linkShare.Leave()
+		}
 		var leaderlessTime time.Duration
 		for leaderlessTime < leaderlessTimeout && !ended.Wait(context.Background(), leaderCheckInterval) {
 			if leaderlessTime += leaderCheckInterval; r.hasConfirmedLeader(shard) {

@@ -73,7 +73,7 @@ func (s windowShare) Leave() {
 	}
 }
 
-func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, timeout time.Duration) (windowShare, error) {
+func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, timeout time.Duration, isBatch bool) (windowShare, error) {
 	r.mutex.Lock()
 	window := r.windows[key]
 	if window == nil {
@@ -82,7 +82,11 @@ func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, t
 	}
 	r.mutex.Unlock()
 	deadline := r.scheduler.Now() + timeout
-	share, isAdmitted := window.Enter(ctx, weight, timeout)
+	var hasProgress func() bool
+	if isBatch || key.kind == directWindow {
+		hasProgress = r.newProgressCheck(&r.getShardState(key.shard).timeoutCount)
+	}
+	share, isAdmitted := window.EnterWhile(ctx, weight, timeout, hasProgress)
 	if !isAdmitted {
 		return windowShare{}, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier requests to shard %d did not complete within %v", key.shard, timeout))
 	}

@@ -81,7 +81,7 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 func (r *Router) writeInWindow(state *writeState) (*wire.Reader, error) {
 	ctx, write := state.ctx, state.write
 	if kind, weight := write.chooseWindow(); weight > 0 {
-		share, err := r.enterWindow(ctx, windowKey{write.Shard, kind}, weight, write.Timeout/2)
+		share, err := r.enterWindow(ctx, windowKey{write.Shard, kind}, weight, write.Timeout/2, write.MutationCount > 1)
 		if err != nil {
 			return nil, err
 		}
@@ -124,6 +124,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 	var body [][]byte
 	hasJustFetched := false
 	for {
+		if !w.isAmbiguous && w.write.Size > w.router.GetMaxDirectWriteSize() {
+			return nil, ErrWriteTooLarge
+		}
 		node, err := w.waitForNode()
 		if err != nil {
 			return nil, err
@@ -162,6 +165,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 		sentAt := w.router.scheduler.Now()
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, w.appendTiming(body))
+		if err == nil && (result.Status == protocol.StatusOK || isFenceRejection(result.Status)) {
+			w.router.link.recordAttempt(w.write.Size, w.router.scheduler.Now()-sentAt)
+		}
 		if result.IsFinalRefusal(w.fence.Fence) {
 			w.isAmbiguous, w.minFence = false, result.Fence
 		}

@@ -38,6 +38,10 @@ type outgoingConnection struct {
 	isClosed   atomic.Bool
 	// heardAt is when bytes last arrived, or when dialing started.
 	heardAt atomic.Int64
+	// isReceiving means that a frame has arrived in part.
+	isReceiving atomic.Bool
+	// excludesTransfers stops the timeouts of calls while frames are in transit. The link of a client may be slow.
+	excludesTransfers bool
 	// meanResponseSize is a moving average, which only the reader changes.
 	meanResponseSize atomic.Int64
 
@@ -61,6 +65,7 @@ type outgoingConnection struct {
 func openConnection(endpoint *Endpoint, address, secret string) *outgoingConnection {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &outgoingConnection{endpoint: endpoint, secret: secret, cancelDial: cancel, calls: map[uint32]*pendingCall{}}
+	c.excludesTransfers = endpoint.config.AccessKey != ""
 	c.writer.onError = c.close
 	c.recordRead(false)
 	go func() {

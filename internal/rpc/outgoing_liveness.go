@@ -35,7 +35,10 @@ func (c *outgoingConnection) startPing(now time.Duration) bool {
 
 func (c *outgoingConnection) getHeardAt() time.Duration { return time.Duration(c.heardAt.Load()) }
 
-func (c *outgoingConnection) recordRead(bool) { c.heardAt.Store(int64(getMonotonicTime())) }
+func (c *outgoingConnection) recordRead(isPartial bool) {
+	c.heardAt.Store(int64(getMonotonicTime()))
+	c.isReceiving.Store(isPartial)
+}
 
 func (c *outgoingConnection) sendPing() { c.writer.writeFrame(frameHeader{kind: framePing}, nil, 0) }
 
@@ -56,7 +59,12 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 		c.closeLocked(errPeerSilent)
 	}
 	hasTimedOut := false
+	// A transfer without progress ends by SilenceTimeout.
+	isTransferring := c.excludesTransfers && (c.isReceiving.Load() || c.writer.queuedSize.Load() > 0)
 	for callID, call := range c.calls {
+		if isTransferring {
+			call.startedAt += sweepInterval
+		}
 		if now-call.startedAt >= call.timeout {
 			hasTimedOut = true
 			delete(c.calls, callID)

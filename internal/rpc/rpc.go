@@ -22,7 +22,8 @@ var (
 	// ErrConnectionLost means that the connection closed, or that the peer answered no ping for
 	// SilenceTimeout while a call was outstanding.
 	ErrConnectionLost = errors.New("connection lost")
-	// ErrTimeout means that the call's timeout elapsed.
+	// ErrTimeout means that the call's timeout elapsed. That of a client excludes the time in which
+	// its connection was transferring frames.
 	ErrTimeout = errors.New("request timed out")
 )
 

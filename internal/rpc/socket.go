@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,8 +20,8 @@ const (
 	// stallTimeout closes a connection whose peer holds memory: it has stopped in the middle of a
 	// large frame, or does not read.
 	stallTimeout = 10 * time.Second
-	// writeTimePerByte extends stallTimeout for a large write, to a rate of 1 MB/s.
-	writeTimePerByte = time.Microsecond
+	// minWriteProgress is the bytes that a peer must read within each stallTimeout.
+	minWriteProgress = 64 << 10
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
@@ -136,26 +137,28 @@ func skipBytes(parts [][]byte, size int) [][]byte {
 	return parts
 }
 
-// writeAll writes parts, of at most size bytes. It modifies parts.
-func (s *socket) writeAll(parts [][]byte, size int) (err error) {
-	deadline := time.Now().Add(stallTimeout + time.Duration(size)*writeTimePerByte)
+// writeAll writes parts, which it modifies.
+func (s *socket) writeAll(parts [][]byte) (err error) {
 	for err == nil && (len(parts) > 0 || s.ciphertext != nil) {
 		if s.ciphertext != nil {
-			err = s.writeBlocking(s.unsent, deadline)
+			err = s.writeBlocking(s.unsent)
 			s.releaseCiphertext()
 		} else if parts, _, err = s.writeWithoutBlocking(parts); s.tls == nil && len(parts) > 0 {
-			return s.writeBlocking(parts, deadline)
+			return s.writeBlocking(parts)
 		}
 	}
 	return err
 }
 
-func (s *socket) writeBlocking(parts net.Buffers, deadline time.Time) error {
-	if err := s.tcp.SetWriteDeadline(deadline); err != nil {
-		return err
+func (s *socket) writeBlocking(parts net.Buffers) error {
+	for {
+		if err := s.tcp.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+			return err
+		}
+		if size, err := parts.WriteTo(s.tcp); size < minWriteProgress || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return errors.Join(err, s.tcp.SetWriteDeadline(time.Time{}))
+		}
 	}
-	_, err := parts.WriteTo(s.tcp)
-	return errors.Join(err, s.tcp.SetWriteDeadline(time.Time{}))
 }
 
 // receive reads from a non-blocking socket.

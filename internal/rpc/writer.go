@@ -171,7 +171,7 @@ func (w *frameWriter) takeNextBatch(written *frameBatch) *frameBatch {
 func (w *frameWriter) drainQueue(batch *frameBatch, parts [][]byte) {
 	for {
 		if batch != nil {
-			if err := w.socket.writeAll(parts, batch.size); err != nil {
+			if err := w.socket.writeAll(parts); err != nil {
 				w.onError(err)
 				return
 			}

@@ -67,8 +67,8 @@ func (b *Bucket) OpenObject(ctx context.Context, listed Entry) (*Reader, error) 
 // GetOffset returns the offset in the object of the next byte to read.
 func (r *Reader) GetOffset() int { return r.offset }
 
-// OpenPart returns a reader of one of several parts of a multipart object, or ErrNoParts.
-func (b *Bucket) OpenPart(ctx context.Context, listed Entry, number int) (*Reader, error) {
+// OpenPart returns a reader of one of the partCount parts of a multipart object, or ErrNoParts.
+func (b *Bucket) OpenPart(ctx context.Context, listed Entry, number, partCount int) (*Reader, error) {
 	reader := &Reader{ctx: ctx, bucket: b, listed: listed}
 	contentRange, err := reader.sendRequest(s3.GetObjectInput{PartNumber: new(int32(number))})
 	if status := getStatusCode(err); status == http.StatusBadRequest || status == http.StatusNotImplemented || status == http.StatusRequestedRangeNotSatisfiable {
@@ -77,10 +77,16 @@ func (b *Bucket) OpenPart(ctx context.Context, listed Entry, number int) (*Reade
 	if err != nil {
 		return nil, err
 	}
+	// No Content-Range can describe an empty part, which only the last one may be.
+	if contentRange == "" && number == partCount {
+		if reader.offset, reader.end = listed.Size, listed.Size; reader.ReadAll(nil) == nil {
+			return reader, nil
+		}
+	}
 	var last, size int
 	_, err = fmt.Sscanf(contentRange, contentRangeFormat, &reader.offset, &last, &size)
 	reader.end = last + 1
-	if err != nil || size != listed.Size || reader.end-reader.offset == size {
+	if err != nil || size != listed.Size || reader.end-reader.offset == size && (number != 1 || partCount != 2) {
 		_ = reader.Close()
 		return nil, ErrNoParts
 	}

@@ -113,6 +113,11 @@ func (s *Semaphore) hasRoom(weight int64) bool { return s.used == 0 || s.used+we
 
 // Acquire takes weight and returns true, or returns false once timeout has elapsed or ctx is done.
 func (s *Semaphore) Acquire(ctx context.Context, weight int64, timeout time.Duration) bool {
+	return s.acquireWhile(ctx, weight, timeout, nil)
+}
+
+// acquireWhile is Acquire, but restarts an elapsed timeout if isExtended, which may be nil, returns true.
+func (s *Semaphore) acquireWhile(ctx context.Context, weight int64, timeout time.Duration, isExtended func() bool) bool {
 	s.mutex.Lock()
 	isGranted := len(s.waiters) == 0 && s.hasRoom(weight)
 	if isGranted {
@@ -125,7 +130,11 @@ func (s *Semaphore) Acquire(ctx context.Context, weight int64, timeout time.Dura
 	waiter := &semaphoreWaiter{weight: weight, signal: s.scheduler.NewSignal()}
 	s.waiters = append(s.waiters, waiter)
 	s.mutex.Unlock()
-	if waiter.signal.Wait(ctx, timeout) {
+	isGranted = waiter.signal.Wait(ctx, timeout)
+	for !isGranted && isExtended != nil && ctx.Err() == nil && isExtended() {
+		isGranted = waiter.signal.Wait(ctx, timeout)
+	}
+	if isGranted {
 		return true
 	}
 	s.mutex.Lock()

@@ -40,7 +40,12 @@ type WindowShare struct {
 
 // Enter is Semaphore.Acquire. After true, the caller must call Leave.
 func (w *Window) Enter(ctx context.Context, weight int64, timeout time.Duration) (WindowShare, bool) {
-	isAdmitted := w.semaphore.Acquire(ctx, weight, timeout)
+	return w.EnterWhile(ctx, weight, timeout, nil)
+}
+
+// EnterWhile is Enter, but restarts an elapsed timeout if isExtended, which may be nil, returns true.
+func (w *Window) EnterWhile(ctx context.Context, weight int64, timeout time.Duration, isExtended func() bool) (WindowShare, bool) {
+	isAdmitted := w.semaphore.acquireWhile(ctx, weight, timeout, isExtended)
 	return WindowShare{window: w, weight: weight, enteredAt: w.semaphore.scheduler.Now(), usedAtEntry: w.semaphore.getUsed()}, isAdmitted
 }
 

@@ -26,7 +26,11 @@ func (c caller) getReadAccount(origin protocol.ReadOrigin) readAccount {
 	return readAccount{accessKey: accessKey, rate: credential.ReadRate, reader: stripe.NewReader(accessKey, credential.ReadClass)}
 }
 
-// chargeRate is the step that charges the contents of a read. Senders retry StatusOverloaded, which paces a batch.
+// grantsPerSecond divides a read rate into the largest number of keys that one request gets.
+const grantsPerSecond = 10
+
+// chargeRate is the step that charges the contents of a read. It defers the keys beyond one grant, so
+// that a large batch neither exceeds the rate nor excludes other reads for long.
 func (c *readCall) chargeRate() error {
 	request, account := &c.request, c.account
 	if account.rate == 0 || request.IsInfoOnly {
@@ -35,7 +39,11 @@ func (c *readCall) chargeRate() error {
 	if !c.mayBlock {
 		return errMustBlock
 	}
-	if c.leader.service.readRates.AdmitRead(c.sender.clusterMap, account.accessKey, len(request.Keys)) {
+	grantedCount := min(len(request.Keys), int(max(account.rate/grantsPerSecond, 1)))
+	if c.leader.service.readRates.AdmitRead(c.sender.clusterMap, account.accessKey, grantedCount) {
+		for index := grantedCount; index < len(request.Keys); index++ {
+			c.results[index].Outcome, c.states[index].isFinal = protocol.OutcomeDeferred, true
+		}
 		return nil
 	}
 	status := protocol.StatusOverloaded

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -17,12 +18,16 @@ const (
 	// relayProbeCount random nodes are probed if none has answered during the fetch.
 	relayProbeCount   = 8
 	relayPollInterval = 10 * time.Millisecond
+	// maxRelayCount limits the nodes through which one fetch tries to read.
+	maxRelayCount = 5
 )
 
 // relayRoute is the node that reads the chunks at positions for a fetch.
 type relayRoute struct {
 	node      *clustermap.Node
 	positions []int
+	// triedNodes has node and the relays before it, which are cut off too.
+	triedNodes []clustermap.NodeID
 }
 
 // isUnreachable reports whether err is a failure of the path to a node, and not its answer.
@@ -33,7 +38,7 @@ func isUnreachable(err error) bool {
 // listUnreachable returns the positions on nodes that are up and do not answer, if the fetch needs them
 // and they are enough for it.
 func (f *fetch) listUnreachable() (positions []int) {
-	if f.route != nil || f.isComplete(f.getProgress()) {
+	if f.route != nil && len(f.route.triedNodes) == maxRelayCount || f.isComplete(f.getProgress()) {
 		return nil
 	}
 	lostCount := 0
@@ -41,8 +46,9 @@ func (f *fetch) listUnreachable() (positions []int) {
 		f.mutex.Lock()
 		err := f.failures[position]
 		f.mutex.Unlock()
+		isPathFailure := isUnreachable(err) || f.isRelayed(position) && !errors.Is(err, chunkstore.ErrMissing) && !errors.Is(err, chunkstore.ErrBusy)
 		switch {
-		case f.getSourceRank(position) == sourceDown, err != nil && !isUnreachable(err):
+		case f.getSourceRank(position) == sourceDown, err != nil && !isPathFailure:
 			lostCount++
 		case err != nil, f.countSilent([]int{position}) > 0:
 			positions = append(positions, position)
@@ -60,17 +66,21 @@ func (f *fetch) findRoute(timeout time.Duration) *relayRoute {
 	if len(positions) == 0 {
 		return nil
 	}
+	var triedNodes []clustermap.NodeID
+	if f.route != nil {
+		triedNodes, positions = f.route.triedNodes, append(positions, f.route.positions...)
+	}
 	for deadline := s.Scheduler.Now() + timeout; ; sched.Sleep(s.Scheduler, relayPollInterval) {
 		// A random start spreads the fetches over the relays.
 		start := int(s.Scheduler.Random() % uint64(len(nodes)))
 		for offset := range nodes {
 			node := &nodes[(start+offset)%len(nodes)]
-			if node.ID == s.NodeID || node.State != clustermap.NodeUp {
+			if node.ID == s.NodeID || node.State != clustermap.NodeUp || slices.Contains(triedNodes, node.ID) {
 				continue
 			}
 			observed := s.health.getNode(node.ID)
 			if max(observed.respondedAt, observed.reachedAt) > f.startedAt && s.getUnresponsiveDuration(node) < probeHedgeDelay {
-				return &relayRoute{node: node, positions: positions}
+				return &relayRoute{node: node, positions: positions, triedNodes: append(triedNodes, node.ID)}
 			}
 			if offset < relayProbeCount {
 				s.getUnresponsiveDuration(node)

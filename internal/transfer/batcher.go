@@ -52,12 +52,26 @@ func isRepeatable(err error) bool {
 
 // runWithRetries returns one Result for each of items. It repeats those that are refused transiently, for up to retryTimeout.
 func runWithRetries[Item any](ctx context.Context, items []Item, run func([]Item) []client.Result) (results []client.Result, wasRepeated bool) {
+	return retryResults(ctx, items, isRepeatable, run)
+}
+
+// listWithRetries is runWithRetries for one page of a listing.
+func listWithRetries(ctx context.Context, store Store, bucket string, options client.ListOptions) (page client.ListPage, err error) {
+	runWithRetries(ctx, []client.ListOptions{options}, func([]client.ListOptions) []client.Result {
+		page, err = store.List(ctx, bucket, options)
+		return []client.Result{{Err: err}}
+	})
+	return page, err
+}
+
+// retryResults is runWithRetries for the errors that mayRetry selects. Each success restarts the timeout.
+func retryResults[Item any](ctx context.Context, items []Item, mayRetry func(error) bool, run func([]Item) []client.Result) (results []client.Result, wasRepeated bool) {
 	results = run(items)
 	for deadline := time.Now().Add(retryTimeout); ; wasRepeated = true {
 		var failed []Item
 		var indexes []int
 		for index, result := range results {
-			if isRepeatable(result.Err) {
+			if mayRetry(result.Err) {
 				failed, indexes = append(failed, items[index]), append(indexes, index)
 			}
 		}
@@ -67,6 +81,9 @@ func runWithRetries[Item any](ctx context.Context, items []Item, run func([]Item
 		time.Sleep(retryDelay)
 		for position, result := range run(failed) {
 			results[indexes[position]] = result
+			if result.Err == nil {
+				deadline = time.Now().Add(retryTimeout)
+			}
 		}
 	}
 }

@@ -266,6 +266,10 @@ func (i *bucketImporter) listUnreadable(ctx context.Context) (map[string]*cluste
 }
 
 func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {
+	if copied.isUnchanged {
+		i.addSummary(Summary{CurrentCount: 1})
+		return
+	}
 	counts := Summary{CopiedCount: 1, CopiedBytes: int64(copied.listed.Size)}
 	if !isVerified {
 		counts.UnverifiedCount = 1

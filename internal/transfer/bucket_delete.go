@@ -64,10 +64,7 @@ func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3sour
 }
 
 func (i *bucketImporter) listDestinationPage(ctx context.Context, options client.ListOptions) (page client.ListPage, err error) {
-	runWithRetries(ctx, []client.ListOptions{options}, func([]client.ListOptions) []client.Result {
-		page, err = i.store.List(ctx, i.Destination.Bucket, options)
-		return []client.Result{{Err: err}}
-	})
+	page, err = listWithRetries(ctx, i.store, i.Destination.Bucket, options)
 	if err == nil || errors.Is(err, client.ErrNoSuchBucket) && i.OnDryRun != nil {
 		return page, nil
 	}

@@ -38,6 +38,7 @@ func (i *bucketImporter) writeIfUnchanged(ctx context.Context, copies []*objectC
 		return err
 	}))
 	for index, planned := range copies {
+		planned.isUnchanged = planned.condition.IfMD5 != nil && results[index].Info.ModifiedAt.Equal(planned.replacedAt) && planned.listed.CompareTime(planned.replacedAt) != 0 && planned.restored == nil
 		if _, isChanged := changedKeys.Load(planned.key); isChanged && isRepeatable(results[index].Err) {
 			results[index].Err = client.ErrConditionFailed
 		}
@@ -45,9 +46,9 @@ func (i *bucketImporter) writeIfUnchanged(ctx context.Context, copies []*objectC
 	return results
 }
 
-func (i *bucketImporter) writeObjectIfUnchanged(ctx context.Context, planned objectCopy, write func(context.Context) (client.Info, error)) error {
-	return i.writeIfUnchanged(ctx, []*objectCopy{&planned}, func(ctx context.Context) []client.Result {
-		_, err := write(ctx)
-		return []client.Result{{Err: err}}
+func (i *bucketImporter) writeObjectIfUnchanged(ctx context.Context, planned *objectCopy, write func(context.Context) (client.Info, error)) error {
+	return i.writeIfUnchanged(ctx, []*objectCopy{planned}, func(ctx context.Context) []client.Result {
+		info, err := write(ctx)
+		return []client.Result{{Info: info, Err: err}}
 	})[0].Err
 }

@@ -101,7 +101,7 @@ func (i *bucketImporter) streamObject(ctx context.Context, planned objectCopy) e
 			return err
 		},
 	}
-	err = i.writeObjectIfUnchanged(ctx, planned, func(ctx context.Context) (client.Info, error) {
+	err = i.writeObjectIfUnchanged(ctx, &planned, func(ctx context.Context) (client.Info, error) {
 		return i.store.PutObject(ctx, i.Destination.Bucket, source)
 	})
 	if err == nil {
@@ -154,7 +154,7 @@ func (i *bucketImporter) completeUpload(ctx context.Context, planned objectCopy,
 	}
 	isVerified, err := verifyETag(planned.listed, &headers, md5.Sum(digests), len(parts), i.HasOpaqueETags)
 	if err == nil {
-		err = i.writeObjectIfUnchanged(ctx, planned, func(ctx context.Context) (client.Info, error) {
+		err = i.writeObjectIfUnchanged(ctx, &planned, func(ctx context.Context) (client.Info, error) {
 			return i.store.CompleteUploadAt(ctx, i.Destination.Bucket, planned.key, uploadID, parts, planned.getAttributes(&headers), planned.condition, planned.getModifiedAt())
 		})
 	}
@@ -202,7 +202,7 @@ func (i *bucketImporter) uploadMissingParts(ctx context.Context, planned objectC
 			if len(parts) == 1 {
 				content, err = i.Source.OpenObject(ctx, planned.listed)
 			} else {
-				content, err = i.Source.OpenPart(ctx, planned.listed, index+1)
+				content, err = i.Source.OpenPart(ctx, planned.listed, index+1, len(parts))
 			}
 			if err != nil {
 				return err

@@ -32,6 +32,8 @@ type objectCopy struct {
 	replacedAt time.Time
 	// restored is the attributes of an unreadable tile that gets only its content back, or nil.
 	restored *client.Attributes
+	// isUnchanged means that the write has kept an equal tile, because of a legal hold or a create-only credential.
+	isUnchanged bool
 }
 
 func (c *objectCopy) getModifiedAt() time.Time {

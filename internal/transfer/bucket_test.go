@@ -39,7 +39,7 @@ func TestImportBucket(t *testing.T) {
 		"listings": testFailedListings, "deletes": testDeletes, "partitions": testPartitions, "lifecycle": testLifecycle, "holds": testLegalHolds,
 		"held": testHeldObjectsDoNotExpire, "same-second": testTileOfTheSameSecondIsKept, "future": testFutureTime,
 		"repeated-part": testRepeatedPart, "unsorted": testUnsortedLookup, "composite": testCompositeChecksumWithoutPartCount,
-		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes,
+		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes, "held-again": testHeldCopyOfARepeatedPut, "empty-part": testEmptyLastPart,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -73,7 +73,7 @@ func exportAndSync(ctx context.Context, store Store, source Location, outputDire
 		if options.StartAfter = page.NextStartAfter; options.StartAfter == "" {
 			break
 		}
-		if page, err = store.List(ctx, source.Bucket, options); err != nil {
+		if page, err = listWithRetries(ctx, store, source.Bucket, options); err != nil {
 			err = fmt.Errorf("list the bucket %q: %w", source.Bucket, err)
 		}
 	}
@@ -111,7 +111,9 @@ func (e *exporter) splitPage(tiles []client.Info, namer *fileNamer) (batches []d
 func (e *exporter) downloadBatch(ctx context.Context, batch download) error {
 	var buffer client.Buffer
 	defer buffer.Release()
-	results := e.store.GetBatch(client.WithBuffer(ctx, &buffer), e.source.Bucket, batch.keys)
+	results, _ := retryResults(ctx, batch.keys, isOverloaded, func(keys []string) []client.Result {
+		return e.store.GetBatch(client.WithBuffer(ctx, &buffer), e.source.Bucket, keys)
+	})
 	var storeError error
 	// Consecutive keys share a directory, which is resolved once.
 	for start, end := 0, 1; end <= len(results); end++ {
@@ -168,6 +170,9 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 	e.addProgress(0, len(writtenKeys), writtenBytes)
 	return storeError
 }
+
+// isOverloaded selects the reads that are repeated. An unreadable tile would delay each of its batches in vain.
+func isOverloaded(err error) bool { return errors.Is(err, client.ErrOverloaded) }
 
 // isFatal reports a read error that every later read would have too. One unreadable tile is not fatal.
 func isFatal(err error) bool {

@@ -203,12 +203,18 @@ func (s *splitCopy) visitChildren(visit func(child *childCopy) error) error {
 // run is steps 2 to 5.
 func (s *splitCopy) run() error {
 	defer s.splitter.pacer.release()
+	if err := s.checkControlGroup(); err != nil {
+		return err
+	}
 	startedAt := s.term.Now()
 	s.waitForSeals()
 	if err := s.visitChildren((*childCopy).copyRange); err != nil {
 		return err
 	}
 	if err := s.copyChanges(finalChangeCount * len(s.children)); err != nil {
+		return err
+	}
+	if err := s.checkControlGroup(); err != nil {
 		return err
 	}
 	handoff := &sched.Event{}
@@ -225,6 +231,13 @@ func (s *splitCopy) run() error {
 	handoff.Set()
 	s.term.Logger.Info("shard has split", "shard", s.term.ID, "child_count", len(s.children), "copy_time", copiedAt-startedAt, "handoff_time", s.term.Now()-copiedAt)
 	return s.splitter.finishSplit()
+}
+
+// checkControlGroup fails unless the control group has a quorum. Without one, no map could
+// name the children after a handoff, and their keys would be unavailable.
+func (s *splitCopy) checkControlGroup() error {
+	_, err := s.term.Maps.RefreshMap(context.Background())
+	return err
 }
 
 // waitForSeals lets the running seals finish. The tiles that they relocate after the copy has read

@@ -1,0 +1,49 @@
+package rpc
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+)
+
+// startSlowProxy forwards one connection to address, at up to 6.4 MB/s in each direction.
+func startSlowProxy(t *testing.T, address string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	forwardSlowly := func(target, source net.Conn) {
+		defer target.Close()
+		for buffer := make([]byte, 64<<10); ; time.Sleep(10 * time.Millisecond) {
+			size, err := io.ReadAtLeast(source, buffer, 1)
+			if _, writeError := target.Write(buffer[:size]); err != nil || writeError != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		caller, acceptError := listener.Accept()
+		node, dialError := net.Dial("tcp", address)
+		if acceptError == nil && dialError == nil {
+			go forwardSlowly(caller, node)
+			forwardSlowly(node, caller)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestTimeoutOfAClientExcludesTransfers(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, Config{LookupSecret: func(string) (string, bool) { return "secret", true }})
+	addBlockingHandler(t, node)
+	caller, address := openEndpoint(t, Config{AccessKey: "key", SecretKey: "secret"}), startSlowProxy(t, node.config.AdvertisedAddress)
+	if _, err := caller.Call(t.Context(), address, methodEcho, time.Second, make([]byte, 10<<20)); err != nil {
+		t.Errorf("a steady transfer failed: %v", err)
+	}
+	if _, err := caller.Call(t.Context(), address, methodBlock, time.Second); !errors.Is(err, ErrTimeout) {
+		t.Errorf("an unanswered call returned %v, expected %v", err, ErrTimeout)
+	}
+}

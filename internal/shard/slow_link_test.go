@@ -1,0 +1,64 @@
+package shard_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/wire"
+)
+
+// slowLink shares bytesPerSecond equally between the requests that are being sent.
+type slowLink struct {
+	rpc.Transport
+	scheduler      sched.Scheduler
+	turn           *sched.Semaphore
+	bytesPerSecond int
+}
+
+func (l slowLink) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	const packetSize = 16 << 10
+	for range wire.SumLengths(body) / packetSize {
+		l.turn.Acquire(background, 1, sched.Forever)
+		sched.Sleep(l.scheduler, packetSize*time.Second/time.Duration(l.bytesPerSecond))
+		l.turn.Release(1)
+	}
+	return l.Transport.Call(ctx, address, method, timeout, body...)
+}
+
+func (m *model) dialSlowLink(bytesPerSecond int) *client.Client {
+	link := slowLink{m.Admin, m.Main, sched.NewSemaphore(m.Main, 1), bytesPerSecond}
+	connected, err := client.DialTransport(background, m.Main, link, client.Config{Addresses: m.GetAddresses()})
+	m.Require(err)
+	return connected
+}
+
+func TestLargeBatchWaitsForItsOwnRequests(t *testing.T) {
+	runModel(t, simcluster.Options{}, func(m *model) {
+		keys := make([]string, 6*protocol.MaxMutationCount)
+		for index := range keys {
+			keys[index] = fmt.Sprintf("slide/%016x", m.random.Uint64())
+		}
+		for _, result := range m.dialSlowLink(125_000).DeleteBatch(background, simcluster.Bucket, keys) {
+			m.Require(result.Err)
+		}
+	})
+}
+
+// At 4 Mbit/s, one slide takes longer than a leader remembers a fence.
+func TestConcurrentUploadsFinishOnASlowLink(t *testing.T) {
+	runModel(t, simcluster.Options{}, func(m *model) {
+		uploader := m.dialSlowLink(500_000)
+		sched.RunParallel(m.Main, 3, func(index int) {
+			tiles := m.newSlide(fmt.Sprint("slide-", index), 4500)
+			m.recordPuts(tiles, uploader.Upload(background, simcluster.Bucket, tiles))
+		})
+		m.verify()
+	})
+}
