@@ -68,6 +68,19 @@ func (a *Attributes) getHeaderFields() [headerFieldCount]*string {
 	return [...]*string{&a.ContentType, &a.ContentEncoding, &a.ContentDisposition, &a.ContentLanguage, &a.CacheControl, &a.Expires}
 }
 
+// EstimateSize returns about how many bytes the attributes need in memory, or as headers.
+func (a *Attributes) EstimateSize() int {
+	const metadataOverhead = 64
+	size := len(a.ChecksumAlgorithm) + len(a.Checksum)
+	for _, value := range a.getHeaderFields() {
+		size += len(*value)
+	}
+	for name, value := range a.Metadata {
+		size += len(name) + len(value) + metadataOverhead
+	}
+	return size
+}
+
 func appendAttributes(buffer []byte, attributes *Attributes) []byte {
 	for field, value := range attributes.getHeaderFields() {
 		if *value == "" {

@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/internal/admission"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"

@@ -22,6 +22,8 @@ const (
 type TileSize struct {
 	Key  string
 	Size int
+	// AttributeSize is the Attributes.EstimateSize of the tile.
+	AttributeSize int
 }
 
 // StoragePage is all tiles of one range of keys, in storage order.
@@ -69,7 +71,7 @@ func (c *Client) ListStorageOrder(ctx context.Context, bucket, prefix, startAfte
 			if err != nil {
 				return StoragePage{}, err
 			}
-			tiles = append(tiles, locatedTile{TileSize{item.Key, info.Size}, item.Segment, item.Offset})
+			tiles = append(tiles, locatedTile{TileSize{item.Key, info.Size, info.Attributes.EstimateSize()}, item.Segment, item.Offset})
 		}
 		if len(items) <= options.Limit {
 			return StoragePage{Runs: groupRuns(tiles)}, nil

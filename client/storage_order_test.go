@@ -9,10 +9,10 @@ import (
 
 func TestGroupRunsSortsBySlideSegmentAndOffset(t *testing.T) {
 	locate := func(key string, sequence uint64, offset int) locatedTile {
-		return locatedTile{TileSize{key, 1}, chunkstore.SegmentID{WriteID: chunkstore.WriteID{Term: min(sequence, 1), Sequence: sequence}}, offset}
+		return locatedTile{TileSize{Key: key, Size: 1}, chunkstore.SegmentID{WriteID: chunkstore.WriteID{Term: min(sequence, 1), Sequence: sequence}}, offset}
 	}
 	tiles := []locatedTile{locate("a/1", 3, 9), locate("a/2", 0, 0), locate("a/3", 2, 0), locate("a/4", 3, 4), locate("b/1", 1, 0), locate("b/2", 1, 1)}
-	if actual, expected := fmt.Sprint(groupRuns(tiles)), "[[{a/3 1}] [{a/4 1} {a/1 1}] [{b/1 1} {b/2 1}] [{a/2 1}]]"; actual != expected {
+	if actual, expected := fmt.Sprint(groupRuns(tiles)), "[[{a/3 1 0}] [{a/4 1 0} {a/1 1 0}] [{b/1 1 0} {b/2 1 0}] [{a/2 1 0}]]"; actual != expected {
 		t.Errorf("runs = %s, expected %s", actual, expected)
 	}
 	for _, test := range []struct {

@@ -162,13 +162,14 @@ func (c *Client) sendSequence(ctx context.Context, batch *mutationBatch, request
 		if !errors.Is(err, errWrongShard) {
 			err = c.sendMutations(ctx, batch, request)
 		}
-		if errors.Is(err, errCannotSeal) && batch.method == protocol.MethodWriteDirect {
+		switch {
+		case errors.Is(err, errCannotSeal) && batch.method == protocol.MethodWriteDirect:
 			staged := *batch
 			staged.method = protocol.MethodWrite
 			err = c.sendInParts(ctx, &staged, request, protocol.MaxWriteBytes)
-		} else if errors.Is(err, router.ErrWriteTooLarge) {
+		case errors.Is(err, router.ErrWriteTooLarge):
 			err = c.sendInParts(ctx, batch, request, c.router.GetMaxDirectWriteSize())
-		} else if err != nil {
+		case err != nil:
 			failEntries(request.entries, batch.results, err)
 		}
 	}

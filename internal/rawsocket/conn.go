@@ -20,8 +20,8 @@ import (
 // MaxPartCount is the limit of SendParts.
 const MaxPartCount = 1024
 
-// progressSize is the bytes in one direction that count as progress, which a trickle is not.
-const progressSize = 32 << 10
+// ProgressSize is the bytes in one direction that count as progress, which a trickle is not.
+const ProgressSize = 32 << 10
 
 // Conn is a TCP connection whose Read and Write use this package's system calls. Deadlines apply as
 // usual. It allows one Read and one Write at a time.
@@ -111,7 +111,7 @@ func (c *Conn) attemptWrite(descriptor uintptr) bool {
 // recordAttempt returns false if the caller must wait until the socket is ready.
 func (t *transfer) recordAttempt(size int, errno syscall.Errno) bool {
 	t.recentSize += size
-	if t.recentSize >= progressSize {
+	if t.recentSize >= ProgressSize {
 		t.recentSize = 0
 		t.progressAt.Store(int64(sched.Real{}.Now()))
 	}

@@ -25,8 +25,10 @@ const (
 	extractParameter = "extract"
 	// archiveBatchSize is the memory of the tiles of one Upload call, excluding the last tile.
 	archiveBatchSize = 32 << 20
-	// entryOverhead bounds the memory of a tile apart from its key and data.
+	// entryOverhead bounds the memory of a tile apart from its key, attributes and data.
 	entryOverhead = 512
+	// The key and the attributes of a tile are in memory in two forms, for each copy of its data.
+	headerCopyCount = 2
 )
 
 // getArchiveLimit limits an archive that has a digest, because it is verified in memory before
@@ -167,7 +169,7 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	name := path.Clean(header.Name)
 	tile := client.Tile{Key: e.request.key + name, Attributes: e.attributes}
 	switch limit := int64(e.request.server.store.GetMaxObjectSize()); {
-	case header.Typeflag != tar.TypeReg:
+	case header.Typeflag != tar.TypeReg && header.Typeflag != tar.TypeGNUSparse:
 		return newNotImplemented("the entry %.200q is not a regular file; its type %q", name, header.Typeflag)
 	case path.IsAbs(name) || name == "." || strings.HasPrefix(name+"/", "../"):
 		return newBadRequest("InvalidArchive", "the entry %.200q is not a relative path inside the archive", name)
@@ -195,7 +197,7 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	if _, err := io.ReadFull(content, tile.Data); err != nil {
 		return convertReadError(err, "InvalidArchive")
 	}
-	e.batchSize += len(tile.Key) + len(tile.Data) + entryOverhead
+	e.batchSize += headerCopyCount*(len(tile.Key)+tile.Attributes.EstimateSize()) + len(tile.Data) + entryOverhead
 	e.batch = append(e.batch, tile)
 	e.fileCount++
 	return nil

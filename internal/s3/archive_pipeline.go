@@ -61,7 +61,8 @@ func planArchiveBatch(tiles []client.TileSize) archiveBatch {
 		if locality != previousLocality && batch.size >= readBatchSize/2 {
 			untilBoundary = batch
 		}
-		size := min(planned.Size, tile.MaxSize) + memberOverhead // A large object is streamed.
+		// A large object is streamed. memberOverhead includes one block for the key and the attributes.
+		size := min(planned.Size, tile.MaxSize) + memberOverhead + max(headerCopyCount*(len(planned.Key)+planned.AttributeSize)-tarBlockSize, 0)
 		if index > 0 && batch.size+size > readBatchSize {
 			if untilBoundary.size > 0 {
 				return untilBoundary
@@ -216,7 +217,7 @@ func (p *archivePipeline) sendOldest(ctx context.Context) error {
 
 func (p *archivePipeline) sendLargeContent(ctx context.Context, info client.Info) error {
 	if !p.hasRangeMemory {
-		if err := p.request.connection.reserveRequestMemory(client.RangeReadMemory); err != nil {
+		if err := p.request.connection.reserveStreamMemory(client.RangeReadMemory); err != nil {
 			return err
 		}
 		p.hasRangeMemory = true

@@ -13,6 +13,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
 )
 
@@ -24,7 +25,7 @@ const (
 	maxKeyListCount = 100_000
 	maxKeyListSize  = 16 << 20
 	// lookupCount is the number of keys of one HeadBatch.
-	lookupCount = 2048
+	lookupCount = 1024
 )
 
 var (
@@ -172,12 +173,16 @@ func parseKeyList(body []byte) ([]string, error) {
 }
 
 func (r *request) lookUpSizes(keys []string, skipsMissing bool) ([]client.TileSize, error) {
+	if err := r.connection.reserveWorkMemory(min(len(keys), lookupCount)*infoMemory, reserveTimeout); err != nil {
+		return nil, err
+	}
+	defer r.connection.releaseWorkMemory()
 	tiles := make([]client.TileSize, 0, len(keys))
 	for part := range slices.Chunk(keys, lookupCount) {
 		for index, result := range r.server.store.HeadBatch(r.connection.ctx, r.bucket, part) {
 			switch {
 			case result.Err == nil:
-				tiles = append(tiles, client.TileSize{Key: part[index], Size: result.Info.Size})
+				tiles = append(tiles, client.TileSize{Key: part[index], Size: result.Info.Size, AttributeSize: result.Info.Attributes.EstimateSize()})
 			case !skipsMissing || !errors.Is(result.Err, client.ErrNotFound):
 				r.audit.failedKey = part[index]
 				return nil, describeKeyError(part[index], result.Err)
@@ -220,7 +225,7 @@ func (r *request) getPrefixArchive() error {
 func (r *request) planPrefixBatches() iter.Seq2[archiveBatch, error] {
 	return func(yield func(archiveBatch, error) bool) {
 		for startAfter := r.Query.Get(startAfterParameter); ; {
-			page, err := r.server.store.ListStorageOrder(r.connection.ctx, r.bucket, r.key, startAfter)
+			page, err := r.listStoragePage(startAfter)
 			if err != nil {
 				yield(archiveBatch{}, err)
 				return
@@ -233,8 +238,17 @@ func (r *request) planPrefixBatches() iter.Seq2[archiveBatch, error] {
 	}
 }
 
+// listStoragePage waits long for memory, because the response may have started.
+func (r *request) listStoragePage(startAfter string) (client.StoragePage, error) {
+	if err := r.connection.reserveWorkMemory(protocol.MaxScanCount*(tile.MaxStoredKeyLength+tile.MaxAttributesSize), r.server.config.Timeout); err != nil {
+		return client.StoragePage{}, err
+	}
+	defer r.connection.releaseWorkMemory()
+	return r.server.store.ListStorageOrder(r.connection.ctx, r.bucket, r.key, startAfter)
+}
+
 func (r *request) writeStoragePage() error {
-	page, err := r.server.store.ListStorageOrder(r.connection.ctx, r.bucket, r.key, r.Query.Get(startAfterParameter))
+	page, err := r.listStoragePage(r.Query.Get(startAfterParameter))
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ const maxBucketListCount = 10000
 // createBucket serves CreateBucket. Upload tools call it on existing buckets, so a credential
 // without the admin verb gets BucketAlreadyOwnedByYou for those.
 func (r *request) createBucket() error {
-	body, err := r.readBody()
+	body, err := r.readXMLBody()
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ type connectionUsage struct {
 	// isAdmitted means that the connection counts against Config.MaxConnections.
 	isAdmitted   bool
 	reservedSize int64
+	workSize     int64
 	// waitCount is positive while the connection does nothing but wait, usually for its caller.
 	waitCount atomic.Int32
 	// activeAt is when the gateway last worked on a request of the connection.
@@ -34,7 +35,11 @@ func (c *connection) getStallTime(now time.Duration) time.Duration {
 	if c.waitCount.Load() <= 0 {
 		return 0
 	}
-	return now - max(time.Duration(c.activeAt.Load()), c.socket.GetLastProgress())
+	progressAt := max(time.Duration(c.activeAt.Load()), c.socket.GetLastProgress())
+	if now-progressAt >= stallTimeout {
+		progressAt = max(progressAt, c.socket.getLastDelivery(now))
+	}
+	return now - progressAt
 }
 
 func (c *connection) getAccessKey() string { return c.readOrigin.AccessKey }
@@ -83,6 +88,13 @@ func (c *connection) reserveTileMemory(size int64) error {
 	}
 	limit := c.request.server.config.MemoryLimit
 	return c.reserveMemory(size, limit+limit/8, 0)
+}
+
+// reserveStreamMemory is reserveRequestMemory for a response that may have started. A refusal would
+// cut it, so it has precedence over new requests, waits longer, and is not evicted meanwhile.
+func (c *connection) reserveStreamMemory(size int64) error {
+	config := &c.request.server.config
+	return c.reserveMemory(size, config.MemoryLimit+config.MemoryLimit/8, config.Timeout)
 }
 
 // reserveMemory replaces limit by the highest one for an ordinary size, so that large bodies cannot

@@ -150,7 +150,7 @@ func (r *request) answerPreflight() error {
 }
 
 func (r *request) putCORS() error {
-	body, err := r.readBody()
+	body, err := r.readXMLBody()
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"encoding/xml"
 	"errors"
 
@@ -13,6 +12,8 @@ import (
 const (
 	maxDeleteCount        = 1000
 	maxDeleteDocumentSize = 2 << 20
+	// deleteOutcomeSize is the response to one entry, apart from its key.
+	deleteOutcomeSize = 256
 )
 
 // deleteTile serves DeleteObject.
@@ -49,15 +50,19 @@ func (r *request) deleteTiles() error {
 		Quiet   bool
 		Entries []deleteEntry `xml:"Object"`
 	}
-	body, err := r.readBody()
+	body, err := r.readXMLBody()
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(parseXML(body, &document), deleteStructure.checkDocument(body)); err != nil {
+	if err := deleteStructure.parseDocument(body, &document); err != nil {
 		return err
 	}
 	if len(document.Entries) == 0 || len(document.Entries) > maxDeleteCount {
 		return newMalformedXML("the request has %d objects; it must have 1 to %d", len(document.Entries), maxDeleteCount)
+	}
+	// A refusal must precede the deletes. An escaped key has up to 5 bytes for each byte of the request.
+	if err := r.connection.reserveTileMemory(int64(5*len(body) + deleteOutcomeSize*len(document.Entries))); err != nil {
+		return err
 	}
 	var response struct {
 		XMLName xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ DeleteResult"`

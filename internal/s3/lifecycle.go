@@ -52,7 +52,7 @@ var lifecycleStructure = xmlStructure{
 
 func parseLifecycle(body []byte) ([]client.LifecycleRule, error) {
 	var document lifecycleConfiguration
-	if err := cmp.Or(parseXML(body, &document), lifecycleStructure.checkDocument(body), document.Unknown.check()); err != nil {
+	if err := cmp.Or(lifecycleStructure.parseDocument(body, &document), document.Unknown.check()); err != nil {
 		return nil, err
 	}
 	if len(document.Rules) == 0 || len(document.Rules) > maxLifecycleRuleCount {
@@ -96,7 +96,7 @@ func (l *lifecycleRule) convertRule() (rule client.LifecycleRule, err error) {
 }
 
 func (r *request) putLifecycle() error {
-	body, err := r.readBody()
+	body, err := r.readXMLBody()
 	if err != nil {
 		return err
 	}

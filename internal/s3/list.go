@@ -76,6 +76,9 @@ func (r *request) listTiles() error {
 	if err != nil {
 		return err
 	}
+	if err := r.connection.reserveWorkMemory(options.Limit*infoMemory, reserveTimeout); err != nil {
+		return err
+	}
 	var page client.ListPage
 	if options.Limit == 0 {
 		err = r.headBucket()
@@ -90,7 +93,7 @@ func (r *request) listTiles() error {
 	response.addPage(page, !isVersion2 || r.Query.Get("fetch-owner") == "true")
 	if !isVersion2 {
 		response.Marker, response.NextMarker = new(response.encodeKey(options.StartAfter)), response.encodeOptionalKey(page.NextStartAfter)
-		return writeXML(r.exchange, response)
+		return r.writeListing(response)
 	}
 	response.KeyCount = new(len(page.Tiles) + len(page.CommonPrefixes))
 	response.StartAfter = response.encodeOptionalKey(r.Query.Get("start-after"))
@@ -100,7 +103,7 @@ func (r *request) listTiles() error {
 	if response.IsTruncated {
 		response.NextContinuationToken = base64.RawURLEncoding.EncodeToString(append([]byte{continuationVersion}, page.NextStartAfter...))
 	}
-	return writeXML(r.exchange, response)
+	return r.writeListing(response)
 }
 
 func (l *listResponse) addPage(page client.ListPage, hasOwner bool) {

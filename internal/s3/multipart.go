@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/xml"
 	"errors"
@@ -268,7 +269,13 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 	if err != nil {
 		return info, err
 	}
-	stored, err := r.server.store.ListParts(r.connection.ctx, r.bucket, r.key, upload.ID, 0, client.MaxPartCount)
+	// No more stored parts than this can have a number up to the greatest requested one.
+	greatest := slices.MaxFunc(requested, func(a, b completedPart) int { return cmp.Compare(a.PartNumber, b.PartNumber) })
+	storedCount := min(max(greatest.PartNumber, 1), client.MaxPartCount)
+	if err := r.connection.reserveWorkMemory(storedCount*partMemory, reserveTimeout); err != nil {
+		return info, err
+	}
+	stored, err := r.server.store.ListParts(r.connection.ctx, r.bucket, r.key, upload.ID, 0, storedCount)
 	if err != nil {
 		return info, err
 	}

@@ -56,6 +56,9 @@ func (r *request) listParts() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.connection.reserveWorkMemory(response.MaxParts*partMemory, reserveTimeout); err != nil {
+		return err
+	}
 	parts, err := r.server.store.ListParts(r.connection.ctx, r.bucket, r.key, upload.ID, response.PartNumberMarker, response.MaxParts+1)
 	if err != nil {
 		return err
@@ -67,7 +70,7 @@ func (r *request) listParts() (err error) {
 		response.Parts = append(response.Parts, listedPart{part.Number, formatXMLTime(part.ModifiedAt), etag, part.Size, newChecksumElement(checksum.algorithm, part.Checksum, 0)})
 		response.NextPartNumberMarker = part.Number
 	}
-	return writeXML(r.exchange, response)
+	return r.writeListing(response)
 }
 
 type listedUpload struct {
@@ -112,6 +115,10 @@ func (r *request) listUploads() error {
 	if err != nil {
 		return err
 	}
+	// ListUploads reads whole pages of records, whatever options.Limit is.
+	if err := r.connection.reserveWorkMemory(maxListCount*infoMemory, reserveTimeout); err != nil {
+		return err
+	}
 	page, err := r.server.store.ListUploads(r.connection.ctx, r.bucket, options)
 	if err != nil {
 		return err
@@ -129,5 +136,5 @@ func (r *request) listUploads() error {
 	for _, prefix := range page.CommonPrefixes {
 		response.CommonPrefixes = append(response.CommonPrefixes, commonPrefix{encoder.encodeKey(prefix)})
 	}
-	return writeXML(r.exchange, response)
+	return r.writeListing(response)
 }

@@ -107,6 +107,7 @@ type Server struct {
 	http           *fasthttp.Server
 	extraHandler   fasthttp.RequestHandler
 	memory         resourcePool
+	workMemory     resourcePool
 	connections    resourcePool
 	admissionQueue admissionQueue
 	puts           putLimiter
@@ -220,6 +221,7 @@ func (s *Server) handleRequest(exchange *fasthttp.RequestCtx) {
 func (r *request) serve(exchange *fasthttp.RequestCtx, err error) {
 	if err == nil {
 		err = r.runStep(exchange, r.operation.handle)
+		r.connection.releaseWorkMemory()
 	}
 	r.recordOutcome(err)
 	if err == nil && r.connection.isAdmitted {

@@ -33,6 +33,7 @@ type callerSocket struct {
 	firstUse     sync.Once
 	isRegistered atomic.Bool
 	deadlines    socketDeadlines
+	sendProgress sendProgress
 
 	// mutex is needed because the reader of a TLS session writes too.
 	mutex  sync.Mutex

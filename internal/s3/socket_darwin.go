@@ -26,3 +26,12 @@ func getTimeSinceSend(int) time.Duration { return 0 }
 
 // getTimeSinceReceive returns 0, because macOS does not report it.
 func getTimeSinceReceive(int) time.Duration { return 0 }
+
+// getDeliveredSize returns the bytes that have been transmitted.
+func getDeliveredSize(descriptor int) uint64 {
+	info, err := unix.GetsockoptTCPConnectionInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Txbytes
+}

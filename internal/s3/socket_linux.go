@@ -25,7 +25,7 @@ func getSocketState(descriptor int) socketState {
 // maxKernelTick is the longest unit in which Linux counts the times of a connection.
 const maxKernelTick = 10 * time.Millisecond
 
-// getTimeSinceSend returns at least the age of a connection that has sent nothing yet.
+// getTimeSinceSend returns at least the age of the last output, or that of a connection that has sent nothing yet.
 func getTimeSinceSend(descriptor int) time.Duration {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
@@ -41,4 +41,13 @@ func getTimeSinceReceive(descriptor int) time.Duration {
 		return 0
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
+// getDeliveredSize returns the bytes that the peer has acknowledged.
+func getDeliveredSize(descriptor int) uint64 {
+	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Bytes_acked
 }

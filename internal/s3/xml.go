@@ -10,6 +10,13 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
+const (
+	// maxXMLElementCount allows 10 elements for each part of the largest multipart upload.
+	maxXMLElementCount = 100_000
+	// The decoder needs this much memory for each byte, element and attribute of a document.
+	xmlByteMemory, xmlElementMemory, xmlAttributeMemory = 4, 256, 128
+)
+
 func writeXML(exchange *fasthttp.RequestCtx, document any) error {
 	body := bytes.NewBufferString(xml.Header)
 	if err := xml.NewEncoder(body).Encode(document); err != nil {
@@ -24,8 +31,32 @@ func setXMLBody(exchange *fasthttp.RequestCtx, body []byte) {
 	exchange.Response.SetBodyRaw(body)
 }
 
+// writeListing is writeXML for a large response, which is held until the caller has received it.
+func (r *request) writeListing(document any) error {
+	if err := writeXML(r.exchange, document); err != nil {
+		return err
+	}
+	return r.connection.reserveTileMemory(int64(cap(r.exchange.Response.Body())))
+}
+
+// elementLimiter is an xml.TokenReader that fails after maxXMLElementCount elements.
+type elementLimiter struct {
+	decoder      *xml.Decoder
+	elementCount int
+}
+
+func (l *elementLimiter) Token() (xml.Token, error) {
+	token, err := l.decoder.RawToken()
+	if _, isElement := token.(xml.StartElement); isElement {
+		if l.elementCount++; l.elementCount > maxXMLElementCount {
+			return nil, fmt.Errorf("the document has more than %d elements", maxXMLElementCount)
+		}
+	}
+	return token, err
+}
+
 func parseXML(body []byte, document any) error {
-	if err := xml.Unmarshal(body, document); err != nil {
+	if err := xml.NewTokenDecoder(&elementLimiter{decoder: xml.NewDecoder(bytes.NewReader(body))}).Decode(document); err != nil {
 		return newMalformedXML("%v", err)
 	}
 	return nil
@@ -35,9 +66,20 @@ func newMalformedXML(format string, arguments ...any) error {
 	return newBadRequest("MalformedXML", format, arguments...)
 }
 
+// readXMLBody is readBody, and reserves the work memory for decoding the body.
+func (r *request) readXMLBody() ([]byte, error) {
+	body, err := r.readBody()
+	if err != nil {
+		return nil, err
+	}
+	elementCount := min(bytes.Count(body, []byte("<")), maxXMLElementCount)
+	attributeCount := min(bytes.Count(body, []byte("=")), len(body)/len(`a=""`))
+	return body, r.connection.reserveWorkMemory(len(body)*xmlByteMemory+elementCount*xmlElementMemory+attributeCount*xmlAttributeMemory, reserveTimeout)
+}
+
 // readXML reads the verified request body into document.
 func (r *request) readXML(document any) error {
-	body, err := r.readBody()
+	body, err := r.readXMLBody()
 	if err != nil {
 		return err
 	}

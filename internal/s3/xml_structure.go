@@ -17,6 +17,14 @@ type xmlStructure struct {
 	repeatable string
 }
 
+// parseDocument is parseXML for a document that must have the structure.
+func (s xmlStructure) parseDocument(body []byte, document any) error {
+	if err := parseXML(body, document); err != nil {
+		return err
+	}
+	return s.checkDocument(body)
+}
+
 // checkDocument returns MalformedXML unless body has the structure.
 func (s xmlStructure) checkDocument(body []byte) error {
 	type openElement struct {

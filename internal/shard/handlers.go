@@ -53,7 +53,7 @@ func (s *Service) addHandlers() {
 	handle(s, protocol.MethodWrite, getWriter, (*tileWriter).write)
 	handle(s, protocol.MethodWriteDirect, getWriter, (*tileWriter).writeDirect)
 	s.addReadHandlers()
-	handle(s, protocol.MethodScan, getReader, (*tileReader).scan)
+	handle(s, protocol.MethodScan, getReader, (*tileReader).scanWithinMemory)
 	handle(s, protocol.MethodScanCatalog, getLeader, (*leader).scanCatalog)
 	handle(s, protocol.MethodDeletePrefix, getWriter, (*tileWriter).deletePrefix)
 	handle(s, protocol.MethodDeleteLocalities, getWriter, (*tileWriter).deleteLocalities)

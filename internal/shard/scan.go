@@ -62,7 +62,7 @@ func scanKeys(source tileindex.Source, sender caller, scan keyScan, visit func(i
 	return cursor, err
 }
 
-// scan serves protocol.MethodScan.
+// scan returns one page for each selection of request.
 func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.Encodable, error) {
 	for _, selection := range request.Selections {
 		if err := sender.checkPrefixAccess(clustermap.VerbList, request.Bucket, selection.Prefix, selection.GetStart(request.Bucket)); err != nil {

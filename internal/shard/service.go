@@ -91,6 +91,7 @@ type Service struct {
 	shared                *leadership.Node
 	jobs                  *jobs.Node
 	stagingWindow         *sched.Semaphore
+	scanMemory            *sched.Semaphore
 	writes                activityMeter
 	readRates             *ratelimit.Limiter
 	emptied               emptiedDirectories
@@ -118,6 +119,7 @@ func NewService(config Config) *Service {
 			BackgroundMemory: config.Memory.NewAccount(),
 		},
 		stagingWindow: sched.NewSemaphore(config.Scheduler, stagingWindow),
+		scanMemory:    sched.NewSemaphore(config.Scheduler, scanMemorySize),
 		writes:        activityMeter{governor: config.Governor},
 		mapChanged:    config.Scheduler.NewSignal(),
 		refusals:      refusalMonitor{logger: config.Logger},

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"context"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/tile"
+)
+
+const (
+	// scanMemorySize bounds the worst case of the scans that a node serves at a time.
+	scanMemorySize = 512 << 20
+	// maxScanItemMemory covers an item and its encoding.
+	maxScanItemMemory = 2 * (tile.MaxStoredKeyLength + tile.MaxAttributesSize)
+)
+
+var errScanMemory = protocol.NewError(protocol.StatusOverloaded, "too many listings are running")
+
+// encodedResponse is a response that has been encoded already.
+type encodedResponse [][]byte
+
+// Encode implements codec.Encodable.
+func (r encodedResponse) Encode() [][]byte { return r }
+
+// scanWithinMemory serves protocol.MethodScan. It reserves memory until the response is encoded.
+func (r *tileReader) scanWithinMemory(sender caller, request *protocol.ScanRequest) (codec.Encodable, error) {
+	size := int64(min(request.Limit*len(request.Selections), protocol.MaxScanCount)) * maxScanItemMemory
+	if size <= unmeteredReadBytes {
+		return r.scan(sender, request)
+	}
+	if !r.service.scanMemory.Acquire(context.Background(), size, readAdmissionTimeout) {
+		return nil, errScanMemory
+	}
+	defer r.service.scanMemory.Release(size)
+	response, err := r.scan(sender, request)
+	if err != nil {
+		return nil, err
+	}
+	return encodedResponse(response.Encode()), nil
+}
