@@ -27,8 +27,11 @@ Read backwards, the proof makes row 60 necessary: where the server does refuse X
 
 ## What is open without such a proof
 
-- **The later write starts within 100 ms of the abandoned one's arrival** (row 3). Arrival is known to 40 ms, and the leader's clock to a round trip. Without the
-  allowance, a write would be refused whenever its key was written in the 40 ms before it, and each put would query the catalog. Kernel timestamps could narrow the window, but not to zero. Not tried.
+- **The later write starts within 100 ms of the abandoned one's arrival** (row 3). Arrival is known to 40 ms, and the leader's clock to a round trip. Two attempts, on five local nodes:
+  - No allowance: 0 of 8 deleted tiles returned. But 15 of 15 plain overwrites got 503, each sent through a second gateway after the previous put's response, with no fault.
+  - No allowance after a pause that the gateway has noticed: no 503, but 8 of 8 tiles returned, as without the change.
+
+  Kernel timestamps could narrow the window, but not to zero. They were not tried.
 - **A monotonic clock runs fast, or the gateway's stops after it has read the request.** Other nodes' clocks could often show that. Not tried.
 - **A prefix delete at level 1.** That level has no log entry for it. Refusing for lack of history would fail every upload of over 60 ms until `upgrade finalize`, which closes the case.
 - **A node of an earlier release** keeps its own bugs until it is upgraded.
