@@ -31,7 +31,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		return err
 	}
 	store, err := kv.OpenPebble(ssd, indexDirectoryName, kv.PebbleOptions{
-		CacheSize: int64(p.config.CacheSize / 16 * 3), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
+		CacheSize: getIndexCacheSize(int64(p.config.CacheSize)), MemTableSize: int64(p.config.MemTableSize), Logger: p.logger, OnFailure: p.reportFailure,
 	})
 	if err != nil {
 		return err
@@ -110,3 +110,9 @@ func (d unopenedDisk) List(string) ([]string, error)             { return nil, d
 func (d unopenedDisk) ReadFile(string) ([]byte, error)           { return nil, d.err }
 func (d unopenedDisk) WriteFile(string, []byte) error            { return d.err }
 func (d unopenedDisk) GetCounters() device.Counters              { return d.counters }
+
+// minIndexCacheSize leaves each shard of the index's cache room for the filter of a table. A filter
+// that does not fit is read from the SSD for every key, and one batch then outlasts its timeout.
+const minIndexCacheSize = 32 << 20
+
+func getIndexCacheSize(cacheSize int64) int64 { return max(cacheSize/16*3, minIndexCacheSize) }
