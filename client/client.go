@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/admission"
@@ -34,6 +35,8 @@ type Client struct {
 	// hotTiles is nil unless the Client is embedded.
 	hotTiles  *hotTiles
 	listHints listHints
+	// lastFullRefusal is nil until a large object or a part has got ErrFull.
+	lastFullRefusal atomic.Pointer[fullRefusal]
 	// closeTransport is nil unless the Client owns its transport.
 	closeTransport func() error
 }

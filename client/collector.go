@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -34,6 +35,8 @@ type Collector struct {
 
 	mutex sync.Mutex
 	queue []removal
+	// overflowPrefixes has, for each bucket, the common prefix of the keys whose removals did not fit queue.
+	overflowPrefixes map[string]string
 }
 
 type removal struct {
@@ -44,7 +47,7 @@ type removal struct {
 
 // NewCollector returns a Collector, which needs a task that calls Run.
 func (c *Client) NewCollector() *Collector {
-	return &Collector{client: c, signal: c.scheduler.NewSignal()}
+	return &Collector{client: c, signal: c.scheduler.NewSignal(), overflowPrefixes: map[string]string{}}
 }
 
 // NoteRemovals never blocks.
@@ -66,10 +69,16 @@ func (c *Collector) addRemoval(routingKey tile.RoutingKey, encodedManifest []byt
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	defer c.signal.Notify()
+	bucket = tile.GetOwnerBucket(bucket)
 	if len(c.queue) < maxQueuedRemovalCount {
-		c.queue = append(c.queue, removal{uploadRef{tile.GetOwnerBucket(bucket), key, removed.uploadID}, isObject})
-		c.signal.Notify()
+		c.queue = append(c.queue, removal{uploadRef{bucket, key, removed.uploadID}, isObject})
+		return
 	}
+	for previous, isKnown := c.overflowPrefixes[bucket]; isKnown && !strings.HasPrefix(previous, key); {
+		key = key[:len(key)-1]
+	}
+	c.overflowPrefixes[bucket] = key
 }
 
 // Run never returns.
@@ -77,12 +86,16 @@ func (c *Collector) Run() {
 	ctx := context.Background()
 	for c.signal.Wait(ctx, sched.Forever) {
 		c.mutex.Lock()
-		removals := c.queue
-		c.queue = nil
+		removals, overflowPrefixes := c.queue, c.overflowPrefixes
+		c.queue, c.overflowPrefixes = nil, map[string]string{}
 		c.mutex.Unlock()
 		sched.RunLimited(c.client.scheduler, len(removals), collectorConcurrency, func(index int) {
 			_ = c.client.collectRemoval(ctx, removals[index]) // A sweep repeats what fails.
 		})
+		for _, bucket := range slices.Sorted(maps.Keys(overflowPrefixes)) {
+			// SweepUploads repeats what fails.
+			_ = c.client.sweepPrefix(ctx, bucket, overflowPrefixes[bucket], func(uploadRef, *Info) bool { return false })
+		}
 	}
 }
 

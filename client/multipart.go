@@ -75,7 +75,7 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	if err := c.renewUpload(ctx, upload, record.Attributes); err != nil {
 		return Part{}, err
 	}
-	written, digest, err := c.writePieces(ctx, upload, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
+	written, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
 	var attributes Attributes
 	if err == nil {
 		attributes, err = source.finish(written.size, digest)

@@ -37,6 +37,8 @@ type Object struct {
 	Content    io.Reader
 	Attributes Attributes
 	Condition  Condition
+	// ExpectedSize, if positive, is the length of Content. Content that cannot fit then gets ErrFull before any of it is stored.
+	ExpectedSize int
 	// ModifiedAt is as in Tile.
 	ModifiedAt time.Time
 	// Verify, unless nil, is called after the end of Content with its Size, its MD5 and Attributes,
@@ -64,6 +66,10 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	}
 	if content.size <= c.GetMaxTileSize() {
 		return c.putSmallObject(ctx, bucket, &source, first)
+	}
+	if err := c.checkObjectCondition(ctx, bucket, source.Key, source.Condition); err != nil {
+		releasePieces(first)
+		return Info{}, err
 	}
 	upload, err := c.openUpload(ctx, bucket, uploadKindStream, Tile{Key: source.Key, Attributes: source.Attributes, Condition: source.Condition, ModifiedAt: source.ModifiedAt})
 	if err != nil {
@@ -101,7 +107,7 @@ func (c *Client) putSmallObject(ctx context.Context, bucket string, source *Obje
 }
 
 func (c *Client) streamObject(ctx context.Context, upload uploadRef, source *Object, content *pieceReader, first [][]byte) (Info, error) {
-	part, digest, err := c.writePieces(ctx, upload, content, first)
+	part, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, content, first)
 	if err != nil {
 		return Info{}, err
 	}

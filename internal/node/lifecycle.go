@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A round starts after 1/60 of the reclaim time, and rounds take at most 1/5 of all time.
+	// A round starts after 1/60 of the reclaim time, or after four times the previous round.
 	roundsPerReclaimTime = 60
 	lifecycleIdleFactor  = 4
 	// lifecyclePollInterval is how soon a new control leader starts its first round.
@@ -57,7 +57,7 @@ func (n *Node) runLifecycle() {
 }
 
 // runLeaderRounds repeats runRound while this node leads the control group. Each pause is at least
-// idleFactor times the round before it, and follows changes of the reclaim time.
+// idleFactor times the round before it, up to half of the reclaim time, and follows changes of that time.
 func (n *Node) runLeaderRounds(idleFactor time.Duration, runRound func(startedAt time.Duration)) {
 	scheduler := n.config.Scheduler
 	for {
@@ -69,7 +69,8 @@ func (n *Node) runLeaderRounds(idleFactor time.Duration, runRound func(startedAt
 		runRound(startedAt)
 		endedAt := scheduler.Now()
 		for {
-			pause := max(n.Agent.GetMap().Settings.ReclaimTime/roundsPerReclaimTime, idleFactor*(endedAt-startedAt))
+			reclaimTime := n.Agent.GetMap().Settings.ReclaimTime
+			pause := min(max(reclaimTime/roundsPerReclaimTime, idleFactor*(endedAt-startedAt)), reclaimTime/2)
 			remaining := endedAt + pause - lifecyclePollInterval - scheduler.Now()
 			if remaining <= 0 {
 				break

@@ -188,7 +188,7 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	tile.Attributes.ContentType = mime.TypeByExtension(path.Ext(name))
 	e.fileCount++
 	if header.Size > e.request.getTileLimit() {
-		return e.storeLargeEntry(tile, content)
+		return e.storeLargeEntry(tile, int(header.Size), content)
 	}
 	if header.Size > unreservedSize {
 		e.request.extendReadDeadline(header.Size)

@@ -26,7 +26,7 @@ func (l largeEntry) Read(buffer []byte) (int, error) {
 
 // storeLargeEntry first stores the earlier entries, one of which may have the same key. It then has
 // the memory of their batch.
-func (e *extraction) storeLargeEntry(target client.Tile, content io.Reader) error {
+func (e *extraction) storeLargeEntry(target client.Tile, size int, content io.Reader) error {
 	if err := e.storeBatch(); err != nil {
 		return err
 	}
@@ -34,7 +34,7 @@ func (e *extraction) storeLargeEntry(target client.Tile, content io.Reader) erro
 		return err
 	}
 	r := e.request
-	source := client.Object{Key: target.Key, Content: largeEntry{r, content}, Attributes: target.Attributes}
+	source := client.Object{Key: target.Key, Content: largeEntry{r, content}, ExpectedSize: size, Attributes: target.Attributes}
 	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(source))
 	r.recordLargeObject(audit.ActionWrite, target.Key, err)
 	if err == nil {

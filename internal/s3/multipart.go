@@ -105,7 +105,7 @@ func (r *request) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, r.authorizeObject(client.Object{Key: r.key, Content: body, Verify: body.verify}))
+	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, r.authorizeObject(client.Object{Key: r.key, Content: body, ExpectedSize: int(r.body.size), Verify: body.verify}))
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func (r *request) copyPart(header string, number int, algorithm *checksumAlgorit
 		return err
 	}
 	defer content.Close()
-	object := client.Object{Key: r.key, Content: content}
+	object := client.Object{Key: r.key, Content: content, ExpectedSize: end - start}
 	if algorithm != nil {
 		addChecksum(&object, algorithm.newHash())
 	}

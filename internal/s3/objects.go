@@ -48,7 +48,7 @@ func (r *request) putLargeObject(target client.Tile) error {
 	if err != nil {
 		return err
 	}
-	source := client.Object{Key: target.Key, Content: body, Attributes: target.Attributes, Condition: target.Condition, Verify: body.verify}
+	source := client.Object{Key: target.Key, Content: body, ExpectedSize: int(r.body.size), Attributes: target.Attributes, Condition: target.Condition, Verify: body.verify}
 	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(source))
 	if err != nil {
 		return err
@@ -166,7 +166,7 @@ func (r *request) copyLargeObject(source copySource, info *client.Info, target c
 		return client.Info{}, err
 	}
 	defer content.Close()
-	object := client.Object{Key: target.Key, Content: content, Attributes: target.Attributes, Condition: target.Condition}
+	object := client.Object{Key: target.Key, Content: content, ExpectedSize: info.Size, Attributes: target.Attributes, Condition: target.Condition}
 	return r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(object))
 }
 

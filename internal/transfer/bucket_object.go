@@ -94,7 +94,8 @@ func (i *bucketImporter) streamObject(ctx context.Context, planned objectCopy) e
 	defer content.Close()
 	isVerified := false
 	source := client.Object{
-		Key: planned.key, Content: content, Attributes: content.Attributes, Condition: planned.condition, ModifiedAt: planned.getModifiedAt(),
+		Key: planned.key, Content: content, ExpectedSize: planned.listed.Size,
+		Attributes: content.Attributes, Condition: planned.condition, ModifiedAt: planned.getModifiedAt(),
 		Verify: func(info *client.Info) (err error) {
 			isVerified, err = verifyETag(planned.listed, &content.Headers, info.MD5, 0, i.HasOpaqueETags)
 			info.Attributes = planned.getAttributes(&content.Headers)

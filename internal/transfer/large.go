@@ -45,7 +45,7 @@ func (i *importer) putFile(ctx context.Context, file sourceFile) error {
 	}
 	defer content.Close()
 	_, err = i.store.PutObject(ctx, i.destination.Bucket, client.Object{
-		Key: file.key, Content: io.LimitReader(content, int64(file.size)+1),
+		Key: file.key, Content: io.LimitReader(content, int64(file.size)+1), ExpectedSize: file.size,
 		Verify: func(info *client.Info) error {
 			if info.Size != file.size {
 				return errSizeChanged

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/segment"
+)
+
+// The pieces of a large object are sealed before its commit. These checks refuse an object before its first piece,
+// so that its retries cause no wear.
+
+// fullRefusalTimeout is how long a fullRefusal applies while the cluster map shows no more free space.
+const fullRefusalTimeout = 30 * time.Second
+
+// fullRefusal is an upload that has filled the cluster, although the coarse fill levels of the map had room for it.
+type fullRefusal struct {
+	size, estimatedFreeBytes int
+	expiresAt                time.Duration
+}
+
+// checkObjectCondition returns the error of a condition that is known to fail now. The commit evaluates the condition again.
+func (c *Client) checkObjectCondition(ctx context.Context, bucket, key string, condition Condition) error {
+	if condition.IfAbsent == (condition.IfMD5 != nil) { // openUpload rejects a condition with both.
+		return nil
+	}
+	stored, err := c.Head(ctx, bucket, key)
+	switch {
+	case errors.Is(err, ErrNotFound) && condition.IfMD5 != nil:
+		return ErrNotFound
+	case err == nil && (condition.IfAbsent || *condition.IfMD5 != stored.MD5):
+		return ErrConditionFailed
+	}
+	return nil
+}
+
+// estimateFreeBytes returns the content that seals can add, or MaxObjectSize if the map does not tell.
+func estimateFreeBytes(nodes []clustermap.Node) int {
+	nodeCount := clustermap.CountStorageNodes(nodes)
+	geometry, isKnown := segment.ChooseGeometry(nodeCount, nodeCount)
+	var rawBytes int64
+	for index := range nodes {
+		if node := &nodes[index]; node.CanStoreChunks() {
+			isKnown = isKnown && node.CapacityBytes > 0 && !node.IsRebuilding
+			rawBytes += node.CapacityBytes / 100 * int64(max(chunkstore.FullPercent-node.FillPercent, 0))
+		}
+	}
+	if !isKnown {
+		return MaxObjectSize
+	}
+	return int(rawBytes) / geometry.GetWidth() * geometry.DataCount
+}
+
+// writePiecesIfSpace is writePieces, or returns ErrFull if expectedSize bytes cannot fit. What fits a tile can be staged.
+func (c *Client) writePiecesIfSpace(ctx context.Context, upload uploadRef, expectedSize int, content *pieceReader, batch [][]byte) (part extent, digest [md5.Size]byte, err error) {
+	clusterMap := c.maps.GetMap()
+	isChecked := expectedSize > c.GetMaxTileSize() && expectedSize <= MaxObjectSize
+	if isChecked && !c.hasSpace(clusterMap, expectedSize) {
+		if clusterMap, err = c.refreshMap(ctx); err != nil {
+			return part, digest, err
+		}
+		if !c.hasSpace(clusterMap, expectedSize) {
+			return part, digest, newRefusal(ErrFull, fmt.Sprintf("the capacity disks have no room for %d bytes", expectedSize))
+		}
+	}
+	part, digest, err = c.writePieces(ctx, upload, content, batch)
+	if isChecked && errors.Is(err, ErrFull) {
+		c.lastFullRefusal.Store(&fullRefusal{expectedSize, estimateFreeBytes(clusterMap.Nodes), c.scheduler.Now() + fullRefusalTimeout})
+	}
+	return part, digest, err
+}
+
+func (c *Client) hasSpace(clusterMap *clustermap.Map, size int) bool {
+	freeBytes, last := estimateFreeBytes(clusterMap.Nodes), c.lastFullRefusal.Load()
+	return size <= freeBytes && (last == nil || size < last.size || freeBytes > last.estimatedFreeBytes || c.scheduler.Now() >= last.expiresAt)
+}
