@@ -33,9 +33,6 @@ const (
 
 	// A base of smallBaseCount records costs no more than any other run.
 	smallBaseCount = 64
-
-	// minAllowance and allowanceRate, in bytes a second, let a shard of empty tiles have checkpoints.
-	minAllowance, allowanceRate = 64 << 10, 1 << 10
 )
 
 // Activity is what a shard's log has done. The indexes are those of its last entry of each kind.
@@ -117,22 +114,23 @@ func (p *Pacer) GetLag() (lag time.Duration) {
 	return lag
 }
 
-// GetAllowance returns the bytes that the next run may store, so that seals and checkpoints together stay
-// within the write budget even if keys and attributes outweigh the tiles. sealCost is the capacity bytes of a sealed
-// byte, spentBytes what earlier runs have stored beyond SmallestRunSize each, and age the time since the last of them.
-func GetAllowance(sealCost float64, logicalBytes, spentBytes int64, age time.Duration) int64 {
-	const budgetRatio, share = 1.9, 0.75
-	ratio := share * max(budgetRatio-sealCost, 0)
-	return max(int64(ratio*float64(logicalBytes))-spentBytes, 0) + minAllowance + allowanceRate*int64(age/time.Second)
+func (m *Manifest) countRecords() (recordCount int64) {
+	for _, run := range m.Runs {
+		recordCount += run.RecordCount
+	}
+	return recordCount
+}
+
+// EstimateBaseSize returns the allowance from which a base of tileCount tiles replaces a chain of chainBytes: twice its
+// share of the records, and at most two thirds.
+func (m *Manifest) EstimateBaseSize(tileCount, chainBytes int64) int64 {
+	share := float64(tileCount+m.OtherRecordCount) / float64(max(m.countRecords(), 1))
+	return int64(2 * min(share, 1.0/garbageFactor) * float64(chainBytes))
 }
 
 // IsBaseDue reports whether a new base should replace the chain of a shard of tileCount tiles.
 func (m *Manifest) IsBaseDue(tileCount int64) bool {
-	var recordCount int64
-	for _, run := range m.Runs {
-		recordCount += run.RecordCount
-	}
-	return recordCount > garbageFactor*(tileCount+m.OtherRecordCount)+minGarbageCount || len(m.Runs) >= maxRunCount || tileCount+m.OtherRecordCount <= smallBaseCount
+	return m.countRecords() > garbageFactor*(tileCount+m.OtherRecordCount)+minGarbageCount || len(m.Runs) >= maxRunCount || tileCount+m.OtherRecordCount <= smallBaseCount
 }
 
 // PlanMerge returns the runs that the next one keeps and those that it replaces, and its tier.

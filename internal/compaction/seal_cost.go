@@ -9,3 +9,8 @@ func (l *Ledger) GetSealCost() float64 {
 	}
 	return float64(sealBytes) / float64(max(logicalBytes, 1))
 }
+
+// GetTurnover returns the logical bytes of one turnover, and GetBudget without the allowance for a first wave.
+func (l *Ledger) GetTurnover(storedLogicalBytes int64) (logicalBytes, balance int64) {
+	return l.getWindowSize(storedLogicalBytes), l.getWindowBudget(storedLogicalBytes)
+}

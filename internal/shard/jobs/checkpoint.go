@@ -46,12 +46,13 @@ type Checkpointer struct {
 	reclaimer *Reclaimer
 	compactor *compactor
 	pacer     checkpoint.Pacer
+	budget    checkpoint.Budget
 	// isRequested makes a run due, and needsBase makes it a base.
 	isRequested, needsBase bool
 	// lastNumber is that of the last part. Only the running task uses it.
 	lastNumber uint64
-	// requiredBytes is the allowance that a run which has exceeded it waits for.
-	requiredBytes int64
+	// requiredBytes is the allowance that a run which has exceeded it waits for. It was measured at measuredTileCount tiles.
+	requiredBytes, measuredTileCount int64
 	// isAwaitedByParent is CheckpointRequest.isAwaited, until the next run.
 	isAwaitedByParent bool
 	// mapVersion is the last one known to be in the checkpoint. The next comparison is from mapCheckAt on.
@@ -98,6 +99,9 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	isMapDue := c.observeMap(clusterMap)
 	if !c.runner.canStart(jobCheckpoint) {
 		return
+	}
+	if tileCount := c.state.GetTotals().TileCount; 2*tileCount < c.measuredTileCount {
+		c.requiredBytes = 0
 	}
 	if (isDue || isRecovered) && c.isSettled(clusterMap) {
 		plan := c.planRun(status, device.CauseCheckpoint)
@@ -167,10 +171,14 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 		if now, _ := c.term.Clock.Read(); previous.HasRecords() {
 			age = max(now.Timestamp.Sub(time.UnixMilli(previous.Time)), 0)
 		}
-		sealCost := max(totals.Ledger.GetSealCost(), float64(geometry.GetWidth())/float64(geometry.DataCount))
-		plan.allowance = checkpoint.GetAllowance(sealCost, max(totals.LogicalWritten, totals.LiveBytes), status.SpentBytes, age)
+		usage := checkpoint.Usage{
+			SealCost:     max(totals.Ledger.GetSealCost(), float64(geometry.GetWidth())/float64(geometry.DataCount)),
+			LogicalBytes: max(totals.LogicalWritten, totals.LiveBytes), SpentBytes: status.SpentBytes, StagedBytes: int64(totals.StagedBytes), Age: age,
+		}
+		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
+		plan.allowance = c.budget.GetAllowance(usage)
 	}
-	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= 2*c.sumPartBytes()/3
+	plan.isBase = plan.isBase || previous.IsBaseDue(totals.TileCount) && plan.allowance >= previous.EstimateBaseSize(totals.TileCount, c.sumPartBytes())
 	return plan
 }
 
@@ -198,7 +206,8 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 		} else {
 			c.isRequested, c.needsBase = c.isRequested || wasRequested, c.needsBase || neededBase || errors.Is(err, errUnreadableChain)
 			if errors.Is(err, errOverAllowance) {
-				c.requiredBytes = run.getRequiredBytes()
+				// The margin is for the records that are added meanwhile.
+				c.requiredBytes, c.measuredTileCount = run.storedBytes+run.storedBytes/4, plan.tileCount
 			}
 			if !plan.isOnlyForMap {
 				c.recordFailure()
@@ -227,7 +236,7 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 	}
 	c.isAwaitedByParent, c.requiredBytes = false, 0
 	if run.storedBytes > run.allowance {
-		c.requiredBytes = run.storedBytes
+		c.requiredBytes, c.measuredTileCount = run.storedBytes, run.tileCount
 	}
 	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, run.manifest.Index)
 	c.pacer.RecordRun()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/replication"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
 	"stripeseal/internal/shard/codec"
@@ -41,19 +43,10 @@ type checkpointRun struct {
 	export MapExport
 	limits stripeLimits
 	parts  []*WrittenStripe
-	// storedBytes includes the part that has exceeded the allowance.
-	storedBytes    int64
-	hasReachedHead bool
+	// storedBytes is the size of the whole run, even if the allowance keeps it from being written.
+	storedBytes int64
 	// manifest is set once the run is committed.
 	manifest *checkpoint.Manifest
-}
-
-// getRequiredBytes returns the allowance for another attempt. Doubling it bounds what failed attempts waste.
-func (r *checkpointRun) getRequiredBytes() int64 {
-	if r.hasReachedHead && len(r.parts) == 0 {
-		return r.storedBytes + r.storedBytes/4
-	}
-	return 4 * r.storedBytes
 }
 
 // writeCheckpoint writes a run and commits it. A crash before the commit leaves orphan chunks.
@@ -114,9 +107,39 @@ func (e *environment) choosePartLimits(cause device.Cause) (stripeLimits, error)
 	return limits, nil
 }
 
-func (r *checkpointRun) newWriter(encryptedMap []byte) *checkpoint.Writer {
+// partStore receives the parts of a run.
+type partStore func(part checkpoint.PartID, content []byte, isHead bool) error
+
+// writeIfFunded writes no part of a run that exceeds the allowance. To measure a run of several parts, it calls encode twice.
+func (r *checkpointRun) writeIfFunded(encode func(store partStore) (*checkpoint.Manifest, error)) (*checkpoint.Manifest, error) {
+	if r.isAwaited || r.allowance == math.MaxInt64 {
+		return encode(r.storePart)
+	}
+	var measuredBytes int64
+	manifest, err := encode(func(part checkpoint.PartID, content []byte, isHead bool) error {
+		_, size := checkpoint.ChooseGeometry(r.limits.geometry, r.limits.maxChunkSize, len(content))
+		isOnlyPart := isHead && measuredBytes == 0
+		if measuredBytes += int64(size); isOnlyPart && measuredBytes <= r.allowance {
+			return r.storePart(part, content, isHead)
+		}
+		if r.term.IsStopped() {
+			return replication.ErrNotLeader
+		}
+		return nil
+	})
+	switch {
+	case err != nil || len(r.parts) > 0:
+		return manifest, err
+	case measuredBytes > r.allowance:
+		r.storedBytes = measuredBytes
+		return nil, errOverAllowance
+	}
+	return encode(r.storePart)
+}
+
+func (r *checkpointRun) newWriter(encryptedMap []byte, store partStore) *checkpoint.Writer {
 	first := checkpoint.PartID{Term: r.term.Number, Number: *r.lastNumber + 1}
-	return checkpoint.NewWriter(first, checkpoint.GetPieceSize(r.limits.geometry, r.limits.maxChunkSize), encryptedMap, r.storePart)
+	return checkpoint.NewWriter(first, checkpoint.GetPieceSize(r.limits.geometry, r.limits.maxChunkSize), encryptedMap, store)
 }
 
 // writeMapRun changes only the map of the checkpoint. It replaces a last run of its own kind.
@@ -129,7 +152,7 @@ func (r *checkpointRun) writeMapRun(startTime int64) (*checkpoint.Manifest, erro
 		}
 	}
 	manifest.Term, manifest.MapDigest, manifest.MapTime = r.term.Number, r.export.Digest, startTime
-	return r.newWriter(r.export.Encrypted).Finish(manifest, checkpoint.Run{HasMap: true})
+	return r.newWriter(r.export.Encrypted, r.storePart).Finish(manifest, checkpoint.Run{HasMap: true})
 }
 
 // writeRun writes the records that have changed, or all.
@@ -167,14 +190,16 @@ func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) 
 	if run.HasMap = run.HasMap || r.isBase && r.term.ID == checkpoint.MapShard; run.HasMap {
 		encryptedMap = r.export.Encrypted
 	}
-	writer := r.newWriter(encryptedMap)
-	if err := r.addRecords(snapshot, keys, writer); err != nil {
-		return nil, err
-	}
-	if r.isBase {
-		manifest.OtherRecordCount = max(writer.GetRecordCount()-r.tileCount, 0)
-	}
-	return writer.Finish(manifest, run)
+	return r.writeIfFunded(func(store partStore) (*checkpoint.Manifest, error) {
+		writer := r.newWriter(encryptedMap, store)
+		if err := r.addRecords(snapshot, keys, writer); err != nil {
+			return nil, err
+		}
+		if r.isBase {
+			manifest.OtherRecordCount = max(writer.GetRecordCount()-r.tileCount, 0)
+		}
+		return writer.Finish(manifest, run)
+	})
 }
 
 // addRecords adds all records to a base, and otherwise the totals and those of keys.
@@ -193,7 +218,7 @@ func (r *checkpointRun) addRecords(snapshot kv.Reader, keys []string, writer *ch
 		}
 		return errors.Join(err, iterator.Close())
 	}
-	keys = append(keys, string(rune(codec.TotalsRecordKind)))
+	keys = append(slices.Clip(keys), string(rune(codec.TotalsRecordKind)))
 	slices.Sort(keys)
 	storedKey := codec.GetRecordKey(r.term.ID, 0)
 	for _, key := range slices.Compact(keys) {
@@ -212,10 +237,7 @@ func (r *checkpointRun) addRecords(snapshot kv.Reader, keys []string, writer *ch
 // storePart writes one part as a stripe. Its write stays open until writeCheckpoint finishes it.
 func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead bool) error {
 	geometry, storedBytes := checkpoint.ChooseGeometry(r.limits.geometry, r.limits.maxChunkSize, len(content))
-	r.storedBytes, r.hasReachedHead = r.storedBytes+int64(storedBytes), isHead
-	if r.storedBytes > r.allowance && !r.isAwaited {
-		return errOverAllowance
-	}
+	r.storedBytes += int64(storedBytes)
 	if err := r.term.Sleep(r.term.Governor.Reserve(admission.Checkpoint, int64(len(content)))); err != nil {
 		return err
 	}
