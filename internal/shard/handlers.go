@@ -66,6 +66,7 @@ func (s *Service) addHandlers() {
 	handle(s, codec.MethodSplitStep, getLeader, (*leader).serveSplitStep)
 	handle(s, codec.MethodImport, getLeader, (*leader).serveImport)
 	handle(s, codec.MethodGetLayouts, getLeader, (*leader).getLayouts)
+	handle(s, codec.MethodCompactShared, getLeader, serveSharedCompaction)
 	handle(s, codec.MethodRefreshLayouts, getLeader, serveLayoutRefresh)
 	handle(s, codec.MethodUnregister, getLeader, (*leader).serveUnregister)
 	handle(s, codec.MethodAttribution, getLeader, (*leader).serveAttribution)

@@ -74,6 +74,11 @@ func (l *leader) serveAttribution(_ caller, request *attributionRequest) (codec.
 	return nil, l.term.Sequencer.Commit(request.Operation)
 }
 
+// serveSharedCompaction serves MethodCompactShared.
+func serveSharedCompaction(l *leader, _ caller, request *jobs.SharedCompactionRequest) (codec.Encodable, error) {
+	return l.jobs.CompactShared(request)
+}
+
 // layoutList is the response of MethodGetLayouts.
 type layoutList []*segment.Layout
 

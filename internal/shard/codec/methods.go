@@ -25,6 +25,8 @@ const (
 	MethodReconcile         rpc.Method = 153
 	MethodFindSegments      rpc.Method = 154
 	MethodRefreshLayouts    rpc.Method = 155
+	// MethodCompactShared is unknown to earlier releases, at either feature level.
+	MethodCompactShared rpc.Method = 156
 	// MethodRelayed is what a follower makes of a protocol.MethodRelay.
 	MethodRelayed     rpc.Method = 158
 	MethodRelayedBulk            = 159 | rpc.Bulk

@@ -3,6 +3,7 @@ package jobs
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"stripeseal/internal/admission"
@@ -21,6 +22,9 @@ type compactor struct {
 	reclaimer *Reclaimer
 	// reservedBytes is the part of the write budget that running tasks will spend.
 	reservedBytes int64
+	// sharedPartBytes is the live bytes of the shared victims since fillReportDelay before sharedPartResetAt.
+	sharedPartBytes   int
+	sharedPartResetAt time.Duration
 }
 
 // scheduleCompaction starts the jobs that package compaction chooses. The caller holds the runner's lock.
@@ -34,27 +38,34 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 		if len(victims) == 0 {
 			return
 		}
-		var cost int64
-		for _, victim := range victims {
-			cost += int64(victim.LiveBytes) * int64(victim.Layout.GetStoredBytes()) / int64(victim.Layout.TileBytes)
-		}
-		c.reservedBytes += cost
-		c.node.Budget.startJob(cost)
-		if !isPaused {
+		if cost := c.startCompaction(victims, cause); !isPaused {
 			c.term.Governor.Reserve(admission.Compaction, cost)
 		}
-		records := listRecords(victims)
-		c.runner.start(task{kind: jobCompaction, segments: records, run: func() error {
-			return c.term.RunWithoutHandover(func() error { return c.relocator.rewriteSegments(records, cause) })
-		}, finish: func(error) {
-			c.reservedBytes -= cost
-			c.node.Budget.finishJob(cost)
-			latest := c.term.Maps.GetMap()
-			c.Checkpointer.scheduleCheckpoint(latest)
-			c.reclaimer.scheduleFree(latest)
-			c.scheduleCompaction(latest)
-		}})
 	}
+}
+
+// startCompaction returns the estimated capacity bytes of the job. The caller holds the runner's lock.
+func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause) (cost int64) {
+	for _, victim := range victims {
+		cost += int64(victim.LiveBytes) * int64(victim.Layout.GetStoredBytes()) / int64(victim.Layout.TileBytes)
+		if victim.IsShared() {
+			c.sharedPartBytes += victim.LiveBytes
+		}
+	}
+	c.reservedBytes += cost
+	c.node.Budget.startJob(cost)
+	records := listRecords(victims)
+	c.runner.start(task{kind: jobCompaction, segments: records, run: func() error {
+		return c.term.RunWithoutHandover(func() error { return c.relocator.rewriteSegments(records, cause) })
+	}, finish: func(error) {
+		c.reservedBytes -= cost
+		c.node.Budget.finishJob(cost)
+		latest := c.term.Maps.GetMap()
+		c.Checkpointer.scheduleCheckpoint(latest)
+		c.reclaimer.scheduleFree(latest)
+		c.scheduleCompaction(latest)
+	}})
+	return cost
 }
 
 func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment, device.Cause) {
@@ -64,10 +75,38 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 	if len(segments) == 0 {
 		return nil, 0
 	}
-	limits, err := c.relocator.chooseStripeLimits(device.CauseCompaction)
+	conditions, err := c.getConditions(clusterMap)
 	if err != nil {
 		return nil, 0
 	}
+	if limit := c.getSharedPartLimit(clusterMap); limit <= 0 {
+		segments = slices.DeleteFunc(segments, (*state.Segment).IsShared)
+	} else if slices.ContainsFunc(segments, (*state.Segment).IsShared) {
+		conditions.StripeCapacity = min(conditions.StripeCapacity, limit)
+	}
+	conditions.BudgetBytes, conditions.Cluster = c.state.GetTotals().GetCompactionBudget()-c.reservedBytes, c.node.Budget.getAvailable()
+	conditions.Cluster.IsLoadStopped = conditions.Cluster.IsLoadStopped || c.node.Budget.isLoadStoppedAfterRestart.Load()
+	indexes, cause := compaction.Choose(c.listCandidates(segments), conditions)
+	victims := make([]*state.Segment, len(indexes))
+	for position, index := range indexes {
+		victims[position] = segments[index]
+	}
+	return victims, cause
+}
+
+// getConditions returns conditions without a budget. The caller holds the runner's lock.
+func (c *compactor) getConditions(clusterMap *clustermap.Map) (compaction.Conditions, error) {
+	limits, err := c.relocator.chooseStripeLimits(device.CauseCompaction)
+	return compaction.Conditions{
+		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
+		MinStripeBytes: limits.getMinBytes(),
+		ReclaimTime:    clusterMap.Settings.ReclaimTime,
+		FillPercent:    c.getFillPercent(clusterMap),
+	}, err
+}
+
+// listCandidates describes this shard's part of each segment. The caller holds the runner's lock.
+func (c *compactor) listCandidates(segments []*state.Segment) []compaction.Candidate {
 	now := c.term.Now()
 	clusterTime, _ := c.term.Clock.Read()
 	lastDeleteAt := map[tile.RoutingKey]time.Duration{}
@@ -86,21 +125,7 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 			Age:             now - candidate.AddedAt,
 		}
 	}
-	allowance := c.node.Budget.getAvailable()
-	allowance.IsLoadStopped = allowance.IsLoadStopped || c.node.Budget.isLoadStoppedAfterRestart.Load()
-	indexes, cause := compaction.Choose(candidates, compaction.Conditions{
-		BudgetBytes:    c.state.GetTotals().GetCompactionBudget() - c.reservedBytes,
-		Cluster:        allowance,
-		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
-		MinStripeBytes: limits.getMinBytes(),
-		ReclaimTime:    clusterMap.Settings.ReclaimTime,
-		FillPercent:    c.getFillPercent(clusterMap),
-	})
-	victims := make([]*state.Segment, len(indexes))
-	for position, index := range indexes {
-		victims[position] = segments[index]
-	}
-	return victims, cause
+	return candidates
 }
 
 // getFillPercent returns that of the cluster's usable capacity. The map lags, so a refused seal counts as full. The
@@ -109,6 +134,10 @@ func (c *compactor) getFillPercent(clusterMap *clustermap.Map) int {
 	if errors.Is(c.sealer.getSealError(), chunkstore.ErrFull) {
 		return 100
 	}
+	return c.getReportedFillPercent(clusterMap)
+}
+
+func (c *compactor) getReportedFillPercent(clusterMap *clustermap.Map) int {
 	return int(math.Round(float64(clustermap.GetFillPercent(clusterMap.Nodes)) / c.term.Stripes.GetGroups().GetUsableShare()))
 }
 

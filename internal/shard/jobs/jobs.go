@@ -67,6 +67,8 @@ type Set struct {
 	Rebalancer *Rebalancer
 	compactor  *compactor
 	repairer   *repairer
+
+	sharedCompactor *sharedCompactor
 }
 
 // NewSet starts no task.
@@ -81,6 +83,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
 	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
 	j.compactor = &compactor{environment: e, sealer: j.Sealer, reclaimer: j.Reclaimer}
+	j.sharedCompactor = &sharedCompactor{compactor: j.compactor}
 	j.Checkpointer.reclaimer, j.Checkpointer.compactor = j.Reclaimer, j.compactor
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.Purger = &Purger{environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, requests: map[protocol.RequestID]*purgeProgress{}}
@@ -103,6 +106,7 @@ func (j *Set) Schedule() {
 	j.Reclaimer.scheduleReferenceGrowth()
 	j.repairer.scheduleRepair(clusterMap)
 	j.compactor.scheduleCompaction(clusterMap)
+	j.sharedCompactor.scheduleSharedCompaction(clusterMap)
 	j.Rebalancer.scheduleRebalance(clusterMap)
 	j.startPrepared(jobLossMarking, func() func() error { return j.relocator.prepareLossMarking(status.LostPayloads) })
 	j.startPrepared(jobCatalogCleanup, j.catalog.PrepareCleanup)

@@ -35,6 +35,7 @@ const (
 	jobLossMarking
 	jobCheckpoint
 	jobRebalance
+	jobSharedCompaction
 	jobKindCount
 )
 
@@ -65,6 +66,8 @@ var jobRules = [jobKindCount]struct {
 	jobKeyFilter:    {"key filter scan", 1, nil},
 	jobLossMarking:  {"loss marking", 1, nil},
 	jobCheckpoint:   {"checkpoint", 1, nil},
+
+	jobSharedCompaction: {"shared compaction", 1, nil},
 }
 
 // task is the I/O that a job has planned.

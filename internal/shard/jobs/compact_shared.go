@@ -1,0 +1,214 @@
+package jobs
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/device"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/wire"
+)
+
+// A segment that shards share after a split is freed only once each has rewritten its part. Shards that chose
+// different segments would spend the last free space and free nothing. So from compaction.PressureFillPercent,
+// the shard that has sealed the segments chooses for all, one stripe of live tiles at a time.
+
+const (
+	// sharedSampleCount bounds the segments whose live bytes one choice asks for.
+	sharedSampleCount = 1024
+	// sharedIdleDelay is the pause while there is no victim.
+	sharedIdleDelay = 2 * time.Second
+	// evacuationTimeout keeps victims that a shard cannot rewrite from excluding all others.
+	evacuationTimeout = time.Minute
+	// fillReportDelay is the time that a written chunk may take to show in the fill levels of the map.
+	fillReportDelay = 5 * time.Second
+)
+
+// isSharedCompactionDue reports whether sharedCompactor chooses among the shared segments. It depends only on the
+// map, so that all shards agree.
+func (c *compactor) isSharedCompactionDue(clusterMap *clustermap.Map) bool {
+	return c.getReportedFillPercent(clusterMap) >= compaction.PressureFillPercent
+}
+
+// getSharedPartLimit returns the live bytes of shared segments that the shard may rewrite by its own choice, so that
+// all shards together stay below compaction.CriticalFillPercent while the map lags. The caller holds the runner's lock.
+func (c *compactor) getSharedPartLimit(clusterMap *clustermap.Map) int {
+	const maxStripeCost = 2
+	if c.isSharedCompactionDue(clusterMap) {
+		return 0
+	}
+	if now := c.term.Now(); now >= c.sharedPartResetAt {
+		c.sharedPartBytes, c.sharedPartResetAt = 0, now+fillReportDelay
+	}
+	rawBytes := int(clustermap.GetMeanCapacity(clusterMap.Nodes)) * clustermap.CountStorageNodes(clusterMap.Nodes)
+	freeBytes := rawBytes / 100 * (compaction.CriticalFillPercent - c.getReportedFillPercent(clusterMap))
+	// One victim is allowed even if no node has reported its capacity.
+	return max(freeBytes/maxStripeCost/len(clusterMap.Shards), 1) - c.sharedPartBytes
+}
+
+// SharedCompactionRequest is the request of MethodCompactShared.
+type SharedCompactionRequest struct {
+	ids SegmentIDs
+	// isEvacuation starts the compaction of the segments. Otherwise they are only measured.
+	isEvacuation bool
+}
+
+// Decode reads what sharedCompactor.callShard wrote.
+func (r *SharedCompactionRequest) Decode(reader *wire.Reader) {
+	r.ids.Decode(reader)
+	r.isEvacuation = reader.Bool()
+}
+
+// liveByteCounts has, for each segment of a request, the live bytes of a shard and of all that refer to the segment through it.
+type liveByteCounts []int
+
+// Encode returns the response's slices.
+func (l liveByteCounts) Encode() [][]byte {
+	var buffer []byte
+	for _, count := range l {
+		buffer = wire.AppendUvarint(buffer, count)
+	}
+	return [][]byte{buffer}
+}
+
+// sharedCompactor compacts the shared segments of a nearly full cluster.
+type sharedCompactor struct {
+	*compactor
+	// victims are evacuated until deadline. Only the running task uses these.
+	victims  SegmentIDs
+	deadline time.Duration
+}
+
+// CompactShared serves MethodCompactShared. It does not wait for the compaction, and a repeated request is harmless.
+func (j *Set) CompactShared(request *SharedCompactionRequest) (codec.Encodable, error) {
+	return j.sharedCompactor.serveRequest(*request)
+}
+
+// scheduleSharedCompaction starts the next step for the shared segments that this shard has sealed. The caller
+// holds the runner's lock.
+func (s *sharedCompactor) scheduleSharedCompaction(clusterMap *clustermap.Map) {
+	if !s.runner.canStart(jobSharedCompaction) {
+		return
+	}
+	if !s.isSharedCompactionDue(clusterMap) {
+		s.runner.postpone(jobSharedCompaction, sharedIdleDelay)
+		return
+	}
+	s.runner.start(task{kind: jobSharedCompaction, run: s.advanceCompaction, finish: func(error) {
+		if len(s.victims) == 0 {
+			s.runner.postpone(jobSharedCompaction, sharedIdleDelay)
+		}
+	}})
+}
+
+// advanceCompaction chooses new victims once no shard has a live tile in the previous ones.
+func (s *sharedCompactor) advanceCompaction() (err error) {
+	if s.term.Now() < s.deadline {
+		counts, err := s.serveRequest(SharedCompactionRequest{ids: s.victims, isEvacuation: true})
+		if err != nil || slices.ContainsFunc(counts, func(count int) bool { return count > 0 }) {
+			return err
+		}
+	}
+	if s.victims, err = s.chooseSharedVictims(); err != nil {
+		return err
+	}
+	s.deadline = s.term.Now() + evacuationTimeout
+	_, err = s.serveRequest(SharedCompactionRequest{ids: s.victims, isEvacuation: true})
+	return err
+}
+
+// sampleSegments returns a random run of the shared segments that this shard has sealed.
+func (s *sharedCompactor) sampleSegments() (ids SegmentIDs, candidates []compaction.Candidate) {
+	s.runner.lockShared()
+	defer s.runner.unlockShared()
+	segments := s.state.SelectSegments(func(candidate *state.Segment) bool { return candidate.IsShared() && candidate.OwnerShard == 0 })
+	if len(segments) > sharedSampleCount {
+		start := s.term.Scheduler.Random() % uint64(len(segments))
+		segments = slices.Concat(segments[start:], segments[:start])[:sharedSampleCount]
+	}
+	candidates = s.listCandidates(segments)
+	for index, sampled := range segments {
+		ids = append(ids, sampled.Layout.ID)
+		candidates[index].TileBytes, candidates[index].StoredBytes = sampled.Layout.TileBytes, sampled.Layout.GetStoredBytes()
+	}
+	return ids, candidates
+}
+
+func (s *sharedCompactor) chooseSharedVictims() (victims SegmentIDs, err error) {
+	ids, candidates := s.sampleSegments()
+	counts, err := s.serveRequest(SharedCompactionRequest{ids: ids})
+	if err != nil || len(ids) == 0 {
+		return nil, err
+	}
+	for index, count := range counts {
+		candidates[index].LiveBytes = count
+		if count == 0 {
+			candidates[index] = compaction.Candidate{} // It waits only for its free.
+		}
+	}
+	s.runner.lock()
+	conditions, err := s.getConditions(s.term.Maps.GetMap())
+	s.runner.unlock()
+	if err != nil {
+		return nil, err
+	}
+	indexes, _ := compaction.Choose(candidates, conditions)
+	for _, index := range indexes {
+		victims = append(victims, ids[index])
+	}
+	return victims, nil
+}
+
+// serveRequest applies request to this shard, and to the shards that refer to its segments through this one.
+func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByteCounts, error) {
+	counts, indexesByShard := make(liveByteCounts, len(request.ids)), map[clustermap.ShardID][]int{}
+	var evacuated []*state.Segment
+	s.runner.lock()
+	for index, id := range request.ids {
+		holder := s.state.FindSegment(id)
+		if holder == nil {
+			continue
+		}
+		counts[index] = holder.LiveBytes
+		if request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) {
+			evacuated = append(evacuated, holder)
+		}
+		for _, reference := range holder.References {
+			indexesByShard[reference.ReferencingShard] = append(indexesByShard[reference.ReferencingShard], index)
+		}
+	}
+	// The limit of jobs does not apply, because the shard's own victims could occupy it for good.
+	if len(evacuated) > 0 && s.runner.countRunning(jobRules[jobCompaction].excludedBy...) == 0 && !s.state.IsImporting() {
+		s.startCompaction(evacuated, device.CausePressure)
+	}
+	s.runner.unlock()
+	for _, shard := range slices.Sorted(maps.Keys(indexesByShard)) {
+		if err := s.callShard(shard, request, indexesByShard[shard], counts); err != nil {
+			return nil, fmt.Errorf("compact shared segments in shard %d: %w", shard, err)
+		}
+	}
+	return counts, nil
+}
+
+// callShard sends the segments of request at indexes, and adds the response to counts.
+func (s *sharedCompactor) callShard(shard clustermap.ShardID, request SharedCompactionRequest, indexes []int, counts liveByteCounts) error {
+	ids := make(SegmentIDs, len(indexes))
+	for position, index := range indexes {
+		ids[position] = request.ids[index]
+	}
+	body := wire.AppendBool(codec.AppendSlice(nil, ids), request.isEvacuation)
+	reader, err := s.term.Router.Call(context.Background(), shard, codec.MethodCompactShared, publicationTimeout, body)
+	if err != nil {
+		return err
+	}
+	for _, index := range indexes {
+		counts[index] += int(reader.Uvarint())
+	}
+	return reader.Err()
+}

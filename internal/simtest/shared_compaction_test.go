@@ -1,0 +1,51 @@
+package simtest
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+// Every segment of a flat directory is shared by all the shards that it splits into.
+func TestFullClusterReclaimsSegmentsThatShardsShare(t *testing.T) {
+	t.Parallel()
+	var splitTileCount int64
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 32 << 20, Configure: func(config *node.Config) { config.SplitTileCount = splitTileCount }}
+	options.Settings.ChunkSize = 256 << 10
+	runTrial(t, options, func(r *trial) {
+		store := r.observer.client
+		tiles := putTilesNamed(r.Cluster, store, 7500, 12_000, func(index int) string { return "tiles/" + getRandomName(index, 16) })
+		r.Sleep(5 * time.Second)
+		splitTileCount = 1400
+		r.killAll()
+		startIfStopped(r.Machines...)
+		r.WaitForStatus("the splits", 2*time.Minute, func(current *status.Status) bool { return current.ShardCount >= 6 })
+		r.Sleep(20 * time.Second)
+		r.random.Shuffle(len(tiles), func(a, b int) { tiles[a], tiles[b] = tiles[b], tiles[a] })
+		keys := make([]string, len(tiles))
+		for index := range tiles {
+			keys[index] = tiles[index].Key
+		}
+		deletedCount := len(keys) * 4 / 10
+		for _, result := range store.DeleteBatch(background, simcluster.Bucket, keys[:deletedCount]) {
+			r.Require(result.Err)
+		}
+		r.Sleep(time.Minute)
+		if current, fillPercent := r.GetStatus(), clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes); fillPercent > compaction.PressureFillPercent+2 {
+			r.Fatalf("the cluster is %v%% full, with %d dead bytes after the writes %v", fillPercent, current.DeadBytes, current.CapacityBytesWritten)
+		}
+		for index, result := range store.GetBatch(background, simcluster.Bucket, keys) {
+			if isDeleted := index < deletedCount; isDeleted != errors.Is(result.Err, client.ErrNotFound) || !isDeleted && !slices.Equal(result.Data, tiles[index].Data) {
+				r.Fatalf("the get of tile %d returned %d bytes and error %v", index, len(result.Data), result.Err)
+			}
+		}
+	})
+}
