@@ -1,0 +1,156 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/simcluster"
+)
+
+// expectExcessAmplification is the expected failure of a load that costs five nodes over 2.0x. prepare, unless nil, is not measured.
+func expectExcessAmplification(t *testing.T, options simcluster.Options, prepare, runLoad func(r *trial)) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `amplification is [\d.]+x, expected at most 2.0x`, func(t *testing.T) {
+		options.NodeCount, options.ShardCount = 5, 1
+		runTrial(t, options, func(r *trial) {
+			if prepare != nil {
+				prepare(r)
+			}
+			r.Sleep(10 * time.Second)
+			before := r.GetStatus()
+			runLoad(r)
+			r.Sleep(10 * time.Second)
+			r.requireAmplificationLimit(before)
+		})
+	})
+}
+
+func (r *trial) deleteEveryFourthTile(tiles []client.Tile) {
+	var keys []string
+	for index := 0; index < len(tiles); index += 4 {
+		keys = append(keys, tiles[index].Key)
+	}
+	for _, result := range r.observer.client.DeleteBatch(background, simcluster.Bucket, keys) {
+		r.Require(result.Err)
+	}
+}
+
+func (r *trial) putNumberedTiles(slide string, tileCount, tileSize int) []client.Tile {
+	return putTilesNamed(r.Cluster, r.observer.client, tileCount, tileSize, func(index int) string { return fmt.Sprint(slide, "/", index) })
+}
+
+// Each stripe holds one tile, and its chunks are rounded up from 8.5 KiB to 12 KiB.
+func TestPaddingOfTheSmallestChunksStaysWithinTheAmplificationLimit(t *testing.T) {
+	expectExcessAmplification(t, simcluster.Options{Settings: clustermap.Settings{ChunkSize: 16 << 10}}, nil, func(r *trial) {
+		r.putNumberedTiles("slide", 200, 26_000)
+	})
+}
+
+func TestAuditRecordsStayWithinTheAmplificationLimit(t *testing.T) {
+	expectExcessAmplification(t, simcluster.Options{Configure: enableAudit}, nil, func(r *trial) {
+		for range 10 {
+			putTilesNamed(r.Cluster, r.observer.client, 1000, 200, func(int) string { return getRandomName(r.random.Int(), 128) + "/frame" })
+			r.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestTrickleOfDeletesStaysWithinTheAmplificationLimit(t *testing.T) {
+	expectExcessAmplification(t, simcluster.Options{}, func(r *trial) { r.putNumberedTiles("old", 500, 6000) }, func(r *trial) {
+		for index := range 10 {
+			r.putNumberedTiles(fmt.Sprint("new-", index), 1, 2000)
+			r.Require(r.observer.client.Delete(background, simcluster.Bucket, fmt.Sprint("old/", index*40)))
+			r.Sleep(time.Minute)
+		}
+	})
+}
+
+// The first tiles fill 90% of the disks. A quarter of them are then replaced.
+func TestNearlyFullClusterStaysWithinTheAmplificationLimit(t *testing.T) {
+	var tiles []client.Tile
+	expectExcessAmplification(t, simcluster.Options{CapacitySize: 8 << 20}, func(r *trial) { tiles = r.putNumberedTiles("old", 3700, 6000) }, func(r *trial) {
+		r.deleteEveryFourthTile(tiles)
+		for index := range 14 {
+			r.Sleep(2 * time.Second)
+			r.putNumberedTiles(fmt.Sprint("new-", index), 50, 6000)
+		}
+	})
+}
+
+// The leader stops after it has written most stripes of the only upload of a turnover.
+func TestFirstAbandonedUploadStaysWithinTheAmplificationLimit(t *testing.T) {
+	expectExcessAmplification(t, simcluster.Options{IsThrottled: true}, nil, func(r *trial) {
+		tiles, leader := make([]client.Tile, 1000), r.findShard()[0]
+		for index := range tiles {
+			tiles[index] = r.newTile(fmt.Sprint("slide/", index), 12_000)
+		}
+		r.runParallel(func() { r.Require(r.observer.uploadTiles(background, tiles...)) }, func() {
+			for leader.Node.Chunks.GetStatus().Disks[0].StoredBytes < 3<<20 {
+				r.Sleep(time.Millisecond)
+			}
+			leader.KillProcess()
+			leader.Start()
+		})
+	})
+}
+
+// The simulation has no file system, so this test adds the journal commit that ext4 writes for a sync after an allocation.
+func TestFileSystemJournalStaysWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `with the journal commits of ext4, amplification is`, func(t *testing.T) {
+		const journalCommitSize = 20 << 10
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 2 << 20}}, func(r *trial) {
+			var syncCount int64
+			r.onStep = func(step simcluster.Step) {
+				if step.Kind == simcluster.StepCapacitySync {
+					syncCount++
+				}
+			}
+			for index := range 100 {
+				r.putNumberedTiles(fmt.Sprint("slide-", index), 40, 6000)
+			}
+			r.Sleep(10 * time.Second)
+			current := r.GetStatus()
+			if ratio := float64(current.CapacityBytesWritten.GetTotal()+syncCount*journalCommitSize) / float64(current.LogicalBytesSealed); ratio > 2 {
+				r.Fatalf("with the journal commits of ext4, amplification is %.2fx", ratio)
+			}
+		})
+	})
+}
+
+func TestScatteredDeletesAreReclaimedWithinTheReclaimTime(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `bytes are dead after twice the reclaim time`, func(t *testing.T) {
+		const reclaimTime = 10 * time.Second
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}, func(r *trial) {
+			tiles := r.putNumberedTiles("slide", 1000, 6000)
+			r.Sleep(5 * time.Second)
+			r.deleteEveryFourthTile(tiles)
+			r.Sleep(2 * reclaimTime)
+			if deadBytes := r.GetStatus().DeadBytes; deadBytes > 0 {
+				r.Fatalf("%d bytes are dead after twice the reclaim time", deadBytes)
+			}
+		})
+	})
+}
+
+func TestPiecesOfARefusedObjectAreNotLogicalBytes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `a refused object counts as \d+ logical bytes`, func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+			source := newObject("scan", r.newObjectContent(1<<20))
+			source.Verify = func(*client.Info) error { return errInjected }
+			if _, err := r.observer.client.PutObject(background, simcluster.Bucket, source); !errors.Is(err, errInjected) {
+				r.Fatalf("PutObject returned %v, expected %v", err, errInjected)
+			}
+			if logicalBytes := r.GetStatus().LogicalBytesWritten; logicalBytes != 0 {
+				r.Fatalf("a refused object counts as %d logical bytes", logicalBytes)
+			}
+		})
+	})
+}
