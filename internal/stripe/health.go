@@ -91,12 +91,17 @@ func (h *health) recordResult(id clustermap.NodeID, err error) {
 	})
 }
 
+// recordFull does not extend a running avoidance of a lower reserve level. Refused checkpoints would
+// otherwise postpone the seal that finds free space, and puts would be refused meanwhile.
 func (h *health) recordFull(full *clustermap.Node, cause device.Cause) {
+	refusedLevel := chunkstore.GetReserveLevel(cause)
 	h.updateNode(full.ID, func(node *nodeHealth, now time.Duration) {
-		node.fullEpoch, node.fullFillPercent = full.StorageEpoch, full.FillPercent
-		for level := range chunkstore.GetReserveLevel(cause) + 1 {
-			node.fullUntil[level] = now + avoidanceTime
+		for level := range refusedLevel + 1 {
+			if level == refusedLevel || now >= node.fullUntil[level] || full.StorageEpoch != node.fullEpoch {
+				node.fullUntil[level] = now + avoidanceTime
+			}
 		}
+		node.fullEpoch, node.fullFillPercent = full.StorageEpoch, full.FillPercent
 	})
 }
 

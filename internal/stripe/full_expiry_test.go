@@ -1,0 +1,24 @@
+package stripe
+
+import (
+	"testing"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+func TestRefusedCheckpointDoesNotPostponeRetryOfSeal(t *testing.T) {
+	runSimulation(t, 1, 5, func(c *fakeCluster, _ Store) {
+		observed, node := &health{scheduler: c.scheduler, nodes: map[clustermap.NodeID]nodeHealth{}}, &c.GetMap().Nodes[0]
+		observed.recordFull(node, device.CauseSeal)
+		sched.Sleep(c.scheduler, avoidanceTime/2)
+		observed.recordFull(node, device.CauseCheckpoint)
+		sched.Sleep(c.scheduler, avoidanceTime/2)
+		for cause, expected := range map[device.Cause]writeRank{device.CauseSeal: rankHealthy, device.CauseCheckpoint: rankIneligible} {
+			if rank := observed.getWriteRank(node, cause); rank != expected {
+				t.Errorf("the write rank for cause %v is %d, expected %d", cause, rank, expected)
+			}
+		}
+	})
+}
