@@ -17,7 +17,7 @@ import (
 
 // restartNode applies a change while the node is stopped, as the runbook describes.
 func (d *deployment) restartNode(index int, change func()) {
-	d.runCommand("node", "check-stop", "--wait", "2m", fmt.Sprint(index+1))
+	d.runCommand("node", "check-stop", "--wait", "2m", "--allow-staging-only", fmt.Sprint(index+1))
 	d.killNode(index)
 	change()
 	d.startNode(index)
@@ -84,15 +84,19 @@ func TestDisksAreChangedUnderLoad(t *testing.T) {
 
 	// Add c and drain a, with a crash in mid-drain.
 	a.IsDraining = true
+	stopThrottle := d.throttleFirstDisk()
 	d.changeDisks(true, "c/chunks: in service", a, b, c)
 	d.changeDisks(false, "a/chunks is in service", b, c)
 	d.changeDisks(true, "a/chunks: draining", a, b, c)
 	interruptedCount := d.waitForDrain(d.waitForDrain(1000) - 20)
 	d.killNode(0)
+	stopThrottle()
 	d.startNode(0)
+	stopThrottle = d.throttleFirstDisk()
 	if resumedCount := d.waitForDrain(1000); resumedCount > interruptedCount+1 || resumedCount == 0 {
 		t.Fatalf("the drain was interrupted at %d chunks and resumed at %d", interruptedCount, resumedCount)
 	}
+	stopThrottle()
 	d.waitForDrain(1)
 	if output := d.runCommand("status"); !strings.Contains(output, "a/chunks draining: 0 chunks left") {
 		t.Errorf("status does not show the drained disk:\n%s", output)
@@ -105,9 +109,11 @@ func TestDisksAreChangedUnderLoad(t *testing.T) {
 	if repaired := after.CapacityBytesWritten["repair"]; repaired > 0 {
 		t.Errorf("the removal of a drained disk caused %d bytes of repair", repaired)
 	}
-	for _, name := range []string{"b", "c"} {
-		if expected, actual := d.findDisk(before, name).BytesWritten["rebalance"], d.findDisk(after, name).BytesWritten["rebalance"]; actual != expected || actual == 0 {
-			t.Errorf("disk %s has written %d bytes for the drain, and had %d before the removal", name, actual, expected)
+	// The drain prefers the emptier disk, so b may have only seals.
+	for name, cause := range map[string]string{"b": "seal", "c": "rebalance"} {
+		expected, actual := d.findDisk(before, name).BytesWritten, d.findDisk(after, name).BytesWritten
+		if actual["rebalance"] != expected["rebalance"] || actual[cause] < expected[cause] || expected[cause] == 0 {
+			t.Errorf("disk %s has written %v, and had %v before the removal", name, actual, expected)
 		}
 	}
 
