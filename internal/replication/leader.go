@@ -247,7 +247,7 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 	if r.pollBlockedEntry(tick) {
 		return
 	}
-	if l.transfer.slowSyncCount >= slowSyncTicks && !r.isServing() && r.log.getTerm(r.commit) == r.term {
+	if l.transfer.slowSyncCount >= slowSyncTicks && r.isFirstEntryStalled() {
 		r.abstainFromLeading("the SSD has not synced an entry that the followers have committed")
 		return
 	}
@@ -263,6 +263,16 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 		r.handOverIfSSDIsFull(tick)
 		r.reconcileGroup(current, tick)
 	}
+}
+
+// isFirstEntryStalled reports whether the term's first entry is committed, but waits for the leader's SSD.
+// An entry that the leader has synced gets caughtUpTicks to be applied.
+func (r *replica) isFirstEntryStalled() bool {
+	l, commit := r.leader, r.commit
+	if r.log.getTerm(l.coded.durableIndex) == r.term {
+		commit = l.recentCommits[caughtUpTicks-1]
+	}
+	return !r.isServing() && r.log.getTerm(commit) == r.term
 }
 
 // probeIfStalled recovers from lost messages. A heartbeat response makes Raft send an append.

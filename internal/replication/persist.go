@@ -114,13 +114,28 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 	if hasVoteChanged && r.vote != 0 {
 		r.writes[len(r.writes)-1].hasVote = true
 	}
+	responses := r.sendPreVotes(m.GetResponses())
 	if len(r.writes) == 0 {
-		r.deliverResponses(m.GetResponses())
+		r.deliverResponses(responses)
 	} else if last := &r.writes[len(r.writes)-1]; last.responses == nil {
-		last.responses = m.GetResponses()
+		last.responses = responses
 	} else {
-		last.responses = append(last.responses, m.GetResponses()...)
+		last.responses = append(last.responses, responses...)
 	}
+}
+
+// sendPreVotes sends the responses to other replicas' pre-votes, and returns the rest. They need no durable state.
+// Behind a slow sync, those for several candidates would leave together, and split the vote.
+func (r *replica) sendPreVotes(responses []*raftpb.Message) []*raftpb.Message {
+	rest := responses[:0]
+	for _, response := range responses {
+		if response.GetType() == raftpb.MsgPreVoteResp && replicaID(response.GetTo()) != r.key.id {
+			r.sendMessage(convertFromRaft(response))
+		} else {
+			rest = append(rest, response)
+		}
+	}
+	return rest
 }
 
 func (r *replica) takeOfferedPayloads(firstIndex uint64) (payloads []journal.Payload) {
