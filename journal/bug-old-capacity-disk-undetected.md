@@ -7,5 +7,7 @@
   Earlier releases ignore the file, so it needs no feature level.
 - **Test:** `TestOldDiskIsDetectedAfterATableRebuild`.
 - **Cost:** until a disk takes its first chunk after a rebuild, each start costs one seek for each chunk, and shows as a rebuild.
-- **Not covered:** a table that an earlier release rebuilt has no marker, so it has the gap until its disk takes a chunk. Checking all such tables
-  would add a full header scan to each node's upgrade.
+- **Second fix:** a table that an earlier release rebuilt has no marker. If its newest slots are in offset order, a start also reads the header of each shard's
+  latest segment and latest replacement chunk, which the chunk IDs give, and all headers if one is absent (`TestOldDiskIsDetectedAfterAnEarlierReleasesRebuild`).
+  That costs up to two seeks for each shard, until the table has a checkpoint with a later chunk. Reading every header would compute to hours in each node's upgrade.
+- **Not covered:** the IDs do not show that a disk drain has brought a chunk. If the old copy of such a disk lacks only those, the sample or the scrub must find it.

@@ -6,5 +6,7 @@
 - **Fix:** the search also reads the slots of each of the node's slot tables, and 1,024 evenly spaced windows of at least 2 MiB.
 - **Test:** `TestRawDiskWithChunksBehindFreedSpaceIsNotFormatted`.
 - **Cost:** formatting a raw disk first reads up to 2 GiB at the default chunk size.
-- **Not covered:** a raw disk above 2 GiB whose label and slot table are both lost, and whose few chunks lie between the windows. Only a read of the
-  whole device would prove it blank, which computes to a day for each new 20 TB disk.
+- **Second fix:** the few chunks of a disk above 2 GiB can lie between the windows, and reading all of a new 20 TB disk computes to a day. So a start writes a copy of
+  the label behind the last unit of such a device, which earlier releases ignore. A disk with a copy is not formatted
+  (`TestNearlyEmptyRawDiskWithoutLabelAndTableIsNotFormatted`).
+- **Not covered:** such a disk if the label, its copy and the slot table are all absent. There is no copy if no block is left behind the last unit.

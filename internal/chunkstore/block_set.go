@@ -53,6 +53,11 @@ func (s *blockSet) findLast(block int) (run blockRun, isFound bool) {
 	return run, isFound
 }
 
+func (s *blockSet) containsRun(run blockRun) bool {
+	enclosing, isFound := s.findLast(run.first)
+	return isFound && enclosing.getEnd() >= run.getEnd()
+}
+
 // findMember returns the first member at or after block.
 func (s *blockSet) findMember(block int) (member int, isFound bool) {
 	if run, isFound := s.findLast(block); isFound && run.getEnd() > block {

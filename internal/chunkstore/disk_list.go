@@ -88,6 +88,7 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 	}
 	disks := slices.Clone(previous)
 	var openings []*diskOpening
+	var openedIndexes []int
 	var deferredConfigs []DiskConfig
 	for index, config := range configs {
 		if previous[index] != nil && previous[index].getStatus().State == DiskHung {
@@ -96,12 +97,16 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 			continue
 		}
 		if previous[index] == nil || !config.IsOffline && previous[index].getState() == DiskFailed && previous[index].waitForClose() {
-			opening := s.newOpening(config, previous[index])
-			disks[index], openings = opening.disk, append(openings, opening)
+			openings, openedIndexes = append(openings, s.newOpening(config, previous[index])), append(openedIndexes, index)
 		}
 	}
 	if err := s.openDisks(openings); err != nil {
 		return err
+	}
+	for position, opening := range openings {
+		if disks[openedIndexes[position]] = opening.disk; errors.Is(opening.err, device.ErrHung) {
+			deferredConfigs = configs
+		}
 	}
 	s.disks.Store(&disks)
 	s.deferredConfigs = deferredConfigs

@@ -21,7 +21,7 @@ type diskOpening struct {
 	isRequired bool
 	// formatSize is not zero if the disk has no label yet.
 	formatSize int64
-	// table is nil if it must be rebuilt, for rebuildReason.
+	// table must be rebuilt, and may be nil, if there is a rebuildReason.
 	table         *table
 	rebuildReason error
 	// suspects are the chunks of table that may be torn or damaged.
@@ -57,8 +57,9 @@ func closeOpenings(openings []*diskOpening) {
 }
 
 // runOpeningSteps inspects all disks, and then runs each step on all. After a refusal it closes them.
+// It replaces the elements of openings whose disks hang.
 func (s *Store) runOpeningSteps(openings []*diskOpening, steps ...func(*diskOpening) error) error {
-	sched.RunParallel(s.config.Scheduler, len(openings), func(index int) { openings[index].err = openings[index].inspectDisk() })
+	sched.RunParallel(s.config.Scheduler, len(openings), func(index int) { openings[index] = s.inspectUnlessHung(openings[index]) })
 	var refusal error
 	for _, step := range steps {
 		for _, opening := range openings {
@@ -78,13 +79,14 @@ func (s *Store) runOpeningSteps(openings []*diskOpening, steps ...func(*diskOpen
 }
 
 // inspectDisk opens the disk, and reads its label and its table. It writes nothing.
-func (o *diskOpening) inspectDisk() (err error) {
+func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 	d := o.disk
 	config := &d.store.config
 	if d.config.IsOffline {
 		return errOffline
 	}
 	if d.file, err = d.config.Disk.Open(d.config.FileName); err == nil {
+		onOpen(d.file)
 		d.label, err = ReadLabel(d.file)
 	}
 	if errors.Is(err, ErrNoLabel) && !d.needsNewFile() {
@@ -116,9 +118,7 @@ func (o *diskOpening) inspectDisk() (err error) {
 	if errors.Is(err, ErrIncompatible) {
 		return err
 	}
-	if o.rebuildReason = err; err == nil {
-		o.table, o.suspects = loaded, suspects
-	}
+	o.table, o.suspects, o.rebuildReason = loaded, suspects, err
 	return nil
 }
 
@@ -244,20 +244,25 @@ func (d *capacityDisk) checkPath(config DiskConfig) error {
 // startDisk puts the disk in service, or out of service. It blocks during a rebuild.
 func (o *diskOpening) startDisk() {
 	d, err := o.disk, o.err
-	if err == nil && o.table != nil {
+	if err == nil {
+		if err := d.useFiles(d.writeLabelCopy); err != nil { // The chunks may still be readable.
+			d.store.config.Logger.Warn("cannot write the copy of the label", "file", d.config.Path, "error", err)
+		}
+	}
+	if err == nil && o.rebuildReason == nil {
 		err = d.useFiles(func() error {
 			headerless, mismatch := d.checkRebuiltSlots(o.table, o.suspects)
-			if o.suspects = append(o.suspects, headerless...); mismatch != nil {
-				o.table, o.rebuildReason = nil, mismatch
-			}
+			o.suspects, o.rebuildReason = append(o.suspects, headerless...), mismatch
 			return nil
 		})
 	}
-	if err == nil && o.table == nil {
+	if err == nil && o.rebuildReason != nil {
 		d.store.config.Logger.Warn("rebuilding the slot table from chunk headers", "file", d.config.Path, "reason", o.rebuildReason)
-		if err = d.useFiles(func() (err error) { o.table, err = d.rebuildTable(); return err }); err != nil {
+		var headerless []ChunkID
+		if err = d.useFiles(func() (err error) { o.table, headerless, err = d.rebuildTable(o.table); return err }); err != nil {
 			err = fmt.Errorf("rebuilding the slot table: %w", err)
 		}
+		o.suspects = append(o.suspects, headerless...)
 	}
 	if err != nil {
 		d.fail(err)

@@ -68,6 +68,9 @@ func (s *Scanner) CheckUnused() error {
 func checkNoChunks(file device.File) error {
 	label := Label{UnitSize: device.BlockSize, UnitCount: int(min(max(file.Size()-labelSize, 0)/device.BlockSize, maxUnitCount))}
 	_, hasChunks, err := findDiskID(file, label, blockRun{count: label.UnitCount}, minSampleWindowSize/device.BlockSize)
+	if !hasChunks && err == nil {
+		_, hasChunks, err = findLabelCopy(file)
+	}
 	if hasChunks {
 		return errors.New("it holds chunks, but its label is damaged; erase the whole disk if its tiles are not needed")
 	}

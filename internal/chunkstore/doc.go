@@ -15,6 +15,8 @@
 //	        (8 each), disk ID (8), own unit or, in version 2, low bits of own block (4), length of
 //	        this part's data (4), CRC32C of the whole data (4), CRC32C of the preceding bytes (4)
 //
+// A block device above 2 GiB has a copy of the label in the block behind its last unit, if there is one.
+//
 // Every block is clean (it has no header), or belongs to one slot or to one freed extent. A freed
 // extent is reused whole, by a chunk of the same size, or is durably discarded before its blocks
 // become clean; on a block device only its header is (see residue.go). So a stale header never
@@ -32,6 +34,6 @@
 // A chunk's intent record is durable before its slot is written. Its completion record is
 // committed with the next frame. After a restart, a chunk without one is verified.
 //
-// A table that was rebuilt from the headers also has a file with the suffix ".rebuilt": the highest
+// A table that may have been rebuilt also has a file with the suffix ".rebuilt": the highest
 // sequence (4) of a slot whose write order is unknown. Releases that lack it ignore the file.
 package chunkstore

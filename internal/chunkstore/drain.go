@@ -83,9 +83,12 @@ func (d *capacityDisk) moveChunk(id ChunkID) error {
 	if err != nil {
 		return err
 	}
-	// The lock keeps a free from missing the new copy.
+	// A free must not miss the new copy. The lock waits for those in progress, and later ones wait for the write.
+	// It is released first, so that a disk that hangs blocks only the frees of this chunk.
+	s.waitForWrite(id, true)
+	defer s.endWrite(id)
 	s.moveLock.Acquire(context.Background(), moveWeight, sched.Forever)
-	defer s.moveLock.Release(moveWeight)
+	s.moveLock.Release(moveWeight)
 	if !d.hasSlot(entry) {
 		return nil
 	}
@@ -102,7 +105,7 @@ func (d *capacityDisk) moveChunk(id ChunkID) error {
 	return d.freeCopy(id)
 }
 
-// freeCopy frees the disk's copy of a chunk that another disk holds too. It needs Store.moveLock.
+// freeCopy frees the disk's copy of a chunk that another disk holds too. The caller has claimed id with waitForWrite.
 func (d *capacityDisk) freeCopy(id ChunkID) error {
 	d.store.moveCount.Add(1)
 	return d.freeChunks([]ChunkID{id})

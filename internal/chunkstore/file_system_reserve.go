@@ -8,6 +8,8 @@ import "stripeseal/internal/device"
 const (
 	fileSystemReserveDivisor = 10
 	maxFileSystemReserveSize = 256 << 20
+	// allocationOverheadDivisor bounds the file system's metadata in a file's allocated size.
+	allocationOverheadDivisor = 64
 )
 
 // checkFileSystemSpace returns device.ErrNoSpace if a write of size bytes would leave less than the reserve for cause.
@@ -17,8 +19,16 @@ func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause) error 
 	}
 	space, err := d.file.GetFileSystemSpace()
 	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize) >> GetReserveLevel(cause)
-	if err == nil && space.Free-int64(size) < reserveSize {
+	if err == nil && space.Free+d.getPreallocatedSize(space.FileAllocatedSize)-int64(size) < reserveSize {
 		return device.ErrNoSpace
 	}
 	return err
+}
+
+// getPreallocatedSize returns the part of allocatedSize that no slot has, as after fallocate.
+func (d *capacityDisk) getPreallocatedSize(allocatedSize int64) int64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	usedSize := labelSize + d.table.storedBytes + int64(d.table.freedBlockCount)*device.BlockSize
+	return max(0, allocatedSize-usedSize-usedSize/allocationOverheadDivisor)
 }

@@ -16,11 +16,15 @@ const (
 
 // searchHeaders returns the disk ID in a chunk header of a disk without a label. It reads the first
 // probeUnitCount units that are not holes, the slots of the node's tables, and samples of the whole disk.
+// A copy of the label counts as a header.
 func (d *capacityDisk) searchHeaders(planned Label, probeUnitCount int) (diskID uint64, isFound bool, err error) {
 	blockCount := planned.getBlockCount()
 	diskID, isFound, err = findDiskID(d.file, planned, blockRun{count: blockCount}, probeUnitCount*planned.getAlignment(unitVersion))
 	if !isFound && err == nil {
 		diskID, isFound, err = d.findMatchingTable(planned)
+	}
+	if !isFound && err == nil {
+		diskID, isFound, err = findLabelCopy(d.file)
 	}
 	// A window that is inside consecutive chunks contains a header.
 	windowBlockCount := max(d.store.config.MaxChunkSize, minSampleWindowSize) / device.BlockSize

@@ -129,6 +129,7 @@ func (l *tableLog) writeCheckpoint(state *snapshot, nonce uint64) error {
 		}
 		l.file = file
 	}
+	l.marker.coverLoadedSlots(state.entries)
 	if err := l.saveMarker(); err != nil {
 		return err
 	}

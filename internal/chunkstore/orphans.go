@@ -197,11 +197,13 @@ func (o *orphanSweeper) freeDuplicates(disk *capacityDisk, entry slot) {
 			return
 		}
 		// A drain may have moved the verified copy to the other disk, or another sweep kept that one.
+		s.waitForWrite(entry.getID(), true)
 		s.moveLock.Acquire(context.Background(), moveWeight, sched.Forever)
 		if disk.hasSlot(entry) {
 			_ = other.freeCopy(entry.getID()) // the next full sweep tries again
 		}
 		s.moveLock.Release(moveWeight)
+		s.endWrite(entry.getID())
 	}
 }
 

@@ -29,6 +29,7 @@ func (d *capacityDisk) newTable(version byte) *table {
 
 // loadTable returns the stored table, after it has resolved the writes that a crash interrupted.
 // Its suspects may be torn, or else acknowledged and then damaged, which only their shard can tell.
+// It also returns a table that is intact but fails the spot check, with the error.
 func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error) {
 	d.log.loadMarker()
 	version, batches, err := d.log.load()
@@ -43,7 +44,7 @@ func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error
 	if err := loaded.replay(batches); err != nil {
 		return nil, nil, err
 	}
-	if d.log.marker.needsSave {
+	if d.log.marker.loadedSequence = loaded.lastSequence; d.log.marker.needsSave {
 		d.log.marker.cover(loaded)
 	}
 	for entry := range loaded.index.iterate(slotWriting) {
@@ -62,7 +63,7 @@ func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error
 	}
 	headerless, err := d.checkStoredSlots(loaded)
 	if err != nil {
-		return nil, nil, err
+		return loaded, nil, err
 	}
 	return loaded, append(suspects, headerless...), d.checkCleanBlocks(loaded)
 }
@@ -82,33 +83,48 @@ func (t *table) sampleSlots(limit int) (sample []*slot) {
 	return sample
 }
 
-// checkStoredSlots detects a disk that lacks the newest chunks of the table, as an old copy of it does.
-func (d *capacityDisk) checkStoredSlots(loaded *table) (headerless []ChunkID, err error) {
-	var newest []*slot
-	for entry := range loaded.index.iterate(slotStored) {
+// listNewestSlots returns the stored slots with the highest sequences, newest first.
+func (t *table) listNewestSlots() (newest []*slot) {
+	for entry := range t.index.iterate(slotStored) {
 		index, _ := slices.BinarySearchFunc(newest, entry, func(a, b *slot) int { return cmp.Compare(b.sequence, a.sequence) })
 		newest = slices.Insert(newest, index, entry)
 		newest = newest[:min(len(newest), newestCheckCount)]
 	}
-	return d.checkHeaders(append(newest, loaded.sampleSlots(sampleCheckCount)...))
+	return newest
+}
+
+// checkStoredSlots detects a disk that lacks the newest chunks of the table, as an old copy of it does.
+func (d *capacityDisk) checkStoredSlots(loaded *table) (headerless []ChunkID, err error) {
+	return d.checkHeaders(append(loaded.listNewestSlots(), loaded.sampleSlots(sampleCheckCount)...))
 }
 
 // checkRebuiltSlots reads every header unless the disk has a chunk that was written after the last rebuild.
 // Without one, the table does not show which chunks are the newest.
 func (d *capacityDisk) checkRebuiltSlots(loaded *table, suspects []ChunkID) (headerless []ChunkID, err error) {
-	var rebuilt []*slot
+	hasLaterChunk := false
 	for entry := range loaded.index.iterate(slotStored) {
-		if entry.sequence > d.log.marker.lastSequence && !slices.Contains(suspects, entry.getID()) {
+		if hasLaterChunk = entry.sequence > d.log.marker.lastSequence && !slices.Contains(suspects, entry.getID()); hasLaterChunk {
+			break
+		}
+	}
+	if hasLaterChunk {
+		newest := loaded.listNewestSlots()
+		if !d.log.marker.isAbsent || !hasRebuildOrder(newest) {
 			return nil, nil
 		}
-		rebuilt = append(rebuilt, entry)
+		// Versions 1 and 2 leave no marker, and reading every header of their disks would take hours.
+		unchecked := slices.DeleteFunc(loaded.listLatestWrites(), func(entry *slot) bool { return slices.Contains(newest, entry) })
+		if headerless, err = d.checkHeaders(unchecked); err != nil || len(headerless) == 0 {
+			return nil, err
+		}
 	}
-	slices.SortFunc(rebuilt, func(a, b *slot) int { return cmp.Compare(a.block, b.block) })
-	return d.checkHeaders(rebuilt)
+	return d.checkHeaders(slices.SortedFunc(loaded.index.iterate(slotStored), compareBlocks))
 }
 
+func compareBlocks(a, b *slot) int { return cmp.Compare(a.block, b.block) }
+
 // checkHeaders returns an error if the disk does not hold the chunks of entries. It returns a single
-// chunk without a readable header as a suspect, because a rebuild would discard its data.
+// chunk without a readable header as a suspect, which needs no rebuild.
 func (d *capacityDisk) checkHeaders(entries []*slot) (headerless []ChunkID, err error) {
 	for _, entry := range entries {
 		if d.stopped.IsSet() {
@@ -172,16 +188,17 @@ func (d *capacityDisk) sampleCleanBlocks(loaded *table) (blocks []int, err error
 }
 
 // rebuildTable builds a table from the chunk headers. It trusts a header unless another has the
-// same ID; the scrub that follows verifies the data. Data without a header becomes freed extents.
-func (d *capacityDisk) rebuildTable() (*table, error) {
-	rebuilt := d.newTable(d.label.Version)
+// same ID; the scrub that follows verifies the data. Data without a header becomes freed extents, unless
+// previous, which may be nil, has a slot for it. It also returns the chunks of those slots.
+func (d *capacityDisk) rebuildTable(previous *table) (rebuilt *table, headerless []ChunkID, err error) {
+	rebuilt = d.newTable(d.label.Version)
 	if rebuilt.isBlockDevice && rebuilt.version == unitVersion {
 		rebuilt.firstTailSequence = 1
 	}
 	unknown := newBlockSet()
 	var split partCollector
 	var slotErr error
-	err := scanBlocks(d.file, &d.label, func(run blockRun, header *Header) bool {
+	err = scanBlocks(d.file, &d.label, func(run blockRun, header *Header) bool {
 		switch {
 		case header == nil:
 			unknown.addRun(run)
@@ -193,19 +210,28 @@ func (d *capacityDisk) rebuildTable() (*table, error) {
 		return !d.stopped.IsSet()
 	})
 	if d.stopped.IsSet() {
-		return nil, errOutOfService
+		return nil, nil, errOutOfService
 	}
-	for _, chunk := range split.listChunks() {
+	chunks, partRuns := split.listChunks(), map[ChunkID][]blockRun{}
+	for _, chunk := range chunks {
 		if chunk.isComplete {
 			slotErr = errors.Join(slotErr, d.restoreSlot(rebuilt, chunk.Header, chunk.runs))
 		} else {
-			rebuilt.addFreedRuns(chunk.runs...)
+			partRuns[chunk.ID] = chunk.runs
 		}
+	}
+	if previous != nil {
+		var keepErr error
+		headerless, keepErr = d.keepHeaderlessSlots(rebuilt, previous, unknown, partRuns)
+		slotErr = errors.Join(slotErr, keepErr)
+	}
+	for _, chunk := range chunks {
+		rebuilt.addFreedRuns(partRuns[chunk.ID]...)
 	}
 	rebuilt.addFreedRuns(slices.Collect(unknown.iterateRuns())...)
 	rebuilt.resetAllocator()
 	d.log.marker.cover(rebuilt)
-	return rebuilt, errors.Join(err, slotErr, d.file.Sync())
+	return rebuilt, headerless, errors.Join(err, slotErr, d.file.Sync())
 }
 
 // restoreSlot adds the chunk in runs to rebuilt, unless that has an intact copy of it.

@@ -23,7 +23,7 @@ type Store struct {
 	// deferredConfigs is the last argument of SetDisks if a disk was hung then. It needs changeLock.
 	deferredConfigs []DiskConfig
 	orphans         *orphanSweeper
-	// moveLock is held alone by a move or the free of a duplicate, and shared by other frees.
+	// moveLock is held alone by the start of a move or the free of a duplicate, and shared by other frees.
 	moveLock *sched.Semaphore
 	// moveCount increases before the free of a copy whose chunk stays on another disk.
 	moveCount atomic.Uint64
@@ -35,7 +35,7 @@ type Store struct {
 	abandonedBytes           atomic.Int64
 
 	mutex sync.Mutex
-	// writes has an event for each chunk that is being written.
+	// writes has an event for each chunk that is being written or moved.
 	writes map[ChunkID]*sched.Event
 	// tableOwners has the open disks, by ID.
 	tableOwners map[uint64]*capacityDisk
@@ -223,13 +223,27 @@ func (s *Store) readVerified(id ChunkID, priority Priority, cause device.Cause) 
 	})
 }
 
-func (s *Store) freeChunks(ids []ChunkID) error {
-	for _, id := range ids {
-		s.waitForWrite(id, false)
+// lockAgainstMoves shares moveLock at a moment when no chunk of ids is being written or moved.
+func (s *Store) lockAgainstMoves(ids []ChunkID) {
+	for {
+		for _, id := range ids {
+			s.waitForWrite(id, false)
+		}
+		s.moveLock.Acquire(context.Background(), 1, sched.Forever)
+		s.mutex.Lock()
+		isWriting := slices.ContainsFunc(ids, func(id ChunkID) bool { return s.writes[id] != nil })
+		s.mutex.Unlock()
+		if !isWriting {
+			return
+		}
+		s.moveLock.Release(1)
 	}
-	s.orphans.takeUnconfirmed(ids...)
-	s.moveLock.Acquire(context.Background(), 1, sched.Forever)
+}
+
+func (s *Store) freeChunks(ids []ChunkID) error {
+	s.lockAgainstMoves(ids)
 	defer s.moveLock.Release(1)
+	s.orphans.takeUnconfirmed(ids...)
 	return s.visitDisks(func(disk *capacityDisk) error { return disk.freeChunks(ids) })
 }
 

@@ -1,0 +1,43 @@
+package chunkstore
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+const inspectionPollInterval = time.Second
+
+// inspectUnlessHung runs inspectDisk, and returns opening. If the disk hangs, it returns a replacement that has
+// failed with device.ErrHung. Once the disk resumes, its files are closed and the last SetDisks is repeated.
+func (s *Store) inspectUnlessHung(opening *diskOpening) *diskOpening {
+	scheduler := s.config.Scheduler
+	var done sched.Event
+	var openedFile atomic.Pointer[device.File]
+	scheduler.Go(func() {
+		opening.err = opening.inspectDisk(func(file device.File) { openedFile.Store(&file) })
+		done.Set()
+	})
+	// An inspection can take minutes, so only the duration of one I/O shows a hang.
+	var watchdog *device.Watchdog
+	for pollCount := 1; !done.Wait(context.Background(), scheduler, inspectionPollInterval); pollCount++ {
+		if file := openedFile.Load(); file != nil && watchdog == nil {
+			watchdog = device.StartWatchdog(device.WatchdogConfig{
+				Scheduler: scheduler, File: *file, Stopped: &done, OnChange: func(bool) {},
+				RunProbe: func(func() error) error { return nil }, // The inspection's own I/O suffices.
+			})
+		}
+		if watchdog == nil && pollCount >= int(device.HangTimeout/inspectionPollInterval) || watchdog != nil && watchdog.IsHung() {
+			scheduler.Go(func() {
+				done.Wait(context.Background(), scheduler, sched.Forever)
+				opening.disk.closeFiles()
+				s.repeatDeferredChange()
+			})
+			return &diskOpening{disk: s.newDisk(opening.disk.config), isRequired: opening.isRequired, err: device.ErrHung}
+		}
+	}
+	return opening
+}

@@ -1,0 +1,55 @@
+package chunkstore
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
+)
+
+func TestStoreOpensWhileOneDiskHangs(t *testing.T) {
+	runSimulation(t, 1, 2, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 10)
+		hungCount := n.store.GetStatus().Disks[0].ChunkCount
+		n.crash()
+		n.capacityDisks[0].InjectHang(true)
+		var opened sched.Event
+		n.main.Go(func() {
+			n.start()
+			opened.Set()
+		})
+		if !opened.Wait(context.Background(), n.main, time.Minute) {
+			t.Fatal("Open has not returned after a minute")
+		}
+		n.requireMissingCount(makeIDs(0, 10), hungCount)
+		n.writeRange(10, 12)
+		n.capacityDisks[0].InjectHang(false)
+		n.sleep(time.Minute)
+		for number := range 12 {
+			n.requireChunk(number, fullLength)
+		}
+	})
+}
+
+func TestFreeSucceedsWhileADrainsDestinationHangs(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 20)
+		n.capacityDisks, n.drainingDisk = append(n.capacityDisks, device.NewMemoryDisk()), n.capacityDisks[0]
+		n.requireError(n.store.SetDisks(n.listDiskConfigs(true)), nil)
+		n.capacityDisks[1].InjectHang(true)
+		n.sleep(time.Minute)
+		if err := n.client.Free(testAddress, makeIDs(19, 20)); err != nil {
+			t.Fatalf("the free of a chunk on the working disk failed: %v", err)
+		}
+		n.capacityDisks[1].InjectHang(false)
+		n.sleep(time.Minute)
+		n.requireMissingCount(makeIDs(0, 19), 0)
+		if disks := n.store.GetStatus().Disks; !disks[0].IsDrained() || disks[1].ChunkCount != 19 {
+			t.Fatalf("the disks are %v, expected 19 chunks on the second", disks)
+		}
+	})
+}

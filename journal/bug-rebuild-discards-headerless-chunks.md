@@ -1,0 +1,12 @@
+# A slot table rebuild discarded chunks with damaged headers (row 16)
+
+- **Found by** the project's own records, and as a regression by the tester of the storage fixes, a model.
+- **Showed** when three nodes with rebuilt tables restarted, each with two bad bytes in the headers of the same two stripes: 9 and 3 of 250 tiles were
+  unreadable in two runs, and 0 with d40f0dd, although no tile's bytes were damaged.
+- **Cause:** two chunks without a header make a start rebuild the table, which discarded all data without a header. Since
+  bug-old-capacity-disk-undetected.md a start can read every header, so any two sufficed.
+- **Fix:** the rebuild keeps each slot of the previous table whose blocks have data but no other chunk's header. It counts as damaged until its shard frees it.
+- **Tests:** `TestRebuildKeepsHeaderlessChunksThatTheTableLocates`, `TestRebuildKeepsSplitChunksThatLackAHeader`.
+- **Still open:** without the table such a chunk has no ID, and is discarded (`TestRebuildKeepsTheDataOfAChunkWithADestroyedHeader`). So are those beyond 4,096 on a disk,
+  and on a raw device those whose header has neither the chunk's ID nor the disk's: they look like the residue on an old copy, which a purge must erase.
+  Correcting two bytes by the CRC was rejected: its 130 million candidates compute to a wrong match in 3% of cases.
