@@ -10,6 +10,8 @@
 - **Cost:** 1 GiB of each SSD at the default `journal_size`, and one `statfs` a second while the journal is written.
 - **Failed attempts:** refusing puts alone passed both cases, but index compactions then took the reserve, and the groups lost their leaders. With those limited,
   `delete --all` still filled the SSDs, until unflushed log records counted against the reserve.
-- **Still open:** in one run on SSDs of 256 MiB, `delete --all` removed 115,731 tiles and left 22 MiB free. No index compaction fits that, so puts were still
-  refused 15 s later, and a purge had not ended when the run was stopped. Such SSDs must be enlarged.
+- **Second fix:** the tester of this fix, a model, filled SSDs of 256 MiB with `journal_size` 64 MiB. All five reached 0 free bytes in both runs, and a delete of all tiles failed,
+  because that reserve was no larger than the one that stops compactions. The reserve is at least half of the index, up to 1 GiB (`TestDiskReserveGrowsWithTheIndex`).
+- **Still open:** with that, all 120,000 tiles were deleted and puts succeeded, but the flushed tombstones filled two of the five SSDs. No compaction fits there,
+  so they must be enlarged, and the purge exited with 1 (`TestDeletesShrinkAnIndexOnASmallSSD`). Deletes would have to wait for compactions on every replica.
 - **Not covered:** the room is not allocated. Another program, or the index on up to two voters of a shard, can take it, and such a node needs space to restart.

@@ -36,7 +36,8 @@ type Options struct {
 // the kernel counts the same bytes as GetCounters. Reads use the page cache, without read-ahead.
 type Directory struct {
 	meteredDisk
-	files *directoryBackend
+	files    *directoryBackend
+	getSpace func() (Space, error)
 }
 
 // OpenDirectory returns the Disk at path, and creates the directory if it is missing.
@@ -45,7 +46,7 @@ func OpenDirectory(path string, options Options) (*Directory, error) {
 		return nil, err
 	}
 	files := &directoryBackend{path: path, isVolatile: options.IsVolatile, isExclusive: options.IsExclusive, writeCaches: map[string]*writeCache{}}
-	directory := &Directory{files: files, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle, onWrite: options.OnWrite, onRead: options.OnRead}, scheduler: sched.Real{}, backend: files}}
+	directory := &Directory{files: files, getSpace: files.getSpace, meteredDisk: meteredDisk{meter: &meter{throttle: options.Throttle, onWrite: options.OnWrite, onRead: options.OnRead}, scheduler: sched.Real{}, backend: files}}
 	directory.setCounters(options.InitialCounters)
 	return directory, nil
 }

@@ -44,7 +44,7 @@ type IndexFS struct {
 
 // NewIndexFS returns a file system for paths below GetPath.
 func (d *Directory) NewIndexFS() *IndexFS {
-	return &IndexFS{FS: vfs.Default, directory: d, getSpace: d.files.getSpace}
+	return &IndexFS{FS: vfs.Default, directory: d, getSpace: d.getSpace}
 }
 
 // IsOutOfSpace reports that a write is waiting for space.

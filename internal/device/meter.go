@@ -29,6 +29,8 @@ type meter struct {
 	delay   atomic.Int64
 	isHung  atomic.Bool
 	pending pendingOperations
+	// startedReadCount and finishedReadCount exclude probes.
+	startedReadCount, finishedReadCount atomic.Int64
 	// onWrite and onRead may be nil.
 	onWrite, onRead func()
 
@@ -89,6 +91,10 @@ func (m *meter) setCounters(counters Counters) {
 func (m *meter) admit(scheduler sched.Scheduler, io request, perform func() error) error {
 	const hangPollInterval = 50 * time.Millisecond
 	defer m.pending.begin().Add(-1)
+	if io.operation == OperationRead && io.length > 0 {
+		m.startedReadCount.Add(1)
+		defer m.finishedReadCount.Add(1)
+	}
 	for m.isHung.Load() {
 		sched.Sleep(scheduler, hangPollInterval)
 	}

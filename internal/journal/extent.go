@@ -14,6 +14,8 @@ const (
 	// indexSpaceDivisor gives the part of Capacity that is left free on the file system, so that
 	// the index can still flush and thereby release the log.
 	indexSpaceDivisor = 8
+	// maxIndexReserveSize bounds the reserve that follows from the index's size, as its table size bounds a compaction.
+	maxIndexReserveSize = 1 << 30
 )
 
 // sequenceRange is the records from first up to but excluding end.
@@ -277,7 +279,11 @@ func (j *extentJournal) updateCapacity() error {
 // getDiskReserveSize returns the room for the log records, index flushes and index compactions of
 // deletes. It is at least twice the smallest journal.
 func (j *extentJournal) getDiskReserveSize(space device.Space) int64 {
-	return max(2*minExtentCount*j.config.ExtentSize, min(j.config.Capacity/2, space.Total/4))
+	size := max(2*minExtentCount*j.config.ExtentSize, min(j.config.Capacity/2, space.Total/4))
+	if j.config.GetIndexSize != nil {
+		size = max(size, min(j.config.GetIndexSize()/2, maxIndexReserveSize))
+	}
+	return size
 }
 
 func (j *extentJournal) isShortOfSpace() bool {

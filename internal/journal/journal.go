@@ -44,6 +44,8 @@ type Config struct {
 	// OnCorruptPayload, if not nil, is called without a lock when the journal stops holding a payload
 	// because it fails its checksum. It is not called for the payloads that Open finds corrupt.
 	OnCorruptPayload func(PayloadID)
+	// GetIndexSize, if not nil, returns the size of the index on the same file system. It must not block.
+	GetIndexSize func() int64
 }
 
 func (c *Config) applyDefaults() error {

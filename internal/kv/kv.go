@@ -87,4 +87,6 @@ type Store interface {
 	FindTableEnd(key []byte) []byte
 	// IsOverloaded reports that Commit will soon stall, so that new writes should wait.
 	IsOverloaded() bool
+	// GetTableSize returns the bytes of the files that compaction rewrites. It does not block.
+	GetTableSize() int64
 }

@@ -252,3 +252,6 @@ func (i *memoryIterator) Close() error {
 	i.moveTo(nil)
 	return nil
 }
+
+// GetTableSize implements Store. Nothing is compacted.
+func (s *memoryStore) GetTableSize() int64 { return 0 }

@@ -54,6 +54,7 @@ type Pebble struct {
 	monitorDone         chan struct{}
 	isOverloaded        atomic.Bool
 	sublevelCount       atomic.Int32
+	tableSize           atomic.Int64
 	useLastLevelFilters atomic.Bool
 
 	flushMutex sync.Mutex
@@ -211,6 +212,9 @@ func (p *Pebble) recordFailure(err error) {
 	})
 }
 
+// GetTableSize implements Store.
+func (p *Pebble) GetTableSize() int64 { return p.tableSize.Load() }
+
 // runMonitor keeps Pebble's metrics off the write path. It polls only during a flush.
 func (p *Pebble) runMonitor() {
 	defer close(p.monitorDone)
@@ -221,6 +225,7 @@ func (p *Pebble) runMonitor() {
 		p.isOverloaded.Store(metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
 			metrics.Levels[0].Sublevels >= overloadSublevelCount)
 		p.sublevelCount.Store(metrics.Levels[0].Sublevels)
+		p.tableSize.Store(metrics.Total().TablesSize)
 		// A filter that misses the cache costs far more than the block that it would save.
 		filterSize := metrics.Total().TablesSize / tableBytesPerFilterByte
 		p.useLastLevelFilters.Store(filterSize < p.options.CacheSize/2)

@@ -144,6 +144,7 @@ func (h *Host) runTicker() {
 func (h *Host) startTick() {
 	tick := h.tick.Load()
 	h.refreshUsage()
+	h.detectStalledReads(tick)
 	for _, p := range h.peers.list() {
 		p.startTick(tick)
 	}

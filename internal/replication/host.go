@@ -89,6 +89,8 @@ type Host struct {
 	declineLeadershipTick atomic.Int64
 	// slowSSDTick is the tick until which all leaders on this node count the SSD as slow.
 	slowSSDTick atomic.Int64
+	// readStalls belongs to the ticker.
+	readStalls device.ReadStallDetector
 	// isSuspended is set by SetSuspended.
 	isSuspended atomic.Bool
 	// isStopping is set by HandOver.
@@ -167,7 +169,7 @@ func (h *Host) recoverState() error {
 	h.journal, err = journal.Open(journal.Config{
 		Scheduler: h.scheduler, Disk: h.config.Disk, Capacity: h.config.JournalCapacity,
 		ExtentSize: h.config.JournalExtentSize, MustExist: len(bootFileNames) > 0, OnFailure: h.fail,
-		OnCorruptPayload: h.handleCorruptPayload,
+		OnCorruptPayload: h.handleCorruptPayload, GetIndexSize: h.config.Store.GetTableSize,
 	}, recovered.replayRecord)
 	if err != nil {
 		return err

@@ -232,7 +232,7 @@ func (c *readCall) fail(err error) {
 	})
 }
 
-// waitingReads is the calls that wait for other nodes. A leader that is cut off would hold them for
+// waitingReads is the calls that wait for the SSD or for other nodes. A leader that is cut off would hold them for
 // each round of chunk reads, so they fail as soon as its term ends.
 type waitingReads struct {
 	mutex     sync.Mutex

@@ -127,7 +127,7 @@ func (c *readCall) lookUp() error {
 		return errMustBlock
 	}
 	if hasMiss {
-		if err := c.loadEntries(); err != nil {
+		if err := c.leader.reader.waiting.run(c, c.loadEntries); err != nil {
 			return err
 		}
 	}
