@@ -5,5 +5,5 @@
 - **Cause.** Only the margins of voters and parity were checked.
 - **Fix.** Five nodes for which `Node.CanStoreChunks` holds must remain. `--allow-staging-only` waives only that check.
 - **Test.** `TestStopMustLeaveEnoughNodesToSeal`.
-- **Cost.** A rolling restart of a five-node cluster needs the flag.
+- **Cost.** Two nodes of five or six need the flag. [One node](bug-five-node-rolling-restart-refused.md) does not.
 - **Not tried.** Sealing 2+2 on four nodes: it writes more than 2.0x, and the largest tile does not fit two chunks.

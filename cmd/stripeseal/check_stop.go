@@ -17,11 +17,12 @@ type nodeCheckStopCommand struct {
 	Racks []string            `name:"rack" placeholder:"RACK" help:"Stop all nodes of this rack as well."`
 	Wait  time.Duration       `placeholder:"DURATION" help:"Wait this long for the health to become ok."`
 
-	AllowStagingOnly bool `help:"Succeed even if fewer than five nodes remain. A shard then refuses puts once its staging is full."`
+	AllowStagingOnly bool `help:"Succeed for several nodes even if fewer than five remain. A shard then refuses puts once its staging is full."`
 }
 
 func (c *nodeCheckStopCommand) Help() string {
-	return "The exit code is 0 only if every tile stays readable and writable without the nodes."
+	return "The exit code is 0 only if every tile stays readable and writable without the nodes. " +
+		"While one node of five is stopped, writes are limited to each shard's staging, and the output says so."
 }
 
 func (c *nodeCheckStopCommand) Validate() error {
@@ -42,8 +43,9 @@ func (c *nodeCheckStopCommand) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, status.ErrCannotSeal) && !c.AllowStagingOnly:
-			return fmt.Errorf("stopping the nodes %v is not safe: %w; add a node, or pass --allow-staging-only", verdict.Nodes, err)
+		case errors.Is(err, status.ErrCannotSeal) && !c.AllowStagingOnly && len(verdict.Nodes) > 1:
+			// One node is the smallest stop, so the rolling restart of five nodes has no safer alternative.
+			return fmt.Errorf("stopping the nodes %v is not safe: %w; stop fewer nodes, or pass --allow-staging-only", verdict.Nodes, err)
 		case errors.Is(err, status.ErrCannotSeal):
 			fmt.Printf("Every tile stays readable without the nodes %v, but %v. Survivable failures afterwards: %d\n", verdict.Nodes, status.ErrCannotSeal, verdict.SurvivableFailures)
 			return nil

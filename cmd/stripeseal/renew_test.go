@@ -86,8 +86,7 @@ func TestRenewalKeepsShortCertificatesValidWithoutARestart(t *testing.T) {
 	waitUntil(t, "the node has exited", func() bool { return !cluster.IsRunning(0) })
 	requireFailure(t, "node 1 (", renew...)
 	requireNoError(t, cluster.StartNode(0))
-	requireFailure(t, "a seal needs 5", "node", "check-stop", "--dir", directory, "--wait", "1m", "1")
-	requireSuccess(t, "node", "check-stop", "--dir", directory, "--wait", "1m", "--allow-staging-only", "1")
+	requireSuccess(t, "node", "check-stop", "--dir", directory, "--wait", "1m", "1")
 }
 
 func TestStatusWarnsOfAnS3CertificateUntilItsFilesAreReplaced(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 
 // restartNode applies a change while the node is stopped, as the runbook describes.
 func (d *deployment) restartNode(index int, change func()) {
-	d.runCommand("node", "check-stop", "--wait", "2m", "--allow-staging-only", fmt.Sprint(index+1))
+	d.runCommand("node", "check-stop", "--wait", "2m", fmt.Sprint(index+1))
 	d.killNode(index)
 	change()
 	d.startNode(index)
