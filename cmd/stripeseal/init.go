@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"stripeseal/internal/authority"
-	"stripeseal/internal/bytesize"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/node"
@@ -29,10 +28,7 @@ type initCommand struct {
 	Nodes     []string `placeholder:"HOST:PORT" help:"Addresses of all founding nodes, at least 5. The default is the seeds of the authority or the configuration."`
 	NoWait    bool     `help:"With --authority: exit after writing the tokens. Run init again once the nodes run."`
 	certificateFlags
-	Shards      int           `placeholder:"N" help:"Number of shards. The default is 8 for each founding node."`
-	ChunkSize   bytesize.Size `placeholder:"2MiB" help:"Largest chunk on a capacity disk."`
-	RepairDelay time.Duration `placeholder:"10m" help:"Time for which a node is down before its data is rebuilt."`
-	ReclaimTime time.Duration `placeholder:"24h" help:"Time within which compaction reclaims dead space."`
+	initSettings
 }
 
 func (c *initCommand) Help() string {
@@ -103,6 +99,9 @@ func (c *initCommand) runWithAuthority(ctx context.Context) error {
 		issuer, err = c.createAuthority()
 	} else if err == nil && len(c.Nodes) > 0 && !slices.Equal(c.Nodes, issuer.Seeds) {
 		err = fmt.Errorf("--nodes differs from the seeds %v of the authority in %s; use join-token to add a machine", issuer.Seeds, c.Authority)
+	}
+	if err == nil {
+		err = c.mergeWithFile(filepath.Join(c.Authority, "init.json"))
 	}
 	if err != nil || c.NoWait {
 		return err

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"stripeseal/internal/bytesize"
+)
+
+// initSettings is the flags of init that describe the new cluster. Zero selects the default.
+type initSettings struct {
+	Shards      int           `json:"shards,omitempty" placeholder:"N" help:"Number of shards. The default is 8 for each founding node."`
+	ChunkSize   bytesize.Size `json:"chunk_size,omitempty" placeholder:"2MiB" help:"Largest chunk on a capacity disk."`
+	RepairDelay time.Duration `json:"repair_delay,omitempty" placeholder:"10m" help:"Time for which a node is down before its data is rebuilt."`
+	ReclaimTime time.Duration `json:"reclaim_time,omitempty" placeholder:"24h" help:"Time within which compaction reclaims dead space."`
+}
+
+// mergeWithFile takes the flags that are not set from the file of an earlier init, and saves the result for the next.
+func (s *initSettings) mergeWithFile(path string) error {
+	var earlier initSettings
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &earlier)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	s.Shards, s.ChunkSize = cmp.Or(s.Shards, earlier.Shards), cmp.Or(s.ChunkSize, earlier.ChunkSize)
+	s.RepairDelay, s.ReclaimTime = cmp.Or(s.RepairDelay, earlier.RepairDelay), cmp.Or(s.ReclaimTime, earlier.ReclaimTime)
+	if content, err = json.Marshal(s); err != nil || *s == earlier {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}
