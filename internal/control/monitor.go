@@ -87,6 +87,10 @@ func (l *leader) runMonitor() {
 		observedAt = scheduler.Now()
 		return command{Delta: l.planNodeStates(current, stall, holds.takeElapsed(current.Nodes, observedAt))}, nil
 	}
+	var separator rackSeparator
+	planRacks := func(current *state) (command, error) {
+		return command{Delta: separator.planPositions(current)}, nil
+	}
 	planShards := func(current *state) (command, error) {
 		return command{Delta: planPlacement(current, l.getRecentReports())}, nil
 	}
@@ -102,6 +106,9 @@ func (l *leader) runMonitor() {
 		err := l.commit(planNodes)
 		if err == nil {
 			err = l.commit(planBuckets)
+		}
+		if err == nil {
+			err = l.commit(planRacks)
 		}
 		if err == nil {
 			err = l.commit(planShards)

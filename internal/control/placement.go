@@ -52,7 +52,7 @@ func getRange(index, count int) (keys tile.Range) {
 	return keys
 }
 
-// interleaveRacks sets the ring positions so that the nodes of each rack are evenly spaced.
+// interleaveRacks sets the ring positions so that the nodes of each rack are evenly spaced. records is sorted by ID.
 func interleaveRacks(records []nodeRecord) {
 	rackSizes, placedCounts := map[string]int{}, map[string]int{}
 	for _, record := range records {
@@ -64,7 +64,8 @@ func interleaveRacks(records []nodeRecord) {
 		placedCounts[rack]++
 	}
 	for position, record := range buildRing(records) {
-		records[record.ID-1].RingPosition = divideEvenly(position, len(records))
+		index, _ := slices.BinarySearchFunc(records, record.ID, func(other nodeRecord, id clustermap.NodeID) int { return cmp.Compare(other.ID, id) })
+		records[index].RingPosition = divideEvenly(position, len(records))
 	}
 }
 
@@ -225,7 +226,11 @@ func (a *Agent) CountPlannedVoters(ids []clustermap.NodeID) int {
 }
 
 func countPlannedVoters(current *state, ids []clustermap.NodeID) (maxCount int) {
-	nodes := buildRing(current.nodeRecords)
+	records := slices.Clone(current.nodeRecords)
+	for _, moved := range new(rackSeparator).planPositions(current).Nodes {
+		records[moved.ID-1] = moved
+	}
+	nodes := buildRing(records)
 	ringIndexes := nodes.listIndexes()
 	// A split can give its child any home.
 	for index := range nodes {

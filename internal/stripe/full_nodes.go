@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/segment"
 )
@@ -26,6 +27,7 @@ func (s *store) planPlacement(layout *segment.Layout, cause device.Cause) (other
 		others = s.newPlacement(layout, listPositions(layout), cause, getRackLimit(s.getMap().Nodes, chunkstore.FullPercent))
 		if cause == device.CauseRebalance {
 			others.preferGroup(s.GetGroups().getGroup(layout))
+			others.avoidNearlyFullNodes()
 		}
 		wereFull = others.separateFullNodes(layout.GetWidth())
 	}
@@ -35,6 +37,22 @@ func (s *store) planPlacement(layout *segment.Layout, cause device.Cause) (other
 	}
 	plan()
 	return others, wereFull, func() { s.fullNodeLock.Release(1) }
+}
+
+// avoidNearlyFullNodes makes them the last choice.
+func (p *placement) avoidNearlyFullNodes() {
+	for index := range p.destinations {
+		if entry := &p.destinations[index]; entry.node.FillPercent >= nearlyFullPercent {
+			entry.rank = rankFailing
+		}
+	}
+}
+
+// CountWideningDestinations returns the most chunks of one stripe that the members which are not nearly full can take.
+func CountWideningDestinations(nodes []clustermap.Node) int {
+	return countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), func(node *clustermap.Node) bool {
+		return node.IsMember() && node.FillPercent < nearlyFullPercent
+	})
 }
 
 // separateFullNodes removes and returns the destinations that were full, if fewer than width others

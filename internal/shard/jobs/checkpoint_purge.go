@@ -32,7 +32,7 @@ func (c *Checkpointer) purgeCheckpoint(target purgeTarget) (dead []chunkstore.Se
 	}
 	isRecovered := clustermap.GetGeneration(c.term.Number) > 0 && !manifest.IsOfGeneration(c.term.Number)
 	if isRecovered || manifest.HasRecords() && c.mayHaveDeadRecord(manifest, target) {
-		if err := c.replaceCheckpoint(); err != nil {
+		if err := c.replaceCheckpoint(device.CausePurge); err != nil {
 			return nil, err
 		}
 	}
@@ -105,13 +105,13 @@ func hasSameInfo(key tile.RoutingKey, a, b []byte) bool {
 }
 
 // replaceCheckpoint writes a base, once no checkpoint is being written. After an error, the previous checkpoint stays.
-func (c *Checkpointer) replaceCheckpoint() error {
+func (c *Checkpointer) replaceCheckpoint(cause device.Cause) error {
 	isStarted, isFinished := false, false
 	var result error
 	err := c.runner.waitUntil(func() bool {
 		if !isStarted && c.runner.countRunning(jobCheckpoint) == 0 {
 			isStarted, c.needsBase = true, true
-			c.startRun(c.planRun(c.state.GetCheckpointStatus(), device.CausePurge), func(err error) { isFinished, result = true, err })
+			c.startRun(c.planRun(c.state.GetCheckpointStatus(), cause), func(err error) { isFinished, result = true, err })
 		}
 		return isFinished
 	})

@@ -3,10 +3,12 @@ package jobs
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/admission"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
@@ -208,6 +210,13 @@ func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clusterma
 	}
 	if geometry, err := r.term.Stripes.ChooseGeometry(device.CauseRebalance); geometry != planner.groups.Geometry {
 		return errors.Join(err, fmt.Errorf("%w for a stripe of %d chunks", stripe.ErrTooFewNodes, planner.groups.Geometry.GetWidth()))
+	}
+	isPart := func(record state.SegmentRecord) bool { return checkpoint.IsPart(record.Layout.ID) }
+	if slices.ContainsFunc(rewritten, isPart) {
+		rewritten = slices.DeleteFunc(rewritten, isPart)
+		if err := r.Checkpointer.replaceCheckpoint(device.CauseRebalance); err != nil || len(rewritten) == 0 {
+			return err
+		}
 	}
 	return r.relocator.rewriteSegments(rewritten, device.CauseRebalance)
 }

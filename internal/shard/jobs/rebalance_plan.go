@@ -49,10 +49,15 @@ type rebalancePlanner struct {
 	// goal is nil for leveling, which only moves chunks, and only to emptier nodes.
 	goal            *clustermap.RebalanceGoal
 	meanFillPercent int
+	// mayWiden means that goal asks for it, and that enough nodes have space for a wide stripe.
+	mayWiden bool
 }
 
 func newRebalancePlanner(groups *stripe.Groups, clusterMap *clustermap.Map, goal *clustermap.RebalanceGoal) rebalancePlanner {
-	return rebalancePlanner{groups: groups, clusterMap: clusterMap, goal: goal, meanFillPercent: clustermap.GetFillPercent(clusterMap.Nodes)}
+	return rebalancePlanner{
+		groups: groups, clusterMap: clusterMap, goal: goal, meanFillPercent: clustermap.GetFillPercent(clusterMap.Nodes),
+		mayWiden: goal != nil && !goal.KeepsGeometry && stripe.CountWideningDestinations(clusterMap.Nodes) >= groups.Geometry.GetWidth(),
+	}
 }
 
 // getFillPercent counts a node that is newer than the map as full.
@@ -74,8 +79,8 @@ func (p rebalancePlanner) isNew(id clustermap.NodeID) bool {
 // every shard that has live tiles in it.
 func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
 	layout := holder.Layout
-	// The parts of a checkpoint are narrow on purpose.
-	if p.goal != nil && !p.goal.KeepsGeometry && p.groups.IsNarrow(layout) && !checkpoint.IsPart(layout.ID) {
+	// The parts of a checkpoint have few data chunks on purpose.
+	if p.mayWiden && p.groups.IsNarrow(layout) && (!checkpoint.IsPart(layout.ID) || layout.ParityCount < p.groups.Geometry.ParityCount) {
 		if holder.LiveBytes == 0 {
 			return rebalanceStep{}
 		}
