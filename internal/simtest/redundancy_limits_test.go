@@ -1,0 +1,165 @@
+package simtest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+func TestPutsSucceedWhileOneOfFiveNodesIsStopped(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a put failed with one node stopped: request refused", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			r.Machines[4].Kill()
+			r.Sleep(5 * time.Second)
+			for index := range 4000 {
+				if _, err := r.observer.client.Put(background, simcluster.Bucket, client.Tile{Key: fmt.Sprint("slide/", index), Data: make([]byte, 128<<10)}); err != nil {
+					r.Fatalf("a put failed with one node stopped: %v", err)
+				}
+			}
+		})
+	})
+}
+
+func TestNewMachineAtAFreedAddressDisplacesNoNode(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "has set aside an intact SSD", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 6}, func(r *trial) {
+			moved, added := r.Machines[5], r.AddMachine()
+			moved.Kill()
+			moved.Address, added.Address = added.Address, moved.Address
+			added.Start()
+			r.Sleep(5 * time.Second)
+			moved.Start()
+			r.WaitForStatus("seven nodes", time.Minute, func(current *status.Status) bool { return len(current.Nodes) == 7 && current.Health == status.HealthOK })
+		})
+	})
+}
+
+// putOnThreeMachines returns a tile that only the first three machines have, with all five stopped.
+func (s *damageScenario) putOnThreeMachines() client.Tile {
+	s.Machines[3].Kill()
+	s.Machines[4].Kill()
+	s.Sleep(5 * time.Second)
+	last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
+	s.Require(getError(s.client.Put(background, simcluster.Bucket, last)))
+	for _, machine := range s.Machines[:3] {
+		machine.Kill()
+	}
+	return last
+}
+
+func (s *damageScenario) requireNotAbsent(key string) {
+	s.Sleep(10 * time.Second)
+	if _, _, err := s.client.Get(background, simcluster.Bucket, key); errors.Is(err, client.ErrNotFound) {
+		s.Fatalf("an acknowledged tile is not found")
+	}
+}
+
+func TestOldSSDIsDetectedWithoutThePeersThatHeardFromIt(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) {
+		runDamageScenario(t, 5, func(s *damageScenario) {
+			target := s.Machines[2]
+			oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
+			last := s.putOnThreeMachines()
+			target.SSD, target.Store = oldSSD, oldStore
+			startIfStopped(s.Machines[2:]...)
+			s.requireNotAbsent(last.Key)
+		})
+	})
+}
+
+func TestDamageToTheLastFrameOfThreeJournalsIsDetected(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) {
+		runDamageScenario(t, 5, func(s *damageScenario) {
+			last := s.putOnThreeMachines()
+			for _, machine := range s.Machines {
+				for _, found := range machine.SSD.FindBytes([]byte(last.Key)) {
+					machine.SSD.CorruptBytes(found.Name, found.Offset, 1)
+				}
+			}
+			startIfStopped(s.Machines...)
+			s.requireNotAbsent(last.Key)
+		})
+	})
+}
+
+func TestHealthIsNotUnavailableIfOnlyStatusMissesALeader(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "health is unavailable while every tile is readable", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			r.putSlide("slide", 1)
+			r.Network.BlockLink("admin:1", r.findShard()[0].Address)
+			health := r.GetStatus().Health
+			r.Require(getError(r.observer.client.Head(background, simcluster.Bucket, r.keys[0])))
+			if health == status.HealthUnavailable {
+				r.Fatalf("health is unavailable while every tile is readable")
+			}
+		})
+	})
+}
+
+func TestLostStagedTileMakesHealthUnavailable(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "health is degraded while a read fails", func(t *testing.T) {
+		disableCache := func(config *node.Config) { config.PayloadCacheSize = -1 }
+		runTrial(t, simcluster.Options{NodeCount: 5, Configure: disableCache}, func(r *trial) {
+			staged := client.Tile{Key: "slide/staged", Data: bytes.Repeat([]byte("<staged>"), 10)}
+			r.Require(getError(r.observer.client.Put(background, simcluster.Bucket, staged)))
+			r.Sleep(5 * time.Second)
+			for _, machine := range r.Machines {
+				for _, found := range machine.SSD.FindBytes([]byte("<staged>")) {
+					machine.SSD.CorruptBytes(found.Name, found.Offset, 1)
+				}
+			}
+			_, _, err := r.observer.client.Get(background, simcluster.Bucket, staged.Key)
+			r.Sleep(10 * time.Second)
+			if health := r.GetStatus().Health; err != nil && health != status.HealthUnavailable {
+				r.Fatalf("health is %s while a read fails with %v", health, err)
+			}
+		})
+	})
+}
+
+func TestIdleDiskWithReadErrorsIsDetectedAsSoonAsAHungOne(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "health is ok although every read of a disk fails", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+			r.uploadSlides(2)
+			r.Sleep(10 * time.Second)
+			r.Machines[0].CapacityDisks[0].InjectError(device.OperationRead, errInjected)
+			r.Sleep(device.MaxHangDetectionTime)
+			if r.GetStatus().Health == status.HealthOK {
+				r.Fatalf("health is ok although every read of a disk fails")
+			}
+		})
+	})
+}
+
+func TestRepairedStripesSurviveARackLossAgainWithoutARebalance(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected rack redundancy after the repair", func(t *testing.T) {
+		racks := listRacks(3, 3, 2, 2)
+		runTrial(t, simcluster.Options{NodeCount: 10, Configure: func(config *node.Config) { config.Location.Rack = racks[config.Location.Address] }}, func(r *trial) {
+			r.uploadSlides(4)
+			r.waitForRackRedundancy()
+			for id := clustermap.NodeID(9); id <= 10; id++ {
+				r.loseNode(id)
+			}
+			startIfStopped(r.Machines...)
+			r.WaitForStatus("rack redundancy after the repair", time.Minute, func(current *status.Status) bool { return current.SurvivesRackLoss })
+		})
+	})
+}
