@@ -11,7 +11,8 @@
 - **Failed attempts:** refusing puts alone passed both cases, but index compactions then took the reserve, and the groups lost their leaders. With those limited,
   `delete --all` still filled the SSDs, until unflushed log records counted against the reserve.
 - **Second fix:** the tester of this fix, a model, filled SSDs of 256 MiB with `journal_size` 64 MiB. All five reached 0 free bytes in both runs, and a delete of all tiles failed,
-  because that reserve was no larger than the one that stops compactions. The reserve is at least half of the index, up to 1 GiB (`TestDiskReserveGrowsWithTheIndex`).
-- **Still open:** with that, all 120,000 tiles were deleted and puts succeeded, but the flushed tombstones filled two of the five SSDs. No compaction fits there,
-  so they must be enlarged, and the purge exited with 1 (`TestDeletesShrinkAnIndexOnASmallSSD`). Deletes would have to wait for compactions on every replica.
+  because that reserve was no larger than the one that stops compactions. The reserve is at least the size of the index, up to 1 GiB (`TestDiskReserveGrowsWithTheIndex`).
+  Then all 85,000 tiles were deleted, puts succeeded and a purge ended. Half of the index was too little: tombstones filled two of the five SSDs.
+- **Still open:** an index can exceed half of a small SSD under an earlier release, or on up to two voters of a shard. Deletes can then fill that SSD, no compaction fits,
+  and it must be enlarged (`TestDeletesShrinkAnIndexOnASmallSSD`).
 - **Not covered:** the room is not allocated. Another program, or the index on up to two voters of a shard, can take it, and such a node needs space to restart.

@@ -1,6 +1,10 @@
 package device
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
 
 // statBlockSize is the unit of st_blocks.
 const statBlockSize = 512
@@ -12,31 +16,34 @@ type Space struct {
 	FileAllocatedSize int64
 }
 
-func convertToSpace(stats *unix.Statfs_t) Space {
-	if stats.Blocks == 0 { // The file system reports no size.
-		return Space{Total: unlimitedSpace, Free: unlimitedSpace}
+// querySpace gives no limit for a file system that does not support statfs, or reports no size.
+func querySpace(statfs func(*unix.Statfs_t) error) (Space, error) {
+	var stats unix.Statfs_t
+	if err := statfs(&stats); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return Space{}, err
 	}
-	return Space{Total: int64(stats.Blocks * uint64(stats.Bsize)), Free: int64(stats.Bavail * uint64(stats.Bsize))}
+	if stats.Blocks == 0 {
+		return Space{Total: unlimitedSpace, Free: unlimitedSpace}, nil
+	}
+	return Space{Total: int64(stats.Blocks * uint64(stats.Bsize)), Free: int64(stats.Bavail * uint64(stats.Bsize))}, nil
 }
 
 func (f *meteredFile) GetFileSystemSpace() (Space, error) { return f.backend.getFileSystemSpace() }
 
 func (f *directFile) getFileSystemSpace() (Space, error) {
-	var stats unix.Statfs_t
-	if err := unix.Fstatfs(int(f.direct.Fd()), &stats); err != nil {
+	descriptor := int(f.direct.Fd())
+	space, err := querySpace(func(stats *unix.Statfs_t) error { return unix.Fstatfs(descriptor, stats) })
+	if err != nil {
 		return Space{}, f.describeError("fstatfs", err)
 	}
 	var fileStats unix.Stat_t
-	err := unix.Fstat(int(f.direct.Fd()), &fileStats)
-	space := convertToSpace(&stats)
+	err = unix.Fstat(descriptor, &fileStats)
 	space.FileAllocatedSize = fileStats.Blocks * statBlockSize
 	return space, f.describeError("fstat", err)
 }
 
 func (b *directoryBackend) getSpace() (Space, error) {
-	var stats unix.Statfs_t
-	err := unix.Statfs(b.path, &stats)
-	return convertToSpace(&stats), err
+	return querySpace(func(stats *unix.Statfs_t) error { return unix.Statfs(b.path, stats) })
 }
 
 func (f *memoryFile) getFileSystemSpace() (Space, error) {

@@ -7,10 +7,16 @@ import (
 )
 
 func TestFileSystemWithoutASizeIsNotFull(t *testing.T) {
-	if space := convertToSpace(&unix.Statfs_t{Bsize: BlockSize}); space.Free < 1<<40 {
-		t.Errorf("a file system that reports no size has %d free bytes, expected no limit", space.Free)
+	for _, result := range []error{nil, unix.ENOSYS} {
+		if space, err := querySpace(func(*unix.Statfs_t) error { return result }); space.Free < 1<<40 {
+			t.Errorf("a statfs without a size that returns %v gave %d free bytes and error %v, expected no limit", result, space.Free, err)
+		}
 	}
-	if space := convertToSpace(&unix.Statfs_t{Bsize: BlockSize, Blocks: 100}); space.Free != 0 {
-		t.Errorf("a full file system has %d free bytes, expected 0", space.Free)
+	space, err := querySpace(func(stats *unix.Statfs_t) error {
+		*stats = unix.Statfs_t{Bsize: BlockSize, Blocks: 100}
+		return nil
+	})
+	if space.Free != 0 || err != nil {
+		t.Errorf("a full file system gave %d free bytes and error %v, expected 0", space.Free, err)
 	}
 }

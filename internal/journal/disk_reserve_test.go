@@ -7,7 +7,7 @@ import (
 
 func TestDiskReserveGrowsWithTheIndex(t *testing.T) {
 	const freeSize = 32 * testExtentSize
-	for indexSize, expected := range map[int64]bool{freeSize: false, 3 * freeSize: true} {
+	for indexSize, expected := range map[int64]bool{freeSize * 3 / 4: false, freeSize * 5 / 4: true} {
 		runSimulation(t, 1, func(h *harness) {
 			h.process.Kill()
 			h.disk.SetCapacity(freeSize)

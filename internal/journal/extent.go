@@ -281,7 +281,7 @@ func (j *extentJournal) updateCapacity() error {
 func (j *extentJournal) getDiskReserveSize(space device.Space) int64 {
 	size := max(2*minExtentCount*j.config.ExtentSize, min(j.config.Capacity/2, space.Total/4))
 	if j.config.GetIndexSize != nil {
-		size = max(size, min(j.config.GetIndexSize()/2, maxIndexReserveSize))
+		size = max(size, min(j.config.GetIndexSize(), maxIndexReserveSize))
 	}
 	return size
 }
