@@ -30,6 +30,16 @@ func (c *Collector) FindMissingPieces(ctx context.Context, object tile.RoutingKe
 	return tile.NewRoutingKey(upload.getPieceBucket(), upload.getDirectory()), nil
 }
 
+// IsOpenUpload reports whether a multipart upload is open, and its key does not refer to it. It is false after an error.
+func (c *Collector) IsOpenUpload(ctx context.Context, bucket, key, uploadID string) bool {
+	upload, _, err := c.client.findMultipart(ctx, bucket, key, uploadID)
+	if err != nil {
+		return false
+	}
+	object, err := c.client.findObject(ctx, upload)
+	return err == nil && object == nil
+}
+
 func ignoreNotFound(err error) error {
 	if errors.Is(err, ErrNotFound) {
 		return nil

@@ -56,7 +56,7 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 			if plan == nil {
 				return err
 			}
-			coordinator, err := c.waitForCoordinator(ctx)
+			coordinator, err := c.waitForCoordinator(ctx, admissionTimeout)
 			if err != nil {
 				return fmt.Errorf("no admitted node serves yet, and it is safe to run the command again: %w", err)
 			}
@@ -79,10 +79,10 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 	return c.executePlan(ctx, coordinator, plan, approvePlan(options, plan))
 }
 
-// waitForCoordinator returns the address of a node that has the handlers of this package. Transport must have the node secret.
-func (c *Command) waitForCoordinator(ctx context.Context) (address string, err error) {
-	for deadline := c.Scheduler.Now() + admissionTimeout; ; {
-		_, address, err = callAnyNode[nodeSurvey](ctx, c, methodSurvey, surveyTimeout, surveyRequest{})
+// waitForCoordinator returns the address of a node of this release that serves clients.
+func (c *Command) waitForCoordinator(ctx context.Context, timeout time.Duration) (address string, err error) {
+	for deadline := c.Scheduler.Now() + timeout; ; {
+		_, address, err = callAnyNode[struct{}](ctx, c, methodProbeCoordinator, executionTimeout, struct{}{})
 		if address != "" || c.Scheduler.Now() >= deadline {
 			return address, err
 		}
@@ -90,9 +90,12 @@ func (c *Command) waitForCoordinator(ctx context.Context) (address string, err e
 }
 
 func (c *Command) fetchPlan(ctx context.Context, options planRequest) (plan *Plan, coordinator string, err error) {
+	if coordinator, err = c.waitForCoordinator(ctx, settleTime); err != nil {
+		return nil, "", err
+	}
 	first := options
 	first.AcceptsRedirect = true
-	if plan, coordinator, err = callAnyNode[*Plan](ctx, c, methodPlan, executionTimeout, first); err == nil && plan.Redirect != "" {
+	if plan, err = rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodPlan, executionTimeout, first); err == nil && plan.Redirect != "" {
 		coordinator = plan.Redirect
 		plan, err = rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodPlan, executionTimeout, options)
 	}

@@ -30,6 +30,8 @@ const (
 	methodExecute                   = 174 | rpc.Public // executeRequest, Plan
 	methodMarkReported              = 175 | rpc.Public // groups, no response
 	methodListUnreadable            = 176 | rpc.Public // routing key, page
+	// methodProbeCoordinator has no request and no response. Version 2, whose plans can lose sealed tiles, lacks it.
+	methodProbeCoordinator = 179 | rpc.Public
 )
 
 const (
@@ -60,6 +62,8 @@ type Config struct {
 	Transport      rpc.Transport
 	// FindMissingPieces is described at client.Collector.
 	FindMissingPieces func(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error)
+	// IsOpenUpload is described at client.Collector.
+	IsOpenUpload func(ctx context.Context, bucket, key, uploadID string) bool
 	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.
 	SweepUploads func(startedAt time.Duration)
 	// ListNodeSecrets returns the secrets that may have encrypted the map in checkpoints.
@@ -95,6 +99,7 @@ func Serve(config Config) {
 	})
 	handleAdmin(s, methodExecute, s.executeRecovery)
 	handleAdmin(s, methodMarkReported, s.markReported)
+	handleAdmin(s, methodProbeCoordinator, func(struct{}) (struct{}, error) { return struct{}{}, nil })
 }
 
 func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }

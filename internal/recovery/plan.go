@@ -184,14 +184,16 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 	isUsable := func(id clustermap.NodeID) bool { return s.isServing(id) || isControlLost && s.nodes[id-1].isEmpty }
 	var formerMembers []clustermap.NodeID
 	for _, record := range listGroups(s.clusterMap) {
-		if !isSelected(record.ID) || hasQuorum(copies[record.ID]) {
-			continue
-		}
 		if record.Parent != 0 && isHandedOff(record, copies[record.Parent], plan) {
 			record.Parent = 0
 		}
-		s.markUnfilledCopies(record, copies[record.ID])
+		isUndone := plan.undoesHandoff(record, copies)
+		if !isSelected(record.ID) || hasQuorum(copies[record.ID]) && !isUndone {
+			continue
+		}
+		problem := s.markUnfilledCopies(record, copies[record.ID], isUndone)
 		group := s.planGroup(record, copies[record.ID], isUsable)
+		group.Problem = cmp.Or(problem, group.Problem)
 		plan.Groups = append(plan.Groups, group)
 		plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
 		if group.Problem == "" {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"fmt"
 	"slices"
 
 	"stripeseal/internal/clustermap"
@@ -15,18 +16,40 @@ func isHandedOff(child clustermap.Shard, parentCopies []Copy, plan *Plan) bool {
 	return !isRestored && len(parentCopies) > 0 && parentCopies[0].Range != nil && !parentCopies[0].Range.Keys.Contains(child.Range.Start)
 }
 
-// markUnfilledCopies clears HasState in each copy of a published child that is not known to have the whole import.
-func (s *survey) markUnfilledCopies(record clustermap.Shard, copies []Copy) {
+func isActivated(surviving Copy) bool { return surviving.Range != nil && surviving.Range.IsActivated }
+
+// undoesHandoff reports whether a pending child is activated, and this plan or an interrupted one takes its parent back
+// to before the handoff. The child must then restart empty even with a quorum, since it would refuse every further import.
+func (p *Plan) undoesHandoff(child clustermap.Shard, copies map[clustermap.ShardID][]Copy) bool {
+	own, parentCopies := copies[child.ID], copies[child.Parent]
+	if child.Parent == 0 || len(own) == 0 || !isActivated(own[0]) {
+		return false
+	}
+	isParentKnown := len(parentCopies) > 0 && parentCopies[0].Range != nil
+	if index := slices.Index(p.listShards(), child.Parent); index >= 0 {
+		return !hasProblem(p.Groups[index]) && (p.Groups[index].Checkpoint != nil || isParentKnown)
+	}
+	return isParentKnown && own[0].GetGeneration() < child.Recovery.Generation
+}
+
+// markUnfilledCopies clears HasState in each copy of a published child that lacks the whole import, and in all copies
+// of a pending one whose handoff isUndone. It returns a problem if it cannot tell whether the best copy has the import.
+func (s *survey) markUnfilledCopies(record clustermap.Shard, copies []Copy, isUndone bool) (problem string) {
 	// A split at feature level 1 sets only Founders.
-	if record.Parent != 0 || isControl(record.ID) || record.SplitFrom == 0 && len(record.Founders) == 0 {
-		return
+	if !isUndone && (record.Parent != 0 || isControl(record.ID) || record.SplitFrom == 0 && len(record.Founders) == 0) {
+		return ""
 	}
 	for index := range copies {
-		// An earlier release sends no Range. Its copy is used only if it is not behind a checkpoint, which follows the activation.
-		isActivated := s.searches[record.ID].own != nil
-		if summary := copies[index].Range; summary != nil {
-			isActivated = summary.IsActivated
+		switch surviving := &copies[index]; {
+		case isUndone || surviving.Range != nil:
+			surviving.HasState = surviving.HasState && !isUndone && isActivated(*surviving)
+		case s.searches[record.ID].own == nil:
+			// An earlier release sends no Range. Its copy is used only if it is not behind a checkpoint, which follows the activation.
+			if index == 0 && surviving.HasState {
+				problem = fmt.Sprintf("node %d has its longest log, but does not tell whether a split has filled it; restart that node with this release", surviving.Node)
+			}
+			surviving.HasState = false
 		}
-		copies[index].HasState = copies[index].HasState && isActivated
 	}
+	return problem
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -32,6 +33,38 @@ const (
 type page struct {
 	Keys []tile.RoutingKey `json:"keys"`
 	Next tile.RoutingKey   `json:"next"`
+	// OpenUploads is the multipart uploads of the pieces in Keys that no object refers to.
+	OpenUploads []upload `json:"open_uploads,omitempty"`
+}
+
+// upload is what has written a piece. For any other tile, it has no ID.
+type upload struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	ID     string `json:"id"`
+}
+
+func parseUpload(routingKey tile.RoutingKey) upload {
+	bucket, name := routingKey.Split()
+	if key, id, isPiece := tile.ParseUploadKey(name); isPiece && tile.IsInternalBucket(bucket) {
+		return upload{tile.GetOwnerBucket(bucket), key, id}
+	}
+	return upload{Bucket: bucket, Key: name}
+}
+
+func (s *Service) listOpenUploads(keys []tile.RoutingKey) []upload {
+	var uploads []upload
+	for _, key := range keys {
+		if parsed := parseUpload(key); parsed.ID != "" && !slices.Contains(uploads, parsed) {
+			uploads = append(uploads, parsed)
+		}
+	}
+	sched.RunLimited(s.Scheduler, len(uploads), callConcurrency, func(index int) {
+		if candidate := &uploads[index]; !s.IsOpenUpload(context.Background(), candidate.Bucket, candidate.Key, candidate.ID) {
+			candidate.ID = ""
+		}
+	})
+	return slices.DeleteFunc(uploads, func(candidate upload) bool { return candidate.ID == "" })
 }
 
 func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response page, err error) {
@@ -53,7 +86,7 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 		return err
 	})
 	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
-	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next}, err
+	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.listOpenUploads(listed.Tiles)}, err
 }
 
 // listInScope is shard.ListUnreadable for the administrator of a bucket or a prefix. Its Next reveals no
@@ -81,6 +114,11 @@ func (s *Service) listInScope(credential *clustermap.Credential, start tile.Rout
 // VisitUnreadable visits, one at a time, the tiles whose staged content is lost or whose stripe lacks more chunks
 // than its parity. A large object stands for its pieces. After an error, it has visited those of the other shards.
 func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key string)) error {
+	return c.visitTilesAndUploads(ctx, visit, func(upload) {})
+}
+
+// visitTilesAndUploads is VisitUnreadable, and also visits the open multipart uploads that have unreadable pieces.
+func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucket, key string), visitUpload func(upload)) error {
 	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, protocol.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
 	if err != nil {
 		return err
@@ -91,36 +129,39 @@ func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key st
 	// The node that has just answered comes first, so that dead ones delay no page.
 	sender := &Command{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: append([]string{address}, c.Addresses...)}
 	var mutex sync.Mutex
-	visitedObjects := map[[2]string]bool{}
+	isVisited := map[upload]bool{}
 	shards := response.Map.Shards
 	failures := make([]error, len(shards))
 	sched.RunLimited(c.Scheduler, len(shards), listConcurrency, func(index int) {
-		failures[index] = sender.visitShard(ctx, &shards[index], func(key tile.RoutingKey) {
+		failures[index] = sender.visitShard(ctx, &shards[index], func(listed page) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			bucket, name := key.Split()
-			if object, _, isPiece := tile.ParseUploadKey(name); isPiece && tile.IsInternalBucket(bucket) {
-				bucket, name = tile.GetOwnerBucket(bucket), object
-				if visitedObjects[[2]string{bucket, name}] {
-					return
+			for _, key := range listed.Keys {
+				parsed := parseUpload(key)
+				switch object := (upload{Bucket: parsed.Bucket, Key: parsed.Key}); {
+				case parsed.ID == "":
+					visitTile(parsed.Bucket, parsed.Key)
+				case isVisited[parsed]:
+				case slices.Contains(listed.OpenUploads, parsed):
+					isVisited[parsed] = true
+					visitUpload(parsed)
+				case !isVisited[object]:
+					isVisited[object] = true
+					visitTile(parsed.Bucket, parsed.Key)
 				}
-				visitedObjects[[2]string{bucket, name}] = true
 			}
-			visit(bucket, name)
 		})
 	})
 	return errors.Join(failures...)
 }
 
-func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit func(tile.RoutingKey)) error {
+func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit func(page)) error {
 	for start := group.Range.Start; ; {
 		listed, _, err := callAnyNode[page](ctx, c, methodListUnreadable, 2*pageTimeout, start)
 		if err != nil {
 			return fmt.Errorf("the list lacks shard %d: %w", group.ID, err)
 		}
-		for _, key := range listed.Keys {
-			visit(key)
-		}
+		visit(listed)
 		if listed.Next == "" || !group.Range.Contains(listed.Next) {
 			return nil
 		}
@@ -128,16 +169,19 @@ func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit
 	}
 }
 
-// PrintUnreadable prints the slides that have unreadable tiles, or each such tile if listsTiles.
+// PrintUnreadable prints the slides that have unreadable tiles, or each such tile if listsTiles, and then the open uploads.
 func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 	type slide struct{ bucket, prefix string }
 	tileCounts := map[slide]int{}
 	var writeErr error
-	listErr := c.VisitUnreadable(ctx, func(bucket, key string) {
+	var uploadLines []string
+	listErr := c.visitTilesAndUploads(ctx, func(bucket, key string) {
 		tileCounts[slide{bucket, tile.GetLocalityPrefix(key)}]++
 		if listsTiles && writeErr == nil {
 			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q\n", bucket, key)
 		}
+	}, func(open upload) {
+		uploadLines = append(uploadLines, fmt.Sprintf("%s\t%q\tabort the multipart upload %s\n", open.Bucket, open.Key, open.ID))
 	})
 	table := tabwriter.NewWriter(c.Output, 0, 0, 2, ' ', 0)
 	switch {
@@ -150,8 +194,11 @@ func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 		for _, listed := range slices.SortedFunc(maps.Keys(tileCounts), compareSlides) {
 			fmt.Fprintf(table, "%s\t%q\t%d\n", listed.bucket, listed.prefix, tileCounts[listed])
 		}
-	case listErr == nil:
+	case listErr == nil && len(uploadLines) == 0:
 		fmt.Fprintln(table, "No tile is known to be unreadable.")
 	}
-	return errors.Join(listErr, writeErr, table.Flush())
+	flushErr := table.Flush()
+	slices.Sort(uploadLines)
+	_, uploadErr := io.WriteString(c.Output, strings.Join(uploadLines, ""))
+	return errors.Join(listErr, writeErr, flushErr, uploadErr)
 }

@@ -88,6 +88,7 @@ func listMethodRules() []methodRule {
 		{174 | rpc.Public, nil, "admin", clusterScope},                                                   // methodExecute
 		{175 | rpc.Public, nil, "admin", clusterScope},                                                   // methodMarkReported
 		{176 | rpc.Public, nil, "admin", anyScope},                                                       // methodListUnreadable, which lists only the scope
+		{methodProbeCoordinator, nil, "admin", clusterScope},
 	}
 }
 

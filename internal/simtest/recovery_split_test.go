@@ -13,8 +13,8 @@ import (
 // splittingOptions puts shard 1 on the nodes 1 to 5, and its first child on the nodes 2 to 6.
 var splittingOptions = simcluster.Options{NodeCount: 9, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 700 }}
 
-// splitShard returns as soon as a node has the map that publishes shard 2. A recovery may undo its puts.
-func (s *recoveryScenario) splitShard() {
+// startSplit makes a split of shard 1 due. A recovery may undo its puts.
+func (s *recoveryScenario) startSplit() {
 	s.T.Helper()
 	undo := s.allowUndo()
 	var tiles []client.Tile
@@ -23,6 +23,12 @@ func (s *recoveryScenario) splitShard() {
 	}
 	s.putTiles(tiles)
 	undo()
+}
+
+// splitShard returns as soon as a node has the map that publishes shard 2.
+func (s *recoveryScenario) splitShard() {
+	s.T.Helper()
+	s.startSplit()
 	for len(s.findNewestMap().Shards) == 1 {
 		s.Sleep(time.Millisecond)
 	}

@@ -15,7 +15,7 @@ import (
 	"stripeseal/internal/shard/state"
 )
 
-// A checkpoint refers to segments, so a segment whose tiles have moved is freed only once a checkpoint has
+// A checkpoint refers to segments, so a segment whose tiles have moved or been overwritten is freed only once a checkpoint has
 // their new locations. A segment whose tiles are deleted is freed at once: a recovery that undoes those
 // deletes lists the tiles as unreadable.
 
@@ -108,6 +108,10 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 		if isRecovered {
 			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
 		}
+		// Overwrites cannot be postponed like compaction, so their frees exceed the allowance only for a purge or on full disks.
+		if observation.FreeDelay == 0 {
+			status.Activity = observation.Activity
+		}
 		plan.isAwaited = c.isAwaitedByParent || c.mayHaveCheckpoint() && c.isFreeWaiting(status)
 		if plan.allowance >= c.requiredBytes || plan.isAwaited {
 			c.startRun(plan, nil)
@@ -132,6 +136,7 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 		Now: c.term.Now(), Activity: status.Activity, TrafficBytes: 2*totals.LogicalWritten - totals.LiveBytes,
 		KeyLogSize: c.state.GetKeyLog().GetSize(), FreeDelay: min(clusterMap.Settings.ReclaimTime/freeDelayDivisor, maxFreeWait),
 	}
+	observation.VacatedIndex = max(status.VacatedIndex, status.OverwrittenIndex)
 	if c.mapWaitingSince != 0 {
 		observation.MapLag = observation.Now - c.mapWaitingSince
 	}

@@ -92,25 +92,51 @@ func (j *Set) findBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.Seg
 	defer j.runner.unlockShared()
 	broken := map[chunkstore.SegmentID]*brokenSegment{}
 	for visited := range j.state.VisitSegments {
-		layout, missingCount, unverifiedCount := visited.Layout, 0, 0
-		isMissing := make([]bool, len(layout.Chunks))
-		j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
-			if health >= chunkOffline {
-				isMissing[position] = true
-				missingCount++
-			} else if health == chunkUnverified {
-				unverifiedCount++
-			}
-		})
-		switch {
-		case visited.LiveBytes == 0 || missingCount+unverifiedCount <= layout.ParityCount:
-		case unverifiedCount > 0:
+		switch found, isKnown := j.checkSegment(visited, clusterMap); {
+		case !isKnown:
 			return nil, protocol.NewError(protocol.StatusUnavailable, "shard %d is still verifying its chunks", j.term.ID)
-		default:
-			broken[layout.ID] = &brokenSegment{chunkDataSize: layout.ChunkDataSize, isMissing: isMissing}
+		case found != nil:
+			broken[visited.Layout.ID] = found
 		}
 	}
 	return broken, nil
+}
+
+// checkSegment returns nil unless the segment is known to be broken. The caller holds the runner's lock.
+func (j *Set) checkSegment(checked *state.Segment, clusterMap *clustermap.Map) (_ *brokenSegment, isKnown bool) {
+	layout, missingCount, unverifiedCount := checked.Layout, 0, 0
+	isMissing := make([]bool, len(layout.Chunks))
+	j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
+		if health >= chunkOffline {
+			isMissing[position] = true
+			missingCount++
+		} else if health == chunkUnverified {
+			unverifiedCount++
+		}
+	})
+	switch {
+	case checked.LiveBytes == 0 || missingCount+unverifiedCount <= layout.ParityCount:
+		return nil, true
+	case unverifiedCount > 0:
+		return nil, false
+	}
+	return &brokenSegment{chunkDataSize: layout.ChunkDataSize, isMissing: isMissing}, true
+}
+
+// IsInBrokenSegment reports whether the tile at key is known to be on a missing chunk that its stripe cannot decode.
+func (j *Set) IsInBrokenSegment(clusterMap *clustermap.Map, key tile.RoutingKey) (bool, error) {
+	var record tileindex.Record
+	if err := j.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) { record = tileindex.ReadRecord(index, key) }); err != nil {
+		return false, err
+	}
+	j.runner.lockShared()
+	defer j.runner.unlockShared()
+	holder := j.state.FindSegment(record.Entry.Location.Segment)
+	if holder == nil {
+		return false, nil
+	}
+	broken, _ := j.checkSegment(holder, clusterMap)
+	return broken != nil && broken.hasLost(&record.Entry), nil
 }
 
 // UnreadablePage is the result for the first part of a range.

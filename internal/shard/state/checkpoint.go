@@ -35,6 +35,8 @@ type CheckpointStatus struct {
 	Manifest *checkpoint.Manifest
 	// SpentBytes is what all runs have stored beyond checkpoint.SmallestRunSize each.
 	SpentBytes int64
+	// OverwrittenIndex is at least the VacatedIndex of each segment that a write has emptied. It is not stored.
+	OverwrittenIndex uint64
 	checkpoint.Activity
 }
 
@@ -139,6 +141,20 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 	if source := c.segments[id]; source != nil {
 		source.VacatedIndex = c.checkpoints.lastIndex
 		c.checkpoints.VacatedIndex, c.checkpoints.UrgentIndex = source.VacatedIndex, source.VacatedIndex
+	}
+}
+
+// noteRemovedEntry keeps the segment of an overwritten tile for the last checkpoint, which lacks the new content.
+func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bool) {
+	if !entry.Location.IsSealed() {
+		return
+	}
+	source := c.getSegment(entry.Location.Segment)
+	if isOverwritten {
+		source.VacatedIndex = c.checkpoints.lastIndex
+	}
+	if source.LiveBytes == 0 {
+		c.checkpoints.OverwrittenIndex = max(c.checkpoints.OverwrittenIndex, source.VacatedIndex)
 	}
 }
 

@@ -85,7 +85,7 @@ func CheckCondition(mutation *protocol.Mutation, target *tileindex.Record) proto
 
 func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) {
 	if target.Exists {
-		c.removeEntry(target)
+		c.removeEntry(target, true)
 	}
 	target.Entry, target.Exists, target.IsChanged = entry, true, true
 	c.updateLiveTotals(&target.Entry, 1)
@@ -103,15 +103,16 @@ func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) 
 }
 
 // removeEntry accounts for the end of the current version of a tile.
-func (c *applyContext) removeEntry(target *tileindex.Record) {
+func (c *applyContext) removeEntry(target *tileindex.Record, isOverwritten bool) {
 	c.updateLiveTotals(&target.Entry, -1)
+	c.noteRemovedEntry(&target.Entry, isOverwritten)
 	if manifest, _ := tile.SplitManifest(target.Entry.Info.Attributes); manifest != nil {
 		c.applied.RemovedManifests = append(c.applied.RemovedManifests, tile.RemovedManifest{Key: target.Key, Manifest: manifest})
 	}
 }
 
 func (c *applyContext) deleteTile(target *tileindex.Record) {
-	c.removeEntry(target)
+	c.removeEntry(target, false)
 	target.Exists, target.IsChanged = false, true
 	// Keys of different localities differ in their hash, so the prefix test is exact.
 	if last := len(c.applied.ShrunkLocalities) - 1; last < 0 || !strings.HasPrefix(string(target.Key), string(c.applied.ShrunkLocalities[last])) {

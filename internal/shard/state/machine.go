@@ -98,7 +98,7 @@ type Segment struct {
 	LastDeleteAt time.Duration
 	// DueAt is when the segment became due for compaction, and storedDueAt its record. See reclaim_times.go.
 	DueAt, storedDueAt int64
-	// VacatedIndex is at least the last log index that moved tiles out of the segment. It is not stored.
+	// VacatedIndex is at least the last log index that moved or overwrote a tile of the segment. It is not stored.
 	VacatedIndex uint64
 }
 

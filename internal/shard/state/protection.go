@@ -16,7 +16,13 @@ func checkProtection(mutation *protocol.Mutation, target *tileindex.Record) prot
 		return protocol.OutcomeOK
 	case mutation.Kind == protocol.MutationPut && !target.Entry.IsLost() && isSameObject(&mutation.Info, &target.Entry.Info):
 		return protocol.OutcomeUnchanged
-	case mutation.Protection == protocol.ProtectionCreateOnly:
+	}
+	return GetDenial(mutation.Protection)
+}
+
+// GetDenial returns the outcome of a mutation that protection forbids.
+func GetDenial(protection protocol.Protection) protocol.Outcome {
+	if protection == protocol.ProtectionCreateOnly {
 		return protocol.OutcomeCreateOnly
 	}
 	return protocol.OutcomeLegalHold

@@ -1,0 +1,118 @@
+package simtest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+)
+
+var uncachedOptions = simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.CacheSize, config.PayloadCacheSize = 1, -1 }}
+
+const largeObjectKey = "scans/1.tiff"
+
+func newLargeObject(pattern string) client.Object {
+	return client.Object{Key: largeObjectKey, Content: bytes.NewReader(bytes.Repeat([]byte(pattern), 400_000))}
+}
+
+func (s *recoveryScenario) readLargeObject() error {
+	reader, _, err := s.client.OpenObject(background, simcluster.Bucket, largeObjectKey)
+	if err == nil {
+		_, err = io.ReadAll(reader)
+	}
+	return err
+}
+
+func (s *recoveryScenario) listUnreadable() (keys []string) {
+	s.T.Helper()
+	s.Require(s.newCommand(nil).VisitUnreadable(background, func(_, key string) { keys = append(keys, key) }))
+	return keys
+}
+
+// breakStripes empties the capacity disks of three machines.
+func (s *recoveryScenario) breakStripes() {
+	for _, machine := range s.Machines[:3] {
+		machine.Kill()
+		machine.WipeCapacityDisks()
+	}
+	startIfStopped(s.Machines...)
+	s.Sleep(10 * time.Second)
+}
+
+// The key itself has a readable tile, which the operator must not be told to replace or delete.
+func TestOpenUploadWithUnreadablePartsIsListedByItsID(t *testing.T) {
+	runRecoveryScenario(t, uncachedOptions, func(s *recoveryScenario) {
+		uploadID, err := s.client.CreateUpload(background, simcluster.Bucket, largeObjectKey, client.Attributes{})
+		s.Require(err)
+		_, err = s.client.UploadPart(background, simcluster.Bucket, uploadID, 1, newLargeObject("large"))
+		s.Require(err)
+		s.breakStripes()
+		s.putTiles([]client.Tile{{Key: largeObjectKey, Data: []byte("scanned again")}})
+		listed := s.listUnreadable()
+		if slices.Contains(listed, largeObjectKey) {
+			s.Fatalf("the readable tile %s is listed", largeObjectKey)
+		}
+		for _, key := range listed {
+			s.deleteTile(key)
+		}
+		for _, listsTiles := range []bool{false, true} {
+			var output strings.Builder
+			s.Require(s.newCommand(&output).PrintUnreadable(background, listsTiles))
+			if expected := fmt.Sprintf("%s\t%q\tabort the multipart upload %s\n", simcluster.Bucket, largeObjectKey, uploadID); output.String() != expected {
+				s.Fatalf("the output is %q, expected %q", &output, expected)
+			}
+		}
+		s.Require(s.client.AbortUpload(background, simcluster.Bucket, largeObjectKey, uploadID))
+		s.WaitUntilHealthy()
+	})
+}
+
+func TestEqualPutOverAnUnreadableHeldTileIsDenied(t *testing.T) {
+	runRecoveryScenario(t, uncachedOptions, func(s *recoveryScenario) {
+		s.Require(s.client.SetLegalHolds(background, simcluster.Bucket, client.LegalHold{Name: "case", Reason: "litigation", Prefix: "old-0/"}))
+		s.breakStripes()
+		unreadable := s.listUnreadable()
+		var tiles []client.Tile
+		for _, held := range s.newTiles("old-0", 99)[2:] {
+			tiles = append(tiles, client.Tile{Key: held.Key, Data: s.allowed[held.Key][0]})
+		}
+		deniedCount := 0
+		for index, result := range s.client.PutBatch(background, simcluster.Bucket, tiles) {
+			var expected error
+			if slices.Contains(unreadable, tiles[index].Key) {
+				expected = client.ErrLegalHold
+				deniedCount++
+			}
+			if !errors.Is(result.Err, expected) {
+				s.Fatalf("the put of %s returned %v, expected %v", tiles[index].Key, result.Err, expected)
+			}
+		}
+		if deniedCount == 0 {
+			s.Fatalf("no held tile is unreadable")
+		}
+	})
+}
+
+func TestEqualPutOverAnUnreadableHeldLargeObjectIsNotAcknowledged(t *testing.T) {
+	knownbug.ExpectFailure(t, "the put is acknowledged, but a read returned", func(t *testing.T) {
+		runRecoveryScenario(t, uncachedOptions, func(s *recoveryScenario) {
+			_, err := s.client.PutObject(background, simcluster.Bucket, newLargeObject("large"))
+			s.Require(errors.Join(err, s.client.SetLegalHolds(background, simcluster.Bucket, client.LegalHold{Name: "case", Reason: "litigation", Prefix: "scans/"})))
+			s.breakStripes()
+			if _, err = s.client.PutObject(background, simcluster.Bucket, newLargeObject("large")); err == nil {
+				if err := s.readLargeObject(); err != nil {
+					s.Fatalf("the put is acknowledged, but a read returned %v", err)
+				}
+			}
+		})
+	})
+}
