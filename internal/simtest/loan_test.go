@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
@@ -37,7 +39,9 @@ func TestBorrowerLearnsOfAReplacedChunkThatReturns(t *testing.T) {
 		r.WaitUntilHealthy()
 		// The parent is on the first five machines, and the child on the last five.
 		others := r.Machines[5:10]
-		absent := others[slices.IndexFunc(others, func(machine *simcluster.Machine) bool { return len(r.listChunks(machine)) > 0 })]
+		absent := others[slices.IndexFunc(others, func(machine *simcluster.Machine) bool {
+			return slices.ContainsFunc(r.listChunks(machine), func(chunk chunkstore.FoundChunk) bool { return !checkpoint.IsPart(chunk.ID.Segment) })
+		})]
 		isBlocking = true
 		absent.Process.Pause()
 		r.waitForEvent("finished a job: repair")
