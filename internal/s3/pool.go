@@ -36,6 +36,8 @@ type resourcePool struct {
 	credentialSizes map[string]int64
 	// nextScanAt limits the cost of searches that find no stalled holder.
 	nextScanAt time.Duration
+	// waiters has a *poolWaiter for each waiting call of acquire, oldest first.
+	waiters list.List
 }
 
 // holding is charged to the credential with which its holder began it.
@@ -68,17 +70,51 @@ func (p *resourcePool) changeHolding(owner holder, held holding, difference int6
 	}
 }
 
+// poolWaiter is a call of acquire that has found no room.
+type poolWaiter struct {
+	owner       holder
+	accessKey   string
+	size, limit int64
+	// granted is closed once owner holds size.
+	granted chan struct{}
+}
+
 // acquire adds size to what owner holds, if hasRoom allows it. It evicts stalled holders
 // as needed, and waits for at most timeout.
 func (p *resourcePool) acquire(owner holder, size, limit int64, timeout time.Duration) bool {
-	start := sched.Real{}.Now()
-	for now := start; !p.tryAcquire(owner, size, limit, now); now = (sched.Real{}).Now() {
-		if now-start >= timeout {
-			return false
-		}
-		time.Sleep(poolPollInterval)
+	now := sched.Real{}.Now()
+	if isGranted := p.tryAcquire(owner, size, limit, now); isGranted || timeout <= 0 {
+		return isGranted
 	}
-	return true
+	waiter := &poolWaiter{owner, owner.getAccessKey(), size, limit, make(chan struct{})}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.tryGrant(owner, waiter.accessKey, size, limit) { // A release may have followed tryAcquire.
+		return true
+	}
+	defer p.waiters.Remove(p.waiters.PushBack(waiter))
+	for deadline := now + timeout; !waiter.isGranted() && now < deadline; {
+		p.mutex.Unlock()
+		select {
+		case <-waiter.granted:
+		case <-time.After(poolPollInterval):
+		}
+		p.mutex.Lock()
+		if now = (sched.Real{}).Now(); !waiter.isGranted() && now >= p.nextScanAt {
+			p.evictStalled(owner, limit-size, now)
+			p.grantWaiters()
+		}
+	}
+	return waiter.isGranted()
+}
+
+func (w *poolWaiter) isGranted() bool {
+	select {
+	case <-w.granted:
+		return true
+	default:
+		return false
+	}
 }
 
 func (p *resourcePool) tryAcquire(owner holder, size, limit int64, now time.Duration) bool {
@@ -87,15 +123,31 @@ func (p *resourcePool) tryAcquire(owner holder, size, limit int64, now time.Dura
 	if p.usedSize+size > limit && now >= p.nextScanAt {
 		p.evictStalled(owner, limit-size, now)
 	}
+	return p.tryGrant(owner, owner.getAccessKey(), size, limit)
+}
+
+func (p *resourcePool) tryGrant(owner holder, accessKey string, size, limit int64) bool {
 	held, isHolder := p.holders[owner]
 	if !isHolder {
-		held.accessKey = owner.getAccessKey()
+		held.accessKey = accessKey
 	}
 	if !p.hasRoom(held.accessKey, size, limit) {
 		return false
 	}
 	p.changeHolding(owner, held, size)
 	return true
+}
+
+// grantWaiters serves the waiters that fit, oldest first. New requests would otherwise starve them.
+func (p *resourcePool) grantWaiters() {
+	for entry := p.waiters.Front(); entry != nil; {
+		waiter, next := entry.Value.(*poolWaiter), entry.Next()
+		if p.tryGrant(waiter.owner, waiter.accessKey, waiter.size, waiter.limit) {
+			p.waiters.Remove(entry)
+			close(waiter.granted)
+		}
+		entry = next
+	}
 }
 
 // evictStalled evicts holders other than owner, longest stall first, until usedSize is at most targetSize.
@@ -129,6 +181,7 @@ func (p *resourcePool) release(owner holder, size int64) {
 	defer p.mutex.Unlock()
 	if held, isHolder := p.holders[owner]; isHolder {
 		p.changeHolding(owner, held, -min(size, held.size))
+		p.grantWaiters()
 	}
 }
 
