@@ -1,14 +1,13 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"math"
 	"net/http"
-	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +27,10 @@ const (
 	maxPipelineMemory = batchCopyCount * (pipelineDepth + 1) * readBatchSize
 	// maxResponsesSize stops a batch whose tiles have been replaced by larger ones since it was planned.
 	maxResponsesSize = 16 << 20
+	// Any number of streams may share a read rate, and each must send bytes before its caller times out. A
+	// stream therefore starts with 1/initialRateDivisor of it, and adapts that to a read time of rateTargetTime.
+	initialRateDivisor = 128
+	rateTargetTime     = 2 * time.Second
 )
 
 var errTilesReplaced = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "tiles were replaced by much larger ones during the request")
@@ -83,11 +86,12 @@ func getPipelineMemory(batches []archiveBatch) int64 {
 	return int64(min(batchCopyCount*totalSize, maxPipelineMemory))
 }
 
-// batchRead is a batch in the pipeline. Its task owns members until it ends.
+// batchRead is a batch in the pipeline. Its task owns members and duration until it ends.
 type batchRead struct {
-	task    errgroup.Group
-	batch   archiveBatch
-	members *memberBuffer
+	task     errgroup.Group
+	batch    archiveBatch
+	members  *memberBuffer
+	duration time.Duration
 }
 
 // archivePipeline reads and encodes batches concurrently, and sends them in order.
@@ -99,7 +103,7 @@ type archivePipeline struct {
 	reads        []*batchRead
 	// pendingSize and pendingKeyCount are the totals of reads.
 	pendingSize, pendingKeyCount int
-	// maxKeyCount is one second of the credential's read rate. More would time out while they wait for it.
+	// maxKeyCount limits pendingKeyCount to at most one second of the credential's read rate.
 	maxKeyCount int
 	// hasRangeMemory means that the memory for reading a large object is reserved.
 	hasRangeMemory bool
@@ -109,7 +113,9 @@ type archivePipeline struct {
 func (r *request) sendArchive(ctx context.Context, access archiveAccess, skipsMissing bool, batches iter.Seq2[archiveBatch, error]) error {
 	pipeline := &archivePipeline{request: r, access: access, skipsMissing: skipsMissing, stream: &tarResponse{request: r}}
 	r.audit.hasRecordedTiles = true
-	pipeline.maxKeyCount = cmp.Or(int(r.scope.ReadRate), math.MaxInt)
+	if pipeline.maxKeyCount = math.MaxInt; r.scope.ReadRate > 0 {
+		pipeline.maxKeyCount = max(int(r.scope.ReadRate/initialRateDivisor), 1)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	err := r.server.runRecovering(func() error { return pipeline.sendBatches(ctx, batches) })
 	cancel()
@@ -127,7 +133,9 @@ func (p *archivePipeline) sendBatches(ctx context.Context, batches iter.Seq2[arc
 		if err != nil {
 			return err
 		}
-		for part := range slices.Chunk(batch.keys, max(p.maxKeyCount/(pipelineDepth+1), 1)) {
+		for keys := batch.keys; len(keys) > 0; {
+			part := keys[:min(max(p.maxKeyCount/(pipelineDepth+1), 1), len(keys))]
+			keys = keys[len(part):]
 			if err := p.startBatch(ctx, archiveBatch{part, batch.size * len(part) / len(batch.keys)}); err != nil {
 				return err
 			}
@@ -150,6 +158,7 @@ func (p *archivePipeline) startBatch(ctx context.Context, batch archiveBatch) er
 	}
 	read := &batchRead{batch: batch, members: memberBuffers.Get().(*memberBuffer)}
 	read.task.Go(func() error {
+		defer func(startedAt time.Time) { read.duration = time.Since(startedAt) }(time.Now())
 		return p.request.server.runRecovering(func() error { return p.readBatch(ctx, batch, read.members) })
 	})
 	p.reads = append(p.reads, read)
@@ -202,6 +211,7 @@ func (p *archivePipeline) sendOldest(ctx context.Context) error {
 	if err := p.access.checkValidity(); err != nil {
 		return err
 	}
+	p.adaptToRate(read)
 	offset := 0
 	for _, large := range read.members.largeMembers {
 		if err := p.stream.sendMembers(read.members.Bytes()[offset:large.end], large.start-offset); err != nil {
@@ -213,6 +223,18 @@ func (p *archivePipeline) sendOldest(ctx context.Context) error {
 		offset = large.end
 	}
 	return p.stream.sendMembers(read.members.Bytes()[offset:], read.members.lastOffset-offset)
+}
+
+// adaptToRate doubles maxKeyCount with each round of fast reads, and takes the keys of a slow one from it.
+func (p *archivePipeline) adaptToRate(read *batchRead) {
+	rate, change := int(p.request.scope.ReadRate), len(read.batch.keys)
+	if rate == 0 {
+		return
+	}
+	if read.duration > rateTargetTime {
+		change = -change
+	}
+	p.maxKeyCount = min(max(p.maxKeyCount+change, 1), rate)
 }
 
 func (p *archivePipeline) sendLargeContent(ctx context.Context, info client.Info) error {
