@@ -9,13 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"stripeseal/internal/audit"
 	"stripeseal/internal/auditlog"
@@ -101,19 +99,6 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	return errors.Join(err, output.Flush())
 }
 
-// escapeJSON escapes the characters that JSON permits and a terminal interprets.
-func escapeJSON(encoded string) string {
-	var escaped strings.Builder
-	for _, character := range encoded {
-		if unicode.IsPrint(character) || character > math.MaxUint16 {
-			escaped.WriteRune(character)
-		} else {
-			fmt.Fprintf(&escaped, `\u%04x`, character)
-		}
-	}
-	return escaped.String()
-}
-
 // formatPurgedName returns the digest of a name that a purge has removed, or "".
 func formatPurgedName(record *audit.Record) string {
 	if !record.IsPurged() {
@@ -123,15 +108,11 @@ func formatPurgedName(record *audit.Record) string {
 }
 
 func printRecordAsJSON(output io.Writer, record *audit.Record) error {
-	encoded, err := json.Marshal(struct {
+	return printJSON(output, "", struct {
 		*audit.Record
 		PurgedName string          `json:"purged_name,omitempty"`
 		Detail     json.RawMessage `json:"detail,omitempty"`
 	}{record, formatPurgedName(record), json.RawMessage(record.Detail)})
-	if err == nil {
-		_, err = fmt.Fprintln(output, escapeJSON(string(encoded)))
-	}
-	return err
 }
 
 func printRecordAsText(output io.Writer, record *audit.Record) error {

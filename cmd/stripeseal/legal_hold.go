@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"time"
@@ -101,7 +100,7 @@ func (c *legalHoldListCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("list the legal holds: %w", err)
 	}
 	if c.IsJSON {
-		return json.NewEncoder(os.Stdout).Encode(append([]client.LegalHold{}, holds...))
+		return printJSON(os.Stdout, "", append([]client.LegalHold{}, holds...))
 	}
 	table := newTable()
 	fmt.Fprintln(table, "BUCKET\tNAME\tKEYS\tSET AT\tSET BY\tREASON")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -83,7 +82,7 @@ func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
 		fmt.Fprintln(os.Stderr, "note: the audit log has not confirmed this receipt, so keep the output")
 	}
 	if c.IsJSON {
-		return json.NewEncoder(os.Stdout).Encode(receipt)
+		return printJSON(os.Stdout, "", receipt)
 	}
 	table := newTable()
 	fmt.Fprintf(table, "Receipt\t%s\n", receipt.ID)

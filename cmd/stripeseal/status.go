@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"os"
 )
 
@@ -17,12 +16,10 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case c.JSON:
-		encoder := json.NewEncoder(os.Stdout)
-		encoder.SetIndent("", "  ")
 		if current.CountersTime.IsZero() && c.Directory == "" {
-			return encoder.Encode(map[string]any{"health": current.Health, "problems": current.Problems})
+			return printJSON(os.Stdout, "  ", map[string]any{"health": current.Health, "problems": current.Problems})
 		}
-		return encoder.Encode(current)
+		return printJSON(os.Stdout, "  ", current)
 	}
 	return current.PrintSummary(os.Stdout)
 }

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
+	"math"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // formatText returns a user's text as one column of a terminal: "-" if it is empty, and quoted if it
@@ -18,6 +22,31 @@ func formatText(text string) string {
 		return quoted
 	}
 	return text
+}
+
+// printJSON writes value and a newline. With an empty indent, that is one line.
+func printJSON(output io.Writer, indent string, value any) error {
+	var encoded strings.Builder
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetIndent("", indent)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	_, err := io.WriteString(output, escapeJSON(encoded.String()))
+	return err
+}
+
+// escapeJSON escapes the characters that JSON permits and a terminal interprets.
+func escapeJSON(encoded string) string {
+	var escaped strings.Builder
+	for _, character := range encoded {
+		if unicode.IsPrint(character) || character == '\n' || character > math.MaxUint16 {
+			escaped.WriteRune(character)
+		} else {
+			fmt.Fprintf(&escaped, `\u%04x`, character)
+		}
+	}
+	return escaped.String()
 }
 
 // parseTime parses the value of flag: a date, an RFC 3339 time, or a duration that resolve converts.

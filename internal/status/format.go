@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -17,6 +18,19 @@ import (
 // newTable aligns the tab-separated columns of consecutive lines.
 func newTable(output io.Writer) *tabwriter.Writer {
 	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+// escapeText replaces each character that is not printable by its Go escape sequence.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if strconv.IsPrint(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
 }
 
 // String returns the total, and the nonzero causes in parentheses.
@@ -53,13 +67,13 @@ func FormatPercent(part, whole int64) string {
 func (s *Status) printHealth(table io.Writer) bool {
 	fmt.Fprintf(table, "Health:\t%s\n", s.Health)
 	for _, problem := range s.Problems {
-		fmt.Fprintf(table, "\t%s\n", problem)
+		fmt.Fprintf(table, "\t%s\n", escapeText(problem))
 	}
 	for _, warning := range s.Warnings {
-		fmt.Fprintf(table, "Warning:\t%s\n", warning)
+		fmt.Fprintf(table, "Warning:\t%s\n", escapeText(warning))
 	}
 	for _, step := range s.ListNextSteps() {
-		fmt.Fprintf(table, "Next step:\t%s\n", step)
+		fmt.Fprintf(table, "Next step:\t%s\n", escapeText(step))
 	}
 	return len(s.Nodes) > 0
 }
@@ -112,8 +126,8 @@ func (s *Status) PrintSummary(output io.Writer) error {
 	for index := range s.Nodes {
 		node := &s.Nodes[index]
 		usedBytes, sizeBytes := node.GetCapacityUsage()
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, node.Address, cmp.Or(node.Rack, "-"), node.State, node.LeaderCount, node.ReplicaCount,
-			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes), cmp.Or(node.Version, "-"), s.FormatNotes(node))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, escapeText(node.Address), cmp.Or(escapeText(node.Rack), "-"), node.State, node.LeaderCount, node.ReplicaCount,
+			FormatPercent(node.JournalUsedBytes, node.JournalCapacityBytes), FormatPercent(usedBytes, sizeBytes), cmp.Or(escapeText(node.Version), "-"), escapeText(s.FormatNotes(node)))
 	}
 	return table.Flush()
 }
@@ -177,7 +191,7 @@ func (s *Status) PrintWear(output io.Writer) error {
 	fmt.Fprintln(table, "\nNODE\tDRIVE\tRATING USED\tLIFE LEFT\tWEARS OUT\tWRITTEN\tREAD\tPATH")
 	for _, drive := range s.ListDrivesByLife() {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%v\t%v\t%s\n", drive.Node.ID, drive.Name,
-			FormatPercent(drive.GetRatedBytes(), drive.EnduranceBytes), drive.FormatLife(), drive.EndDate, drive.BytesWritten, drive.BytesRead, drive.Path)
+			FormatPercent(drive.GetRatedBytes(), drive.EnduranceBytes), drive.FormatLife(), drive.EndDate, drive.BytesWritten, drive.BytesRead, escapeText(drive.Path))
 	}
 	return table.Flush()
 }
