@@ -72,7 +72,7 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	if err != nil {
 		return Part{}, err
 	}
-	if err := c.renewUpload(ctx, upload, record.Attributes); err != nil {
+	if err := c.renewUpload(detachContext(ctx), upload, record.Attributes); err != nil {
 		return Part{}, err
 	}
 	written, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
@@ -91,6 +91,9 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	partRecord := Tile{Key: upload.getPieceKey(partRecordGroup, number), Attributes: newExtentAttributes([]extent{written}), MD5: &digest}
 	partRecord.Attributes.Checksum = attributes.Checksum
 	info, err := c.Put(ctx, upload.getPieceBucket(), partRecord)
+	if err == nil {
+		err = c.confirmPart(ctx, upload)
+	}
 	if err != nil {
 		return Part{}, err
 	}
@@ -116,7 +119,7 @@ func (c *Client) ListParts(ctx context.Context, bucket, key, uploadID string, st
 		return nil, err
 	}
 	options := ListOptions{Prefix: upload.getGroupPrefix(partRecordGroup), Limit: limit}
-	options.StartAfter = upload.getPieceKey(partRecordGroup, min(startAfter, MaxPartCount))
+	options.StartAfter = upload.getPieceKey(partRecordGroup, min(max(startAfter, 0), MaxPartCount))
 	page, err := c.List(ctx, upload.getPieceBucket(), options)
 	if err != nil {
 		return nil, err
@@ -162,7 +165,7 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 		return Info{}, err
 	}
 	target.manifest.partCount = len(parts)
-	info, err := c.commitUpload(ctx, upload, target)
+	info, err := c.commitParts(ctx, upload, target, parts)
 	if err == nil {
 		_ = c.closeUpload(context.WithoutCancel(ctx), upload) // A sweep closes it if this fails.
 	}
@@ -217,14 +220,10 @@ func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) 
 	if err := c.Delete(ctx, upload.getRecordBucket(), upload.getRecordKey()); err != nil {
 		return err
 	}
-	var object *manifest
-	if err = c.fenceCommits(detachContext(ctx), upload); err == nil {
-		object, err = c.findObject(ctx, upload)
-	}
-	switch {
+	switch object, err := c.findObjectAfterCommits(ctx, upload); {
 	case object != nil:
 		return ErrNoSuchUpload
-	case err != nil && !errors.Is(err, ErrDenied):
+	case err != nil:
 		return fmt.Errorf("%w: the upload is closed, but a concurrent completion may have succeeded: %s", ErrUnknownOutcome, err.Error())
 	}
 	return nil

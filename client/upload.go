@@ -146,10 +146,10 @@ func (c *Client) readUpload(ctx context.Context, upload uploadRef) (Info, error)
 	return record, err
 }
 
-// renewUpload postpones the expiry of an upload, or returns ErrNoSuchUpload. It also stops the aborts that have been abandoned.
+// renewUpload postpones the expiry of an upload, or returns ErrNoSuchUpload. It also stops abandoned aborts and completions.
 func (c *Client) renewUpload(ctx context.Context, upload uploadRef, attributes Attributes) error {
 	record := Tile{Key: upload.getRecordKey(), Attributes: attributes}
-	err := c.writeBatch(detachContext(ctx), upload.getRecordBucket(), protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{record})[0].Err
+	err := c.writeBatch(ctx, upload.getRecordBucket(), protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{record})[0].Err
 	if errors.Is(err, ErrNotFound) {
 		return ErrNoSuchUpload
 	}
