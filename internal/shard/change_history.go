@@ -121,7 +121,13 @@ type historySearch struct {
 // replicas add until it is conclusive.
 func (s *Service) completeHistory(term *leadership.Term, history *sequencer.History) []time.Duration {
 	search := &historySearch{service: s, history: history}
-	return search.run(term.ID, term.State.GetRange().Start, historyTimeout)
+	startedBy := search.run(term.ID, term.State.GetRange().Start, historyTimeout)
+	if hosted := s.findReplica(term.ID); hosted != nil {
+		search.mutex.Lock()
+		defer search.mutex.Unlock()
+		hosted.changeLog.AdoptPeerBounds(history)
+	}
+	return startedBy
 }
 
 // run asks the replicas of shard, unless that is 0, and those of the parent that has handed off the range from start.

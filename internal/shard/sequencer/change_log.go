@@ -176,7 +176,7 @@ func (c *ChangeLog) findPrefixDelete(keys []tile.RoutingKey) (startedAt time.Dur
 func (c *ChangeLog) Describe(query HistoryQuery) *History {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	history := &History{Query: HistoryQuery{Keys: query.Keys, Since: query.Since}, Parent: c.parent, ImportedBy: Never, Position: c.position}
+	history := &History{Query: HistoryQuery{Keys: query.Keys, Since: query.Since}, Parent: c.parent, ImportedBy: Never, Position: c.position, peerBounds: map[int]time.Duration{}}
 	if query.Keys[0].IsCatalog() {
 		history.add(max(c.findPrefixDelete(query.Keys), c.prefixesCoveredFrom), c.importedAt)
 		return history
@@ -184,10 +184,24 @@ func (c *ChangeLog) Describe(query HistoryQuery) *History {
 	for index := range query.Keys {
 		own := c.writes.describe(&query, index)
 		history.Query.IsAbsent = append(history.Query.IsAbsent, own.wasAbsent)
+		history.lastChanges = append(history.lastChanges, own.last)
 		history.isChanged = history.isChanged || own.isChanged
 		history.add(own.startedBy, c.imports.describe(&history.Query, index).startedBy)
 	}
 	return history
+}
+
+// AdoptPeerBounds keeps what other replicas have added to history. They know the starts of this leader's changes
+// only roughly, so after its next change of a key, none could give that bound again.
+func (c *ChangeLog) AdoptPeerBounds(history *History) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, last := range history.lastChanges {
+		// The bound of an absent key covers only its deletes.
+		if bound, isKnown := history.peerBounds[index]; isKnown && !history.Query.IsAbsent[index] {
+			c.writes.lowerBound(last, bound)
+		}
+	}
 }
 
 // appendOrigins appends the origin of each operation of an entry that is in flight, and sets Submission.applied.

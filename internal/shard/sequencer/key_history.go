@@ -61,6 +61,9 @@ type History struct {
 	ImportedBy time.Duration
 	// own is StartedBy for the changes since that split.
 	own []time.Duration
+	// lastChanges is keyReport.last of each key, and peerBounds the least bound that MergePeer has added for it.
+	lastChanges []loggedChange
+	peerBounds  map[int]time.Duration
 	// isChanged is keyReport.isChanged of any key.
 	isChanged bool
 }
@@ -78,10 +81,12 @@ func (h *History) IsConclusive() bool { return h.isChanged || h.IsUnchanged() }
 
 // MergePeer adds the bound for the key at index from a replica of the same shard.
 func (h *History) MergePeer(index int, startedBy time.Duration) {
-	h.StartedBy[index] = min(h.StartedBy[index], startedBy)
+	if startedBy < h.StartedBy[index] {
+		h.StartedBy[index], h.peerBounds[index] = startedBy, startedBy
+	}
 }
 
 // MergeParent adds the bound for the key at index from a replica of Parent that has handed it off.
 func (h *History) MergeParent(index int, startedBy time.Duration) {
-	h.MergePeer(index, max(h.own[index], startedBy))
+	h.StartedBy[index] = min(h.StartedBy[index], max(h.own[index], startedBy))
 }

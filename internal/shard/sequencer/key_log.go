@@ -137,6 +137,8 @@ type keyReport struct {
 	isChanged bool
 	// wasAbsent means that the key is absent, and that the log has no delete of it after Since.
 	wasAbsent bool
+	// last is the key's last change, or zero.
+	last loggedChange
 }
 
 func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
@@ -150,7 +152,7 @@ func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
 		if maxTime := generation.getMaxTime(); maxTime <= query.Since && generation == &l.previous {
 			report.startedBy, deletedAt = max(report.startedBy, maxTime), max(deletedAt, maxTime)
 		} else if last, latestStarted := generation.find(key.hash); last != nil {
-			deletedAt = max(deletedAt, last.deletedAt)
+			report.last, deletedAt = *last, max(deletedAt, last.deletedAt)
 			if origin := latestStarted.origin; !query.excludes(last.origin) || !query.excludes(origin) {
 				report.startedBy = max(report.startedBy, origin.StartedAt)
 				report.isChanged = report.isChanged || origin.isExact && origin.StartedAt > query.Since
@@ -162,4 +164,11 @@ func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
 	}
 	report.startedBy = max(report.startedBy, l.coveredFrom)
 	return report
+}
+
+// lowerBound notes that all changes of a key through covered have started by startedBy. It does nothing after a later change.
+func (l *keyLog) lowerBound(covered loggedChange, startedBy time.Duration) {
+	if last, latestStarted := l.current.find(covered.key.hash); last != nil && *last == covered && !latestStarted.origin.isExact && startedBy < latestStarted.origin.StartedAt {
+		latestStarted.origin = NewUnknownOrigin(startedBy)
+	}
 }

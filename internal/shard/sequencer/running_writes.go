@@ -19,6 +19,8 @@ const (
 	minProtectedAge = 50 * time.Millisecond
 	// A write whose fence was stale counts as running for retryTimeout, in which its next attempt should arrive.
 	retryTimeout = 200 * time.Millisecond
+	// The requests that have queued during a pause of the leader usually arrive within backlogDelay of each other.
+	backlogDelay = 2 * time.Millisecond
 )
 
 type runningWrite struct {
@@ -26,6 +28,7 @@ type runningWrite struct {
 	// keys is sorted.
 	keys        []tile.RoutingKey
 	isOverwrite bool
+	wasMisdated bool
 	// arrivalSequence and startedAt are those of the first attempt.
 	arrivalSequence uint64
 	startedAt       time.Duration
@@ -102,33 +105,49 @@ func (r *RunningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now
 	return nil, false
 }
 
-// hasBatchWith reports whether another running batch has a key of arrived.
-func (r *RunningWrites) hasBatchWith(arrived *WritePrecondition) bool {
+// hasOtherWith reports whether another running write of at least minKeyCount keys has a key of arrived.
+func (r *RunningWrites) hasOtherWith(arrived *WritePrecondition, minKeyCount int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
-		return len(running.keys) > 1 && running.id != arrived.ID && slices.ContainsFunc(arrived.Keys, running.contains)
+		return len(running.keys) >= minKeyCount && running.id != arrived.ID && slices.ContainsFunc(arrived.Keys, running.contains)
 	})
 }
 
-// isFromBacklog reports whether the first attempt of a gateway's write of a hot key has waited on its way, as for
-// a paused leader. Earlier calls may then arrive just after it, and they do so before its second attempt.
-func isFromBacklog(arrived *WritePrecondition, current *Sequencer) bool {
-	if timing := arrived.Timing; timing.CallID == 0 || len(arrived.Keys) > 1 || arrived.ReceivedAt-timing.Age-timing.StartedAt < minProtectedAge {
+// waitForBacklog delays a gateway's write of a hot key that has waited on its way, as for a paused leader, because earlier
+// calls may arrive just after it. It reports whether the attempt must be repeated, since its age omits a long wait.
+func (r *RunningWrites) waitForBacklog(arrived *WritePrecondition, current *Sequencer) (isMisdated bool) {
+	transitTime := arrived.ReceivedAt - arrived.Timing.Age - arrived.Timing.StartedAt
+	if arrived.Timing.CallID == 0 || len(arrived.Keys) > 1 || transitTime < backlogDelay {
 		return false
 	}
 	current.mutex.Lock()
-	defer current.mutex.Unlock()
 	_, isHot := current.changes.find(xxh3.HashString(string(arrived.Keys[0])))
-	_, wasRefused := current.refusals.find(arrived.ID)
-	return isHot && !wasRefused
+	current.mutex.Unlock()
+	isMisdated = transitTime >= minProtectedAge
+	if isHot || isMisdated {
+		sched.Sleep(current.Scheduler, backlogDelay)
+	}
+	return isMisdated && (isHot || r.hasOtherWith(arrived, 1)) && r.markMisdated(arrived.ID)
+}
+
+// markMisdated returns true once for a running write, because a wrong reading of the leader's clock misdates every attempt.
+func (r *RunningWrites) markMisdated(id protocol.RequestID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := r.find(id)
+	if index < 0 || r.writes[index].wasMisdated {
+		return false
+	}
+	r.writes[index].wasMisdated = true
+	return true
 }
 
 // BeginAttempt waits for the earlier calls and the reservations that have a key of arrived. It returns
 // ErrStaleFence if arrived should take a new fence instead. EndAttempt must follow.
 func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequencer) error {
 	startedAt, deadline := r.add(arrived), arrived.ReceivedAt+AdmissionTimeout
-	if isFromBacklog(arrived, current) {
+	if r.waitForBacklog(arrived, current) {
 		return ErrStaleFence
 	}
 	for now := current.Scheduler.Now(); now < deadline && arrived.Fence.Term == current.Term; now = current.Scheduler.Now() {
@@ -142,7 +161,7 @@ func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequen
 		current.Reservations.Release(arrived)
 		overtaken.attemptEnded.Wait(context.Background(), current.Scheduler, min(overtaken.expiresAt, deadline)-now)
 	}
-	arrived.precedesBatch = r.hasBatchWith(arrived)
+	arrived.precedesBatch = r.hasOtherWith(arrived, 2)
 	current.Reservations.BeginAttempt(current.Scheduler, arrived)
 	return nil
 }
