@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
@@ -25,6 +26,7 @@ const (
 	UploadMemory = 2 * uploadBatchSize
 
 	internalRetryTimeout = 20 * time.Second
+	firstRenewalDelay    = 10 * time.Second
 	streamRenewInterval  = time.Minute
 )
 
@@ -77,8 +79,12 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	}
 	var finished sched.Event
 	c.scheduler.Go(func() {
-		for !finished.Wait(context.Background(), c.scheduler, streamRenewInterval) {
+		for delay := firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, delay); delay = streamRenewInterval {
 			_ = c.renewUpload(context.Background(), upload, Attributes{}) // The next renewal makes up for a failure.
+			// A gateway's commit needs the key's history since the request arrived. A failing delete makes the replicas keep it.
+			if router.HasCaller(ctx) {
+				_ = c.fenceCommits(context.Background(), upload)
+			}
 		}
 	})
 	info, err := c.streamObject(ctx, upload, &source, content, first)

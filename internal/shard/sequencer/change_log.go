@@ -134,6 +134,9 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Outcome, origin ChangeOrigin, now time.Duration) {
 	for position, changed := range write.Records {
 		if len(outcomes) > 0 && outcomes[position] != protocol.OutcomeOK && outcomes[position] != protocol.OutcomeUnchanged {
+			if write.Mutations[position].Kind == protocol.MutationDelete {
+				c.writes.pinKey(newLoggedKey(changed.Key), now)
+			}
 			continue
 		}
 		change := loggedChange{newLoggedKey(changed.Key), origin, Never}

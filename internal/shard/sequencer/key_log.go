@@ -103,11 +103,12 @@ func (s changeSummary) add(change loggedChange) changeSummary {
 type keyLog struct {
 	current, previous changeGeneration
 	summaries         map[uint16]changeSummary
+	pins              map[uint64]*keyPin
 	coveredFrom       time.Duration
 }
 
 func newKeyLog(now, coveredFrom time.Duration) keyLog {
-	return keyLog{current: changeGeneration{createdAt: now}, summaries: map[uint16]changeSummary{}, coveredFrom: coveredFrom}
+	return keyLog{current: changeGeneration{createdAt: now}, summaries: map[uint16]changeSummary{}, pins: map[uint64]*keyPin{}, coveredFrom: coveredFrom}
 }
 
 func (l *keyLog) getSummary(key loggedKey) changeSummary {
@@ -122,6 +123,7 @@ func (l *keyLog) add(change loggedChange, now time.Duration) {
 		for _, dropped := range l.previous.changes {
 			l.summaries[dropped.key.summaryIndex] = l.getSummary(dropped.key).add(dropped)
 		}
+		l.updatePins(l.previous.changes, now)
 		l.previous = l.current
 		l.current = changeGeneration{changes: make([]loggedChange, 0, length), createdAt: now}
 	}
@@ -144,6 +146,9 @@ type keyReport struct {
 func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
 	key := newLoggedKey(query.Keys[index])
 	summary := l.getSummary(key)
+	if pin := l.pins[key.hash]; pin != nil {
+		summary = pin.summary
+	}
 	report, deletedAt := keyReport{startedBy: summary.latest.StartedAt}, summary.deletedAt
 	if query.excludes(summary.latest) {
 		report.startedBy = summary.othersStartedBy

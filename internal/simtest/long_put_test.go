@@ -1,0 +1,56 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/router"
+	"stripeseal/internal/simcluster"
+)
+
+// The put outlasts the change logs, which other keys of its slide fill.
+func TestLongPutDependsOnlyOnItsOwnKey(t *testing.T) {
+	const key = "slide/image.svs"
+	for _, test := range []struct{ exists, isDeleted, hasFailover bool }{
+		{}, {exists: true}, {exists: true, hasFailover: true}, {isDeleted: true}, {exists: true, isDeleted: true, hasFailover: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				gateway, other := r.dialWriter("writer:1"), r.observer.client
+				if test.exists {
+					r.Require(getError(other.Put(background, scratchBucket, r.newTile(key, 100))))
+				}
+				r.Sleep(2 * time.Second) // The allowance for clock drift moves the deadline back by 1 ms for each second.
+				var otherKeys []string
+				for index := range 1100 {
+					otherKeys = append(otherKeys, fmt.Sprint("slide/", index))
+				}
+				source := newObject(key, r.newObjectContent(600_000))
+				source.Verify = func(*client.Info) error {
+					for round := range 4 {
+						r.Sleep(61 * time.Second)
+						if test.isDeleted && round == 0 {
+							r.Require(other.Delete(background, scratchBucket, key))
+						}
+						r.Require(other.DeleteBatch(background, scratchBucket, otherKeys)[0].Err)
+					}
+					if test.hasFailover {
+						r.findShard()[0].Kill()
+					}
+					return nil
+				}
+				_, err := gateway.PutObject(router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), scratchBucket, source)
+				if !test.isDeleted {
+					r.Require(err)
+				} else if !errors.Is(err, client.ErrRefused) {
+					r.Fatalf("the put of the deleted key returned %v, expected a refusal", err)
+				}
+				startIfStopped(r.Machines...)
+				r.Require(errors.Join(r.emptyScratchBucket(), other.DeleteBucket(background, scratchBucket)))
+			})
+		})
+	}
+}

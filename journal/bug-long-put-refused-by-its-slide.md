@@ -1,0 +1,11 @@
+# A long PUT is refused because other keys of its slide change
+
+- **Found by** the tester of the fixes for late writes, a model. Version 2 does not have it.
+- **How it showed:** With no fault, a PUT of 135 s got 503 at its end, if it overwrote a key in a slide with other puts, or created one in a slide with deletes. A retry meets the same conditions.
+- **Cause:** Since [its deadline is fixed at its headers](bug-buffered-body-renews-deadline.md), it needs its key's history since then. After one or two minutes, a replica had only a summary of the slide.
+- **Fix:** A delete whose condition fails gives its key a summary of its own for 5 minutes, on every replica. A gateway sends one 10 s after a large object has begun, and then every minute.
+  That summary starts as a copy of the slide's, so it omits no change.
+- **Test:** `TestLongPutDependsOnlyOnItsOwnKey`.
+- **Cost:** One commit a minute for each long PUT or copy.
+
+Not covered: the keys of a tar upload, which are unknown at its start.
