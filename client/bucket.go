@@ -144,6 +144,7 @@ func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRe
 			return response, convertError(err)
 		}
 		if fence <= request.Fence || c.scheduler.Now() >= deadline {
+			c.router.WaitForSlowSigner(ctx)
 			return response, newRefusal(ErrOverloaded, fmt.Sprintf("bucket %q has changed since the request was signed or sent", request.Name))
 		}
 		request.Fence = fence

@@ -28,10 +28,6 @@ const (
 	resendFenceCount = 3
 	// resendTimePerByte extends the backoff of a large write, to about 100 MB/s.
 	resendTimePerByte = 10 * time.Nanosecond
-	// The refusal of a signature of up to maxResignDelay is delayed until its signer's clock, if that is slow, has
-	// passed the conflicting change. The retry then succeeds. resignMargin is the resolution of X-Amz-Date.
-	maxResignDelay = 10 * time.Second
-	resignMargin   = time.Second
 )
 
 // ErrUnknownOutcome means that a write may have been applied, or may still be. Its fence keeps it
@@ -72,8 +68,8 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	}
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
-	if isRefusal && refusal.Status == protocol.StatusDelayed && state.timing.HasOldSignature() && state.timing.SignatureAge <= maxResignDelay {
-		r.scheduler.NewSignal().Wait(ctx, state.timing.SignatureAge+resignMargin)
+	if isRefusal && refusal.Status == protocol.StatusDelayed {
+		r.WaitForSlowSigner(ctx)
 	}
 	return reader, err
 }

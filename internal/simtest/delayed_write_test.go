@@ -101,8 +101,8 @@ func TestSlowClockCostsOneRetry(t *testing.T) {
 				_, err := gateway.Put(background, scratchBucket, r.newTile("slide/shared", 100))
 				r.Require(err)
 				if err := put("slide/shared"); errors.Is(err, client.ErrOverloaded) {
-					// The gateway waits for up to 10 s. Until the slow clock has passed the other put, a retry looks abandoned.
-					if skew > 10*time.Second {
+					// The gateway waits for up to 45 s. Until the slow clock has passed the other put, a retry looks abandoned.
+					if skew > time.Minute {
 						r.Sleep(skew + time.Second)
 					}
 					r.Require(put("slide/shared"))

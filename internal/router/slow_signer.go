@@ -1,0 +1,35 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"stripeseal/internal/protocol"
+)
+
+const (
+	// maxResignDelay is below the AWS SDKs' read timeout of 60 s, after which their user would not see the cause of a refusal.
+	maxResignDelay = 45 * time.Second
+	// resignMargin is the resolution of X-Amz-Date.
+	resignMargin       = time.Second
+	callerPollInterval = time.Second
+)
+
+// WaitForSlowSigner delays the refusal of an old signature until its signer's clock, if that is slow, has passed the
+// changes before the request's arrival. The retry then succeeds. The wait ends if the caller of ctx leaves.
+func (r *Router) WaitForSlowSigner(ctx context.Context) {
+	caller, isRemote := ctx.Value(callerKey{}).(Caller)
+	if !isRemote {
+		return
+	}
+	timing := caller.GetTiming()
+	if timing.SignatureAge <= protocol.MaxFreshSignatureAge || timing.SignatureAge > maxResignDelay {
+		return
+	}
+	for end := timing.StartedAt + timing.SignatureAge + resignMargin; r.scheduler.Now() < end && ctx.Err() == nil; {
+		if _, err := caller.Confirm(timing.StartedAt, callerPollInterval); err != nil {
+			return
+		}
+		r.scheduler.NewSignal().Wait(ctx, min(callerPollInterval, end-r.scheduler.Now()))
+	}
+}

@@ -1,0 +1,22 @@
+# A put of a hot key is refused although its caller waits (row 60; reduced)
+
+- **Found by** the tester of the fixes for late writes, a model.
+- **How it showed:** `TestGatewayPutsSurviveTwoFailures` met a 503 in 7 of 800 seeds.
+- **Causes and fixes,** none of which changes an answer's safety:
+
+| Cause | Fix | Test |
+|---|---|---|
+| A resumed leader accepted a put from its backlog with the time of the resumption, if the key was new in its term or the attempt was a second one. | It asks for another attempt, once, if the key is hot or another write of it is running. | `TestPutsInTheBacklogOfALeaderSucceed` |
+| It read the youngest put of its backlog first. | Such a put waits 2 ms for the others. | The same |
+| A new leader knew its own changes exactly, and only another replica knew the earlier ones. Neither had a bound for both. | The leader keeps the first answer. | `TestPeerBoundIsKeptOnlyForTheChangesThatItCovers` |
+
+- **Cost:** 2 ms for a gateway's write that has waited 50 ms on its way, or 2 ms if its key is hot.
+
+## Open
+
+The test still met a 503 in 5 of 1,400 seeds. A put is refused if no overwrite follows within 1 s, and one of these holds:
+
+- It reaches a new leader after a later put has been acknowledged. Only [clocks](bug-stopped-leader-clock-loses-put.md) show that it began first.
+- The leader that accepted the previous put replicated it only after a pause, and was then destroyed. No other replica knows when that call began.
+
+`TestKnownBugOvertakenWriteOfWaitingCallerIsRefused` shows the refusal.
