@@ -6,3 +6,5 @@
 - **Fix:** the node logs a warning and returns the error, so the purge lists it as pending.
 - **Test:** `TestEraseWithoutSpaceLeavesNodesPendingAndRunning`.
 - **Cost:** none.
+- **Second fix:** the tester of this fix, a model, saw the purge not end in 3 of 5 runs. Pebble repeated an automatic compaction that did not fit, ahead of the purge's.
+  Any compaction that lacks space ends the purge's wait, so the node is pending (`TestCompactEndsWhileAutomaticCompactionsLackSpace`).

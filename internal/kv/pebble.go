@@ -63,6 +63,8 @@ type Pebble struct {
 	completedFlush uint64
 
 	manifestMutex sync.Mutex
+	// manualCompactions maps the context of each compactSpan in progress to its context.CancelCauseFunc.
+	manualCompactions sync.Map
 
 	snapshotMutex sync.Mutex
 	snapshots     map[*pebbleSnapshot]struct{}

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"stripeseal/internal/device"
 )
 
 const (
@@ -45,10 +47,33 @@ func (p *Pebble) rewriteSpan(span Span) error {
 	if err := p.database.RangeKeyDelete(span.Start, span.End, pebble.NoSync); err != nil {
 		return err
 	}
-	if err := p.database.Compact(p.lifetime, span.Start, span.End, false); err != nil {
+	if err := p.compactSpan(span); err != nil {
 		return err
 	}
 	return p.waitForTableRemoval()
+}
+
+// compactSpan fails as soon as any compaction lacks space, because Pebble repeats an automatic
+// compaction for good, and ahead of the manual ones.
+func (p *Pebble) compactSpan(span Span) error {
+	ctx, cancel := context.WithCancelCause(p.lifetime)
+	defer cancel(nil)
+	p.manualCompactions.Store(ctx, cancel)
+	defer p.manualCompactions.Delete(ctx)
+	err := p.database.Compact(ctx, span.Start, span.End, false)
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, device.ErrNoSpace) {
+		return cause
+	}
+	return err
+}
+
+func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo) {
+	p.monitorSignal.Notify()
+	if errors.Is(info.Err, device.ErrNoSpace) {
+		for _, cancel := range p.manualCompactions.Range {
+			cancel.(context.CancelCauseFunc)(info.Err)
+		}
+	}
 }
 
 // waitForTableRemoval returns once each table file that exists now is live or removed.

@@ -93,7 +93,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 			},
 			FlushBegin:    func(pebble.FlushInfo) { p.monitorSignal.Notify() },
 			FlushEnd:      func(pebble.FlushInfo) { p.monitorSignal.Notify() },
-			CompactionEnd: func(pebble.CompactionInfo) { p.monitorSignal.Notify() },
+			CompactionEnd: p.handleCompactionEnd,
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
