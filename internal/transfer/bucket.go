@@ -198,8 +198,9 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 	var copies []objectCopy
 	var counts Summary
 	now := time.Now()
+	hasOtherAttributes := i.compareFutureAttributes(ctx, entries, results, now)
 	for index, result := range results {
-		planned := objectCopy{listed: entries[index], key: keys[index], condition: client.Condition{IfAbsent: true}}
+		planned := objectCopy{listed: entries[index], key: keys[index], condition: client.Condition{IfAbsent: true}, hasOtherAttributes: hasOtherAttributes[index]}
 		var existing *client.Info
 		switch {
 		case result.Err == nil:

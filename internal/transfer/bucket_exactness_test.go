@@ -31,6 +31,16 @@ func testFutureTime(r *importTrial) {
 	r.requireSummary(Summary{CurrentCount: 7})
 	r.putCopy("copy/c")
 	r.requireSummary(Summary{CurrentCount: 6, FailureCount: 1})
+
+	// Only the metadata of this object changes.
+	r.putObject("a/1", sourceObject{content: r.objects["a/1"].content, modifiedAt: time.Now().Add(time.Hour), headers: map[string]string{"X-Amz-Meta-Patient": "7"}})
+	r.requireSummary(Summary{CurrentCount: 5, FailureCount: 2})
+	r.job.OverwritesNewer = true
+	r.requireSummary(Summary{CopiedCount: 2, CurrentCount: 5})
+	r.requireSummary(Summary{CurrentCount: 7})
+	if metadata := r.listCopies()["a/1"].Attributes.Metadata; metadata["patient"] != "7" {
+		r.Errorf("the metadata is %v, expected patient=7", metadata)
+	}
 }
 
 // The source answers two part numbers with the same range.

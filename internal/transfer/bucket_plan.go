@@ -34,6 +34,8 @@ type objectCopy struct {
 	restored *client.Attributes
 	// isUnchanged means that the write has kept an equal tile, because of a legal hold or a create-only credential.
 	isUnchanged bool
+	// hasOtherAttributes is the result of compareFutureAttributes.
+	hasOtherAttributes bool
 }
 
 func (c *objectCopy) getModifiedAt() time.Time {
@@ -69,14 +71,12 @@ type copyPolicy struct {
 func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now time.Time) copyDecision {
 	listed := planned.listed
 	if existing != nil {
-		hasContent := existing.Size == listed.Size &&
-			(formatETag(existing.MD5, existing.GetPartCount()) == strings.ToLower(listed.ETag) || existing.Attributes.Metadata[sourceETagName] == listed.ETag)
 		// Neither a time in the future nor the same whole second shows that the source's version is the later one.
 		order, isInFuture := listed.CompareTime(existing.ModifiedAt), listed.ModifiedAt.After(now)
 		isProtected := !p.overwritesNewer && (order < 0 || isInFuture || order == 0 && listed.ModifiedAt.Nanosecond() == 0)
 		switch {
 		// Without an ETag, only an equal time shows that the content is the same.
-		case hasContent && (order == 0 || (isProtected || isInFuture) && listed.ETag != ""):
+		case hasContent(existing, listed) && !planned.hasOtherAttributes && (order == 0 || (isProtected || isInFuture) && listed.ETag != ""):
 			return decisionCurrent
 		case isProtected:
 			return decisionNewer
@@ -92,6 +92,11 @@ func (p copyPolicy) decideCopy(planned objectCopy, existing *client.Info, now ti
 		}
 	}
 	return decisionCopy
+}
+
+func hasContent(existing *client.Info, listed s3source.Entry) bool {
+	return existing.Size == listed.Size &&
+		(formatETag(existing.MD5, existing.GetPartCount()) == strings.ToLower(listed.ETag) || existing.Attributes.Metadata[sourceETagName] == listed.ETag)
 }
 
 func formatETag(digest [md5.Size]byte, partCount int) string {
