@@ -41,13 +41,10 @@ func hashRange(shard *clustermap.Shard) uint64 {
 	return xxh3.Hash(wire.AppendBytes(wire.AppendBytes(nil, shard.Range.Start), shard.Range.End))
 }
 
-// NewTicket returns a Ticket with a recent fence of each shard.
+// NewTicket returns a Ticket with the current fence of each shard.
 func (r *Router) NewTicket(ctx context.Context, callID, bucket string, shards []*clustermap.Shard) Ticket {
 	sched.RunParallel(r.scheduler, len(shards), func(index int) {
-		id := shards[index].ID
-		if latest := r.getLatestFence(id); latest.Term == 0 || r.scheduler.Now()-latest.requestedAt > maxLargeWriteFenceAge {
-			_, _ = r.Call(ctx, id, protocol.MethodWrite, ticketFenceTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
-		}
+		_, _ = r.Call(ctx, shards[index].ID, protocol.MethodWrite, ticketFenceTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
 	})
 	ticket := Ticket{callID, map[clustermap.ShardID]ticketShard{}}
 	for _, shard := range shards {

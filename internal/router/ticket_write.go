@@ -15,12 +15,15 @@ import (
 // ErrNotApplied is the result of resolving a write that has had no effect, and whose attempts in flight will have none.
 var ErrNotApplied = errors.New("the write was not applied")
 
-var errTicketOutdated = protocol.NewError(protocol.StatusUnavailable, "the shard's range or leader has changed since the write ticket was issued")
+var errTicketOutdated = protocol.NewError(protocol.StatusUnavailable, "the shard is busy, or its range, its leader or a key has changed since the write ticket was issued")
 
 // TicketRequest is a gateway request that carries a Ticket.
 type TicketRequest struct {
 	Ticket
 	AccessKey string
+	// IsStrict means that writes use only the ticket's fences, so a key's later change or a resolution stops them. It is
+	// ignored from maxFenceAge after the request's arrival, because a leader would refuse each slow upload's fence.
+	IsStrict bool
 	// IsResolving means that the request is a copy of an earlier one, and asks only for the results of that one.
 	IsResolving bool
 }
@@ -72,19 +75,25 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 		return nil, fmt.Errorf("%w: the write ticket has no fence for the current range of shard %d", ErrUnknownOutcome, write.Shard)
 	case current.IsResolving:
 		return r.resolveWrite(ctx, write, issued.fence, encodeProbe)
-	case !hasSameRange:
+	case !hasSameRange, current.IsStrict && issued.fence.Term == 0:
 		return nil, errTicketOutdated
 	}
-	// The ticket's fence says nothing about the attempts of another term.
-	encode, isOtherTerm := write.Encode, false
+	caller, hasCaller := ctx.Value(callerKey{}).(Caller)
+	isStrict := current.IsStrict && issued.fence.Term != 0 && hasCaller && r.scheduler.Now()-caller.GetTiming().StartedAt < maxFenceAge
+	encode, isOutdated, isFenceUsed := write.Encode, false, false
 	write.Encode = func(_ protocol.RequestID, fence protocol.Fence) [][]byte {
-		if isOtherTerm = issued.fence.Term != 0 && fence.Term != issued.fence.Term; isOtherTerm {
+		// The ticket's fence says nothing about the attempts of another term.
+		if isOutdated = isFenceUsed || issued.fence.Term != 0 && fence.Term != issued.fence.Term; isOutdated {
 			return encodeProbe(fence)
+		}
+		if isStrict {
+			fence, isFenceUsed = issued.fence, true
 		}
 		return encode(id, fence)
 	}
 	reader, err := r.Write(ctx, write)
-	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && isOtherTerm && refusal.Status == protocol.StatusInvalid {
+	// A probe's refusal is protocol.StatusWrongShard unless the shard has the empty key.
+	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && isOutdated {
 		return nil, errTicketOutdated
 	}
 	return reader, err

@@ -54,6 +54,8 @@ type extraction struct {
 	storedSize  int
 	// memberErrors is used only with a ticket. The upload then continues after a failed tile.
 	memberErrors []memberError
+	// largeEntryRefusal is also given to the later large entries, which would each wait for their own timeout.
+	largeEntryRefusal error
 }
 
 // extractArchive stores each regular file of a tar body under the request's key, which is a prefix.
@@ -199,7 +201,6 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	}
 	e.batchSize += headerCopyCount*(len(tile.Key)+tile.Attributes.EstimateSize()) + len(tile.Data) + entryOverhead
 	e.batch = append(e.batch, tile)
-	e.fileCount++
 	return nil
 }
 
@@ -238,7 +239,7 @@ func (e *extraction) storeTiles(batch []client.Tile) error {
 			e.storedCount++
 			e.storedSize += len(batch[index].Data)
 		case e.request.ticket != nil:
-			e.memberErrors = append(e.memberErrors, memberError{e.storedCount + len(e.memberErrors), *convertError(result.Err)})
+			e.addMemberError(result.Err)
 		case failure == nil || errors.Is(result.Err, client.ErrUnknownOutcome):
 			failure = result.Err
 		}

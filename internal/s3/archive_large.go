@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"errors"
 	"io"
 
 	"stripeseal/client"
@@ -33,13 +34,24 @@ func (e *extraction) storeLargeEntry(target client.Tile, size int, content io.Re
 	if err := e.upload.Wait(); err != nil {
 		return err
 	}
+	if e.largeEntryRefusal != nil {
+		e.addMemberError(e.largeEntryRefusal)
+		return nil //nolint:nilerr // The response reports it.
+	}
 	r := e.request
 	source := client.Object{Key: target.Key, Content: largeEntry{r, content}, ExpectedSize: size, Attributes: target.Attributes}
 	info, err := r.server.store.PutObject(r.connection.ctx, r.bucket, r.authorizeObject(source))
 	r.recordLargeObject(audit.ActionWrite, target.Key, err)
-	if err == nil {
+	switch {
+	case err == nil:
 		e.storedCount++
 		e.storedSize += info.Size
+	case r.ticket == nil:
+		return err
+	default:
+		if e.addMemberError(err); errors.Is(err, client.ErrRefused) {
+			e.largeEntryRefusal = err
+		}
 	}
-	return err
+	return nil
 }

@@ -12,12 +12,13 @@ import (
 const (
 	issueTicketParameter   = "issue-ticket"
 	writeTicketParameter   = "write-ticket"
+	strictTicketParameter  = "strict-ticket"
 	resolveTicketParameter = "resolve-ticket"
 
 	callIDLength = 32
 )
 
-var ticketParameters = []string{writeTicketParameter, resolveTicketParameter}
+var ticketParameters = []string{writeTicketParameter, strictTicketParameter, resolveTicketParameter}
 
 // issueTicket returns the ticket for a write of the keys in the body.
 func (r *request) issueTicket() error {
@@ -59,7 +60,9 @@ func (r *request) parseTicket() error {
 		if err != nil {
 			return newBadRequest("InvalidArgument", "%s: %v", name, err)
 		}
-		r.ticket = &router.TicketRequest{Ticket: ticket, AccessKey: r.authorization.AccessKey, IsResolving: name == resolveTicketParameter}
+		r.ticket = &router.TicketRequest{
+			Ticket: ticket, AccessKey: r.authorization.AccessKey, IsStrict: name == strictTicketParameter, IsResolving: name == resolveTicketParameter,
+		}
 	}
 	return nil
 }
@@ -70,4 +73,8 @@ func (r *request) getTicket() *router.TicketRequest { return r.ticket }
 type memberError struct {
 	Index int
 	apiError
+}
+
+func (e *extraction) addMemberError(err error) {
+	e.memberErrors = append(e.memberErrors, memberError{e.storedCount + len(e.memberErrors), *convertError(err)})
 }

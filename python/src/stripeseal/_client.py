@@ -10,6 +10,7 @@ from urllib.parse import unquote
 from urllib3 import BaseHTTPResponse
 
 from stripeseal._archive import Tile
+from stripeseal._bucket import create_bucket
 from stripeseal._cancellation import Cancellation
 from stripeseal._concurrency import map_ordered
 from stripeseal._errors import RetryableError
@@ -143,8 +144,7 @@ class Client:
 
     def create_bucket(self) -> None:
         """Create the bucket, unless it exists."""
-        request = Request("PUT", f"/{self.bucket}", is_write=True, accepted_statuses=[409])
-        self._transport.send_request(request, lambda _: None)
+        create_bucket(self._transport, self.bucket)
 
     def get(self, key: str) -> bytes:
         """Return the content of one tile, or raise NotFoundError."""

@@ -17,14 +17,7 @@ from botocore.credentials import Credentials
 
 from stripeseal._cancellation import Cancellation
 from stripeseal._connection import create_pool, request_cancellations
-from stripeseal._errors import (
-    NotFoundError,
-    RefusedError,
-    RequestError,
-    RetryableError,
-    UnavailableError,
-    UnknownOutcomeError,
-)
+from stripeseal._errors import NotFoundError, RefusedError, RequestError, RetryableError, UnavailableError
 
 Result = TypeVar("Result")
 
@@ -45,8 +38,6 @@ class Request:
     query: Mapping[str, str] = field(default_factory=dict)
     headers: Mapping[str, str] = field(default_factory=dict)
     body: bytes = b""
-    # Only for send_request, and so for a write that is safe to repeat.
-    is_write: bool = False
     # Error statuses that the caller's `decode` handles.
     accepted_statuses: Sequence[int] = ()
     # If set, `decode` reads the body.
@@ -116,20 +107,14 @@ class Transport:
                 pool.close()
 
     def send_request(self, request: Request, decode: Callable[[urllib3.BaseHTTPResponse], Result]) -> Result:
-        """Return decode(response). Outages and damaged responses are retried on other gateways."""
-        retries, may_be_applied = Retries(self), False
+        """Return decode(response) of a read. Outages and damaged responses are retried on other gateways."""
+        retries = Retries(self)
         while True:
             try:
                 return self.send_attempt(retries.choose_endpoint(), request, decode)
-            except RequestError as error:
-                if may_be_applied:
-                    raise UnknownOutcomeError(f"the write may have been applied before {error}") from error
-                raise
             except RetryableError as error:
-                may_be_applied |= request.is_write and not isinstance(error, RefusedError)
                 if not retries.wait_after_failure():
-                    error_type = UnknownOutcomeError if may_be_applied else UnavailableError
-                    raise error_type(retries.describe_timeout(error)) from error
+                    raise UnavailableError(retries.describe_timeout(error)) from error
 
     def send_attempt(
         self,

@@ -22,6 +22,8 @@ from stripeseal._errors import (
 from stripeseal._transport import Request, Retries, Transport, parse_xml
 
 _PARTIAL_ARCHIVE_PATTERN = re.compile(r"\([1-9]\d* tiles of the archive were stored\)$")
+# A key that others keep changing would make the gateway refuse every request with a strict ticket.
+_MAX_STRICT_REFUSAL_COUNT = 3
 
 # The error of each key that has one.
 Failures = dict[str, StripesealError]
@@ -95,6 +97,9 @@ class _WriteCall:
         self._transport, self._write, self._isolate_rejections = transport, write, isolate_rejections
         self._call_id = secrets.token_hex(16)
         self._retries = Retries(transport)
+        self._refusal_count = 0
+        # A proxy may still deliver an attempt of these keys.
+        self._unanswered_keys: set[str] = set()
 
     def run_attempts(self) -> Failures:
         """Send a mutation again only while each of its attempts is known to have had no effect."""
@@ -109,8 +114,11 @@ class _WriteCall:
             if not pending:
                 return failures
             if not self._retries.wait_after_failure():
-                describe = self._retries.describe_timeout
-                return failures | {each.key: UnavailableError(describe(errors[each.key])) for each in pending}
+                return failures | {each.key: self._convert_refusal(each.key, errors[each.key]) for each in pending}
+
+    def _convert_refusal(self, key: str, error: StripesealError) -> StripesealError:
+        error_type = UnknownOutcomeError if key in self._unanswered_keys else UnavailableError
+        return error_type(self._retries.describe_timeout(error))
 
     def _send_mutations(self, mutations: Sequence[Mutation]) -> Failures:
         """Return failures that are a RequestError, a RefusedError or an UnknownOutcomeError."""
@@ -120,10 +128,9 @@ class _WriteCall:
         except RetryableError as error:
             return _fail_all(mutations, RefusedError(error))
         request = self._write.build_request(mutations)
+        parameter = "strict-ticket" if self._is_strict() else "write-ticket"
         try:
-            errors = self._send_request(
-                endpoint, request, {"write-ticket": ticket} if ticket else {}, mutations, mutations
-            )
+            errors = self._send_request(endpoint, request, {parameter: ticket} if ticket else {}, mutations, mutations)
         except RetryableError as error:
             errors = _fail_all(mutations, error)
         except RequestError as error:
@@ -136,12 +143,17 @@ class _WriteCall:
                 return self._send_mutations(mutations[:middle]) | self._send_mutations(mutations[middle:])
             else:
                 return _fail_all(mutations, error)
+        self._refusal_count += any(isinstance(error, RefusedError) for error in errors.values())
+        self._unanswered_keys.update(key for key, error in errors.items() if _is_ambiguous(error))
         if ticket:
             self._resolve_outcomes(request, ticket, mutations, errors)
         return {
             key: UnknownOutcomeError(f"the write may have been applied: {error}") if _is_ambiguous(error) else error
             for key, error in errors.items()
         }
+
+    def _is_strict(self) -> bool:
+        return self._refusal_count < _MAX_STRICT_REFUSAL_COUNT and self._transport.retry_timeout > 0
 
     def _fetch_ticket(self, endpoint: str, mutations: Sequence[Mutation]) -> str | None:
         if len(mutations) == 1 and self._transport.retry_timeout <= 0:
@@ -171,8 +183,6 @@ class _WriteCall:
             except RequestError as error:
                 if _is_unsupported(error):
                     continue
-                if len(mutations) > 1 and _is_not_applied(error):  # It is about only one large member.
-                    return
                 answers = _fail_all(mutations, error)
             for key in (each.key for each in unknown):
                 if key not in answers:

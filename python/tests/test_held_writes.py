@@ -1,0 +1,105 @@
+"""A proxy delivers an attempt after the client has closed its connection."""
+
+import asyncio
+import threading
+from contextlib import nullcontext, suppress
+from pathlib import Path
+from urllib.parse import parse_qsl
+
+import pytest
+from conftest import Cluster, run_cluster
+from proxy import Exchange, encode_response, run_proxy
+from zarr.core.buffer.cpu import Buffer
+
+from stripeseal import StripesealError, UnknownOutcomeError
+from stripeseal._transport import Request
+from stripeseal.zarr import StripesealStore
+
+
+def deliver_with_new_signature(cluster: Cluster, bucket: str, held: Exchange) -> None:
+    """The gateway then sees a hold of under a second, however slowly the test runs."""
+    path, _, query = held.target.partition("?")
+    request = Request(held.method, path, dict(parse_qsl(query)), body=held.body)
+    with cluster.connect(bucket, retry_timeout=2) as client, suppress(StripesealError):
+        client._transport.send_request(request, lambda _: None)
+
+
+@pytest.mark.parametrize(
+    "refusal_count",
+    [0, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes a new fence"))],
+)
+def test_held_batch_of_cancelled_set_does_not_undo_deletes(plain_cluster: Cluster, refusal_count: int) -> None:
+    direct = plain_cluster.create_bucket()
+    writes: list[Exchange] = []
+    held = threading.Event()
+
+    def respond(exchange: Exchange) -> bytes:
+        if not exchange.is_write or held.is_set():
+            return exchange.forward_request(direct.endpoints[0])
+        writes.append(exchange)
+        if len(writes) <= refusal_count:
+            return encode_response(503, b"")
+        held.set()
+        return exchange.caller.recv(1)
+
+    async def cancel_one_set(store: StripesealStore) -> None:
+        cancelled, awaited = (asyncio.create_task(store.set(key, Buffer.from_bytes(b"1"))) for key in ("c/0", "c/1"))
+        await asyncio.to_thread(held.wait, 60)
+        cancelled.cancel()
+        await awaited
+
+    with run_proxy(respond) as endpoint:
+        asyncio.run(cancel_one_set(StripesealStore(plain_cluster.connect(direct.bucket, endpoints=endpoint))))
+    direct.delete_batch(["c/0", "c/1"])
+    for _ in range(5):
+        deliver_with_new_signature(plain_cluster, direct.bucket, writes[-1])
+    assert list(direct.list_keys()) == []
+
+
+def test_refusals_after_lost_request_are_unknown_outcome(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.create_bucket()
+    writes: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        if not exchange.is_write:
+            return exchange.forward_request(direct.endpoints[0])
+        writes.append(exchange)
+        return b"" if len(writes) == 1 else encode_response(503, b"")
+
+    with run_proxy(respond) as endpoint, pytest.raises(UnknownOutcomeError):
+        plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=1).put("tile", b"1")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_lost_response_does_not_create_bucket_again(plain_cluster: Cluster, is_deleted: bool) -> None:
+    direct = plain_cluster.connect(f"created-once-{int(is_deleted)}")
+    creations: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        response = exchange.forward_request(direct.endpoints[0])
+        if not exchange.is_write or b"<Error>" in response:
+            return response
+        creations.append(exchange)
+        if is_deleted and len(creations) == 1:
+            direct._transport.send_request(Request("DELETE", f"/{direct.bucket}"), lambda _: None)
+        return b""
+
+    with run_proxy(respond) as endpoint, pytest.raises(UnknownOutcomeError) if is_deleted else nullcontext():
+        plain_cluster.connect(direct.bucket, endpoints=endpoint).create_bucket()
+    assert len(creations) == 1
+
+
+def test_lost_upload_of_large_members_is_sent_again(tmp_path: Path) -> None:
+    tiles = {f"slide/{index}": bytes([index]) * size for index, size in enumerate([9, 300_000, 9, 300_000, 9])}
+    lost: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        if exchange.is_write and not lost:
+            lost.append(exchange)
+            return b""
+        return exchange.forward_request(direct.endpoints[0])
+
+    with run_cluster(tmp_path, "--chunk-size", "128KiB") as cluster, run_proxy(respond) as endpoint:
+        direct = cluster.create_bucket()
+        cluster.connect(direct.bucket, endpoints=endpoint).upload(tiles)
+        assert {tile.key: tile.data for tile in direct.scan("")} == tiles
