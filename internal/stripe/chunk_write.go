@@ -28,6 +28,8 @@ const (
 	writeCheckInterval = 50 * time.Millisecond
 	// maxWriteUnresponsiveDuration of a node fails a hedged write that has no spare node.
 	maxWriteUnresponsiveDuration = 250 * time.Millisecond
+	// minStalledWriteTime replaces minSlowWriteTime for that failure. A node with a hung disk answers probes.
+	minStalledWriteTime = 2500 * time.Millisecond
 )
 
 var (
@@ -171,7 +173,8 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 			s.health.recordSlowWrite(pending[len(pending)-1].ID)
 		case node == nil && len(pending) == 0:
 			return result
-		case node == nil && silence >= maxWriteUnresponsiveDuration:
+		case node == nil && silence >= maxWriteUnresponsiveDuration,
+			node == nil && w.isHedged && w.isSlow(elapsed, minStalledWriteTime) && !spares.hasHealthyNode(position):
 			return w.abandonRace(race, chunkWrite{position: position, node: pending[0], err: errNodeSilent})
 		}
 	}

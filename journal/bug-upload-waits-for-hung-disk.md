@@ -1,0 +1,10 @@
+# An upload waits for a hung disk, and ends with an unknown outcome
+
+- **Found by** the stability fixer, a model, among the missed targets that `TestHungDevicesAreNamedAndReturn` only prints (T4).
+- **How it showed:** On five nodes with two hung devices, uploads stalled for over 9 s, and 206 to 459 tiles got an unknown outcome, in 6 of 6 runs.
+- **Cause:** Without a spare node, a direct seal gave up only on a node that answered no probe. A node with a hung disk answers them.
+- **Fix:** It also gives up on a chunk that has taken 2.5 s and four times the stripe's median. The tiles are then staged.
+- **Test:** `TestUploadIsStagedWhileADiskHangs`.
+- **Cost:** The other chunks of such a stripe are wasted, and count against the write budget as abandoned.
+
+The stall still exceeds the target of 1.5 s. A limit of 1 s met it, but failed `TestNewStripesSurviveTheLossOfARack`, in which a stripe must wait for a rack that takes 2 s.
