@@ -48,6 +48,8 @@ type Config struct {
 	// OnEpochChange is called, without a lock, after each change of the storage epoch that
 	// follows Open. It must not block.
 	OnEpochChange func()
+	// OnFillChange, if not nil, is called after Status.FillPercent has changed by minFillChange. It must not block.
+	OnFillChange func()
 	// CheckErasable, if not nil, returns an error while the node has other state that an erase does
 	// not reach. It may block.
 	CheckErasable func() error

@@ -33,6 +33,7 @@ type Store struct {
 	epoch                    atomic.Uint64
 	isOpen, isMetadataFailed atomic.Bool
 	abandonedBytes           atomic.Int64
+	reportedFillPercent      atomic.Int64
 
 	mutex sync.Mutex
 	// writes has an event for each chunk that is being written or moved.
@@ -140,6 +141,7 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, write write
 	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, write, class, cause)
 	if err == nil {
 		s.orphans.enqueueWritten(id)
+		s.reportFillChange()
 	}
 	return err
 }
@@ -241,6 +243,7 @@ func (s *Store) lockAgainstMoves(ids []ChunkID) {
 }
 
 func (s *Store) freeChunks(ids []ChunkID) error {
+	defer s.reportFillChange()
 	s.lockAgainstMoves(ids)
 	defer s.moveLock.Release(1)
 	s.orphans.takeUnconfirmed(ids...)

@@ -234,7 +234,7 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable,
 		GetLevel:       func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
 		GetScrubPeriod: func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
-		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}

@@ -49,7 +49,7 @@ func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (na
 		}
 	}
 	current := r.GetStatus()
-	percent := 100 * (current.StoredBytes + current.CheckpointBytes) / rawBytes
+	percent := 100 * current.StoredBytes / rawBytes
 	if !errors.Is(err, client.ErrFull) || percent < 85 || roomCount >= 5 {
 		r.Fatalf("slides of %d tiles gave error %v at %d%% of the raw capacity, with %d nodes that have room", tileCount, err, percent, roomCount)
 	}
@@ -57,7 +57,7 @@ func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (na
 }
 
 // TestAnyMixtureFillsTheCluster fills uneven disks with small slides, and the gaps that deletes leave
-// with large ones. It then repairs a node, although the cluster may still be full.
+// with large ones. It then repairs a node into such gaps.
 func TestAnyMixtureFillsTheCluster(t *testing.T) {
 	const largestSize = 8 << 20
 	for seed := range uint64(2) {
@@ -72,17 +72,14 @@ func TestAnyMixtureFillsTheCluster(t *testing.T) {
 		setDiskSizes(&options, func(index int) int64 { return sizes[index] })
 		t.Run(fmt.Sprint(sizes), func(t *testing.T) {
 			runScenario(t, options, func(r *trial) {
-				deleteSlides := func(names []string, share float64) {
-					for _, name := range names {
-						if r.random.Float64() < share {
-							r.Require(r.observer.deletePrefix(background, name+"/"))
-						}
+				deleteHalf := func(names []string) {
+					for _, index := range r.random.Perm(len(names))[:(len(names)+1)/2] {
+						r.Require(r.observer.deletePrefix(background, names[index]+"/"))
 					}
 					r.Sleep(20 * time.Second)
 				}
-				deleteSlides(r.fillWithSlides("small-", 20+r.random.IntN(20), rawBytes), 0.5)
-				largeNames := r.fillWithSlides("large-", 200+r.random.IntN(100), rawBytes)
-				deleteSlides(largeNames, 0.5)
+				deleteHalf(r.fillWithSlides("small-", 20+r.random.IntN(20), rawBytes))
+				deleteHalf(r.fillWithSlides("large-", 200+r.random.IntN(100), rawBytes))
 				r.Machines[0].Kill()
 				r.Machines[0].WipeCapacityDisks()
 				r.Machines[0].Start()
@@ -92,8 +89,6 @@ func TestAnyMixtureFillsTheCluster(t *testing.T) {
 					}
 					return nil
 				})
-				// Health is ok only once writes are accepted again.
-				deleteSlides(largeNames, 1)
 			})
 		})
 	}

@@ -202,9 +202,7 @@ func TestFillLevelsConvergeWithinTheWriteBudget(t *testing.T) {
 			runScenario(t, simcluster.Options{NodeCount: growth.oldCount, ShardCount: 2, CapacitySize: 6 << 20}, func(r *trial) {
 				r.fillTo(70)
 				r.addMachines(growth.addedCount)
-				for deadline := r.World.Now() + 3*time.Minute; r.World.Now() < deadline && r.GetStatus().Settings.Rebalance.IsLeveling; {
-					r.Sleep(10 * time.Second)
-				}
+				r.Sleep(time.Minute)
 				current := r.GetStatus()
 				lowest, highest := getFillRange(current)
 				var failures []error

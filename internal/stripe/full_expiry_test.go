@@ -3,6 +3,7 @@ package stripe
 import (
 	"testing"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
@@ -21,4 +22,21 @@ func TestRefusedCheckpointDoesNotPostponeRetryOfSeal(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFullNodeIsRetriedOnceItHasMoreSpace(t *testing.T) {
+	for name, freeSpace := range map[string]func(s *store, node *clustermap.Node){
+		"abandoned chunk":  func(s *store, node *clustermap.Node) { s.freeChunk(node, chunkstore.ChunkID{}) },
+		"lower fill level": func(_ *store, node *clustermap.Node) { node.FillPercent-- },
+	} {
+		runSimulation(t, 1, 5, func(c *fakeCluster, stripes Store) {
+			s, node := stripes.(*store), c.GetMap().Nodes[0]
+			node.FillPercent = 88
+			s.health.recordFull(&node, device.CauseSeal)
+			freeSpace(s, &node)
+			if rank := s.health.getWriteRank(&node, device.CauseSeal); rank != rankHealthy {
+				t.Errorf("%s: the write rank is %d, expected %d", name, rank, rankHealthy)
+			}
+		})
+	}
 }

@@ -105,6 +105,15 @@ func (h *health) recordFull(full *clustermap.Node, cause device.Cause) {
 	})
 }
 
+// recordFree ends the avoidance of a full node, because the freed chunk may have caused its refusal.
+func (h *health) recordFree(id clustermap.NodeID) {
+	h.updateNode(id, func(node *nodeHealth, now time.Duration) {
+		for level, until := range node.fullUntil {
+			node.fullUntil[level] = min(until, now)
+		}
+	})
+}
+
 // clearFullState notes a stored chunk. A write that was concurrent with a refusal proves no room.
 func (h *health) clearFullState(target *clustermap.Node, cause device.Cause) {
 	h.updateNode(target.ID, func(node *nodeHealth, now time.Duration) {
@@ -138,7 +147,7 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 	switch {
 	case node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= 100,
 		node.FillPercent >= chunkstore.FullPercent && chunkstore.GetReserveLevel(cause) == chunkstore.ReserveNone,
-		node.StorageEpoch == observed.fullEpoch && now < observed.fullUntil[chunkstore.GetReserveLevel(cause)]:
+		node.StorageEpoch == observed.fullEpoch && node.FillPercent >= observed.fullFillPercent && now < observed.fullUntil[chunkstore.GetReserveLevel(cause)]:
 		return rankIneligible
 	case now < observed.failingUntil:
 		return rankFailing

@@ -130,7 +130,10 @@ func (s *store) freeChunks(layout *segment.Layout, writes []chunkWrite) {
 }
 
 func (s *store) freeChunk(node *clustermap.Node, id chunkstore.ChunkID) {
-	s.health.recordResult(node.ID, s.Chunks.BindNode(node).Abandon(node.Address, []chunkstore.ChunkID{id}))
+	err := s.Chunks.BindNode(node).Abandon(node.Address, []chunkstore.ChunkID{id})
+	if s.health.recordResult(node.ID, err); err == nil {
+		s.health.recordFree(node.ID)
+	}
 }
 
 func (s *store) Rebuild(layout *segment.Layout, positions []int, write chunkstore.WriteID, cause device.Cause, copies ...ChunkCopy) (Written, error) {

@@ -27,7 +27,7 @@ const (
 	levelingPlanInterval = 10 * time.Second
 	// All shards together level at most levelingRate of a mean node's capacity in a second. Otherwise they
 	// would overshoot before the map has the new fill levels.
-	levelingRate = 0.02
+	levelingRate = 0.1
 	// Leveling leaves compaction a write budget of the sealed live bytes divided by levelingReserveDivisor.
 	levelingReserveDivisor = 8
 )
