@@ -95,13 +95,22 @@ func (c *Conditions) isBeingDeleted(candidate *Candidate) bool {
 	return isAvoidable || candidate.SinceDue < max(candidate.Age/2, minDeferral)
 }
 
+func (c *Conditions) isOverdue(candidate *Candidate) bool {
+	return candidate.SinceDue >= c.ReclaimTime/2
+}
+
+// isUnavoidable reports whether the compaction of candidate waits neither for deletes nor for the cluster's budget.
+func (c *Conditions) isUnavoidable(candidate *Candidate) bool {
+	return c.isOverdue(candidate) && c.Cluster.IsLoadStopped
+}
+
 // isFunded reports whether a job that includes candidate may write jobCost bytes.
 func (c *Conditions) isFunded(candidate *Candidate, jobCost int64) bool {
-	isOverdue, isSelfPaying := candidate.SinceDue >= c.ReclaimTime/2, candidate.isSelfPaying()
+	isOverdue, isSelfPaying := c.isOverdue(candidate), candidate.isSelfPaying()
 	switch {
 	case jobCost > c.BudgetBytes && !isSelfPaying:
 		return false
-	case isOverdue && c.Cluster.IsLoadStopped:
+	case c.isUnavoidable(candidate):
 		return true
 	case isOverdue && isSelfPaying:
 		// A cluster that seals only segments which cost more than they earn never has a budget.
@@ -149,7 +158,8 @@ func packJob(candidates []Candidate, conditions *Conditions, isEligible func(*Ca
 	var cost int64
 	for _, index := range eligible {
 		candidate := &candidates[index]
-		isPoor := candidate.getDeadFraction() < candidates[eligible[0]].getDeadFraction()-maxDeadFractionSpread
+		// The next job would take an unavoidable candidate at once, and every stripe costs padding.
+		isPoor := !conditions.isUnavoidable(candidate) && candidate.getDeadFraction() < candidates[eligible[0]].getDeadFraction()-maxDeadFractionSpread
 		if len(victims) == MaxVictimCount || (isPoor && liveBytes >= conditions.MinStripeBytes && len(victims) > 0) {
 			break
 		}

@@ -38,7 +38,7 @@ func (m *model) waitForDeadBytes(maxDeadBytes int64) {
 		return current.DeadBytes <= maxDeadBytes
 	})
 	if current := m.verify(); current.CapacityAmplification > 2 {
-		m.Fatalf("amplification is %.2fx", current.CapacityAmplification)
+		m.Fatalf("amplification is %.2fx: %v were written for %d bytes", current.CapacityAmplification, current.CapacityBytesWritten, current.LogicalBytesWritten)
 	}
 }
 
