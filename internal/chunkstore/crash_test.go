@@ -136,11 +136,7 @@ func TestCrashesKeepAcknowledgedOperations(t *testing.T) {
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 465, 789, 792} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
-			upgradeRounds := []int{10, 4}
-			if seed < 4 {
-				upgradeRounds = append(upgradeRounds, -1)
-			}
-			for _, upgradeRound := range upgradeRounds {
+			for _, upgradeRound := range []int{10, 4, -1} {
 				runCrashes(t, seed, false, upgradeRound)
 				runCrashes(t, seed, true, upgradeRound)
 			}

@@ -1,15 +1,17 @@
 package faulttest
 
 import (
+	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/status"
 )
 
 // hangDevices hangs one device of two nodes with signal, which needs volatile writes. Status must
-// name both, and they must return to service without a restart.
+// name both within device.MaxHangDetectionTime, and they must return to service without a restart.
 func (i *injector) hangDevices(signal syscall.Signal, kind status.DeviceKind) {
 	nodes := i.chooseNodes(2)
 	countHung := func(current *status.Status) (count int) {
@@ -22,7 +24,19 @@ func (i *injector) hangDevices(signal syscall.Signal, kind status.DeviceKind) {
 	}
 	i.beginFault(nodes)
 	i.signalNodes(nodes, signal)
-	i.waitUntil("two hung devices", func(current *status.Status) bool { return countHung(current) == len(nodes) })
+	hungAt := time.Now()
+	// A status is judged by the time of its request, which follows previousStatusAge.
+	var previousStatusAge, unnamedAge time.Duration
+	i.waitUntil("two hung devices", func(current *status.Status) bool {
+		if countHung(current) == len(nodes) {
+			return true
+		}
+		unnamedAge, previousStatusAge = previousStatusAge, time.Since(hungAt)
+		return false
+	})
+	if i.err == nil && unnamedAge > device.MaxHangDetectionTime {
+		i.err = fmt.Errorf("status did not name both hung devices after %v, expected at most %v", unnamedAge, device.MaxHangDetectionTime)
+	}
 	i.waitDuringOutage()
 	i.signalNodes(nodes, syscall.SIGCONT)
 	i.waitUntil("no hung device", func(current *status.Status) bool { return countHung(current) == 0 })

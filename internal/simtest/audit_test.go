@@ -78,7 +78,6 @@ func TestOnlyUnreadableAuditRecordsCanBeDiscarded(t *testing.T) {
 		if count := discard(); count != 0 {
 			r.Fatalf("%d readable batches were discarded", count)
 		}
-		r.Sleep(10 * time.Second)
 		r.killAll()
 		for _, machine := range r.Machines[:3] {
 			machine.WipeCapacityDisks()

@@ -95,7 +95,6 @@ func TestLateUploadIsRefusedAfterAConditionalWrite(t *testing.T) {
 func TestLateWriteIsNotSupersededByItsOwnCall(t *testing.T) {
 	runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		gateway, remote := r.dialWriter("writer:1"), newRemoteCaller(r.Main, time.Millisecond)
-		r.Sleep(minWaitingTime / 2)
 		_, err := gateway.Put(router.WithCaller(background, remote), scratchBucket, r.newTile("slide/0", 100))
 		r.Require(err)
 		// The first write now seems to have started after the deadline, as a slow reading of the leader's clock can make it.

@@ -44,12 +44,8 @@ func TestImportBucket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			source := startFakeSource(t, "a/1", "a/2", "a-b/1", "a.txt", "b/1", "b/2", "c")
-			timeout := time.Minute
-			if name == "reads" || name == "listings" { // These wait for it.
-				timeout = 3 * time.Second
-			}
 			bucket, err := s3source.NewBucket(s3source.Config{
-				Endpoints: []string{source.url}, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: timeout,
+				Endpoints: []string{source.url}, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: 3 * time.Second,
 			})
 			requireNoError(t, err)
 			defer bucket.Close()
