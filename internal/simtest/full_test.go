@@ -30,16 +30,19 @@ func (r *trial) fillUntilRefused() {
 	r.Fatalf("the cluster is not full after %d slides", maxSlideCount)
 }
 
-// TestFullClusterRecoversDespiteFaults runs one seed for every eight of TestRandomFaults. Its faults
-// lose no disk, because a full cluster has no room to rebuild one.
+// TestFullClusterRecoversDespiteFaults runs one seed for every eight of TestRandomFaults.
 func TestFullClusterRecoversDespiteFaults(t *testing.T) { runFullCluster(t, 0) }
 
 func TestFullUnevenClusterRecoversDespiteFaults(t *testing.T) { runFullCluster(t, 3) }
 
+// A lost disk is replaced by an empty one. Its repair must be complete after the deletes.
+func TestFullClusterRecoversFromLostDisks(t *testing.T) { runFullCluster(t, 0, "wipe", "double loss") }
+
 // runFullCluster adds smallNodeCount nodes with an eighth to a half of the others' capacity.
-func runFullCluster(t *testing.T, smallNodeCount int) {
+func runFullCluster(t *testing.T, smallNodeCount int, addedFaultNames ...string) {
+	faultNames := append([]string{"crash", "power loss", "pause", "partition", "lossy network", "slow disk", "crash loop", "starvation"}, addedFaultNames...)
 	faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool {
-		return !slices.Contains([]string{"crash", "power loss", "pause", "partition", "lossy network", "slow disk", "crash loop", "starvation"}, candidate.name)
+		return !slices.Contains(faultNames, candidate.name)
 	})
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
@@ -52,7 +55,7 @@ func runFullCluster(t *testing.T, smallNodeCount int) {
 		runSubtest(t, fmt.Sprint("seed-", seed), func(t *testing.T) {
 			runTrial(t, options, func(r *trial) {
 				r.logEvent("%s", description)
-				r.isFull = true
+				r.isFull, r.mayLackRepairSpace = true, len(addedFaultNames) > 0
 				r.fillUntilRefused()
 				load := r.startWorkload()
 				r.runRound(faults, load.callers)

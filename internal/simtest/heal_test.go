@@ -34,6 +34,10 @@ func (n *round) healAll() {
 	// An operation that a fault has already failed may still stop its node.
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
+	if n.mayLackRepairSpace {
+		n.Sleep(time.Minute)
+		return
+	}
 	n.WaitForStatus("health ok", 2*time.Minute, func(current *status.Status) bool {
 		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant)
 	})

@@ -18,7 +18,7 @@ import (
 	"stripeseal/internal/status"
 )
 
-// maxUnreportedRefusalTime is how long puts may be refused for lack of room while the health is ok.
+// maxUnreportedRefusalTime is how long puts may be refused while the health is ok.
 const maxUnreportedRefusalTime = 5 * time.Second
 
 // refusalCheck requires that lasting refusals do not coincide with health ok.
@@ -38,7 +38,7 @@ func (c *refusalCheck) putAndCheck() {
 	isHealthOK := c.refusedSince > 0 && c.World.Now()-c.refusedSince > maxUnreportedRefusalTime && c.GetStatus().Health == status.HealthOK
 	err := c.observer.putTiles(background, c.newTile("probe/0", 300))
 	switch {
-	case !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrFull):
+	case !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrFull) && !errors.Is(err, client.ErrUnavailable):
 		c.refusedSince = 0
 	case isHealthOK:
 		c.Fatalf("the health is ok, but puts have been refused since %v: %v", c.refusedSince, err)

@@ -54,9 +54,11 @@ func (n *round) suspendForLong(target *simcluster.Machine) {
 	process.Resume()
 }
 
+// overloadIndex lasts beyond maxUnreportedRefusalTime in half of the calls.
 func (n *round) overloadIndex(target *simcluster.Machine) {
 	store := n.chooseLeader(target).Store
 	store.SetOverloaded(true)
+	n.Sleep(choose(n.random, 0, 3*maxUnreportedRefusalTime))
 	n.scheduleUndo("end the overload of an index", func() { store.SetOverloaded(false) })
 }
 

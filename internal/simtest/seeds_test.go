@@ -38,7 +38,7 @@ var expectedEvents = []string{
 	"detected a rollback", "detected a corrupt SSD", "found a corrupt chunk", "dropped a corrupt payload",
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed",
 	"drained a node", "added a node", "removed a node", "started a rebalance", "verified a purge",
-	"finalized an upgrade", "refused a finalization",
+	"finalized an upgrade", "refused a finalization", "writes are accepted again",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 
