@@ -1,4 +1,4 @@
-# A put of a hot key is refused although its caller waits (row 60; reduced)
+# A put of a hot key is refused although its caller waits (row 60; open)
 
 - **Found by** the tester of the fixes for late writes, a model.
 - **How it showed:** `TestGatewayPutsSurviveTwoFailures` met a 503 in 7 of 800 seeds.
@@ -14,9 +14,9 @@
 
 ## Open
 
-The test still met a 503 in 5 of 1,400 seeds. A put is refused if no overwrite follows within 1 s, and one of these holds:
+The test still met a 503 in 14 of about 2544 runs, on two builds, so the gain is small. A put is refused if no overwrite follows within 1 s, and one of these holds:
 
 - It reaches a new leader after a later put has been acknowledged. Only [clocks](bug-stopped-leader-clock-loses-put.md) show that it began first.
-- The leader that accepted the previous put replicated it only after a pause, and was then destroyed. No other replica knows when that call began.
+- The leader that accepted the previous put replicated it only after a pause, and then failed. No other replica knows when that call began.
 
-`TestKnownBugOvertakenWriteOfWaitingCallerIsRefused` shows the refusal.
+`TestKnownBugOvertakenWriteOfWaitingCallerIsRefused` shows the refusal. Holding new puts of hot keys for 200 ms after a failover made it worse: 13 of 377 seeds.
