@@ -69,6 +69,9 @@ func (s *bodyStream) Read(buffer []byte) (int, error) {
 	r.connection.markActive()
 	count, err := s.input.Read(buffer)
 	s.size += int64(count)
+	if err == io.EOF {
+		r.connection.hasUnreadBody.Store(false)
+	}
 	for _, digest := range [...]hash.Hash{s.payloadHash, s.checksum} {
 		if digest != nil {
 			digest.Write(buffer[:count])
@@ -88,7 +91,6 @@ func (s *bodyStream) Read(buffer []byte) (int, error) {
 // verify is a client.Object.Verify. It checks the size and every digest of the request.
 func (s *bodyStream) verify(info *client.Info) error {
 	r := s.request
-	r.connection.hasUnreadBody.Store(false)
 	var trailers sigv4.Fields
 	if s.chunks != nil {
 		trailers = s.chunks.Trailers
@@ -106,4 +108,22 @@ func (s *bodyStream) verify(info *client.Info) error {
 		info.Attributes.ChecksumAlgorithm, info.Attributes.Checksum = r.body.algorithm.name, r.body.checksum
 	}
 	return r.checkDigests(payloadHash)
+}
+
+// discardRefusedBody reads the rest of the body if err is a failed condition or a full cluster. The rest can take longer
+// than lingerTimeout, and some callers read the response only after they have sent all of it.
+func (r *request) discardRefusedBody(err error) {
+	isRefused := errors.Is(err, errPreconditionFailed) || errors.Is(err, client.ErrConditionFailed) ||
+		errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrFull)
+	stream := r.exchange.RequestBodyStream()
+	if !isRefused || stream == nil || !r.connection.hasUnreadBody.Load() {
+		return
+	}
+	for range maxSingleBodySize / deadlineInterval {
+		r.extendReadDeadline(deadlineInterval)
+		r.connection.markActive()
+		if _, err := io.CopyN(io.Discard, stream, deadlineInterval); err != nil {
+			return
+		}
+	}
 }

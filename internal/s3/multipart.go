@@ -107,6 +107,7 @@ func (r *request) uploadPart() error {
 	}
 	part, err := r.server.store.UploadPart(r.connection.ctx, r.bucket, r.getUploadID(), number, r.authorizeObject(client.Object{Key: r.key, Content: body, ExpectedSize: int(r.body.size), Verify: body.verify}))
 	if err != nil {
+		r.discardRefusedBody(err)
 		return err
 	}
 	r.setETag(&part.MD5, 0)
