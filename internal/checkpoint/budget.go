@@ -22,6 +22,8 @@ type Usage struct {
 	StagedBytes                    int64
 	// Age is the time since the last run.
 	Age time.Duration
+	// IsLoadStopped lifts the limit of the turnover, which would never end.
+	IsLoadStopped bool
 }
 
 // Budget keeps seals and checkpoints together within the write budget of all time and of each turnover, even if keys
@@ -39,7 +41,9 @@ func (b *Budget) GetAllowance(usage Usage) int64 {
 	}
 	b.reserveBytes += computeEarned(max(usage.LogicalBytes-b.previous.LogicalBytes, 0)) - (usage.SpentBytes - b.previous.SpentBytes)
 	b.reserveBytes, b.previous = min(b.reserveBytes, usage.TurnoverBytes*reservePercent/100), usage
-	recentBytes := max(usage.TurnoverBalance+computeEarned(usage.StagedBytes), b.reserveBytes)
-	fundedBytes := min(computeEarned(usage.LogicalBytes)-usage.SpentBytes, recentBytes)
+	fundedBytes := computeEarned(usage.LogicalBytes) - usage.SpentBytes
+	if !usage.IsLoadStopped {
+		fundedBytes = min(fundedBytes, max(usage.TurnoverBalance+computeEarned(usage.StagedBytes), b.reserveBytes))
+	}
 	return max(fundedBytes, 0) + minAllowance + allowanceRate*int64(usage.Age/time.Second)
 }

@@ -179,6 +179,7 @@ func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause
 		usage := checkpoint.Usage{
 			SealCost:     max(totals.Ledger.GetSealCost(), float64(geometry.GetWidth())/float64(geometry.DataCount)),
 			LogicalBytes: max(totals.LogicalWritten, totals.LiveBytes), SpentBytes: status.SpentBytes, StagedBytes: int64(totals.StagedBytes), Age: age,
+			IsLoadStopped: c.node.Budget.isLoadStopped(),
 		}
 		usage.TurnoverBytes, usage.TurnoverBalance = totals.Ledger.GetTurnover(totals.GetSealedLiveBytes())
 		plan.allowance = c.budget.GetAllowance(usage)

@@ -56,6 +56,10 @@ func (b *Budget) getAvailable() compaction.Allowance {
 	return b.available
 }
 
+func (b *Budget) isLoadStopped() bool {
+	return b.getAvailable().IsLoadStopped || b.isLoadStoppedAfterRestart.Load()
+}
+
 func (b *Budget) startJob(cost int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

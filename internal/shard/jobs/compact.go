@@ -85,7 +85,7 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 		conditions.StripeCapacity = min(conditions.StripeCapacity, limit)
 	}
 	conditions.BudgetBytes, conditions.Cluster = c.state.GetTotals().GetCompactionBudget()-c.reservedBytes, c.node.Budget.getAvailable()
-	conditions.Cluster.IsLoadStopped = conditions.Cluster.IsLoadStopped || c.node.Budget.isLoadStoppedAfterRestart.Load()
+	conditions.Cluster.IsLoadStopped = c.node.Budget.isLoadStopped()
 	indexes, cause := compaction.Choose(c.listCandidates(segments), conditions)
 	victims := make([]*state.Segment, len(indexes))
 	for position, index := range indexes {
