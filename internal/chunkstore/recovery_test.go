@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"stripeseal/internal/device"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/wire"
 )
 
@@ -73,6 +74,15 @@ func TestUnusableTableIsRebuilt(t *testing.T) {
 }
 
 func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
+	checkRebuildReads(t, 2*testChunkSize+10*device.BlockSize)
+}
+
+// Any block of the chunk without a header could start a slot, and the reads double.
+func TestKnownBugRebuildReadsAChunkWithoutAHeader(t *testing.T) {
+	knownbug.ExpectFailure(t, "the rebuild read", func(t *testing.T) { checkRebuildReads(t, 30*device.BlockSize) })
+}
+
+func checkRebuildReads(t *testing.T, maxReadBytes int64) {
 	runSimulation(t, 3, 1, func(n *testNode) {
 		n.diskSize = 16 << 30
 		n.start()
@@ -89,8 +99,7 @@ func TestRebuildSkipsHolesAndCopiedHeaders(t *testing.T) {
 		n.capacityDisks[0].CorruptBytes(testFileName, n.findOffset(1), 2) // one byte would be corrected
 		n.ssd = device.NewMemoryDisk()
 		n.restart()
-		// Any block of the chunk without a header could start a slot, and the reads double.
-		if read := n.capacityDisks[0].GetCounters().Read[device.CauseMetadata]; read > 2*testChunkSize+10*device.BlockSize {
+		if read := n.capacityDisks[0].GetCounters().Read[device.CauseMetadata]; read > maxReadBytes {
 			t.Fatalf("the rebuild read %d bytes", read)
 		}
 		_, headers, err := ListChunks(n.openChunkFile())

@@ -3,6 +3,8 @@ package compaction
 import (
 	"testing"
 	"time"
+
+	"stripeseal/internal/knownbug"
 )
 
 func (f *budgetFixture) abandonChunks(size int64) {
@@ -18,6 +20,15 @@ func (f *budgetFixture) checkAdmission(name string, logicalBytes int64, expected
 }
 
 func TestAbandonedChunksLimitSealsInFlight(t *testing.T) {
+	checkSealLimits(t, 2*testStepCount)
+}
+
+// The margin after a failure keeps seals limited for longer.
+func TestKnownBugSealsStayLimitedAfterOneTurnover(t *testing.T) {
+	knownbug.ExpectFailure(t, "after further seals", func(t *testing.T) { checkSealLimits(t, testStepCount*11/10) })
+}
+
+func checkSealLimits(t *testing.T, stepCount int) {
 	f := newBudgetFixture(t, time.Minute)
 	f.checkAdmission("nothing abandoned", testTurnover, true)
 	f.abandonChunks(testTurnover / 100)
@@ -27,11 +38,11 @@ func TestAbandonedChunksLimitSealsInFlight(t *testing.T) {
 	f.checkAdmission("within the budget", testTurnover/10, true)
 	f.abandonChunks(testTurnover * 7 / 10)
 	f.checkAdmission("spent budget", 1, false)
-	for range 2 * testStepCount {
+	for range stepCount {
 		f.traffic.SealBytes += testTurnover * 12 / 10 / testStepCount
 		f.update()
 	}
-	f.checkAdmission("two turnovers later", testTurnover, true)
+	f.checkAdmission("after further seals", testTurnover, true)
 	f.restart()
 	f.checkAdmission("after a restart", testTurnover, false)
 }

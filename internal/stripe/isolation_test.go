@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/tile"
 )
 
@@ -122,4 +123,18 @@ func TestReaderCannotEvictTheShareOfAnother(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Such a sample looks like a late tile of the viewport.
+func TestKnownBugSampleBehindAViewportHasItsPriority(t *testing.T) {
+	knownbug.ExpectFailure(t, "the sample has shape", func(t *testing.T) {
+		const now = time.Minute
+		var tracker shapeTracker
+		sample := newGridReads(3, 3, 1, 1)
+		tracker.recordReads(1, newGridReads(0, 0, 7, 5), now-time.Second)
+		tracker.recordReads(1, sample, now)
+		if actual := tracker.classifyReads(1, sample, now); actual != shapeSample {
+			t.Errorf("the sample has shape %d, expected %d", actual, shapeSample)
+		}
+	})
 }
