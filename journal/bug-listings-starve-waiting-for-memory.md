@@ -6,3 +6,5 @@
 - **Fix:** in every pool of a gateway, a release goes to the oldest waiters that fit. Both loads then had no refusal.
 - **Test:** `TestPoolServesWaitersInArrivalOrder`.
 - **Cost:** a release visits every waiter. The limit of 16 remains: in one run each on a saturated machine, the 1,000 callers completed 20,677 listings, and 101,136 with version 2.
+- **Failed attempt:** at first a served waiter still counted as stalled until it ran, so the next waiter evicted it, and it used its memory unreserved.
+  The case of bug-tar-digest-memory.md showed that. `TestPoolDoesNotEvictAWaiterThatItHasJustServed` covers it.

@@ -44,6 +44,8 @@ type resourcePool struct {
 type holding struct {
 	size      int64
 	accessKey string
+	// evictableAt gives a waiter that has been served the time to resume.
+	evictableAt time.Duration
 }
 
 // hasRoom allows a total of limit. Beyond that is a reserve of half as much, for the credentials that
@@ -143,6 +145,9 @@ func (p *resourcePool) grantWaiters() {
 	for entry := p.waiters.Front(); entry != nil; {
 		waiter, next := entry.Value.(*poolWaiter), entry.Next()
 		if p.tryGrant(waiter.owner, waiter.accessKey, waiter.size, waiter.limit) {
+			held := p.holders[waiter.owner]
+			held.evictableAt = sched.Real{}.Now() + stallTimeout
+			p.holders[waiter.owner] = held
 			p.waiters.Remove(entry)
 			close(waiter.granted)
 		}
@@ -157,8 +162,8 @@ func (p *resourcePool) evictStalled(owner holder, targetSize int64, now time.Dur
 		stallTime time.Duration
 	}
 	var candidates []candidate
-	for other := range p.holders {
-		if stallTime := other.getStallTime(now); other != owner && stallTime >= stallTimeout {
+	for other, held := range p.holders {
+		if stallTime := other.getStallTime(now); other != owner && stallTime >= stallTimeout && now >= held.evictableAt {
 			candidates = append(candidates, candidate{other, stallTime})
 		}
 	}

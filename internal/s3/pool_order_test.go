@@ -3,6 +3,8 @@ package s3
 import (
 	"testing"
 	"time"
+
+	"stripeseal/internal/sched"
 )
 
 func TestPoolServesWaitersInArrivalOrder(t *testing.T) {
@@ -19,11 +21,7 @@ func TestPoolServesWaitersInArrivalOrder(t *testing.T) {
 				grantedIndexes <- index
 			}
 		}()
-		waitUntil(t, "the request waits", func() bool {
-			pool.mutex.Lock()
-			defer pool.mutex.Unlock()
-			return pool.waiters.Len() > index
-		})
+		waitUntil(t, "the request waits", func() bool { return pool.countWaiters() > index })
 	}
 	for index := range waiterCount {
 		pool.release(holders[index], 1)
@@ -37,4 +35,25 @@ func TestPoolServesWaitersInArrivalOrder(t *testing.T) {
 	checkEqual(t, "an acquisition that times out", pool.acquire(&fakeHolder{}, 1, 1, time.Millisecond), false)
 	pool.release(holders[waiterCount], 1)
 	checkEqual(t, "the used size", pool.usedSize, 0)
+}
+
+// A request counts as stalled while it waits, and until its goroutine has run again.
+func TestPoolDoesNotEvictAWaiterThatItHasJustServed(t *testing.T) {
+	var pool resourcePool
+	first, waiter, isGranted := &fakeHolder{}, &fakeHolder{stallTime: time.Hour}, make(chan bool)
+	checkEqual(t, "the first acquisition", pool.acquire(first, 1, 1, 0), true)
+	go func() { isGranted <- pool.acquire(waiter, 1, 1, time.Minute) }()
+	waitUntil(t, "the request waits", func() bool { return pool.countWaiters() > 0 })
+	releasedAt := sched.Real{}.Now()
+	pool.release(first, 1)
+	checkEqual(t, "the waiter's acquisition", <-isGranted, true)
+	pool.nextScanAt = 0
+	checkEqual(t, "a further acquisition", pool.tryAcquire(&fakeHolder{}, 1, 1, releasedAt), false)
+	checkEqual(t, "one after an hour", pool.tryAcquire(&fakeHolder{}, 1, 1, releasedAt+time.Hour), true)
+}
+
+func (p *resourcePool) countWaiters() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.waiters.Len()
 }
