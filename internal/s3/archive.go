@@ -72,7 +72,7 @@ func (r *request) extractArchive() error {
 	if err != nil {
 		return err
 	}
-	stream, err := r.openArchive()
+	stream, err := r.openArchive(&attributes)
 	if err != nil {
 		return err
 	}
@@ -91,16 +91,16 @@ func (r *request) extractArchive() error {
 }
 
 // openArchive returns the tar stream, and reserves the memory of one batch.
-func (r *request) openArchive() (io.Reader, error) {
+func (r *request) openArchive(attributes *client.Attributes) (io.Reader, error) {
 	if !r.hasDigest() {
 		stream := cmp.Or(r.exchange.RequestBodyStream(), io.Reader(http.NoBody))
-		return stream, r.connection.reserveRequestMemory(archiveBatchSize + r.getTileLimit())
+		return stream, r.connection.reserveRequestMemory(r.getMaxBatchMemory())
 	}
 	body, err := r.readBody()
 	if err != nil {
 		return nil, err
 	}
-	return bytes.NewReader(body), r.connection.reserveRequestMemory(int64(len(body)))
+	return bytes.NewReader(body), r.connection.reserveRequestMemory(r.getBatchMemory(body, attributes))
 }
 
 var errNoEndMarker = errors.New("the tar stream is empty or truncated: it ends before its end marker of two zero blocks")
@@ -199,7 +199,7 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	if _, err := io.ReadFull(content, tile.Data); err != nil {
 		return convertReadError(err, "InvalidArchive")
 	}
-	e.batchSize += headerCopyCount*(len(tile.Key)+tile.Attributes.EstimateSize()) + len(tile.Data) + entryOverhead
+	e.batchSize += getEntryMemory(tile.Key, &tile.Attributes, len(tile.Data))
 	e.batch = append(e.batch, tile)
 	return nil
 }
