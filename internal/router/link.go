@@ -5,7 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
 
@@ -15,6 +17,9 @@ const (
 	linkTargetTime = 10 * time.Second
 	// Only an attempt of more than slowAttemptTime reduces the size.
 	slowAttemptTime = 15 * time.Second
+	// Up to maxTransferCount calls of one write that each exceed minTransferTime do not count towards its timeout.
+	minTransferTime  = time.Second
+	maxTransferCount = 6
 )
 
 // ErrWriteTooLarge means that a write had no effect, and must be divided to fit GetMaxDirectWriteSize.
@@ -54,6 +59,22 @@ func (l *clientLink) recordAttempt(size int, duration time.Duration) {
 	if fittingSize := size * int(linkTargetTime) / int(max(duration, 1)); fittingSize > l.maxWriteSize || duration > slowAttemptTime {
 		l.maxWriteSize = min(max(fittingSize, protocol.MaxWriteBytes), protocol.MaxDirectWriteBytes)
 	}
+}
+
+// send is request.send for a write. On a slow link, a redirect, the request for a fence and an attempt whose fence
+// is rejected, as the first put to a new slide may be, each take seconds although the cluster is healthy.
+func (w *writeState) send(node *clustermap.Node, method rpc.Method, timeout time.Duration, body [][]byte) (result, error) {
+	sentAt := w.router.scheduler.Now()
+	response, err := w.request.send(node, method, timeout, body)
+	if err != nil || w.router.link == nil || w.write.Size < largeWriteSize || w.transferCount == maxTransferCount {
+		return response, err
+	}
+	isProgress := response.Status == protocol.StatusOK || isFenceRejection(response.Status) || response.Status == protocol.StatusNotLeader && response.Leader != 0
+	if duration := w.router.scheduler.Now() - sentAt; isProgress && duration > minTransferTime {
+		w.startedAt += duration
+		w.transferCount++
+	}
+	return response, nil
 }
 
 // newProgressCheck returns the argument of sched.Window.EnterWhile for a batch, or nil in a node. Each request in

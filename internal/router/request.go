@@ -52,6 +52,8 @@ type request struct {
 	isLate bool
 	// wasInterrupted means that an attempt of the call or write may have run.
 	wasInterrupted bool
+	// transferCount is the number of calls whose time was excluded from timeout.
+	transferCount int
 }
 
 // result is the outcome of one attempt. Transport errors are mapped to statuses.

@@ -12,6 +12,7 @@ import (
 
 // The upload window bounds a sender's direct writes to all shards together. Each slide has another
 // shard, so a backlog would otherwise fill the windows of all shards (journal/overload.md).
+// A client's large staged batches enter it too, because they share its link.
 var uploadWindowLimits = sched.WindowLimits{MinSize: 2 * directWindowSize, MaxSize: 32 * directWindowSize, TargetTime: time.Second}
 
 const (
@@ -26,7 +27,7 @@ const (
 	leaderCheckInterval = 250 * time.Millisecond
 )
 
-// enterUploadWindow waits until a direct write of size bytes may be sent. The caller notifies ended
+// enterUploadWindow waits until a write of size bytes may be sent. The caller notifies ended
 // once the write has ended. The error is that of ctx or a *protocol.Error.
 func (r *Router) enterUploadWindow(ctx context.Context, shard clustermap.ShardID, size int64, timeout time.Duration) (ended sched.Signal, err error) {
 	var hasProgress func() bool

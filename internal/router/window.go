@@ -90,7 +90,7 @@ func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, t
 	if !isAdmitted {
 		return windowShare{}, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier requests to shard %d did not complete within %v", key.shard, timeout))
 	}
-	if key.kind != directWindow {
+	if loadsLink := r.link != nil && isBatch && key.kind == stagedWindow && weight >= largeWriteSize; key.kind != directWindow && !loadsLink {
 		return windowShare{shard: share}, nil
 	}
 	// The shard's window comes first, so that the backlog of one shard does not hold up the others.

@@ -62,3 +62,15 @@ func TestConcurrentUploadsFinishOnASlowLink(t *testing.T) {
 		m.verify()
 	})
 }
+
+// The requests to all shards together take longer than a leader remembers a fence.
+func TestPutBatchOverManyShardsFinishesOnASlowLink(t *testing.T) {
+	runModel(t, simcluster.Options{ShardCount: 16}, func(m *model) {
+		var tiles []client.Tile
+		for index := range 64 {
+			tiles = append(tiles, m.newSlide(fmt.Sprint("slide-", index), 120)...)
+		}
+		m.recordPuts(tiles, m.dialSlowLink(500_000).PutBatch(background, simcluster.Bucket, tiles))
+		m.verify()
+	})
+}
