@@ -22,7 +22,9 @@ const (
 type Sweeper struct {
 	registry  *Registry
 	startedAt time.Duration
-	stepAt    time.Duration
+	// steppedAt is the end of the last step, or 0. isPassFinished means that it was the last of its pass.
+	steppedAt      time.Duration
+	isPassFinished bool
 	// keys is the shard's range during the pass, and rest what the pass has yet to read.
 	keys, rest tile.Range
 	// passCount is the records of the running pass so far, and lastCount those of the previous one.
@@ -36,7 +38,7 @@ func NewSweeper(registry *Registry, now time.Duration) *Sweeper {
 
 // GetRecordCount returns the records that the passes have found in the shard's present range.
 func (s *Sweeper) GetRecordCount() int64 {
-	if s.stepAt == 0 || s.keys != s.registry.term.State.GetRange() {
+	if s.steppedAt == 0 || s.keys != s.registry.term.State.GetRange() {
 		return 0
 	}
 	return max(s.passCount, s.lastCount)
@@ -44,8 +46,8 @@ func (s *Sweeper) GetRecordCount() int64 {
 
 // PrepareStep returns the next part of a pass, or nil if none is due. run does the I/O, and finish must follow it.
 func (s *Sweeper) PrepareStep(reclaimTime time.Duration) (run func() error, finish func(error)) {
-	term, period := s.registry.term, max(reclaimTime, minSweepPeriod)
-	if term.Now() < max(s.stepAt, s.startedAt+min(firstSweepDelay, period)) {
+	term := s.registry.term
+	if !s.isStepDue(term.Now(), reclaimTime) {
 		return nil, nil
 	}
 	if keys := term.State.GetRange(); keys != s.keys {
@@ -61,11 +63,26 @@ func (s *Sweeper) PrepareStep(reclaimTime time.Duration) (run func() error, fini
 		return s.registry.sendUnregister(localities)
 	}
 	// After an error the pass goes on, so that one unavailable shard holds up no other.
-	return run, func(error) {
-		s.rest.Start, s.passCount, s.stepAt = next, s.passCount+int64(len(localities)), term.Now()+sweepStepInterval
-		if next == "" {
-			s.rest, s.passCount, s.lastCount, s.stepAt = s.keys, 0, s.passCount, term.Now()+period
-		}
+	return run, func(error) { s.finishStep(next, len(localities), term.Now()) }
+}
+
+// isStepDue compares elapsed times, because now+reclaimTime can overflow.
+func (s *Sweeper) isStepDue(now, reclaimTime time.Duration) bool {
+	period := max(reclaimTime, minSweepPeriod)
+	switch {
+	case s.steppedAt == 0:
+		return now-s.startedAt >= min(firstSweepDelay, period)
+	case s.isPassFinished:
+		return now-s.steppedAt >= period
+	}
+	return now-s.steppedAt >= sweepStepInterval
+}
+
+// finishStep ends the pass if next is empty.
+func (s *Sweeper) finishStep(next tile.RoutingKey, recordCount int, now time.Duration) {
+	s.rest.Start, s.passCount, s.steppedAt, s.isPassFinished = next, s.passCount+int64(recordCount), now, next == ""
+	if s.isPassFinished {
+		s.rest, s.passCount, s.lastCount = s.keys, 0, s.passCount
 	}
 }
 
