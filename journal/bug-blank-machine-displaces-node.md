@@ -1,8 +1,13 @@
-# A new machine at a freed address displaces a node (open)
+# New machines at freed addresses made tiles unreadable
 
 - **Found by** the redundancy fixer, by reading; reproduced by the tester of those fixes. Both are models.
 - **Symptom.** Three of nine nodes were stopped for new addresses, and three new machines started first at the old ones. With every machine running, 17 of 100 tiles were unreadable.
-- **Cause.** A machine without labels takes the ID that the map has at its address (`findPredecessor`). The earlier node then sets its SSD aside, and waits. Its chunks stay.
-- **Not fixed.** Until that node starts, this looks exactly like the runbook's replacement of a destroyed machine. A fix must give such a machine a new ID, or require that the operator name the ID. Both change that procedure and `recover`; neither was attempted.
-- **Failed attempt.** Refusing such a join while more than two nodes are down. The case still failed, probably because nodes that have just stopped are still up in the map. It also kept three real replacements out.
-- **Test.** `TestNewMachineAtAFreedAddressDisplacesNoNode`, expected to fail.
+- **Cause.** A machine without labels took the ID that the map has at its address, with no evidence that the cluster could do without that node. The node then set its SSD aside, and waited.
+- **Fix.** The machine first asks the shards (`status.CheckReplaceable`). It takes the ID only if each has a quorum and enough verified chunks on the nodes that answer. If data is
+  unreadable and other machines have the addresses of all absent nodes, it joins under a new ID. Otherwise it waits. `recover` still admits it, and a fenced node needs no evidence.
+- **Tests.** `TestBlankMachinesAtThreeFreedAddressesJoinAsNewNodes`, `TestReplacementWaitsUntilTheDataIsReadableWithoutItsPredecessor`.
+- **Cost.** A replacement waits while the cluster is unavailable. Where sealed data is lost for good, it gets a new ID, and the old one must be removed. A control leader of an earlier
+  release gives no new ID, and its shard leaders count unverified chunks as present.
+- **Still open.** A stopped node that the cluster can do without is displaced, and counts as a failed machine: until it starts, that looks exactly like a replacement.
+  `TestNewMachineAtAFreedAddressDisplacesNoNode` is expected to fail. Giving the ID back would lose what its successor has stored since.
+- **Failed attempt.** Refusing such a join while more than two nodes are down in the map. The case still failed, probably because nodes that have just stopped are still up there.

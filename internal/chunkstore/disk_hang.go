@@ -1,11 +1,15 @@
 package chunkstore
 
 import (
+	"context"
 	"time"
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 )
+
+// probeRetryInterval makes maxReadErrorCount errors fit into device.MaxHangDetectionTime.
+const probeRetryInterval = 1500 * time.Millisecond
 
 // A hung disk keeps its files and its slot table, so it returns without a recovery. Meanwhile its
 // chunks count as missing and it takes none, but frees still reach its table.
@@ -16,8 +20,37 @@ func (d *capacityDisk) isServing() bool { return d.state == DiskOK && !d.isHung 
 func (d *capacityDisk) startWatchdog() *device.Watchdog {
 	return device.StartWatchdog(device.WatchdogConfig{
 		Scheduler: d.store.config.Scheduler, File: d.file, OnChange: d.setHung, Stopped: &d.stopped,
-		RunProbe: func(probe func() error) error { return d.checkReadError(0, d.useFiles(probe)) },
+		RunProbe: d.runProbe,
 	})
+}
+
+// runProbe follows a failed probe with reads of chunk headers, until one succeeds or the disk has failed.
+func (d *capacityDisk) runProbe(probe func() error) error {
+	probeErr := d.checkReadError(0, d.useFiles(probe))
+	for count, err := 1, probeErr; err != nil && count < maxReadErrorCount; count++ {
+		if d.stopped.Wait(context.Background(), d.store.config.Scheduler, probeRetryInterval) {
+			break
+		}
+		offset := d.findProbeOffset(count)
+		err = d.checkReadError(offset, d.useFiles(func() error { return d.file.ReadAt(make([]byte, device.BlockSize), offset, device.CauseScrub) }))
+	}
+	return probeErr
+}
+
+// findProbeOffset returns the offset of the last of the first slotCount stored slots, or 0 without any.
+func (d *capacityDisk) findProbeOffset(slotCount int) (offset int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.state != DiskOK {
+		return 0
+	}
+	for entry := range d.table.index.iterate(slotStored) {
+		offset = getBlockOffset(entry.block)
+		if slotCount--; slotCount == 0 {
+			break
+		}
+	}
+	return offset
 }
 
 func (d *capacityDisk) setHung(isHung bool) {

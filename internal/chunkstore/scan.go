@@ -11,6 +11,9 @@ import (
 // maxScanWindowSize is the largest read of a search for headers.
 const maxScanWindowSize = 1 << 20
 
+// maxBadSectorCount is the number of unreadable positions that one scan skips. The next one ends it with an error.
+const maxBadSectorCount = 64
+
 // findDataBlock returns the first block at or after block that is not a hole, or the block count.
 func findDataBlock(file device.File, label *Label, block int) (int, error) {
 	offset, err := device.FindData(file, getBlockOffset(block))
@@ -36,9 +39,10 @@ func (l *Label) checkHeaderVersion(buffer []byte) error {
 
 // blockReader reads the starts of ascending blocks. Its reads double while the blocks are consecutive.
 type blockReader struct {
-	file   device.File
-	window blockRun
-	buffer []byte
+	file           device.File
+	window         blockRun
+	buffer         []byte
+	badSectorCount int
 }
 
 // readStart returns the first HeaderSize bytes of block, which are valid until the next call.
@@ -51,10 +55,30 @@ func (r *blockReader) readStart(block, blockCount int) ([]byte, error) {
 		size := (count-1)*device.BlockSize + HeaderSize
 		r.window, r.buffer = blockRun{first: block, count: count}, slices.Grow(r.buffer[:0], size)[:size]
 		if err := r.file.ReadAt(r.buffer, getBlockOffset(block), device.CauseMetadata); err != nil {
+			r.window = blockRun{}
 			return nil, err
 		}
 	}
 	return r.buffer[(block-r.window.first)*device.BlockSize:][:HeaderSize], nil
+}
+
+// readStartOrZeros is readStart that returns zeros for a bad sector: one that is unreadable before and after a
+// successful read of the label.
+func (r *blockReader) readStartOrZeros(block, blockCount int) ([]byte, error) {
+	buffer, err := r.readStart(block, blockCount)
+	if err != nil {
+		// The error may belong to another block of the window.
+		buffer, err = r.readStart(block, block+1)
+	}
+	// A read for a scrub bypasses the page cache.
+	if err == nil || r.badSectorCount == maxBadSectorCount || r.file.ReadAt(make([]byte, device.BlockSize), 0, device.CauseScrub) != nil {
+		return buffer, err
+	}
+	if buffer, err = r.readStart(block, block+1); err != nil {
+		r.badSectorCount++
+		buffer = make([]byte, HeaderSize)
+	}
+	return buffer, nil
 }
 
 // scanBlocks calls visit, in offset order, for each run with a header and, with a nil header, for
@@ -67,7 +91,7 @@ func scanBlocks(file device.File, label *Label, visit func(run blockRun, header 
 			return err
 		}
 		run := blockRun{first: block / step * step, count: step}
-		buffer, err := reader.readStart(run.first, label.getBlockCount())
+		buffer, err := reader.readStartOrZeros(run.first, label.getBlockCount())
 		if err != nil {
 			return err
 		}

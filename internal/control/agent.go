@@ -39,7 +39,10 @@ type AgentConfig struct {
 	CheckFounder func() error
 	// FindDiskOwner returns the node that the labels of the capacity disks name, 0 if they have none, or an error if that is unknown.
 	FindDiskOwner func() (clusterID string, id clustermap.NodeID, err error)
-	Transport     rpc.Transport
+	// CheckReplaceable returns nil if all data of the seed's cluster is readable without the nodes that do not answer,
+	// ErrNodeNeeded if it is not and other machines have all their addresses, and otherwise another error.
+	CheckReplaceable func(seed string) error
+	Transport        rpc.Transport
 	// Audit may be nil.
 	Audit *audit.Recorder
 	// OnFailure receives an error of the SSD, ErrRemoved, ErrUnsupportedLevel or replication.ErrRolledBack.

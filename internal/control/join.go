@@ -11,7 +11,11 @@ import (
 )
 
 // A node with an empty SSD takes the ID in the labels of its capacity disks. Only a machine without labels
-// is identified by its address, because addresses are reused.
+// is identified by its address, because addresses are reused. The node that had the address may only be stopped, and
+// cannot return once its ID is taken. So that needs evidence that no data depends on it.
+
+// ErrNodeNeeded means that some data is unreadable without the nodes whose addresses other machines have taken.
+var ErrNodeNeeded = errors.New("some data is unreadable without the node")
 
 type joinRequest struct {
 	Location
@@ -21,14 +25,16 @@ type joinRequest struct {
 	// Predecessor, unless zero, is the node that the labels name and its incarnation in the map, or 0 if the map
 	// lacks it. It overrides Replaces. An earlier release ignores it.
 	Predecessor clustermap.Founder `json:"predecessor,omitzero"`
+	// IsNew asks for a new ID, although a node has Address. It overrides Replaces. An earlier release ignores it.
+	IsNew bool `json:"is_new,omitempty"`
 }
 
-// findNodeByAddress returns the node at address that is not removed, or nil. A lost node is the last choice,
-// because another may have taken its address.
+// findNodeByAddress returns the node at address that is not removed, or nil. Several can have one address,
+// so a node that is up is the first choice, and a lost one the last.
 func (s *state) findNodeByAddress(address string) (found *nodeRecord) {
 	for index := range s.nodeRecords {
 		record := &s.nodeRecords[index]
-		if record.Address == address && record.State != clustermap.NodeRemoved && (found == nil || found.State == clustermap.NodeLost) {
+		if record.Address == address && record.State != clustermap.NodeRemoved && (found == nil || found.State == clustermap.NodeLost || record.State == clustermap.NodeUp) {
 			found = record
 		}
 	}
@@ -52,6 +58,8 @@ func isRemoved(node clustermap.Node) bool { return node.State == clustermap.Node
 func findPredecessor(current *state, request *joinRequest) (known *nodeRecord, expected uint64, err error) {
 	id, expected := request.Predecessor.Node, request.Predecessor.Incarnation
 	switch node := current.GetNode(id); {
+	case request.IsNew && id == 0:
+		return current.findNodeByIncarnation(request.Incarnation), 0, nil
 	case id == 0:
 		return current.findNodeByAddress(request.Address), request.Replaces, nil
 	case int(id) == len(current.Nodes)+1:
@@ -90,7 +98,7 @@ func planJoin(current *state, request *joinRequest) (*delta, error) {
 }
 
 // buildJoinRequest returns the request that admits this node to the cluster of known.
-func (m *Membership) buildJoinRequest(known *state, incarnation uint64) (*joinRequest, error) {
+func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uint64) (*joinRequest, error) {
 	clusterID, id, err := m.config.FindDiskOwner()
 	if err != nil {
 		return nil, err
@@ -104,9 +112,16 @@ func (m *Membership) buildJoinRequest(known *state, incarnation uint64) (*joinRe
 	} else if node != nil {
 		request.Predecessor.Incarnation = node.Incarnation
 	}
-	if record := known.findNodeByAddress(request.Address); record != nil && (id == 0 || id == record.ID) {
+	record := known.findNodeByAddress(request.Address)
+	if record != nil && id == 0 && record.Incarnation != FencedIncarnation {
+		err := m.config.CheckReplaceable(seed)
+		if request.IsNew = errors.Is(err, ErrNodeNeeded); err != nil && !request.IsNew {
+			return nil, fmt.Errorf("this machine has empty disks, and cannot replace node %d yet: %w", record.ID, err)
+		}
+	}
+	if record != nil && !request.IsNew && (id == 0 || id == record.ID) {
 		request.Replaces = record.Incarnation
-	} else if id != 0 {
+	} else if id != 0 || request.IsNew {
 		// No record has this incarnation, so a leader of an earlier release changes nothing.
 		request.Replaces = incarnation
 	}
@@ -141,7 +156,7 @@ func (m *Membership) joinThroughSeed(seed string, incarnation uint64) error {
 		return err
 	}
 	if known.findNodeByIncarnation(incarnation) == nil {
-		request, err := m.buildJoinRequest(known, incarnation)
+		request, err := m.buildJoinRequest(known, seed, incarnation)
 		if err == nil {
 			err = callLeader(leaderRequest{Join: request})
 		}

@@ -4,6 +4,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -133,6 +134,9 @@ func Start(config Config) (*Node, error) {
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
 		ClientServer: clientServer, Audit: config.Audit, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
 		FindDiskOwner: sources.scanner.FindOwner,
+		CheckReplaceable: func(seed string) error {
+			return status.CheckReplaceable(context.Background(), config.Scheduler, config.Transport, seed)
+		},
 	}
 	clock.Serve(config.Server, config.Scheduler)
 	membership, err := control.Join(agentConfig)

@@ -115,6 +115,8 @@ type Status struct {
 	// capped at clustermap.PayloadCopyCount. It is 0 until the holders have been queried, and a lower
 	// bound from a change of the voters until they have been queried again.
 	MinPayloadCopies int
+	// HasUndecodablePayload means that all five voters together cannot decode a retained payload.
+	HasUndecodablePayload bool
 	// LostPayloads is the indexes of retained payloads from before a forced recovery that all five
 	// voters together cannot decode. It must not be modified.
 	LostPayloads []uint64

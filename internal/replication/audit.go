@@ -46,8 +46,9 @@ type auditState struct {
 	minCopies int
 	// departureCount sums countDepartedVoters over all changes of conditions.
 	departureCount int
-	// lostPayloads is described at Status.
-	lostPayloads []uint64
+	// lostPayloads and hasUndecodablePayload are described at Status.
+	lostPayloads          []uint64
+	hasUndecodablePayload bool
 }
 
 // isClean reports that three live voters hold each payload and know the current membership.
@@ -142,6 +143,7 @@ type audit struct {
 	assumedCount            int
 	minCopies               int
 	lostPayloads            []uint64
+	hasUndecodablePayload   bool
 }
 
 func (a *audit) execute() {
@@ -166,6 +168,7 @@ func (a *audit) execute() {
 		if !a.hasFailed {
 			departedCount := state.departureCount - a.state.departureCount
 			state.minCopies, state.lostPayloads = max(a.minCopies-departedCount, 0), a.lostPayloads
+			state.hasUndecodablePayload = a.hasUndecodablePayload
 		}
 		if a.hasFailed || a.isIncomplete || a.minCopies < clustermap.PayloadCopyCount {
 			if state.conditions == a.state.conditions {
@@ -221,7 +224,9 @@ func (a *audit) auditPage(references []PayloadRef) {
 			}
 			count := takeCensus(deficientHoldings[index]).countCopies()
 			a.minCopies = min(a.minCopies, count)
-			if count == 0 && len(a.answering) == clustermap.VoterCount && clustermap.GetGeneration(reference.Term) < clustermap.GetGeneration(a.leader.term) {
+			isUndecodable := count == 0 && len(a.answering) == clustermap.VoterCount
+			a.hasUndecodablePayload = a.hasUndecodablePayload || isUndecodable
+			if isUndecodable && clustermap.GetGeneration(reference.Term) < clustermap.GetGeneration(a.leader.term) {
 				a.lostPayloads = append(a.lostPayloads, reference.Index)
 			}
 		}

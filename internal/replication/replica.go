@@ -342,7 +342,7 @@ func (r *replica) GetStatus() Status {
 	}
 	table := r.table.Load()
 	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.audit.getMinCopies(table)
-	status.LostPayloads = r.leader.audit.lostPayloads
+	status.LostPayloads, status.HasUndecodablePayload = r.leader.audit.lostPayloads, r.leader.audit.hasUndecodablePayload
 	status.IsStagingUnderPressure, status.Refusal = r.host.getSpace().isUnderPressure(), r.findRefusal()
 	for _, id := range table.listIDs(isVoter) {
 		status.Voters = append(status.Voters, replicaID(id).getNode())

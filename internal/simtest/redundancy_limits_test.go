@@ -113,38 +113,37 @@ func TestHealthIsNotUnavailableIfOnlyStatusMissesALeader(t *testing.T) {
 
 func TestLostStagedTileMakesHealthUnavailable(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "health is degraded while a read fails", func(t *testing.T) {
-		disableCache := func(config *node.Config) { config.PayloadCacheSize = -1 }
-		runTrial(t, simcluster.Options{NodeCount: 5, Configure: disableCache}, func(r *trial) {
-			staged := client.Tile{Key: "slide/staged", Data: bytes.Repeat([]byte("<staged>"), 10)}
-			r.Require(getError(r.observer.client.Put(background, simcluster.Bucket, staged)))
-			r.Sleep(5 * time.Second)
-			for _, machine := range r.Machines {
-				for _, found := range machine.SSD.FindBytes([]byte("<staged>")) {
-					machine.SSD.CorruptBytes(found.Name, found.Offset, 1)
-				}
+	disableCache := func(config *node.Config) { config.PayloadCacheSize = -1 }
+	runTrial(t, simcluster.Options{NodeCount: 5, Configure: disableCache}, func(r *trial) {
+		staged := client.Tile{Key: "slide/staged", Data: bytes.Repeat([]byte("<staged>"), 10)}
+		r.Require(getError(r.observer.client.Put(background, simcluster.Bucket, staged)))
+		r.Sleep(5 * time.Second)
+		for _, machine := range r.Machines {
+			for _, found := range machine.SSD.FindBytes([]byte("<staged>")) {
+				machine.SSD.CorruptBytes(found.Name, found.Offset, 1)
 			}
-			_, _, err := r.observer.client.Get(background, simcluster.Bucket, staged.Key)
-			r.Sleep(10 * time.Second)
-			if health := r.GetStatus().Health; err != nil && health != status.HealthUnavailable {
-				r.Fatalf("health is %s while a read fails with %v", health, err)
-			}
-		})
+		}
+		_, _, err := r.observer.client.Get(background, simcluster.Bucket, staged.Key)
+		r.Sleep(10 * time.Second)
+		if health := r.GetStatus().Health; err == nil || health != status.HealthUnavailable {
+			r.Fatalf("health is %s while a read fails with %v", health, err)
+		}
+		r.Require(getError(r.observer.client.Put(background, simcluster.Bucket, staged)))
+		r.uploadSlides(2)
+		r.WaitUntilHealthy()
 	})
 }
 
 func TestIdleDiskWithReadErrorsIsDetectedAsSoonAsAHungOne(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "health is ok although every read of a disk fails", func(t *testing.T) {
-		runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
-			r.uploadSlides(2)
-			r.Sleep(10 * time.Second)
-			r.Machines[0].CapacityDisks[0].InjectError(device.OperationRead, errInjected)
-			r.Sleep(device.MaxHangDetectionTime)
-			if r.GetStatus().Health == status.HealthOK {
-				r.Fatalf("health is ok although every read of a disk fails")
-			}
-		})
+	runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		r.uploadSlides(2)
+		r.Sleep(10 * time.Second)
+		r.Machines[0].CapacityDisks[0].InjectError(device.OperationRead, errInjected)
+		r.Sleep(device.MaxHangDetectionTime)
+		if r.GetStatus().Health == status.HealthOK {
+			r.Fatalf("health is ok although every read of a disk fails")
+		}
 	})
 }
 

@@ -26,6 +26,9 @@ type Report struct {
 	// SurvivableFailures is how many more nodes the worst-placed data can lose. It is negative
 	// if some data is unreadable.
 	SurvivableFailures int `json:"survivable_failures"`
+	// VerifiedChunkMargin is the least number of spare chunks of a segment, if unverified ones count as missing.
+	// It is nil in the report of an earlier release.
+	VerifiedChunkMargin *int `json:"verified_chunk_margin,omitempty"`
 	// Placement is nil in the report of an earlier release.
 	Placement *PlacementReport `json:"placement,omitempty"`
 	// IsFull reports that puts are refused, because the capacity disks take no further stripe.
@@ -83,6 +86,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		HealthyVoterCount:     status.HealthyVoterCount,
 		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
 		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - clustermap.QuorumSize,
+		VerifiedChunkMargin:   new(math.MaxInt8),
 		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8, FutureStopMargin: new(math.MaxInt8)},
 		Range:                 new(j.state.GetRange()),
 		IsHandingOff:          j.state.GetRangeState().Phase == state.PhaseHandingOff,
@@ -99,6 +103,9 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 	if j.state.GetTotals().PinnedBytes > 0 {
 		report.IsFullyRedundant = report.IsFullyRedundant && status.MinPayloadCopies >= clustermap.PayloadCopyCount
 		report.SurvivableFailures = min(report.SurvivableFailures, max(status.MinPayloadCopies-1, 0))
+		if status.HasUndecodablePayload {
+			report.SurvivableFailures = -1
+		}
 	}
 	for counted := range j.state.VisitSegments {
 		if _, isFreed := j.Reclaimer.getFreedAt(counted.Layout.ID); !isFreed {
@@ -170,14 +177,17 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 		}
 		return
 	}
-	margin := layout.ParityCount
+	margin, unverifiedCount := layout.ParityCount, 0
 	j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
 		report.countDrainingChunk(clusterMap.GetNode(layout.Chunks[position].Node))
 		report.IsFullyRedundant = report.IsFullyRedundant && health <= chunkDraining
 		if health >= chunkOffline {
 			margin--
+		} else if health == chunkUnverified {
+			unverifiedCount++
 		}
 	})
+	*report.VerifiedChunkMargin = min(*report.VerifiedChunkMargin, margin-unverifiedCount)
 	if margin < layout.ParityCount {
 		report.DegradedSegmentCount++
 	}
