@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// startSlowProxy forwards one connection to address, at up to 6.4 MB/s in each direction.
+// startSlowProxy forwards one connection to address. In each direction, the first 10 MiB take over 1.6 s. The rest is
+// fast, because a sender cannot see the progress of what the kernel has buffered.
 func startSlowProxy(t *testing.T, address string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -17,10 +18,13 @@ func startSlowProxy(t *testing.T, address string) string {
 	t.Cleanup(func() { listener.Close() })
 	forwardSlowly := func(target, source net.Conn) {
 		defer target.Close()
-		for buffer := make([]byte, 64<<10); ; time.Sleep(10 * time.Millisecond) {
+		for buffer, totalSize := make([]byte, 64<<10), 0; ; {
 			size, err := io.ReadAtLeast(source, buffer, 1)
 			if _, writeError := target.Write(buffer[:size]); err != nil || writeError != nil {
 				return
+			}
+			if totalSize += size; totalSize < 10<<20 {
+				time.Sleep(10 * time.Millisecond)
 			}
 		}
 	}
@@ -40,7 +44,7 @@ func TestTimeoutOfAClientExcludesTransfers(t *testing.T) {
 	node := startNode(t, Config{LookupSecret: func(string) (string, bool) { return "secret", true }})
 	addBlockingHandler(t, node)
 	caller, address := openEndpoint(t, Config{AccessKey: "key", SecretKey: "secret"}), startSlowProxy(t, node.config.AdvertisedAddress)
-	if _, err := caller.Call(t.Context(), address, methodEcho, time.Second, make([]byte, 10<<20)); err != nil {
+	if _, err := caller.Call(t.Context(), address, methodEcho, time.Second, make([]byte, 24<<20)); err != nil {
 		t.Errorf("a steady transfer failed: %v", err)
 	}
 	if _, err := caller.Call(t.Context(), address, methodBlock, time.Second); !errors.Is(err, ErrTimeout) {

@@ -190,7 +190,8 @@ func TestDrainOfANodeResumesAfterCrashes(t *testing.T) {
 		d.startNode(index)
 	}
 	d.waitForStatus("the end of the drain", func(current *status.Status) bool { return current.Nodes[0].IsDrained })
-	d.runCommand("node", "check-stop", "--wait", "1m", "1", "2", "3")
+	// The other four nodes cannot seal.
+	d.runCommand("node", "check-stop", "--wait", "1m", "--allow-staging-only", "1", "2", "3")
 	stopLoad()
 	for index := range 3 {
 		d.killNode(index)
