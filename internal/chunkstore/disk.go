@@ -20,6 +20,8 @@ type capacityDisk struct {
 	io     *diskScheduler
 	log    *tableLog
 	syncs  syncState
+	// hungInspection, unless nil, is the disk at the same path whose inspection has hung.
+	hungInspection *capacityDisk
 
 	// formatLock is shared by writes, and held alone by an upgrade.
 	formatLock                 *sched.Semaphore

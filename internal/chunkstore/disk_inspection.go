@@ -36,8 +36,15 @@ func (s *Store) inspectUnlessHung(opening *diskOpening) *diskOpening {
 				opening.disk.closeFiles()
 				s.repeatDeferredChange()
 			})
-			return &diskOpening{disk: s.newDisk(opening.disk.config), isRequired: opening.isRequired, err: device.ErrHung}
+			replacement := s.newDisk(opening.disk.config)
+			replacement.hungInspection = opening.disk
+			return &diskOpening{disk: replacement, isRequired: opening.isRequired, err: device.ErrHung}
 		}
 	}
 	return opening
+}
+
+// isInspectionPending reports whether a hung inspection may still have the disk open.
+func (d *capacityDisk) isInspectionPending() bool {
+	return d.hungInspection != nil && !d.hungInspection.closed.IsSet()
 }

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"context"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +32,41 @@ func TestStoreOpensWhileOneDiskHangs(t *testing.T) {
 		for number := range 12 {
 			n.requireChunk(number, fullLength)
 		}
+	})
+}
+
+// exclusiveDisk fails Open while isBusy is set, as a block device does that is open already.
+type exclusiveDisk struct {
+	device.Disk
+	isBusy bool
+}
+
+func (d *exclusiveDisk) Open(name string) (device.File, error) {
+	if d.isBusy {
+		return nil, syscall.EBUSY
+	}
+	return d.Disk.Open(name)
+}
+
+func TestDisksThatHangAtTheStartResumeInTurn(t *testing.T) {
+	runSimulation(t, 1, 2, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 10)
+		n.crash()
+		for _, drive := range n.capacityDisks {
+			drive.InjectHang(true)
+		}
+		n.start()
+		configs := n.listDiskConfigs(false)
+		second := &exclusiveDisk{Disk: configs[1].Disk, isBusy: true}
+		configs[1].Disk = second
+		n.requireError(n.store.SetDisks(configs), nil)
+		n.capacityDisks[0].InjectHang(false)
+		n.sleep(time.Minute)
+		second.isBusy = false
+		n.capacityDisks[1].InjectHang(false)
+		n.sleep(time.Minute)
+		n.requireMissingCount(makeIDs(0, 10), 0)
 	})
 }
 

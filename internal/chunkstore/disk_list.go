@@ -91,8 +91,8 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 	var openedIndexes []int
 	var deferredConfigs []DiskConfig
 	for index, config := range configs {
-		if previous[index] != nil && previous[index].getStatus().State == DiskHung {
-			// A check of its path would block.
+		if previous[index] != nil && (previous[index].getStatus().State == DiskHung || previous[index].isInspectionPending()) {
+			// A check of its path would block, and a block device cannot be opened twice.
 			deferredConfigs = configs
 			continue
 		}
