@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"stripeseal/internal/router"
 	"stripeseal/internal/tile"
 )
 
@@ -75,6 +76,11 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	if err := c.renewUpload(detachContext(ctx), upload, record.Attributes); err != nil {
 		return Part{}, err
 	}
+	recordKey := upload.getPieceKey(partRecordGroup, number)
+	if router.HasCaller(ctx) {
+		finished := c.startRenewals(func() { c.pinHistory(upload.getPieceBucket(), recordKey) })
+		defer finished.Set()
+	}
 	written, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
 	var attributes Attributes
 	if err == nil {
@@ -88,7 +94,7 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 		_ = c.deletePieces(context.WithoutCancel(ctx), upload, []string{upload.getGroupPrefix(written.group)})
 		return Part{}, err
 	}
-	partRecord := Tile{Key: upload.getPieceKey(partRecordGroup, number), Attributes: newExtentAttributes([]extent{written}), MD5: &digest}
+	partRecord := Tile{Key: recordKey, Attributes: newExtentAttributes([]extent{written}), MD5: &digest}
 	partRecord.Attributes.Checksum = attributes.Checksum
 	info, err := c.Put(ctx, upload.getPieceBucket(), partRecord)
 	if err == nil {

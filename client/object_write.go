@@ -77,14 +77,10 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	if err != nil {
 		return Info{}, err
 	}
-	var finished sched.Event
-	c.scheduler.Go(func() {
-		for delay := firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, delay); delay = streamRenewInterval {
-			_ = c.renewUpload(context.Background(), upload, Attributes{}) // The next renewal makes up for a failure.
-			// A gateway's commit needs the key's history since the request arrived. A failing delete makes the replicas keep it.
-			if router.HasCaller(ctx) {
-				_ = c.fenceCommits(context.Background(), upload)
-			}
+	finished := c.startRenewals(func() {
+		_ = c.renewUpload(context.Background(), upload, Attributes{})
+		if router.HasCaller(ctx) {
+			c.pinHistory(bucket, upload.key)
 		}
 	})
 	info, err := c.streamObject(ctx, upload, &source, content, first)
@@ -97,6 +93,22 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 		return Info{}, newRefusal(ErrUnavailable, "a purge or a forced recovery has removed content of the upload")
 	}
 	return info, err
+}
+
+// startRenewals calls renew periodically until finished is set. The next call makes up for a failure.
+func (c *Client) startRenewals(renew func()) (finished *sched.Event) {
+	finished = &sched.Event{}
+	c.scheduler.Go(func() {
+		for delay := firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, delay); delay = streamRenewInterval {
+			renew()
+		}
+	})
+	return finished
+}
+
+// pinHistory makes the replicas keep the history of key, which a gateway's write needs since its request arrived.
+func (c *Client) pinHistory(bucket, key string) {
+	_ = c.sendFailingDelete(context.Background(), bucket, key) // Without the history, the write is refused.
 }
 
 func (c *Client) putSmallObject(ctx context.Context, bucket string, source *Object, pieces [][]byte) (_ Info, err error) {

@@ -54,3 +54,50 @@ func TestLongPutDependsOnlyOnItsOwnKey(t *testing.T) {
 		})
 	}
 }
+
+// The part replaces another, and outlasts the change logs, whose summary includes its own pieces.
+func TestLongPartDependsOnlyOnItsOwnNumber(t *testing.T) {
+	const key = "slide/image.svs"
+	for _, isOvertaken := range []bool{false, true} {
+		t.Run(fmt.Sprint("isOvertaken=", isOvertaken), func(t *testing.T) {
+			runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				gateway, other := r.dialWriter("writer:1"), r.observer.client
+				uploadID, err := other.CreateUpload(background, scratchBucket, key, client.Attributes{})
+				r.Require(err)
+				uploadPart := func(size int) {
+					r.Require(getError(other.UploadPart(background, scratchBucket, uploadID, 1, newObject(key, r.newObjectContent(size)))))
+				}
+				uploadPart(100)
+				r.Sleep(2 * time.Second)
+				var otherKeys []string
+				for index := range 1100 {
+					otherKeys = append(otherKeys, fmt.Sprint("other/", index))
+				}
+				expectedSize := 600_000
+				source := newObject(key, r.newObjectContent(expectedSize))
+				source.Verify = func(*client.Info) error {
+					for round := range 4 {
+						r.Sleep(61 * time.Second)
+						if isOvertaken && round == 0 {
+							expectedSize = 200
+							uploadPart(expectedSize)
+						}
+						r.Require(other.DeleteBatch(background, scratchBucket, otherKeys)[0].Err)
+					}
+					return nil
+				}
+				_, err = gateway.UploadPart(router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), scratchBucket, uploadID, 1, source)
+				if !isOvertaken {
+					r.Require(err)
+				} else if !errors.Is(err, client.ErrRefused) {
+					r.Fatalf("the overtaken part returned %v, expected a refusal", err)
+				}
+				parts, err := other.ListParts(background, scratchBucket, key, uploadID, 0, 2)
+				if err != nil || len(parts) != 1 || parts[0].Size != expectedSize {
+					r.Fatalf("ListParts returned %v and %v, expected one part of %d bytes", parts, err, expectedSize)
+				}
+				r.Require(errors.Join(other.AbortUpload(background, scratchBucket, key, uploadID), other.DeleteBucket(background, scratchBucket)))
+			})
+		})
+	}
+}
