@@ -3,6 +3,7 @@
 import json
 import re
 import secrets
+import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, replace
@@ -24,6 +25,8 @@ from stripeseal._transport import Request, Retries, Transport, parse_xml
 _PARTIAL_ARCHIVE_PATTERN = re.compile(r"\([1-9]\d* tiles of the archive were stored\)$")
 # A key that others keep changing would make the gateway refuse every request with a strict ticket.
 _MAX_STRICT_REFUSAL_COUNT = 3
+# A ticket expires while a proxy buffers a slow request body, and so would that of each further attempt.
+_MAX_STRICT_REFUSAL_SECONDS = 10
 
 # The error of each key that has one.
 Failures = dict[str, StripesealError]
@@ -129,6 +132,7 @@ class _WriteCall:
             return _fail_all(mutations, RefusedError(error))
         request = self._write.build_request(mutations)
         parameter = "strict-ticket" if self._is_strict() else "write-ticket"
+        sent_at = time.monotonic()
         try:
             errors = self._send_request(endpoint, request, {parameter: ticket} if ticket else {}, mutations, mutations)
         except RetryableError as error:
@@ -143,7 +147,9 @@ class _WriteCall:
                 return self._send_mutations(mutations[:middle]) | self._send_mutations(mutations[middle:])
             else:
                 return _fail_all(mutations, error)
-        self._refusal_count += any(isinstance(error, RefusedError) for error in errors.values())
+        if any(isinstance(error, RefusedError) for error in errors.values()):
+            is_slow = time.monotonic() - sent_at > _MAX_STRICT_REFUSAL_SECONDS
+            self._refusal_count += _MAX_STRICT_REFUSAL_COUNT if is_slow else 1
         self._unanswered_keys.update(key for key, error in errors.items() if _is_ambiguous(error))
         if ticket:
             self._resolve_outcomes(request, ticket, mutations, errors)
