@@ -83,6 +83,11 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	if err == nil {
 		r.cleanEmptyLocalities(request, response)
 	}
+	if request.HasLocations && tile.IsInternalBucket(request.Bucket) {
+		for _, page := range response.Pages {
+			r.jobs.MarkLostItems(sender.clusterMap, page.Items)
+		}
+	}
 	return response, err
 }
 

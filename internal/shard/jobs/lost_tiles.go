@@ -92,7 +92,7 @@ func (j *Set) findBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.Seg
 	defer j.runner.unlockShared()
 	broken := map[chunkstore.SegmentID]*brokenSegment{}
 	for visited := range j.state.VisitSegments {
-		switch found, isKnown := j.checkSegment(visited, clusterMap); {
+		switch found, isKnown := j.checkSegment(visited, clusterMap, chunkOffline); {
 		case !isKnown:
 			return nil, protocol.NewError(protocol.StatusUnavailable, "shard %d is still verifying its chunks", j.term.ID)
 		case found != nil:
@@ -102,12 +102,13 @@ func (j *Set) findBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.Seg
 	return broken, nil
 }
 
-// checkSegment returns nil unless the segment is known to be broken. The caller holds the runner's lock.
-func (j *Set) checkSegment(checked *state.Segment, clusterMap *clustermap.Map) (_ *brokenSegment, isKnown bool) {
+// checkSegment returns nil unless the segment is known to be broken. A chunk counts as missing from minMissing on.
+// The caller holds the runner's lock.
+func (j *Set) checkSegment(checked *state.Segment, clusterMap *clustermap.Map, minMissing chunkHealth) (_ *brokenSegment, isKnown bool) {
 	layout, missingCount, unverifiedCount := checked.Layout, 0, 0
 	isMissing := make([]bool, len(layout.Chunks))
 	j.chunks.visitChunks(layout, clusterMap, func(position int, health chunkHealth) {
-		if health >= chunkOffline {
+		if health >= minMissing {
 			isMissing[position] = true
 			missingCount++
 		} else if health == chunkUnverified {
@@ -135,8 +136,26 @@ func (j *Set) IsInBrokenSegment(clusterMap *clustermap.Map, key tile.RoutingKey)
 	if holder == nil {
 		return false, nil
 	}
-	broken, _ := j.checkSegment(holder, clusterMap)
+	broken, _ := j.checkSegment(holder, clusterMap, chunkOffline)
 	return broken != nil && broken.hasLost(&record.Entry), nil
+}
+
+// MarkLostItems makes protocol.Item.IsLost true for each item on a lost chunk that its stripe cannot decode,
+// even after the nodes that are expected back have returned.
+func (j *Set) MarkLostItems(clusterMap *clustermap.Map, items []protocol.Item) {
+	j.runner.lockShared()
+	defer j.runner.unlockShared()
+	for index := range items {
+		item := &items[index]
+		holder := j.state.FindSegment(item.Segment)
+		if holder == nil {
+			continue
+		}
+		entry := tileindex.Entry{Info: item.Info, Location: tileindex.Location{Segment: item.Segment, Offset: item.Offset}}
+		if broken, _ := j.checkSegment(holder, clusterMap, chunkLost); broken != nil && broken.hasLost(&entry) {
+			item.Segment, item.Offset = chunkstore.SegmentID{}, protocol.LostOffset
+		}
+	}
 }
 
 // UnreadablePage is the result for the first part of a range.
