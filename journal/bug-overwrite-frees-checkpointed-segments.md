@@ -5,5 +5,5 @@
 - **Cause:** a segment that overwrites had emptied was freed at once, like one that deletes had emptied. The checkpoint lacked the new segments, so those were freed as orphans.
 - **Fix:** such a segment waits for the next checkpoint, like one that compaction has emptied. That run exceeds the allowance only for a purge or from 85% full.
 - **Test:** `TestOverwrittenSegmentsStayUntilTheNextCheckpoint`.
-- **Cost:** its free waits for up to 30 s, or for the allowance.
+- **Cost:** its free waits for up to 30 s, or for the allowance (bounded by `bug-overwritten-segments-outlive-reclaim-time.md`).
 - **Not solved:** the mark is in memory, so a leader that has restarted since the overwrite frees at once. The pieces of an overwritten large object are deleted, and so are freed at once (`TestOverwrittenLargeObjectOutlivesEverySSD`, expected to fail).

@@ -118,6 +118,9 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 			return
 		}
 		c.recordFailure()
+		if c.pacer.GetLag() >= clusterMap.Settings.ReclaimTime/2 {
+			c.releaseOverwrittenSegments()
+		}
 	}
 	if !isRecovered && isMapDue {
 		c.startRun(checkpointPlan{previous: status.Manifest, isOnlyForMap: true, cause: device.CauseCheckpoint, allowance: math.MaxInt64}, nil)
@@ -252,6 +255,14 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 func (c *Checkpointer) recordFailure() {
 	if !c.mayHaveCheckpoint() {
 		c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, c.state.GetCommittedIndex())
+	}
+}
+
+// releaseOverwrittenSegments lets the frees after overwrites go ahead like those after deletes. It does nothing
+// while the last checkpoint may name the source of a moved tile, whose content is current.
+func (c *Checkpointer) releaseOverwrittenSegments() {
+	if status := c.state.GetCheckpointStatus(); status.VacatedIndex <= c.locks.checkpointedIndex {
+		c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, min(status.OverwrittenIndex, c.state.GetCommittedIndex()))
 	}
 }
 

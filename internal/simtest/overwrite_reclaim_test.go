@@ -1,0 +1,33 @@
+package simtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/simcluster"
+)
+
+// The keys outweigh the tiles, so the allowance pays for no checkpoint after the first.
+func TestOverwrittenSegmentsAreFreedWhileCheckpointsLag(t *testing.T) {
+	t.Parallel()
+	const reclaimTime, tileCount, tileSize = 40 * time.Second, 3000, 300
+	settings := clustermap.Settings{ReclaimTime: reclaimTime, ChunkSize: 64 << 10}
+	simcluster.Run(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(c *simcluster.Cluster) {
+		store := c.Initialize()
+		putTilesNamed(c, store, 200, 6000, func(index int) string { return fmt.Sprint("checkpointed/", index) })
+		c.Sleep(checkpointTime)
+		for range 6 {
+			putTilesNamed(c, store, tileCount, tileSize, func(index int) string { return "overwritten/" + getRandomName(index, 400) })
+		}
+		c.Sleep(reclaimTime / 8)
+		if deadBytes := c.GetStatus().DeadBytes; deadBytes < 3*tileCount*tileSize {
+			c.Fatalf("only %d dead bytes wait for a checkpoint", deadBytes)
+		}
+		c.Sleep(reclaimTime - reclaimTime/8)
+		if current := c.GetStatus(); current.DeadBytes > tileCount*tileSize/2 || current.CapacityAmplification > 2 {
+			c.Fatalf("%d bytes are dead after the reclaim time, and the amplification is %.2f", current.DeadBytes, current.CapacityAmplification)
+		}
+	})
+}
