@@ -46,6 +46,7 @@ func (c *outgoingConnection) sendPing() { c.writer.writeFrame(frameHeader{kind: 
 func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	previousSweepAt := c.silenceCheckedAt
 	if heardAt := c.getHeardAt(); heardAt > c.silenceCheckedAt {
 		c.silence, c.silenceCheckedAt = 0, heardAt
 	}
@@ -63,7 +64,7 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	isTransferring := c.excludesTransfers && (c.isReceiving.Load() || c.writer.queuedSize.Load() > 0)
 	for callID, call := range c.calls {
 		if isTransferring {
-			call.startedAt += sweepInterval
+			call.startedAt += max(now-max(previousSweepAt, call.startedAt), 0)
 		}
 		if now-call.startedAt >= call.timeout {
 			hasTimedOut = true
