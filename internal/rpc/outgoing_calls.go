@@ -18,6 +18,8 @@ const (
 // pendingCall is finished by whoever removes it from its connection.
 type pendingCall struct {
 	startedAt, timeout time.Duration
+	// transferTime is the time that has been excluded from timeout.
+	transferTime time.Duration
 	// buffers is nil unless the response's memory will be reused.
 	buffers *ResponseBuffers
 	handler ResponseHandler

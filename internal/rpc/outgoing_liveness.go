@@ -56,15 +56,16 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	}
 	c.silenceCheckedAt = now
 	hadCalls := len(c.calls) > 0
-	if hadCalls && c.silence >= SilenceTimeout {
+	if hadCalls && c.silence >= SilenceTimeout && c.silence >= c.getTransferSilenceTimeout() {
 		c.closeLocked(errPeerSilent)
 	}
 	hasTimedOut := false
-	// A transfer without progress ends by SilenceTimeout.
+	// A transfer without progress ends as a silence.
 	isTransferring := c.excludesTransfers && (c.isReceiving.Load() || c.writer.queuedSize.Load() > 0)
 	for callID, call := range c.calls {
 		if isTransferring {
-			call.startedAt += max(now-max(previousSweepAt, call.startedAt), 0)
+			elapsed := max(now-max(previousSweepAt, call.startedAt), 0)
+			call.startedAt, call.transferTime = call.startedAt+elapsed, call.transferTime+elapsed
 		}
 		if now-call.startedAt >= call.timeout {
 			hasTimedOut = true
@@ -75,6 +76,16 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	needsPing = hadCalls && (c.silence >= pingDelay || hasTimedOut) && c.startPing(now)
 	c.isSwept = len(c.calls) > 0
 	return c.isSwept, needsPing
+}
+
+// getTransferSilenceTimeout returns how long a silence may last in a long transfer, which would be costly to repeat.
+// Retransmissions on a slow link exceed SilenceTimeout. It requires c.mutex.
+func (c *outgoingConnection) getTransferSilenceTimeout() (timeout time.Duration) {
+	const maxTransferSilence = 5 * time.Second
+	for _, call := range c.calls {
+		timeout = max(timeout, min(call.transferTime/2, maxTransferSilence))
+	}
+	return timeout
 }
 
 // isStalledLocally reports whether a silent connection waits for its own reader or writer. Timers,
