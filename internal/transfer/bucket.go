@@ -8,6 +8,7 @@ import (
 	"iter"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,6 +53,8 @@ type bucketImporter struct {
 	requests, objectMemory *semaphore.Weighted
 	// getUnreadable calls listUnreadable once.
 	getUnreadable func() (map[string]*clustermap.LegalHold, error)
+	// failedDeleteCount is the part of Summary.FailureCount that is no failed copy.
+	failedDeleteCount atomic.Int64
 }
 
 // ImportBucket copies the objects that the destination lacks or has in another version, with their attributes
@@ -111,10 +114,26 @@ func (i *bucketImporter) checkSource(ctx context.Context) error {
 	case !strings.HasPrefix(source.Prefix, destination.Prefix) && !strings.HasPrefix(destination.Prefix, source.Prefix):
 		return nil
 	}
-	// A credential for the destination's prefix alone is denied, and then the source is taken for another store.
-	existing, err := i.store.Head(ctx, destination.Bucket, first.Key)
-	if err == nil && existing.Size == first.Size && first.CompareTime(existing.ModifiedAt) == 0 {
-		return fmt.Errorf("the source and the destination overlap: both stores have %q in the bucket %q", first.Key, source.Bucket)
+	if err = i.checkNotShared(ctx, first); !errors.Is(err, client.ErrDenied) {
+		return err
+	}
+	// A credential for the destination's prefix alone can compare only a key there.
+	if first, err = i.Source.FindEntry(ctx, destination.Prefix); err != nil || first == nil {
+		return err
+	}
+	return i.checkNotShared(ctx, first)
+}
+
+// checkNotShared returns nil only if the destination's store shows that it lacks this version of listed under the same key.
+func (i *bucketImporter) checkNotShared(ctx context.Context, listed *s3source.Entry) error {
+	bucket := i.Destination.Bucket
+	results, _ := runWithRetries(ctx, []string{listed.Key}, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, bucket, keys) })
+	switch existing, err := results[0].Info, results[0].Err; {
+	case isTileError(err) || errors.Is(err, client.ErrNoSuchBucket):
+	case err != nil:
+		return fmt.Errorf("look up %q in the destination, to check that it is not the source: %w", listed.Key, err)
+	case existing.Size == listed.Size && listed.CompareTime(existing.ModifiedAt) == 0:
+		return fmt.Errorf("the source and the destination overlap: both stores have %q in the bucket %q", listed.Key, bucket)
 	}
 	return nil
 }

@@ -10,34 +10,80 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/s3source"
 )
+
+// maxDeleteKeyBytes bounds the keys that wait in memory for their delete.
+const maxDeleteKeyBytes = 64 << 20
 
 // deleteAbsentTiles follows a copy pass whose listing was complete. It deletes a tile only if a second listing
 // lacks it, and a read of its key then confirms that. A listing that is unsorted, or that silently omits keys,
 // therefore costs only reads.
 func (i *bucketImporter) deleteAbsentTiles(ctx context.Context) error {
-	// A failed tile may be the new name of one that would be deleted.
-	if i.summary.FailureCount > 0 {
-		return fmt.Errorf("nothing was deleted, because %d tiles were not imported", i.summary.FailureCount)
-	}
-	if err := i.checkSource(ctx); err != nil {
+	if err := i.checkDeletesAllowed(ctx); err != nil {
 		return err
+	}
+	source := listRelativeKeys(i.listSource(ctx), i.SourceLocation.Prefix)
+	destination := listRelativeKeys(i.listDestination(ctx), i.Destination.Prefix)
+	var absentKeys []string
+	keyBytes := 0
+	for keys, err := range subtractKeys(destination, source, s3source.MaxBatchKeyCount) {
+		if err == nil {
+			keys, err = i.selectAbsent(ctx, keys)
+		}
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			absentKeys, keyBytes = append(absentKeys, key), keyBytes+len(i.Destination.Prefix)+len(key)
+		}
+		if keyBytes >= maxDeleteKeyBytes {
+			if err := i.deleteAfterCopy(ctx, absentKeys); err != nil {
+				return err
+			}
+			absentKeys, keyBytes = nil, 0
+		}
+	}
+	return i.deleteAfterCopy(ctx, absentKeys)
+}
+
+func (i *bucketImporter) checkDeletesAllowed(ctx context.Context) error {
+	// A failed tile may be the new name of one that would be deleted.
+	if count := i.summary.FailureCount - i.failedDeleteCount.Load(); count > 0 && i.summary.DeletedCount > 0 {
+		return fmt.Errorf("the deletes were stopped, because %d tiles were not imported", count)
+	} else if count > 0 {
+		return fmt.Errorf("nothing was deleted, because %d tiles were not imported", count)
+	}
+	return i.checkSource(ctx)
+}
+
+// deleteAfterCopy takes keys that the source lacks already. One of them may have been renamed to a key that the
+// last copy pass had passed by then, so another pass comes first.
+func (i *bucketImporter) deleteAfterCopy(ctx context.Context, relativeKeys []string) error {
+	if len(relativeKeys) > 0 && i.OnDryRun == nil {
+		if err := i.copyChanges(ctx); err != nil {
+			return err
+		}
+		if err := i.checkDeletesAllowed(ctx); err != nil {
+			return err
+		}
 	}
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(batchConcurrency)
-	source := listRelativeKeys(i.listSource(ctx), i.SourceLocation.Prefix)
-	destination := listRelativeKeys(i.listDestination(ctx), i.Destination.Prefix)
-	var err error
-	for keys, listError := range subtractKeys(destination, source, s3source.MaxBatchKeyCount) {
-		if err = listError; err == nil {
-			deletes.Go(func() error { return i.deleteIfAbsent(ctx, keys) })
-		}
+	for keys := range slices.Chunk(relativeKeys, s3source.MaxBatchKeyCount) {
+		deletes.Go(func() error { return i.deleteIfAbsent(ctx, keys) })
 	}
-	// A failed delete cancels the listings, so its error is the cause.
-	if deleteError := deletes.Wait(); deleteError != nil {
-		return deleteError
-	}
+	return deletes.Wait()
+}
+
+// copyChanges repeats copyObjects, without counting a skipped object or restoring an unreadable one again.
+func (i *bucketImporter) copyChanges(ctx context.Context) error {
+	previous := i.summary
+	i.getUnreadable = func() (map[string]*clustermap.LegalHold, error) { return nil, nil }
+	err := i.copyObjects(ctx)
+	i.summary.CurrentCount, i.summary.ExpiredCount = previous.CurrentCount, previous.ExpiredCount
+	i.summary.FoundCount = i.summary.GetFinishedCount()
 	return err
 }
 
@@ -122,6 +168,9 @@ func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []stri
 	if err != nil {
 		return err
 	}
+	for index, key := range keys {
+		keys[index] = i.Destination.Prefix + key
+	}
 	results := make([]client.Result, len(keys))
 	if i.OnDryRun == nil {
 		results, _ = runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.DeleteBatch(ctx, i.Destination.Bucket, keys) })
@@ -131,6 +180,7 @@ func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []stri
 		case isFatalWriteError(result.Err) || client.IsTransient(result.Err):
 			return fmt.Errorf("delete %q: %w", keys[index], result.Err)
 		case result.Err != nil:
+			i.failedDeleteCount.Add(1)
 			i.addFailure(keys[index], fmt.Errorf("delete: %w", result.Err))
 			continue
 		case i.OnDryRun != nil:
@@ -141,7 +191,7 @@ func (i *bucketImporter) deleteIfAbsent(ctx context.Context, relativeKeys []stri
 	return nil
 }
 
-// selectAbsent returns the destination's key for each of relativeKeys that a read does not find in the source.
+// selectAbsent returns those of relativeKeys that a read does not find in the source.
 func (i *bucketImporter) selectAbsent(ctx context.Context, relativeKeys []string) ([]string, error) {
 	// No key of the source corresponds to the directory marker of the destination's prefix.
 	relativeKeys = slices.DeleteFunc(relativeKeys, func(key string) bool { return i.SourceLocation.Prefix+key == "" })
@@ -168,7 +218,7 @@ func (i *bucketImporter) selectAbsent(ctx context.Context, relativeKeys []string
 	var keys []string
 	for index, key := range relativeKeys {
 		if isAbsent[index] {
-			keys = append(keys, i.Destination.Prefix+key)
+			keys = append(keys, key)
 		}
 	}
 	return keys, ctx.Err()

@@ -40,6 +40,8 @@ func TestImportBucket(t *testing.T) {
 		"held": testHeldObjectsDoNotExpire, "same-second": testTileOfTheSameSecondIsKept, "future": testFutureTime,
 		"repeated-part": testRepeatedPart, "unsorted": testUnsortedLookup, "composite": testCompositeChecksumWithoutPartCount,
 		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes, "held-again": testHeldCopyOfARepeatedPut, "empty-part": testEmptyLastPart,
+		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles,
+		"overlap": func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

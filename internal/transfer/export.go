@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ type exporter struct {
 	store         Store
 	source        Location
 	root          *os.Root
+	fileSystems   fileSystemSet
 	manifestMutex sync.Mutex
 }
 
@@ -34,7 +36,17 @@ type exporter struct {
 // existing files. It never writes outside outputDirectory, or through a link at a file's own name.
 // What a file cannot hold of its tile goes into the manifest of its directory, for Import.
 // A nil error implies that the copies are durable, but not that Summary.FailureCount is zero.
+// It deletes nothing, but fails after the copy if outputDirectory has other files, whose paths observer gets.
 func Export(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
+	summary, err := ExportAndMerge(ctx, store, source, outputDirectory, observer)
+	if err == nil && summary.FailureCount == 0 {
+		err = checkExportedFiles(ctx, store, source, outputDirectory, summary.CopiedCount, observer)
+	}
+	return summary, err
+}
+
+// ExportAndMerge is Export, but accepts other files in outputDirectory.
+func ExportAndMerge(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
 	return exportAndSync(ctx, store, source, outputDirectory, observer, syncFileSystem)
 }
 
@@ -55,12 +67,10 @@ func exportAndSync(ctx context.Context, store Store, source Location, outputDire
 		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
 	}
 	defer e.root.Close()
-	// The sync reports only the write errors from after this open.
-	output, err := e.root.Open(".")
-	if err != nil {
+	defer e.fileSystems.closeDirectories()
+	if err := e.fileSystems.addDirectory(e.root); err != nil {
 		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
 	}
-	defer output.Close()
 
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(batchConcurrency)
@@ -81,7 +91,7 @@ func exportAndSync(ctx context.Context, store Store, source Location, outputDire
 	if downloadError := downloads.Wait(); downloadError != nil {
 		err = downloadError
 	}
-	if syncError := syncOutput(output); syncError != nil {
+	if syncError := e.fileSystems.syncAll(syncOutput); syncError != nil {
 		err = errors.Join(err, fmt.Errorf("sync the output directory %q: %w", outputDirectory, syncError))
 	}
 	return e.summary, err
@@ -132,6 +142,7 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 	directory, directoryError := e.openDirectory(path.Clean(batch.files[0].directory))
 	if directoryError == nil {
 		defer directory.Close()
+		directoryError = e.fileSystems.addDirectory(directory)
 	}
 	var writtenKeys []string
 	var records []manifestRecord
@@ -142,18 +153,21 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 			storeError = fmt.Errorf("read %q: %w", key, result.Err)
 			continue
 		}
-		err := cmp.Or(directoryError, result.Err)
+		fileMD5, err := result.Info.MD5, cmp.Or(directoryError, result.Err)
 		if errors.Is(err, client.ErrLargeObject) {
-			err = e.downloadLargeObject(ctx, directory, batch.files[index].name, result.Info)
+			fileMD5, err = e.downloadLargeObject(ctx, directory, batch.files[index].name, result.Info)
 		} else if err == nil {
 			err = writeFile(directory, batch.files[index].name, bytes.NewReader(result.Data))
+			if result.Info.GetPartCount() > 0 {
+				fileMD5 = md5.Sum(result.Data)
+			}
 		}
 		if err != nil {
 			e.addFailure(key, err)
 			continue
 		}
 		writtenKeys = append(writtenKeys, key)
-		records = append(records, newManifestRecord(batch.files[index], &result.Info))
+		records = append(records, newManifestRecord(batch.files[index], &result.Info, fileMD5))
 		writtenBytes += int64(result.Info.Size)
 	}
 	if len(records) == 0 {
@@ -193,7 +207,7 @@ func (e *exporter) openDirectory(name string) (*os.Root, error) {
 }
 
 // writeFile creates a new file, so that it cannot write through a symbolic or hard link.
-func writeFile(directory *os.Root, name string, content io.WriterTo) error {
+func writeFile(directory *os.Root, name string, content io.Reader) error {
 	err := createFile(directory, name, content, false)
 	if errors.Is(err, fs.ErrExist) {
 		return replaceFile(directory, name, content)
@@ -201,12 +215,12 @@ func writeFile(directory *os.Root, name string, content io.WriterTo) error {
 	return err
 }
 
-func createFile(directory *os.Root, name string, content io.WriterTo, needsSync bool) error {
+func createFile(directory *os.Root, name string, content io.Reader, needsSync bool) error {
 	file, err := directory.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o666)
 	if err != nil {
 		return err
 	}
-	if _, err = content.WriteTo(file); err == nil && needsSync {
+	if _, err = io.Copy(file, content); err == nil && needsSync {
 		err = file.Sync()
 	}
 	if closeError := file.Close(); err == nil {
@@ -219,7 +233,7 @@ func createFile(directory *os.Root, name string, content io.WriterTo, needsSync 
 }
 
 // replaceFile keeps an existing regular file until its replacement is durable.
-func replaceFile(directory *os.Root, name string, content io.WriterTo) error {
+func replaceFile(directory *os.Root, name string, content io.Reader) error {
 	info, err := directory.Lstat(name)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -36,11 +36,13 @@ type sourceFile struct {
 	record *manifestRecord
 }
 
-func (f *sourceFile) getAttributes(computeMD5 func() [md5.Size]byte) client.Attributes {
+// verifyContent checks the file against its record, if it has one, and returns the attributes of its tile.
+func (f *sourceFile) verifyContent(computeMD5 func() [md5.Size]byte) (client.Attributes, error) {
 	if f.record == nil {
-		return client.Attributes{ContentType: getContentType(f.key)}
+		return client.Attributes{ContentType: getContentType(f.key)}, nil
 	}
-	return f.record.getAttributes(computeMD5)
+	digest := computeMD5()
+	return f.record.getAttributes(digest), f.record.verifyContent(digest, f.size)
 }
 
 type importer struct {
@@ -158,8 +160,9 @@ func (i *importer) uploadBatch(ctx context.Context, files []sourceFile, byteCoun
 		buffer = buffer[file.size+1:]
 	}
 	runConcurrently(len(files), func(index int) {
-		errs[index] = readFile(files[index].path, tiles[index].Data)
-		tiles[index].Attributes = files[index].getAttributes(func() [md5.Size]byte { return md5.Sum(tiles[index].Data) })
+		if errs[index] = readFile(files[index].path, tiles[index].Data); errs[index] == nil {
+			tiles[index].Attributes, errs[index] = files[index].verifyContent(func() [md5.Size]byte { return md5.Sum(tiles[index].Data) })
+		}
 	})
 	readCount := 0
 	for index, err := range errs {

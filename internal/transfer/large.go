@@ -28,7 +28,7 @@ func (i *importer) uploadLargeFile(ctx context.Context, file sourceFile) error {
 		case err == nil:
 			i.addProgress(0, 1, int64(file.size))
 			return nil
-		case isFileError || isTileError(err) || errors.Is(err, errSizeChanged):
+		case isFileError || isTileError(err) || errors.Is(err, errSizeChanged) || errors.Is(err, errContentChanged):
 			i.addFailure(file.path, err)
 			return nil
 		case !isRepeatable(err) || time.Now().After(deadline):
@@ -46,20 +46,25 @@ func (i *importer) putFile(ctx context.Context, file sourceFile) error {
 	defer content.Close()
 	_, err = i.store.PutObject(ctx, i.destination.Bucket, client.Object{
 		Key: file.key, Content: io.LimitReader(content, int64(file.size)+1), ExpectedSize: file.size,
-		Verify: func(info *client.Info) error {
+		Verify: func(info *client.Info) (err error) {
 			if info.Size != file.size {
 				return errSizeChanged
 			}
-			info.Attributes = file.getAttributes(func() [md5.Size]byte { return info.MD5 })
-			return nil
+			info.Attributes, err = file.verifyContent(func() [md5.Size]byte { return info.MD5 })
+			return err
 		},
 	})
 	return err
 }
 
-// downloadLargeObject gives the file its name only once it is complete.
-func (e *exporter) downloadLargeObject(ctx context.Context, directory *os.Root, name string, info client.Info) error {
+// downloadLargeObject gives the file its name only once it is complete, and returns its MD5.
+func (e *exporter) downloadLargeObject(ctx context.Context, directory *os.Root, name string, info client.Info) ([md5.Size]byte, error) {
 	content := e.store.OpenRange(ctx, e.source.Bucket, info, 0, info.Size)
 	defer content.Close()
-	return replaceFile(directory, name, content)
+	if info.GetPartCount() == 0 {
+		return info.MD5, replaceFile(directory, name, content)
+	}
+	digest := md5.New()
+	err := replaceFile(directory, name, io.TeeReader(content, digest))
+	return [md5.Size]byte(digest.Sum(nil)), err
 }

@@ -25,6 +25,8 @@ const (
 	manifestVersion = 1
 )
 
+var errContentChanged = errors.New("the file has changed since its export")
+
 // manifestRecord is what a file cannot hold of its tile.
 type manifestRecord struct {
 	Version int    `json:"version"`
@@ -41,14 +43,16 @@ type manifestRecord struct {
 	Metadata           map[string]string `json:"metadata,omitempty"`
 	ChecksumAlgorithm  string            `json:"checksum_algorithm,omitempty"`
 	Checksum           []byte            `json:"checksum,omitempty"`
-	// MD5 identifies the content that Checksum belongs to.
+	// MD5 is the digest in the ETag that Checksum belongs to.
 	MD5 string `json:"md5,omitempty"`
+	// FileMD5 is the digest of the file, which differs from MD5 for a multipart object. Earlier releases omit it.
+	FileMD5 string `json:"file_md5,omitempty"`
 }
 
-func newManifestRecord(file exportedFile, info *client.Info) manifestRecord {
+func newManifestRecord(file exportedFile, info *client.Info, fileMD5 [md5.Size]byte) manifestRecord {
 	source := &info.Attributes
 	record := manifestRecord{
-		Version: manifestVersion, File: file.name, Key: file.relativeKey,
+		Version: manifestVersion, File: file.name, Key: file.relativeKey, FileMD5: hex.EncodeToString(fileMD5[:]),
 		ContentType: source.ContentType, ContentEncoding: source.ContentEncoding, ContentDisposition: source.ContentDisposition,
 		ContentLanguage: source.ContentLanguage, CacheControl: source.CacheControl, Expires: source.Expires,
 		Metadata: source.Metadata, ChecksumAlgorithm: source.ChecksumAlgorithm, Checksum: source.Checksum,
@@ -62,12 +66,26 @@ func newManifestRecord(file exportedFile, info *client.Info) manifestRecord {
 // isImplied reports whether an import on any machine gives the same tile without the record.
 func (r manifestRecord) isImplied() bool {
 	contentType, isPortable := getPortableContentType(r.File)
-	return isPortable && reflect.DeepEqual(r, manifestRecord{Version: manifestVersion, File: r.File, ContentType: contentType})
+	return isPortable && reflect.DeepEqual(r, manifestRecord{Version: manifestVersion, File: r.File, FileMD5: r.FileMD5, ContentType: contentType})
 }
 
-// getAttributes omits the checksum if the file was edited after the export.
-func (r manifestRecord) getAttributes(computeMD5 func() [md5.Size]byte) client.Attributes {
-	if r.MD5 != "" && r.MD5 != fmt.Sprintf("%x", computeMD5()) {
+// verifyContent returns errContentChanged if the record shows that a file with digest and size is not the exported one.
+func (r manifestRecord) verifyContent(digest [md5.Size]byte, size int) error {
+	expected := r.FileMD5
+	// Without FileMD5, only MD5 is left, and that of a multipart object is the digest of its parts' digests.
+	if expected == "" && size < client.MinPartSize && r.MD5 != fmt.Sprintf("%x", md5.Sum(digest[:])) {
+		expected = r.MD5
+	}
+	if expected != "" && expected != hex.EncodeToString(digest[:]) {
+		return fmt.Errorf("%w: its MD5 is %x, and %s has %q; if it was edited on purpose, remove md5 and file_md5 from its last record",
+			errContentChanged, digest, manifestName, expected)
+	}
+	return nil
+}
+
+// getAttributes omits the checksum of a multipart object, whose MD5 is not the digest of its content.
+func (r manifestRecord) getAttributes(digest [md5.Size]byte) client.Attributes {
+	if r.MD5 != hex.EncodeToString(digest[:]) {
 		r.ChecksumAlgorithm, r.Checksum = "", nil
 	}
 	return client.Attributes{

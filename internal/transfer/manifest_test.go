@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"crypto/md5"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -66,13 +67,32 @@ func TestExportThenImportGivesTheSameTiles(t *testing.T) {
 	}
 }
 
-func TestImportDropsTheChecksumOfAnEditedFile(t *testing.T) {
+func TestImportRefusesAFileThatDiffersFromItsRecord(t *testing.T) {
 	store, directory := newMemoryStore(nil), t.TempDir()
 	digest := md5.Sum([]byte("old"))
-	store.tiles["a"] = client.Tile{Key: "a", Data: []byte("old"), Attributes: client.Attributes{ContentLanguage: "de", ChecksumAlgorithm: "MD5", Checksum: digest[:]}}
+	store.tiles["a"] = client.Tile{Key: "a", Data: []byte("old"), Attributes: client.Attributes{ChecksumAlgorithm: "MD5", Checksum: digest[:]}}
+	store.tiles["b"] = client.Tile{Key: "b", Data: []byte("old"), Attributes: client.Attributes{ContentLanguage: "de"}}
 	exportStore(t, store, "", directory)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "a"), []byte("new"), 0o644))
-	checkTiles(t, importTree(t, directory, "", nil), map[string]client.Tile{"a": {Key: "a", Data: []byte("new"), Attributes: client.Attributes{ContentLanguage: "de"}}})
+	expected := map[string]string{}
+	for key := range store.tiles {
+		expected[filepath.Join(directory, key)] = "has changed since its export"
+		requireNoError(t, os.WriteFile(filepath.Join(directory, key), []byte("new"), 0o644))
+	}
+	checkTiles(t, importTree(t, directory, "", expected), map[string]client.Tile{})
+}
+
+func TestImportVerifiesRecordsWithoutFileMD5(t *testing.T) {
+	digest := md5.Sum([]byte("x"))
+	const format = `{"version":1,"file":%q,"content_language":"de","checksum_algorithm":"CRC32","checksum":"AQ==","md5":"%x"}`
+	directory := createTree(t, map[string]string{
+		"intact": "x", "multipart": "x", "damaged": "y", "edited": "y",
+		manifestName: fmt.Sprintf(strings.Repeat(format, 4), "intact", digest, "multipart", md5.Sum(digest[:]), "damaged", digest, "edited", ""),
+	})
+	checkTiles(t, importTree(t, directory, "", map[string]string{filepath.Join(directory, "damaged"): "has changed"}), map[string]client.Tile{
+		"intact":    {Key: "intact", Data: []byte("x"), Attributes: client.Attributes{ContentLanguage: "de", ChecksumAlgorithm: "CRC32", Checksum: []byte{1}}},
+		"multipart": {Key: "multipart", Data: []byte("x"), Attributes: client.Attributes{ContentLanguage: "de"}},
+		"edited":    {Key: "edited", Data: []byte("y"), Attributes: client.Attributes{ContentLanguage: "de"}},
+	})
 }
 
 func TestImportRefusesFilesThatWouldBecomeOtherTiles(t *testing.T) {

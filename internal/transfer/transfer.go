@@ -38,6 +38,7 @@ type Store interface {
 	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
+	HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result
 	List(ctx context.Context, bucket string, options client.ListOptions) (client.ListPage, error)
 }
 

@@ -78,6 +78,16 @@ func (s *memoryStore) GetBatch(_ context.Context, _ string, keys []string) (resu
 	return results
 }
 
+func (s *memoryStore) HeadBatch(_ context.Context, _ string, keys []string) []client.Result {
+	results := make([]client.Result, len(keys))
+	for index, key := range keys {
+		if _, exists := s.tiles[key]; !exists {
+			results[index].Err = client.ErrNotFound
+		}
+	}
+	return results
+}
+
 func (s *memoryStore) List(_ context.Context, _ string, options client.ListOptions) (page client.ListPage, err error) {
 	for _, key := range slices.Sorted(maps.Keys(s.tiles)) {
 		if len(page.Tiles) == 3 {

@@ -1,0 +1,98 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+)
+
+func TestSecondExportNamesTheFilesOfDeletedTiles(t *testing.T) {
+	store, directory := newMemoryStore(map[string]string{"s/a": "1", "s/b/": "", "s/b/c": "2", "s/d/": ""}), t.TempDir()
+	exportStore(t, store, "s/", directory)
+	delete(store.tiles, "s/b/c")
+	source, failures := Location{Bucket: "bucket", Prefix: "s/"}, map[string]string{}
+	if _, err := Export(t.Context(), store, source, directory, recordFailures(failures)); err == nil || !strings.Contains(err.Error(), "1 other files") {
+		t.Errorf("the error is %v, expected one about the deleted tile's file", err)
+	}
+	checkFailures(t, failures, map[string]string{filepath.Join(directory, "b/c"): "no tile"})
+	_, err := ExportAndMerge(t.Context(), store, source, directory, recordFailures(nil))
+	requireNoError(t, err, os.Remove(filepath.Join(directory, "b/c")))
+	exportStore(t, store, "s/", directory)
+}
+
+func TestEachFileSystemIsSyncedOnce(t *testing.T) {
+	var fileSystems fileSystemSet
+	defer fileSystems.closeDirectories()
+	for _, name := range []string{t.TempDir(), t.TempDir(), "/dev"} {
+		directory, err := os.OpenRoot(name)
+		requireNoError(t, err)
+		requireNoError(t, fileSystems.addDirectory(directory), directory.Close())
+	}
+	syncCount := 0
+	requireNoError(t, fileSystems.syncAll(func(*os.File) error { syncCount++; return nil }))
+	if syncCount != 2 {
+		t.Errorf("%d file systems were synced, expected 2", syncCount)
+	}
+}
+
+// The last key gets a name on the first page, after that page has been listed.
+func testRenameDuringTheRun(r *importTrial) {
+	r.requireSummary(Summary{CopiedCount: 7})
+	r.setIntercept(func(_ http.ResponseWriter, request *http.Request, _ string) bool {
+		r.runLocked(func() {
+			if object, exists := r.objects["c"]; exists && request.URL.Query().Has("continuation-token") {
+				r.objects["0"] = object
+				delete(r.objects, "c")
+			}
+		})
+		return false
+	})
+	r.job.Deletes = true
+	r.requireSummary(Summary{CopiedCount: 1, CurrentCount: 6, DeletedCount: 1})
+	r.requireCopies()
+}
+
+func testOverlapCheckNeedsAnAnswer(r *importTrial, config client.Config) {
+	closed, err := client.Dial(r.Context(), config)
+	requireNoError(r.T, err)
+	requireNoError(r.T, closed.CreateBucket(r.Context(), r.job.Destination.Bucket), closed.Close())
+	r.job.SourceLocation.Bucket = r.job.Destination.Bucket
+	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+	defer cancel()
+	if err := (&bucketImporter{BucketImport: r.job, store: closed}).checkSource(ctx); err == nil {
+		r.Error("the source counts as another store, although the lookup in the destination has failed")
+	}
+}
+
+func testDamagedLargeFiles(r *importTrial) {
+	ctx, location, directory := r.Context(), Location{Bucket: r.job.Destination.Bucket}, r.TempDir()
+	requireNoError(r.T, r.store.CreateBucket(ctx, location.Bucket))
+	attributes, sizes := client.Attributes{ChecksumAlgorithm: "CRC32-1", Checksum: []byte("1234")}, map[string]int{"small": 1, "large": 5 << 20}
+	for key, size := range sizes {
+		uploadID, err := r.store.CreateUpload(ctx, location.Bucket, key, attributes)
+		requireNoError(r.T, err)
+		part, err := r.store.UploadPart(ctx, location.Bucket, uploadID, 1, client.Object{Key: key, Content: bytes.NewReader(generateContent(size))})
+		requireNoError(r.T, err)
+		_, err = r.store.CompleteUpload(ctx, location.Bucket, key, uploadID, []client.Part{part}, attributes, client.Condition{})
+		requireNoError(r.T, err)
+	}
+	failures, expected := map[string]string{}, map[string]string{}
+	_, exportError := Export(ctx, r.store, location, directory, recordFailures(failures))
+	_, importError := Import(ctx, r.store, directory, location, recordFailures(failures))
+	requireNoError(r.T, exportError, importError)
+	checkFailures(r.T, failures, nil)
+	for key, size := range sizes {
+		expected[filepath.Join(directory, key)] = "has changed since its export"
+		requireNoError(r.T, os.WriteFile(filepath.Join(directory, key), make([]byte, size), 0o644))
+	}
+	_, importError = Import(ctx, r.store, directory, location, recordFailures(failures))
+	requireNoError(r.T, importError)
+	checkFailures(r.T, failures, expected)
+}
