@@ -6,4 +6,5 @@
 - **Fix:** such a segment waits for the next checkpoint, like one that compaction has emptied. That run exceeds the allowance only for a purge or from 85% full.
 - **Test:** `TestOverwrittenSegmentsStayUntilTheNextCheckpoint`.
 - **Cost:** its free waits for up to 30 s, or for the allowance (bounded by `bug-overwritten-segments-outlive-reclaim-time.md`).
-- **Not solved:** the mark is in memory, so a leader that has restarted since the overwrite frees at once. The pieces of an overwritten large object are deleted, and so are freed at once (`TestOverwrittenLargeObjectOutlivesEverySSD`, expected to fail).
+- **After a restart:** the mark is in memory, so a restarted leader freed at once. A loaded segment now waits for the last urgent change, whose index is stored (`TestOverwrittenSegmentsStayAfterARestart`).
+- **Not solved:** The pieces of an overwritten large object are deleted, and so are freed at once (`TestOverwrittenLargeObjectOutlivesEverySSD`, expected to fail).

@@ -115,22 +115,6 @@ func TestFencedMembersBehindAPartitionServeNoClient(t *testing.T) {
 	})
 }
 
-// The last piece fills no stripe, so it stays staged in an idle shard.
-func TestIdleLargeObjectOutlivesEverySSD(t *testing.T) {
-	expectRecoveryFailure(t, "the object is lost", singleShardOptions, func(s *recoveryScenario) {
-		_, err := s.client.DeletePrefix(background, simcluster.Bucket, "", time.Time{})
-		s.Require(err)
-		_, err = s.client.PutObject(background, simcluster.Bucket, newLargeObject("large"))
-		s.Require(err)
-		s.waitForCheckpoints()
-		loseSSDs(s.Machines)
-		s.requireRecovery(true, "its checkpoint")
-		if err := s.readLargeObject(); err != nil {
-			s.Fatalf("the object is lost: %v", err)
-		}
-	})
-}
-
 // All chunks of the newest run are on three of nine machines, which stay off during the recovery.
 func TestRecoveryFindsACheckpointThatIsWhollyOnStoppedNodes(t *testing.T) {
 	options := singleShardOptions

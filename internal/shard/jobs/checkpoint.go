@@ -45,6 +45,7 @@ type Checkpointer struct {
 	*environment
 	reclaimer *Reclaimer
 	compactor *compactor
+	sealer    *Sealer
 	pacer     checkpoint.Pacer
 	budget    checkpoint.Budget
 	// isRequested makes a run due, and needsBase makes it a base.
@@ -87,6 +88,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 		c.locks.checkpointedIndex = math.MaxUint64
 		return
 	}
+	c.sealer.scheduleUrgentSeal()
 	status := c.state.GetCheckpointStatus()
 	if c.locks.checkpointedIndex == math.MaxUint64 {
 		c.locks.checkpointedIndex = c.state.GetCommittedIndex()

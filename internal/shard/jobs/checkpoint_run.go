@@ -56,6 +56,9 @@ func (r *checkpointRun) writeCheckpoint() (err error) {
 		if err := r.waitForOtherShards(); err != nil {
 			return err
 		}
+		if err := r.Checkpointer.sealer.sealUrgentTiles(); err != nil {
+			return err
+		}
 		write = r.writeRun
 	}
 	now, isAgreed := r.term.Clock.Read()

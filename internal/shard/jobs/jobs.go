@@ -84,7 +84,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
 	j.compactor = &compactor{environment: e, sealer: j.Sealer, reclaimer: j.Reclaimer}
 	j.sharedCompactor = &sharedCompactor{compactor: j.compactor}
-	j.Checkpointer.reclaimer, j.Checkpointer.compactor = j.Reclaimer, j.compactor
+	j.Checkpointer.reclaimer, j.Checkpointer.compactor, j.Checkpointer.sealer = j.Reclaimer, j.compactor, j.Sealer
 	j.Splitter = &Splitter{environment: e, sealer: j.Sealer, load: loadTracker{limit: node.splitLoad, windowStart: term.Now()}}
 	j.Purger = &Purger{environment: e, reclaimer: j.Reclaimer, splitter: j.Splitter, requests: map[protocol.RequestID]*purgeProgress{}}
 	return j

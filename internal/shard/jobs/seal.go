@@ -28,8 +28,8 @@ const (
 	maxStagedCount = 1 << 18
 )
 
-// Sealer decides when a shard seals. Nothing seals on a timer: a shard seals when it has staged
-// threshold bytes, which is its sealWindow unless a journal is running out of space.
+// Sealer decides when a shard seals. Apart from urgent tiles, nothing seals on a timer: a shard seals when it
+// has staged threshold bytes, which is its sealWindow unless a journal is running out of space.
 type Sealer struct {
 	*environment
 	// threshold is 0 until the first map has arrived.
@@ -42,6 +42,7 @@ type Sealer struct {
 	retryBytes int
 
 	selections sealSelections
+	urgent     urgentSeals
 	// progress is set and replaced whenever a seal ends.
 	progress *sched.Event
 }
@@ -94,7 +95,7 @@ func (s *Sealer) scheduleSeal() {
 	if !isSealDue(unselectedBytes, totals.StagedCount-s.selections.sumCounts(), s.threshold, s.stripeCapacity) || unselectedBytes <= s.retryBytes {
 		return
 	}
-	if !s.runner.canStart(jobSealPlan) || !s.runner.canStart(jobSeal) || s.runner.countRunning(jobSeal) >= s.getJobLimit() {
+	if !s.canStartPlan() {
 		return
 	}
 	var payloadIndexes []uint64
@@ -115,25 +116,32 @@ func (s *Sealer) scheduleSeal() {
 	})
 }
 
+func (s *Sealer) canStartPlan() bool {
+	return s.runner.canStart(jobSealPlan) && s.runner.canStart(jobSeal) && s.runner.countRunning(jobSeal) < s.getJobLimit()
+}
+
+// listUnselectedTiles returns the tiles of listTiles that no running seal has.
+func (s *Sealer) listUnselectedTiles(listTiles func() ([]*liveTile, error)) ([]*liveTile, error) {
+	// Selections are read before the index, so that a tile which is sealed meanwhile is left out by one of them.
+	s.runner.lockShared()
+	selections := slices.Clone(s.selections)
+	s.runner.unlockShared()
+	staged, err := listTiles()
+	return selections.removeSelected(staged), err
+}
+
 // planSeals packs the unselected tiles of payloads, and starts a job for each stripe.
 func (s *Sealer) planSeals(payloadIndexes []uint64, unselectedBytes int) error {
 	limits, err := s.relocator.chooseStripeLimits(device.CauseSeal)
 	if err != nil {
 		return err
 	}
-	// Selections are read before the index, so that a tile which is sealed meanwhile is left out by one of them.
-	s.runner.lockShared()
-	selections := slices.Clone(s.selections)
-	s.runner.unlockShared()
-	staged, err := s.relocator.listStagedTiles(payloadIndexes)
+	staged, err := s.listUnselectedTiles(func() ([]*liveTile, error) { return s.relocator.listStagedTiles(payloadIndexes) })
 	if err != nil {
 		return err
 	}
-	stripes := s.packDueStripes(selections.removeSelected(staged), limits)
-	added := make([]*sealSelection, len(stripes))
-	for index, tiles := range stripes {
-		added[index] = newSealSelection(tiles)
-	}
+	stripes := s.packDueStripes(staged, limits)
+	added := newSealSelections(stripes)
 
 	s.runner.lock()
 	defer s.runner.unlock()
@@ -145,6 +153,13 @@ func (s *Sealer) planSeals(payloadIndexes []uint64, unselectedBytes int) error {
 	if errors.Is(s.runner.getLastError(jobSeal), chunkstore.ErrFull) && !slices.ContainsFunc(s.term.Maps.GetMap().Nodes, isNearlyFull) {
 		s.runner.clearLastError(jobSeal)
 	}
+	s.startSeals(stripes, added, limits, func() {})
+	return nil
+}
+
+// startSeals returns the number of jobs that it has started. added has the selection of each stripe. The caller holds
+// the runner's lock, and so does each job when it calls finishSeal.
+func (s *Sealer) startSeals(stripes [][]*liveTile, added sealSelections, limits stripeLimits, finishSeal func()) int {
 	if s.getJobLimit() == 1 {
 		stripes = stripes[:min(len(stripes), 1)]
 	}
@@ -156,10 +171,11 @@ func (s *Sealer) planSeals(payloadIndexes []uint64, unselectedBytes int) error {
 			s.selections = slices.DeleteFunc(s.selections, func(selection *sealSelection) bool { return selection == added[index] })
 			s.progress.Set()
 			s.progress, s.retryBytes = &sched.Event{}, 0
+			finishSeal()
 			s.scheduleSeal()
 		}})
 	}
-	return nil
+	return len(stripes)
 }
 
 func isNearlyFull(node clustermap.Node) bool {

@@ -36,6 +36,13 @@ func newSealSelection(tiles []*liveTile) *sealSelection {
 // sealSelections has the selection of each running seal.
 type sealSelections []*sealSelection
 
+func newSealSelections(stripes [][]*liveTile) (selections sealSelections) {
+	for _, tiles := range stripes {
+		selections = append(selections, newSealSelection(tiles))
+	}
+	return selections
+}
+
 func (c sealSelections) sumBytes() (total int) {
 	for _, selection := range c {
 		total += selection.size

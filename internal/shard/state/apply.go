@@ -83,6 +83,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 		results[index] = c.applyEntry(entry, commands[index])
 	}
 	m.usage.addRecords(records.records, 1)
+	m.pruneUrgentKeys(records.records...)
 	c.checkInvariants()
 	c.storeResults(commands, results, position)
 	c.storeReclaimTimes()

@@ -35,7 +35,8 @@ type CheckpointStatus struct {
 	Manifest *checkpoint.Manifest
 	// SpentBytes is what all runs have stored beyond checkpoint.SmallestRunSize each.
 	SpentBytes int64
-	// OverwrittenIndex is at least the VacatedIndex of each segment that a write has emptied. It is not stored.
+	// OverwrittenIndex is at least the VacatedIndex of each segment that a write has emptied, and the index of
+	// each overwrite of a large object. It is not stored.
 	OverwrittenIndex uint64
 	checkpoint.Activity
 }
@@ -146,6 +147,9 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 
 // noteRemovedEntry keeps the segment of an overwritten tile for the last checkpoint, which lacks the new content.
 func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bool) {
+	if isOverwritten && isLargeObject(entry) {
+		c.checkpoints.OverwrittenIndex = c.checkpoints.lastIndex
+	}
 	if !entry.Location.IsSealed() {
 		return
 	}
@@ -209,9 +213,10 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 			s.SpentBytes, s.Manifest = int64(reader.Uvarint()), checkpoint.ReadManifest(reader)
 		})
 	}
+	s.OverwrittenIndex = s.UrgentIndex // Each overwrite of a sealed tile is urgent.
 	for id, loaded := range m.segments {
 		if !checkpoint.IsPart(id) {
-			loaded.VacatedIndex = s.VacatedIndex
+			loaded.VacatedIndex = s.UrgentIndex
 		}
 	}
 	s.keyLog.Reset(s.ChangeIndex)

@@ -84,6 +84,9 @@ func CheckCondition(mutation *protocol.Mutation, target *tileindex.Record) proto
 }
 
 func (c *applyContext) putTile(target *tileindex.Record, entry tileindex.Entry) {
+	if entry.Location.IsStaged() {
+		c.noteStagedPut(target)
+	}
 	if target.Exists {
 		c.removeEntry(target, true)
 	}

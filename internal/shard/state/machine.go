@@ -145,6 +145,8 @@ type Machine struct {
 	slideSizes  slideSizes
 	checkpoints checkpointState
 	usage       usageTable
+	// urgentKeys is described in urgent_tiles.go.
+	urgentKeys map[tile.RoutingKey]struct{}
 }
 
 // NewMachine returns a Machine that is empty until Load.
@@ -158,7 +160,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	defer m.applyMutex.Unlock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.totals = Totals{}
+	m.totals, m.urgentKeys = Totals{}, map[tile.RoutingKey]struct{}{}
 	m.payloads, m.segments = map[uint64]*Payload{}, map[chunkstore.SegmentID]*Segment{}
 	m.rangeState.Store(&RangeState{Keys: m.initialKeys})
 
@@ -173,7 +175,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 			m.loadRecord(key[codec.RecordKeyPrefixLength-1], key[codec.RecordKeyPrefixLength:], reader)
 		})
 	}
-	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
+	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage(), m.pruneLoadedUrgentKeys()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 
@@ -205,7 +207,11 @@ func (m *Machine) loadRecord(kind byte, suffix []byte, reader *wire.Reader) {
 		}
 	case codec.PayloadRecordKind:
 		ref := readPayloadRef(reader, binary.BigEndian.Uint64(suffix))
-		m.payloads[ref.Index] = &Payload{Ref: ref, LiveBytes: ref.Size, LiveCount: reader.Count(), isStored: true}
+		keys := codec.ReadRoutingKeys(reader)
+		m.payloads[ref.Index] = &Payload{Ref: ref, LiveBytes: ref.Size, LiveCount: len(keys), isStored: true}
+		for _, key := range keys {
+			m.noteStagedKey(key)
+		}
 	case codec.PayloadUsageRecordKind:
 		if loaded := m.payloads[binary.BigEndian.Uint64(suffix)]; loaded != nil {
 			loaded.LiveBytes, loaded.LiveCount, loaded.isUsageStored = int(reader.Uvarint()), int(reader.Uvarint()), true

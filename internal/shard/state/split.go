@@ -267,6 +267,7 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 		if record.Entry.Location.IsStaged() {
 			record.Entry.Location = c.stageTile(record.Key, stagedOffset)
 			stagedOffset += record.Entry.Info.Size
+			c.noteStagedKey(record.Key)
 		}
 		if target.Exists && !record.Key.IsCatalog() {
 			c.updateLiveTotals(&target.Entry, -1)

@@ -1,0 +1,106 @@
+package simtest
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/node"
+	"stripeseal/internal/simcluster"
+)
+
+// restoreFromCheckpoints loses every SSD once the checkpoints are current, and recovers.
+func (s *recoveryScenario) restoreFromCheckpoints() {
+	s.T.Helper()
+	s.waitForCheckpoints()
+	loseSSDs(s.Machines)
+	s.requireRecovery(true, "its checkpoint")
+}
+
+func (s *recoveryScenario) requireLargeObject() {
+	s.T.Helper()
+	if err := s.readLargeObject(); err != nil {
+		s.Fatalf("the object is lost: %v", err)
+	}
+}
+
+// The last piece fills no stripe, and no later write makes a seal due.
+func TestIdleLargeObjectOutlivesEverySSD(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.Require(getError(s.client.DeletePrefix(background, simcluster.Bucket, "", time.Time{})))
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("large"))))
+		s.restoreFromCheckpoints()
+		s.requireLargeObject()
+	})
+}
+
+func TestLargeObjectThatWasStagedBeforeARestartOutlivesEverySSD(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.Machines[4].Kill()
+		s.Sleep(2 * failoverTime)
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("large"))))
+		s.Sleep(time.Minute)
+		for _, machine := range s.Machines[:4] {
+			machine.Kill()
+		}
+		startIfStopped(s.Machines...)
+		s.Sleep(time.Minute)
+		s.restoreFromCheckpoints()
+		s.requireLargeObject()
+	})
+}
+
+func TestStagedOverwriteOfASealedTileOutlivesEverySSD(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		const key = "old-0/002"
+		s.waitForCheckpoints()
+		for _, content := range []string{"second", "third"} {
+			s.putTiles([]client.Tile{{Key: key, Data: []byte(content)}})
+		}
+		s.restoreFromCheckpoints()
+		if slices.Contains(s.readAll(), key) {
+			s.Fatalf("tile %s has neither content", key)
+		}
+	})
+}
+
+func TestSealsOfRareOverwritesStayWithinTheWriteBudget(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		for round := range 60 {
+			s.putTiles([]client.Tile{{Key: "old-0/002", Data: bytes.Repeat([]byte{byte(round)}, 200)}})
+			s.Sleep(35 * time.Second / 4)
+		}
+		if current := s.GetStatus(); current.CapacityBytesWritten["seal"] > current.LogicalBytesWritten*18/10 {
+			s.Fatalf("seals wrote %d bytes for %d logical bytes", current.CapacityBytesWritten["seal"], current.LogicalBytesWritten)
+		}
+	})
+}
+
+func TestOverwrittenSegmentsStayAfterARestart(t *testing.T) {
+	isFailing, options := false, singleShardOptions
+	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		undo := s.allowUndo()
+		isFailing = true
+		s.writeSlides("old")
+		for _, machine := range s.Machines {
+			machine.Process.Go(func() { s.Require(machine.Node.Host.Checkpoint()) }) // A start then replays no overwrite.
+		}
+		s.Sleep(5 * time.Second)
+		for _, machine := range s.Machines {
+			machine.Kill()
+		}
+		startIfStopped(s.Machines...)
+		s.Sleep(20 * time.Second)
+		loseSSDs(s.Machines)
+		isFailing = false
+		undo()
+		s.requireRecovery(true, "its checkpoint")
+		if slices.Contains(s.readAll(), "old-0/002") {
+			s.Fatalf("an overwritten tile has neither content")
+		}
+	})
+}
