@@ -59,8 +59,10 @@ func isModifiedSince(date string, info *client.Info) (isModified, isValid bool) 
 }
 
 // parseWriteCondition returns the precondition of a put, a copy or a delete.
-func (r *request) parseWriteCondition() (client.Condition, error) {
-	condition, err := r.checkIfMatch(r.key, r.Headers.Get("if-match"))
+func (r *request) parseWriteCondition() (condition client.Condition, err error) {
+	if ifMatch, isPresent := r.Headers.Lookup("if-match"); isPresent {
+		condition, err = r.checkIfMatch(r.key, ifMatch)
+	}
 	switch ifNoneMatch := r.Headers.Get("if-none-match"); {
 	case r.Headers.Has("if-unmodified-since"):
 		return condition, newNotImplemented("If-Unmodified-Since on a write")
@@ -76,9 +78,6 @@ func (r *request) parseWriteCondition() (client.Condition, error) {
 
 // checkIfMatch returns the condition for the ETag text of key. A shard compares only the MD5, so it compares the part count itself.
 func (r *request) checkIfMatch(key, text string) (client.Condition, error) {
-	if text == "" {
-		return client.Condition{}, nil
-	}
 	if text == "*" || strings.Contains(text, ",") {
 		return client.Condition{}, newNotImplemented("If-Match on a write, other than one ETag,")
 	}

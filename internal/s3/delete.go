@@ -31,7 +31,7 @@ func (r *request) deleteTile() error {
 type deleteEntry struct {
 	Key       string
 	VersionID string `xml:"VersionId"`
-	ETag      string
+	ETag      *string
 	Unknown   unknownElements `xml:",any"`
 }
 
@@ -119,5 +119,8 @@ func (r *request) checkDeleteEntry(entry deleteEntry) (client.Condition, error) 
 	if err := entry.Unknown.check(); err != nil {
 		return client.Condition{}, err
 	}
-	return r.checkIfMatch(entry.Key, entry.ETag)
+	if entry.ETag == nil {
+		return client.Condition{}, nil
+	}
+	return r.checkIfMatch(entry.Key, *entry.ETag)
 }

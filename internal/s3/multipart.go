@@ -230,7 +230,7 @@ func (r *request) completeUpload() error {
 	}
 	info, err := r.commitParts(document.Parts, expected)
 	if errors.Is(err, client.ErrNoSuchUpload) {
-		info, err = r.findCompletedUpload(document.Parts, r.keepsEqualObject())
+		info, err = r.findCompletedUpload(document.Parts, expected, r.keepsEqualObject())
 	}
 	if err != nil {
 		return err
@@ -259,7 +259,11 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 	condition, err := r.parseWriteCondition()
 	// An earlier attempt may have committed without closing the upload. Its condition would now fail.
 	if condition != (client.Condition{}) {
-		if info, err := r.findCompletedUpload(requested, false); err == nil {
+		if info, err := r.findCompletedUpload(requested, expected, false); err == nil {
+			// If the upload stayed open, a further attempt could restore the key after a delete.
+			if err := r.server.store.AbortUpload(r.connection.ctx, r.bucket, r.key, r.getUploadID()); !errors.Is(err, client.ErrNoSuchUpload) {
+				return info, err
+			}
 			return info, nil
 		}
 	}
@@ -288,8 +292,8 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 	for _, part := range parts {
 		size += part.Size
 	}
-	if text := r.Headers.Get("x-amz-mp-object-size"); text != "" && text != strconv.Itoa(size) {
-		return info, newBadRequest("InvalidRequest", "the parts have %d bytes, which differs from x-amz-mp-object-size", size)
+	if err := r.checkObjectSize(size); err != nil {
+		return info, err
 	}
 	if err := checksum.combineInto(&upload.Attributes, parts, expected); err != nil {
 		return info, err
@@ -297,14 +301,21 @@ func (r *request) commitParts(requested []completedPart, expected expectedChecks
 	return r.server.store.CompleteUpload(r.connection.ctx, r.bucket, r.key, upload.ID, parts, upload.Attributes, condition)
 }
 
+func (r *request) checkObjectSize(size int) error {
+	if text := r.Headers.Get("x-amz-mp-object-size"); text != "" && text != strconv.Itoa(size) {
+		return newBadRequest("InvalidRequest", "the parts have %d bytes, which differs from x-amz-mp-object-size", size)
+	}
+	return nil
+}
+
 // findCompletedUpload answers the retry of a request whose response was lost. A request with other parts
 // is no retry, and must not be acknowledged.
-func (r *request) findCompletedUpload(requested []completedPart, acceptsEqualObject bool) (client.Info, error) {
+func (r *request) findCompletedUpload(requested []completedPart, expected expectedChecksum, acceptsEqualObject bool) (client.Info, error) {
 	info, err := r.server.store.Head(r.connection.ctx, r.bucket, r.key)
 	if errors.Is(err, client.ErrNotFound) || err == nil && (!acceptsEqualObject && !info.IsFromUpload(r.getUploadID()) || !hasParts(&info, requested)) {
 		return info, client.ErrNoSuchUpload
 	}
-	return info, err
+	return info, cmp.Or(err, r.checkObjectSize(info.Size), expected.checkObject(&info.Attributes))
 }
 
 // keepsEqualObject reports whether a completion leaves an equal object with the ID of its own upload.

@@ -108,9 +108,18 @@ func (c uploadChecksum) combineInto(attributes *client.Attributes, parts []clien
 	} else {
 		attributes.ChecksumAlgorithm, attributes.Checksum = c.algorithm.name, combineCRCs(c.algorithm.polynomial, parts)
 	}
-	text, _, _ := strings.Cut(expected.text, "-")
-	if expected.algorithm != nil && (expected.algorithm != c.algorithm || text != formatChecksum(attributes.Checksum, 0)) {
-		return newBadRequest("BadDigest", "the %s %s of the parts differs from %s", c.kind, c.algorithm.name, expected.algorithm.header)
+	return expected.checkObject(attributes)
+}
+
+// checkObject compares the header with the checksum in the attributes of an object.
+func (e expectedChecksum) checkObject(attributes *client.Attributes) error {
+	stored, _ := parseStoredChecksum(attributes)
+	switch text, _, _ := strings.Cut(e.text, "-"); {
+	case e.algorithm == nil:
+	case stored.algorithm == nil:
+		return newBadRequest("InvalidRequest", "the upload was completed without a %s checksum", e.algorithm.name)
+	case e.algorithm != stored.algorithm || text != formatChecksum(attributes.Checksum, 0):
+		return newBadRequest("BadDigest", "the %s %s of the parts differs from %s", stored.kind, stored.algorithm.name, e.algorithm.header)
 	}
 	return nil
 }

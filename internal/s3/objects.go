@@ -104,9 +104,10 @@ func (r *request) getTagging() error {
 	}{})
 }
 
-// openRange returns a reader that has received its first bytes, so that most failures still get a status.
-func (r *request) openRange(bucket string, info *client.Info, start, end int) (*client.RangeReader, error) {
-	if err := r.connection.reserveRequestMemory(int64(min(end-start, client.RangeReadMemory))); err != nil {
+// openRange returns a reader that has received its first bytes, so that most failures still get a status. It reserves
+// uploadMemory in the same step as its own, because a request that waits with a reservation counts as stalled.
+func (r *request) openRange(bucket string, info *client.Info, start, end, uploadMemory int) (*client.RangeReader, error) {
+	if err := r.connection.reserveRequestMemory(int64(min(end-start, client.RangeReadMemory) + uploadMemory)); err != nil {
 		return nil, err
 	}
 	reader := r.server.store.OpenRange(r.connection.ctx, bucket, *info, start, end-start)
@@ -153,10 +154,7 @@ func (r *request) openSourceRange(source copySource, info *client.Info, start, e
 	if end-start > maxSingleBodySize {
 		return nil, newBadRequest("EntityTooLarge", "the source has %d bytes; one request copies at most %d, so use UploadPartCopy", end-start, maxSingleBodySize)
 	}
-	if err := r.connection.reserveRequestMemory(int64(min(end-start, client.UploadMemory))); err != nil {
-		return nil, err
-	}
-	return r.openRange(source.bucket, info, start, end)
+	return r.openRange(source.bucket, info, start, end, min(end-start, client.UploadMemory))
 }
 
 // copyLargeObject stores the content of info with the key, the attributes and the condition of target.
@@ -172,6 +170,7 @@ func (r *request) copyLargeObject(source copySource, info *client.Info, target c
 
 // computeSourceChecksum returns source.algorithm's checksum of a large object.
 func (r *request) computeSourceChecksum(source copySource, info *client.Info) ([]byte, error) {
+	defer r.connection.releaseMemory() // The copy reserves its own.
 	content, err := r.openSourceRange(source, info, 0, info.Size)
 	if err != nil {
 		return nil, err

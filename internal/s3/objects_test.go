@@ -169,6 +169,7 @@ func TestLargeObjects(t *testing.T) {
 	for name, scenario := range map[string]func(*objectFixture){
 		"put": checkLargePut, "encodings": checkLargeEncodings, "multipart": checkMultipart, "checksums": checkMultipartChecksums,
 		"small multipart": checkSmallMultipart, "listings": checkUploadListings, "copies": checkLargeCopies, "overwritten read": checkOverwrittenRead,
+		"repeated completion": checkRepeatedCompletion,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := &objectFixture{t, cluster, sdk}
@@ -344,6 +345,24 @@ func checkMultipartChecksums(f *objectFixture) {
 				f.Fatalf("%s = %q, expected %q", test.algorithm, actual, test.expected)
 			}
 		}
+	}
+}
+
+func checkRepeatedCompletion(f *objectFixture) {
+	upload, content := f.createUpload("repeated", types.ChecksumAlgorithmCrc32, types.ChecksumTypeFullObject), generateContent(2000)
+	f.requireNoError(upload.sendPart(1, content, types.ChecksumAlgorithmCrc32))
+	completeUpload := func(size int64, checksum string) error {
+		_, err := f.sdk.CompleteMultipartUpload(f.Context(), &awss3.CompleteMultipartUploadInput{
+			Bucket: &objectBucket, Key: &upload.key, UploadId: &upload.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: upload.parts},
+			MpuObjectSize: &size, ChecksumCRC32: &checksum, IfNoneMatch: new("*"),
+		})
+		return err
+	}
+	checksum := *upload.parts[0].ChecksumCRC32
+	for range 2 {
+		f.requireCode(completeUpload(2001, checksum), "InvalidRequest")
+		f.requireCode(completeUpload(2000, "AAAAAA=="), "BadDigest")
+		f.requireNoError(completeUpload(2000, checksum))
 	}
 }
 

@@ -29,7 +29,7 @@ func (r *request) setTileResponse(data []byte, info *client.Info) error {
 	var content *client.RangeReader
 	if r.Method == http.MethodGet && len(data) < info.Size {
 		var err error
-		if content, err = r.openRange(r.bucket, info, start, end); err != nil {
+		if content, err = r.openRange(r.bucket, info, start, end, 0); err != nil {
 			return err
 		}
 		defer content.Close()
