@@ -2,15 +2,44 @@ package s3
 
 import (
 	"archive/tar"
+	"bufio"
 	"errors"
+	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"stripeseal/internal/knownbug"
 )
 
-// A killed gateway or a broken network can end a response at any offset.
+// Closing the sockets of blocked responses leaves the kernel with the same bytes as a kill of the process.
+func TestKilledGatewayCutsAnArchiveWhereTarFails(t *testing.T) {
+	t.Parallel()
+	const tileSize, memberSize, contentStart = 100, 4 * tarBlockSize, 3 * tarBlockSize
+	gateway := startGateway(t, Config{})
+	keys := encodeKeys(gateway.store.putArchiveTiles(8000, tileSize)...)
+	for index := range 6 {
+		socket := gateway.dial()
+		requireNoError(t, socket.(*net.TCPConn).SetReadBuffer(100_000+7001*index))
+		writeText(t, socket, gateway.formatHead(adminKey, "POST", "/tiles?archive=tar", fmt.Sprint("content-length: ", len(keys)))+keys)
+		response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+		requireNoError(t, err)
+		time.Sleep(300 * time.Millisecond)
+		for open := range gateway.server.openConnections.Range {
+			_ = open.(*connection).socket.Close() // An earlier one is closed already.
+		}
+		size, err := io.Copy(io.Discard, response.Body)
+		_ = response.Body.Close() // It repeats err.
+		if offset := size % memberSize; err == nil || offset != tarBlockSize && (offset < contentStart || offset >= contentStart+tileSize) {
+			t.Errorf("the archive ends at byte %d of a member with the error %v, expected a cut after its first block or inside its content", offset, err)
+		}
+	}
+}
+
+// A broken network or a failed machine can end a response at any offset.
 func TestKnownBugArchiveCutBetweenMembersLooksComplete(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, `the first \d+ bytes pass for a complete archive`, func(t *testing.T) {

@@ -29,23 +29,21 @@ const (
 // memberBuffer is consecutive tar members, each with a PAX header.
 type memberBuffer struct {
 	bytes.Buffer
-	// lastOffset is where the last member starts.
-	lastOffset int
-	records    map[string]string
-	// largeMembers have only their headers in the buffer.
-	largeMembers []largeMember
+	members []memberExtent
+	records map[string]string
 }
 
-// largeMember is a large object whose headers are from start to end of a memberBuffer.
-type largeMember struct {
-	info       client.Info
-	start, end int
+// memberExtent is the offsets of a member in a memberBuffer. Its headers precede the content, and its padding follows.
+type memberExtent struct {
+	start, contentStart, contentEnd, end int
+	// largeObject is set if the buffer has only the headers.
+	largeObject *client.Info
 }
 
 func (b *memberBuffer) reset(expectedSize int) {
 	b.Reset()
 	b.Grow(expectedSize)
-	b.largeMembers = nil
+	b.members = b.members[:0]
 }
 
 // addMember takes no data for a large object. Its member has no checksumRecord, which would have to precede the content.
@@ -67,13 +65,15 @@ func (b *memberBuffer) addMember(info *client.Info, data []byte) error {
 	if isDirectory {
 		header.Typeflag, header.Mode = tar.TypeDir, 0o755
 	}
-	b.lastOffset = b.Len()
+	start := b.Len()
 	writer := tar.NewWriter(&b.Buffer)
 	if err := writer.WriteHeader(&header); err != nil {
 		return err
 	}
+	contentEnd := b.Len() + len(data)
+	b.members = append(b.members, memberExtent{start: start, contentStart: b.Len(), contentEnd: contentEnd, end: contentEnd + getPaddingSize(len(data))})
 	if isLarge {
-		b.largeMembers = append(b.largeMembers, largeMember{*info, b.lastOffset, b.Len()})
+		b.members[len(b.members)-1].largeObject = new(*info)
 		return nil
 	}
 	if _, err := writer.Write(data); err != nil {
@@ -81,6 +81,8 @@ func (b *memberBuffer) addMember(info *client.Info, data []byte) error {
 	}
 	return writer.Flush()
 }
+
+func getPaddingSize(contentSize int) int { return -contentSize & (tarBlockSize - 1) }
 
 // setRecords stores the headers that a GetObject of the tile would return.
 func (b *memberBuffer) setRecords(info *client.Info) {

@@ -212,17 +212,20 @@ func (p *archivePipeline) sendOldest(ctx context.Context) error {
 		return err
 	}
 	p.adaptToRate(read)
-	offset := 0
-	for _, large := range read.members.largeMembers {
-		if err := p.stream.sendMembers(read.members.Bytes()[offset:large.end], large.start-offset); err != nil {
+	members, sentCount := read.members.members, 0
+	for index, member := range members {
+		if member.largeObject == nil {
+			continue
+		}
+		if err := p.stream.sendMembers(read.members.Bytes(), members[sentCount:index+1]); err != nil {
 			return err
 		}
-		if err := p.sendLargeContent(ctx, large.info); err != nil {
-			return describeKeyError(large.info.Key, err)
+		if err := p.sendLargeContent(ctx, *member.largeObject); err != nil {
+			return describeKeyError(member.largeObject.Key, err)
 		}
-		offset = large.end
+		sentCount = index + 1
 	}
-	return p.stream.sendMembers(read.members.Bytes()[offset:], read.members.lastOffset-offset)
+	return p.stream.sendMembers(read.members.Bytes(), members[sentCount:])
 }
 
 // adaptToRate doubles maxKeyCount with each round of fast reads, and takes the keys of a slow one from it.
