@@ -20,6 +20,7 @@ const (
 var (
 	errUnknownAccessKey       = newError(http.StatusForbidden, "InvalidAccessKeyId", "the access key does not exist")
 	errCredentialExpired      = newError(http.StatusForbidden, "AccessDenied", "the credential has expired")
+	errUnsignedKeys           = newError(http.StatusForbidden, "AccessDenied", "a presigned request with keys in its body must sign Content-MD5, x-amz-content-sha256 or x-amz-checksum-sha256")
 	errStaleCredentials       = newError(http.StatusServiceUnavailable, "ServiceUnavailable", clustermap.StaleCredentialsMessage)
 	errCredentialsUnavailable = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "the access key is not cached and the control group is unreachable")
 )
@@ -182,6 +183,8 @@ func (r *request) authorize() error {
 	switch {
 	case r.authorization.IsVersion2() && slices.Contains(r.operation.parameters, "prefix") && !r.isWholeBucketListing():
 		return sigv4.ErrUnsignedPrefix
+	case r.hasUnsignedKeys():
+		return errUnsignedKeys
 	case r.operation.subresource == extractParameter:
 		// r.key is a prefix, which the names of the members may extend into the scope or out of it.
 		if !strings.HasPrefix(r.key, r.scope.Prefix) && !strings.HasPrefix(r.scope.Prefix, r.key) {
@@ -201,6 +204,12 @@ func (r *request) checkScope(verb clustermap.Verb, bucket, key string) error {
 		return errOutOfScope
 	}
 	return nil
+}
+
+// hasUnsignedKeys reports whether the holder of a presigned URL could choose the keys to read or delete.
+func (r *request) hasUnsignedKeys() bool {
+	hasKeysInBody := r.Method == http.MethodPost && (r.operation.subresource == archiveParameter || r.operation.subresource == "delete")
+	return hasKeysInBody && sigv4.IsPresigned(r.Query) && !r.authorization.HasSignedDigest(&r.Request)
 }
 
 // isWholeBucketListing is true only for the bare path of a bucket. boto3 signs a final slash, with or without a prefix.

@@ -3,6 +3,7 @@ package s3
 import (
 	"archive/tar"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -116,10 +117,12 @@ func TestOperationsAgainstEveryVerbScopeAndSignature(t *testing.T) {
 		method, resource, _ := strings.Cut(rule.line, " ")
 		path, query, _ := strings.Cut(resource, "?")
 		target, length := path+"?"+query+rule.unsigned, fmt.Sprint("content-length: ", len(rule.body))
+		digest := fmt.Sprintf("%x", sha256.Sum256([]byte(rule.body)))
+		withDigest := target + "&x-amz-content-sha256=" + digest
 		heads := map[string]string{
 			"header":    gateway.formatHead(accessKey, method, target, length),
-			"version 4": gateway.formatHead("", method, gateway.presignVersion4(accessKey, method, target), length),
-			"version 2": gateway.formatHead("", method, target+"&"+presignVersion2(accessKey, method, resource), length),
+			"version 4": gateway.formatHead("", method, gateway.presignVersion4(accessKey, method, withDigest), length),
+			"version 2": gateway.formatHead("", method, withDigest+"&"+presignVersion2(accessKey, method, "x-amz-content-sha256:"+digest+"\n"+resource), length),
 			"token":     gateway.formatHead("", method, target+"&"+token, length),
 			"none":      gateway.formatHead("", method, target, length),
 		}

@@ -102,6 +102,10 @@ func (r *request) parseDigests() (err error) {
 			if digest, err := base64.StdEncoding.DecodeString(header.Value); err != nil || len(digest) != md5.Size {
 				return newBadRequest("InvalidDigest", "Content-MD5 is not an MD5 in base64")
 			}
+			// Signature Version 2 covers only the first.
+			if header.Value != r.Headers.Get(header.Name) {
+				return newBadRequest("InvalidDigest", "the request has more than one Content-MD5")
+			}
 			r.body.contentMD5 = header.Value
 		case hasTrailer && (!isChecksum || !r.authorization.IsChunked()):
 			return newBadRequest("InvalidRequest", "x-amz-trailer must name a checksum of an aws-chunked body")

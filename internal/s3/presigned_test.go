@@ -19,9 +19,13 @@ import (
 
 // presignVersion2 returns the query parameters that sign resource, which is a path and its sorted subresources.
 func presignVersion2(accessKey, method, resource string) string {
+	return presignVersion2WithMD5(accessKey, method, "", resource)
+}
+
+func presignVersion2WithMD5(accessKey, method, contentMD5, resource string) string {
 	expires := fmt.Sprint(time.Now().Add(time.Hour).Unix())
 	mac := hmac.New(sha1.New, []byte(secretKey))
-	mac.Write([]byte(method + "\n\n\n" + expires + "\n" + resource))
+	mac.Write([]byte(method + "\n" + contentMD5 + "\n\n" + expires + "\n" + resource))
 	return url.Values{"AWSAccessKeyId": {accessKey}, "Expires": {expires}, "Signature": {base64.StdEncoding.EncodeToString(mac.Sum(nil))}}.Encode()
 }
 

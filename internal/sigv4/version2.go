@@ -41,6 +41,9 @@ func verifyVersion2(request *Request, signature, secretKey string) error {
 	if slices.ContainsFunc(request.Query, isAmbiguousHeader) {
 		return fmt.Errorf("%w: an x-amz parameter has a line break, or a colon in its name", ErrMismatch)
 	}
+	if slices.ContainsFunc(request.Query, request.isAmbiguousSubresource) {
+		return fmt.Errorf("%w: the value of a signed parameter contains another one; presign with Version 4", ErrMismatch)
+	}
 	err := checkSignature(signVersion2(request, request.Path, secretKey), signature)
 	if err != nil && request.HostBucket == "" && strings.Count(request.Path, "/") == 1 {
 		err = checkSignature(signVersion2(request, request.Path+"/", secretKey), signature)
@@ -55,6 +58,15 @@ func verifyVersion2(request *Request, signature, secretKey string) error {
 // isAmbiguousHeader reports whether other x-amz headers have the same string to sign as parameter.
 func isAmbiguousHeader(parameter Field) bool {
 	return strings.HasPrefix(strings.ToLower(parameter.Name), "x-amz-") && (strings.ContainsAny(parameter.Name, ":\n") || strings.Contains(parameter.Value, "\n"))
+}
+
+// isAmbiguousSubresource reports whether two subresources have the same string to sign as parameter.
+func (r *Request) isAmbiguousSubresource(parameter Field) bool {
+	isSigned := func(text string) bool {
+		name, _, _ := strings.Cut(text, "=")
+		return slices.Contains(version2Subresources, name) || slices.Contains(r.Subresources, name)
+	}
+	return isSigned(parameter.Name) && slices.ContainsFunc(strings.Split(parameter.Value, "&")[1:], isSigned)
 }
 
 // IsVersion2 reports whether the signature covers no query parameters but the subresources.
