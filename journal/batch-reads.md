@@ -18,7 +18,7 @@ What readers do with a cut tar:
 - nginx speaks HTTP/1.0 to its upstream by default, where a FIN means completion. The socket therefore has `SO_LINGER` 0 from the first byte to the end
   marker, which also covers SIGKILL. A deliberate abort first waits for the send queue to drain, because a reset would drop it and move the cut.
 - Refusing HTTP/1.0 would be simpler, but breaks that default configuration.
-- What remains: a kill at an arbitrary byte, with a reader that ignores both the transport's error and the end marker.
+- What remains, after [a later fix for kills](bug-killed-gateway-cuts-between-members.md): a cut at an arbitrary byte, with a reader that ignores both the transport's error and the end marker.
 
 `python/tests/test_archive_readers.py` runs curl, GNU tar and `tarfile` over five routes.
 

@@ -63,7 +63,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
 	l.server.openConnections.Store(result, nil)
-	result.queueEntry = l.server.admissionQueue.add(result, l.server.getConnectionLimit())
+	result.queueEntry = l.server.admissionQueue.add(result, getSourceNetwork(accepted.RemoteAddr()), l.server.getConnectionLimit())
 	return result, nil
 }
 

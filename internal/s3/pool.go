@@ -189,27 +189,3 @@ func (p *resourcePool) release(owner holder, size int64) {
 		p.grantWaiters()
 	}
 }
-
-// admissionQueue has the connections without an authenticated request, oldest first. It never refuses
-// a new one, so silent callers cannot exclude others or the probes.
-type admissionQueue struct {
-	mutex   sync.Mutex
-	holders list.List
-}
-
-// add evicts the oldest connection if there are limit of them. It returns the argument for remove.
-func (q *admissionQueue) add(owner holder, limit int) *list.Element {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.holders.Len() >= limit {
-		q.holders.Remove(q.holders.Front()).(holder).evict()
-	}
-	return q.holders.PushBack(owner)
-}
-
-// remove does nothing if entry has been removed or evicted.
-func (q *admissionQueue) remove(entry *list.Element) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.holders.Remove(entry)
-}
