@@ -138,6 +138,8 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 	switch result, failure := a.callLeader(leaderRequest{Admin: &request}, changeTimeout); {
 	case failure != nil && failure.Status == protocol.StatusInterrupted:
 		return AdminResponse{}, fmt.Errorf("the outcome is unknown: %w", failure)
+	case failure != nil && failure.Status == protocol.StatusInvalid && request.Action == RevokeCredential:
+		return AdminResponse{}, a.describeRefusedRevocation(request.AccessKey, failure)
 	case failure != nil:
 		return AdminResponse{}, failure
 	case result.IsFenceStale && a.GetMap().Version-request.Fence > protocol.RememberedChangeCount:
