@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -27,7 +28,8 @@ type PurgeResult struct {
 
 // Purge physically erases the deleted and overwritten tiles under prefix, and returns once every
 // reachable node has done so. It deletes no live tile, but aborts the uploads under prefix. Only ctx
-// limits how long it takes. It returns ErrLegalHold if a hold has a key under prefix.
+// limits how long it takes. It returns ErrLegalHold if a hold has a key under prefix. If it fails with
+// ErrUnavailable while nodes are down, the result has a receipt in which every node is pending.
 func (c *Client) Purge(ctx context.Context, bucket, prefix string) (PurgeResult, error) {
 	return c.purgePrefix(ctx, bucket, prefix, true)
 }
@@ -41,10 +43,18 @@ func (c *Client) PurgeName(ctx context.Context, bucket, name string) (PurgeResul
 func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
 	startedAt := c.scheduler.WallTime()
 	result, err := c.eraseDeleted(ctx, bucket, prefix, isPartial)
-	if err == nil {
+	if errors.Is(err, ErrUnavailable) && slices.ContainsFunc(c.maps.GetMap().Nodes, isNodeDown) {
+		// Too few nodes may be up to rewrite a segment, so any of them may still hold a part of one.
+		result.PendingNodes = listMemberIDs(c.maps.GetMap())
+	}
+	if err == nil || len(result.PendingNodes) > 0 {
 		c.issueReceipt(ctx, &result, bucket, prefix, startedAt)
 	}
 	return result, err
+}
+
+func isNodeDown(node clustermap.Node) bool {
+	return node.State == clustermap.NodeDown || node.State == clustermap.NodeLost
 }
 
 func (c *Client) eraseDeleted(ctx context.Context, bucket, prefix string, isPartial bool) (PurgeResult, error) {
@@ -95,7 +105,8 @@ func (c *Client) abortPurgedUploads(ctx context.Context, bucket, prefix string, 
 	}
 	return c.runRequests(len(prefixes), func(index int) error {
 		// The scope "study-1" has the key "study-1.dzi", but none of the others that this name selects.
-		_, err := c.List(ctx, bucket+tile.UploadsSuffix, ListOptions{Prefix: prefixes[index], Limit: 1})
+		// The leader of an earlier release denies the listing of one key's uploads even in the scope, but not a lookup.
+		_, err := c.Head(ctx, bucket+tile.UploadsSuffix, strings.TrimSuffix(prefixes[index], tile.UploadKeySeparator))
 		if errors.Is(err, ErrDenied) && prefixes[index] != prefix+tile.UploadKeySeparator {
 			return nil
 		}

@@ -21,7 +21,11 @@ func (c *Client) issueReceipt(ctx context.Context, result *PurgeResult, bucket, 
 	receipt.ID, receipt.Bucket, receipt.Prefix = hex.EncodeToString(id[:]), bucket, prefix
 	receipt.StartedAt, receipt.FinishedAt = startedAt.UTC(), c.scheduler.WallTime().UTC()
 	receipt.PendingNodes = append([]int{}, result.PendingNodes...)
-	receipt.ConfirmedNodes = slices.DeleteFunc(receipt.ConfirmedNodes, func(id int) bool { return slices.Contains(result.PendingNodes, id) })
+	// No shard asks a node after its removal.
+	members := listMemberIDs(c.maps.GetMap())
+	receipt.ConfirmedNodes = slices.DeleteFunc(append([]int{}, receipt.ConfirmedNodes...), func(id int) bool {
+		return slices.Contains(result.PendingNodes, id) || !slices.Contains(members, id)
+	})
 	if !c.maps.GetMap().HasLevel(clustermap.Level2) {
 		return
 	}

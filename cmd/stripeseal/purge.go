@@ -42,11 +42,16 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 		purge = connection.Purge
 	}
 	result, err := purge(ctx, c.Bucket, c.Prefix)
-	if err != nil {
+	switch {
+	case errors.Is(err, client.ErrNoSuchBucket):
+		return fmt.Errorf("purge the prefix %q: %w; to purge a deleted bucket, create it again first", c.Prefix, err)
+	case err != nil && len(result.PendingNodes) == 0:
 		return fmt.Errorf("purge the prefix %q in the bucket %q: %w", c.Prefix, c.Bucket, err)
+	case err != nil:
+		fmt.Fprintln(os.Stderr, "note: the purge has stopped early, while nodes are down:", replaceControls(err.Error()))
 	}
-	if !c.IsJSON {
-		c.printOutcome(ctx, connection, result)
+	if c.printNotes(ctx, connection, result) && !c.IsJSON {
+		fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
 	}
 	if err := c.printReceipt(result.Receipt); err != nil {
 		return err
@@ -57,24 +62,27 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *purgeCommand) printOutcome(ctx context.Context, connection *client.Client, result client.PurgeResult) {
-	hasLiveTile := false
+func (c *purgeCommand) printNotes(ctx context.Context, connection *client.Client, result client.PurgeResult) (isComplete bool) {
+	output, hasLiveTile := os.Stdout, false
+	if c.IsJSON {
+		output = os.Stderr
+	}
 	// A credential without the verbs read and list gets no note.
 	_ = c.visitTiles(ctx, connection, func(info client.Info) bool {
-		fmt.Printf("note: live tiles with this prefix are kept, such as %q; `stripeseal delete` deletes them\n", info.Key)
+		fmt.Fprintf(output, "note: live tiles with this prefix are kept, such as %q; `stripeseal delete` deletes them\n", info.Key)
 		hasLiveTile = true
 		return false
 	})
 	if len(result.PendingNodes) > 0 {
-		return
+		return false
 	}
 	if !hasLiveTile && !c.IsAll {
 		if err := c.checkSelectionKnown(ctx, connection); err != nil {
-			fmt.Printf("warning: check the spelling of %q: %v. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, err, c.Bucket)
-			return
+			fmt.Fprintf(output, "warning: check the spelling of %q: %v. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, err, c.Bucket)
+			return false
 		}
 	}
-	fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
+	return true
 }
 
 func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {

@@ -21,6 +21,12 @@ func TestJSONOutputEscapesControlCharacters(t *testing.T) {
 	}
 }
 
+func TestJSONPurgeWarnsOfAMistypedPrefix(t *testing.T) {
+	t.Parallel()
+	cluster := startAuditedCluster(t, localcluster.Options{})
+	requireSubstring(t, requireSuccess(t, "purge", "--json", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy/"), "check the spelling")
+}
+
 func TestKnownBugMistypedPurgeExitsWithZero(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "a purge of a mistyped prefix exited with 0", func(t *testing.T) {
