@@ -12,6 +12,8 @@ const (
 	MaxFreshSignatureAge = 1100 * time.Millisecond
 
 	timingVersion = 1
+	// Version 2 rejects a request with ticketFenceTag. Version 1 ignores it, so it needs feature level 2.
+	ticketFenceTag = 2
 )
 
 // Timing says when the caller of a write was waiting for it. A router appends it to a WriteRequest,
@@ -45,15 +47,22 @@ func (t Timing) Append(buffer []byte) []byte {
 	return wire.AppendUvarint(buffer, t.CallID)
 }
 
-// readTiming reads what Timing.Append wrote. It returns the zero value at the end of the request.
-func readTiming(reader *wire.Reader) Timing {
+// EncodeTicketFence returns the encoding of WriteRequest.TicketFence. A Timing must follow it.
+func EncodeTicketFence(fence Fence) []byte { return fence.Append([]byte{ticketFenceTag}) }
+
+// readTrailer reads what EncodeTicketFence and Timing.Append wrote. It returns zero for a part that is absent.
+func readTrailer(reader *wire.Reader) (ticketFence Fence, _ Timing) {
 	if reader.Len() == 0 {
-		return Timing{}
+		return Fence{}, Timing{}
 	}
-	if reader.Byte() != timingVersion {
+	tag := reader.Byte()
+	if tag == ticketFenceTag {
+		ticketFence, tag = ReadFence(reader), reader.Byte()
+	}
+	if tag != timingVersion {
 		reader.Fail()
 	}
-	return Timing{
+	return ticketFence, Timing{
 		Age: time.Duration(reader.Uvarint()), SignatureAge: time.Duration(reader.Uvarint()),
 		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(), CallID: reader.Uvarint(),
 	}

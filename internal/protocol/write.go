@@ -108,8 +108,12 @@ type WriteRequest struct {
 	Fence     Fence
 	Bucket    string
 	Mutations []Mutation
-	// Timing is set by Decode. A router appends it to the encoded request.
-	Timing Timing
+	// TicketFence and Timing are set by Decode. A router appends them to the encoded request.
+	//
+	// TicketFence, unless zero, is an earlier fence of the same term that must hold too. It can be much older than
+	// Fence, because it does not serve to find earlier attempts.
+	TicketFence Fence
+	Timing      Timing
 }
 
 // Encode returns the request's slices, which alias the mutations' Data.
@@ -144,7 +148,7 @@ func (r *WriteRequest) Decode(reader *wire.Reader) {
 			mutation.Data = reader.Raw(mutation.Info.Size)
 		}
 	}
-	r.Timing = readTiming(reader)
+	r.TicketFence, r.Timing = readTrailer(reader)
 }
 
 // Outcome is the result for one key.

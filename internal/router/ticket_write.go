@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -17,13 +18,11 @@ var ErrNotApplied = errors.New("the write was not applied")
 
 var errTicketOutdated = protocol.NewError(protocol.StatusUnavailable, "the shard is busy, or its range, its leader or a key has changed since the write ticket was issued")
 
-// TicketRequest is a gateway request that carries a Ticket.
+// TicketRequest is a gateway request that carries a Ticket. A resolution stops its writes, and so does
+// any change of their keys since the ticket was issued.
 type TicketRequest struct {
 	Ticket
 	AccessKey string
-	// IsStrict means that writes use only the ticket's fences, so a key's later change or a resolution stops them. It is
-	// ignored from maxFenceAge after the request's arrival, because a leader would refuse each slow upload's fence.
-	IsStrict bool
 	// IsResolving means that the request is a copy of an earlier one, and asks only for the results of that one.
 	IsResolving bool
 }
@@ -75,25 +74,26 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 		return nil, fmt.Errorf("%w: the write ticket has no fence for the current range of shard %d", ErrUnknownOutcome, write.Shard)
 	case current.IsResolving:
 		return r.resolveWrite(ctx, write, issued.fence, encodeProbe)
-	case !hasSameRange, current.IsStrict && issued.fence.Term == 0:
+	case !hasSameRange, issued.fence.Term == 0:
 		return nil, errTicketOutdated
 	}
-	caller, hasCaller := ctx.Value(callerKey{}).(Caller)
-	isStrict := current.IsStrict && issued.fence.Term != 0 && hasCaller && r.scheduler.Now()-caller.GetTiming().StartedAt < maxFenceAge
-	encode, isOutdated, isFenceUsed := write.Encode, false, false
+	encode, bodyCount, isOutdated := write.Encode, 0, false
+	write.hasTicket = true
 	write.Encode = func(_ protocol.RequestID, fence protocol.Fence) [][]byte {
-		// The ticket's fence says nothing about the attempts of another term.
-		if isOutdated = isFenceUsed || issued.fence.Term != 0 && fence.Term != issued.fence.Term; isOutdated {
-			return encodeProbe(fence)
+		switch bodyCount++; {
+		case fence.Term != issued.fence.Term: // The ticket's fence says nothing about the attempts of another term.
+		case bodyCount == 1:
+			return encode(id, issued.fence)
+		case bodyCount == 2 && r.maps.GetMap().HasLevel(clustermap.Level2):
+			// A leader refuses any old fence, such as that of a slow upload.
+			return append(encode(id, fence), protocol.EncodeTicketFence(issued.fence))
 		}
-		if isStrict {
-			fence, isFenceUsed = issued.fence, true
-		}
-		return encode(id, fence)
+		isOutdated = true
+		return encodeProbe(fence)
 	}
 	reader, err := r.Write(ctx, write)
-	// A probe's refusal is protocol.StatusWrongShard unless the shard has the empty key.
-	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && isOutdated {
+	// A probe's refusal is protocol.StatusWrongShard unless the shard has the empty key. To version 2, the second body is invalid.
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && (isOutdated || bodyCount == 2 && refusal.Status == protocol.StatusInvalid) {
 		return nil, errTicketOutdated
 	}
 	return reader, err

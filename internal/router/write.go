@@ -51,6 +51,8 @@ type Write struct {
 	Size, MutationCount int
 	// Encode returns a new body with the given ID and fence.
 	Encode func(id protocol.RequestID, fence protocol.Fence) [][]byte
+	// hasTicket means that Encode may substitute another fence, and returns a different body after each rejection.
+	hasTicket bool
 }
 
 // Write applies write at most once, and returns a reader that is positioned after the header.
@@ -140,7 +142,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			continue
 		}
 		hasJustFetched = false
-		if chosen := w.chooseFence(&fences); !w.isAmbiguous && chosen.Fence != w.fence.Fence {
+		if chosen := w.chooseFence(&fences); !w.isAmbiguous && (chosen.Fence != w.fence.Fence || w.write.hasTicket && w.rejectionCount > 0) {
 			if err := runFenceCheck(w.ctx); err != nil {
 				return nil, err
 			}

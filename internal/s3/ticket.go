@@ -11,14 +11,13 @@ import (
 // The query parameters of write tickets. See docs/python.md.
 const (
 	issueTicketParameter   = "issue-ticket"
-	writeTicketParameter   = "write-ticket"
 	strictTicketParameter  = "strict-ticket"
 	resolveTicketParameter = "resolve-ticket"
 
 	callIDLength = 32
 )
 
-var ticketParameters = []string{writeTicketParameter, strictTicketParameter, resolveTicketParameter}
+var ticketParameters = []string{strictTicketParameter, resolveTicketParameter}
 
 // issueTicket returns the ticket for a write of the keys in the body.
 func (r *request) issueTicket() error {
@@ -60,9 +59,7 @@ func (r *request) parseTicket() error {
 		if err != nil {
 			return newBadRequest("InvalidArgument", "%s: %v", name, err)
 		}
-		r.ticket = &router.TicketRequest{
-			Ticket: ticket, AccessKey: r.authorization.AccessKey, IsStrict: name == strictTicketParameter, IsResolving: name == resolveTicketParameter,
-		}
+		r.ticket = &router.TicketRequest{Ticket: ticket, AccessKey: r.authorization.AccessKey, IsResolving: name == resolveTicketParameter}
 	}
 	return nil
 }

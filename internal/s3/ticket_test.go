@@ -21,5 +21,5 @@ func TestMalformedTicketsAreRejected(t *testing.T) {
 		}
 	}
 	gateway.checkRequest("404 NoSuchKey", adminKey, "GET", "/tiles/k", "")
-	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k?write-ticket="+valid, "data")
+	gateway.checkRequest("200", adminKey, "PUT", "/tiles/k?strict-ticket="+valid, "data")
 }

@@ -128,6 +128,11 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 			return state.WriteResult{}, err
 		}
 	}
+	if request.TicketFence != (protocol.Fence{}) {
+		if err := w.checkTicketFence(precondition); err != nil {
+			return state.WriteResult{}, err
+		}
+	}
 	precondition.PutLocalities, err = w.catalog.PinLocalities(putKeys)
 	defer w.catalog.Unpin(precondition.PutLocalities)
 	if err != nil {

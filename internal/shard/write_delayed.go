@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
 )
 
 const (
@@ -15,13 +16,32 @@ const (
 	supersedePollInterval = 10 * time.Millisecond
 )
 
-// checkDelayedWrite returns ErrDelayed if a write that may be abandoned could replace one that started after
-// its caller gave up.
-func (w *tileWriter) checkDelayedWrite(sender caller, write *state.WriteOperation, precondition *sequencer.WritePrecondition) error {
-	// The change log must have the accepted writes that the fence does not guard against.
+// waitForChangeLog returns once the change log has the accepted writes that the fence does not guard against.
+func (w *tileWriter) waitForChangeLog(precondition *sequencer.WritePrecondition) {
 	w.term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool {
 		return len(precondition.Keys) > 1 || slices.Contains(earlier.Keys, precondition.Keys[0])
 	})
+}
+
+// checkTicketFence returns ErrStaleFence if a key may have changed between the write's TicketFence and its fence.
+func (w *tileWriter) checkTicketFence(precondition *sequencer.WritePrecondition) error {
+	w.waitForChangeLog(precondition)
+	isStale := false
+	err := w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
+		isStale = slices.ContainsFunc(precondition.Keys, func(key tile.RoutingKey) bool {
+			return w.changeLog.MayHaveChanged(key, !tileindex.ReadRecord(reader, key).Exists, precondition.TicketFence)
+		})
+	})
+	if err == nil && isStale {
+		return sequencer.ErrStaleFence
+	}
+	return err
+}
+
+// checkDelayedWrite returns ErrDelayed if a write that may be abandoned could replace one that started after
+// its caller gave up.
+func (w *tileWriter) checkDelayedWrite(sender caller, write *state.WriteOperation, precondition *sequencer.WritePrecondition) error {
+	w.waitForChangeLog(precondition)
 	since := w.term.Now()
 	for _, query := range precondition.ListHistoryQueries() {
 		if err := w.checkUnchanged(write.Mutations, query); err != nil {

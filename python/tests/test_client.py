@@ -5,7 +5,9 @@ import pickle
 import random
 import signal
 from collections.abc import Iterator
+from typing import cast
 
+import numpy as np
 import pytest
 from conftest import Cluster, generate_slide
 
@@ -145,3 +147,11 @@ def test_calls_continue_while_nodes_fail(disposable_cluster: Cluster) -> None:
         os.kill(cluster.get_node(1)["pid"], signal.SIGCONT)
     with pytest.raises(UnavailableError):
         cluster.connect(client.bucket, endpoints=endpoints[0], retry_timeout=0).put("refused", b"1")
+
+
+def test_content_is_a_flat_array_of_bytes(client: Client) -> None:
+    client.upload({"flat": cast(bytes, np.arange(6, dtype=np.uint8)[::2])})
+    assert client.get("flat") == bytes([0, 2, 4])
+    for content in (None, 3, "text", np.zeros((2, 2), np.uint8), np.zeros(2, np.float32)):
+        with pytest.raises(TypeError, match="expected bytes"):
+            client.put("other", cast(bytes, content))

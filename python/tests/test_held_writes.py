@@ -19,15 +19,13 @@ from stripeseal.zarr import StripesealStore
 def deliver_with_new_signature(cluster: Cluster, bucket: str, held: Exchange) -> None:
     """The gateway then sees a hold of under a second, however slowly the test runs."""
     path, _, query = held.target.partition("?")
-    request = Request(held.method, path, dict(parse_qsl(query)), body=held.body)
+    headers = {name: value for name, value in held.headers.items() if name == "If-None-Match"}
+    request = Request(held.method, path, dict(parse_qsl(query)), headers, held.body)
     with cluster.connect(bucket, retry_timeout=2) as client, suppress(StripesealError):
         client._transport.send_request(request, lambda _: None)
 
 
-@pytest.mark.parametrize(
-    "refusal_count",
-    [0, pytest.param(3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes a new fence"))],
-)
+@pytest.mark.parametrize("refusal_count", [0, 3])
 def test_held_batch_of_cancelled_set_does_not_undo_deletes(plain_cluster: Cluster, refusal_count: int) -> None:
     direct = plain_cluster.create_bucket()
     writes: list[Exchange] = []
@@ -54,6 +52,31 @@ def test_held_batch_of_cancelled_set_does_not_undo_deletes(plain_cluster: Cluste
     for _ in range(5):
         deliver_with_new_signature(plain_cluster, direct.bucket, writes[-1])
     assert list(direct.list_keys()) == []
+
+
+@pytest.mark.parametrize("size", [1, 5 << 20])
+@pytest.mark.parametrize("scenario", ["no_retries", "rejected_ticket", "failed_condition"])
+def test_held_put_does_not_undo_delete(plain_cluster: Cluster, scenario: str, size: int) -> None:
+    direct = plain_cluster.create_bucket()
+    direct.upload({"tile": b"initial", "other": b"initial"})
+    writes: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        if "issue-ticket" in exchange.target and scenario == "rejected_ticket":
+            return encode_response(403, b"")
+        if not exchange.is_write:
+            return exchange.forward_request(direct.endpoints[0])
+        writes.append(exchange)
+        return b""
+
+    if_absent = scenario == "failed_condition"
+    with run_proxy(respond) as endpoint, nullcontext() if if_absent else pytest.raises(UnknownOutcomeError):
+        retry_timeout = {"no_retries": 0, "rejected_ticket": 0.1, "failed_condition": 60}[scenario]
+        client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=retry_timeout)
+        client.put("tile", bytes(size), if_absent=if_absent)
+    direct.delete_batch(["tile"])
+    deliver_with_new_signature(plain_cluster, direct.bucket, writes[-1])
+    assert list(direct.list_keys()) == ["other"]
 
 
 def test_refusals_after_lost_request_are_unknown_outcome(plain_cluster: Cluster) -> None:

@@ -200,3 +200,11 @@ def test_each_request_of_a_batch_has_its_own_outcome(plain_cluster: Cluster) -> 
         assert [result and type(result) for result in results] == [UnavailableError, UnknownOutcomeError, None]
         with pytest.raises(UnknownOutcomeError):
             client.upload(tiles)
+
+
+def test_invalid_tile_does_not_hide_unknown_outcome(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.create_bucket()
+    with run_proxy(lambda each: b"" if each.is_write else each.forward_request(direct.endpoints[0])) as endpoint:
+        client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=0)
+        with pytest.raises(UnknownOutcomeError):
+            client.upload([("repeated", LARGE_CONTENT), ("repeated", b"1")])

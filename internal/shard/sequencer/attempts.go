@@ -129,6 +129,11 @@ func (p *Sequencer) rememberResult(id protocol.RequestID, result state.WriteResu
 
 // isRefused reports whether the write may have had a final refusal with its fence. It requires the mutex.
 func (p *Sequencer) isRefused(precondition *WritePrecondition) bool {
+	if fence := precondition.TicketFence; fence != (protocol.Fence{}) {
+		if minSequence, _ := p.probes.find(precondition.ID); fence.Term != p.Term || fence.Index < minSequence || !p.probes.covers(fence) {
+			return true
+		}
+	}
 	refused, _ := p.refusals.find(precondition.ID)
 	return precondition.Fence.Index < refused.minSequence || !p.refusals.covers(precondition.Fence)
 }
@@ -171,5 +176,9 @@ func (p *Sequencer) recordRefusal(precondition *WritePrecondition) (*Submission,
 	refused.firstSequence = cmp.Or(refused.firstSequence, precondition.arrivalSequence+1)
 	refused.attemptCount++
 	p.refusals.add(precondition.ID, refused, p.GetFence(), p.Scheduler.Now())
+	if precondition.isProbe {
+		minSequence, _ := p.probes.find(precondition.ID)
+		p.probes.add(precondition.ID, max(minSequence, refused.minSequence), p.GetFence(), p.Scheduler.Now())
+	}
 	return nil, nil
 }

@@ -106,7 +106,7 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 		}
 		switch applied := applied.(type) {
 		case *state.WriteOperation:
-			c.addWrite(applied, results[index].Outcomes, origin, entry.ReceivedBy)
+			c.addWrite(applied, results[index].Outcomes, origin, command.Position, entry.ReceivedBy)
 		case *state.SplitOperation:
 			// The imports lack the keys that the parent has deleted before its copy began.
 			if applied.Step == state.StepBeginImport {
@@ -120,7 +120,7 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 			if applied.Sequence != 0 {
 				for _, record := range applied.Records {
 					// Any record may stand for a delete.
-					c.imports.add(loggedChange{newLoggedKey(record.Key), origin, origin.StartedAt}, entry.ReceivedBy)
+					c.imports.add(loggedChange{newLoggedKey(record.Key), origin, origin.StartedAt, command.Position}, entry.ReceivedBy)
 				}
 				c.importedAt = max(c.importedAt, origin.StartedAt)
 			}
@@ -131,7 +131,7 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 }
 
 // addWrite requires the mutex.
-func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Outcome, origin ChangeOrigin, now time.Duration) {
+func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Outcome, origin ChangeOrigin, entryPosition protocol.Fence, now time.Duration) {
 	for position, changed := range write.Records {
 		if len(outcomes) > 0 && outcomes[position] != protocol.OutcomeOK && outcomes[position] != protocol.OutcomeUnchanged {
 			if write.Mutations[position].Kind == protocol.MutationDelete {
@@ -139,7 +139,7 @@ func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Ou
 			}
 			continue
 		}
-		change := loggedChange{newLoggedKey(changed.Key), origin, Never}
+		change := loggedChange{newLoggedKey(changed.Key), origin, Never, entryPosition}
 		if write.Mutations[position].Kind == protocol.MutationDelete {
 			change.deletedAt = now
 		}
@@ -192,6 +192,14 @@ func (c *ChangeLog) Describe(query HistoryQuery) *History {
 		history.add(own.startedBy, c.imports.describe(&history.Query, index).startedBy)
 	}
 	return history
+}
+
+// MayHaveChanged reports whether a write of key may have been applied after fence, which must be of the term in which
+// this replica leads. It uses no clock.
+func (c *ChangeLog) MayHaveChanged(key tile.RoutingKey, isAbsent bool, fence protocol.Fence) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writes.mayHaveChanged(newLoggedKey(key), isAbsent, fence)
 }
 
 // AdoptPeerBounds keeps what other replicas have added to history. They know the starts of this leader's changes

@@ -32,6 +32,7 @@ var ErrDelayed = protocol.NewError(protocol.StatusDelayed,
 func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WritePrecondition {
 	arrived := &WritePrecondition{
 		ID: request.ID, Fence: request.Fence, Bucket: request.Bucket, Timing: request.Timing,
+		TicketFence: request.TicketFence, isProbe: request.Mutations[0].Key == "",
 		ReceivedAt: current.Scheduler.Now(), arrivalSequence: current.GetFence().Index,
 	}
 	if request.Fence.Term != current.Term && request.Timing != (protocol.Timing{}) {
@@ -70,7 +71,9 @@ func (g *WritePrecondition) ListHistoryQueries() (queries []HistoryQuery) {
 }
 
 // canSupersede reports whether the write is an overwrite whose caller still waited after its fence was given out.
-func (g *WritePrecondition) canSupersede() bool { return g.IsOverwrite && !g.Timing.MayBeAbandoned() }
+func (g *WritePrecondition) canSupersede() bool {
+	return g.IsOverwrite && !g.Timing.MayBeAbandoned() && g.TicketFence == protocol.Fence{}
+}
 
 // describeLoggedOrigin is for an accepted write of the term that began at termStart. A superseded write leaves no
 // change, so its overwrite stands for it in the ChangeLog, with the last time at which its own caller waited.

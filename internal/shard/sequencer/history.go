@@ -12,6 +12,8 @@ const (
 	// changes are forgotten is sent again; one whose result is forgotten may have an unknown outcome.
 	changeDuration  = 10 * time.Second
 	historyCapacity = state.ResultCapacity
+	// ticketDuration is that of the histories that a TicketFence needs.
+	ticketDuration = 30 * time.Minute
 )
 
 // history is a map that forgets its oldest entries, one generation at a time.

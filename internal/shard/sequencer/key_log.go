@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
 )
 
@@ -35,6 +36,8 @@ type loggedChange struct {
 	origin ChangeOrigin
 	// deletedAt is Never, unless the change is a delete. All earlier changes of the key had then started by it.
 	deletedAt time.Duration
+	// position is that of the change's log entry. It is after every fence that was given out before the change.
+	position protocol.Fence
 }
 
 // keyPositions is two changes of one key: the last, and that with the greatest StartedAt.
@@ -85,6 +88,8 @@ type changeSummary struct {
 	// latest started last. The changes of all other calls started by othersStartedBy.
 	latest                     ChangeOrigin
 	othersStartedBy, deletedAt time.Duration
+	// lastPosition is that of the last change, and deletePosition that of the last delete.
+	lastPosition, deletePosition protocol.Fence
 }
 
 func (s changeSummary) add(change loggedChange) changeSummary {
@@ -95,7 +100,10 @@ func (s changeSummary) add(change loggedChange) changeSummary {
 	if !earlier.IsSameCall(s.latest) {
 		s.othersStartedBy = max(s.othersStartedBy, earlier.StartedAt)
 	}
-	s.deletedAt = max(s.deletedAt, change.deletedAt)
+	s.deletedAt, s.lastPosition = max(s.deletedAt, change.deletedAt), change.position
+	if change.deletedAt != Never {
+		s.deletePosition = change.position
+	}
 	return s
 }
 
@@ -116,6 +124,14 @@ func (l *keyLog) getSummary(key loggedKey) changeSummary {
 		return summary
 	}
 	return changeSummary{latest: NewUnknownOrigin(Never), othersStartedBy: Never, deletedAt: Never}
+}
+
+// getKeySummary returns the narrowest summary that covers key.
+func (l *keyLog) getKeySummary(key loggedKey) changeSummary {
+	if pin := l.pins[key.hash]; pin != nil {
+		return pin.summary
+	}
+	return l.getSummary(key)
 }
 
 func (l *keyLog) add(change loggedChange, now time.Duration) {
@@ -145,10 +161,7 @@ type keyReport struct {
 
 func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
 	key := newLoggedKey(query.Keys[index])
-	summary := l.getSummary(key)
-	if pin := l.pins[key.hash]; pin != nil {
-		summary = pin.summary
-	}
+	summary := l.getKeySummary(key)
 	report, deletedAt := keyReport{startedBy: summary.latest.StartedAt}, summary.deletedAt
 	if query.excludes(summary.latest) {
 		report.startedBy = summary.othersStartedBy
@@ -169,6 +182,19 @@ func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
 	}
 	report.startedBy = max(report.startedBy, l.coveredFrom)
 	return report
+}
+
+// mayHaveChanged reports whether key may have a change after fence. isAbsent is as in HistoryQuery.
+func (l *keyLog) mayHaveChanged(key loggedKey, isAbsent bool, fence protocol.Fence) bool {
+	for _, generation := range [...]*changeGeneration{&l.current, &l.previous} {
+		if last, _ := generation.find(key.hash); last != nil {
+			return fence.IsBefore(last.position)
+		}
+	}
+	if isAbsent {
+		return fence.IsBefore(l.getKeySummary(key).deletePosition)
+	}
+	return fence.IsBefore(l.getKeySummary(key).lastPosition)
 }
 
 // lowerBound notes that all changes of a key through covered have started by startedBy. It does nothing after a later change.

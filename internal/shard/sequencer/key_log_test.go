@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
 )
 
@@ -13,7 +14,7 @@ func TestKeyLogSummarizesDroppedChanges(t *testing.T) {
 	log := newKeyLog(0, Never)
 	own, other := ChangeOrigin{StartedAt: later, callID: 1}, ChangeOrigin{StartedAt: later, callID: 2}
 	addChange := func(key string, origin ChangeOrigin, deletedAt time.Duration) {
-		log.add(loggedChange{newLoggedKey(tile.NewRoutingKey("bucket", key)), origin, deletedAt}, later)
+		log.add(loggedChange{key: newLoggedKey(tile.NewRoutingKey("bucket", key)), origin: origin, deletedAt: deletedAt}, later)
 	}
 	addChange("deleted/0", other, later)
 	addChange("shared/0", other, Never)
@@ -38,6 +39,25 @@ func TestKeyLogSummarizesDroppedChanges(t *testing.T) {
 		query := HistoryQuery{Keys: []tile.RoutingKey{tile.NewRoutingKey("bucket", test.key)}, Since: since, IsAbsent: []bool{test.isAbsent}, IsEarlier: own.IsSameCall}
 		if startedBy := log.describe(&query, 0).startedBy; (startedBy > since) != test.isChanged {
 			t.Errorf("the changes of %q started by %v; expected a time after %v: %t", test.key, startedBy, since, test.isChanged)
+		}
+	}
+}
+
+func TestKeyLogComparesDroppedChangesWithFences(t *testing.T) {
+	log, fence := newKeyLog(0, Never), protocol.Fence{Term: 2, Index: 5}
+	convertKey := func(key string) loggedKey { return newLoggedKey(tile.NewRoutingKey("bucket", key)) }
+	later := protocol.Fence{Term: 2, Index: 6}
+	log.add(loggedChange{key: convertKey("earlier/0"), position: protocol.Fence{Term: 1, Index: 9}}, 0)
+	log.add(loggedChange{key: convertKey("deleted/0"), position: later}, 0)
+	for index := range 3 * keyLogCapacity {
+		log.add(loggedChange{key: convertKey("written/" + strconv.Itoa(index)), deletedAt: Never, position: later}, 0)
+	}
+	for _, test := range []struct {
+		key                string
+		isAbsent, expected bool
+	}{{"earlier/0", true, false}, {"deleted/0", true, true}, {"written/0", false, true}, {"written/new", true, false}} {
+		if actual := log.mayHaveChanged(convertKey(test.key), test.isAbsent, fence); actual != test.expected {
+			t.Errorf("mayHaveChanged(%q) is %t, expected %t", test.key, actual, test.expected)
 		}
 	}
 }

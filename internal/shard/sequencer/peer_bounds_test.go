@@ -21,11 +21,11 @@ func TestPeerBoundIsKeptOnlyForTheChangesThatItCovers(t *testing.T) {
 		log.Reset(0, 0)
 		query := HistoryQuery{Keys: []tile.RoutingKey{tile.NewRoutingKey("bucket", "slide/0")}, Since: since}
 		key := newLoggedKey(query.Keys[0])
-		log.writes.add(loggedChange{key, NewUnknownOrigin(receivedAt), Never}, receivedAt)
+		log.writes.add(loggedChange{key: key, origin: NewUnknownOrigin(receivedAt), deletedAt: Never}, receivedAt)
 		history := log.Describe(query)
 		history.Query.IsAbsent[0] = test.isAbsent
 		if test.hasLaterChange {
-			log.writes.add(loggedChange{key, ChangeOrigin{StartedAt: laterStart, isExact: true}, Never}, receivedAt)
+			log.writes.add(loggedChange{key: key, origin: ChangeOrigin{StartedAt: laterStart, isExact: true}, deletedAt: Never}, receivedAt)
 		}
 		history.MergePeer(0, peerBound)
 		log.AdoptPeerBounds(history)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -37,10 +38,11 @@ func (p *Sequencer) RaiseFloor(locality tile.RoutingKey, sequence uint64) {
 
 // isBelowFloor requires the mutex.
 func (p *Sequencer) isBelowFloor(precondition *WritePrecondition) bool {
-	return precondition.Fence.Index < p.maxFloor && slices.ContainsFunc(precondition.PutLocalities, func(pinned *tileindex.WrittenLocality) bool {
+	fence := cmp.Or(precondition.TicketFence, precondition.Fence)
+	return fence.Index < p.maxFloor && slices.ContainsFunc(precondition.PutLocalities, func(pinned *tileindex.WrittenLocality) bool {
 		floor, _ := p.floors.find(xxh3.HashString(string(pinned.Key)))
 		bucketFloor, _ := p.floors.find(xxh3.HashString(tile.GetOwnerBucket(precondition.Bucket)))
-		return precondition.Fence.Index < max(floor, bucketFloor) || !p.floors.covers(precondition.Fence)
+		return fence.Index < max(floor, bucketFloor) || !p.floors.covers(fence)
 	})
 }
 

@@ -55,6 +55,10 @@ type WritePrecondition struct {
 	Fence  protocol.Fence
 	Bucket string
 	Keys   []tile.RoutingKey
+	// TicketFence is protocol.WriteRequest.TicketFence. The sequencer checks it against floors and probes, but not against writes.
+	TicketFence protocol.Fence
+	// isProbe marks an invalid request that stops the attempts of a write with a ticket.
+	isProbe bool
 	// DeletedPrefix is empty, unless the write is a slice of a prefix delete.
 	DeletedPrefix tile.RoutingKey
 	// IsLocalityBatch marks a slice of a prefix delete that has many localities, and so no DeletedPrefix.
@@ -135,8 +139,10 @@ type Sequencer struct {
 	earlierResults *state.StoredResults
 	resultsLoad    *PendingCall // the running read of earlierResults, or nil
 	refusals       history[protocol.RequestID, refusal]
-	recentWrites   recentWrites
-	watches        []*OverwriteWatch
+	// probes has the least index of a TicketFence with which a write may still be accepted.
+	probes       history[protocol.RequestID, uint64]
+	recentWrites recentWrites
+	watches      []*OverwriteWatch
 }
 
 // Config is the dependencies of a sequencer.
@@ -158,7 +164,8 @@ func New(config Config) *Sequencer {
 		Config: config, pending: map[protocol.RequestID]*Submission{},
 		createdAt: config.Scheduler.Now(),
 		changes:   history[uint64, keyChange]{duration: changeDuration},
-		floors:    history[uint64, uint64]{duration: changeDuration},
+		floors:    history[uint64, uint64]{duration: ticketDuration},
+		probes:    history[protocol.RequestID, uint64]{duration: ticketDuration},
 		results:   history[protocol.RequestID, state.WriteResult]{duration: state.ResultDuration},
 		refusals:  history[protocol.RequestID, refusal]{duration: changeDuration},
 	}

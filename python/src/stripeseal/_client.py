@@ -1,6 +1,7 @@
 import json
 import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -25,9 +26,11 @@ _READ_REQUEST_SIZE = 8 << 20
 
 def _copy_content(key: str, data: bytes) -> bytes:
     """Return content that is the same in every attempt, which that of a file or an iterator is not."""
-    if not isinstance(data, bytes | bytearray | memoryview):
-        raise TypeError(f"the content of {key!r} is {type(data).__name__}, expected bytes")
-    return bytes(data)
+    with suppress(TypeError), memoryview(data) as view:
+        # The shape and the type of any other array would be lost.
+        if view.ndim == view.itemsize == 1 or isinstance(data, memoryview):
+            return bytes(data)
+    raise TypeError(f"the content of {key!r} is {type(data).__name__}, expected bytes or a flat array of bytes")
 
 
 def _convert_tiles(tiles: Iterable[tuple[str, bytes]], cancellation: Cancellation) -> Iterator[Mutation]:

@@ -3,7 +3,6 @@
 import json
 import re
 import secrets
-import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, replace
@@ -23,10 +22,10 @@ from stripeseal._errors import (
 from stripeseal._transport import Request, Retries, Transport, parse_xml
 
 _PARTIAL_ARCHIVE_PATTERN = re.compile(r"\([1-9]\d* tiles of the archive were stored\)$")
-# A key that others keep changing would make the gateway refuse every request with a strict ticket.
-_MAX_STRICT_REFUSAL_COUNT = 3
-# A ticket expires while a proxy buffers a slow request body, and so would that of each further attempt.
-_MAX_STRICT_REFUSAL_SECONDS = 10
+# A healthy shard can outdate a ticket, as for its first new directory. These refusals do not count as failures.
+_MAX_TICKET_RENEWAL_COUNT = 3
+# It has no shard, so a gateway reports why it rejects a write, and applies none.
+_EMPTY_TICKET = "AAA"
 
 # The error of each key that has one.
 Failures = dict[str, StripesealError]
@@ -87,7 +86,8 @@ def send_writes(transport: Transport, writes: Iterable[Write], concurrency: int,
             wait(running)
         except Exception:
             wait(running)  # After an error of `writes`, the earlier requests still get a known outcome.
-            raise
+            if not any(_is_unknown_outcome(future.exception()) for future in futures):
+                raise
         finally:
             cancellation.cancel()  # Requests are still running after KeyboardInterrupt.
     if errors := [error for future in futures if (error := future.exception())]:
@@ -100,7 +100,6 @@ class _WriteCall:
         self._transport, self._write, self._isolate_rejections = transport, write, isolate_rejections
         self._call_id = secrets.token_hex(16)
         self._retries = Retries(transport)
-        self._refusal_count = 0
         # A proxy may still deliver an attempt of these keys.
         self._unanswered_keys: set[str] = set()
 
@@ -108,16 +107,29 @@ class _WriteCall:
         """Send a mutation again only while each of its attempts is known to have had no effect."""
         failures: Failures = {}
         pending = self._write.mutations
+        max_key_count, renewal_count = len(pending), 0
         while True:
             failures |= {each.key: CancelledWriteError() for each in pending if each.cancellation.is_cancelled}
             pending = [each for each in pending if each.key not in failures]
-            errors = self._send_mutations(pending) if pending else {}
-            failures |= {key: error for key, error in errors.items() if not isinstance(error, RefusedError)}
-            pending = [each for each in pending if isinstance(errors.get(each.key), RefusedError)]
             if not pending:
                 return failures
-            if not self._retries.wait_after_failure():
+            sent, unsent = pending[:max_key_count], pending[max_key_count:]
+            errors = self._send_mutations(sent)
+            failures |= {key: error for key, error in errors.items() if not isinstance(error, RefusedError)}
+            refused = [each for each in sent if isinstance(errors.get(each.key), RefusedError)]
+            pending = refused + unsent
+            is_outdated = all(_is_outdated(errors[each.key]) for each in refused)
+            if not refused:
+                max_key_count *= 2
+                self._retries.restart_timeout()
+            elif is_outdated and renewal_count < _MAX_TICKET_RENEWAL_COUNT:
+                renewal_count += 1
+            elif not self._retries.wait_after_failure():
+                errors |= _fail_all(unsent, errors[refused[0].key])
                 return failures | {each.key: self._convert_refusal(each.key, errors[each.key]) for each in pending}
+            elif is_outdated:
+                # A shard orders the writers of a contended key only if that is their request's only key.
+                max_key_count = max(len(refused) // 4, 1)
 
     def _convert_refusal(self, key: str, error: StripesealError) -> StripesealError:
         error_type = UnknownOutcomeError if key in self._unanswered_keys else UnavailableError
@@ -127,14 +139,18 @@ class _WriteCall:
         """Return failures that are a RequestError, a RefusedError or an UnknownOutcomeError."""
         endpoint = self._retries.choose_endpoint()
         try:
-            ticket = self._fetch_ticket(endpoint, mutations)
+            ticket: str | None = self._fetch_ticket(endpoint, mutations)
         except RetryableError as error:
             return _fail_all(mutations, RefusedError(error))
+        except RequestError as error:
+            if str(error).startswith("400 EntityTooLarge:") and len(mutations) > 1:  # The keys are in too many shards.
+                return self._send_halves(mutations)
+            # A gateway of an earlier release has no tickets.
+            ticket = None if str(error).startswith("501 ") else _EMPTY_TICKET
         request = self._write.build_request(mutations)
-        parameter = "strict-ticket" if self._is_strict() else "write-ticket"
-        sent_at = time.monotonic()
+        query = {"strict-ticket": ticket} if ticket else {}
         try:
-            errors = self._send_request(endpoint, request, {parameter: ticket} if ticket else {}, mutations, mutations)
+            errors = self._send_request(endpoint, request, query, mutations, mutations)
         except RetryableError as error:
             errors = _fail_all(mutations, error)
         except RequestError as error:
@@ -143,13 +159,9 @@ class _WriteCall:
             elif ticket and _is_unsupported(error):
                 return _fail_all(mutations, RefusedError(error))
             elif self._isolate_rejections and len(mutations) > 1:
-                middle = len(mutations) // 2
-                return self._send_mutations(mutations[:middle]) | self._send_mutations(mutations[middle:])
+                return self._send_halves(mutations)
             else:
                 return _fail_all(mutations, error)
-        if any(isinstance(error, RefusedError) for error in errors.values()):
-            is_slow = time.monotonic() - sent_at > _MAX_STRICT_REFUSAL_SECONDS
-            self._refusal_count += _MAX_STRICT_REFUSAL_COUNT if is_slow else 1
         self._unanswered_keys.update(key for key, error in errors.items() if _is_ambiguous(error))
         if ticket:
             self._resolve_outcomes(request, ticket, mutations, errors)
@@ -158,20 +170,15 @@ class _WriteCall:
             for key, error in errors.items()
         }
 
-    def _is_strict(self) -> bool:
-        return self._refusal_count < _MAX_STRICT_REFUSAL_COUNT and self._transport.retry_timeout > 0
+    def _send_halves(self, mutations: Sequence[Mutation]) -> Failures:
+        middle = len(mutations) // 2
+        return self._send_mutations(mutations[:middle]) | self._send_mutations(mutations[middle:])
 
-    def _fetch_ticket(self, endpoint: str, mutations: Sequence[Mutation]) -> str | None:
-        if len(mutations) == 1 and self._transport.retry_timeout <= 0:
-            return None  # There is no time to resolve an outcome, and the status is the result of the only key.
+    def _fetch_ticket(self, endpoint: str, mutations: Sequence[Mutation]) -> str:
         body = json.dumps([each.key for each in mutations], ensure_ascii=False).encode()
         request = Request("POST", f"/{self._write.bucket}", {"issue-ticket": self._call_id}, body=body)
-        try:
-            document = self._transport.send_attempt(endpoint, request, parse_xml, _get_cancellations(mutations))
-        except RequestError:
-            # The gateway's release has no tickets, the keys are in too many shards, or the write will be rejected too.
-            return None
-        return document.findtext("Ticket")
+        document = self._transport.send_attempt(endpoint, request, parse_xml, _get_cancellations(mutations))
+        return document.findtext("Ticket") or _EMPTY_TICKET
 
     def _resolve_outcomes(self, request: Request, ticket: str, mutations: Sequence[Mutation], errors: Failures) -> None:
         """Remove each ambiguous error of an applied mutation, and make that of any other a RefusedError."""
@@ -223,12 +230,16 @@ def _fail_all(mutations: Sequence[Mutation], error: StripesealError) -> Failures
     return {each.key: error for each in mutations}
 
 
-def _is_unknown_outcome(error: BaseException) -> bool:
+def _is_unknown_outcome(error: BaseException | None) -> bool:
     return isinstance(error, UnknownOutcomeError)
 
 
 def _is_ambiguous(error: StripesealError | None) -> bool:
     return isinstance(error, RetryableError) and not isinstance(error, RefusedError)
+
+
+def _is_outdated(error: StripesealError) -> bool:
+    return "since the write ticket was issued" in str(error)
 
 
 def _is_not_applied(error: StripesealError) -> bool:

@@ -1,0 +1,90 @@
+package simtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/router"
+	"stripeseal/internal/simcluster"
+)
+
+const ticketKey = "slide/1"
+
+// ticketWrite is a put of ticketKey in scratchBucket, of which gateways can receive any number of copies.
+type ticketWrite struct {
+	*trial
+	gateway *client.Client
+	ticket  router.Ticket
+	source  client.Tile
+}
+
+func (r *trial) newTicketWrite() ticketWrite {
+	gateway := r.dialWriter("writer:1")
+	r.Require(getError(gateway.Put(background, scratchBucket, r.newTile("slide/other", 100))))
+	text, issueError := gateway.IssueWriteTicket(background, "call", scratchBucket, []string{ticketKey})
+	ticket, err := router.ParseTicket(text)
+	r.Require(errors.Join(issueError, err))
+	return ticketWrite{r, gateway, ticket, r.newTile(ticketKey, 100)}
+}
+
+// sendCopy sends a request in which no clock shows a delay.
+func (w ticketWrite) sendCopy(isResolving bool) error {
+	request := &router.TicketRequest{Ticket: w.ticket, IsResolving: isResolving}
+	remote := w.newSignedCaller(0)
+	remote.timing.StartedAt, remote.timing.Deadline = w.Main.Now()-5*time.Second, w.Main.Now()+time.Hour
+	ctx := router.WithTicketRequest(router.WithCaller(context.Background(), remote), func() *router.TicketRequest { return request })
+	return getError(w.gateway.Put(ctx, scratchBucket, w.source))
+}
+
+// expireFence writes another key until the leader has forgotten the ticket's fence, and all results and refusals since.
+func (w ticketWrite) expireFence() {
+	for range 15 {
+		w.Sleep(5 * time.Second)
+		putOther := func() { w.Require(getError(w.gateway.Put(background, scratchBucket, w.newTile("slide/other", 100)))) }
+		w.runParallel(putOther, putOther)
+	}
+}
+
+func TestWriteWithOldTicketSucceeds(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		write := r.newTicketWrite()
+		write.expireFence()
+		r.Require(write.sendCopy(false))
+		r.Require(getError(write.gateway.Head(background, scratchBucket, ticketKey)))
+	})
+}
+
+func TestWriteWithTicketIsStoppedAtAnyAge(t *testing.T) {
+	for name, stop := range map[string]func(ticketWrite) error{
+		"delete": func(w ticketWrite) error { return w.gateway.Delete(background, scratchBucket, ticketKey) },
+		"applied and deleted": func(w ticketWrite) error {
+			return errors.Join(w.sendCopy(false), w.gateway.Delete(background, scratchBucket, ticketKey))
+		},
+		"prefix delete": func(w ticketWrite) error { return w.emptyScratchBucket() },
+		"resolution": func(w ticketWrite) error {
+			if err := w.sendCopy(true); !errors.Is(err, router.ErrNotApplied) {
+				w.Fatalf("the resolution returned %v, expected ErrNotApplied", err)
+			}
+			return nil
+		},
+	} {
+		for _, settings := range []clustermap.Settings{{Level: clustermap.Level1}, {Level: clustermap.Level2}} {
+			t.Run(fmt.Sprintf("%s, level %d", name, settings.Level), func(t *testing.T) {
+				runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(r *trial) {
+					write := r.newTicketWrite()
+					r.Require(stop(write))
+					write.expireFence()
+					putError := write.sendCopy(false)
+					if _, err := write.gateway.Head(background, scratchBucket, ticketKey); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, client.ErrRefused) {
+						r.Fatalf("the put returned %v and Head returned %v, expected ErrRefused and ErrNotFound", putError, err)
+					}
+				})
+			})
+		}
+	}
+}
