@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from conftest import Cluster, generate_slide
 
-from stripeseal import Client, NotFoundError, RequestError, UnavailableError, UnknownOutcomeError
+from stripeseal import Client, NotFoundError, RequestError, UnavailableError
 from stripeseal._archive import parse_archive
 from stripeseal._errors import RetryableError
 from stripeseal._transport import Request
@@ -141,7 +141,7 @@ def test_calls_continue_while_nodes_fail(disposable_cluster: Cluster) -> None:
     try:
         scanned.extend(scan)
         assert sorted((tile.key, tile.data) for tile in scanned) == sorted(tiles.items())
-        with pytest.raises(UnknownOutcomeError):
+        with pytest.raises(UnavailableError):
             cluster.connect(client.bucket, endpoints=endpoints[1], timeout=0.2, retry_timeout=0).put("late", b"1")
     finally:
         os.kill(cluster.get_node(1)["pid"], signal.SIGCONT)

@@ -64,7 +64,7 @@ def test_held_put_does_not_undo_delete(plain_cluster: Cluster, scenario: str, si
     def respond(exchange: Exchange) -> bytes:
         if "issue-ticket" in exchange.target and scenario == "rejected_ticket":
             return encode_response(403, b"")
-        if not exchange.is_write:
+        if not exchange.is_write or writes:
             return exchange.forward_request(direct.endpoints[0])
         writes.append(exchange)
         return b""
