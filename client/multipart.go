@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -142,7 +143,8 @@ func (c *Client) ListParts(ctx context.Context, bucket, key, uploadID string, st
 }
 
 // CompleteUpload makes parts the content of the key at once, and closes the upload. parts are from
-// UploadPart or ListParts. The object's MD5 is that of their MD5s, as in S3.
+// UploadPart or ListParts. The object's MD5 is that of their MD5s, as in S3. A repeated call succeeds
+// while the key has that object.
 func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []Part, attributes Attributes, condition Condition) (Info, error) {
 	return c.CompleteUploadAt(ctx, bucket, key, uploadID, parts, attributes, condition, time.Time{})
 }
@@ -158,6 +160,19 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 		return Info{}, err
 	}
 	target := Tile{Key: key, Attributes: attributes, Condition: condition, MD5: &digest, ModifiedAt: modifiedAt, manifest: &manifest{uploadID: uploadID}}
+	info, err := c.storeParts(ctx, upload, target, parts, extents)
+	if errors.Is(err, ErrNoSuchUpload) {
+		// An earlier call may have completed the upload.
+		stored, headError := c.Head(ctx, bucket, key)
+		if headError == nil && stored.IsFromUpload(uploadID) && stored.MD5 == digest || IsTransient(headError) {
+			return stored, headError
+		}
+	}
+	return info, err
+}
+
+// storeParts commits target with the content of parts, and closes the upload.
+func (c *Client) storeParts(ctx context.Context, upload uploadRef, target Tile, parts []Part, extents []extent) (_ Info, err error) {
 	// A part of several pieces may be sealed already, and a tile would write it to the capacity disks again.
 	isSmall := sumExtentSizes(extents) <= c.getPieceSize()
 	if isSmall {
@@ -252,9 +267,13 @@ type UploadPage struct {
 	NextKey, NextID string
 }
 
-// ListUploads returns one page of the open multipart uploads. options.Limit must be positive.
+// ListUploads returns one page of the open multipart uploads.
 func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUploadsOptions) (UploadPage, error) {
 	var page UploadPage
+	if options.Limit < 0 {
+		return page, fmt.Errorf("%w: Limit %d is negative", ErrInvalid, options.Limit)
+	}
+	options.Limit = cmp.Or(options.Limit, defaultListLimit)
 	if err := validatePrefix(bucket, options.Prefix); err != nil {
 		return page, err
 	}

@@ -123,11 +123,14 @@ func (r *request) listUploads() error {
 	if err != nil {
 		return err
 	}
+	if options.Limit == 0 { // To ListUploads, that is the default.
+		page = client.UploadPage{}
+	}
 	response := listUploadsResponse{
 		Bucket: r.bucket, KeyMarker: encoder.encodeKey(options.StartAfterKey), UploadIDMarker: options.StartAfterID,
 		NextKeyMarker: encoder.encodeKey(page.NextKey), NextUploadIDMarker: page.NextID, Prefix: encoder.encodeKey(options.Prefix),
 		Delimiter: encoder.encodeOptionalKey(options.Delimiter), MaxUploads: options.Limit, EncodingType: encoder.EncodingType,
-		IsTruncated: page.NextKey != "" && options.Limit > 0,
+		IsTruncated: page.NextKey != "",
 	}
 	for _, upload := range page.Uploads {
 		checksum, _ := loadUploadChecksum(&upload.Attributes) // The Go client can store an unknown algorithm, which is left out.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"math"
 
 	"stripeseal/internal/clustermap"
@@ -65,8 +66,12 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 // commitDeletes is submitWrite for slice. An empty slice needs no log entry.
 func (w *tileWriter) commitDeletes(bucket string, slice *deleteSlice, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
 	precondition.Keys = slice.keys
-	if isKnown, _ := w.term.Sequencer.FindAttemptOrRejection(precondition); len(slice.keys) == 0 && !isKnown {
-		return state.WriteResult{}, false, nil
+	if isKnown, err := w.term.Sequencer.FindAttemptOrRejection(precondition); len(slice.keys) == 0 && !isKnown {
+		// After any other error, an earlier attempt may have deleted the tiles.
+		if errors.Is(err, sequencer.ErrStaleFence) {
+			err = nil
+		}
+		return state.WriteResult{}, false, err
 	}
 	write := &state.WriteOperation{ID: precondition.ID, Bucket: bucket, ModifiedBefore: slice.modifiedBefore, Mutations: make([]protocol.Mutation, len(slice.keys))}
 	for index, routingKey := range slice.keys {
