@@ -56,6 +56,8 @@ type Router struct {
 	uploadWindow *sched.Window
 	// uploadBacklog is the bytes that wait for uploadWindow.
 	uploadBacklog atomic.Int64
+	// longDelayCount is the calls of WaitForSlowSigner that exceed longResignDelay.
+	longDelayCount atomic.Int32
 
 	mutex             sync.Mutex
 	shards            map[clustermap.ShardID]*shardState

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxResignDelay is below the AWS SDKs' read timeout of 60 s, after which their user would not see the cause of a refusal.
-	maxResignDelay = 45 * time.Second
+	// A delayed request holds the memory of its body, so only maxLongDelayCount wait for over longResignDelay.
+	longResignDelay   = 45 * time.Second
+	maxLongDelayCount = 4
 	// resignMargin is the resolution of X-Amz-Date.
 	resignMargin       = time.Second
 	callerPollInterval = time.Second
@@ -23,8 +24,14 @@ func (r *Router) WaitForSlowSigner(ctx context.Context) {
 		return
 	}
 	timing := caller.GetTiming()
-	if timing.SignatureAge <= protocol.MaxFreshSignatureAge || timing.SignatureAge > maxResignDelay {
+	if timing.SignatureAge <= protocol.MaxFreshSignatureAge {
 		return
+	}
+	if timing.SignatureAge > longResignDelay {
+		defer r.longDelayCount.Add(-1)
+		if r.longDelayCount.Add(1) > maxLongDelayCount {
+			return
+		}
 	}
 	for end := timing.StartedAt + timing.SignatureAge + resignMargin; r.scheduler.Now() < end && ctx.Err() == nil; {
 		if _, err := caller.Confirm(timing.StartedAt, callerPollInterval); err != nil {

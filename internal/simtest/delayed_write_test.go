@@ -101,10 +101,6 @@ func TestSlowClockCostsOneRetry(t *testing.T) {
 				_, err := gateway.Put(background, scratchBucket, r.newTile("slide/shared", 100))
 				r.Require(err)
 				if err := put("slide/shared"); errors.Is(err, client.ErrOverloaded) {
-					// The gateway waits for up to 45 s. Until the slow clock has passed the other put, a retry looks abandoned.
-					if skew > time.Minute {
-						r.Sleep(skew + time.Second)
-					}
 					r.Require(put("slide/shared"))
 				} else {
 					r.Require(err)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
 
@@ -47,7 +47,7 @@ func requireRemovalWithOneRetry(t *testing.T, creation string, skew time.Duratio
 
 func TestSlowSignerUndoesItsOwnRequestWithOneRetry(t *testing.T) {
 	for creation := range creations {
-		for _, skew := range []time.Duration{3 * time.Second, 40 * time.Second} {
+		for _, skew := range []time.Duration{3 * time.Second, 40 * time.Second, time.Minute} {
 			t.Run(creation+"/"+skew.String(), func(t *testing.T) { requireRemovalWithOneRetry(t, creation, skew) })
 		}
 	}
@@ -74,10 +74,17 @@ func TestDelayOfARefusalEndsWithItsCaller(t *testing.T) {
 	})
 }
 
-func TestKnownBugVerySlowSignerCannotUndoItsOwnRequest(t *testing.T) {
-	for creation := range creations {
-		t.Run(creation, func(t *testing.T) {
-			knownbug.ExpectFailure(t, "the removal returned request refused", func(t *testing.T) { requireRemovalWithOneRetry(t, creation, time.Minute) })
+func TestFewRefusalsAreDelayedForLong(t *testing.T) {
+	const skew, callCount, expectedCount = time.Minute, 10, 4
+	runSlowSigner(t, "upload", skew, func(r *trial, remove func(router.Caller) error) {
+		startedAt, delayedCount := r.World.Now(), 0
+		sched.RunParallel(r.Main, callCount, func(int) {
+			if err := remove(r.newSignedCaller(skew)); err != nil && r.World.Now()-startedAt > skew {
+				delayedCount++
+			}
 		})
-	}
+		if delayedCount != expectedCount {
+			r.Fatalf("%d of %d refusals were delayed, expected %d", delayedCount, callCount, expectedCount)
+		}
+	})
 }
