@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"strings"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -28,8 +29,15 @@ const maxClosedBucketWait = 1500 * time.Millisecond
 
 // fenceBucket serves protocol.MethodFenceBucket.
 func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketRequest) (codec.Encodable, error) {
-	if _, err := w.getFencedMap(sender, request); err != nil {
+	clusterMap, err := w.getFencedMap(sender, request)
+	if err != nil {
 		return nil, err
+	}
+	// This stops an abandoned put that takes a new fence after the bucket has been created again.
+	if start := tile.NewCatalogKey(request.Bucket, ""); sender.keys.Contains(start) || strings.HasPrefix(string(sender.keys.Start), string(start)) {
+		if err := w.term.Sequencer.Commit(state.NewPrefixDelete(clusterMap, start)); err != nil {
+			return nil, err
+		}
 	}
 	w.term.Sequencer.RaiseFloor(tile.RoutingKey(request.Bucket), w.term.Sequencer.AdvanceFence())
 	return nil, w.term.Sequencer.Commit(&state.MapVersionOperation{Version: request.MapVersion})

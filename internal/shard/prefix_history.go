@@ -20,10 +20,8 @@ const queryDelayMargin = 20 * time.Millisecond
 
 // logPrefixDelete precedes a prefix delete's read of this shard's catalog records.
 func (l *leader) logPrefixDelete(clusterMap *clustermap.Map, key tile.RoutingKey) error {
-	if clusterMap.HasLevel(clustermap.Level2) {
-		if err := l.term.Sequencer.Commit(&state.PrefixDeleteOperation{Key: key}); err != nil {
-			return err
-		}
+	if err := l.term.Sequencer.Commit(state.NewPrefixDelete(clusterMap, key)); err != nil {
+		return err
 	}
 	l.deletions.Add(key)
 	return nil

@@ -52,15 +52,33 @@ func TestKnownBugHiddenCloseUndoesDelete(t *testing.T) {
 	}
 }
 
-func TestKnownBugHiddenCloseUndoesPrefixDeleteAtLevel1(t *testing.T) {
-	knownbug.ExpectFailure(t, "the abandoned put of the deleted key", func(t *testing.T) {
+func TestHiddenCloseDoesNotUndoPrefixDeleteAtLevel1(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
 		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
-			release := r.abandonBehindProxy(false)
+			r.Sleep(time.Second)
+			gateway, release := r.Dial(r.Main, "gateway:1"), r.abandonBehindProxy(false)
 			r.Sleep(time.Second)
 			r.Require(r.observer.deletePrefix(background, "slide/"))
+			if hasFailover {
+				r.findShard()[0].Kill()
+			}
+			r.requireRefusedPut(gateway, release(), "slide/0")
+			r.Require(getError(gateway.Put(router.WithCaller(background, release()), simcluster.Bucket, r.newTile("other/0", 100))))
+		})
+	}
+}
+
+func TestAbandonedPutIsNotAppliedToRecreatedBucket(t *testing.T) {
+	for _, isInProxy := range []bool{false, true} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 3}, func(r *trial) {
+			r.Sleep(time.Second)
+			release := r.abandonBehindProxy(isInProxy)
+			r.Sleep(2 * time.Second)
+			r.Require(r.observer.client.DeleteBucket(background, simcluster.Bucket))
+			r.Require(r.observer.client.CreateBucket(background, simcluster.Bucket))
 			r.requireRefusedPut(r.Dial(r.Main, "gateway:1"), release(), "slide/0")
 		})
-	})
+	}
 }
 
 func TestKnownBugOvertakenWriteOfWaitingCallerIsRefused(t *testing.T) {

@@ -49,7 +49,7 @@ func (r *PrefixReport) Encode() [][]byte {
 // their prefixes reads: those from the key's locality to the key.
 func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (time.Duration, error) {
 	startedBy := sequencer.Never
-	if len(putKeys) == 0 || !clusterMap.HasLevel(clustermap.Level2) {
+	if len(putKeys) == 0 || mayHaveVersion1Node(clusterMap) {
 		return startedBy, nil
 	}
 	var keys, localities []tile.RoutingKey
@@ -75,4 +75,11 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 		}
 	}
 	return startedBy, nil
+}
+
+// mayHaveVersion1Node reports whether a catalog shard's leader may lack MethodFindPrefixDelete.
+func mayHaveVersion1Node(clusterMap *clustermap.Map) bool {
+	return !clusterMap.HasLevel(clustermap.Level2) && slices.ContainsFunc(clusterMap.Nodes, func(node clustermap.Node) bool {
+		return node.IsMember() && node.CapacityBytes == 0
+	})
 }

@@ -104,6 +104,10 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 		if len(origins) > 0 {
 			origin = origins[index]
 		}
+		if key, isPrefixDelete := state.GetDeletedPrefix(applied); isPrefixDelete {
+			c.addPrefix(deletedPrefix{key: key, startedAt: origin.StartedAt})
+			continue
+		}
 		switch applied := applied.(type) {
 		case *state.WriteOperation:
 			c.addWrite(applied, results[index].Outcomes, origin, command.Position, entry.ReceivedBy)
@@ -124,8 +128,6 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 				}
 				c.importedAt = max(c.importedAt, origin.StartedAt)
 			}
-		case *state.PrefixDeleteOperation:
-			c.addPrefix(deletedPrefix{key: applied.Key, startedAt: origin.StartedAt})
 		}
 	}
 }
