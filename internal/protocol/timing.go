@@ -30,6 +30,8 @@ type Timing struct {
 	IsLate              bool
 	// CallID is equal only in the writes of one caller's connection, which sends those of a key one after the other. It may be 0.
 	CallID uint64
+	// SignedAt is X-Amz-Date in Unix seconds, or 0. Version 2 neither sends nor reads it.
+	SignedAt int64
 }
 
 // HasOldSignature reports whether the request may have waited before it reached the gateway.
@@ -44,14 +46,18 @@ func (t Timing) MayBeAbandoned() bool { return t.IsLate || t.HasOldSignature() }
 func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
-	return wire.AppendUvarint(buffer, t.CallID)
+	buffer = wire.AppendUvarint(buffer, t.CallID)
+	if t.SignedAt != 0 {
+		buffer = wire.AppendUvarint(buffer, uint64(t.SignedAt))
+	}
+	return buffer
 }
 
 // EncodeTicketFence returns the encoding of WriteRequest.TicketFence. A Timing must follow it.
 func EncodeTicketFence(fence Fence) []byte { return fence.Append([]byte{ticketFenceTag}) }
 
 // readTrailer reads what EncodeTicketFence and Timing.Append wrote. It returns zero for a part that is absent.
-func readTrailer(reader *wire.Reader) (ticketFence Fence, _ Timing) {
+func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 	if reader.Len() == 0 {
 		return Fence{}, Timing{}
 	}
@@ -62,8 +68,12 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, _ Timing) {
 	if tag != timingVersion {
 		reader.Fail()
 	}
-	return ticketFence, Timing{
+	timing = Timing{
 		Age: time.Duration(reader.Uvarint()), SignatureAge: time.Duration(reader.Uvarint()),
 		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(), CallID: reader.Uvarint(),
 	}
+	if reader.Len() > 0 {
+		timing.SignedAt = int64(reader.Uvarint())
+	}
+	return ticketFence, timing
 }

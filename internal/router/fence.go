@@ -34,8 +34,9 @@ type Caller interface {
 type CallerTiming struct {
 	// The call began by StartedAt. After Deadline, the caller may have given up behind an open connection.
 	StartedAt, Deadline time.Duration
-	// SignatureAge is protocol.Timing.SignatureAge.
+	// SignatureAge and SignedAt are as in protocol.Timing.
 	SignatureAge time.Duration
+	SignedAt     int64
 	// CallID is protocol.Timing.CallID.
 	CallID uint64
 }

@@ -17,6 +17,8 @@ import (
 const (
 	minBackoff = 500 * time.Microsecond
 	maxBackoff = 50 * time.Millisecond
+	// maxOrderedBackoff bounds the time between the arrivals of waiting writes at a new leader.
+	maxOrderedBackoff = 5 * time.Millisecond
 	// A read is refused when a disk queue holds a second of work, so faster retries only cost CPU.
 	minRefusedReadBackoff = 10 * time.Millisecond
 	maxRefusedReadBackoff = 800 * time.Millisecond
@@ -37,6 +39,8 @@ type request struct {
 
 	isRead     bool
 	hasStarted bool
+	// isOrdered marks a gateway's small write. It is refused if a later one reaches a new leader first.
+	isOrdered bool
 	// delay precedes the next attempt, and backoff is the upper bound of the last delay.
 	delay, backoff time.Duration
 	// requiresPing restricts attempts to the nodes that have recently answered a ping.
@@ -81,6 +85,13 @@ func (r *request) increaseBackoff() {
 	r.delay = r.backoff/2 + time.Duration(r.router.scheduler.Random()%uint64(r.backoff/2))
 }
 
+func (r *request) getDelay() time.Duration {
+	if r.isOrdered && r.lastFailure.Status != protocol.StatusOverloaded && r.timeout-r.getRemainingTime() < outageTimeout {
+		return min(r.delay, maxOrderedBackoff)
+	}
+	return r.delay
+}
+
 // waitForNode waits out the backoff, and returns the node for the next attempt.
 func (r *request) waitForNode() (*clustermap.Node, error) {
 	for {
@@ -88,7 +99,7 @@ func (r *request) waitForNode() (*clustermap.Node, error) {
 			if r.timeout-r.getRemainingTime() > mapRefreshDelay && r.lastFailure.Status != protocol.StatusOverloaded {
 				r.router.startMapRefresh()
 			}
-			r.router.scheduler.NewSignal().Wait(r.ctx, min(r.delay, r.getRemainingTime()))
+			r.router.scheduler.NewSignal().Wait(r.ctx, min(r.getDelay(), r.getRemainingTime()))
 			r.delay = 0
 		}
 		if err := r.ctx.Err(); err != nil {

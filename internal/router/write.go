@@ -66,7 +66,7 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state.calledAt = state.startedAt
 	state.caller, _ = ctx.Value(callerKey{}).(Caller)
 	if state.caller != nil {
-		state.calledAt = state.caller.GetTiming().StartedAt
+		state.calledAt, state.isOrdered = state.caller.GetTiming().StartedAt, write.Size < largeWriteSize
 	}
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
@@ -252,7 +252,7 @@ func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waiting
 	var timing protocol.Timing
 	if w.caller != nil {
 		known := w.caller.GetTiming()
-		timing = protocol.Timing{SignatureAge: known.SignatureAge, CallID: known.CallID, IsLate: waitingAt <= fence.receivedAt}
+		timing = protocol.Timing{SignatureAge: known.SignatureAge, SignedAt: known.SignedAt, CallID: known.CallID, IsLate: waitingAt <= fence.receivedAt}
 	}
 	clock, err := w.readLeaderClock(node, fence.Term, timing.MayBeAbandoned())
 	if err != nil || clock.term != fence.Term {

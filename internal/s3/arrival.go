@@ -18,8 +18,9 @@ const minCallerTimeout = 100 * time.Millisecond
 // arrival is when some input reached this machine: between earliest and readAt.
 type arrival struct {
 	earliest, readAt time.Duration
-	// signatureAge is set for the head of a write.
+	// signatureAge and signedAt, in Unix seconds, are set for the head of a write.
 	signatureAge time.Duration
+	signedAt     int64
 }
 
 // getEarliestArrival bounds the arrival of input that a waiting reader was offered at receivedAt.
@@ -79,11 +80,15 @@ func (r *request) noteArrival() {
 func (r *request) noteSignatureAge() error {
 	if signedAt, current := r.authorization.SignedAt, &r.connection.arrival; !r.isRead() && !signedAt.IsZero() {
 		current.signatureAge = time.Since(signedAt) - (sched.Real{}.Now() - current.readAt)
+		current.signedAt = signedAt.Unix()
 	}
 	return nil
 }
 
 // GetTiming implements router.Caller.
 func (c *callerStream) GetTiming() router.CallerTiming {
-	return router.CallerTiming{StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout, SignatureAge: c.arrival.signatureAge, CallID: c.socket.callID}
+	return router.CallerTiming{
+		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
+		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, CallID: c.socket.callID,
+	}
 }

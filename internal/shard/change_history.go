@@ -183,8 +183,10 @@ func (h *historySearch) startQueries(query historyQuery, merge func(int, time.Du
 func (h *historySearch) askReplica(address string, query historyQuery) []time.Duration {
 	scheduler := h.service.Scheduler
 	for {
-		query.minAge = sequencer.GetMinAge(h.history.Query.Since, scheduler.Now())
-		response, err := h.service.Transport.Call(context.Background(), address, codec.MethodReadHistory, historyTimeout, query.encode())
+		sentAt, peers := scheduler.Now(), &h.service.silentPeers
+		query.minAge = sequencer.GetMinAge(h.history.Query.Since, sentAt)
+		response, err := h.service.Transport.Call(context.Background(), address, codec.MethodReadHistory, peers.getTimeout(address, sentAt), query.encode())
+		peers.recordQuery(address, err, sentAt, scheduler.Now())
 		if err != nil {
 			return nil
 		}

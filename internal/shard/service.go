@@ -97,6 +97,7 @@ type Service struct {
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal
 	refusals              refusalMonitor
+	silentPeers           silentPeers
 	handlers              map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex

@@ -51,6 +51,7 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
 	precondition := sequencer.NewPrecondition(request, w.term.Sequencer)
+	w.correctSignatureAge(precondition)
 	result, err := w.commitRequest(sender, request, maxBytes, precondition, commit)
 	if err != nil {
 		result, err = w.term.Sequencer.Refuse(precondition, err)
@@ -123,7 +124,7 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	}
 	protectMutations(sender, request, precondition.LegalHolds)
 	precondition.IsOverwrite = isOverwrite(request.Mutations) // A protection acts as a condition.
-	if request.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
+	if precondition.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
 		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {
 			return state.WriteResult{}, err
 		}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
+	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -12,9 +14,24 @@ import (
 )
 
 const (
-	maxSupersedeWait      = time.Second
+	// A refused write waits for an overwrite until its key has been idle for supersedeIdleTime, or its call times out.
+	supersedeIdleTime     = time.Second
 	supersedePollInterval = 10 * time.Millisecond
 )
+
+// correctSignatureAge measures the age of a write's signature in cluster time, if that proves it to be older than
+// its gateway has found. The gateway's clock may have stood still.
+func (w *tileWriter) correctSignatureAge(arrived *sequencer.WritePrecondition) {
+	timing := &arrived.Timing
+	if timing.SignedAt == 0 {
+		return
+	}
+	// sentAt is when the gateway would have sent a write whose signature had no age.
+	sentAt := time.Unix(timing.SignedAt, 0).Add(timing.Age)
+	if now, isKnown := w.term.Clock.Read(); isKnown && now.Elapsed.Sub(sentAt) > max(timing.SignatureAge, protocol.MaxFreshSignatureAge) {
+		timing.SignatureAge, timing.StartedAt = now.Timestamp.Sub(sentAt), arrived.ReceivedAt
+	}
+}
 
 // waitForChangeLog returns once the change log has the accepted writes that the fence does not guard against.
 func (w *tileWriter) waitForChangeLog(precondition *sequencer.WritePrecondition) {
@@ -75,7 +92,14 @@ func (w *tileWriter) checkUnchanged(mutations []protocol.Mutation, query sequenc
 			}
 		}
 	})
-	if err == nil && len(remaining.Keys) > 0 && slices.Max(w.service.completeHistory(w.term, w.changeLog.Describe(remaining))) > query.Since {
+	if err != nil || len(remaining.Keys) == 0 {
+		return err
+	}
+	// Later calls overtake a write that stays at a deposed leader.
+	startedBy, err := leadership.RunWhileLeading(w.term, func() (time.Duration, error) {
+		return slices.Max(w.service.completeHistory(w.term, w.changeLog.Describe(remaining))), nil
+	})
+	if err == nil && startedBy > query.Since {
 		return sequencer.ErrDelayed
 	}
 	return err
@@ -91,9 +115,13 @@ func (w *tileWriter) resolveDelayedWrite(sender caller, mutation *protocol.Mutat
 	watch, stop := sequencer.WatchOverwrites(mutation, refused, w.term.Sequencer)
 	defer stop()
 	w.term.Sequencer.Reservations.Release(refused)
-	for deadline := w.term.Now() + maxSupersedeWait; !watch.Done.IsSet(); {
+	for deadline := w.term.Now() + supersedeIdleTime; !watch.Done.IsSet(); {
 		if outcome, isResolved := w.resolveConflict(sender, mutation, refused); isResolved {
 			return w.newResolvedResult(outcome), nil
+		}
+		// The writes that have queued behind this one are late too, so only those that follow them can supersede it.
+		if w.running.HasOverwrite(refused.Keys[0], w.term.Now()) {
+			deadline = max(deadline, min(w.term.Now()+supersedeIdleTime, refused.GetStartedAt()+router.DefaultTimeout))
 		}
 		if !refused.Timing.IsLate || w.term.Now() >= deadline {
 			return state.WriteResult{}, sequencer.ErrDelayed

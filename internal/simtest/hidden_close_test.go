@@ -52,6 +52,29 @@ func TestKnownBugHiddenCloseUndoesDelete(t *testing.T) {
 	}
 }
 
+func TestStoppedGatewayClockDoesNotHideOldSignature(t *testing.T) {
+	for _, isReadBeforePause := range []bool{false, true} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			const key = "slide/0"
+			gateway := r.newCaller("gateway:1")
+			remote, signedAt := newRemoteCaller(gateway.process, time.Millisecond), r.Main.WallTime().Unix()
+			gateway.process.PauseWithClock()
+			r.Require(r.observer.deleteTiles(background, key))
+			r.Sleep(2 * time.Second)
+			gateway.process.Resume()
+			if !isReadBeforePause {
+				remote = newRemoteCaller(gateway.process, time.Millisecond)
+			}
+			remote.timing.SignatureAge, remote.timing.SignedAt = time.Millisecond, signedAt
+			r.requireRefusedPut(gateway.client, remote, key)
+
+			retry := newRemoteCaller(gateway.process, time.Millisecond)
+			retry.timing.SignatureAge, retry.timing.SignedAt = -2*time.Second, r.Main.WallTime().Unix()
+			r.Require(gateway.putTiles(router.WithCaller(background, retry), r.newTile(key, 100)))
+		})
+	}
+}
+
 func TestHiddenCloseDoesNotUndoPrefixDeleteAtLevel1(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
 		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {

@@ -119,7 +119,7 @@ func (t *Term) RunWithoutHandover(work func() error) error {
 // ends. A leader that is cut off from its peers then does not hold a request for their timeouts.
 // The work goes on, so it must change nothing that the caller still reads.
 func RunWhileLeading[T any](t *Term, work func() (T, error)) (T, error) {
-	const pollInterval = 50 * time.Millisecond
+	const pollInterval = 10 * time.Millisecond
 	var done sched.Event
 	var result T
 	var err error

@@ -20,7 +20,8 @@ const (
 	// A write whose fence was stale counts as running for retryTimeout, in which its next attempt should arrive.
 	retryTimeout = 200 * time.Millisecond
 	// The requests that have queued during a pause of the leader usually arrive within backlogDelay of each other.
-	backlogDelay = 2 * time.Millisecond
+	backlogDelay     = 2 * time.Millisecond
+	stopPollInterval = 10 * time.Millisecond
 )
 
 type runningWrite struct {
@@ -114,6 +115,15 @@ func (r *RunningWrites) hasOtherWith(arrived *WritePrecondition, minKeyCount int
 	})
 }
 
+// HasOverwrite reports whether an overwrite of key is running.
+func (r *RunningWrites) HasOverwrite(key tile.RoutingKey, now time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
+		return running.isOverwrite && running.expiresAt > now && running.contains(key)
+	})
+}
+
 // waitForBacklog delays a gateway's write of a hot key that has waited on its way, as for a paused leader, because earlier
 // calls may arrive just after it. It reports whether the attempt must be repeated, since its age omits a long wait.
 func (r *RunningWrites) waitForBacklog(arrived *WritePrecondition, current *Sequencer) (isMisdated bool) {
@@ -159,7 +169,12 @@ func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequen
 			return ErrStaleFence
 		}
 		current.Reservations.Release(arrived)
-		overtaken.attemptEnded.Wait(context.Background(), current.Scheduler, min(overtaken.expiresAt, deadline)-now)
+		overtaken.attemptEnded.Wait(context.Background(), current.Scheduler, min(overtaken.expiresAt-now, deadline-now, stopPollInterval))
+		// Later calls would overtake a write that stayed at a deposed leader.
+		if err := current.lockForPrecondition(nil); err != nil {
+			return err
+		}
+		current.mutex.Unlock()
 	}
 	arrived.precedesBatch = r.hasOtherWith(arrived, 2)
 	current.Reservations.BeginAttempt(current.Scheduler, arrived)
