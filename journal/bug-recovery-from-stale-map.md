@@ -9,4 +9,4 @@
 - **Test:** `TestRecoverySearchesNodesThatTheSurvivingMapLacks`.
 - **Cost:** with three or more destroyed machines, the operator may have to start replacements first.
 - **Tried in vain:** refusing only for an undecodable head. A small head has three or four chunks, and all were on the stopped nodes.
-- **Limit:** with more than two nodes unsearched, a newer checkpoint of the same term can stay unnoticed. The plan names those nodes.
+- **Limit:** with more than two nodes unsearched, a newer checkpoint of the same term can stay unnoticed. See [the later fix](bug-recovery-misses-hidden-checkpoint.md).

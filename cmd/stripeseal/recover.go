@@ -22,6 +22,7 @@ type recoverCommand struct {
 	Config       string               `xor:"connection" type:"path" placeholder:"FILE" help:"Instead, use that of a node's configuration."`
 	Nodes        []string             `placeholder:"HOST:PORT" help:"With --authority or --config: the addresses of all nodes. The default is the seeds."`
 	AbandonShard []clustermap.ShardID `placeholder:"ID" help:"Let a shard that has neither a copy nor a checkpoint restart empty. That discards all of its tiles."`
+	AbandonNode  []clustermap.NodeID  `placeholder:"ID" help:"Give up any newer checkpoint on the missing capacity disks of a node. If it does not answer, it must be stopped, not merely cut off."`
 	Yes          bool                 `help:"Execute the plan. Without this flag, nothing is changed."`
 }
 
@@ -31,7 +32,7 @@ func (c *recoverCommand) Help() string {
 }
 
 func (c *recoverCommand) Run(ctx context.Context) error {
-	command := &recovery.Command{Scheduler: sched.Real{}, Output: os.Stdout, AbandonedShards: c.AbandonShard}
+	command := &recovery.Command{Scheduler: sched.Real{}, Output: os.Stdout, AbandonedShards: c.AbandonShard, AbandonedNodes: c.AbandonNode}
 	var endpoint *rpc.Endpoint
 	var err error
 	switch {

@@ -28,6 +28,8 @@ type diskOpening struct {
 	suspects []ChunkID
 	// isLabelRecovered means that the disk's label is damaged and must be written again.
 	isLabelRecovered bool
+	// hasNewGeneration means that the label must be written with another Generation.
+	hasNewGeneration bool
 	err              error
 }
 
@@ -118,6 +120,12 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 	if errors.Is(err, ErrIncompatible) {
 		return err
 	}
+	if errors.Is(err, fs.ErrNotExist) {
+		o.hasNewGeneration, d.label.Generation = d.label.Generation != config.Generation, config.Generation
+	} else if d.label.Generation > config.Generation {
+		return fmt.Errorf("%w: the node's SSD has generation %d, but the disk has been used with another SSD since forced recovery %d; "+
+			"start the node with that SSD, or with an empty one", ErrIncompatible, config.Generation, d.label.Generation)
+	}
 	o.table, o.suspects, o.rebuildReason = loaded, suspects, err
 	return nil
 }
@@ -137,7 +145,7 @@ func (d *capacityDisk) planLabel(size int64) Label {
 	config := &d.store.config
 	unitSize := device.RoundUp(config.MaxChunkSize / unitsPerChunk)
 	return Label{
-		Version: d.store.getWritableVersion(), ClusterID: config.ClusterID, NodeID: config.NodeID,
+		Version: d.store.getWritableVersion(), ClusterID: config.ClusterID, NodeID: config.NodeID, Generation: config.Generation,
 		UnitSize: unitSize, UnitCount: int(min((size-labelSize)/int64(unitSize), maxUnitCount)),
 	}
 }
@@ -182,6 +190,7 @@ func (o *diskOpening) formatDisk() (err error) {
 	switch {
 	case o.isLabelRecovered:
 		d.store.config.Logger.Warn("rewriting a damaged label", "file", d.config.Path)
+	case o.hasNewGeneration:
 	case o.formatSize == 0:
 		return nil
 	case d.needsNewFile():

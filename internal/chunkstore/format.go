@@ -44,6 +44,8 @@ type Label struct {
 	DiskID    uint64
 	UnitSize  int
 	UnitCount int
+	// Generation is that of the control group when an SSD last started a slot table for the disk. Earlier releases ignore it.
+	Generation clustermap.Generation
 }
 
 func getBlockOffset(block int) int64 { return labelSize + int64(block)*device.BlockSize }
@@ -80,7 +82,7 @@ func encodeLabel(label Label) []byte {
 	fields = wire.AppendUvarint(fields, label.NodeID)
 	fields = wire.AppendUvarint(wire.AppendUvarint(fields, label.UnitSize), label.UnitCount)
 	block := device.AllocateBuffer(labelSize)
-	copy(block, wire.AppendBytes(fields, label.ClusterID))
+	copy(block, wire.AppendUvarint(wire.AppendBytes(fields, label.ClusterID), label.Generation))
 	appendChecksum(block)
 	return block
 }
@@ -98,6 +100,7 @@ func decodeLabel(block []byte) (Label, error) {
 	label := Label{
 		Version: version, DiskID: reader.Uint64(), NodeID: clustermap.NodeID(reader.Uvarint()),
 		UnitSize: reader.Int(chunkSizeLimit), UnitCount: reader.Int(maxUnitCount), ClusterID: reader.Text(),
+		Generation: clustermap.Generation(reader.Uvarint()),
 	}
 	if reader.Err() != nil || version == 0 || label.UnitSize == 0 || label.UnitSize%device.BlockSize != 0 {
 		return Label{}, ErrNoLabel

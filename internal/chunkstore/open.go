@@ -40,6 +40,8 @@ type Config struct {
 
 	// GetLevel returns the cluster's feature level. Without it the level is 1. It must not block.
 	GetLevel func() clustermap.Level
+	// Generation is that of the control group in the node's map.
+	Generation clustermap.Generation
 
 	Server      rpc.Server
 	FindOrphans OrphanFinder

@@ -35,8 +35,13 @@ type Recovery struct {
 // MayFreeOrphan reports whether the leader of shard in leaderTerm may free an unreferenced chunk of
 // writeTerm. Entries that a recovery has lost may refer to it, so it stays until they are reported.
 func (m *Map) MayFreeOrphan(shard ShardID, writeTerm, leaderTerm uint64) bool {
+	return GetGeneration(writeTerm) == GetGeneration(leaderTerm) || m.IsRecoveryReported(shard, leaderTerm)
+}
+
+// IsRecoveryReported is false if leaderTerm follows a forced recovery of shard that has not been reported.
+func (m *Map) IsRecoveryReported(shard ShardID, leaderTerm uint64) bool {
 	generation := GetGeneration(leaderTerm)
-	if GetGeneration(writeTerm) == generation {
+	if generation == 0 {
 		return true
 	}
 	record := m.GetShard(shard)

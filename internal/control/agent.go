@@ -78,6 +78,8 @@ type Agent struct {
 	isSuspended   atomic.Bool
 	// leaseEnd is a scheduler time. See credential_lease.go.
 	leaseEnd atomic.Int64
+	// confirmedAt is a scheduler time at which state had every committed change, or 0.
+	confirmedAt atomic.Int64
 
 	mutex  sync.Mutex
 	source Source
@@ -223,7 +225,10 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 	if err := a.install(response.Delta); err != nil {
 		return response, protocol.NewError(protocol.StatusInterrupted, "install the cluster map: %v", err)
 	}
-	a.renewLease(sentAt)
+	a.confirmedAt.Store(int64(sentAt))
+	if !response.IsInMinority {
+		a.renewLease(sentAt)
+	}
 	return response, nil
 }
 
@@ -248,6 +253,10 @@ func (a *Agent) runHeartbeats(source Source) {
 			a.config.Logger.Info("heartbeats have resumed")
 		}
 		isConnected = failure == nil
-		a.heartbeatSignal.Wait(context.Background(), max(0, startedAt+heartbeatInterval-a.config.Scheduler.Now()))
+		interval := heartbeatInterval
+		if isConnected && a.leaseEnd.Load() == 0 {
+			interval = firstLeaseInterval
+		}
+		a.heartbeatSignal.Wait(context.Background(), max(0, startedAt+interval-a.config.Scheduler.Now()))
 	}
 }

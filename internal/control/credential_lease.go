@@ -17,13 +17,53 @@ import (
 // A node serves data to clients only for credentialLeaseTime after evidence that it has missed no revocation:
 // an answer of the control leader, or the answers of half of the witnesses, which are nodes that all nodes choose
 // alike. A revocation succeeds only once more than half of the witnesses have it, so the two sets overlap.
+//
+// The lease also stops the members that a forced recovery has fenced behind a partition. They may be a quorum of the
+// control group, so a leader renews leases only while it hears from half of the nodes that are not lost.
 
 const (
 	credentialLeaseTime = 10 * time.Second
 	// witnessPollDelay is the age of the lease from which a node asks the witnesses.
 	witnessPollDelay = 3 * time.Second
 	maxWitnessCount  = 15
+	// firstLeaseInterval is that of the heartbeats of a node that the leader has not given a lease yet.
+	firstLeaseInterval = heartbeatInterval / 10
+	// LeaseExpiryTime bounds how long nodes serve clients after a partition, unless CanRenewLease is true for them.
+	LeaseExpiryTime = downTimeout + credentialLeaseTime
 )
+
+func isLostOrRemoved(node clustermap.Node) bool {
+	return isRemoved(node) || node.State == clustermap.NodeLost
+}
+
+// selectsHalf reports whether isSelected accepts at least half of the nodes that isIgnored rejects.
+func selectsHalf(nodes []clustermap.Node, isIgnored func(clustermap.Node) bool, isSelected func(clustermap.NodeID) bool) bool {
+	balance := 0
+	for _, node := range nodes {
+		switch {
+		case isIgnored(node):
+		case isSelected(node.ID):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance >= 0
+}
+
+// CanRenewLease reports whether the selected nodes may keep serving clients without all others.
+func CanRenewLease(clusterMap *clustermap.Map, isSelected func(clustermap.NodeID) bool) bool {
+	return selectsHalf(clusterMap.Nodes, isLostOrRemoved, isSelected) || selectsHalf(listWitnesses(clusterMap), isRemoved, isSelected)
+}
+
+// isInMinority requires l.mutex.
+func (l *leader) isInMinority(current *state) bool {
+	now := l.config.Scheduler.Now()
+	return !selectsHalf(current.Nodes, isLostOrRemoved, func(id clustermap.NodeID) bool {
+		observed := l.getSession(current, id)
+		return observed.last != nil && now-observed.silentSince < downTimeout
+	})
+}
 
 // HasCurrentCredentials reports whether the node's map has every revocation that is older than the lease time.
 func (a *Agent) HasCurrentCredentials() bool { return a.getRemainingLease() > 0 }

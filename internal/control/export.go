@@ -30,6 +30,9 @@ func (a *Agent) ExportMap() (version uint64, content, stableContent []byte) {
 	return version, content, stableContent
 }
 
+// GetMapConfirmationTime returns a scheduler time at which the map was current, or 0 if the control group has never answered.
+func (a *Agent) GetMapConfirmationTime() time.Duration { return time.Duration(a.confirmedAt.Load()) }
+
 // ImportedMap is an exported map of a cluster in which no node has a map any more.
 type ImportedMap struct {
 	current *state

@@ -214,6 +214,9 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		return leaderResponse{Status: protocol.StatusUnavailable, Message: err.Error()}
 	}
 	response.Delta = l.group.getState().getDelta(request.KnownVersion)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	response.IsInMinority = l.isInMinority(l.group.getState())
 	return response
 }
 

@@ -144,12 +144,16 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	planned, isNodeLost := make([]clustermap.Node, len(current.Nodes)), false
+	isInMinority := l.isInMinority(current)
 	for index, node := range current.Nodes {
 		observed := l.getSession(current, node.ID)
 		if stall > 0 {
 			observed.last, observed.silentSince = nil, min(observed.silentSince+stall, now)
 		}
 		planned[index] = planNodeState(node, observed.last, now-observed.silentSince, current.Settings)
+		if isInMinority && planned[index].State == clustermap.NodeLost && node.State != clustermap.NodeLost {
+			planned[index].State = clustermap.NodeDown // Otherwise the minority would become a majority.
+		}
 		isNodeLost = isNodeLost || node.State != clustermap.NodeLost && planned[index].State == clustermap.NodeLost
 	}
 	for index, record := range current.nodeRecords {

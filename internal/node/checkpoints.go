@@ -26,9 +26,9 @@ func serveChunkSources(config *Config) *chunkSources {
 }
 
 func (n *Node) exportMap() jobs.MapExport {
-	secret := n.config.GetNodeSecret()
+	secret, confirmedAt := n.config.GetNodeSecret(), n.Agent.GetMapConfirmationTime()
 	version, content, stableContent := n.Agent.ExportMap()
-	return jobs.MapExport{Version: version, Digest: checkpoint.GetMapDigest(secret, stableContent), Encrypted: checkpoint.EncryptMap(secret, content)}
+	return jobs.MapExport{Version: version, ConfirmedAt: confirmedAt, Digest: checkpoint.GetMapDigest(secret, stableContent), Encrypted: checkpoint.EncryptMap(secret, content)}
 }
 
 func (n *Node) listNodeSecrets() []string {

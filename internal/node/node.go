@@ -235,7 +235,7 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
-		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable,
+		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, Generation: n.Agent.GetMap().Control.Recovery.Generation,
 		GetLevel:       func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
 		GetScrubPeriod: func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
 		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,

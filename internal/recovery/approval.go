@@ -12,6 +12,7 @@ type planRequest struct {
 	// Addresses is nodes to search beside those of the map.
 	Addresses       []string             `json:"addresses,omitempty"`
 	AbandonedShards []clustermap.ShardID `json:"abandoned_shards,omitempty"`
+	AbandonedNodes  []clustermap.NodeID  `json:"abandoned_nodes,omitempty"`
 	// RefusedShards had a Problem in the approved plan. They may continue only from a copy, which an admitted node may have set aside.
 	RefusedShards []clustermap.ShardID `json:"refused_shards,omitempty"`
 	// AcceptsRedirect permits Plan.Redirect.

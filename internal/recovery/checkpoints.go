@@ -42,9 +42,8 @@ type checkpointSearch struct {
 	generation clustermap.Generation
 	// own is the manifest of source if the shard itself has written it.
 	own *checkpoint.Manifest
-	// incomplete is a later checkpoint of the shard that lacks chunks, or nil. hasIncomplete includes those of its ancestors.
-	incomplete    *checkpoint.Manifest
-	hasIncomplete bool
+	// incomplete is a later checkpoint of the shard that lacks chunks, or nil.
+	incomplete *checkpoint.Manifest
 }
 
 // isBehind reports whether a checkpoint, which may be nil, has entries that the copy lacks, which an old member's may for days.
@@ -95,7 +94,7 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 		if term := inventory.GetLastSegmentTerm(); candidate == record && term > cmp.Or(incomplete, manifest, &checkpoint.Manifest{}).Term {
 			incomplete = &checkpoint.Manifest{Term: term}
 		}
-		if search.hasIncomplete = search.hasIncomplete || incomplete != nil; candidate == record {
+		if candidate == record {
 			search.incomplete = incomplete
 		}
 		if manifest.HasRecords() {
@@ -176,27 +175,36 @@ func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
 		return s.mapProblem
 	}
 	search := s.searches[group.Shard]
-	hasEvidence := search.hasIncomplete && (group.Checkpoint != nil || group.Copies[0].isBehind(search.incomplete))
-	if group.parent == 0 && s.mayHideCheckpoint(len(search.unlisted), hasEvidence) {
-		return describeHiddenCheckpoint(search.unlisted)
+	if group.parent != 0 {
+		return ""
 	}
-	return ""
+	mayBeOutdated := group.Checkpoint != nil || !slices.ContainsFunc(group.Copies, hasRunWithLeader) || group.Copies[0].isBehind(search.incomplete)
+	return s.describeUnsearchedNodes(search.unlisted, mayBeOutdated)
 }
 
-// mayHideCheckpoint reports whether so many unsearched nodes block a recovery. hasEvidence means that the other disks have later chunks than its source.
-func (s *survey) mayHideCheckpoint(unsearchedCount int, hasEvidence bool) bool {
+// hasRunWithLeader is false for a copy that may have been stopped for any time.
+func hasRunWithLeader(surviving Copy) bool { return surviving.Age != nil }
+
+func (s *survey) isAbandoned(id clustermap.NodeID) bool {
+	return slices.Contains(s.options.AbandonedNodes, id)
+}
+
+// describeUnsearchedNodes returns a problem if the unlisted nodes can hide a whole checkpoint, and either are most
+// nodes or the source mayBeOutdated.
+func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, mayBeOutdated bool) (problem string) {
 	nodes := slices.DeleteFunc(slices.Clone(s.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved })
-	return unsearchedCount > maxUnlistedCount && (hasEvidence || 2*unsearchedCount > len(nodes))
-}
-
-func describeHiddenCheckpoint[Node string | clustermap.NodeID](unsearched []Node) string {
-	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, or with new ones if those are destroyed", unsearched)
+	unsearched := slices.DeleteFunc(slices.Clone(unlisted), s.isAbandoned)
+	if len(unlisted) <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= len(nodes) {
+		return ""
+	}
+	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, "+
+		"or add --abandon-node ID for each whose missing disks are destroyed", unsearched)
 }
 
 // restoreShard makes this node's replica the first of a new generation, from a checkpoint.
 func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) error {
 	source := request.Checkpoint
-	restorer := &state.Restorer{Target: request.Group, Source: source.Shard}
+	restorer := &state.Restorer{Target: request.Group, Source: source.Shard, Ancestors: listAncestors(s.Agent.GetMap(), request.Group.ID)}
 	inventory, lastIndex := &checkpoint.Inventory{}, uint64(0)
 	if !source.isEmpty() {
 		finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, Addresses: request.Addresses, ClusterID: s.Identity.ClusterID}

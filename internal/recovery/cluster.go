@@ -81,7 +81,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 		return nil, err
 	}
 	current := imported.GetMap()
-	answers := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes)), options: planRequest{AbandonedShards: c.AbandonedShards}}
+	answers := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes)), options: c.newPlanRequest()}
 	for index, node := range current.Nodes {
 		probeIndex := slices.IndexFunc(probes, func(probe control.NodeProbe) bool { return probe.Address == node.Address })
 		if probeIndex < 0 || node.State == clustermap.NodeRemoved {
@@ -93,7 +93,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 			answers.nodes[index] = nodeSurvey{Incarnation: probes[probeIndex].Incarnation, isEmpty: true}
 		}
 	}
-	if err := answers.checkHiddenMap(inventory, finder.Addresses); err != nil {
+	if err := answers.checkHiddenMap(inventory); err != nil {
 		return nil, err
 	}
 	finder.ClusterID = current.ClusterID

@@ -31,6 +31,12 @@ type Command struct {
 	NodeSecrets []string
 	// AbandonedShards may restart empty, which frees their segments, if they have neither a copy nor a checkpoint.
 	AbandonedShards []clustermap.ShardID
+	// AbandonedNodes are stopped if they do not answer, and the checkpoints on their unsearched capacity disks may be lost.
+	AbandonedNodes []clustermap.NodeID
+}
+
+func (c *Command) newPlanRequest() planRequest {
+	return planRequest{AbandonedShards: c.AbandonedShards, AbandonedNodes: c.AbandonedNodes}
 }
 
 // callAnyNode returns the answer of the first node that serves, and its address. It waits for nodes that are starting.
@@ -48,7 +54,7 @@ func callAnyNode[Out any](ctx context.Context, c *Command, method rpc.Method, ti
 
 // Recover prints the plan. If isApproved, it executes the plan and prints what is lost.
 func (c *Command) Recover(ctx context.Context, isApproved bool) error {
-	options := planRequest{AbandonedShards: c.AbandonedShards}
+	options := c.newPlanRequest()
 	if len(c.NodeSecrets) > 0 {
 		probes := c.probeEmptyNodes()
 		if options.Addresses = c.Addresses; len(probes) > 0 {

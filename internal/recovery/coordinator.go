@@ -257,6 +257,10 @@ func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 			return nil, err
 		}
 	}
+	if len(request.Fenced) >= clustermap.QuorumSize {
+		// They may be a quorum behind a partition, and must stop serving before the new generation starts. A plan takes settleTime.
+		sched.Sleep(s.Scheduler, control.LeaseExpiryTime-settleTime)
+	}
 	for _, isControlStep := range []bool{true, false} {
 		answers, plan, err := s.planRecovery(request.planRequest, func(id clustermap.ShardID) bool {
 			return isControl(id) == isControlStep && (slices.Contains(request.Groups, id) || slices.Contains(request.RefusedShards, id))

@@ -37,10 +37,14 @@ func discoverNodes(scheduler sched.Scheduler, transport rpc.Transport, addresses
 	return found, isComplete
 }
 
+func (s *survey) isSilent(id clustermap.NodeID) bool {
+	return s.clusterMap.GetNode(id).State != clustermap.NodeRemoved && s.nodes[id-1].Incarnation == 0 && !s.nodes[id-1].isDisplaced
+}
+
 // listSilent returns the addresses of the nodes that are not removed and have not answered.
 func (s *survey) listSilent() (addresses []string) {
-	for index, node := range s.clusterMap.Nodes {
-		if node.State != clustermap.NodeRemoved && s.nodes[index].Incarnation == 0 && !s.nodes[index].isDisplaced {
+	for _, node := range s.clusterMap.Nodes {
+		if s.isSilent(node.ID) {
 			addresses = append(addresses, node.Address)
 		}
 	}
@@ -70,4 +74,15 @@ func (s *survey) checkSilentNodes(coordinator clustermap.NodeID) error {
 		}
 	}
 	return nil
+}
+
+// findServingQuorum returns a problem if the members that do not answer may be serving clients behind a partition.
+func (s *survey) findServingQuorum(record clustermap.Shard) (problem string) {
+	mayRun := func(id clustermap.NodeID) bool { return s.isSilent(id) && !s.isAbandoned(id) }
+	members := slices.DeleteFunc(slices.Clone(record.Nodes), func(id clustermap.NodeID) bool { return !mayRun(id) })
+	if len(members) < clustermap.QuorumSize || !control.CanRenewLease(s.clusterMap, mayRun) {
+		return ""
+	}
+	return fmt.Sprintf("so many nodes do not answer that its members %v may be serving clients behind a partition; "+
+		"start more nodes, or add --abandon-node ID for each that is stopped", members)
 }

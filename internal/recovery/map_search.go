@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"stripeseal/internal/checkpoint"
@@ -33,21 +34,16 @@ func (s *Service) fetchCheckpointedMap(answers *survey, finder checkpoint.Finder
 	if serving := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return !answers.isServing(node.ID) }); 2*len(serving) > len(nodes) {
 		return false, nil
 	}
-	return false, errors.Join(err, answers.checkHiddenMap(inventory, finder.Addresses))
+	return false, errors.Join(err, answers.checkHiddenMap(inventory))
 }
 
 // checkHiddenMap sets mapProblem if the newest checkpoint of the map may be readable only with disks that were not searched.
-func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory, addresses []string) error {
-	unsearched := s.listSilent()
-	for index, listing := range inventory.Listings {
-		if listing.HasFailedDisk {
-			unsearched = append(unsearched, addresses[index])
-		}
-	}
+func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory) error {
 	_, incomplete, err := inventory.SearchHeads(checkpoint.MapKeys)
-	copies := s.collectCopies()[checkpoint.MapShard]
-	if s.mayHideCheckpoint(len(unsearched), incomplete != nil && (len(copies) == 0 || !copies[0].HasState || copies[0].isBehind(incomplete))) {
-		s.mapProblem = describeHiddenCheckpoint(unsearched)
-	}
+	copies := s.collectCopies()
+	own := copies[checkpoint.MapShard]
+	hasEvidence := incomplete != nil && (len(own) == 0 || !own[0].HasState || own[0].isBehind(incomplete))
+	hasRunningNode := slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(copies))...), hasRunWithLeader)
+	s.mapProblem = s.describeUnsearchedNodes(s.listUnlisted(inventory), hasEvidence || !hasRunningNode)
 	return err
 }

@@ -85,10 +85,14 @@ func (s *Service) openSetAside(name string) (*replication.SetAsideState, error) 
 	return state, err
 }
 
+func (s *Service) newInspector() state.Inspector {
+	return state.Inspector{LegalHolds: s.Agent.GetMap().LegalHolds}
+}
+
 func selectAll[T any](T) bool { return true }
 
 func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, error) {
-	replicas, err := s.Host.SurveyReplicas(state.Inspector{})
+	replicas, err := s.Host.SurveyReplicas(s.newInspector())
 	answer := nodeSurvey{Incarnation: s.Identity.Incarnation, MapVersion: s.Agent.GetNewestVersion(), Replicas: replicas}
 	for index, probe := range probeNodes(s.Scheduler, s.Transport, request.ProbedAddresses) {
 		if probe.Incarnation != 0 {
@@ -100,7 +104,7 @@ func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, err
 	}
 	err = s.visitSetAside(selectAll, func(setAside *replication.SetAsideState) error {
 		for _, shard := range request.SetAsideShards {
-			if summary, isFound := s.Host.SurveySetAside(setAside, shard, state.Inspector{}); isFound {
+			if summary, isFound := s.Host.SurveySetAside(setAside, shard, s.newInspector()); isFound {
 				answer.Replicas = append(answer.Replicas, summary)
 			}
 		}
@@ -112,7 +116,7 @@ func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, err
 func (s *Service) handleSalvage(_ string, shards []clustermap.ShardID) (struct{}, error) {
 	return struct{}{}, s.visitSetAside(selectAll, func(setAside *replication.SetAsideState) error {
 		for _, shard := range shards {
-			if err := s.Host.SalvagePayloads(setAside, shard, state.Inspector{}); err != nil {
+			if err := s.Host.SalvagePayloads(setAside, shard, s.newInspector()); err != nil {
 				return err
 			}
 		}
@@ -138,11 +142,11 @@ func (s *Service) forceGeneration(founding *clustermap.Map, request *forceReques
 	if request.Checkpoint != nil {
 		return s.restoreShard(founding, request)
 	} else if setAsideName == "" {
-		return s.Host.ForceGeneration(founding, nil)
+		return s.Host.ForceGeneration(founding, nil, s.newInspector())
 	}
 	forceErr := fmt.Errorf("%s no longer opens", setAsideName)
 	listErr := s.visitSetAside(func(name string) bool { return name == setAsideName }, func(state *replication.SetAsideState) error {
-		forceErr = s.Host.ForceGeneration(founding, state)
+		forceErr = s.Host.ForceGeneration(founding, state, s.newInspector())
 		return nil
 	})
 	return errors.Join(listErr, forceErr)

@@ -144,6 +144,7 @@ func (s *survey) collectCopies() map[clustermap.ShardID][]Copy {
 	for index, node := range s.clusterMap.Nodes {
 		for _, summary := range s.nodes[index].Replicas {
 			if s.isServing(node.ID) {
+				summary.HasState = summary.HasState && s.isRangeKnown(&summary)
 				copies[summary.Shard] = append(copies[summary.Shard], Copy{Node: node.ID, ReplicaSummary: summary})
 			}
 		}
@@ -236,7 +237,7 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Problem = s.planFromCheckpoint(&group, record)
 	}
 	if group.Problem == "" {
-		group.Problem = s.findHiddenCheckpoint(&group)
+		group.Problem = cmp.Or(s.findHiddenCheckpoint(&group), s.findServingQuorum(record))
 	}
 	if isUnreported(record) {
 		if group.Checkpoint == nil {

@@ -5,9 +5,22 @@ import (
 	"slices"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/replication"
 )
 
 // The replicas of a split's child are founded empty. Only one whose log has the activation has the tiles of its range.
+
+// isRangeKnown is false for a copy that has taken part in a split which the map has lost. The shard must continue
+// from before that split, because no other has the rest of its range.
+func (s *survey) isRangeKnown(summary *replication.ReplicaSummary) bool {
+	record := s.clusterMap.GetShard(summary.Shard)
+	if summary.Range == nil || record == nil {
+		return true
+	}
+	keys := summary.Range.Keys
+	isNext := func(other clustermap.Shard) bool { return other.Range.Start == keys.End }
+	return keys.Start == record.Range.Start && (isNext(*s.clusterMap.FindShard(keys.End)) || slices.ContainsFunc(s.clusterMap.PendingShards, isNext))
+}
 
 // isHandedOff reports whether the parent of a pending child continues without the child's range. plan has the
 // parent's group, if that has no quorum.
@@ -52,4 +65,12 @@ func (s *survey) markUnfilledCopies(record clustermap.Shard, copies []Copy, isUn
 		}
 	}
 	return problem
+}
+
+// listAncestors returns the shards that id was split from, the nearest first.
+func listAncestors(current *clustermap.Map, id clustermap.ShardID) (ancestors []clustermap.ShardID) {
+	for parent := current.GetShard(id).SplitFrom; parent != 0; parent = current.GetShard(parent).SplitFrom {
+		ancestors = append(ancestors, parent)
+	}
+	return ancestors
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
 )
 
 // A forced recovery continues a group that has no quorum from one copy of its state. That copy applies
@@ -43,17 +44,18 @@ func (h *Host) newFoundingDescriptor(founding *clustermap.Map, group *clustermap
 
 // ForceGeneration makes this node's replica of the only group in founding, or the one in setAside if that
 // is not nil, the first of the group's Recovery.Generation. A crash leaves the live replica unchanged or forced.
-func (h *Host) ForceGeneration(founding *clustermap.Map, setAside *SetAsideState) error {
+func (h *Host) ForceGeneration(founding *clustermap.Map, setAside *SetAsideState, inspector StateInspector) error {
 	if setAside == nil {
-		return h.forceGeneration(founding, nil)
+		return h.forceGeneration(founding, inspector, nil)
 	}
-	return h.forceGeneration(founding, func(forced descriptor) (descriptor, entryLog, error) {
+	return h.forceGeneration(founding, inspector, func(forced descriptor) (descriptor, raftState, error) {
 		return h.copySetAside(setAside, forced.shard.ID, forced)
 	})
 }
 
 // forceGeneration calls replaceState, unless it is nil, for another state and log than the live replica's.
-func (h *Host) forceGeneration(founding *clustermap.Map, replaceState func(forced descriptor) (descriptor, entryLog, error)) error {
+// inspector may be nil if that log is empty.
+func (h *Host) forceGeneration(founding *clustermap.Map, inspector StateInspector, replaceState func(forced descriptor) (descriptor, raftState, error)) error {
 	group := &founding.Shards[0]
 	forced, isMember := h.newFoundingDescriptor(founding, group)
 	if !isMember || founding.GetNode(h.config.NodeID).Incarnation != h.config.Incarnation {
@@ -70,16 +72,20 @@ func (h *Host) forceGeneration(founding *clustermap.Map, replaceState func(force
 	case replaceState == nil && (existing.id == 0 || existing.state != stateActive):
 		return errReplicaMissing
 	}
-	var log entryLog
+	var unapplied raftState
 	if r := h.replicas.get(group.ID); r != nil {
 		r.closeReplica()
-		r.runLocked(func() { log, existing = r.log, r.getDescriptor() })
+		r.runLocked(func() { unapplied, existing = r.copyUnapplied(), r.getDescriptor() })
 		h.replicas.set(group.ID, nil)
 	}
 	if replaceState != nil {
-		if existing, log, err = replaceState(forced); err != nil {
+		if existing, unapplied, err = replaceState(forced); err != nil {
 			return err
 		}
+	}
+	log, err := h.selectForcedEntries(group.ID, h.config.Store, unapplied, inspector)
+	if err != nil {
+		return h.checkStorage(err)
 	}
 	forced.shard, forced.applied.index = existing.shard, log.getLastIndex()+1
 	if err := h.checkStorage(h.applyWholeLog(&log, existing.applied.index, &forced)); err != nil {
@@ -90,6 +96,31 @@ func (h *Host) forceGeneration(founding *clustermap.Map, replaceState func(force
 	}
 	h.config.Logger.Warn("forced a new generation", "shard", group.ID, "generation", group.Recovery.Generation, "index", log.getLastIndex())
 	return h.writeCheckpoint()
+}
+
+// copyUnapplied returns the replica's hard state, and a log that starts at its applied entry. The caller holds the replica's lock.
+func (r *replica) copyUnapplied() raftState {
+	copied := raftState{hardState: r.hardState, log: entryLog{baseIndex: r.applied.index, baseTerm: r.applied.term}}
+	if r.log.getTerm(r.applied.index) != 0 {
+		copied.log.appendEntries(r.log.getEntriesAfter(r.applied.index))
+	}
+	return copied
+}
+
+// selectForcedEntries ends a log before the first entry that changes a held tile and is not known to be committed.
+// Another leader may have discarded that entry before the hold was set. Later entries may depend on it.
+func (h *Host) selectForcedEntries(shard clustermap.ShardID, store kv.Reader, unapplied raftState, inspector StateInspector) (entryLog, error) {
+	log := unapplied.log
+	if len(log.entries) == 0 {
+		return log, nil
+	}
+	heldIndex, err := inspector.FindHeldChange(shard, store, h.listProposals(&log, log.baseIndex), unapplied.commit)
+	if heldIndex == 0 {
+		return log, err
+	}
+	selected := entryLog{baseIndex: log.baseIndex, baseTerm: log.baseTerm}
+	selected.appendEntries(log.entries[:heldIndex-log.baseIndex-1])
+	return selected, err
 }
 
 // listProposals returns the entries after appliedIndex that a state machine gets.

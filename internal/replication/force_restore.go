@@ -49,15 +49,15 @@ func (w *stateWriter) finish() error { return w.host.checkStorage(w.batch.Commit
 // RestoreGeneration is ForceGeneration for a group of which no node has a replica. restore passes all its
 // records to put, which deletes a key if the value is nil. They have the effect of the entries through lastIndex.
 func (h *Host) RestoreGeneration(founding *clustermap.Map, lastIndex uint64, restore func(put func(key, value []byte) error) error) error {
-	return h.forceGeneration(founding, func(forced descriptor) (descriptor, entryLog, error) {
+	return h.forceGeneration(founding, nil, func(forced descriptor) (descriptor, raftState, error) {
 		writer, err := h.beginState(forced)
 		if err != nil {
-			return forced, entryLog{}, err
+			return forced, raftState{}, err
 		}
 		if err := errors.Join(restore(writer.putRecord), writer.finish()); err != nil {
-			return forced, entryLog{}, fmt.Errorf("restore shard %d: %w", forced.shard.ID, err)
+			return forced, raftState{}, fmt.Errorf("restore shard %d: %w", forced.shard.ID, err)
 		}
 		forced.applied.index = lastIndex
-		return forced, entryLog{baseIndex: lastIndex}, nil
+		return forced, raftState{log: entryLog{baseIndex: lastIndex}}, nil
 	})
 }

@@ -21,8 +21,9 @@ type SetAsideState struct {
 }
 
 // findLog returns the entries that follow the applied one of stored, up to the first damaged record.
-func (s *SetAsideState) findLog(stored *descriptor) entryLog {
-	log := entryLog{baseIndex: stored.applied.index, baseTerm: stored.applied.term}
+func (s *SetAsideState) findLog(stored *descriptor) (found raftState) {
+	found.anchorAt(stored.applied)
+	log := &found.log
 	s.Journal.VisitRecords(func(_ journal.Sequence, content []byte) {
 		reader, err := newVersionedReader(content)
 		if err != nil || reader.Byte() != recordLog {
@@ -37,9 +38,10 @@ func (s *SetAsideState) findLog(stored *descriptor) entryLog {
 		// Two logs that share an entry share all earlier ones.
 		if shared := max(log.baseIndex, state.log.baseIndex); log.getTerm(shared) != 0 && log.getTerm(shared) == state.log.getTerm(shared) {
 			log.appendEntries(state.log.entries)
+			found.commit = max(found.commit, state.commit)
 		}
 	})
-	return log
+	return found
 }
 
 // visitState visits every record of a group, and returns its descriptor.
@@ -73,11 +75,10 @@ func (h *Host) visitState(state *SetAsideState, shard clustermap.ShardID, visit 
 func (h *Host) SurveySetAside(state *SetAsideState, shard clustermap.ShardID, inspector StateInspector) (summary ReplicaSummary, isFound bool) {
 	stored, err := h.visitState(state, shard, func(_, _ []byte) error { return nil })
 	if err == nil {
-		log := state.findLog(&stored)
-		summary = summarizeReplica(&stored, log.getLastID())
-		err = state.ReadStore(func(store kv.Reader) (err error) {
-			summary.Range, err = inspector.SummarizeRange(stored.shard, store, h.listProposals(&log, stored.applied.index))
-			return err
+		unapplied := state.findLog(&stored)
+		summary = summarizeReplica(&stored, unapplied.log.getLastID())
+		err = state.ReadStore(func(store kv.Reader) error {
+			return h.summarizeLog(&summary, stored.shard, store, unapplied, inspector)
 		})
 		summary.HasState = err == nil
 	}
@@ -88,7 +89,7 @@ func (h *Host) SurveySetAside(state *SetAsideState, shard clustermap.ShardID, in
 
 // copySetAside replaces the applied state of shard by that in state, under an incomplete replica with
 // the identity of forced. It returns the descriptor and the log in state.
-func (h *Host) copySetAside(state *SetAsideState, shard clustermap.ShardID, forced descriptor) (stored descriptor, log entryLog, err error) {
+func (h *Host) copySetAside(state *SetAsideState, shard clustermap.ShardID, forced descriptor) (stored descriptor, log raftState, err error) {
 	writer, err := h.beginState(forced)
 	if err != nil {
 		return stored, log, err

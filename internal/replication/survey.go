@@ -45,6 +45,8 @@ type StateInspector interface {
 	SummarizeRange(shard clustermap.Shard, store kv.Reader, unapplied []Entry) (*RangeSummary, error)
 	// FindLatestTime returns the latest time that a leader has written into entries before it proposed them, or zero.
 	FindLatestTime(entries []Entry) time.Time
+	// FindHeldChange returns the index of the first entry after commit that would delete or replace a tile under a legal hold, or 0.
+	FindHeldChange(shard clustermap.ShardID, store kv.Reader, unapplied []Entry, commit uint64) (uint64, error)
 	// ListPayloads returns the ascending indexes of the payloads that the applied state in store refers to.
 	ListPayloads(shard clustermap.ShardID, store kv.Reader) ([]uint64, error)
 }
@@ -84,13 +86,25 @@ func summarizeReplica(stored *descriptor, last entryID) ReplicaSummary {
 	}
 }
 
+// summarizeLog sets the fields of summary that depend on the entries which a forced recovery would apply.
+func (h *Host) summarizeLog(summary *ReplicaSummary, shard clustermap.Shard, store kv.Reader, unapplied raftState, inspector StateInspector) error {
+	log, err := h.selectForcedEntries(shard.ID, store, unapplied, inspector)
+	if err != nil {
+		return err
+	}
+	summary.Last = Position{log.getLastID().term, log.getLastIndex()}
+	summary.Range, err = inspector.SummarizeRange(shard, store, h.listProposals(&log, log.baseIndex))
+	return err
+}
+
 // SurveyReplicas describes the node's replicas. It waits for a quorum to confirm each leader.
 func (h *Host) SurveyReplicas(inspector StateInspector) (summaries []ReplicaSummary, err error) {
 	var confirmations []Confirmation
 	for _, r := range h.replicas.list() {
 		confirmation := r.ConfirmLeadership(r.leadingTerm.Load())
 		var shard clustermap.Shard
-		var unapplied, committed []Entry
+		var committed []Entry
+		var unapplied raftState
 		r.runLocked(func() {
 			if r.state == stateRemoved {
 				return
@@ -102,7 +116,7 @@ func (h *Host) SurveyReplicas(inspector StateInspector) (summaries []ReplicaSumm
 			}
 			summaries, confirmations = append(summaries, summary), append(confirmations, confirmation)
 			if summary.HasState {
-				shard, unapplied = r.shard, h.listProposals(&r.log, r.applied.index)
+				shard, unapplied = r.shard, r.copyUnapplied()
 				committed = h.listProposals(&r.log, max(r.commit, r.log.baseIndex+timedEntryCount)-timedEntryCount)
 				committed = slices.DeleteFunc(committed, func(entry Entry) bool { return entry.Index > r.commit })
 			}
@@ -110,7 +124,7 @@ func (h *Host) SurveyReplicas(inspector StateInspector) (summaries []ReplicaSumm
 		if shard.ID != clustermap.ControlShard {
 			summary := &summaries[len(summaries)-1]
 			summary.CommitTime = inspector.FindLatestTime(committed)
-			if summary.Range, err = inspector.SummarizeRange(shard, h.config.Store, unapplied); err != nil {
+			if err := h.summarizeLog(summary, shard, h.config.Store, unapplied, inspector); err != nil {
 				return nil, h.checkStorage(err)
 			}
 		}

@@ -52,6 +52,9 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 	if err != nil {
 		return nil, err
 	}
+	if err := l.checkCatalogComplete(sender, request.Bucket); err != nil {
+		return nil, err
+	}
 	if request.IsForDelete {
 		key := tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxStoredKeyLength)])
 		if err := l.logPrefixDelete(sender.clusterMap, key); err != nil {
@@ -85,6 +88,15 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 		})
 		return err
 	})
+}
+
+// checkCatalogComplete fails from a forced recovery until its report, before which the other shards add the
+// records that it has lost. The recovery's own sweep of the internal buckets may miss records.
+func (l *leader) checkCatalogComplete(sender caller, bucket string) error {
+	if tile.IsInternalBucket(bucket) || sender.clusterMap.IsRecoveryReported(l.term.ID, l.term.Number) {
+		return nil
+	}
+	return protocol.NewError(protocol.StatusUnavailable, "the catalog in shard %d may be incomplete until `stripeseal recover --yes` succeeds", l.term.ID)
 }
 
 // unregisterRequest is the localities whose catalog records must be removed now if they are empty.

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/codec"
@@ -82,7 +84,22 @@ func (w *tileWriter) fenceLegalHolds(sender caller, request *protocol.FenceBucke
 		return nil, err
 	}
 	// Only a commit shows that this is still the leader.
-	return nil, w.term.Sequencer.Commit(&state.MapVersionOperation{Version: holds.GetVersion()})
+	if err := w.term.Sequencer.Commit(&state.MapVersionOperation{Version: holds.GetVersion()}); err != nil || w.term.ID != checkpoint.MapShard {
+		return nil, err
+	}
+	return nil, w.waitForCheckpointedHolds(holds)
+}
+
+// waitForCheckpointedHolds keeps a forced recovery from losing a hold that is acknowledged. No release is waited for.
+func (w *tileWriter) waitForCheckpointedHolds(holds *clustermap.LegalHolds) error {
+	if len(holds.List()) == 0 {
+		return nil
+	}
+	newest := slices.MaxFunc(holds.List(), func(a, b clustermap.LegalHold) int { return cmp.Compare(a.Version, b.Version) })
+	if err := w.jobs.Checkpointer.WaitForMap(newest.Version); err != nil {
+		return protocol.NewError(protocol.StatusUnavailable, "the legal holds are not in a checkpoint yet: %v", err)
+	}
+	return nil
 }
 
 // protectMutations sets the Protection of each mutation. Nodes collect only the pieces that no object refers to,

@@ -25,7 +25,7 @@ func (l *leader) serveSplitStep(_ caller, step *state.SplitOperation) (codec.Enc
 	var references referenceList
 	current := l.term.State.GetRangeState()
 	switch {
-	case step.Step == state.StepReleaseReferences, step.Step == state.StepActivate && current.Phase != state.PhaseImporting:
+	case step.Step == state.StepReleaseReferences, step.Step == state.StepActivate && current.Phase != state.PhaseImporting && current.Depth > 0:
 	case current.Phase != state.PhaseImporting || current.Attempt != step.Target.Attempt:
 		return nil, protocol.NewError(protocol.StatusInvalid, "%v", jobs.ErrAttemptReplaced)
 	case step.Step == state.StepBeginImport:

@@ -12,6 +12,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/device"
 	"stripeseal/internal/faulttest/history"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
@@ -99,6 +100,15 @@ func (r *trial) isStagingBlocked() bool {
 func (r *trial) verifyPurge() {
 	r.T.Helper()
 	result, err := r.observer.purgePrefix(background, "")
+	// A purge writes stripes before it frees any, so a full cluster may need more capacity first.
+	if err != nil && strings.Contains(err.Error(), chunkstore.ErrFull.Error()) && r.isEveryStripeRefused() {
+		for _, machine := range r.Machines {
+			machine.CapacityDisks = append(machine.CapacityDisks, device.NewMemoryDisk())
+			machine.StartReload()
+		}
+		r.Sleep(10 * time.Second)
+		result, err = r.observer.purgePrefix(background, "")
+	}
 	r.Require(err)
 	deadValues := maps.Clone(r.contentStarts)
 	for _, found := range r.observer.client.GetBatch(background, simcluster.Bucket, r.keys) {
@@ -122,6 +132,14 @@ func (r *trial) verifyPurge() {
 		}
 	}
 	r.coverage["verified a purge"]++
+}
+
+// isEveryStripeRefused reports that fewer than five nodes take seals.
+func (r *trial) isEveryStripeRefused() bool {
+	const minStripeWidth = 5
+	return len(slices.DeleteFunc(slices.Clone(r.Machines), func(machine *simcluster.Machine) bool {
+		return machine.IsRunning() && machine.Node.Chunks.GetStatus().FillPercent >= chunkstore.FullPercent
+	})) < minStripeWidth
 }
 
 func findPattern(block []byte, patterns map[contentStart]history.Value) (history.Value, bool) {

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
+
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
@@ -10,8 +13,12 @@ import (
 // is restored from a checkpoint may lack them. next is empty after the shard's last locality.
 func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey, err error) {
 	var localities []tile.RoutingKey
+	if start == "" {
+		localities = r.forgetRegistrations()
+	}
+	maxCount := len(localities) + catalogBatchCount
 	err = r.term.Index.Read(r.term.State.GetRange(), func(index *tileindex.Reader) {
-		for next = max(start, r.term.State.GetRange().Start); len(localities) < catalogBatchCount; {
+		for next = max(start, r.term.State.GetRange().Start); len(localities) < maxCount; {
 			if !index.Seek(next) {
 				next = ""
 				return
@@ -39,4 +46,13 @@ func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey
 	r.mutex.Unlock()
 	defer r.Unpin(toUnpin)
 	return next, r.sendCatalogChange(pinned, state.CatalogOperation{Generation: generation})
+}
+
+// forgetRegistrations makes the next put to each empty locality add its record again. It returns the pinned
+// localities, whose puts may be past that step.
+func (r *Registry) forgetRegistrations() (pinned []tile.RoutingKey) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.localities, func(_ tile.RoutingKey, known *registration) bool { return known.pinCount == 0 })
+	return slices.Sorted(maps.Keys(r.localities))
 }

@@ -35,6 +35,8 @@ const (
 // MapExport is the cluster map as a checkpoint has it.
 type MapExport struct {
 	Version uint64
+	// ConfirmedAt is a scheduler time at which Version was the latest, or 0.
+	ConfirmedAt time.Duration
 	// Digest changes with all that a recovery needs of the map, and not with the health of nodes.
 	Digest    uint64
 	Encrypted []byte

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
@@ -21,7 +22,7 @@ const (
 type CheckpointRequest struct {
 	// mapVersion, unless 0, asks only for a checkpoint of the map, of that version or later.
 	mapVersion uint64
-	// isAwaited means that a free or a purge in the sender waits for the checkpoint. An earlier release omits it.
+	// isAwaited means that a free, a purge or a legal hold in the sender waits for the checkpoint. An earlier release omits it.
 	isAwaited bool
 }
 
@@ -49,6 +50,9 @@ func (c *Checkpointer) RequireCheckpoint(request *CheckpointRequest) (codec.Enco
 	switch {
 	case request.mapVersion > c.mapVersion:
 		c.isMapRequested = true
+		if request.isAwaited {
+			c.mapWriteTime = 0
+		}
 	case request.mapVersion > 0:
 		return &checkpointResponse{exists: true}, nil
 	case manifest.HasRecords():
@@ -57,6 +61,12 @@ func (c *Checkpointer) RequireCheckpoint(request *CheckpointRequest) (codec.Enco
 		c.isRequested, c.isAwaitedByParent = true, c.isAwaitedByParent || request.isAwaited
 	}
 	return &checkpointResponse{}, nil
+}
+
+// WaitForMap returns once the checkpoint of the cluster map has version or a later one.
+func (c *Checkpointer) WaitForMap(version uint64) error {
+	_, err := waitForCheckpoint(c.term, checkpoint.MapShard, CheckpointRequest{mapVersion: version, isAwaited: true})
+	return err
 }
 
 // waitForCheckpoint returns the range of another shard's checkpoint.

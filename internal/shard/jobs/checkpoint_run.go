@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,9 @@ func (r *checkpointRun) writeCheckpoint() (err error) {
 		now.Elapsed = now.Timestamp
 	}
 	if r.term.ID == checkpoint.MapShard {
-		r.export = r.node.ExportMap()
+		if err := r.exportMap(); err != nil {
+			return err
+		}
 		if r.isOnlyForMap && r.previous.HasRuns() && r.previous.MapDigest == r.export.Digest {
 			return nil
 		}
@@ -145,6 +148,25 @@ func (r *checkpointRun) newWriter(encryptedMap []byte, store partStore) *checkpo
 	return checkpoint.NewWriter(first, checkpoint.GetPieceSize(r.limits.geometry, r.limits.maxChunkSize), encryptedMap, store)
 }
 
+// getMapTime returns Manifest.MapTime. It is long before startTime if the node is cut off from the control group.
+func (r *checkpointRun) getMapTime(startTime int64) int64 {
+	if r.export.ConfirmedAt == 0 {
+		return cmp.Or(r.previous, &checkpoint.Manifest{}).MapTime
+	}
+	return startTime - max(r.term.Now()-r.export.ConfirmedAt-applyMargin, 0).Milliseconds()
+}
+
+// exportMap fails if the node's map may lack a legal hold that the last checkpoint has.
+func (r *checkpointRun) exportMap() error {
+	r.state.RLock()
+	minVersion := r.state.GetTotals().MinMapVersion
+	r.state.RUnlock()
+	if r.export = r.node.ExportMap(); r.export.Version < minVersion {
+		return fmt.Errorf("the node has map version %d, but the shard has used version %d", r.export.Version, minVersion)
+	}
+	return nil
+}
+
 // writeMapRun changes only the map of the checkpoint. It replaces a last run of its own kind.
 func (r *checkpointRun) writeMapRun(startTime int64) (*checkpoint.Manifest, error) {
 	manifest := checkpoint.Manifest{Keys: r.state.GetRange()}
@@ -154,7 +176,7 @@ func (r *checkpointRun) writeMapRun(startTime int64) (*checkpoint.Manifest, erro
 			manifest.Runs = manifest.Runs[:last]
 		}
 	}
-	manifest.Term, manifest.MapDigest, manifest.MapTime = r.term.Number, r.export.Digest, startTime
+	manifest.Term, manifest.MapDigest, manifest.MapTime = r.term.Number, r.export.Digest, r.getMapTime(startTime)
 	return r.newWriter(r.export.Encrypted, r.storePart).Finish(manifest, checkpoint.Run{HasMap: true})
 }
 
@@ -162,7 +184,7 @@ func (r *checkpointRun) writeMapRun(startTime int64) (*checkpoint.Manifest, erro
 func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) {
 	manifest := checkpoint.Manifest{
 		Term: r.term.Number, Index: r.state.GetCommittedIndex(), Time: startTime,
-		Keys: r.rangeState.Keys, Depth: r.rangeState.Depth, MapDigest: r.export.Digest, MapTime: startTime,
+		Keys: r.rangeState.Keys, Depth: r.rangeState.Depth, MapDigest: r.export.Digest, MapTime: r.getMapTime(startTime),
 	}
 	snapshot := r.state.NewSnapshot()
 	defer snapshot.Close()

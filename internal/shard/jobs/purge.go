@@ -119,6 +119,9 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 
 // runPurge returns the nodes that may still hold purged bytes, pending included. It sets counts.
 func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pending []clustermap.NodeID) ([]clustermap.NodeID, error) {
+	if !p.term.Maps.GetMap().IsRecoveryReported(p.term.ID, p.term.Number) {
+		return nil, errors.New("its unreferenced chunks are kept until `stripeseal recover --yes` succeeds")
+	}
 	// A planning job hands its tiles to seal jobs, which the second wait covers.
 	if err := errors.Join(p.runner.waitForEarlierJobs(), p.runner.waitForEarlierJobs()); err != nil {
 		return nil, err

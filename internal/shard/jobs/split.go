@@ -127,6 +127,9 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	case slices.ContainsFunc(clusterMap.PendingShards, s.isOwnChild):
 		s.copy = s.newSplitCopy(s.listChildren(clusterMap))
 		work = s.copy.run
+	case len(s.listChildren(clusterMap)) > 0:
+		// The split has ended, but a forced recovery of the control group may have lost the publication.
+		work = func() error { return s.node.splits.PublishShards(s.listChildren(clusterMap)[0].ID) }
 	case len(hotKeys) > 0:
 		work = func() error { return s.reserveChildren(hotKeys...) }
 	case float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding:

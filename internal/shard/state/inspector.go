@@ -8,13 +8,52 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
 )
 
 // Inspector is the replication.StateInspector of shards.
-type Inspector struct{}
+type Inspector struct{ LegalHolds *clustermap.LegalHolds }
+
+// FindHeldChange implements replication.StateInspector. It takes every condition for true.
+func (i Inspector) FindHeldChange(shard clustermap.ShardID, store kv.Reader, unapplied []replication.Entry, commit uint64) (index uint64, err error) {
+	iterator, err := store.NewIterator(codec.GetShardSpan(shard))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	isPut := map[tile.RoutingKey]bool{}
+	changesHeldTile := func(operation Operation) (isChanged bool) {
+		write, isWrite := operation.(*WriteOperation)
+		if !isWrite {
+			return false
+		}
+		for _, mutation := range write.Mutations {
+			if i.LegalHolds.Find(write.Bucket, mutation.Key) != nil {
+				key := tile.NewRoutingKey(write.Bucket, mutation.Key)
+				_, isStored := iterator.Find(append(codec.GetRecordKey(shard, codec.IndexRecordKind), key...))
+				isChanged = isChanged || mutation.Protection == protocol.ProtectionNone && (isStored || isPut[key])
+				isPut[key] = isPut[key] || mutation.Kind == protocol.MutationPut
+			}
+		}
+		return isChanged
+	}
+	for _, entry := range unapplied {
+		command, err := decodeCommand(entry.Command)
+		if err != nil {
+			return 0, err
+		}
+		for _, operation := range command.Operations {
+			if changesHeldTile(operation) && entry.Index > commit {
+				return entry.Index, nil
+			}
+		}
+	}
+	return 0, nil
+}
 
 // FindLatestTime implements replication.StateInspector.
 func (Inspector) FindLatestTime(entries []replication.Entry) time.Time {

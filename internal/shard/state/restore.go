@@ -21,6 +21,8 @@ type Restorer struct {
 	// Target is the shard as the map has it. Source has written the checkpoint: Target, or an ancestor.
 	Target clustermap.Shard
 	Source clustermap.ShardID
+	// Ancestors is those of Target that the map names, from its parent on.
+	Ancestors []clustermap.ShardID
 	// Manifest is nil if there is no checkpoint, and the shard starts empty.
 	Manifest *checkpoint.Manifest
 	// LocateChunks corrects a layout whose chunks have moved since the checkpoint.
@@ -31,7 +33,7 @@ type Restorer struct {
 
 // Restore writes the whole state.
 func (r *Restorer) Restore(readPart checkpoint.PartReader) error {
-	restored := RangeState{Keys: r.Target.Range}
+	restored := RangeState{Keys: r.Target.Range, Depth: uint64(len(r.Ancestors))}
 	if r.Target.Parent != 0 {
 		// The parent must fill it before it can activate it.
 		restored.Phase, restored.Peer = PhaseImporting, r.Target.Parent
@@ -40,9 +42,7 @@ func (r *Restorer) Restore(readPart checkpoint.PartReader) error {
 		if err := checkpoint.VisitRecords(r.Manifest.Runs, readPart, r.restoreRecord); err != nil {
 			return err
 		}
-		if restored.Depth = r.Manifest.Depth; r.Source != r.Target.ID {
-			restored.Depth++
-		}
+		restored.Depth = r.Manifest.Depth + uint64(slices.Index(r.Ancestors, r.Source)+1)
 		// The last step of a split drops the entries outside the range, with all that depends on them.
 		if r.Manifest.Keys != r.Target.Range {
 			restored.Phase, restored.Peer = PhaseHandingOff, r.Target.ID
