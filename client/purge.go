@@ -48,6 +48,7 @@ func (c *Client) purgePrefix(ctx context.Context, bucket, prefix string, isParti
 		result.PendingNodes = listMemberIDs(c.maps.GetMap())
 	}
 	if err == nil || len(result.PendingNodes) > 0 {
+		result.Receipt.IsWholeName = !isPartial
 		c.issueReceipt(ctx, &result, bucket, prefix, startedAt)
 	}
 	return result, err

@@ -3,6 +3,7 @@ package auditlog
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,12 +62,21 @@ func (f *Filter) matchesSlide(record *audit.Record) bool {
 	}
 	for _, name := range []string{f.Slide, audit.GetSlide(f.Slide)} {
 		for length := len(record.Slide); length <= len(name); length++ {
-			if record.HasName(name[:length]) {
+			if record.HasName(name[:length]) && (tile.Scope(name[:length]).Contains(name) || !isOfWholeName(record)) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isOfWholeName reports whether record is a legal hold or a purge that has not selected longer names.
+func isOfWholeName(record *audit.Record) bool {
+	detail := struct {
+		IsPartial   bool `json:"is_partial"`
+		IsWholeName bool `json:"is_whole_name"`
+	}{IsPartial: true}
+	return json.Unmarshal([]byte(record.Detail), &detail) == nil && (!detail.IsPartial || detail.IsWholeName)
 }
 
 func isInScope(event *audit.Event, scope tile.Scope) bool {

@@ -14,6 +14,9 @@ func TestFilterSelectsWholeNamesAndWhatMayIncludeThem(t *testing.T) {
 	summary := func(bucket, slide string) audit.Event {
 		return audit.Event{Action: audit.ActionRead, Bucket: bucket, Slide: slide, IsPrefix: true, IsSummary: true}
 	}
+	act := func(detail string) audit.Event {
+		return audit.Event{Action: audit.ActionSetLegalHold, Bucket: "slides", Slide: "study-1", IsPrefix: true, Detail: detail}
+	}
 	start := time.Unix(1000, 0)
 	for _, test := range []struct {
 		filter   Filter
@@ -34,6 +37,10 @@ func TestFilterSelectsWholeNamesAndWhatMayIncludeThem(t *testing.T) {
 		{Filter{Slide: "study-1/s", Bucket: "slides", Subject: "user"}, summary("", ""), true},
 		{Filter{Slide: "S1.dzi"}, summary("slides", "S1_files/"), true},
 		{Filter{Slide: "S1.dzi"}, summary("slides", "S10_files/"), false},
+		{Filter{Slide: "study-10"}, act(`{"is_partial":false}`), false},
+		{Filter{Slide: "study-10"}, act(`{"is_partial":true}`), true},
+		{Filter{Slide: "study-10"}, act(""), true},
+		{Filter{Slide: "study-1/s.dzi"}, act(`{"is_partial":false}`), true},
 		{Filter{Credential: "other"}, summary("", ""), false},
 		{Filter{Credential: "owner"}, read(""), true},
 		{Filter{Slide: "study-1"}, audit.Event{Action: audit.ActionCreateBucket, Bucket: "slides"}, false},

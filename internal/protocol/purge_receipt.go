@@ -34,7 +34,9 @@ type PurgeReceipt struct {
 	FinishedAt time.Time `json:"finished_at"`
 	Bucket     string    `json:"bucket"`
 	Prefix     string    `json:"prefix,omitempty"`
-	ShardCount int       `json:"shard_count"`
+	// IsWholeName means that Prefix has selected a whole name, and no longer ones.
+	IsWholeName bool `json:"is_whole_name,omitempty"`
+	ShardCount  int  `json:"shard_count"`
 	PurgeCounts
 	// ConfirmedNodes have erased the tiles, and PendingNodes may still hold some. Both are IDs in order.
 	ConfirmedNodes []int `json:"confirmed_nodes"`

@@ -93,8 +93,9 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 	if outcome == "" {
 		return
 	}
+	detail := ""
 	addPrefix := func(action audit.Action, bucket, prefix string) {
-		event := audit.Event{Caller: sender.getAuditCaller(), Action: action, Outcome: outcome, Bucket: tile.GetOwnerBucket(bucket), IsPrefix: true}
+		event := audit.Event{Caller: sender.getAuditCaller(), Action: action, Outcome: outcome, Bucket: tile.GetOwnerBucket(bucket), IsPrefix: true, Detail: detail}
 		event.Slide = getAuditedSlide(true, prefix)
 		s.Audit.Add(&event, 1)
 	}
@@ -125,6 +126,9 @@ func (s *Service) recordRequest(sender caller, request any, response codec.Encod
 			addPrefix(audit.ActionDelete, request.Bucket, request.Prefix)
 		}
 	case *protocol.PurgeRequest:
+		if request.IsWholeName {
+			detail = `{"is_whole_name":true}`
+		}
 		// A purge asks every shard, so the first one records it.
 		if progress, _ := response.(*protocol.PurgeResponse); isDenied || progress != nil && progress.IsFirstPoll && sender.keys.Start == "" {
 			addPrefix(audit.ActionPurge, request.Bucket, request.Prefix)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/audit"
+	"stripeseal/internal/auditlog"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/protocol"
@@ -48,6 +50,17 @@ func TestPurgeOfNameKeepsUploadsOfLongerNames(t *testing.T) {
 		page, err := r.observer.client.ListUploads(background, simcluster.Bucket, client.ListUploadsOptions{Limit: len(keys)})
 		if err != nil || len(page.Uploads) != 1 || page.Uploads[0].Key != keys[0] {
 			r.Fatalf("open uploads are %v with error %v, expected only that of %s", page.Uploads, err, keys[0])
+		}
+	})
+}
+
+func TestAuditQueryOmitsThePurgeOfAShorterName(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: enableAudit}, func(r *trial) {
+		r.Require(getError(r.dialWithVerbs("PURGER", clustermap.VerbAdmin).PurgeName(background, simcluster.Bucket, "study-1")))
+		selectedCount, _ := r.countAudited(auditlog.Filter{Slide: "study-1/a", Actions: []audit.Action{auditlog.ActionAdmin}})
+		if otherCount, _ := r.countAudited(auditlog.Filter{Slide: "study-10", Actions: []audit.Action{auditlog.ActionAdmin}}); selectedCount < 2 || otherCount != 0 {
+			r.Fatalf("study-1/a has %d records and study-10 has %d, expected the purge and its receipt only for the first", selectedCount, otherCount)
 		}
 	})
 }
