@@ -32,11 +32,15 @@ const (
 type Collector struct {
 	client *Client
 	signal sched.Signal
+	// postponedFrees limits those that run at a time.
+	postponedFrees *sched.Semaphore
 
 	mutex sync.Mutex
 	queue []removal
 	// overflowPrefixes has, for each bucket, the common prefix of the keys whose removals did not fit queue.
 	overflowPrefixes map[string]string
+	// isPostponed has the uploads whose frees wait for a checkpoint.
+	isPostponed map[uploadRef]bool
 }
 
 type removal struct {
@@ -47,7 +51,10 @@ type removal struct {
 
 // NewCollector returns a Collector, which needs a task that calls Run.
 func (c *Client) NewCollector() *Collector {
-	return &Collector{client: c, signal: c.scheduler.NewSignal(), overflowPrefixes: map[string]string{}}
+	return &Collector{
+		client: c, signal: c.scheduler.NewSignal(), postponedFrees: sched.NewSemaphore(c.scheduler, collectorConcurrency),
+		overflowPrefixes: map[string]string{}, isPostponed: map[uploadRef]bool{},
+	}
 }
 
 // NoteRemovals never blocks.
@@ -90,31 +97,40 @@ func (c *Collector) Run() {
 		c.queue, c.overflowPrefixes = nil, map[string]string{}
 		c.mutex.Unlock()
 		sched.RunLimited(c.client.scheduler, len(removals), collectorConcurrency, func(index int) {
-			_ = c.client.collectRemoval(ctx, removals[index]) // A sweep repeats what fails.
+			_ = c.collectRemoval(ctx, removals[index]) // A sweep repeats what fails.
 		})
 		for _, bucket := range slices.Sorted(maps.Keys(overflowPrefixes)) {
 			// SweepUploads repeats what fails.
-			_ = c.client.sweepPrefix(ctx, bucket, overflowPrefixes[bucket], func(uploadRef, *Info) bool { return false })
+			_ = c.client.sweepPrefix(ctx, bucket, overflowPrefixes[bucket], c, func(uploadRef, *Info) bool { return false })
 		}
 	}
 }
 
 // collectRemoval closes the upload, whose writer may have crashed after its commit. The removal may
 // not be readable yet, but each write is ordered after that of its own key.
-func (c *Client) collectRemoval(ctx context.Context, removed removal) error {
-	if err := c.closeUpload(ctx, removed.uploadRef); err != nil {
+func (c *Collector) collectRemoval(ctx context.Context, removed removal) error {
+	if err := c.client.closeUpload(ctx, removed.uploadRef); err != nil {
 		return err
 	}
-	return c.freeGarbage(ctx, removed.uploadRef, removed.isObject)
+	return c.client.freeGarbage(ctx, removed.uploadRef, removed.isObject, c)
+}
+
+// SweepUploads is that of Client, but keeps the pieces that a checkpoint may refer to.
+func (c *Collector) SweepUploads(ctx context.Context, bucket string, now time.Time) error {
+	return c.client.sweepBucket(ctx, bucket, now, c)
 }
 
 // SweepUploads closes the uploads to bucket that are abandoned at now, and frees all pieces that
-// nothing refers to. now must not be after the cluster time. Nodes use it.
+// nothing refers to. now must not be after the cluster time.
 func (c *Client) SweepUploads(ctx context.Context, bucket string, now time.Time) error {
+	return c.sweepBucket(ctx, bucket, now, nil)
+}
+
+func (c *Client) sweepBucket(ctx context.Context, bucket string, now time.Time, collector *Collector) error {
 	if !c.hasLargeObjects() {
 		return nil
 	}
-	return c.sweepPrefix(ctx, bucket, "", func(upload uploadRef, record *Info) bool {
+	return c.sweepPrefix(ctx, bucket, "", collector, func(upload uploadRef, record *Info) bool {
 		age := now.Sub(record.ModifiedAt)
 		// A wrong clock can date a record in the future, where it would not expire.
 		if age < -streamRenewInterval {
@@ -130,11 +146,11 @@ func (c *Client) abortUploads(ctx context.Context, bucket, prefix string, isSele
 	if isEnabled, err := c.refreshLevel(ctx); err != nil || !isEnabled {
 		return err
 	}
-	return c.sweepPrefix(detachContext(ctx), bucket, prefix, func(upload uploadRef, _ *Info) bool { return isSelected(upload.key) })
+	return c.sweepPrefix(detachContext(ctx), bucket, prefix, nil, func(upload uploadRef, _ *Info) bool { return isSelected(upload.key) })
 }
 
 // sweepPrefix continues after the failure of one upload, so that one shard delays no other.
-func (c *Client) sweepPrefix(ctx context.Context, bucket, prefix string, isAbandoned func(upload uploadRef, record *Info) bool) error {
+func (c *Client) sweepPrefix(ctx context.Context, bucket, prefix string, collector *Collector, isAbandoned func(upload uploadRef, record *Info) bool) error {
 	var failure errorCollector
 	visitKey := func(internalKey string, visit func(upload uploadRef) error) {
 		if key, id, isValid := tile.ParseUploadKey(internalKey); isValid && strings.HasPrefix(key+tile.UploadKeySeparator, prefix) {
@@ -151,7 +167,7 @@ func (c *Client) sweepPrefix(ctx context.Context, bucket, prefix string, isAband
 	for page, err := range c.listPages(ctx, bucket+tile.PiecesSuffix, ListOptions{Prefix: prefix, Delimiter: tile.UploadKeyEnd + "/"}) {
 		failure.addError(err)
 		sched.RunLimited(c.scheduler, len(page.CommonPrefixes), collectorConcurrency, func(index int) {
-			visitKey(page.CommonPrefixes[index], func(upload uploadRef) error { return c.freeIfClosed(ctx, upload) })
+			visitKey(page.CommonPrefixes[index], func(upload uploadRef) error { return c.freeIfClosed(ctx, upload, collector) })
 		})
 	}
 	return failure.getError()
@@ -192,16 +208,16 @@ func (c *Client) findObject(ctx context.Context, upload uploadRef) (*manifest, e
 	return info.manifest, nil
 }
 
-func (c *Client) freeIfClosed(ctx context.Context, upload uploadRef) error {
+func (c *Client) freeIfClosed(ctx context.Context, upload uploadRef, collector *Collector) error {
 	if _, err := c.readUpload(ctx, upload); !errors.Is(err, ErrNoSuchUpload) {
 		return err
 	}
-	return c.freeGarbage(ctx, upload, false)
+	return c.freeGarbage(ctx, upload, false, collector)
 }
 
 // freeGarbage deletes the tiles of a closed upload that its key does not refer to. Unless isSuspected,
-// it first looks for any, because a fence delays the other writers of the key.
-func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected bool) error {
+// it first looks for any, because a fence delays the other writers of the key. collector may be nil.
+func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected bool, collector *Collector) error {
 	if !isSuspected {
 		prefixes, err := c.listGarbage(ctx, upload)
 		if err != nil {
@@ -216,7 +232,7 @@ func (c *Client) freeGarbage(ctx context.Context, upload uploadRef, isSuspected 
 		return err
 	}
 	prefixes, err := c.listGarbage(ctx, upload)
-	if err != nil {
+	if err != nil || slices.Contains(prefixes, upload.getDirectory()) && collector.postponeFree(ctx, upload) {
 		return err
 	}
 	return c.deletePieces(ctx, upload, prefixes)
@@ -283,13 +299,14 @@ func (c *Client) deletePieces(ctx context.Context, upload uploadRef, prefixes []
 
 // fenceCommits makes the fence of every commit in flight stale.
 func (c *Client) fenceCommits(ctx context.Context, upload uploadRef) error {
-	return c.sendFailingDelete(ctx, upload.bucket, upload.key)
+	return c.sendFailingDelete(ctx, upload.bucket, upload.key, "")
 }
 
 // sendFailingDelete commits a delete whose condition never holds. It has two mutations, because a
 // leader may answer a failing write of one without accepting it.
-func (c *Client) sendFailingDelete(ctx context.Context, bucket, key string) error {
+func (c *Client) sendFailingDelete(ctx context.Context, bucket, key, md5Prefix string) error {
 	randomMD5 := [md5.Size]byte(router.NewRequestID(c.scheduler))
+	copy(randomMD5[:], md5Prefix)
 	failing := Tile{Key: key, Condition: Condition{IfMD5: &randomMD5}}
 	err := c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationDelete, []Tile{failing, failing})[0].Err
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConditionFailed) {

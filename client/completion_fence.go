@@ -56,17 +56,17 @@ func (c *Client) checkOmittedParts(ctx context.Context, upload uploadRef, parts 
 
 // confirmPart follows the write of a part's record. It returns ErrNoSuchUpload if the upload has ended without the part.
 func (c *Client) confirmPart(ctx context.Context, upload uploadRef) error {
-	var object *manifest
+	isCommitted := false
 	// A credential that may only write can list the tiles of its upload, but not read them.
 	markers, err := c.List(ctx, upload.getPieceBucket(), ListOptions{Prefix: upload.getMarkerKey(), Limit: 1})
 	if len(markers.Tiles) > 0 {
-		object, err = c.findObjectAfterCommits(ctx, upload)
+		isCommitted, err = c.findCommit(ctx, upload)
 	}
 	if err == nil {
 		_, err = c.readUpload(ctx, upload)
 	}
 	switch {
-	case object != nil, errors.Is(err, ErrNoSuchUpload):
+	case isCommitted, errors.Is(err, ErrNoSuchUpload):
 		return ErrNoSuchUpload
 	case err != nil:
 		return fmt.Errorf("%w: the part is stored, but its upload may have ended: %s", ErrUnknownOutcome, err.Error())
@@ -74,14 +74,19 @@ func (c *Client) confirmPart(ctx context.Context, upload uploadRef) error {
 	return nil
 }
 
-// findObjectAfterCommits is findObject once no commit in flight can succeed. It finds nothing unless the
-// credential may read and delete the key.
-func (c *Client) findObjectAfterCommits(ctx context.Context, upload uploadRef) (object *manifest, err error) {
+// findCommit reports whether the upload has written its key, once no commit in flight can succeed.
+func (c *Client) findCommit(ctx context.Context, upload uploadRef) (bool, error) {
+	state, _, err := c.queryUpload(ctx, upload, protocol.QueryCommit)
+	if state.IsAnswered || err != nil && !errors.Is(err, ErrDenied) {
+		return state.IsCommitted, err
+	}
+	// The leader is of an earlier release, or the credential lacks write. This finds nothing unless it may read and delete the key.
+	var object *manifest
 	if err = c.fenceCommits(detachContext(ctx), upload); err == nil {
 		object, err = c.findObject(ctx, upload)
 	}
 	if errors.Is(err, ErrDenied) {
-		return nil, nil
+		return false, nil
 	}
-	return object, err
+	return object != nil, err
 }

@@ -95,6 +95,9 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 		_ = c.deletePieces(context.WithoutCancel(ctx), upload, []string{upload.getGroupPrefix(written.group)})
 		return Part{}, err
 	}
+	if router.HasCaller(ctx) { // Only a node may delete pieces of an open upload.
+		written = c.reuseEqualPart(ctx, upload, number, written, digest)
+	}
 	partRecord := Tile{Key: recordKey, Attributes: newExtentAttributes([]extent{written}), MD5: &digest}
 	partRecord.Attributes.Checksum = attributes.Checksum
 	info, err := c.Put(ctx, upload.getPieceBucket(), partRecord)
@@ -161,17 +164,35 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 	}
 	target := Tile{Key: key, Attributes: attributes, Condition: condition, MD5: &digest, ModifiedAt: modifiedAt, manifest: &manifest{uploadID: uploadID}}
 	info, err := c.storeParts(ctx, upload, target, parts, extents)
-	if errors.Is(err, ErrNoSuchUpload) {
-		// An earlier call may have completed the upload.
-		stored, headError := c.Head(ctx, bucket, key)
-		if headError == nil && stored.IsFromUpload(uploadID) && stored.MD5 == digest || IsTransient(headError) {
-			return stored, headError
+	if errors.Is(err, ErrNoSuchUpload) || errors.Is(err, ErrConditionFailed) {
+		// An earlier call may have committed.
+		switch stored, headError := c.Head(ctx, bucket, key); {
+		case headError == nil && stored.IsFromUpload(uploadID) && stored.MD5 == digest:
+			info, err = stored, nil
+		case IsTransient(headError):
+			err = headError
 		}
 	}
-	return info, err
+	if err != nil {
+		return info, err
+	}
+	return info, c.closeCommittedUpload(ctx, upload)
 }
 
-// storeParts commits target with the content of parts, and closes the upload.
+// closeCommittedUpload must succeed before a completion does, because a repeated one would otherwise restore a deleted key.
+func (c *Client) closeCommittedUpload(ctx context.Context, upload uploadRef) error {
+	for deadline := c.scheduler.Now() + internalRetryTimeout; ; c.sleep(ctx, retryInterval) {
+		err := c.closeUpload(context.WithoutCancel(ctx), upload)
+		if err == nil || errors.Is(err, ErrNoSuchBucket) {
+			return nil
+		}
+		if !IsTransient(err) || ctx.Err() != nil || c.scheduler.Now() >= deadline {
+			return fmt.Errorf("%w: the object is stored, but its upload may still be open: %s", ErrUnknownOutcome, err.Error())
+		}
+	}
+}
+
+// storeParts commits target with the content of parts.
 func (c *Client) storeParts(ctx context.Context, upload uploadRef, target Tile, parts []Part, extents []extent) (_ Info, err error) {
 	// A part of several pieces may be sealed already, and a tile would write it to the capacity disks again.
 	isSmall := sumExtentSizes(extents) <= c.getPieceSize()
@@ -186,11 +207,7 @@ func (c *Client) storeParts(ctx context.Context, upload uploadRef, target Tile, 
 		return Info{}, err
 	}
 	target.manifest.partCount = len(parts)
-	info, err := c.commitParts(ctx, upload, target, parts)
-	if err == nil {
-		_ = c.closeUpload(context.WithoutCancel(ctx), upload) // A sweep closes it if this fails.
-	}
-	return info, err
+	return c.commitParts(ctx, upload, target, parts)
 }
 
 // combineParts validates parts, and returns their extents and the MD5 of their MD5s.
@@ -232,7 +249,7 @@ func (c *Client) readSmallPart(ctx context.Context, upload uploadRef, part exten
 }
 
 // AbortUpload closes an open upload. Its parts are freed in the background. It returns ErrNoSuchUpload if a
-// concurrent completion has succeeded, provided that the credential may read and delete the key.
+// concurrent completion has succeeded.
 func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
 	upload, _, err := c.findMultipart(ctx, bucket, key, uploadID)
 	if err != nil {
@@ -241,8 +258,8 @@ func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) 
 	if err := c.Delete(ctx, upload.getRecordBucket(), upload.getRecordKey()); err != nil {
 		return err
 	}
-	switch object, err := c.findObjectAfterCommits(ctx, upload); {
-	case object != nil:
+	switch isCommitted, err := c.findCommit(ctx, upload); {
+	case isCommitted:
 		return ErrNoSuchUpload
 	case err != nil:
 		return fmt.Errorf("%w: the upload is closed, but a concurrent completion may have succeeded: %s", ErrUnknownOutcome, err.Error())

@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/segment"
 )
 
@@ -24,17 +25,35 @@ type fullRefusal struct {
 	expiresAt                time.Duration
 }
 
-// checkObjectCondition returns the error of a condition that is known to fail now. The commit evaluates the condition again.
-func (c *Client) checkObjectCondition(ctx context.Context, bucket, key string, condition Condition) error {
-	if condition.IfAbsent == (condition.IfMD5 != nil) { // openUpload rejects a condition with both.
+// checkObjectCondition returns the error of a condition or a protection that is known to fail now. The commit evaluates both again.
+func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source *Object) error {
+	condition, protection := source.Condition, c.findProtection(ctx, bucket, source.Key)
+	// openUpload rejects a condition with both fields.
+	if condition.IfAbsent && condition.IfMD5 != nil || condition == (Condition{}) && protection == nil {
 		return nil
 	}
-	stored, err := c.Head(ctx, bucket, key)
+	stored, err := c.Head(ctx, bucket, source.Key)
 	switch {
 	case errors.Is(err, ErrNotFound) && condition.IfMD5 != nil:
 		return ErrNotFound
-	case err == nil && (condition.IfAbsent || *condition.IfMD5 != stored.MD5):
+	case err == nil && (condition.IfAbsent || condition.IfMD5 != nil && *condition.IfMD5 != stored.MD5):
 		return ErrConditionFailed
+	case err == nil && source.ExpectedSize > 0 && source.ExpectedSize != stored.Size:
+		return protection
+	}
+	return nil
+}
+
+// findProtection returns the error of a put that would change key, or nil if none is known.
+func (c *Client) findProtection(ctx context.Context, bucket, key string) error {
+	if cached := c.maps.GetMap(); cached != nil && cached.LegalHolds.Find(bucket, key) != nil {
+		// The hold may have been released.
+		if current, err := c.refreshMap(ctx); err == nil && current.LegalHolds.Find(bucket, key) != nil {
+			return convertError(protocol.NewLegalHoldError(current.LegalHolds.Find(bucket, key)))
+		}
+	}
+	if protocol.IsCreateOnly(ctx) {
+		return denial(protocol.CreateOnlyMessage)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"stripeseal/internal/protocol"
@@ -13,6 +14,20 @@ import (
 // FindMissingPieces returns a key among the pieces of a large object if they are gone, and otherwise an empty one.
 // A recovery can take the shards of an object and of its pieces back to different times.
 func (c *Collector) FindMissingPieces(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error) {
+	piece, err := c.checkObject(ctx, object)
+	if errors.Is(err, errPiecesUnavailable) { // Their own shard lists them.
+		return "", nil
+	}
+	return piece, err
+}
+
+// IsObjectLost reports whether a large object lacks a piece for good. It returns an error unless that is known, or every piece is readable.
+func (c *Collector) IsObjectLost(bucket, key string) (bool, error) {
+	piece, err := c.checkObject(context.Background(), tile.NewRoutingKey(bucket, key))
+	return piece != "", err
+}
+
+func (c *Collector) checkObject(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error) {
 	bucket, key := object.Split()
 	info, err := c.client.Head(ctx, bucket, key)
 	if err != nil || !info.manifest.hasPieces() {
@@ -60,28 +75,44 @@ func (c *Client) checkPieces(ctx context.Context, upload uploadRef, object *mani
 	return c.checkExtents(ctx, upload, extents)
 }
 
-// checkExtents returns ErrPartLost unless every piece of extents is stored, and not marked as lost.
+var errPiecesUnavailable = newRefusal(ErrUnavailable, "too few nodes confirm the chunks of the object's content")
+
+// checkExtents returns ErrPartLost unless every piece of extents is stored, and not marked as lost. It returns
+// errPiecesUnavailable if one is not known to be readable now.
 func (c *Client) checkExtents(ctx context.Context, upload uploadRef, extents []extent) error {
-	storedSizes := map[string]int{}
-	options := ListOptions{Prefix: upload.getDirectory(), Limit: protocol.MaxScanCount - 1}
-	for hasMore := true; hasMore; {
-		items, err := c.listItems(ctx, upload.getPieceBucket(), options, true)
-		if err != nil {
-			return err
+	storedSizes, isUnavailable := map[string]int{}, map[string]bool{}
+	directory := upload.getDirectory()
+	err := c.visitPieces(ctx, upload, directory, func(item *protocol.Item) {
+		if group, _, _ := strings.Cut(item.Key[len(directory):], groupEnd); !item.IsLost() {
+			storedSizes[group] += item.Info.Size
+			isUnavailable[group] = isUnavailable[group] || item.IsUnavailable()
 		}
-		for index := range items {
-			item := &items[index]
-			if group, _, _ := strings.Cut(item.Key[len(options.Prefix):], groupEnd); !item.IsLost() {
-				storedSizes[group] += item.Info.Size
-			}
-			options.StartAfter = item.Key
-		}
-		hasMore = len(items) > options.Limit
+	})
+	if err != nil {
+		return err
 	}
 	for index, part := range extents {
 		if storedSizes[part.group] != part.size {
 			return fmt.Errorf("%w: %w: the part at position %d has %d of its %d bytes", ErrInvalid, ErrPartLost, index+1, storedSizes[part.group], part.size)
 		}
 	}
+	if slices.ContainsFunc(extents, func(part extent) bool { return isUnavailable[part.group] }) {
+		return errPiecesUnavailable
+	}
 	return nil
+}
+
+// visitPieces visits the tiles of an upload under prefix, with their locations.
+func (c *Client) visitPieces(ctx context.Context, upload uploadRef, prefix string, visit func(item *protocol.Item)) error {
+	options := ListOptions{Prefix: prefix, Limit: protocol.MaxScanCount - 1}
+	for {
+		items, err := c.listItems(ctx, upload.getPieceBucket(), options, true)
+		for index := range items {
+			visit(&items[index])
+			options.StartAfter = items[index].Key
+		}
+		if err != nil || len(items) <= options.Limit {
+			return err
+		}
+	}
 }

@@ -69,7 +69,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	if content.size <= c.GetMaxTileSize() {
 		return c.putSmallObject(ctx, bucket, &source, first)
 	}
-	if err := c.checkObjectCondition(ctx, bucket, source.Key, source.Condition); err != nil {
+	if err := c.checkObjectCondition(ctx, bucket, &source); err != nil {
 		releasePieces(first)
 		return Info{}, err
 	}
@@ -108,7 +108,7 @@ func (c *Client) startRenewals(renew func()) (finished *sched.Event) {
 
 // pinHistory makes the replicas keep the history of key, which a gateway's write needs since its request arrived.
 func (c *Client) pinHistory(bucket, key string) {
-	_ = c.sendFailingDelete(context.Background(), bucket, key) // Without the history, the write is refused.
+	_ = c.sendFailingDelete(context.Background(), bucket, key, protocol.KeyPinPrefix) // Without the history, the write is refused.
 }
 
 func (c *Client) putSmallObject(ctx context.Context, bucket string, source *Object, pieces [][]byte) (_ Info, err error) {

@@ -34,3 +34,8 @@ func (c *Collector) ArePiecesUnused(pieceBucket, prefix string) (bool, error) {
 	}
 	return err == nil, err
 }
+
+// FenceCommits makes the fence of every commit to key that is in flight stale.
+func (c *Collector) FenceCommits(bucket, key string) error {
+	return c.client.fenceCommits(context.Background(), uploadRef{bucket: bucket, key: key})
+}

@@ -163,6 +163,9 @@ func (c *Client) closeUpload(ctx context.Context, upload uploadRef) error {
 
 // commitUpload puts target, which refers to the upload, unless the upload has been closed.
 func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile) (Info, error) {
+	if target.manifest.hasPieces() && target.manifest.getSize() > c.GetMaxTileSize() && !target.Condition.IfAbsent {
+		c.waitForPieceCheckpoint(ctx, upload)
+	}
 	var checkError error
 	result := c.PutBatch(router.WithFenceCheck(ctx, func() error {
 		_, checkError = c.readUpload(ctx, upload)

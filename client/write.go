@@ -298,6 +298,8 @@ func convertWriteOutcome(outcome protocol.Outcome, denials *[]string) error {
 		message := (*denials)[0]
 		*denials = (*denials)[1:]
 		return denial(message)
+	case protocol.OutcomeUnavailable:
+		return newRefusal(ErrUnavailable, "the key has equal content, but too few nodes confirm that it is readable")
 	case protocol.OutcomeNotFound:
 		return ErrNotFound
 	case protocol.OutcomeConditionFailed:

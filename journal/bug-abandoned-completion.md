@@ -8,4 +8,4 @@
 - **Cost:** Two more reads for each part; one more write and one listing for each completion.
 
 Renewing the record in every completion was rejected: a signer with a slow clock could then complete no upload.
-A Go client that may not delete the key cannot stop a commit that has already passed its check, and neither can a gateway of an earlier release.
+A gateway of an earlier release cannot stop a commit that has already passed its check.

@@ -7,4 +7,7 @@
 - **Test:** `TestAbortAndCompletionNeverBothSucceed`.
 - **Cost:** One more write and read for each abort.
 
-Not covered: a Go client whose credential may not read and delete the key, and an object that is replaced between its completion and that read. Claiming the record in the completion would cover both, but a writer that crashed after its claim would leave an upload that cannot be aborted.
+That left a Go client whose credential may not read and delete the key, and an object that is replaced between its completion and that read. Claiming the record in the completion would cover both, but a writer that crashed after its claim would leave an upload that cannot be aborted.
+
+Second fix: the key's leader now fences and looks on the caller's behalf, which needs only `write`. Every replica remembers the last 16,384 uploads whose objects it has replaced or deleted (`TestUploadWithACommitTakesNoAbortAndNoPart`).
+A late part uses the same query. Not covered: a replaced object if that leader has restarted since, and a leader of version 2.

@@ -6,4 +6,5 @@
 - **Fix:** the leader's listing of pieces marks those as lost too, so the completion gets `InvalidPart`. Chunks on nodes that are expected back do not count, so a short outage fails no upload for good.
 - **Test:** `TestCompletionWithAPartOnBrokenStripesIsRejected`.
 - **Cost:** one check of a stripe's chunks in memory for each listed piece; not measured.
-- **Not solved:** a leader that has not yet verified its chunks, or runs version 2, does not mark the pieces.
+- **Second fix:** a new leader took unverified chunks for intact. It now asks their nodes, and the commit gets a refusal (503) while too few confirm them (`TestUnverifiedChunksDoNotCountAsIntact`).
+- **Not solved:** a leader of version 2 does not mark the pieces.

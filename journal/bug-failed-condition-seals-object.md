@@ -6,4 +6,6 @@
 - **Fix:** `PutObject` reads the key before its first piece. The commit still decides.
 - **Test:** `TestLargeObjectWithAFailedConditionWritesNoStripe`.
 - **Cost:** one index read for each conditional large object.
-- **Left:** pieces are still sealed if the refusal cannot be known first: a lost race, a wrong checksum, a create-only or held key, or a Go client without `read`. They count as logical bytes, which only a new feature level can change. `TestPiecesOfARefusedObjectAreNotLogicalBytes` is expected to fail.
+- **Second fix:** a gateway also denies a put of known size at once, if a held or create-only key has another size (`TestLargeObjectOverAProtectedKeyOfAnotherSizeWritesNoStripe`).
+- **Left:** pieces are still sealed if the refusal cannot be known first: a lost race, a wrong checksum, a protected key of the same size, or a Go client without `read`. They count as logical bytes, which only a new feature level can change. `TestPiecesOfARefusedObjectAreNotLogicalBytes` is expected to fail.
+  Charging them to the write budget without a credit was rejected on paper: one writer with wrong checksums could then stop all compaction.

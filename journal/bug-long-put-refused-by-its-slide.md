@@ -8,4 +8,6 @@
 - **Test:** `TestLongPutDependsOnlyOnItsOwnKey`.
 - **Cost:** One commit a minute for each long PUT or copy.
 
+At first every failing conditional delete took one of the 1,024 pins, as the third tester, a model, noticed: each abort and collection sends one. Now only a delete that is marked for it does.
+
 Not covered: the keys of a tar upload, which are unknown at its start.

@@ -7,4 +7,4 @@
 - **Test:** `TestOverwrittenSegmentsStayUntilTheNextCheckpoint`.
 - **Cost:** its free waits for up to 30 s, or for the allowance (bounded by `bug-overwritten-segments-outlive-reclaim-time.md`).
 - **After a restart:** the mark is in memory, so a restarted leader freed at once. A loaded segment now waits for the last urgent change, whose index is stored (`TestOverwrittenSegmentsStayAfterARestart`).
-- **Not solved:** The pieces of an overwritten large object are deleted, and so are freed at once (`TestOverwrittenLargeObjectOutlivesEverySSD`, expected to fail).
+- Large objects: `bug-overwrite-frees-checkpointed-pieces.md`.

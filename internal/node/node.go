@@ -229,6 +229,7 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		ExportMap:      n.exportMap,
 		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
 		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, OnManifestsRemoved: n.collector.NoteRemovals,
+		FenceCommits: n.collector.FenceCommits, IsObjectLost: n.collector.IsObjectLost,
 		ArePiecesUnused: n.collector.ArePiecesUnused, HasCurrentCredentials: n.Agent.HasCurrentCredentials,
 	})
 	sources.scanner.Stop()

@@ -20,7 +20,7 @@ func (n *Node) sweepUploads(startedAt time.Duration) {
 	for _, bucket := range slices.Sorted(maps.Keys(n.Agent.GetMap().Buckets)) {
 		now, err := n.Clock.ReadSince(startedAt, clusterTimeTimeout)
 		if err == nil {
-			err = n.Client.SweepUploads(context.Background(), bucket, now.Elapsed)
+			err = n.collector.SweepUploads(context.Background(), bucket, now.Elapsed)
 		}
 		if err != nil {
 			n.config.Logger.Info("the sweep of uploads is postponed", "bucket", bucket, "error", err)

@@ -43,6 +43,8 @@ type ScanRequest struct {
 	// HasLocations requests the Segment and Offset of each item. It is a trailing byte, which a leader
 	// of feature level 1 ignores.
 	HasLocations bool
+	// Upload needs HasLocations.
+	Upload UploadQuery
 }
 
 // Encode returns the request's slices.
@@ -57,7 +59,7 @@ func (r *ScanRequest) Encode() [][]byte {
 		buffer = r.Selections[index].append(buffer)
 	}
 	if r.HasLocations {
-		buffer = wire.AppendBool(buffer, true)
+		buffer = r.Upload.append(wire.AppendBool(buffer, true))
 	}
 	return [][]byte{buffer}
 }
@@ -70,6 +72,7 @@ func (r *ScanRequest) Decode(reader *wire.Reader) {
 		r.Selections[index] = readSelection(reader)
 	}
 	r.HasLocations = reader.Len() > 0 && reader.Bool()
+	r.Upload = readUploadQuery(reader)
 }
 
 // Item is a tile, or a common prefix that has at least one tile.
@@ -77,13 +80,21 @@ type Item struct {
 	Key            string
 	IsCommonPrefix bool
 	Info           tile.Info
-	// Segment and Offset are the location of a sealed tile. They are zero for any other item, except for LostOffset.
+	// Segment and Offset are the location of a sealed tile. They are zero for any other item, except for LostOffset and UnavailableOffset.
 	Segment chunkstore.SegmentID
 	Offset  int
 }
 
 // LostOffset is the Item.Offset of a tile without a segment whose content a forced recovery has lost.
 const LostOffset = 1
+
+// UnavailableOffset is the same for a piece that too few nodes confirm now. An earlier client ignores it.
+const UnavailableOffset = 2
+
+// IsUnavailable needs ScanRequest.HasLocations.
+func (i *Item) IsUnavailable() bool {
+	return i.Segment == chunkstore.SegmentID{} && i.Offset == UnavailableOffset
+}
 
 // IsLost needs ScanRequest.HasLocations.
 func (i *Item) IsLost() bool { return i.Segment == chunkstore.SegmentID{} && i.Offset == LostOffset }
@@ -115,6 +126,8 @@ type ScanResponse struct {
 	Pages []Page
 	// HasLocations means that the Segment and Offset of every item follow the pages.
 	HasLocations bool
+	// Upload needs HasLocations.
+	Upload UploadState
 }
 
 // Encode returns the response's slices.
@@ -134,6 +147,7 @@ func (r *ScanResponse) Encode() [][]byte {
 	if r.HasLocations {
 		buffer = wire.AppendBool(buffer, true)
 		r.visitItems(func(item *Item) { buffer = wire.AppendUvarint(item.Segment.Append(buffer), item.Offset) })
+		buffer = r.Upload.append(buffer)
 	}
 	return [][]byte{buffer}
 }
@@ -167,6 +181,7 @@ func (r *ScanResponse) Decode(reader *wire.Reader) {
 		r.visitItems(func(item *Item) {
 			item.Segment, item.Offset = chunkstore.ReadSegmentID(reader), reader.Int(math.MaxInt)
 		})
+		r.Upload = readUploadState(reader)
 	}
 }
 

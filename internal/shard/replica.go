@@ -65,6 +65,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	for _, key := range applied.RemovedCatalogKeys {
 		r.service.emptied.add(key)
 	}
+	r.service.removedUploads.addRemovals(applied.RemovedManifests)
 	r.changeLog.AddEntries(entries, &applied, r.state.GetRangeState(), currentSequencer)
 	for _, index := range applied.ReleasedPayloads {
 		r.raft.ReleasePayload(index)

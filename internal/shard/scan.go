@@ -85,7 +85,7 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	}
 	if request.HasLocations && tile.IsInternalBucket(request.Bucket) {
 		for _, page := range response.Pages {
-			r.jobs.MarkLostItems(sender.clusterMap, page.Items)
+			r.jobs.MarkLostItems(page.Items)
 		}
 	}
 	return response, err
@@ -136,15 +136,18 @@ func scanPage(source tileindex.Source, sender caller, scan keyScan, prefixLength
 			}
 			return strings.Repeat("\xff", tile.MaxStoredKeyLength+1), false
 		}
-		entry := index.GetEntry()
-		item := protocol.Item{Key: key, Info: entry.Info}
-		if entry.Location.IsSealed() {
-			item.Segment, item.Offset = entry.Location.Segment, entry.Location.Offset
-		} else if entry.IsLost() {
-			item.Offset = protocol.LostOffset
-		}
-		page.Items = append(page.Items, item)
+		page.Items = append(page.Items, newItem(key, index.GetEntry()))
 		return "", false
 	})
 	return page, err
+}
+
+func newItem(key string, entry tileindex.Entry) protocol.Item {
+	item := protocol.Item{Key: key, Info: entry.Info}
+	if entry.Location.IsSealed() {
+		item.Segment, item.Offset = entry.Location.Segment, entry.Location.Offset
+	} else if entry.IsLost() {
+		item.Offset = protocol.LostOffset
+	}
+	return item
 }

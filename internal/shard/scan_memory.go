@@ -25,6 +25,9 @@ func (r encodedResponse) Encode() [][]byte { return r }
 
 // scanWithinMemory serves protocol.MethodScan. It reserves memory until the response is encoded.
 func (r *tileReader) scanWithinMemory(sender caller, request *protocol.ScanRequest) (codec.Encodable, error) {
+	if request.Upload.Kind != 0 {
+		return r.answerUploadQuery(sender, request.Bucket, request.Upload)
+	}
 	size := int64(min(request.Limit*len(request.Selections), protocol.MaxScanCount)) * maxScanItemMemory
 	if size <= unmeteredReadBytes {
 		return r.scan(sender, request)

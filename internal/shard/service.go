@@ -63,6 +63,9 @@ type Config struct {
 	// ArePiecesUnused is that of client.Collector, and HasCurrentCredentials that of control.Agent.
 	ArePiecesUnused       func(pieceBucket, prefix string) (bool, error)
 	HasCurrentCredentials func() bool
+	// FenceCommits and IsObjectLost are those of client.Collector.
+	FenceCommits func(bucket, key string) error
+	IsObjectLost func(bucket, key string) (bool, error)
 	// GetDiskTraffic describes this node's capacity disks.
 	GetDiskTraffic func() compaction.DiskTraffic
 	// ExportMap returns the cluster map for a checkpoint.
@@ -94,6 +97,7 @@ type Service struct {
 	scanMemory            *sched.Semaphore
 	writes                activityMeter
 	readRates             *ratelimit.Limiter
+	removedUploads        removedUploads
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal
 	refusals              refusalMonitor

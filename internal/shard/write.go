@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"slices"
 	"unicode/utf8"
 
 	"stripeseal/internal/clock"
@@ -76,23 +75,8 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	if err != nil {
 		return nil, err
 	}
-	result.Outcomes = w.denyUnreadable(sender.clusterMap, request, result.Outcomes)
+	result.Outcomes = w.checkUnchangedPuts(request, result.Outcomes)
 	return newWriteResponse(request, result, precondition.LegalHolds)
-}
-
-// denyUnreadable returns outcomes with a denial for each protected put that has left an unreadable tile unchanged.
-func (w *tileWriter) denyUnreadable(clusterMap *clustermap.Map, request *protocol.WriteRequest, outcomes []protocol.Outcome) []protocol.Outcome {
-	outcomes = slices.Clone(outcomes)
-	for index, outcome := range outcomes[:min(len(outcomes), len(request.Mutations))] {
-		if outcome != protocol.OutcomeUnchanged {
-			continue
-		}
-		mutation := &request.Mutations[index]
-		if isBroken, err := w.jobs.IsInBrokenSegment(clusterMap, tile.NewRoutingKey(request.Bucket, mutation.Key)); isBroken || err != nil {
-			outcomes[index] = state.GetDenial(mutation.Protection)
-		}
-	}
-	return outcomes
 }
 
 func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest, maxBytes int, precondition *sequencer.WritePrecondition, commit committer) (_ state.WriteResult, err error) {

@@ -2,11 +2,14 @@ package simtest
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
@@ -102,5 +105,84 @@ func TestOverwrittenSegmentsStayAfterARestart(t *testing.T) {
 		if slices.Contains(s.readAll(), "old-0/002") {
 			s.Fatalf("an overwritten tile has neither content")
 		}
+	})
+}
+
+// No checkpoint has the second content.
+func TestOverwrittenLargeObjectOutlivesEverySSD(t *testing.T) {
+	isFailing, options := false, singleShardOptions
+	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
+		s.writeSlides("filler")
+		s.waitForCheckpoints()
+		isFailing = true
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("later"))))
+		s.Sleep(checkpoint.BusyDelay)
+		loseSSDs(s.Machines)
+		isFailing = false
+		s.requireRecovery(true, "its checkpoint")
+		s.requireLargeObject()
+	})
+}
+
+// The key's shard may write its checkpoint directly after the commit.
+func TestPiecesOfAnOverwriteAreCheckpointedBeforeItsCommit(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
+		s.waitForCheckpoints()
+		id, parts, err := uploadParts(background, s.client, largeObjectKey, make([]byte, 2_000_000))
+		s.Require(err)
+		completeUpload := func(condition client.Condition) error {
+			return getError(s.client.CompleteUpload(background, simcluster.Bucket, largeObjectKey, id, parts, client.Attributes{}, condition))
+		}
+		// This completion ends at its commit, and leaves the upload open.
+		if err := completeUpload(client.Condition{IfMD5: new([16]byte)}); !errors.Is(err, client.ErrConditionFailed) {
+			s.Fatalf("the completion returned %v, expected ErrConditionFailed", err)
+		}
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "its checkpoint")
+		s.Require(completeUpload(client.Condition{}))
+		s.requireLargeObject()
+	})
+}
+
+func TestOverwrittenLargeObjectIsFreedWhileCheckpointsFail(t *testing.T) {
+	const reclaimTime = 40 * time.Second
+	isFailing, options := false, singleShardOptions
+	options.Settings.ReclaimTime = reclaimTime
+	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
+		expected := s.waitForCheckpoints().LiveBytes
+		isFailing = true
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("later"))))
+		s.Sleep(reclaimTime * 3 / 4)
+		if liveBytes := s.GetStatus().LiveBytes; liveBytes != expected {
+			s.Fatalf("%d bytes are live, expected %d", liveBytes, expected)
+		}
+		isFailing = false
+	})
+}
+
+// The keys outweigh the tiles, so the write budget pays for no checkpoint within half the reclaim time.
+func TestOverwrittenTileOutlivesEverySSDWhileCheckpointsLag(t *testing.T) {
+	const reclaimTime = 40 * time.Second
+	options := singleShardOptions
+	options.Settings.ReclaimTime = reclaimTime
+	knownbug.ExpectFailure(t, "an overwritten tile has neither content", func(t *testing.T) {
+		runRecoveryScenario(t, options, func(s *recoveryScenario) {
+			s.waitForCheckpoints()
+			undo := s.allowUndo()
+			putTilesNamed(s.Cluster, s.client, 6000, 100, func(index int) string { return "long/" + getRandomName(index, 400) })
+			s.writeSlides("old")
+			s.Sleep(reclaimTime)
+			loseSSDs(s.Machines)
+			undo()
+			s.requireRecovery(true, "its checkpoint")
+			if _, _, err := s.client.Get(background, simcluster.Bucket, "old-0/002"); err != nil {
+				s.Fatalf("an overwritten tile has neither content: %v", err)
+			}
+		})
 	})
 }

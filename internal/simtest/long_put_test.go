@@ -14,8 +14,9 @@ import (
 // The put outlasts the change logs, which other keys of its slide fill.
 func TestLongPutDependsOnlyOnItsOwnKey(t *testing.T) {
 	const key = "slide/image.svs"
-	for _, test := range []struct{ exists, isDeleted, hasFailover bool }{
+	for _, test := range []struct{ exists, isDeleted, hasFailover, hasFailedDeletes bool }{
 		{}, {exists: true}, {exists: true, hasFailover: true}, {isDeleted: true}, {exists: true, isDeleted: true, hasFailover: true},
+		{exists: true, hasFailedDeletes: true},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			runScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
@@ -27,6 +28,11 @@ func TestLongPutDependsOnlyOnItsOwnKey(t *testing.T) {
 				var otherKeys []string
 				for index := range 1100 {
 					otherKeys = append(otherKeys, fmt.Sprint("slide/", index))
+				}
+				for index := 0; test.hasFailedDeletes && index < len(otherKeys); index++ { // A replica has fewer key pins.
+					if err := other.DeleteIf(background, scratchBucket, otherKeys[index], client.Condition{IfMD5: new([16]byte)}); !errors.Is(err, client.ErrNotFound) {
+						r.Fatalf("a conditional delete returned %v, expected ErrNotFound", err)
+					}
 				}
 				source := newObject(key, r.newObjectContent(600_000))
 				source.Verify = func(*client.Info) error {

@@ -11,6 +11,8 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/knownbug"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
 	"stripeseal/internal/tile"
@@ -114,5 +116,44 @@ func TestReplacedPartsOfAnOpenUploadAreReclaimed(t *testing.T) {
 				r.Fatalf("%d bytes are live, expected those of one part", liveBytes)
 			}
 		})
+	})
+}
+
+func TestGatewayStoresARepeatedPartOnce(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway, content := r.Machines[0].Node.Client, r.newObjectContent(1<<20)
+		id, parts, err := uploadParts(background, gateway, "scan", content)
+		r.Require(err)
+		for range 3 {
+			ctx := router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond))
+			parts[0], err = gateway.UploadPart(ctx, simcluster.Bucket, id, 1, newObject("scan", content))
+			r.Require(err)
+		}
+		if liveBytes := r.GetStatus().LiveBytes; liveBytes != int64(len(content)) {
+			r.Fatalf("%d bytes are live, expected %d", liveBytes, len(content))
+		}
+		r.Require(getError(gateway.CompleteUpload(background, simcluster.Bucket, "scan", id, parts, client.Attributes{}, client.Condition{})))
+		r.Sleep(5 * time.Second)
+		r.requireObject("scan", content)
+	})
+}
+
+func TestLargeObjectOverAProtectedKeyOfAnotherSizeWritesNoStripe(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway := r.Machines[0].Node.Client
+		newSource := func() client.Object {
+			source := newObject("scan", make([]byte, 1<<20))
+			source.ExpectedSize = 1 << 20
+			return source
+		}
+		r.Require(getError(gateway.Put(background, simcluster.Bucket, client.Tile{Key: "scan"})))
+		_, err := gateway.PutObject(protocol.WithCreateOnly(background, func() bool { return true }), simcluster.Bucket, newSource())
+		if logicalBytes := r.GetStatus().LogicalBytesWritten; !errors.Is(err, client.ErrDenied) || logicalBytes != 0 {
+			r.Fatalf("the create-only put returned %v and wrote %d bytes, expected ErrDenied and none", err, logicalBytes)
+		}
+		r.Require(r.observer.client.SetLegalHolds(background, simcluster.Bucket, client.LegalHold{Name: "case", Reason: "litigation"}))
+		r.requireRefusalWithoutSeal(gateway, newSource(), client.ErrLegalHold)
 	})
 }

@@ -25,28 +25,6 @@ func (s *recoveryScenario) findShardLeader() (leader *simcluster.Machine, others
 	return s.Machines[index], slices.Delete(slices.Clone(s.Machines), index, index+1)
 }
 
-// The pieces of the first content are freed before a checkpoint has the second.
-func TestOverwrittenLargeObjectOutlivesEverySSD(t *testing.T) {
-	isFailing, options := false, singleShardOptions
-	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }
-	expectRecoveryFailure(t, "the object has neither content: .*too few chunks", options, func(s *recoveryScenario) {
-		_, err := s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))
-		s.Require(err)
-		s.writeSlides("filler") // It seals the last piece.
-		s.waitForCheckpoints()
-		isFailing = true
-		_, err = s.client.PutObject(background, simcluster.Bucket, newLargeObject("later"))
-		s.Require(err)
-		s.Sleep(checkpoint.BusyDelay)
-		loseSSDs(s.Machines)
-		isFailing = false
-		s.requireRecovery(true, "its checkpoint")
-		if err := s.readLargeObject(); err != nil {
-			s.Fatalf("the object has neither content: %v", err)
-		}
-	})
-}
-
 func TestHealthReturnsAfterARecoveryUndoesDeletes(t *testing.T) {
 	isFailing, options := false, singleShardOptions
 	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
@@ -103,16 +102,14 @@ func TestEqualPutOverAnUnreadableHeldTileIsDenied(t *testing.T) {
 }
 
 func TestEqualPutOverAnUnreadableHeldLargeObjectIsNotAcknowledged(t *testing.T) {
-	knownbug.ExpectFailure(t, "the put is acknowledged, but a read returned", func(t *testing.T) {
-		runRecoveryScenario(t, uncachedOptions, func(s *recoveryScenario) {
-			_, err := s.client.PutObject(background, simcluster.Bucket, newLargeObject("large"))
-			s.Require(errors.Join(err, s.client.SetLegalHolds(background, simcluster.Bucket, client.LegalHold{Name: "case", Reason: "litigation", Prefix: "scans/"})))
-			s.breakStripes()
-			if _, err = s.client.PutObject(background, simcluster.Bucket, newLargeObject("large")); err == nil {
-				if err := s.readLargeObject(); err != nil {
-					s.Fatalf("the put is acknowledged, but a read returned %v", err)
-				}
+	runRecoveryScenario(t, uncachedOptions, func(s *recoveryScenario) {
+		_, err := s.client.PutObject(background, simcluster.Bucket, newLargeObject("large"))
+		s.Require(errors.Join(err, s.client.SetLegalHolds(background, simcluster.Bucket, client.LegalHold{Name: "case", Reason: "litigation", Prefix: "scans/"})))
+		s.breakStripes()
+		if _, err = s.client.PutObject(background, simcluster.Bucket, newLargeObject("large")); err == nil {
+			if err := s.readLargeObject(); err != nil {
+				s.Fatalf("the put is acknowledged, but a read returned %v", err)
 			}
-		})
+		}
 	})
 }

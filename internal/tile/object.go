@@ -1,6 +1,7 @@
 package tile
 
 import (
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -108,6 +109,14 @@ func (i *Info) GetObjectSize() int {
 		size = reader.Int(maxObjectSize)
 	}
 	return size
+}
+
+// GetUploadID returns the ID in a manifest, or "" if it has none.
+func GetUploadID(manifest []byte) string {
+	if len(manifest) <= UploadIDLength/2 {
+		return ""
+	}
+	return hex.EncodeToString(manifest[1:][:UploadIDLength/2])
 }
 
 // ReplaceAttributes returns replacement, preceded by the manifest of current if that has one.

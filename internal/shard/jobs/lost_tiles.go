@@ -124,25 +124,34 @@ func (j *Set) checkSegment(checked *state.Segment, clusterMap *clustermap.Map, m
 	return &brokenSegment{chunkDataSize: layout.ChunkDataSize, isMissing: isMissing}, true
 }
 
-// IsInBrokenSegment reports whether the tile at key is known to be on a missing chunk that its stripe cannot decode.
-func (j *Set) IsInBrokenSegment(clusterMap *clustermap.Map, key tile.RoutingKey) (bool, error) {
-	var record tileindex.Record
-	if err := j.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) { record = tileindex.ReadRecord(index, key) }); err != nil {
-		return false, err
-	}
+// verifyChunks asks about the chunks that decide whether a segment of items is broken.
+func (j *Set) verifyChunks(items []protocol.Item) {
+	clusterMap, unverified, isVisited := j.term.Maps.GetMap(), chunksByNode{}, map[chunkstore.SegmentID]bool{}
 	j.runner.lockShared()
-	defer j.runner.unlockShared()
-	holder := j.state.FindSegment(record.Entry.Location.Segment)
-	if holder == nil {
-		return false, nil
+	for index := range items {
+		holder := j.state.FindSegment(items[index].Segment)
+		if holder == nil || isVisited[holder.Layout.ID] {
+			continue
+		}
+		isVisited[holder.Layout.ID] = true
+		if _, isKnown := j.checkSegment(holder, clusterMap, chunkOffline); !isKnown {
+			j.chunks.visitChunks(holder.Layout, clusterMap, func(position int, health chunkHealth) {
+				if node := holder.Layout.Chunks[position].Node; health == chunkUnverified {
+					unverified[node] = append(unverified[node], holder.Layout.GetChunkID(position))
+				}
+			})
+		}
 	}
-	broken, _ := j.checkSegment(holder, clusterMap, chunkOffline)
-	return broken != nil && broken.hasLost(&record.Entry), nil
+	j.runner.unlockShared()
+	j.chunks.queryChunkPresence(unverified)
 }
 
-// MarkLostItems makes protocol.Item.IsLost true for each item on a lost chunk that its stripe cannot decode,
-// even after the nodes that are expected back have returned.
-func (j *Set) MarkLostItems(clusterMap *clustermap.Map, items []protocol.Item) {
+// MarkLostItems makes protocol.Item.IsLost true for each item on a lost chunk that its stripe cannot decode, even after
+// the nodes that are expected back have returned. It makes IsUnavailable true for any other sealed item that is not
+// known to be readable.
+func (j *Set) MarkLostItems(items []protocol.Item) {
+	j.verifyChunks(items)
+	clusterMap := j.term.Maps.GetMap()
 	j.runner.lockShared()
 	defer j.runner.unlockShared()
 	for index := range items {
@@ -154,6 +163,8 @@ func (j *Set) MarkLostItems(clusterMap *clustermap.Map, items []protocol.Item) {
 		entry := tileindex.Entry{Info: item.Info, Location: tileindex.Location{Segment: item.Segment, Offset: item.Offset}}
 		if broken, _ := j.checkSegment(holder, clusterMap, chunkLost); broken != nil && broken.hasLost(&entry) {
 			item.Segment, item.Offset = chunkstore.SegmentID{}, protocol.LostOffset
+		} else if broken, _ := j.checkSegment(holder, clusterMap, chunkUnverified); broken != nil && broken.hasLost(&entry) {
+			item.Segment, item.Offset = chunkstore.SegmentID{}, protocol.UnavailableOffset
 		}
 	}
 }

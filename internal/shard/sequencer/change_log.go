@@ -136,7 +136,7 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Outcome, origin ChangeOrigin, entryPosition protocol.Fence, now time.Duration) {
 	for position, changed := range write.Records {
 		if len(outcomes) > 0 && outcomes[position] != protocol.OutcomeOK && outcomes[position] != protocol.OutcomeUnchanged {
-			if write.Mutations[position].Kind == protocol.MutationDelete {
+			if write.Mutations[position].IsKeyPin() {
 				c.writes.pinKey(newLoggedKey(changed.Key), now)
 			}
 			continue

@@ -11,8 +11,8 @@ const (
 	pinDuration = 5 * time.Minute
 )
 
-// keyPin gives one key a summary of its own, so that the changes of its slide cannot refuse a long put. A delete whose
-// condition fails makes a pin, because every replica of every release applies that without an effect.
+// keyPin gives one key a summary of its own, so that the changes of its slide cannot refuse a long put. A failing delete
+// with protocol.KeyPinPrefix makes a pin, because every replica of every release applies that without an effect.
 type keyPin struct {
 	summary   changeSummary
 	renewedAt time.Duration

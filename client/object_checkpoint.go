@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/sched"
+)
+
+// A forced recovery can take the shard of a key and that of its pieces back to different checkpoints. An overwritten
+// object has one of its contents after that, because of this order:
+//
+//  1. The new pieces are in a checkpoint.
+//  2. The overwrite is committed, and reaches a checkpoint.
+//  3. The old pieces are freed.
+//
+// Each wait has a timeout, so that failing checkpoints stop neither writes nor frees.
+
+const (
+	pieceCheckpointTimeout = 3 * time.Second
+	// maxFreeDelay applies unless half the reclaim time is less.
+	maxFreeDelay = 5 * time.Minute
+
+	minCheckpointPollInterval = 25 * time.Millisecond
+)
+
+func (c *Client) queryUpload(ctx context.Context, upload uploadRef, kind protocol.UploadQueryKind) (_ protocol.UploadState, shard clustermap.ShardID, err error) {
+	request := protocol.ScanRequest{Bucket: upload.bucket, HasLocations: true, Upload: protocol.UploadQuery{Kind: kind, Key: upload.key, UploadID: upload.id}}
+	var response protocol.ScanResponse
+	err = c.runWithMap(ctx, upload.bucket, func(clusterMap *clustermap.Map) error {
+		shard = clusterMap.FindShard(request.Upload.GetRoutingKey(upload.bucket)).ID
+		return c.callShard(ctx, shard, protocol.MethodScan, request.Encode(), &response)
+	})
+	return response.Upload, shard, err
+}
+
+// checkpointWait follows the checkpoint of a shard until it has the RequiredIndex of the shard's first answer.
+type checkpointWait struct {
+	client        *Client
+	upload        uploadRef
+	shard         clustermap.ShardID
+	requiredIndex uint64
+}
+
+// isPending sends one query. A deleted key needs no checkpoint, and a leader of an earlier release reports none as required.
+func (w *checkpointWait) isPending(ctx context.Context, kind protocol.UploadQueryKind) bool {
+	state, shard, err := w.client.queryUpload(ctx, w.upload, kind)
+	if err != nil {
+		return IsTransient(err)
+	}
+	if shard != w.shard {
+		w.shard, w.requiredIndex = shard, state.RequiredIndex
+	}
+	return state.CoveredIndex < w.requiredIndex && (state.KeyExists || kind != protocol.QueryOverwrites)
+}
+
+func (w *checkpointWait) waitWhilePending(ctx context.Context, kind protocol.UploadQueryKind, timeout time.Duration) {
+	scheduler := w.client.scheduler
+	for startedAt, isPending := scheduler.Now(), true; isPending && scheduler.Now()-startedAt < timeout; {
+		w.client.sleep(ctx, max((scheduler.Now()-startedAt)/4, minCheckpointPollInterval))
+		isPending = w.isPending(ctx, kind)
+	}
+}
+
+// waitForPieceCheckpoint is step 1, if the upload's key exists.
+func (c *Client) waitForPieceCheckpoint(ctx context.Context, upload uploadRef) {
+	wait := checkpointWait{client: c, upload: upload}
+	// After an error, the commit reports the state of the key's shard.
+	if state, _, _ := c.queryUpload(ctx, upload, protocol.QueryOverwrites); state.KeyExists && wait.isPending(ctx, protocol.QueryPiecesAndCheckpoint) {
+		wait.waitWhilePending(ctx, protocol.QueryPieces, pieceCheckpointTimeout)
+	}
+}
+
+// postponeFree reports whether a checkpoint may refer to a closed upload that its key does not refer to. It then frees
+// the pieces later, or leaves them to a sweep. A nil Collector postpones nothing.
+func (c *Collector) postponeFree(ctx context.Context, upload uploadRef) bool {
+	if c == nil {
+		return false
+	}
+	wait := checkpointWait{client: c.client, upload: upload}
+	if !wait.isPending(ctx, protocol.QueryOverwrites) {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isPostponed[upload] && len(c.isPostponed) < maxQueuedRemovalCount {
+		c.isPostponed[upload] = true
+		c.client.scheduler.Go(func() { c.freeAfterCheckpoint(wait) })
+	}
+	return true
+}
+
+func (c *Collector) freeAfterCheckpoint(wait checkpointWait) {
+	ctx := context.Background()
+	c.client.sleep(ctx, time.Second)
+	wait.waitWhilePending(ctx, protocol.QueryOverwrites, min(c.client.maps.GetMap().Settings.ReclaimTime/2, maxFreeDelay))
+	c.postponedFrees.Acquire(ctx, 1, sched.Forever)
+	_ = c.client.freeIfClosed(ctx, wait.upload, nil) // A sweep repeats what fails.
+	c.postponedFrees.Release(1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.isPostponed, wait.upload)
+}

@@ -1,0 +1,18 @@
+package jobs
+
+import "stripeseal/internal/protocol"
+
+// AnswerUploadQuery returns the indexes of a protocol.UploadState.
+func (c *Checkpointer) AnswerUploadQuery(kind protocol.UploadQueryKind) (requiredIndex, coveredIndex uint64) {
+	c.runner.lock()
+	defer c.runner.unlock()
+	status := c.state.GetCheckpointStatus()
+	if kind == protocol.QueryOverwrites {
+		return status.OverwrittenIndex, c.locks.checkpointedIndex
+	}
+	if kind == protocol.QueryPiecesAndCheckpoint && status.UrgentIndex > c.locks.checkpointedIndex {
+		c.isRequested = true
+		c.scheduleCheckpoint(c.term.Maps.GetMap())
+	}
+	return status.UrgentIndex, c.locks.checkpointedIndex
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// removedUploadCount is the least number of removals that a node remembers.
+const removedUploadCount = 16384
+
+// removedUploads has the uploads whose objects the replicas of a node have lately replaced or deleted.
+type removedUploads struct {
+	mutex             sync.Mutex
+	current, previous map[[sha256.Size]byte]bool
+}
+
+func hashUpload(key tile.RoutingKey, uploadID string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(tile.NewUploadKey(string(key), uploadID)))
+}
+
+func (r *removedUploads) addRemovals(removals []tile.RemovedManifest) {
+	for _, removed := range removals {
+		r.mutex.Lock()
+		if r.current == nil || len(r.current) == removedUploadCount {
+			r.current, r.previous = map[[sha256.Size]byte]bool{}, r.current
+		}
+		r.current[hashUpload(removed.Key, tile.GetUploadID(removed.Manifest))] = true
+		r.mutex.Unlock()
+	}
+}
+
+func (r *removedUploads) hasUpload(key tile.RoutingKey, uploadID string) bool {
+	hash := hashUpload(key, uploadID)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.current[hash] || r.previous[hash]
+}
+
+// answerUploadQuery serves a protocol.MethodScan that has an UploadQuery.
+func (r *tileReader) answerUploadQuery(sender caller, bucket string, query protocol.UploadQuery) (codec.Encodable, error) {
+	if query.Key == "" || len(query.Key) > tile.MaxKeyLength || len(query.UploadID) != tile.UploadIDLength || tile.IsInternalBucket(bucket) {
+		return nil, codec.ErrMalformedRequest
+	}
+	key := query.GetRoutingKey(bucket)
+	if err := sender.checkAccess(clustermap.VerbWrite, bucket, query.Key, key); err != nil {
+		return nil, err
+	}
+	if query.Kind == protocol.QueryCommit {
+		if err := r.service.FenceCommits(bucket, query.Key); err != nil {
+			return nil, protocol.NewError(protocol.StatusUnavailable, "fence the commits of the upload: %v", err)
+		}
+	}
+	var record tileindex.Record
+	err := r.term.ReadInRange(sender.keys, func() error {
+		return r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) { record = tileindex.ReadRecord(index, key) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	manifest, _ := tile.SplitManifest(record.Entry.Info.Attributes)
+	answer := protocol.UploadState{IsAnswered: true, KeyExists: record.Exists}
+	if query.Kind == protocol.QueryCommit {
+		// This waits for the end of an apply whose removal the index has shown.
+		err = r.term.ReadInRange(sender.keys, func() error { return nil })
+		answer.IsCommitted = tile.GetUploadID(manifest) == query.UploadID || r.service.removedUploads.hasUpload(key, query.UploadID)
+	} else {
+		answer.RequiredIndex, answer.CoveredIndex = r.jobs.Checkpointer.AnswerUploadQuery(query.Kind)
+	}
+	return &protocol.ScanResponse{HasLocations: true, Upload: answer}, err
+}
