@@ -7,3 +7,5 @@
 - **Test:** `TestOpenUploadWithUnreadablePartsIsListedByItsID`.
 - **Cost:** two reads for each listed upload.
 - **Rejected:** aborting it automatically. Its missing chunks may return with their machines, and its parts are acknowledged.
+
+The line of an upload at first began with the two columns of a tile, so a script that cut those would have deleted the readable object. The second tester, a model, noticed that. It is now a sentence without a tab.

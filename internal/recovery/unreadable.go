@@ -181,7 +181,7 @@ func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q\n", bucket, key)
 		}
 	}, func(open upload) {
-		uploadLines = append(uploadLines, fmt.Sprintf("%s\t%q\tabort the multipart upload %s\n", open.Bucket, open.Key, open.ID))
+		uploadLines = append(uploadLines, fmt.Sprintf("Abort the multipart upload %s to %q in bucket %s.\n", open.ID, open.Key, open.Bucket))
 	})
 	table := tabwriter.NewWriter(c.Output, 0, 0, 2, ' ', 0)
 	switch {

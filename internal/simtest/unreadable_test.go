@@ -66,7 +66,7 @@ func TestOpenUploadWithUnreadablePartsIsListedByItsID(t *testing.T) {
 		for _, listsTiles := range []bool{false, true} {
 			var output strings.Builder
 			s.Require(s.newCommand(&output).PrintUnreadable(background, listsTiles))
-			if expected := fmt.Sprintf("%s\t%q\tabort the multipart upload %s\n", simcluster.Bucket, largeObjectKey, uploadID); output.String() != expected {
+			if expected := fmt.Sprintf("Abort the multipart upload %s to %q in bucket %s.\n", uploadID, largeObjectKey, simcluster.Bucket); output.String() != expected {
 				s.Fatalf("the output is %q, expected %q", &output, expected)
 			}
 		}

@@ -38,15 +38,11 @@ func (r *trial) dialFiltered(filter func(body []byte) error) *client.Client {
 
 func isRecordWrite(body []byte) bool { return bytes.Contains(body, []byte(tile.UploadsSuffix)) }
 
-func isKeyWrite(body []byte) bool {
-	return !isRecordWrite(body) && !bytes.Contains(body, []byte(tile.PiecesSuffix))
-}
-
-// dialStalling returns a client that calls stall before the first write that isStalled selects.
-func (r *trial) dialStalling(isStalled func(body []byte) bool, stall func()) *client.Client {
+// dialStalling returns a client that calls stall before the first write of an upload's record.
+func (r *trial) dialStalling(stall func()) *client.Client {
 	hasStalled := false
 	return r.dialFiltered(func(body []byte) error {
-		if !hasStalled && isStalled(body) {
+		if !hasStalled && isRecordWrite(body) {
 			hasStalled = true
 			stall()
 		}
@@ -65,7 +61,7 @@ func TestUploadWithACommitTakesNoAbortAndNoPart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runUploadScenario(t, func(r *trial) {
 				upload, writer := r.createScratchUpload().uploadSmallPart(), r.dialWithScope("writer", scratchBucket, "", clustermap.VerbWrite)
-				r.Require(upload.completeWith(r.dialStalling(isRecordWrite, func() {
+				r.Require(upload.completeWith(r.dialStalling(func() {
 					r.Require(removeObject(r.observer.client))
 					_, partError := writer.UploadPart(background, scratchBucket, upload.id, 2, newObject(uploadKey, []byte("late")))
 					abortError := writer.AbortUpload(background, scratchBucket, uploadKey, upload.id)
