@@ -66,7 +66,8 @@ type chunkCopy struct {
 
 // Inventory is the chunks of one shard that the nodes have.
 type Inventory struct {
-	// Listings has the answer of each address, without its chunks.
+	// Listings has the answer of each of Addresses, without its chunks.
+	Addresses []string
 	Listings  []chunkstore.Listing
 	transport rpc.Transport
 	scheduler sched.Scheduler
@@ -77,7 +78,7 @@ type Inventory struct {
 // ListChunks waits for the nodes that are still reading their disks. It fails unless all nodes answer.
 func (f *Finder) ListChunks(shard clustermap.ShardID) (*Inventory, error) {
 	inventory := &Inventory{
-		Listings: make([]chunkstore.Listing, len(f.Addresses)), transport: f.Transport, scheduler: f.Scheduler,
+		Addresses: f.Addresses, Listings: make([]chunkstore.Listing, len(f.Addresses)), transport: f.Transport, scheduler: f.Scheduler,
 		copies: map[chunkstore.SegmentID][]chunkCopy{}, parts: map[PartID]chunkstore.SegmentID{},
 	}
 	failures := make([]error, len(f.Addresses))
@@ -87,7 +88,7 @@ func (f *Finder) ListChunks(shard clustermap.ShardID) (*Inventory, error) {
 	for index := range inventory.Listings {
 		listing := &inventory.Listings[index]
 		if f.ClusterID != "" && listing.ClusterID != f.ClusterID {
-			*listing = chunkstore.Listing{}
+			*listing = chunkstore.Listing{HasFailedDisk: listing.HasFailedDisk}
 		}
 		for reader := wire.NewReader(listing.EncodedIDs); reader.Len() > 0; {
 			id := chunkstore.ReadChunkID(reader)

@@ -130,12 +130,15 @@ func (s *survey) checkNodeCount(inventory *checkpoint.Inventory) error {
 
 // listUnlisted returns the nodes that are not removed, and of which the inventory may lack chunks.
 func (s *survey) listUnlisted(inventory *checkpoint.Inventory) (unlisted []clustermap.NodeID) {
-	isListed := map[clustermap.NodeID]bool{}
-	for _, listing := range inventory.Listings {
+	isListed, isBlank := map[clustermap.NodeID]bool{}, map[string]bool{}
+	for index, listing := range inventory.Listings {
+		isBlank[inventory.Addresses[index]] = listing.NodeID == 0 && !listing.HasFailedDisk
 		isListed[listing.NodeID] = !listing.HasFailedDisk && !listing.IsScanning
 	}
 	for _, node := range s.clusterMap.Nodes {
-		if node.State != clustermap.NodeRemoved && !isListed[node.ID] {
+		// A machine without labels has replaced the one at its address.
+		isComplete, isLabeled := isListed[node.ID]
+		if node.State != clustermap.NodeRemoved && !isComplete && (isLabeled || !isBlank[node.Address]) {
 			unlisted = append(unlisted, node.ID)
 		}
 	}

@@ -145,3 +145,15 @@ func TestRecoveryFindsACheckpointThatIsWhollyOnStoppedNodes(t *testing.T) {
 		}
 	})
 }
+
+// Machines without any labeled disk stand for destroyed ones.
+func TestRecoveryNeedsNoFlagForBlankReplacementMachines(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		for _, machine := range s.Machines[2:] {
+			machine.Destroy()
+		}
+		startIfStopped(s.Machines...)
+		s.runRecovery(true, "Recovered groups: 2")
+	})
+}
