@@ -13,3 +13,4 @@
 - **Rejected:** deleting the other files, which may be the user's own or the last copy of a tile. A record for every file, because a plain tree must come back as the same tree.
 - **Cost:** an export reads its directories again, and needs `--merge` for a directory with other files. `--delete` compares both stores again for each 64 MiB of keys to delete.
 - **Not covered:** a file without a record has no digest. A listing is no snapshot, so a tile that is renamed during both passes, or into a partition that has finished, is missing until the next run.
+  internal/transfer/known_bugs_test.go shows the first and the last.

@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/tile"
@@ -59,6 +60,23 @@ func (w *tileWriter) getFencedMap(sender caller, request *protocol.FenceBucketRe
 		return nil, protocol.NewError(protocol.StatusInvalid, "map version %d is above the current version %d", request.MapVersion, clusterMap.Version)
 	}
 	return clusterMap, nil
+}
+
+// checkBucketExists returns ErrWrongShard, which makes the sender refresh its map, if a current map lacks bucket.
+// Without the control group it returns nil: this node may only have missed the creation, and a deleted bucket is empty.
+func checkBucketExists(term *leadership.Term, clusterMap *clustermap.Map, bucket string) error {
+	if !mayBeDeleted(clusterMap, bucket) {
+		return nil
+	}
+	if current, err := term.RefreshMap(); err == nil && !current.HasBucket(bucket) {
+		return codec.ErrWrongShard
+	}
+	return nil
+}
+
+// mayBeDeleted is true from the fence of a deletion on. The internal buckets stay accessible for their cleanup.
+func mayBeDeleted(clusterMap *clustermap.Map, bucket string) bool {
+	return (!clusterMap.HasBucket(bucket) || clusterMap.Buckets[bucket].ClosedVersion != 0) && !tile.IsInternalBucket(bucket)
 }
 
 // checkBucket returns nil if a put of key to bucket may be accepted. It refuses only on a current map.

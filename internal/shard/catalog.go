@@ -49,6 +49,9 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 	if err != nil && !request.IsForDelete {
 		err = sender.checkPrefixAccess(clustermap.VerbList, request.Bucket, request.Prefix, startKey)
 	}
+	if err == nil {
+		err = checkBucketExists(l.term, sender.clusterMap, request.Bucket)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,9 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	if err := sender.checkPrefixAccess(clustermap.VerbDelete, request.Bucket, request.Prefix, request.GetStart(request.Bucket)); err != nil {
 		return nil, err
 	}
+	if err := checkBucketExists(w.term, sender.clusterMap, request.Bucket); err != nil {
+		return nil, err
+	}
 	holds, err := w.holds.checkPrefixDelete(sender, request.Bucket, request.Prefix, request.ModifiedBefore)
 	if err != nil {
 		return nil, err

@@ -159,7 +159,7 @@ func (c *readCall) decode() error {
 // acknowledged write when the request arrived, so any lookup from now on is linearizable.
 func (c *readCall) admit() error {
 	request, term := &c.request, c.leader.term
-	if !c.mayBlock && len(request.Keys) > maxInlineKeyCount {
+	if !c.mayBlock && (len(request.Keys) > maxInlineKeyCount || mayBeDeleted(c.sender.clusterMap, request.Bucket)) {
 		return errMustBlock
 	}
 	c.allocateTiles(len(request.Keys))
@@ -170,6 +170,9 @@ func (c *readCall) admit() error {
 		}
 		c.tiles[index] = stripe.TileRead{Key: routingKey}
 		c.leader.jobs.Splitter.RecordRead(routingKey)
+	}
+	if err := checkBucketExists(term, c.sender.clusterMap, request.Bucket); err != nil {
+		return err
 	}
 	c.account = c.sender.getReadAccount(request.Origin)
 	c.unfinishedCount.Add(1)

@@ -69,6 +69,9 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 			return nil, err
 		}
 	}
+	if err := checkBucketExists(r.term, sender.clusterMap, request.Bucket); err != nil {
+		return nil, err
+	}
 	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections)), HasLocations: request.HasLocations}
 	err := r.term.ReadInRange(sender.keys, func() error {
 		if len(request.Selections) <= tileindex.MaxGapCount/2 {

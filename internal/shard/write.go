@@ -101,6 +101,8 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 		if err := w.checkBucket(sender.clusterMap, request.Bucket, putKeys[0]); err != nil {
 			return state.WriteResult{}, err
 		}
+	} else if err := checkBucketExists(w.term, sender.clusterMap, request.Bucket); err != nil {
+		return state.WriteResult{}, err
 	}
 	precondition.LegalHolds, err = w.holds.getHolds(sender.clusterMap)
 	if err != nil {

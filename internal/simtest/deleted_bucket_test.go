@@ -11,19 +11,32 @@ import (
 	"stripeseal/internal/simcluster"
 )
 
-func TestKnownBugStaleClientMissesTheDeletionOfABucket(t *testing.T) {
+func TestStaleClientLearnsOfTheDeletionOfABucket(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "Head returned .*, and Delete <nil>, expected ErrNoSuchBucket", func(t *testing.T) {
-		runTrial(t, simcluster.Options{}, func(r *trial) {
-			stale := r.dialWriter("writer:1")
-			r.Require(r.observer.client.DeleteBucket(background, scratchBucket))
-			_, headErr := stale.Head(background, scratchBucket, "slide/0")
-			deleteErr := stale.Delete(background, scratchBucket, "slide/0")
-			if !errors.Is(headErr, client.ErrNoSuchBucket) || !errors.Is(deleteErr, client.ErrNoSuchBucket) {
-				r.Fatalf("Head returned %v, and Delete %v, expected ErrNoSuchBucket", headErr, deleteErr)
-			}
+	for name, call := range map[string]func(*client.Client) error{
+		"Head":   func(stale *client.Client) error { return getError(stale.Head(background, scratchBucket, "slide/0")) },
+		"Delete": func(stale *client.Client) error { return stale.Delete(background, scratchBucket, "slide/0") },
+		"List": func(stale *client.Client) error {
+			return getError(stale.List(background, scratchBucket, client.ListOptions{}))
+		},
+		"List of a slide": func(stale *client.Client) error {
+			return getError(stale.List(background, scratchBucket, client.ListOptions{Prefix: "slide_files/0/"}))
+		},
+		"DeletePrefix": func(stale *client.Client) error {
+			return getError(stale.DeletePrefix(background, scratchBucket, "slide_files/0/", time.Time{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runTrial(t, simcluster.Options{}, func(r *trial) {
+				stale := r.dialWriter("writer:1")
+				r.Require(r.observer.client.DeleteBucket(background, scratchBucket))
+				if err := call(stale); !errors.Is(err, client.ErrNoSuchBucket) {
+					r.Fatalf("the call returned %v, expected ErrNoSuchBucket", err)
+				}
+			})
 		})
-	})
+	}
 }
 
 func TestKnownBugAbandonedBucketDeletionRefusesPuts(t *testing.T) {

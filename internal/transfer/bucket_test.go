@@ -40,7 +40,7 @@ func TestImportBucket(t *testing.T) {
 		"held": testHeldObjectsDoNotExpire, "same-second": testTileOfTheSameSecondIsKept, "future": testFutureTime,
 		"repeated-part": testRepeatedPart, "unsorted": testUnsortedLookup, "composite": testCompositeChecksumWithoutPartCount,
 		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes, "held-again": testHeldCopyOfARepeatedPut, "empty-part": testEmptyLastPart,
-		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles,
+		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles, "known-bug-rename": testKnownBugRenameAcrossPartitions,
 		"overlap": func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
 	} {
 		t.Run(name, func(t *testing.T) {
