@@ -6,5 +6,5 @@
 - **Fix:** such a segment waits for the next checkpoint, like one that compaction has emptied. That run exceeds the allowance only for a purge or from 85% full.
 - **Test:** `TestOverwrittenSegmentsStayUntilTheNextCheckpoint`.
 - **Cost:** its free waits for up to 30 s, or for the allowance (bounded by `bug-overwritten-segments-outlive-reclaim-time.md`).
-- **After a restart:** the mark is in memory, so a restarted leader freed at once. A loaded segment now waits for the last urgent change, whose index is stored (`TestOverwrittenSegmentsStayAfterARestart`).
+- **After a restart:** the mark is in memory, so a restarted leader freed at once. A loaded segment now waits for the last overwrite, whose index is stored (`TestOverwrittenSegmentsStayAfterARestart`).
 - Large objects: `bug-overwrite-frees-checkpointed-pieces.md`.

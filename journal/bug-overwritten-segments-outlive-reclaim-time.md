@@ -6,4 +6,4 @@
 - **Fix:** once the allowance has delayed the run for T/2, the frees after overwrites go ahead like those after deletes. Segments whose tiles have moved still wait.
 - **Rejected without trying:** a run over the allowance. Under steady overwrites it would add a base for every T/2 to the wear.
 - **Test:** `TestOverwrittenSegmentsAreFreedWhileCheckpointsLag`.
-- **Cost:** a restore from a checkpoint that has lagged for over T/2 lists the tiles overwritten since then as unreadable, as version 2 did. A new leader starts that wait again.
+- **Cost:** a restore from a checkpoint that has lagged for over T/2 lists the tiles overwritten since then as unreadable, as version 2 did. No fix keeps all three: the run breaks the 2.0x bound, and the segments the reclaim bound (`TestOverwrittenTileOutlivesEverySSDWhileCheckpointsLag`, expected to fail).

@@ -31,3 +31,28 @@ func TestOverwrittenSegmentsAreFreedWhileCheckpointsLag(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartsDoNotProlongTheWaitOfOverwrittenSegments(t *testing.T) {
+	t.Parallel()
+	const reclaimTime, tileCount, tileSize = 60 * time.Second, 3000, 300
+	settings := clustermap.Settings{ReclaimTime: reclaimTime, ChunkSize: 64 << 10}
+	simcluster.Run(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(c *simcluster.Cluster) {
+		store := c.Initialize()
+		putTilesNamed(c, store, 200, 6000, func(index int) string { return fmt.Sprint("checkpointed/", index) })
+		c.Sleep(checkpointTime)
+		for range 4 {
+			putTilesNamed(c, store, tileCount, tileSize, func(index int) string { return "overwritten/" + getRandomName(index, 400) })
+		}
+		for range 3 {
+			for _, machine := range c.Machines {
+				c.Require(machine.Node.Host.Checkpoint())
+				machine.Kill()
+			}
+			startIfStopped(c.Machines...)
+			c.Sleep(reclaimTime / 3)
+		}
+		if current := c.GetStatus(); current.DeadBytes > tileCount*tileSize/2 || float64(current.CheckpointLagSeconds) < reclaimTime.Seconds()/2 {
+			c.Fatalf("%d bytes are dead after the reclaim time, and the checkpoint lag is %v s", current.DeadBytes, current.CheckpointLagSeconds)
+		}
+	})
+}

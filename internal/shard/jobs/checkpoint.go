@@ -122,13 +122,25 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 			return
 		}
 		c.recordFailure()
-		if c.pacer.GetLag() >= clusterMap.Settings.ReclaimTime/2 {
+		if c.getLag() >= clusterMap.Settings.ReclaimTime/2 {
 			c.releaseOverwrittenSegments()
 		}
 	}
 	if !isRecovered && isMapDue {
 		c.startRun(checkpointPlan{previous: status.Manifest, isOnlyForMap: true, cause: device.CauseCheckpoint, allowance: math.MaxInt64}, nil)
 	}
+}
+
+// getLag is checkpoint.Pacer.GetLag, and includes the wait before this term. The caller holds the runner's lock.
+func (c *Checkpointer) getLag() time.Duration {
+	lag, status := c.pacer.GetLag(), c.state.GetCheckpointStatus()
+	if lag == 0 || status.WaitingSince == 0 || !status.Manifest.HasRecords() {
+		return lag
+	}
+	if now, isAgreed := c.term.Clock.Read(); isAgreed {
+		return max(lag, now.Elapsed.Sub(time.UnixMilli(status.WaitingSince)))
+	}
+	return lag
 }
 
 // isSettled is false during a split's handoff, and for a child that is not published.

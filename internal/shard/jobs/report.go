@@ -97,7 +97,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		LiveBytes:             j.state.GetTotals().LiveBytes - auditLog.Bytes,
 		StagedBytes:           int64(j.state.GetTotals().StagedBytes) - auditLog.StagedBytes,
 		CompactionBudgetBytes: j.state.GetTotals().GetCompactionBudget(),
-		CheckpointLag:         j.Checkpointer.pacer.GetLag(),
+		CheckpointLag:         j.Checkpointer.getLag(),
 	}
 	report.RebalanceRemainingBytes = j.Rebalancer.getRemainingBytes(clusterMap.Settings.Rebalance)
 	if j.state.GetTotals().PinnedBytes > 0 {

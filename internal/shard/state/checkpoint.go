@@ -38,6 +38,8 @@ type CheckpointStatus struct {
 	// OverwrittenIndex is at least the VacatedIndex of each segment that a write has emptied, and the index of
 	// each overwrite of a large object. It is not stored.
 	OverwrittenIndex uint64
+	// WaitingSince is the Unix milliseconds of the first urgent write that the checkpoint lacks, or 0.
+	WaitingSince int64
 	checkpoint.Activity
 }
 
@@ -45,6 +47,8 @@ type CheckpointStatus struct {
 type checkpointState struct {
 	CheckpointStatus
 	keyLog checkpoint.KeyLog
+	// lastOverwriteIndex is the last entry that has overwritten a sealed tile or a large object.
+	lastOverwriteIndex uint64
 	// committedIndex is the last entry whose batch is in the store.
 	committedIndex atomic.Uint64
 	// batch is that of the running Apply, whose last entry is lastIndex.
@@ -114,6 +118,9 @@ func (c *applyContext) noteOperation(applied Operation) {
 		isUrgent = slices.ContainsFunc(o.Mutations, func(mutation protocol.Mutation) bool {
 			return mutation.Kind != protocol.MutationPut && mutation.Kind != protocol.MutationDelete
 		})
+		if s := &c.checkpoints; s.WaitingSince == 0 && s.UrgentIndex == s.lastIndex {
+			s.WaitingSince = o.ModifiedAt
+		}
 	case *RelocateOperation:
 		for index := range o.Moves {
 			c.markVacated(o.Moves[index].Source.Segment)
@@ -148,14 +155,14 @@ func (c *applyContext) markVacated(id chunkstore.SegmentID) {
 // noteRemovedEntry keeps the segment of an overwritten tile for the last checkpoint, which lacks the new content.
 func (c *applyContext) noteRemovedEntry(entry *tileindex.Entry, isOverwritten bool) {
 	if isOverwritten && isLargeObject(entry) {
-		c.checkpoints.OverwrittenIndex = c.checkpoints.lastIndex
+		c.checkpoints.OverwrittenIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.lastIndex, c.checkpoints.lastIndex
 	}
 	if !entry.Location.IsSealed() {
 		return
 	}
 	source := c.getSegment(entry.Location.Segment)
 	if isOverwritten {
-		source.VacatedIndex = c.checkpoints.lastIndex
+		source.VacatedIndex, c.checkpoints.lastOverwriteIndex = c.checkpoints.lastIndex, c.checkpoints.lastIndex
 	}
 	if source.LiveBytes == 0 {
 		c.checkpoints.OverwrittenIndex = max(c.checkpoints.OverwrittenIndex, source.VacatedIndex)
@@ -189,7 +196,8 @@ func (m *Machine) getCheckpointKey(suffix byte) []byte {
 func (m *Machine) storeActivity() {
 	s := &m.checkpoints
 	value := wire.AppendUvarint(append(make([]byte, 0, 32), codec.FormatVersion), s.ChangeIndex)
-	s.batch.Set(m.getCheckpointKey(activitySuffix), wire.AppendUvarint(wire.AppendUvarint(value, s.UrgentIndex), s.VacatedIndex))
+	value = wire.AppendUvarint(wire.AppendUvarint(value, s.UrgentIndex), s.VacatedIndex)
+	s.batch.Set(m.getCheckpointKey(activitySuffix), wire.AppendUvarint(wire.AppendUvarint(value, s.lastOverwriteIndex), s.WaitingSince))
 }
 
 // loadCheckpoints follows the loading of the segments and payloads. The caller holds the mutex.
@@ -206,6 +214,9 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 	if value, isFound := iterator.Find(m.getCheckpointKey(activitySuffix)); isFound {
 		err = codec.DecodeVersioned("checkpoint activity", value, func(reader *wire.Reader) {
 			s.Activity = checkpoint.Activity{ChangeIndex: reader.Uvarint(), UrgentIndex: reader.Uvarint(), VacatedIndex: reader.Uvarint()}
+			if reader.Len() > 0 { // The record of an earlier release ends here.
+				s.OverwrittenIndex, s.WaitingSince = reader.Uvarint(), int64(reader.Uvarint())
+			}
 		})
 	}
 	if value, isFound := iterator.Find(m.getCheckpointKey(manifestSuffix)); isFound && err == nil {
@@ -213,10 +224,10 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 			s.SpentBytes, s.Manifest = int64(reader.Uvarint()), checkpoint.ReadManifest(reader)
 		})
 	}
-	s.OverwrittenIndex = s.UrgentIndex // Each overwrite of a sealed tile is urgent.
+	s.lastOverwriteIndex = s.OverwrittenIndex
 	for id, loaded := range m.segments {
 		if !checkpoint.IsPart(id) {
-			loaded.VacatedIndex = s.UrgentIndex
+			loaded.VacatedIndex = max(s.VacatedIndex, s.OverwrittenIndex)
 		}
 	}
 	s.keyLog.Reset(s.ChangeIndex)
@@ -278,6 +289,11 @@ func (o *CheckpointOperation) apply(c *applyContext) WriteResult {
 		c.markChanged(part)
 	}
 	s.Manifest = o.Manifest
+	if o.Manifest.Index >= s.UrgentIndex {
+		s.WaitingSince = 0
+	} else if s.WaitingSince != 0 {
+		s.WaitingSince = max(s.WaitingSince, o.Manifest.Time)
+	}
 	s.keyLog.Trim(o.Manifest.Index)
 	c.batch.Set(c.getCheckpointKey(manifestSuffix), o.Manifest.Append(wire.AppendUvarint([]byte{codec.FormatVersion}, s.SpentBytes)))
 	c.storeActivity()
