@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -120,10 +121,15 @@ func (p *Pebble) openDatabase() (err error) {
 		return nil
 	}
 	_ = p.engineOptions.Lock.Close()
-	// Pebble does not mark all damage, so whatever the device or a newer version does not explain is damage.
+	return classifyOpenError(err)
+}
+
+// classifyOpenError takes for damage whatever the device or a newer version does not explain, because Pebble does not mark all damage.
+func classifyOpenError(err error) error {
 	var pathError *fs.PathError
+	var errno syscall.Errno
 	switch {
-	case errors.As(err, &pathError) && !errors.Is(err, fs.ErrNotExist), errors.Is(err, device.ErrNewerFormat):
+	case (errors.As(err, &pathError) || errors.As(err, &errno)) && !errors.Is(err, fs.ErrNotExist), errors.Is(err, device.ErrNewerFormat):
 		return err
 	case isNewerFormat(err):
 		return fmt.Errorf("%w: %w", device.ErrNewerFormat, err)
