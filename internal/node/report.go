@@ -44,7 +44,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		report.DeviceInfos[0].Failure = device.ErrHung.Error()
 	} else {
 		report.Control, report.Shards, report.Groups = n.Agent.GetControlReport(), n.Shards.GetReports(request.Stopped...), n.application.getGroupReports()
-		report.Refusal = n.Shards.GetRefusal()
+		report.Refusal, report.FollowedLeaders = n.Shards.GetRefusal(), n.Host.ListFollowedLeaders()
 	}
 	if len(request.Stopped) > 0 {
 		report.UnresponsiveDevices = n.findUnresponsiveDevices()

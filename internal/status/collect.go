@@ -55,6 +55,8 @@ type NodeReport struct {
 	PlannedVoterCount *int `json:"planned_voter_count,omitempty"`
 	// Groups is the membership of every group that the node leads, the children of unfinished splits included.
 	Groups []control.GroupReport `json:"groups,omitempty"`
+	// FollowedLeaders is replication.Host.ListFollowedLeaders. An earlier release omits it.
+	FollowedLeaders map[clustermap.ShardID]clustermap.NodeID `json:"followed_leaders,omitempty"`
 	// IsStopping means that the node is about to exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
 	// Refusal is shard.Service.GetRefusal.

@@ -118,7 +118,9 @@ type Status struct {
 func (s *Status) HasAllShards() bool { return s.ShardCount > 0 && s.ServingShardCount == s.ShardCount }
 
 // IsServing reports whether every shard and the control group serve requests.
-func (s *Status) IsServing() bool { return s.Health != HealthUnavailable && s.ControlLeader != 0 }
+func (s *Status) IsServing() bool {
+	return s.Health != HealthUnavailable && s.ServingShardCount == s.ShardCount && s.ControlLeader != 0
+}
 
 // RestoreCounters copies the counters of an earlier status into one that no node has answered.
 func (s *Status) RestoreCounters(earlier Status) {

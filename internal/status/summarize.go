@@ -79,7 +79,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 }
 
 func (s *Status) addShards(v *view) {
-	var leaderless, unreadable, degraded []clustermap.ShardID
+	var leaderless, unreported, unreadable, degraded []clustermap.ShardID
 	s.SurvivableFailures = spareVoterCount
 	if v.control != nil {
 		s.countReplicas(v.clusterMap.Control.Nodes, v.control.Voters)
@@ -88,7 +88,11 @@ func (s *Status) addShards(v *view) {
 		report := v.shards[group.ID]
 		if report.Report == nil {
 			s.countReplicas(group.Nodes, nil)
-			leaderless, s.SurvivableFailures = append(leaderless, group.ID), -1
+			if v.hasSilentLeader(group.ID) {
+				unreported, s.SurvivableFailures = append(unreported, group.ID), min(s.SurvivableFailures, 0)
+			} else {
+				leaderless, s.SurvivableFailures = append(leaderless, group.ID), -1
+			}
 			continue
 		}
 		s.countReplicas(group.Nodes, report.Voters)
@@ -111,6 +115,7 @@ func (s *Status) addShards(v *view) {
 	}
 	s.reportShards(HealthUnavailable, leaderless, "no leader with a quorum")
 	s.reportShards(HealthUnavailable, unreadable, "unreadable data")
+	s.reportShards(HealthDegraded, unreported, "a leader with a quorum that has not answered, and unknown redundancy")
 	s.reportShards(HealthDegraded, degraded, "reduced or unverified redundancy")
 }
 

@@ -114,3 +114,19 @@ func (v *view) findGroup(id clustermap.ShardID) (found control.GroupReport) {
 	}
 	return found
 }
+
+// hasSilentLeader reports whether a node without a report leads the group, with enough followers for a quorum.
+func (v *view) hasSilentLeader(id clustermap.ShardID) bool {
+	followers := map[clustermap.NodeID][]clustermap.NodeID{}
+	for _, report := range v.nodes {
+		if report == nil {
+			continue
+		}
+		if leader := report.FollowedLeaders[id]; v.clusterMap.GetNode(leader) != nil && v.nodes[leader-1] == nil {
+			if followers[leader] = append(followers[leader], report.Node); 1+v.countReachable(followers[leader]) >= clustermap.QuorumSize {
+				return true
+			}
+		}
+	}
+	return false
+}
