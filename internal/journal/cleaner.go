@@ -94,7 +94,24 @@ func (j *extentJournal) Confirm() error {
 	})
 }
 
+// confirmDurable records the durable sequence in the first copy of the manifest, which is the one that Open reads.
+// It waits for space as long as necessary. The cleaner still writes both copies at its usual time.
+func (j *extentJournal) confirmDurable() error {
+	for ; ; sched.Sleep(j.config.Scheduler, noSpaceRetryInterval) {
+		j.manifestLock.Acquire(context.Background(), 1, sched.Forever)
+		content := j.manifest
+		content.syncedSequence = j.GetDurableSequence()
+		err := writeManifestCopies(j.manifestFile, content, 1)
+		j.manifestLock.Release(1)
+		if !errors.Is(err, device.ErrNoSpace) {
+			return err
+		}
+	}
+}
+
 func (j *extentJournal) saveManifest() error {
+	j.manifestLock.Acquire(context.Background(), 1, sched.Forever)
+	defer j.manifestLock.Release(1)
 	var content manifest
 	j.runLocked(func() {
 		j.confirmationTime = j.config.Scheduler.Now() + idleTime

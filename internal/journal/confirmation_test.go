@@ -20,6 +20,11 @@ func TestLostEndOfTheJournalIsCorruption(t *testing.T) {
 			h.requireNoError(h.Confirm())
 			damageLastHeader(h, 5)
 		},
+		"after a record that needs confirmation": func(h *harness) {
+			commitRecord(h.main, h.Journal, Record{Log: makeLog(1), NeedsConfirmation: true})
+			h.process.Kill()
+			damageLastHeader(h, 1)
+		},
 		"without an idle second": func(h *harness) {
 			for index := range uint64(10) {
 				h.commitRecords(index+1, index+1, size)

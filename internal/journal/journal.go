@@ -77,6 +77,8 @@ type extentJournal struct {
 	writerSignal  sched.Signal
 	cleanerSignal sched.Signal
 	buffers       contiguousBuffers
+	// manifestLock serializes the writes of manifestFile.
+	manifestLock *sched.Semaphore
 
 	mutex   sync.Mutex
 	failure error

@@ -28,12 +28,16 @@ func countManifestCopies(file device.File) int64 {
 
 // writeManifest syncs each copy before it writes the next, so that a crash leaves one intact.
 func writeManifest(file device.File, content manifest) error {
+	return writeManifestCopies(file, content, countManifestCopies(file))
+}
+
+func writeManifestCopies(file device.File, content manifest, copyCount int64) error {
 	block := device.AllocateBuffer(device.BlockSize)
 	encoded := wire.AppendUint64(append(block[:0], formatVersion), content.journalID)
 	encoded = wire.AppendUint64(encoded, uint64(content.logStart))
 	encoded = wire.AppendUint64(encoded, uint64(content.syncedSequence))
 	wire.AppendUint32(encoded, wire.Checksum(encoded))
-	for index := range countManifestCopies(file) {
+	for index := range copyCount {
 		if err := file.WriteAt(block, index*device.BlockSize, device.CauseJournal); err != nil {
 			return err
 		}

@@ -19,6 +19,8 @@ type scannedExtent struct {
 	*extent
 	number uint64
 	frames []*scannedFrame
+	// corrections are in frames, but not in the file.
+	corrections []correctedBlock
 }
 
 // Open recovers the journal on config.Disk, or creates one. Before it returns, it calls replay
@@ -32,7 +34,7 @@ func Open(config Config, replay func(sequence Sequence, log []byte) error) (Jour
 		config: config, frameLimit: int(min(maxFrameSize, device.RoundUp(config.ExtentSize/4))),
 		writerSignal: config.Scheduler.NewSignal(), cleanerSignal: config.Scheduler.NewSignal(),
 		window: commitWindow{length: config.CommitWindow}, payloads: map[PayloadID]*storedPayload{},
-		nextNumber: 1, nextGeneration: 1,
+		manifestLock: sched.NewSemaphore(config.Scheduler, 1), nextNumber: 1, nextGeneration: 1,
 	}
 	if err := j.recoverState(replay); err != nil {
 		for _, e := range j.extents {
@@ -57,7 +59,7 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 		return err
 	}
 	j.journalID, j.logStart = j.manifest.journalID, j.manifest.logStart
-	scanned, err := scanExtents(j.config.Scheduler, j.config.Disk, names, j.journalID)
+	scanned, err := scanExtents(j.config.Scheduler, j.config.Disk, names, j.manifest)
 	if err != nil {
 		return err
 	}
@@ -82,6 +84,9 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 		}
 	}
 	if err := j.setAsideScanned(scanned); err != nil {
+		return err
+	}
+	if err := writeCorrections(scanned); err != nil {
 		return err
 	}
 	if err := j.persistRecovery(isTorn); err != nil {
@@ -116,11 +121,11 @@ func (j *extentJournal) openManifest(mustExist bool) (err error) {
 }
 
 // scanExtents opens and decodes the named extents. On an error it closes them all.
-func scanExtents(scheduler sched.Scheduler, disk device.Disk, names []string, journalID uint64) ([]*scannedExtent, error) {
+func scanExtents(scheduler sched.Scheduler, disk device.Disk, names []string, stored manifest) ([]*scannedExtent, error) {
 	scanned, errs := make([]*scannedExtent, len(names)), make([]error, len(names))
 	sched.RunLimited(scheduler, len(names), scanConcurrency, func(index int) {
 		scanned[index] = &scannedExtent{extent: &extent{name: names[index], hasGarbage: true}}
-		errs[index] = scanned[index].scanFile(disk, journalID)
+		errs[index] = scanned[index].scanFile(disk, stored)
 	})
 	if err := errors.Join(errs...); err != nil {
 		closeExtents(scanned)
@@ -137,7 +142,7 @@ func closeExtents(scanned []*scannedExtent) {
 	}
 }
 
-func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error) {
+func (e *scannedExtent) scanFile(disk device.Disk, stored manifest) (err error) {
 	if e.number, err = strconv.ParseUint(strings.TrimPrefix(e.name, extentPrefix), 10, 63); err != nil {
 		return fmt.Errorf("file %s has the prefix of a journal extent, but no number: %w", e.name, err)
 	}
@@ -146,11 +151,12 @@ func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error)
 	}
 	e.size = e.file.Size()
 	content, err := readPrefix(e.file, e.size, device.CauseJournal)
-	if e.frames = scanFrames(content, journalID); len(e.frames) > 0 {
+	e.corrections = correctUnconfirmedFrames(content, stored)
+	if e.frames = scanFrames(content, stored.journalID); len(e.frames) > 0 {
 		last := e.frames[len(e.frames)-1]
 		e.generation, e.isMove, e.writeOffset = last.generation, last.isMove, last.offset+last.getSize()
 	}
-	if hasNewerFrame(content, journalID) || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
+	if hasNewerFrame(content, stored.journalID) || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
 		return fmt.Errorf("%w: %s has a frame of an unknown format", device.ErrNewerFormat, e.name)
 	}
 	return err

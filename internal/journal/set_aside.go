@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"stripeseal/internal/device"
+	"stripeseal/internal/wire"
 )
 
 // SetAsidePrefix starts the name of a file with the bytes of a corrupt payload, most of whose tiles
@@ -18,11 +19,17 @@ const maxSetAsideCount = 256
 type corruptPayload struct {
 	id      PayloadID
 	content []byte
+	// checksum is the expected one, and endOffset the end in the extent. Only a scan sets them.
+	checksum  uint32
+	endOffset int64
 }
 
 // setAside durably saves a corrupt payload, before its extent can be reused.
 func setAside(disk device.Disk, payload corruptPayload) error {
-	name := fmt.Sprintf("%s%d-%d-%d", SetAsidePrefix, payload.id.Shard, payload.id.Term, payload.id.Index)
+	return writeSetAsideFile(disk, fmt.Sprintf("%s%d-%d-%d", SetAsidePrefix, payload.id.Shard, payload.id.Term, payload.id.Index), payload.content)
+}
+
+func writeSetAsideFile(disk device.Disk, name string, content []byte) error {
 	names, err := disk.List(SetAsidePrefix)
 	if err != nil || slices.Contains(names, name) {
 		return err
@@ -30,7 +37,7 @@ func setAside(disk device.Disk, payload corruptPayload) error {
 	if len(names) >= maxSetAsideCount {
 		return fmt.Errorf("%w: more than %d payloads are damaged", ErrCorrupt, maxSetAsideCount)
 	}
-	return disk.WriteFile(name, payload.content)
+	return disk.WriteFile(name, content)
 }
 
 // dropCorruptPayload stops counting payload as held, and releases it once content is set aside.
@@ -53,18 +60,28 @@ func (j *extentJournal) dropCorruptPayload(payload *storedPayload, content []byt
 	return nil
 }
 
-// setAsideScanned saves the corrupt payloads of which the journal has no intact copy.
+// setAsideScanned saves the corrupt payloads of which the journal has no intact copy. Those of one extent share a file if
+// its log is released: it may have been free, and a torn first write then damages any number of released payloads.
 func (j *extentJournal) setAsideScanned(scanned []*scannedExtent) error {
 	for _, e := range scanned {
+		var shared []byte
 		for _, frame := range e.frames {
 			for _, payload := range frame.corruptPayloads {
 				if j.HasPayload(payload.id) {
 					continue
 				}
-				if err := setAside(j.config.Disk, payload); err != nil {
+				if e.logEnd <= j.logStart {
+					shared = append(shared, payload.content...)
+				} else if err := setAside(j.config.Disk, payload); err != nil {
 					return err
 				}
 			}
+		}
+		if len(shared) == 0 {
+			continue
+		}
+		if err := writeSetAsideFile(j.config.Disk, fmt.Sprintf("%sextent-%d-%08x", SetAsidePrefix, e.number, wire.Checksum(shared)), shared); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -25,6 +25,8 @@ type queuedFrame struct {
 	offeredSize int
 	repairSize  int
 	callbacks   []func()
+	// needsConfirmation is Record.NeedsConfirmation of any record.
+	needsConfirmation bool
 	// replaced holds earlier copies of the payloads, which are kept until the frame is durable.
 	replaced []*storedPayload
 }
@@ -68,6 +70,7 @@ func (j *extentJournal) enqueueRecord(record *Record, payloadsSize int) (Sequenc
 	if record.OnDurable != nil {
 		frame.callbacks = append(frame.callbacks, record.OnDurable)
 	}
+	frame.needsConfirmation = frame.needsConfirmation || record.NeedsConfirmation
 	if record.Cause == device.CauseRepair {
 		frame.repairSize += size
 	}
@@ -174,6 +177,9 @@ func (j *extentJournal) commitFrame(frame *queuedFrame) error {
 		j.window.completeFrame(&frame.timing)
 		j.advanceLogStart()
 	})
+	if err == nil && frame.needsConfirmation {
+		err = j.confirmDurable()
+	}
 	if err != nil {
 		return err
 	}

@@ -148,6 +148,9 @@ func (h *Host) startTick() {
 	for _, p := range h.peers.list() {
 		p.startTick(tick)
 	}
+	if h.needsWitness() {
+		h.witnessSignal.Notify()
+	}
 	if tick-h.positionSaveTick >= positionSaveTicks && h.hasUnsavedPositions.Load() {
 		h.positionSaveTick = tick
 		h.savePositions(positionSaveDelay)

@@ -38,6 +38,8 @@ type Config struct {
 	Transport         rpc.Transport
 	Application       Application
 	Maps              clustermap.Source
+	// Witness may be nil.
+	Witness Witness
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
 	// OnFailure is called once, in a task of its own, when the SSD has failed, is corrupt or was
@@ -78,7 +80,7 @@ type Host struct {
 	outgoingSnapshots *sched.Semaphore
 	incomingSnapshots snapshotSlots
 
-	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal sched.Signal
+	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal, witnessSignal sched.Signal
 
 	tick       tickClock
 	activeTick atomic.Int64
@@ -129,7 +131,7 @@ func Open(config Config) (*Host, error) {
 		outgoingSnapshots: sched.NewSemaphore(scheduler, maxOutgoingSnapshots), restoreBytes: sched.NewSemaphore(scheduler, maxRestoreBytes),
 		pollSignal: scheduler.NewSignal(), timerSignal: scheduler.NewSignal(),
 		durableSignal: scheduler.NewSignal(), checkpointSignal: scheduler.NewSignal(),
-		deferredApplySignal: scheduler.NewSignal(),
+		deferredApplySignal: scheduler.NewSignal(), witnessSignal: scheduler.NewSignal(),
 	}
 	h.tick.scheduler = scheduler
 	h.tick.period.Store(&tickPeriod{tickCount: 1})
@@ -149,7 +151,7 @@ func Open(config Config) (*Host, error) {
 	h.registerHandler(methodQueryHolder, h.handleQueryHolder)
 	h.registerHandler(methodCheckRemoval, h.handleCheckRemoval)
 	h.registerHandler(methodErase, h.handleErase)
-	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runDeferredApplies, h.runCheckpoints, h.runScrub} {
+	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runDeferredApplies, h.runCheckpoints, h.runScrub, h.runWitness} {
 		scheduler.Go(task)
 	}
 	return h, nil
@@ -184,6 +186,10 @@ func (h *Host) recoverState() error {
 	for _, recorded := range recovered.positions {
 		p := h.getPeer(recorded.node)
 		p.positions = append(p.positions, recorded.journalPosition)
+	}
+	h.journalBoot()
+	if err := h.checkWitness(); err != nil {
+		return err
 	}
 	for _, stored := range descriptors {
 		if stored.state != stateRemoved {

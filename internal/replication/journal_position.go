@@ -13,6 +13,8 @@ import (
 const (
 	bootFileName = "replication-boots"
 	maxBootCount = 1024
+	// maxJournaledBootCount is the number of boots that the journal has too.
+	maxJournaledBootCount = 16
 	// lostBootsEpoch is the epoch of a first journal position without a bootID, which stands for all boots of a
 	// history that was lost.
 	lostBootsEpoch = 1 << 32
@@ -83,7 +85,7 @@ func (h bootHistory) getCurrent() journalPosition { return h[len(h)-1] }
 // contains reports whether the SSD has everything that it had at the recorded journal position.
 // currentSequence is the sequence that the current boot has reached.
 func (h bootHistory) contains(recorded journalPosition, currentSequence uint64) bool {
-	if h[0].bootID == 0 && !slices.ContainsFunc(h, func(boot journalPosition) bool { return boot.bootID == recorded.bootID }) {
+	if h.mayHaveLost(recorded) {
 		return recorded.sequence <= h[0].sequence
 	}
 	if recorded.epoch < h[0].epoch {
@@ -98,4 +100,35 @@ func (h bootHistory) contains(recorded journalPosition, currentSequence uint64) 
 		endSequence = h[index+1].sequence
 	}
 	return recorded.bootID == h[index].bootID && recorded.sequence <= endSequence
+}
+
+func (h bootHistory) findBoot(recorded journalPosition) int {
+	return slices.IndexFunc(h, func(boot journalPosition) bool { return boot.bootID == recorded.bootID })
+}
+
+// mayHaveLost reports whether the history has replaced a damaged one, and lacks the boot of recorded.
+func (h bootHistory) mayHaveLost(recorded journalPosition) bool {
+	return h[0].bootID == 0 && h.findBoot(recorded) < 0
+}
+
+// journalBoot adds this boot to the node's own journal positions, which outlast damage to the file. It appends
+// the first record of the boot, so a boot that the journal lacks has made no record durable.
+func (h *Host) journalBoot() {
+	boots := h.self.positions
+	h.self.positions = append(boots[max(0, len(boots)+1-maxJournaledBootCount):], h.boots.getCurrent())
+	h.savePositions(positionSaveDelay)
+}
+
+// hasPosition reports whether the SSD has everything that it had at the recorded journal position.
+func (h *Host) hasPosition(recorded journalPosition) bool {
+	isContained := h.boots.contains(recorded, h.positionSequence.Load())
+	if !isContained || !h.boots.mayHaveLost(recorded) {
+		return isContained
+	}
+	// These positions do not change after Open. The last is the current boot, which is not that of recorded.
+	journaled := bootHistory(h.self.positions)
+	if index := journaled.findBoot(recorded); index >= 0 {
+		return recorded.sequence <= journaled[index+1].sequence
+	}
+	return recorded.sequence <= journaled[0].sequence || slices.ContainsFunc(journaled, func(boot journalPosition) bool { return boot.sequence == recorded.sequence })
 }

@@ -51,6 +51,7 @@ type peer struct {
 
 	mutex sync.Mutex
 	// positions has the highest journal position of each incarnation; the last heard incarnation comes last.
+	// The peer with this node's own ID has its last boots instead; see journalBoot.
 	positions               []journalPosition
 	checkedPosition         journalPosition
 	isReceivingFromThisNode bool
@@ -180,7 +181,7 @@ func (p *peer) checkOwnPosition(heard *heartbeat, tick int64) bool {
 	if recorded.incarnation != own.incarnation {
 		return true
 	}
-	if !p.host.boots.contains(recorded, own.sequence) {
+	if !p.host.hasPosition(recorded) {
 		p.host.fail(fmt.Errorf("%w: node %d has seen boot %d at journal sequence %d", ErrRolledBack, p.node, recorded.epoch, recorded.sequence))
 		return false
 	}

@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/journal"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/wire"
+)
+
+// While only three voters of a group are live, the other two do not hear this node's journal positions, and could later form
+// a quorum with an old copy of its SSD. So the node then also gives its positions to a Witness.
+
+// witnessInterval separates those positions.
+const witnessInterval = time.Second
+
+// Witness keeps a few bytes on a device of the node other than its SSD.
+type Witness interface {
+	// SaveWitnessRecord starts to store record, which has at most 36 bytes. It does not block, and may fail silently.
+	SaveWitnessRecord(record []byte)
+	// ListWitnessRecords returns the last records that earlier processes have stored.
+	ListWitnessRecords() [][]byte
+}
+
+// hasMinimalQuorum reports whether exactly a quorum of the voters is live.
+func (t *memberTable) hasMinimalQuorum() bool {
+	return (t.getLiveSet() & t.voters).getCount() == clustermap.QuorumSize
+}
+
+func (h *Host) needsWitness() bool {
+	return h.config.Witness != nil && slices.ContainsFunc(h.replicas.list(), func(r *replica) bool { return r.table.Load().hasMinimalQuorum() })
+}
+
+// runWitness advances the position even while the node is idle, because a write does not wait for the witness.
+func (h *Host) runWitness() {
+	for {
+		h.witnessSignal.Wait(context.Background(), sched.Forever)
+		// A quorum that is minimal only while nodes start costs no write.
+		for sched.Sleep(h.scheduler, witnessInterval/2); h.needsWitness(); sched.Sleep(h.scheduler, witnessInterval) {
+			h.logSizeSinceCheckpoint.Add(1)
+			if h.syncThrough(h.journal.Append(journal.Record{Log: emptyRecord, Cause: device.CauseJournal, MaxDelay: lazySyncDelay})) != nil {
+				return
+			}
+			h.config.Witness.SaveWitnessRecord(h.getPosition().appendTo(nil))
+		}
+	}
+}
+
+// checkWitness returns ErrRolledBack if the witness has a position that the SSD lacks.
+func (h *Host) checkWitness() error {
+	if h.config.Witness == nil {
+		return nil
+	}
+	for _, record := range h.config.Witness.ListWitnessRecords() {
+		if recorded := readPosition(wire.NewReader(record)); recorded.incarnation == h.config.Incarnation && !h.hasPosition(recorded) {
+			return fmt.Errorf("%w: a capacity disk has recorded boot %d at journal sequence %d", ErrRolledBack, recorded.epoch, recorded.sequence)
+		}
+	}
+	return nil
+}

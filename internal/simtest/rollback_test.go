@@ -1,0 +1,92 @@
+package simtest
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/simcluster"
+)
+
+// putOnThreeMachines returns a tile that only the first three machines have, with all five stopped.
+func (s *damageScenario) putOnThreeMachines() client.Tile {
+	s.Machines[3].Kill()
+	s.Machines[4].Kill()
+	s.Sleep(5 * time.Second)
+	last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
+	s.Require(getError(s.client.Put(background, simcluster.Bucket, last)))
+	for _, machine := range s.Machines[:3] {
+		machine.Kill()
+	}
+	return last
+}
+
+func (s *damageScenario) requireNotAbsent(key string) {
+	s.Sleep(10 * time.Second)
+	if _, _, err := s.client.Get(background, simcluster.Bucket, key); errors.Is(err, client.ErrNotFound) {
+		s.Fatalf("an acknowledged tile is not found")
+	}
+}
+
+// No node can tell this from a restart of three intact machines; see journal/bug-old-ssd-undetected.md.
+func TestOldCopyOfAWholeMachineIsDetectedWithoutThePeersThatHeardFromIt(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) {
+		runDamageScenario(t, 5, func(s *damageScenario) {
+			target := s.Machines[2]
+			oldSSD, oldStore, oldDisk := target.SSD.Clone(), target.Store.Clone(), target.CapacityDisks[0].Clone()
+			last := s.putOnThreeMachines()
+			target.SSD, target.Store, target.CapacityDisks[0] = oldSSD, oldStore, oldDisk
+			startIfStopped(s.Machines[2:]...)
+			s.requireNotAbsent(last.Key)
+		})
+	})
+}
+
+// corruptKey inverts size bytes at each copy of key on the SSDs of machines.
+func corruptKey(machines []*simcluster.Machine, key string, size int64) {
+	for _, machine := range machines {
+		for _, found := range machine.SSD.FindBytes([]byte(key)) {
+			machine.SSD.CorruptBytes(found.Name, found.Offset, size)
+		}
+	}
+}
+
+func TestDamageToTheLastFrameOfThreeJournalsIsDetected(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int64{1, 512} {
+		runDamageScenario(t, 5, func(s *damageScenario) {
+			last := s.putOnThreeMachines()
+			corruptKey(s.Machines, last.Key, size)
+			startIfStopped(s.Machines...)
+			s.requireNotAbsent(last.Key)
+		})
+	}
+}
+
+// damageLastPut crashes all machines after a put, and restarts them with size bad bytes in its journal records.
+func (s *damageScenario) damageLastPut(size int64) client.Tile {
+	last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
+	s.Require(getError(s.client.Put(background, simcluster.Bucket, last)))
+	s.restartMachines(s.Machines, func(machine *simcluster.Machine) { corruptKey([]*simcluster.Machine{machine}, last.Key, size) })
+	return last
+}
+
+func TestOneBadByteInTheLastFrameOfAllJournalsLosesNothing(t *testing.T) {
+	t.Parallel()
+	runDamageScenario(t, 5, func(s *damageScenario) {
+		s.tiles = append(s.tiles, s.damageLastPut(1))
+		s.Sleep(10 * time.Second)
+		s.requireUnreadableCount(0)
+	})
+}
+
+func TestBadSectorInTheLastFrameOfAllJournalsIsDetected(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) {
+		runDamageScenario(t, 5, func(s *damageScenario) { s.requireNotAbsent(s.damageLastPut(512).Key) })
+	})
+}
