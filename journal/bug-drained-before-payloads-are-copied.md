@@ -8,3 +8,4 @@
 - **Test.** `TestDrainedNodesHoldNoNeededPayload`.
 - **Cost.** One audit between two replacements. A drain waits for as long as a staged payload has too few copies.
 - **Failed attempt.** Waiting for `isClean` never ended in the test, where the scrub requests audits faster than they finish.
+- **An undecodable payload** stalls the drain, on purpose: the node may hold one of its last fragments. `health` is `unavailable`, and the tile's delete ends the wait (`TestDrainThatWaitsForALostStagedTileEndsWithItsDelete`).

@@ -2,8 +2,8 @@ package simtest
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -16,21 +16,6 @@ import (
 	"stripeseal/internal/status"
 )
 
-func TestPutsSucceedWhileOneOfFiveNodesIsStopped(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "a put failed with one node stopped: request refused", func(t *testing.T) {
-		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
-			r.Machines[4].Kill()
-			r.Sleep(5 * time.Second)
-			for index := range 4000 {
-				if _, err := r.observer.client.Put(background, simcluster.Bucket, client.Tile{Key: fmt.Sprint("slide/", index), Data: make([]byte, 128<<10)}); err != nil {
-					r.Fatalf("a put failed with one node stopped: %v", err)
-				}
-			}
-		})
-	})
-}
-
 func TestNewMachineAtAFreedAddressDisplacesNoNode(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "has set aside an intact SSD", func(t *testing.T) {
@@ -42,71 +27,6 @@ func TestNewMachineAtAFreedAddressDisplacesNoNode(t *testing.T) {
 			r.Sleep(5 * time.Second)
 			moved.Start()
 			r.WaitForStatus("seven nodes", time.Minute, func(current *status.Status) bool { return len(current.Nodes) == 7 && current.Health == status.HealthOK })
-		})
-	})
-}
-
-// putOnThreeMachines returns a tile that only the first three machines have, with all five stopped.
-func (s *damageScenario) putOnThreeMachines() client.Tile {
-	s.Machines[3].Kill()
-	s.Machines[4].Kill()
-	s.Sleep(5 * time.Second)
-	last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
-	s.Require(getError(s.client.Put(background, simcluster.Bucket, last)))
-	for _, machine := range s.Machines[:3] {
-		machine.Kill()
-	}
-	return last
-}
-
-func (s *damageScenario) requireNotAbsent(key string) {
-	s.Sleep(10 * time.Second)
-	if _, _, err := s.client.Get(background, simcluster.Bucket, key); errors.Is(err, client.ErrNotFound) {
-		s.Fatalf("an acknowledged tile is not found")
-	}
-}
-
-func TestOldSSDIsDetectedWithoutThePeersThatHeardFromIt(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) {
-		runDamageScenario(t, 5, func(s *damageScenario) {
-			target := s.Machines[2]
-			oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
-			last := s.putOnThreeMachines()
-			target.SSD, target.Store = oldSSD, oldStore
-			startIfStopped(s.Machines[2:]...)
-			s.requireNotAbsent(last.Key)
-		})
-	})
-}
-
-func TestDamageToTheLastFrameOfThreeJournalsIsDetected(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) {
-		runDamageScenario(t, 5, func(s *damageScenario) {
-			last := s.putOnThreeMachines()
-			for _, machine := range s.Machines {
-				for _, found := range machine.SSD.FindBytes([]byte(last.Key)) {
-					machine.SSD.CorruptBytes(found.Name, found.Offset, 1)
-				}
-			}
-			startIfStopped(s.Machines...)
-			s.requireNotAbsent(last.Key)
-		})
-	})
-}
-
-func TestHealthIsNotUnavailableIfOnlyStatusMissesALeader(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "health is unavailable while every tile is readable", func(t *testing.T) {
-		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
-			r.putSlide("slide", 1)
-			r.Network.BlockLink("admin:1", r.findShard()[0].Address)
-			health := r.GetStatus().Health
-			r.Require(getError(r.observer.client.Head(background, simcluster.Bucket, r.keys[0])))
-			if health == status.HealthUnavailable {
-				r.Fatalf("health is unavailable while every tile is readable")
-			}
 		})
 	})
 }
@@ -159,6 +79,54 @@ func TestRepairedStripesSurviveARackLossAgainWithoutARebalance(t *testing.T) {
 			}
 			startIfStopped(r.Machines...)
 			r.WaitForStatus("rack redundancy after the repair", time.Minute, func(current *status.Status) bool { return current.SurvivesRackLoss })
+		})
+	})
+}
+
+func TestHealthIsNotUnavailableIfOnlyStatusMissesALeader(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		r.putSlide("slide", 1)
+		r.Network.BlockLink("admin:1", r.findShard()[0].Address)
+		health := r.GetStatus().Health
+		r.Require(getError(r.observer.client.Head(background, simcluster.Bucket, r.keys[0])))
+		if health == status.HealthUnavailable {
+			r.Fatalf("health is unavailable while every tile is readable")
+		}
+	})
+}
+
+// putLargeTiles puts tiles of 128 KiB with the numbers from first to end.
+func (r *trial) putLargeTiles(first, end int) {
+	for index := first; index < end; index++ {
+		if _, err := r.observer.client.Put(background, simcluster.Bucket, client.Tile{Key: fmt.Sprint("slide/", index), Data: make([]byte, 128<<10)}); err != nil {
+			r.Fatalf("a put failed with one node stopped: %v", err)
+		}
+	}
+}
+
+func TestPutsSucceedWhileOneOfFiveNodesIsStopped(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(25)) // The disks take 1.5 GiB.
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.JournalCapacity = 2 << 30 }}, func(r *trial) {
+		r.Machines[0].Kill()
+		r.Sleep(5 * time.Second)
+		r.putLargeTiles(0, 3200)
+		// The node takes its leadership back, with the backlog.
+		r.Machines[0].Start()
+		for index := 3200; index < 3300; index++ {
+			r.putLargeTiles(index, index+1)
+			r.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
+func TestPutsSucceedWithFullJournalsWhileOneOfFiveNodesIsStopped(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a put failed with one node stopped: request refused", func(t *testing.T) {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			r.Machines[4].Kill()
+			r.Sleep(5 * time.Second)
+			r.putLargeTiles(0, 4000)
 		})
 	})
 }

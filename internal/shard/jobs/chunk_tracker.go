@@ -21,12 +21,13 @@ type chunkTracker struct {
 	unsalvageableBytes map[chunkstore.SegmentID]int
 	// unreferencedCopies has the intact chunks that orphan sweeps have found at positions whose chunk is not confirmed.
 	unreferencedCopies map[chunkstore.SegmentID][]stripe.ChunkCopy
+	backoffs           map[chunkstore.SegmentID]segmentBackoff
 }
 
 func newChunkTracker(e *environment) *chunkTracker {
 	return &chunkTracker{
 		environment: e, presence: map[chunkstore.SegmentID][]chunkPresence{}, unsalvageableBytes: map[chunkstore.SegmentID]int{},
-		unreferencedCopies: map[chunkstore.SegmentID][]stripe.ChunkCopy{},
+		unreferencedCopies: map[chunkstore.SegmentID][]stripe.ChunkCopy{}, backoffs: map[chunkstore.SegmentID]segmentBackoff{},
 	}
 }
 
@@ -35,6 +36,7 @@ func (c *chunkTracker) forgetSegment(id chunkstore.SegmentID) {
 	delete(c.presence, id)
 	delete(c.unsalvageableBytes, id)
 	delete(c.unreferencedCopies, id)
+	delete(c.backoffs, id)
 }
 
 // chunkPresence is a node's answer about one chunk. It holds until the node's storage epoch changes.
@@ -103,6 +105,7 @@ func (c *chunkTracker) setPresence(id chunkstore.ChunkID, storageEpoch uint64, i
 func (c *chunkTracker) recordPresence(written stripe.Written, write chunkstore.WriteID) {
 	c.runner.lock()
 	defer c.runner.unlock()
+	delete(c.backoffs, written.Layout.ID)
 	for position, chunk := range written.Layout.Chunks {
 		if chunk.Write == write {
 			c.setPresence(written.Layout.GetChunkID(position), written.StorageEpochs[chunk.Node], false)

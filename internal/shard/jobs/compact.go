@@ -70,7 +70,7 @@ func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause
 
 func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment, device.Cause) {
 	segments := c.state.SelectSegments(func(candidate *state.Segment) bool {
-		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate)
+		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0
 	})
 	if len(segments) == 0 {
 		return nil, 0

@@ -176,7 +176,7 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 			continue
 		}
 		counts[index] = holder.LiveBytes
-		if request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) {
+		if request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) && s.chunks.getBackoff(id) == 0 {
 			evacuated = append(evacuated, holder)
 		}
 		for _, reference := range holder.References {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/segment"
@@ -35,6 +37,7 @@ type repairTask struct {
 	// margin is how many more chunks the segment can lose.
 	margin     int
 	isDraining bool
+	backoff    time.Duration
 }
 
 // scheduleRepair surveys unverified chunks, and rebuilds lost ones, most endangered first. The
@@ -52,7 +55,7 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 		return isNeeded && r.locks.isIdle(candidate)
 	}
 	for _, holder := range r.state.SelectSegments(needsWork) {
-		found := repairTask{holder: holder, margin: holder.Layout.ParityCount, isDraining: true}
+		found := repairTask{holder: holder, margin: holder.Layout.ParityCount, isDraining: true, backoff: r.chunks.getBackoff(holder.Layout.ID)}
 		var lostPositions []int
 		r.chunks.visitChunks(holder.Layout, clusterMap, func(position int, health chunkHealth) {
 			switch node := holder.Layout.Chunks[position].Node; health {
@@ -94,7 +97,9 @@ func (r *repairer) scheduleRepair(clusterMap *clustermap.Map) {
 			return nil
 		}})
 	}
-	slices.SortStableFunc(repairs, func(a, b repairTask) int { return cmp.Compare(a.margin, b.margin) })
+	slices.SortStableFunc(repairs, func(a, b repairTask) int {
+		return cmp.Or(cmp.Compare(a.backoff, b.backoff), cmp.Compare(a.margin, b.margin))
+	})
 	for batch := range slices.Chunk(repairs, repairBatchCount) {
 		if !r.runner.canStart(jobRepair) {
 			break
@@ -119,6 +124,9 @@ func (r *repairer) startRepair(repairs []repairTask) {
 			r.runPacedRebuild(records[index].Layout.GetStoredBytes(), found.margin, func() {
 				failures[index] = r.repairSegment(records[index], found)
 			})
+			if failures[index] != nil {
+				r.chunks.recordFailure(records[index].Layout.ID)
+			}
 		}
 		return cmp.Or(failures...)
 	}, finish: func(error) {
@@ -146,9 +154,20 @@ func (r *repairer) repairSegment(record state.SegmentRecord, found repairTask) e
 	return err
 }
 
-// isWiderThanCluster compares a stripe with the nodes that take chunks now or are expected back.
+// isWiderThanCluster compares a stripe with the nodes that take chunks now or are expected back. A full node
+// without a chunk of it counts only in a nearly full cluster, which has no room for narrower stripes.
 func (r *repairer) isWiderThanCluster(layout *segment.Layout) bool {
-	return clustermap.CountStorageNodes(r.term.Maps.GetMap().Nodes) < layout.GetWidth()
+	nodes := r.term.Maps.GetMap().Nodes
+	var fullSpares []clustermap.NodeID
+	if clustermap.GetFillPercent(nodes) < compaction.PressureFillPercent {
+		for index := range nodes {
+			node := &nodes[index]
+			if node.FillPercent >= chunkstore.FullPercent && !slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID }) {
+				fullSpares = append(fullSpares, node.ID)
+			}
+		}
+	}
+	return clustermap.CountStorageNodes(nodes, fullSpares...) < layout.GetWidth()
 }
 
 // narrowSegment rewrites a reserved segment with the current geometry, if there is one.

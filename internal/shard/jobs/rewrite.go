@@ -52,11 +52,16 @@ func (r *relocator) rewriteTiles(sources []segmentTiles, cause device.Cause) err
 	r.term.BackgroundMemory.Acquire(context.Background(), size, sched.Forever)
 	defer r.term.BackgroundMemory.Release(size)
 	r.term.Stripes.ReadBackground(reads, cause)
+	var readErr error
 	for index, read := range reads {
 		if read.Err != nil {
-			return fmt.Errorf("read segment %v: %w", read.Layout.ID, read.Err)
+			r.chunks.recordFailure(read.Layout.ID)
+			readErr = fmt.Errorf("read segment %v: %w", read.Layout.ID, read.Err)
 		}
 		survivors[index].data = read.Data
+	}
+	if readErr != nil {
+		return readErr
 	}
 	rest, err := r.rewriteIntoStripes(survivors, cause)
 	if err != nil {
@@ -70,6 +75,7 @@ func (r *relocator) rewriteTiles(sources []segmentTiles, cause device.Cause) err
 func (r *relocator) listSealedTiles(layout *segment.Layout, cause device.Cause) ([]*liveTile, error) {
 	directory, err := r.term.Stripes.ReadDirectory(layout, cause)
 	if err != nil {
+		r.chunks.recordFailure(layout.ID)
 		return nil, fmt.Errorf("read directory of segment %v: %w", layout.ID, err)
 	}
 	var tiles []*liveTile

@@ -18,7 +18,8 @@ const salvageDelay = 2 * time.Second
 // The caller holds the runner's lock.
 func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
 	id, liveBytes := holder.Layout.ID, holder.LiveBytes
-	if liveBytes == 0 || r.chunks.unsalvageableBytes[id] == liveBytes || r.term.Now()-holder.LastDeleteAt < salvageDelay || !r.runner.canStart(jobRepair) {
+	if liveBytes == 0 || r.chunks.unsalvageableBytes[id] == liveBytes || r.term.Now()-holder.LastDeleteAt < salvageDelay ||
+		r.chunks.getBackoff(id) > 0 || !r.runner.canStart(jobRepair) {
 		return
 	}
 	broken := &brokenSegment{chunkDataSize: holder.Layout.ChunkDataSize, isMissing: make([]bool, len(holder.Layout.Chunks))}

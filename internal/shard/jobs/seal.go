@@ -40,6 +40,8 @@ type Sealer struct {
 	isUnderPressure bool
 	// retryBytes is the unselected size that must be exceeded after a plan has filled no stripe.
 	retryBytes int
+	// extraStagingBytes raises maxStagedBytes; see updateStagingLimit.
+	extraStagingBytes int
 
 	selections sealSelections
 	urgent     urgentSeals
@@ -52,6 +54,7 @@ type Sealer struct {
 func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure bool) {
 	const pressureDivisor = 4
 	geometry, err := s.term.Stripes.ChooseGeometry(device.CauseSeal)
+	s.updateStagingLimit(errors.Is(err, stripe.ErrTooFewNodes) && !errors.Is(err, chunkstore.ErrFull))
 	if err != nil {
 		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
 	}

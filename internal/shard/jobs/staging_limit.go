@@ -70,7 +70,19 @@ var errStagingLimit = errors.New("its staging is full, because seals are too slo
 // hasStagingCapacity reports whether the shard is within its own staging limits. The caller holds the runner's lock.
 func (s *Sealer) hasStagingCapacity() bool {
 	totals := s.state.GetTotals()
-	return totals.StagedBytes < maxStagedBytes && totals.StagedCount < maxStagedCount
+	return totals.StagedBytes < maxStagedBytes+s.extraStagingBytes && totals.StagedCount < maxStagedCount
+}
+
+// updateStagingLimit keeps the byte limit above the staged bytes while too few nodes are up for a seal, so that only the
+// journals and maxStagedCount bound them. Afterwards the limit follows the backlog down, also under a new leader. The
+// caller holds the runner's lock.
+func (s *Sealer) updateStagingLimit(hasTooFewNodes bool) {
+	stagedBytes := s.state.GetTotals().StagedBytes
+	extraBytes := max(stagedBytes-maxStagedBytes/2, 0)
+	if isInherited := s.threshold == 0 && stagedBytes > maxStagedBytes; !hasTooFewNodes && !isInherited {
+		extraBytes = min(extraBytes, s.extraStagingBytes)
+	}
+	s.extraStagingBytes = extraBytes
 }
 
 // hasBacklog reports that staging is filling up. The caller holds the runner's lock.
