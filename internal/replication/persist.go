@@ -170,7 +170,7 @@ func (r *replica) writeRecord(previousIndex uint64, entries []*raftpb.Entry, pay
 	record := journal.Record{
 		Log:      encodeLogRecord(r.key, r.hardState, entryID{r.log.getTerm(previousIndex), previousIndex}, entries),
 		Payloads: payloads, Cause: device.CauseJournal, OnDurable: r.onDurable, MaxDelay: maxDelay,
-		NeedsConfirmation: maxDelay != lazySyncDelay && r.table.Load().hasMinimalQuorum(),
+		NeedsConfirmation: maxDelay != lazySyncDelay && slices.ContainsFunc(entries, isProposal) && r.table.Load().hasMinimalQuorum(),
 	}
 	sequence := r.host.journal.Append(record)
 	if len(payloads) > 0 {
