@@ -20,8 +20,7 @@
 //	payloads  concatenated
 //	metadata  for each record: log length (varint), log bytes
 //	          for each payload: shard + fragment<<32, term, index, sequence, size (varints), checksum (4)
-//	padding   the IEEE CRC-32 of all the above (4) if it fits, and zeros. The head of the next
-//	          frame's first payload may replace its end, or all of it.
+//	padding   zeros, and then perhaps the head of the next frame's first payload
 //
 // A frame of version 2 lacks that head, so its payloads size is that much below the sum of their sizes.
 //
@@ -74,7 +73,8 @@ type Record struct {
 	Cause device.Cause
 	// MaxDelay lets the record wait this long for another record's sync, to save padding.
 	MaxDelay time.Duration
-	// NeedsConfirmation delays OnDurable until the loss of the record would make Open fail. That costs a second sync.
+	// NeedsConfirmation delays OnDurable until the loss of the record would make Open fail. That costs a second
+	// sync and one block for its frame; see journal/bug-damaged-last-frame.md.
 	NeedsConfirmation bool
 	// OnDurable, if not nil, is called after the sync, in sequence order. It must not block.
 	// After a device failure it is never called.

@@ -136,14 +136,13 @@ func (b *frameBuilder) encodeFrame(journalID, generation uint64) []byte {
 	metadata := frame[frameHeaderSize+b.payloadsSize:][:b.metadataSize]
 	copy(metadata[copy(metadata, b.logs):], b.descriptors)
 	clear(frame[b.getUnpaddedSize():])
+	copy(frame[len(frame)-len(b.filler):], b.filler)
 	b.version = formatVersion
 	if b.headSize > 0 {
 		b.version = splitFrameVersion
 	}
 	b.journalID, b.generation, b.metadataChecksum = journalID, generation, wire.Checksum(metadata)
 	b.encode(frame)
-	writeFrameChecksum(frame, b.getUnpaddedSize())
-	copy(frame[len(frame)-len(b.filler):], b.filler)
 	return frame
 }
 
@@ -222,7 +221,7 @@ func (f *scannedFrame) decodeBody(content []byte) {
 		if wire.Checksum(head, rest) == payload.checksum {
 			f.payloads = append(f.payloads, payload)
 		} else {
-			f.corruptPayloads = append(f.corruptPayloads, corruptPayload{id: payload.id, content: slices.Concat(head, rest), checksum: payload.checksum, endOffset: offset})
+			f.corruptPayloads = append(f.corruptPayloads, corruptPayload{id: payload.id, content: slices.Concat(head, rest)})
 		}
 	}
 }

@@ -132,11 +132,11 @@ func (h *harness) requirePayload(index uint64, size int) {
 	}
 }
 
-// corruptContent damages the only copy of content, at distance from its start. One bad byte could be corrected.
+// corruptContent damages the only copy of content, at distance from its start.
 func (h *harness) corruptContent(content []byte, distance int64) {
 	h.t.Helper()
 	locations := h.disk.FindBytes(content)
-	if len(locations) != 1 || !h.disk.CorruptBytes(locations[0].Name, locations[0].Offset+distance, 2) {
+	if len(locations) != 1 || !h.disk.CorruptBytes(locations[0].Name, locations[0].Offset+distance, 1) {
 		h.t.Fatalf("content is at %v, expected one location", locations)
 	}
 }

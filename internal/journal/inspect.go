@@ -41,7 +41,7 @@ func ListFrames(scheduler sched.Scheduler, disk device.Disk) ([]FrameInfo, error
 	if err != nil {
 		return nil, err
 	}
-	scanned, err := scanExtents(scheduler, disk, names, content)
+	scanned, err := scanExtents(scheduler, disk, names, content.journalID)
 	defer closeExtents(scanned)
 	var infos []FrameInfo
 	for _, e := range scanned {

@@ -19,8 +19,6 @@ type scannedExtent struct {
 	*extent
 	number uint64
 	frames []*scannedFrame
-	// corrections are in frames, but not in the file.
-	corrections []correctedBlock
 }
 
 // Open recovers the journal on config.Disk, or creates one. Before it returns, it calls replay
@@ -59,7 +57,7 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 		return err
 	}
 	j.journalID, j.logStart = j.manifest.journalID, j.manifest.logStart
-	scanned, err := scanExtents(j.config.Scheduler, j.config.Disk, names, j.manifest)
+	scanned, err := scanExtents(j.config.Scheduler, j.config.Disk, names, j.journalID)
 	if err != nil {
 		return err
 	}
@@ -84,9 +82,6 @@ func (j *extentJournal) recoverState(replay func(Sequence, []byte) error) error 
 		}
 	}
 	if err := j.setAsideScanned(scanned); err != nil {
-		return err
-	}
-	if err := writeCorrections(scanned); err != nil {
 		return err
 	}
 	if err := j.persistRecovery(isTorn); err != nil {
@@ -121,11 +116,11 @@ func (j *extentJournal) openManifest(mustExist bool) (err error) {
 }
 
 // scanExtents opens and decodes the named extents. On an error it closes them all.
-func scanExtents(scheduler sched.Scheduler, disk device.Disk, names []string, stored manifest) ([]*scannedExtent, error) {
+func scanExtents(scheduler sched.Scheduler, disk device.Disk, names []string, journalID uint64) ([]*scannedExtent, error) {
 	scanned, errs := make([]*scannedExtent, len(names)), make([]error, len(names))
 	sched.RunLimited(scheduler, len(names), scanConcurrency, func(index int) {
 		scanned[index] = &scannedExtent{extent: &extent{name: names[index], hasGarbage: true}}
-		errs[index] = scanned[index].scanFile(disk, stored)
+		errs[index] = scanned[index].scanFile(disk, journalID)
 	})
 	if err := errors.Join(errs...); err != nil {
 		closeExtents(scanned)
@@ -142,7 +137,7 @@ func closeExtents(scanned []*scannedExtent) {
 	}
 }
 
-func (e *scannedExtent) scanFile(disk device.Disk, stored manifest) (err error) {
+func (e *scannedExtent) scanFile(disk device.Disk, journalID uint64) (err error) {
 	if e.number, err = strconv.ParseUint(strings.TrimPrefix(e.name, extentPrefix), 10, 63); err != nil {
 		return fmt.Errorf("file %s has the prefix of a journal extent, but no number: %w", e.name, err)
 	}
@@ -151,12 +146,11 @@ func (e *scannedExtent) scanFile(disk device.Disk, stored manifest) (err error) 
 	}
 	e.size = e.file.Size()
 	content, err := readPrefix(e.file, e.size, device.CauseJournal)
-	e.corrections = correctUnconfirmedFrames(content, stored)
-	if e.frames = scanFrames(content, stored.journalID); len(e.frames) > 0 {
+	if e.frames = scanFrames(content, journalID); len(e.frames) > 0 {
 		last := e.frames[len(e.frames)-1]
 		e.generation, e.isMove, e.writeOffset = last.generation, last.isMove, last.offset+last.getSize()
 	}
-	if hasNewerFrame(content, stored.journalID) || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
+	if hasNewerFrame(content, journalID) || slices.ContainsFunc(e.frames, func(frame *scannedFrame) bool { return frame.isUndecodable }) {
 		return fmt.Errorf("%w: %s has a frame of an unknown format", device.ErrNewerFormat, e.name)
 	}
 	return err

@@ -27,7 +27,7 @@ func OpenSalvage(scheduler sched.Scheduler, disk device.Disk) (*Salvage, error) 
 	content := findManifest(disk, names)
 	salvage := &Salvage{logStart: content.logStart}
 	for _, name := range names {
-		if scanned, err := scanExtents(scheduler, disk, []string{name}, content); err == nil {
+		if scanned, err := scanExtents(scheduler, disk, []string{name}, content.journalID); err == nil {
 			salvage.extents = append(salvage.extents, scanned...)
 		}
 	}

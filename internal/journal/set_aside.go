@@ -19,9 +19,6 @@ const maxSetAsideCount = 256
 type corruptPayload struct {
 	id      PayloadID
 	content []byte
-	// checksum is the expected one, and endOffset the end in the extent. Only a scan sets them.
-	checksum  uint32
-	endOffset int64
 }
 
 // setAside durably saves a corrupt payload, before its extent can be reused.

@@ -69,6 +69,8 @@ func (r *replica) handleAppend(m *message) {
 	}
 }
 
+func hasData(entry *raftpb.Entry) bool { return len(entry.GetData()) > 0 }
+
 func sumDataSizes(entries []*raftpb.Entry) (size int) {
 	for _, entry := range entries {
 		size += len(entry.GetData())
@@ -170,7 +172,7 @@ func (r *replica) writeRecord(previousIndex uint64, entries []*raftpb.Entry, pay
 	record := journal.Record{
 		Log:      encodeLogRecord(r.key, r.hardState, entryID{r.log.getTerm(previousIndex), previousIndex}, entries),
 		Payloads: payloads, Cause: device.CauseJournal, OnDurable: r.onDurable, MaxDelay: maxDelay,
-		NeedsConfirmation: maxDelay != lazySyncDelay && slices.ContainsFunc(entries, isProposal) && r.table.Load().hasMinimalQuorum(),
+		NeedsConfirmation: maxDelay != lazySyncDelay && slices.ContainsFunc(entries, hasData),
 	}
 	sequence := r.host.journal.Append(record)
 	if len(payloads) > 0 {

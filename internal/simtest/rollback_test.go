@@ -67,26 +67,18 @@ func TestDamageToTheLastFrameOfThreeJournalsIsDetected(t *testing.T) {
 	}
 }
 
-// damageLastPut crashes all machines after a put, and restarts them with size bad bytes in its journal records.
-func (s *damageScenario) damageLastPut(size int64) client.Tile {
-	last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
-	s.Require(getError(s.client.Put(background, simcluster.Bucket, last)))
-	s.restartMachines(s.Machines, func(machine *simcluster.Machine) { corruptKey([]*simcluster.Machine{machine}, last.Key, size) })
-	return last
-}
-
-func TestOneBadByteInTheLastFrameOfAllJournalsLosesNothing(t *testing.T) {
+func TestDamageToTheLastFramesAfterAPowerFailureIsDetected(t *testing.T) {
 	t.Parallel()
-	runDamageScenario(t, 5, func(s *damageScenario) {
-		s.tiles = append(s.tiles, s.damageLastPut(1))
-		s.Sleep(10 * time.Second)
-		s.requireUnreadableCount(0)
-	})
-}
-
-func TestBadSectorInTheLastFrameOfAllJournalsIsDetected(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) {
-		runDamageScenario(t, 5, func(s *damageScenario) { s.requireNotAbsent(s.damageLastPut(512).Key) })
-	})
+	for _, damagedCount := range []int{3, 5} {
+		runDamageScenario(t, 5, func(s *damageScenario) {
+			last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
+			s.Require(getError(s.client.Put(background, simcluster.Bucket, last)))
+			for _, machine := range s.Machines {
+				machine.Kill()
+			}
+			corruptKey(s.Machines[:damagedCount], last.Key, 512)
+			startIfStopped(s.Machines...)
+			s.requireNotAbsent(last.Key)
+		})
+	}
 }
