@@ -20,12 +20,17 @@ type capacityDisk struct {
 	io     *diskScheduler
 	log    *tableLog
 	syncs  syncState
+	// initialTrailer is the one with which the disk was opened.
+	initialTrailer        labelTrailer
+	storedLabel           storedLabel
+	isSavingWitnessRecord atomic.Bool
 	// hungInspection, unless nil, is the disk at the same path whose inspection has hung.
 	hungInspection *capacityDisk
 
 	// formatLock is shared by writes, and held alone by an upgrade.
 	formatLock                 *sched.Semaphore
 	commitLock, discardLock    *sched.Semaphore
+	eraseLock                  *sched.Semaphore
 	discardSignal, drainSignal sched.Signal
 	stopped, closed            sched.Event
 	readErrorCount             atomic.Int32

@@ -89,7 +89,8 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 	}
 	if d.file, err = d.config.Disk.Open(d.config.FileName); err == nil {
 		onOpen(d.file)
-		d.label, err = ReadLabel(d.file)
+		d.label, d.initialTrailer, err = readLabelAndTrailer(d.file)
+		d.storedLabel.trailer = d.initialTrailer
 	}
 	if errors.Is(err, ErrNoLabel) && !d.needsNewFile() {
 		if original, hasChunks, recoveryErr := d.recoverLabel(d.planLabel(d.file.Size())); hasChunks || recoveryErr != nil {

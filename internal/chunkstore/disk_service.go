@@ -18,8 +18,8 @@ func (s *Store) newDisk(config DiskConfig) *capacityDisk {
 		store: s, config: config, state: DiskRebuilding, isDraining: config.IsDraining, damaged: map[ChunkID]struct{}{},
 		verifying: map[ChunkID]struct{}{}, syncs: syncState{lock: sched.NewSemaphore(scheduler, 1)},
 		discardSignal: scheduler.NewSignal(), drainSignal: scheduler.NewSignal(),
-		formatLock: sched.NewSemaphore(scheduler, upgradeWeight),
-		commitLock: sched.NewSemaphore(scheduler, 1), discardLock: sched.NewSemaphore(scheduler, 1),
+		formatLock: sched.NewSemaphore(scheduler, upgradeWeight), storedLabel: storedLabel{lock: sched.NewSemaphore(scheduler, 1)},
+		commitLock: sched.NewSemaphore(scheduler, 1), discardLock: sched.NewSemaphore(scheduler, 1), eraseLock: sched.NewSemaphore(scheduler, 1),
 	}
 }
 
@@ -44,7 +44,7 @@ func (d *capacityDisk) startService(current *table, isNew bool, suspects []Chunk
 	d.mutex.Unlock()
 	_ = d.commit() // after an error, the next commit writes the checkpoint
 	d.mutex.Lock()
-	isStopped := d.state == DiskFailed
+	isStopped, isRetaining := d.state == DiskFailed, len(current.retained) > 0
 	if !isStopped {
 		d.state = DiskOK
 	}
@@ -66,6 +66,9 @@ func (d *capacityDisk) startService(current *table, isNew bool, suspects []Chunk
 		d.runScrub()
 	})
 	scheduler.Go(d.runDrain)
+	if isRetaining {
+		scheduler.Go(d.runRetention)
+	}
 	if current.version < blockVersion {
 		scheduler.Go(d.runUpgrade)
 	}

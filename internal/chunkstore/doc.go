@@ -9,7 +9,9 @@
 // slots of both versions, and each ends with its last block of data. Integers are little-endian.
 //
 //	label:  version (1), "STRPSEAL", disk ID (8), node ID, unit size and unit count (varints),
-//	        cluster ID (length-prefixed), zeros, CRC32C of the preceding bytes (last 4 of the block)
+//	        cluster ID (length-prefixed), zeros, trailer (64), CRC32C of the preceding bytes (last 4 of the block)
+//	trailer: erase number (8), witness record (length-prefixed), zeros, CRC32C of the trailer without
+//	        inversions (4). Earlier releases ignore it, and write zeros.
 //	header: version (1), position in the stripe (1), part number (2; 0 unless split, the top bit
 //	        marks the last), shard (4), segment term and sequence (8 each), write term and sequence
 //	        (8 each), disk ID (8), own unit or, in version 2, low bits of own block (4), length of
@@ -35,5 +37,6 @@
 // committed with the next frame. After a restart, a chunk without one is verified.
 //
 // A table that may have been rebuilt also has a file with the suffix ".rebuilt": the highest
-// sequence (4) of a slot whose write order is unknown. Releases that lack it ignore the file.
+// sequence (4) of a slot whose write order is unknown. ".erased" has the erase number (8) of a block device,
+// and ".retained" is empty. Releases that lack these files ignore them.
 package chunkstore

@@ -28,6 +28,7 @@ func (s *Store) eraseFreed() error {
 
 func (d *capacityDisk) eraseFreed() error {
 	d.mutex.Lock()
+	d.table.releaseRetained()
 	d.table.eraseCount++
 	var writes []*diskWrite
 	if d.table.isBlockDevice {
@@ -38,13 +39,7 @@ func (d *capacityDisk) eraseFreed() error {
 	for _, write := range writes {
 		write.done.Wait(context.Background(), d.store.config.Scheduler, sched.Forever)
 	}
-	err := d.commit()
-	for start, hasMore := 0, true; err == nil && hasMore; start += tailBatchSize {
-		hasMore, err = d.discardTails(start)
-	}
-	if err == nil {
-		err = d.discardAll(true)
-	}
+	err := d.runNumberedErase(d.discardOldData)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.table.eraseCount--
@@ -52,6 +47,17 @@ func (d *capacityDisk) eraseFreed() error {
 		return nil
 	}
 	return err
+}
+
+func (d *capacityDisk) discardOldData() error {
+	err := d.commit()
+	for start, hasMore := 0, true; err == nil && hasMore; start += tailBatchSize {
+		hasMore, err = d.discardTails(start)
+	}
+	if err != nil {
+		return err
+	}
+	return d.discardAll(true)
 }
 
 // discardTails discards the residue in the slots of one batch. Meanwhile no slot is reused, and the

@@ -111,18 +111,26 @@ func decodeLabel(block []byte) (Label, error) {
 // ReadLabel returns the label of a capacity disk. A file that is shorter than its label states
 // gives ErrNoLabel.
 func ReadLabel(file device.File) (Label, error) {
+	label, _, err := readLabelAndTrailer(file)
+	return label, err
+}
+
+func readLabelAndTrailer(file device.File) (Label, labelTrailer, error) {
 	if file.Size() < labelSize {
-		return Label{}, ErrNoLabel
+		return Label{}, labelTrailer{}, ErrNoLabel
 	}
 	block := make([]byte, labelSize)
 	if err := file.ReadAt(block, 0, device.CauseMetadata); err != nil {
-		return Label{}, err
+		return Label{}, labelTrailer{}, err
 	}
 	label, err := decodeLabel(block)
-	if err == nil && getBlockOffset(label.getBlockCount()) > file.Size() {
-		return Label{}, fmt.Errorf("%w: the file is truncated to %d bytes", ErrNoLabel, file.Size())
+	if err != nil {
+		return Label{}, labelTrailer{}, err
 	}
-	return label, err
+	if getBlockOffset(label.getBlockCount()) > file.Size() {
+		return Label{}, labelTrailer{}, fmt.Errorf("%w: the file is truncated to %d bytes", ErrNoLabel, file.Size())
+	}
+	return label, decodeTrailer(block), nil
 }
 
 // Header describes one stored chunk.

@@ -55,6 +55,8 @@ type Config struct {
 	// CheckErasable, if not nil, returns an error while the node has other state that an erase does
 	// not reach. It may block.
 	CheckErasable func() error
+	// IsClusterRedundant reports whether every shard has all its chunks. It may block. Without it, a rebuild retains no unidentified data.
+	IsClusterRedundant func() bool
 	// OnFailure is called if MetadataDisk fails.
 	OnFailure func(err error)
 }

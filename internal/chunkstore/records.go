@@ -94,7 +94,7 @@ type snapshot struct {
 func (t *table) takeSnapshot() snapshot {
 	return snapshot{
 		encoder: t.getEncoder(), entries: slices.Clone(t.index.entries), splitRuns: maps.Clone(t.splitRuns),
-		freed: slices.Concat(t.discarding, t.freed), scrub: t.scrub,
+		freed: slices.Concat(t.discarding, t.freed, t.retained), scrub: t.scrub,
 		residue: slices.Collect(t.residue.iterateRuns()), firstTailSequence: t.firstTailSequence,
 	}
 }

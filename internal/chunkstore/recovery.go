@@ -44,6 +44,9 @@ func (d *capacityDisk) loadTable() (loaded *table, suspects []ChunkID, err error
 	if err := loaded.replay(batches); err != nil {
 		return nil, nil, err
 	}
+	if err := d.resumeRetention(loaded); err != nil {
+		return nil, nil, err
+	}
 	if d.log.marker.loadedSequence = loaded.lastSequence; d.log.marker.needsSave {
 		d.log.marker.cover(loaded)
 	}
@@ -231,6 +234,7 @@ func (d *capacityDisk) rebuildTable(previous *table) (rebuilt *table, headerless
 	rebuilt.addFreedRuns(slices.Collect(unknown.iterateRuns())...)
 	rebuilt.resetAllocator()
 	d.log.marker.cover(rebuilt)
+	d.markRetention(rebuilt)
 	return rebuilt, headerless, errors.Join(err, slotErr, d.file.Sync())
 }
 

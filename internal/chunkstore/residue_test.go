@@ -103,3 +103,26 @@ func TestEraseCoversTailsAfterSequencesRestart(t *testing.T) {
 		n.requireErased(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
 	})
 }
+
+func TestEraseCoversAnOldCopyOfABlockDevice(t *testing.T) {
+	for _, level := range []clustermap.Level{clustermap.Level1, clustermap.Level2} {
+		runSimulation(t, 1, 1, func(n *testNode) {
+			const shortLength = 3*device.BlockSize - HeaderSize
+			n.level = level
+			n.useBlockDevices()
+			n.start()
+			n.writeRange(0, 3)
+			n.requireError(n.client.Free(testAddress, makeIDs(0, 2)), nil)
+			n.sleep(2 * discardDelay)
+			n.requireError(n.write(3, shortLength, device.CauseSeal), nil)
+			oldCopy := n.capacityDisks[0].Clone()
+			n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+			n.capacityDisks[0] = oldCopy
+			n.restart()
+			n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
+			n.requireErased(0, 1)
+			n.requireChunk(2, fullLength)
+			n.requireChunk(3, shortLength)
+		})
+	}
+}

@@ -43,10 +43,12 @@ type table struct {
 	allocator *allocator
 	// freed is available for reuse, newest last. discarding is being discarded.
 	freed, discarding []freedExtent
-	freedBlockCount   int
-	storedBytes       int64
-	lastSequence      uint32
-	scrub             scrubPosition
+	// retained is described in retained.go. freedBlockCount excludes it.
+	retained        []freedExtent
+	freedBlockCount int
+	storedBytes     int64
+	lastSequence    uint32
+	scrub           scrubPosition
 
 	isBlockDevice bool
 	// residue has the clean blocks that may hold old data.
@@ -93,6 +95,9 @@ func (t *table) resetAllocator() {
 		if entry := &t.index.entries[index]; entry.state != slotUnused {
 			used = append(used, t.getRuns(entry)...)
 		}
+	}
+	for _, extent := range t.retained {
+		used = append(used, t.getFreedRun(extent))
 	}
 	t.freedBlockCount = 0
 	for _, extent := range t.freed {

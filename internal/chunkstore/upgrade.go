@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
 )
 
@@ -37,9 +36,7 @@ func (d *capacityDisk) runUpgrade() {
 
 // upgradeLabel precedes any slot of blockVersion, so that no scan by units can take one for garbage.
 func (d *capacityDisk) upgradeLabel() error {
-	label := d.label
-	label.Version = blockVersion
-	return d.changeBlocks(func() error { return d.file.WriteAt(encodeLabel(label), 0, device.CauseMetadata) })
+	return d.checkWriteError(d.updateLabel(func(stored *storedLabel) { stored.isUpgraded = true }))
 }
 
 // upgradeTable waits until no write, discard or commit is in progress.

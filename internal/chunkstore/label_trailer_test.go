@@ -1,0 +1,16 @@
+package chunkstore
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestTrailerKeepsTheChecksumOfTheLabel(t *testing.T) {
+	expected, record := Label{Version: blockVersion, ClusterID: "cluster", NodeID: 7, DiskID: 9, UnitSize: 8192, UnitCount: 100}, bytes.Repeat([]byte{0xa5}, 36)
+	block := encodeLabel(expected)
+	labelTrailer{eraseNumber: 3, witnessRecord: record}.encode(block)
+	label, err := decodeLabel(block)
+	if trailer := decodeTrailer(block); err != nil || label != expected || trailer.eraseNumber != 3 || !bytes.Equal(trailer.witnessRecord, record) {
+		t.Fatalf("decoded %+v, %+v and error %v, expected what was encoded", label, trailer, err)
+	}
+}
