@@ -26,7 +26,7 @@ type diskOpening struct {
 	rebuildReason error
 	// suspects are the chunks of table that may be torn or damaged.
 	suspects []ChunkID
-	// isLabelRecovered means that the disk's label is damaged and must be written again.
+	// isLabelRecovered means that the disk's label is damaged or has Config.FormerNodeID, and must be written again.
 	isLabelRecovered bool
 	// hasNewGeneration means that the label must be written with another Generation.
 	hasNewGeneration bool
@@ -96,6 +96,9 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 		if original, hasChunks, recoveryErr := d.recoverLabel(d.planLabel(d.file.Size())); hasChunks || recoveryErr != nil {
 			d.label, o.isLabelRecovered, err = original, hasChunks, recoveryErr
 		}
+	}
+	if err == nil && config.FormerNodeID != 0 && d.label.NodeID == config.FormerNodeID && d.label.ClusterID == config.ClusterID {
+		d.label.NodeID, o.isLabelRecovered = config.NodeID, true
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel):

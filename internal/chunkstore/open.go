@@ -25,6 +25,8 @@ type Config struct {
 	Logger    *slog.Logger
 	ClusterID string
 	NodeID    clustermap.NodeID
+	// FormerNodeID, unless 0, is a node whose disks get NodeID. Their chunks are then orphans.
+	FormerNodeID clustermap.NodeID
 	// MetadataDisk holds the slot tables, in files whose names start with "slots-".
 	MetadataDisk device.Disk
 	// Disks is the first argument of SetDisks.

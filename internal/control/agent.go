@@ -42,7 +42,9 @@ type AgentConfig struct {
 	// CheckReplaceable returns nil if all data of the seed's cluster is readable without the nodes that do not answer,
 	// ErrNodeNeeded if it is not and other machines have all their addresses, and otherwise another error.
 	CheckReplaceable func(seed string) error
-	Transport        rpc.Transport
+	// CheckDisplaced returns nil if the node has set its state aside, and the seed's cluster has full redundancy without it.
+	CheckDisplaced func(seed string) error
+	Transport      rpc.Transport
 	// Audit may be nil.
 	Audit *audit.Recorder
 	// OnFailure receives an error of the SSD, ErrRemoved, ErrUnsupportedLevel or replication.ErrRolledBack.

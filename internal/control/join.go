@@ -11,8 +11,8 @@ import (
 )
 
 // A node with an empty SSD takes the ID in the labels of its capacity disks. Only a machine without labels
-// is identified by its address, because addresses are reused. The node that had the address may only be stopped, and
-// cannot return once its ID is taken. So that needs evidence that no data depends on it.
+// is identified by its address, because addresses are reused. The node that had the address may only be stopped, so
+// that needs evidence that no data depends on it. If it returns at another address, it joins under a new ID.
 
 // ErrNodeNeeded means that some data is unreadable without the nodes whose addresses other machines have taken.
 var ErrNodeNeeded = errors.New("some data is unreadable without the node")
@@ -106,6 +106,13 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 	if id != 0 && clusterID != known.ClusterID {
 		return nil, fmt.Errorf("the capacity disks belong to node %d of cluster %s, but the seed to cluster %s", id, clusterID, known.ClusterID)
 	}
+	if successor := known.GetNode(id); successor != nil && successor.State == clustermap.NodeUp && successor.Address != m.config.Location.Address {
+		if err := m.releaseNodeID(id, seed); err != nil {
+			return nil, fmt.Errorf("the capacity disks belong to node %d, which is up at %s: %w", id, successor.Address, err)
+		}
+		// No record has this incarnation, so a leader of an earlier release changes nothing.
+		return &joinRequest{Location: m.config.Location, Incarnation: incarnation, Replaces: incarnation, IsNew: true}, nil
+	}
 	request := &joinRequest{Location: m.config.Location, Incarnation: incarnation, Predecessor: clustermap.Founder{Node: id}}
 	if node := known.GetNode(id); node != nil && isRemoved(*node) {
 		return nil, fmt.Errorf("the capacity disks belong to node %d: %w", id, ErrRemoved)
@@ -126,6 +133,18 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 		request.Replaces = incarnation
 	}
 	return request, nil
+}
+
+// releaseNodeID durably allows the capacity disks that have id to get the ID under which this node joins.
+func (m *Membership) releaseNodeID(id clustermap.NodeID, seed string) error {
+	if err := m.config.CheckDisplaced(seed); err != nil {
+		return err
+	}
+	m.acquireLock()
+	defer m.lock.Release(1)
+	identity := m.identity
+	identity.FormerNodeID = id
+	return m.saveIdentity(identity)
 }
 
 // joinThroughSeed returns nil without joining if the seed is empty too.

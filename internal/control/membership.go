@@ -35,6 +35,8 @@ type Identity struct {
 	Incarnation uint64            `json:"incarnation"`
 	// NeedsBootstrap marks a founding node that has not created its initial replicas yet.
 	NeedsBootstrap bool `json:"needs_bootstrap,omitempty"`
+	// FormerNodeID is the ID that another machine has taken from this one, and that its capacity disks may still have.
+	FormerNodeID clustermap.NodeID `json:"former_node_id,omitempty"`
 }
 
 type membershipRequest struct {

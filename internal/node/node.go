@@ -133,7 +133,8 @@ func Start(config Config) (*Node, error) {
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
 		ClientServer: clientServer, Audit: config.Audit, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
-		FindDiskOwner: sources.scanner.FindOwner,
+		FindDiskOwner:  sources.scanner.FindOwner,
+		CheckDisplaced: config.checkDisplaced,
 		CheckReplaceable: func(seed string) error {
 			return status.CheckReplaceable(context.Background(), config.Scheduler, config.Transport, seed)
 		},
@@ -232,11 +233,15 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		FenceCommits: n.collector.FenceCommits, IsObjectLost: n.collector.IsObjectLost,
 		ArePiecesUnused: n.collector.ArePiecesUnused, HasCurrentCredentials: n.Agent.HasCurrentCredentials,
 	})
+	formerID, err := n.findFormerNodeID()
+	if err != nil {
+		return err
+	}
 	sources.scanner.Stop()
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
-		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, Generation: n.Agent.GetMap().Control.Recovery.Generation,
+		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, IsClusterRedundant: n.setAside.isClusterRedundant, FormerNodeID: formerID, Generation: n.Agent.GetMap().Control.Recovery.Generation,
 		GetLevel:       func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
 		GetScrubPeriod: func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
 		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
@@ -250,7 +255,7 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
 		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
 		CheckpointLogSize: config.CheckpointLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
-		StagingCode: config.StagingCode, Governor: config.governor,
+		Witness: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
 	}); err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
 	}

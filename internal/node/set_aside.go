@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
@@ -126,4 +127,27 @@ func checkFounder(states SetAsideStates) error {
 		return fmt.Errorf("the node has the set-aside state of an earlier cluster in %v; delete that first, if its tiles are not needed", names)
 	}
 	return err
+}
+
+// checkDisplaced implements control.AgentConfig.CheckDisplaced. Without set-aside state, the disks may be those of a running node.
+func (c *Config) checkDisplaced(seed string) error {
+	names, err := c.SetAsideStates.List()
+	switch {
+	case err != nil:
+		return err
+	case len(names) == 0:
+		return errors.New("return them to that node, or erase them")
+	case !status.Collect(context.Background(), c.Scheduler, c.Transport, []string{seed}).IsFullyRedundant:
+		return errors.New("this machine joins under a new ID once the cluster has full redundancy")
+	}
+	return nil
+}
+
+// findFormerNodeID returns 0 once the set-aside state is removed, so that no disk of the successor is relabeled later.
+func (n *Node) findFormerNodeID() (clustermap.NodeID, error) {
+	names, err := n.config.SetAsideStates.List()
+	if len(names) == 0 {
+		return 0, err
+	}
+	return n.Identity.FormerNodeID, err
 }

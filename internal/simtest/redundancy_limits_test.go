@@ -16,21 +16,6 @@ import (
 	"stripeseal/internal/status"
 )
 
-func TestNewMachineAtAFreedAddressDisplacesNoNode(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "has set aside an intact SSD", func(t *testing.T) {
-		runTrial(t, simcluster.Options{NodeCount: 6}, func(r *trial) {
-			moved, added := r.Machines[5], r.AddMachine()
-			moved.Kill()
-			moved.Address, added.Address = added.Address, moved.Address
-			added.Start()
-			r.Sleep(5 * time.Second)
-			moved.Start()
-			r.WaitForStatus("seven nodes", time.Minute, func(current *status.Status) bool { return len(current.Nodes) == 7 && current.Health == status.HealthOK })
-		})
-	})
-}
-
 func TestLostStagedTileMakesHealthUnavailable(t *testing.T) {
 	t.Parallel()
 	disableCache := func(config *node.Config) { config.PayloadCacheSize = -1 }
@@ -128,5 +113,29 @@ func TestPutsSucceedWithFullJournalsWhileOneOfFiveNodesIsStopped(t *testing.T) {
 			r.Sleep(5 * time.Second)
 			r.putLargeTiles(0, 4000)
 		})
+	})
+}
+
+func TestDisplacedNodeReturnsUnderANewID(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 6}, func(r *trial) {
+		r.uploadSlides(3)
+		moved, added := r.Machines[5], r.AddMachine()
+		moved.Kill()
+		moved.Address, added.Address = added.Address, moved.Address
+		added.Start()
+		r.Sleep(5 * time.Second)
+		r.getState(moved).mayWipeSSD = true // Its replicas belong to the ID that it has lost.
+		moved.Start()
+		r.WaitForStatus("seven nodes", time.Minute, func(current *status.Status) bool { return len(current.Nodes) == 7 && current.Health == status.HealthOK })
+		r.uploadSlides(6)
+		r.Sleep(30 * time.Second)
+		moved.Kill()
+		moved.Start()
+		r.WaitUntilHealthy()
+		r.Machines[0].Kill()
+		added.Kill()
+		r.readAll()
+		r.checkHistory()
 	})
 }

@@ -82,3 +82,15 @@ func TestDamageToTheLastFramesAfterAPowerFailureIsDetected(t *testing.T) {
 		})
 	}
 }
+
+func TestOldSSDIsDetectedWithoutThePeersThatHeardFromIt(t *testing.T) {
+	t.Parallel()
+	runDamageScenario(t, 5, func(s *damageScenario) {
+		target := s.Machines[2]
+		oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
+		last := s.putOnThreeMachines()
+		target.SSD, target.Store = oldSSD, oldStore
+		startIfStopped(s.Machines[2:]...)
+		s.requireNotAbsent(last.Key)
+	})
+}
