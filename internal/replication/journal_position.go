@@ -114,8 +114,8 @@ func (h bootHistory) mayHaveLost(recorded journalPosition) bool {
 // journalBoot adds this boot to the node's own journal positions, which outlast damage to the file. It appends
 // the first record of the boot, so a boot that the journal lacks has made no record durable.
 func (h *Host) journalBoot() {
-	boots := h.self.positions
-	h.self.positions = append(boots[max(0, len(boots)+1-maxJournaledBootCount):], h.boots.getCurrent())
+	first := max(0, len(h.self.positions)+1-maxJournaledBootCount)
+	h.self.positions = append(h.self.positions[first:], h.boots.getCurrent())
 	h.savePositions(positionSaveDelay)
 }
 
