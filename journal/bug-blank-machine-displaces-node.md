@@ -8,6 +8,7 @@
 - **Tests.** `TestBlankMachinesAtThreeFreedAddressesJoinAsNewNodes`, `TestReplacementWaitsUntilTheDataIsReadableWithoutItsPredecessor`.
 - **Cost.** A replacement waits while the cluster is unavailable. Where sealed data is lost for good, it gets a new ID, and the old one must be removed. A control leader of an earlier
   release gives no new ID, and its shard leaders count unverified chunks as present.
-- **Still open.** A stopped node that the cluster can do without is displaced, and counts as a failed machine: until it starts, that looks exactly like a replacement.
-  `TestNewMachineAtAFreedAddressDisplacesNoNode` is expected to fail. Giving the ID back would lose what its successor has stored since.
+- **Second fix.** A stopped node that the cluster can do without is displaced, and counts as a failed machine: until it starts, that looks exactly like a replacement.
+  Giving the ID back would lose what its successor has stored since. So it now joins under a new ID, once the cluster has full redundancy, and relabels its disks, whose chunks become orphans
+  (`TestDisplacedNodeReturnsUnderANewID`). That needs set-aside state: without it, the disks may have been taken from the running node. Its data is rebuilt once, as for any replacement.
 - **Failed attempt.** Refusing such a join while more than two nodes are down in the map. The case still failed, probably because nodes that have just stopped are still up there.

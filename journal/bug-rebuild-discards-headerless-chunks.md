@@ -7,6 +7,9 @@
   bug-old-capacity-disk-undetected.md a start can read every header, so any two sufficed.
 - **Fix:** the rebuild keeps each slot of the previous table whose blocks have data but no other chunk's header. It counts as damaged until its shard frees it.
 - **Tests:** `TestRebuildKeepsHeaderlessChunksThatTheTableLocates`, `TestRebuildKeepsSplitChunksThatLackAHeader`.
-- **Still open:** without the table such a chunk has no ID, and is discarded (`TestRebuildKeepsTheDataOfAChunkWithADestroyedHeader`). So are those beyond 4,096 on a disk,
+- **Second fix:** without the table such a chunk has no ID, and was discarded. So were those beyond 4,096 on a disk,
   and on a raw device those whose header has neither the chunk's ID nor the disk's: they look like the residue on an old copy, which a purge must erase.
+  Such data is now retained, up to 1/16 of the disk, until the cluster has full redundancy, a purge runs, or a repair needs the space (`TestRebuildKeepsTheDataOfAChunkWithADestroyedHeader`).
+  No read can find it; `inspect disk --verify` gives its offsets in a file.
+- **Still open:** on a raw device, a chunk next to a large free area is one run with it, which exceeds that limit (`TestRebuildOfARawDeviceKeepsAHeaderlessChunkNextToFreeSpace`). Retaining it all would leave the disk no space.
   Correcting two bytes by the CRC was rejected: its 130 million candidates compute to a wrong match in 3% of cases.

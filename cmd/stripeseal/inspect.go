@@ -92,7 +92,7 @@ func (c *inspectDiskCommand) Run() error {
 		return err
 	}
 	defer file.Close()
-	label, headers, err := chunkstore.ListChunks(file)
+	label, headers, badOffsets, err := chunkstore.ListChunksAndBadSectors(file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.Path, err)
 	}
@@ -117,6 +117,9 @@ func (c *inspectDiskCommand) Run() error {
 	}
 	if corruptCount > 0 {
 		err = fmt.Errorf("%d of %d chunks are corrupt", corruptCount, len(headers))
+	}
+	if len(badOffsets) > 0 {
+		err = errors.Join(err, fmt.Errorf("the sectors at offsets %v cannot be read, and may have chunk headers", badOffsets))
 	}
 	if c.Verify && device.IsBlockDevice(file) {
 		fmt.Fprintln(table, "\nNot verified: chunks with a destroyed header, which look like freed space on a raw device. The node's scrub finds them.")

@@ -97,3 +97,14 @@ func TestFailedSyncFailsEveryWriteThatItMayHaveCovered(t *testing.T) {
 		n.requireChunk(0, fullLength)
 	})
 }
+
+func TestBadSectorInvalidatesItsChunkAlthoughTheLabelIsUnreadable(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 3)
+		disk := n.store.getDisks()[0]
+		disk.io.file = badSectorFile{File: badSectorFile{File: disk.file}, badOffset: n.findOffset(0)}
+		disk.scrubChunk(makeID(0))
+		n.requireMissingCount(makeIDs(0, 3), 1)
+	})
+}

@@ -41,9 +41,11 @@ type capacityDisk struct {
 	// useCount is the number of calls of useFiles in progress.
 	useCount int
 	// watchdog is set before state becomes DiskOK.
-	watchdog   *device.Watchdog
-	isHung     bool
-	isDraining bool
+	watchdog *device.Watchdog
+	// rebuildWatchdog, unless nil, applies while state is DiskRebuilding.
+	rebuildWatchdog *device.Watchdog
+	isHung          bool
+	isDraining      bool
 	// drainError is the reason why the drain is paused, or nil.
 	drainError error
 	// table is set before state becomes DiskOK.

@@ -25,10 +25,7 @@ func (s *Store) inspectUnlessHung(opening *diskOpening) *diskOpening {
 	var watchdog *device.Watchdog
 	for pollCount := 1; !done.Wait(context.Background(), scheduler, inspectionPollInterval); pollCount++ {
 		if file := openedFile.Load(); file != nil && watchdog == nil {
-			watchdog = device.StartWatchdog(device.WatchdogConfig{
-				Scheduler: scheduler, File: *file, Stopped: &done, OnChange: func(bool) {},
-				RunProbe: func(func() error) error { return nil }, // The inspection's own I/O suffices.
-			})
+			watchdog = s.watchWithoutProbes(*file, &done)
 		}
 		if watchdog == nil && pollCount >= int(device.HangTimeout/inspectionPollInterval) || watchdog != nil && watchdog.IsHung() {
 			scheduler.Go(func() {
@@ -42,6 +39,20 @@ func (s *Store) inspectUnlessHung(opening *diskOpening) *diskOpening {
 		}
 	}
 	return opening
+}
+
+// watchWithoutProbes is for a file that has I/O of its own until done.
+func (s *Store) watchWithoutProbes(file device.File, done *sched.Event) *device.Watchdog {
+	return device.StartWatchdog(device.WatchdogConfig{
+		Scheduler: s.config.Scheduler, File: file, Stopped: done, OnChange: func(bool) {}, RunProbe: func(func() error) error { return nil },
+	})
+}
+
+// watchRebuild makes a hang show in the disk's status until it is in service, which must precede done.
+func (d *capacityDisk) watchRebuild(done *sched.Event) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.rebuildWatchdog = d.store.watchWithoutProbes(d.file, done)
 }
 
 // isInspectionPending reports whether a hung inspection may still have the disk open.

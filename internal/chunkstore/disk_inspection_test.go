@@ -89,3 +89,21 @@ func TestFreeSucceedsWhileADrainsDestinationHangs(t *testing.T) {
 		}
 	})
 }
+
+func TestHangDuringARebuildIsReported(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 50)
+		n.ssd = device.NewMemoryDisk()
+		n.capacityDisks[0].InjectDelay(time.Second)
+		n.restart()
+		n.capacityDisks[0].InjectHang(true)
+		n.sleep(device.MaxHangDetectionTime)
+		if state := n.store.GetStatus().Disks[0].State; state != DiskHung {
+			t.Fatalf("the disk is %v, expected it to be hung", state)
+		}
+		n.capacityDisks[0].ClearFaults()
+		n.sleep(time.Minute)
+		n.requireMissingCount(makeIDs(0, 50), 0)
+	})
+}

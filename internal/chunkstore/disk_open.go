@@ -258,6 +258,9 @@ func (d *capacityDisk) checkPath(config DiskConfig) error {
 func (o *diskOpening) startDisk() {
 	d, err := o.disk, o.err
 	if err == nil {
+		var done sched.Event
+		defer done.Set()
+		d.watchRebuild(&done)
 		if err := d.useFiles(d.writeLabelCopy); err != nil { // The chunks may still be readable.
 			d.store.config.Logger.Warn("cannot write the copy of the label", "file", d.config.Path, "error", err)
 		}
@@ -282,4 +285,6 @@ func (o *diskOpening) startDisk() {
 		return
 	}
 	d.startService(o.table, o.formatSize > 0 || o.rebuildReason != nil, append(o.suspects, d.loadDamaged()...))
+	// A reload may have found the disk hung meanwhile.
+	d.store.config.Scheduler.Go(d.store.repeatDeferredChange)
 }

@@ -1,12 +1,14 @@
 package chunkstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
+	"stripeseal/internal/sched"
 )
 
 // readLabel returns the zero Label if a disk has none, or if its file does not exist yet and may be created.
@@ -15,16 +17,40 @@ func (s *Scanner) readLabel(index int) (label Label, err error) {
 		return *scanned, nil
 	}
 	config := &s.configs[index]
-	err = s.useFile(index, func(file device.File) (err error) {
-		label, err = ReadLabel(file)
-		return err
-	})
+	label, err = s.readLabelUnlessHung(index)
 	if errors.Is(err, ErrNoLabel) || errors.Is(err, fs.ErrNotExist) && config.MayFormat {
 		return Label{}, nil
 	} else if err != nil {
 		return Label{}, fmt.Errorf("capacity disk %s may hold chunks, but cannot be read: %w; mount it, set may_format if it is new, or take it out of the configuration", config.Path, err)
 	}
 	return label, nil
+}
+
+// readLabelUnlessHung returns device.ErrHung after device.HangTimeout, and at once while that read continues.
+func (s *Scanner) readLabelUnlessHung(index int) (Label, error) {
+	if s.isHung(index) {
+		return Label{}, device.ErrHung
+	}
+	var done sched.Event
+	var label Label
+	var err error
+	s.scheduler.Go(func() {
+		err = s.useFile(index, func(file device.File) (err error) {
+			label, err = ReadLabel(file)
+			return err
+		})
+		done.Set()
+	})
+	if !done.Wait(context.Background(), s.scheduler, device.HangTimeout) {
+		s.overdueReads[index].Store(&done)
+		return Label{}, device.ErrHung
+	}
+	return label, err
+}
+
+func (s *Scanner) isHung(index int) bool {
+	done := s.overdueReads[index].Load()
+	return done != nil && !done.IsSet()
 }
 
 // FindOwner returns the node that the labels name. The result is zero only if every disk is known to have no label.

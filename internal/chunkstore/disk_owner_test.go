@@ -41,3 +41,19 @@ func TestFindOwnerDoesNotWaitForAScan(t *testing.T) {
 		}
 	})
 }
+
+func TestFindOwnerDoesNotWaitForAHungDisk(t *testing.T) {
+	runSimulation(t, 1, 2, func(n *testNode) {
+		n.start()
+		n.crash()
+		n.process = n.main
+		n.capacityDisks[0].InjectHang(true)
+		n.world.After(time.Minute, n.capacityDisks[0].ClearFaults)
+		scanner, startTime := NewScanner(n.main, n.listDiskConfigs(false)), n.main.Now()
+		_, id, err := scanner.FindOwner()
+		scanner.Stop()
+		if elapsed := n.main.Now() - startTime; id != n.config.NodeID || elapsed > device.MaxHangDetectionTime {
+			t.Errorf("FindOwner returned node %d and error %v, and Stop returned after %v", id, err, elapsed)
+		}
+	})
+}

@@ -75,7 +75,7 @@ func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Caus
 	stored, err := d.label.readSlot(&entry, runs, read)
 	if errors.Is(err, ErrMissing) {
 		// A read error is evidence against the chunk only if it repeats on a disk that works.
-		if _, err := d.readAt(0, labelSize, class, 0, cause); err != nil {
+		if err := d.readAnyBlock(entry, class, cause); err != nil {
 			return Header{}, nil, err
 		}
 		stored, err = d.label.readSlot(&entry, runs, read)
@@ -93,4 +93,22 @@ func (d *capacityDisk) readVerified(entry slot, class ioClass, cause device.Caus
 		return Header{}, nil, ErrMissing
 	}
 	return stored.header, stored.data, nil
+}
+
+// readAnyBlock returns nil if the label, the header of entry or one of a few others is readable. Any may be in a bad sector.
+func (d *capacityDisk) readAnyBlock(entry slot, class ioClass, cause device.Cause) error {
+	_, err := d.readAt(0, labelSize, class, 0, cause)
+	if !errors.Is(err, ErrMissing) {
+		return err
+	}
+	blocks := []int{entry.block}
+	d.mutex.Lock()
+	for _, sampled := range d.table.sampleSlots(maxReadErrorCount / 2) {
+		blocks = append(blocks, sampled.block)
+	}
+	d.mutex.Unlock()
+	for index := 0; index < len(blocks) && errors.Is(err, ErrMissing); index++ {
+		_, err = d.readAt(getBlockOffset(blocks[index]), device.BlockSize, class, 0, cause)
+	}
+	return err
 }

@@ -62,6 +62,8 @@ type Scanner struct {
 	fileLocks []*sched.Semaphore
 	// scanLabels has the label of each disk whose lock a scan holds, which may take hours.
 	scanLabels []atomic.Pointer[Label]
+	// overdueReads has, for each disk, the end of the last read of its label that has timed out.
+	overdueReads []atomic.Pointer[sched.Event]
 
 	mutex                sync.Mutex
 	isStarted, isStopped bool
@@ -80,6 +82,7 @@ var errScannerStopped = errors.New("the node is opening its capacity disks")
 // NewScanner reads nothing until it is asked.
 func NewScanner(scheduler sched.Scheduler, configs []DiskConfig) *Scanner {
 	s := &Scanner{scheduler: scheduler, configs: configs, scanLabels: make([]atomic.Pointer[Label], len(configs))}
+	s.overdueReads = make([]atomic.Pointer[sched.Event], len(configs))
 	for range configs {
 		s.fileLocks = append(s.fileLocks, sched.NewSemaphore(scheduler, 1))
 	}
@@ -112,14 +115,15 @@ func (s *Scanner) useFile(index int, use func(file device.File) error) error {
 	return errors.Join(use(file), file.Close())
 }
 
-// Stop returns once no file is open, or will be.
+// Stop returns once no file is open, or will be, except on a hung disk.
 func (s *Scanner) Stop() {
 	s.mutex.Lock()
 	s.isStopped, s.disks = true, nil
 	s.mutex.Unlock()
-	for _, lock := range s.fileLocks {
-		lock.Acquire(context.Background(), 1, sched.Forever)
-		lock.Release(1)
+	for index, lock := range s.fileLocks {
+		if !s.isHung(index) && lock.Acquire(context.Background(), 1, device.MaxHangDetectionTime) {
+			lock.Release(1)
+		}
 	}
 }
 
@@ -132,7 +136,7 @@ func (s *Scanner) scanDisks() {
 		}
 		disk := &disks[index]
 		disk.err = s.useFile(index, func(file device.File) (err error) {
-			disk.label, disk.chunks, err = listChunksWhile(file, func() bool { return s.checkRunning() == nil })
+			disk.label, disk.chunks, err = (&blockReader{file: file}).listChunksWhile(func() bool { return s.checkRunning() == nil })
 			return err
 		})
 	})

@@ -39,10 +39,11 @@ func (l *Label) checkHeaderVersion(buffer []byte) error {
 
 // blockReader reads the starts of ascending blocks. Its reads double while the blocks are consecutive.
 type blockReader struct {
-	file           device.File
-	window         blockRun
-	buffer         []byte
-	badSectorCount int
+	file   device.File
+	window blockRun
+	buffer []byte
+	// badOffsets has the blocks that readStartOrZeros has skipped.
+	badOffsets []int64
 }
 
 // readStart returns the first HeaderSize bytes of block, which are valid until the next call.
@@ -71,11 +72,11 @@ func (r *blockReader) readStartOrZeros(block, blockCount int) ([]byte, error) {
 		buffer, err = r.readStart(block, block+1)
 	}
 	// A read for a scrub bypasses the page cache.
-	if err == nil || r.badSectorCount == maxBadSectorCount || r.file.ReadAt(make([]byte, device.BlockSize), 0, device.CauseScrub) != nil {
+	if err == nil || len(r.badOffsets) == maxBadSectorCount || r.file.ReadAt(make([]byte, device.BlockSize), 0, device.CauseScrub) != nil {
 		return buffer, err
 	}
 	if buffer, err = r.readStart(block, block+1); err != nil {
-		r.badSectorCount++
+		r.badOffsets = append(r.badOffsets, getBlockOffset(block))
 		buffer = make([]byte, HeaderSize)
 	}
 	return buffer, nil
@@ -84,14 +85,18 @@ func (r *blockReader) readStartOrZeros(block, blockCount int) ([]byte, error) {
 // scanBlocks calls visit, in offset order, for each run with a header and, with a nil header, for
 // each other position where one could start and that is not a hole, until visit returns false.
 func scanBlocks(file device.File, label *Label, visit func(run blockRun, header *Header) bool) error {
-	reader, step := blockReader{file: file}, label.getAlignment(label.Version)
+	return (&blockReader{file: file}).scanBlocks(label, visit)
+}
+
+func (r *blockReader) scanBlocks(label *Label, visit func(run blockRun, header *Header) bool) error {
+	file, step := r.file, label.getAlignment(label.Version)
 	for block := 0; ; {
 		var err error
 		if block, err = findDataBlock(file, label, block); err != nil || block == label.getBlockCount() {
 			return err
 		}
 		run := blockRun{first: block / step * step, count: step}
-		buffer, err := reader.readStartOrZeros(run.first, label.getBlockCount())
+		buffer, err := r.readStartOrZeros(run.first, label.getBlockCount())
 		if err != nil {
 			return err
 		}
@@ -156,18 +161,26 @@ func (c *partCollector) listChunks() (chunks []FoundChunk) {
 // ListChunks returns the label and the chunks of a capacity disk, in offset order. It includes freed
 // chunks that are not yet discarded, and does not verify data.
 func ListChunks(file device.File) (Label, []FoundChunk, error) {
-	return listChunksWhile(file, func() bool { return true })
+	label, chunks, _, err := ListChunksAndBadSectors(file)
+	return label, chunks, err
+}
+
+// ListChunksAndBadSectors is ListChunks that also returns the unreadable offsets at which a chunk may start.
+func ListChunksAndBadSectors(file device.File) (Label, []FoundChunk, []int64, error) {
+	reader := &blockReader{file: file}
+	label, chunks, err := reader.listChunksWhile(func() bool { return true })
+	return label, chunks, reader.badOffsets, err
 }
 
 // listChunksWhile returns only the first chunks once isRunning is false.
-func listChunksWhile(file device.File, isRunning func() bool) (Label, []FoundChunk, error) {
-	label, err := ReadLabel(file)
+func (r *blockReader) listChunksWhile(isRunning func() bool) (Label, []FoundChunk, error) {
+	label, err := ReadLabel(r.file)
 	if err != nil {
 		return label, nil, err
 	}
 	var chunks []FoundChunk
 	var split partCollector
-	err = scanBlocks(file, &label, func(_ blockRun, header *Header) bool {
+	err = r.scanBlocks(&label, func(_ blockRun, header *Header) bool {
 		if header != nil && header.partNumber > 0 {
 			split.addPart(*header)
 		} else if header != nil {

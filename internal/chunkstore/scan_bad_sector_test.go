@@ -16,6 +16,9 @@ func TestHeaderScanContinuesAfterABadSector(t *testing.T) {
 		if _, headers, err := ListChunks(badSectorFile{File: n.openChunkFile(), badOffset: n.findOffset(1)}); err != nil || len(headers) != 2 {
 			t.Errorf("the scan found %d of 2 intact chunks, and returned %v", len(headers), err)
 		}
+		if _, _, offsets, _ := ListChunksAndBadSectors(badSectorFile{File: n.openChunkFile(), badOffset: n.findOffset(1)}); len(offsets) != 1 || offsets[0] != n.findOffset(1) {
+			t.Errorf("the scan reported bad sectors at %v, expected one at %d", offsets, n.findOffset(1))
+		}
 	})
 }
 

@@ -109,7 +109,7 @@ func (d *capacityDisk) getStatus() DiskStatus {
 	if d.isDraining && d.drainError != nil {
 		status.DrainError = d.drainError.Error()
 	}
-	if d.state == DiskOK && d.isHung {
+	if d.state == DiskOK && d.isHung || d.state == DiskRebuilding && d.rebuildWatchdog != nil && d.rebuildWatchdog.IsHung() {
 		status.State, status.Error = DiskHung, device.ErrHung.Error()
 	}
 	if d.isServing() {

@@ -1,0 +1,20 @@
+# An old copy of an SSD voted while its witnesses were down (row 5)
+
+- **Found by** the project's own records.
+- **Symptom.** Nodes 4 and 5 are down, and 1 to 3 commit a put. Nodes 1 and 2 stop, node 3 returns on an earlier copy of its SSD, and 4 and 5 start. The tile is "not found".
+- **Cause.** Only peers kept a node's journal position, and all that had heard the later one were down.
+- **Fix.** While a group has only three live voters, each writes its position once a second into the label of a capacity disk, and checks it at its start. With a fourth live voter, every
+  quorum has a peer that has heard it. The trailer is a multiple of the CRC's polynomial within one sector, so the label's checksum never changes, and earlier releases read it as before.
+- **Second fix.** A replaced boot history accepted every position below its sequence. The journal now has the last 16 boots too, as the node's own entry in the record of positions.
+- **Tests.** `TestOldSSDIsDetectedWithoutThePeersThatHeardFromIt`, `TestOldCopyThatHasPassedItsSequenceIsDetectedWithoutItsBootHistory`.
+- **Cost.** With two voters down, 4 KiB a second on one capacity disk (350 MB a day) and one journal record, even while idle. A node whose boot history is lost
+  between a boot of an earlier release and the next of this one can be taken for an old copy, if this release had run before.
+- **Not covered.** A copy from the last 2 s before the node stopped, and a witness disk that is offline at the start.
+
+## No fix exists for a copy of the whole machine
+
+Take two runs. In both, nodes 4 and 5 stop at time t, and all disks of node 3 are copied then. In run A, nodes 1 to 3 stop at t too. In run B they first commit a put, and the copy is restored. Then 3 to 5
+start. They have the same bytes and get the same messages in both runs. Run A has two failures and must answer "not found", so run B, which has three, does too.
+`TestOldCopyOfAWholeMachineIsDetectedWithoutThePeersThatHeardFromIt` is expected to fail.
+
+More witnesses in larger clusters need no code: a position goes to the members of all groups of a node, which on the ring are up to eight peers.
