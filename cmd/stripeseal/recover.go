@@ -102,13 +102,13 @@ func (c *recoverCommand) startLocalNodes(cluster *localcluster.Cluster) error {
 		if !cluster.IsRunning(index) {
 			stopped = append(stopped, index)
 		}
-		if entries, _ := os.ReadDir(node.GetStateDirectory(cluster.Nodes[index].Directory)); len(entries) == 0 {
+		if entries, _ := os.ReadDir(node.GetStateDirectory(cluster.Nodes[index].Directory)); len(entries) == 0 || cluster.IsRemoved(index) {
 			empty = append(empty, index)
 		}
 	}
 	for _, index := range stopped {
 		switch {
-		case len(stopped) < len(cluster.Nodes) && !slices.Contains(empty, index):
+		case cluster.IsRemoved(index), len(stopped) < len(cluster.Nodes) && !slices.Contains(empty, index):
 		case c.Yes || len(empty) == len(cluster.Nodes):
 			if err := cluster.StartNode(index); err != nil {
 				return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -166,5 +167,24 @@ func TestAllNodesMoveToNewAddresses(t *testing.T) {
 	requireNoError(t, err)
 	if lostBytes := c.verifyTiles(); lostBytes > 0 {
 		t.Fatalf("%d bytes are unreadable at the new addresses", lostBytes)
+	}
+}
+
+func TestRecoverStartsNoRemovedNode(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	cluster := clustertest.Start(t, localcluster.Options{Directory: directory, NodeCount: 6})
+	runCommand := func(arguments ...string) string {
+		output, err := exec.Command(cluster.Options.Executable, append(arguments, "--dir", directory)...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%v returned %v:\n%s", arguments, err, output)
+		}
+		return string(output)
+	}
+	runCommand("node", "remove", "--force", "6")
+	waitUntil(t, "the removed node has exited", func() bool { return !cluster.IsRunning(5) })
+	requireNoError(t, cluster.Down())
+	if output := runCommand("recover", "--yes"); strings.Count(output, "Started node") != 5 {
+		t.Errorf("recover has not started exactly five nodes:\n%s", output)
 	}
 }

@@ -84,8 +84,8 @@ func (c *Cluster) describeExit(index int) error {
 	return fmt.Errorf("node %d exited; the last line of %s is: %s", index, c.Nodes[index].LogFile, text[strings.LastIndexByte(text, '\n')+1:])
 }
 
-// isRemoved reports whether a stopped node has exited because it was removed from the cluster.
-func (c *Cluster) isRemoved(index int) bool {
+// IsRemoved reports whether a stopped node has exited because it was removed from the cluster.
+func (c *Cluster) IsRemoved(index int) bool {
 	_, err := os.Stat(c.Nodes[index].Directory)
 	return err == nil && strings.Contains(c.describeExit(index).Error(), control.ErrRemoved.Error())
 }

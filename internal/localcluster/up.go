@@ -120,7 +120,7 @@ func (s *startup) run(ctx context.Context) error {
 // startStoppedNodes starts each node at most once. It is called repeatedly, because a node that
 // was killed just before Up still counts as running at first.
 func (s *startup) startStoppedNodes(ctx context.Context) error {
-	stopped := slices.DeleteFunc(s.cluster.listNodes(false), s.cluster.isRemoved)
+	stopped := slices.DeleteFunc(s.cluster.listNodes(false), s.cluster.IsRemoved)
 	if len(stopped) == 0 {
 		return nil
 	}

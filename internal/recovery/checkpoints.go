@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/state"
@@ -204,10 +205,28 @@ func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, mayBeOutd
 		"or add --abandon-node ID for each whose missing disks are destroyed", unsearched)
 }
 
+// keepsPayloads reports whether the best copy is the source, or an earlier state of the same log.
+func (g *Group) keepsPayloads() bool {
+	source := g.Checkpoint
+	return source == nil || source.Shard == g.Shard && !source.isEmpty() && len(g.Copies) > 0 && g.Copies[0].HasState &&
+		g.Copies[0].GetGeneration() == clustermap.GetGeneration(source.Head.Term)
+}
+
 // restoreShard makes this node's replica the first of a new generation, from a checkpoint.
 func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) error {
 	source := request.Checkpoint
 	restorer := &state.Restorer{Target: request.Group, Source: source.Shard, Ancestors: listAncestors(s.Agent.GetMap(), request.Group.ID)}
+	if request.KeepsPayloads {
+		readStore := s.Host.ReadStore
+		if request.SetAside != "" {
+			readStore = func(read func(kv.Reader) error) error { return s.SetAsideStates.ReadStore(request.SetAside, read) }
+		}
+		acquireLock(s.setAsideLock)
+		err := readStore(restorer.LoadPayloadRecords)
+		if s.setAsideLock.Release(1); err != nil {
+			return err
+		}
+	}
 	inventory, lastIndex := &checkpoint.Inventory{}, uint64(0)
 	if !source.isEmpty() {
 		finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, Addresses: request.Addresses, ClusterID: s.Identity.ClusterID}

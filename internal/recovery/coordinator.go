@@ -303,7 +303,7 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 	salvaged := make([][]clustermap.ShardID, len(nodes))
 	for _, group := range plan.Groups {
 		for _, surviving := range group.Copies {
-			if surviving.SetAside != "" && group.Checkpoint == nil && slices.Contains(group.Members, surviving.Node) {
+			if surviving.SetAside != "" && group.keepsPayloads() && slices.Contains(group.Members, surviving.Node) {
 				salvaged[surviving.Node-1] = append(salvaged[surviving.Node-1], group.Shard)
 			}
 		}
@@ -326,7 +326,8 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 		}
 		if group.Checkpoint != nil {
 			request.Addresses = answers.searchedAddresses
-		} else {
+		}
+		if request.KeepsPayloads = group.keepsPayloads(); request.KeepsPayloads {
 			request.SetAside = group.Copies[0].SetAside
 		}
 		return s.callNode(&nodes[group.Members[0]-1], methodForce, request)

@@ -38,6 +38,8 @@ type forceRequest struct {
 	// Checkpoint, if set, is the source. Addresses are the nodes that may have its chunks.
 	Checkpoint *CheckpointSource `json:"checkpoint,omitempty"`
 	Addresses  []string          `json:"addresses,omitempty"`
+	// KeepsPayloads means that the node's outdated copy, which may be in SetAside, has payloads of the checkpoint's staged tiles.
+	KeepsPayloads bool `json:"keeps_payloads,omitempty"`
 }
 
 // visitSetAside visits the states of this cluster whose names isSelected accepts, one call at a time.

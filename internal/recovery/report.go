@@ -20,7 +20,8 @@ const (
   - Every change after the time shown. A tile that was deleted since then CAN RETURN, an overwritten tile can have its
     earlier content, and a new one is gone. Repeat those deletes, purges and puts. Deletes and seals reach a checkpoint
     within seconds, or 2 minutes at a trickle, so an earlier time means an idle shard, unless status warned of a lag.
-  - All staged tiles. Reading one that the checkpoint has gives an error until it is overwritten or deleted.
+  - All staged tiles but those that an outdated member still has. Reading one that the checkpoint has gives an error
+    until it is overwritten or deleted.
 `
 	mapLosses = `The cluster map continues from its checkpoint. Changes of buckets, legal holds, credentials and nodes after the time shown are
 undone, so check the holds, and that revoked credentials are gone. The wear counters are lost.

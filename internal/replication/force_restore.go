@@ -46,6 +46,11 @@ func (w *stateWriter) putRecord(key, value []byte) error {
 
 func (w *stateWriter) finish() error { return w.host.checkStorage(w.batch.Commit()) }
 
+// ReadStore is SetAsideState.ReadStore for the live replicas.
+func (h *Host) ReadStore(read func(store kv.Reader) error) error {
+	return h.checkStorage(read(h.config.Store))
+}
+
 // RestoreGeneration is ForceGeneration for a group of which no node has a replica. restore passes all its
 // records to put, which deletes a key if the value is nil. They have the effect of the entries through lastIndex.
 func (h *Host) RestoreGeneration(founding *clustermap.Map, lastIndex uint64, restore func(put func(key, value []byte) error) error) error {

@@ -3,11 +3,14 @@ package simtest
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
 	"stripeseal/internal/node"
@@ -73,4 +76,38 @@ func TestRecoverySalvagesOnlyRetainedPayloads(t *testing.T) {
 		s.WaitUntilHealthy()
 		s.requireOnlyStagedLoss(0)
 	})
+}
+
+// A member stops with the payload of a staged tile. The shard's checkpoint is newer than its log.
+func TestRestoreKeepsTheStagedTilesOfOutdatedMembers(t *testing.T) {
+	for _, isSetAside := range []bool{false, true} {
+		t.Run(fmt.Sprint("set-aside-", isSetAside), func(t *testing.T) {
+			runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+				s.waitForCheckpoints()
+				leader, others := s.findShardLeader()
+				others[0].Kill()
+				others[1].Kill()
+				s.Sleep(2 * failoverTime)
+				s.putTiles(s.newTiles("staged", 1)) // Three members store it whole.
+				startIfStopped(others...)
+				s.WaitUntilHealthy()
+				s.Require(leader.Store.Attach(s.Main).Flush())
+				if leader.Kill(); isSetAside {
+					leader.SSD.CorruptBytes("journal.manifest", 0, 2*device.BlockSize)
+				}
+				s.Sleep(2 * failoverTime)
+				s.deleteTile("old-0/002")
+				s.Sleep(checkpoint.MaxDelay + checkpointTime)
+				loseSSDs(others)
+				leader.Start()
+				s.Sleep(time.Second)
+				s.requireRecovery(true, "it continues from its checkpoint")
+				s.WaitUntilHealthy()
+				if slices.Contains(s.requireListed(), "staged/000") {
+					s.Fatalf("the staged tile is lost, although its payload has survived")
+				}
+				s.verifyAfterUndo(math.MaxInt64)
+			})
+		})
+	}
 }

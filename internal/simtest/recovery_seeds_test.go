@@ -89,9 +89,9 @@ func (r *randomRecovery) recordSeals(absent []*simcluster.Machine) {
 	}
 }
 
-func (r *randomRecovery) writeSlide() {
-	tiles := r.newTiles(fmt.Sprint("slide-", r.slideCount), choose(r.random, 3, 60, 150))
-	r.slideCount++
+func (r *randomRecovery) writeSlide(number int) {
+	tiles := r.newTiles(fmt.Sprint("slide-", number), choose(r.random, 3, 60, 150))
+	r.slideCount = max(r.slideCount, number+1)
 	r.putTiles(tiles)
 	for _, written := range tiles {
 		r.recordVersion(written.Key, written.Data)
@@ -111,11 +111,13 @@ func (r *randomRecovery) deletePrefix(prefix string) {
 // runStep changes the tiles or the nodes. The puts cause splits.
 func (r *randomRecovery) runStep() {
 	slide := fmt.Sprint("slide-", r.random.IntN(r.slideCount), "/")
-	step := choose(r.random, "put", "put", "put", "put", "delete", "purge", "growth", "drain")
+	step := choose(r.random, "put", "put", "put", "put", "overwrite", "delete", "purge", "growth", "drain")
 	r.logEvent("%s", step)
 	switch step {
 	case "put":
-		r.writeSlide()
+		r.writeSlide(r.slideCount)
+	case "overwrite":
+		r.writeSlide(r.random.IntN(r.slideCount))
 	case "delete":
 		r.deletePrefix(fmt.Sprint(slide, "0", r.random.IntN(6)))
 	case "purge":
@@ -185,7 +187,7 @@ func (r *randomRecovery) runFaultyRecovery() {
 	r.sleepRandomly(time.Second, 30*time.Second)
 }
 
-// damageSSDs empties the SSDs of machines, or makes some or all of them set their state aside.
+// damageSSDs empties the SSDs of machines, or makes some or all of them set their state aside. Up to two lose their capacity disks too.
 func (r *randomRecovery) damageSSDs(machines []*simcluster.Machine) {
 	setAsideCount := choose(r.random, 0, 0, 0, 1, 3, len(machines))
 	r.logEvent("%v lose their SSDs, and the first %d set them aside", listAddresses(machines), setAsideCount)
@@ -196,6 +198,10 @@ func (r *randomRecovery) damageSSDs(machines []*simcluster.Machine) {
 		} else {
 			machine.WipeSSD()
 		}
+	}
+	for _, machine := range machines[len(machines)-choose(r.random, 0, 0, 1, 2):] {
+		r.logEvent("%s loses its capacity disks", machine.Address)
+		machine.WipeCapacityDisks()
 	}
 	startIfStopped(machines...)
 }
@@ -254,7 +260,7 @@ func (r *randomRecovery) requireVersions() {
 }
 
 func (r *randomRecovery) run() {
-	r.writeSlide()
+	r.writeSlide(0)
 	r.Sleep(checkpointTime)
 	r.recordSeals(nil)
 	r.Sleep(choose(r.random, 0, checkpoint.MaxDelay))
@@ -284,7 +290,7 @@ func (r *randomRecovery) run() {
 	r.Sleep(20 * time.Second)
 	r.WaitForStatus("the end of all splits", time.Minute, func(*status.Status) bool { return len(r.findNewestMap().PendingShards) == 0 })
 	r.requireVersions()
-	r.writeSlide()
+	r.writeSlide(r.slideCount)
 	r.verifyAfterUndo(0)
 }
 

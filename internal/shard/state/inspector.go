@@ -1,7 +1,6 @@
 package state
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -70,15 +69,8 @@ func (Inspector) FindLatestTime(entries []replication.Entry) time.Time {
 
 // ListPayloads implements replication.StateInspector.
 func (Inspector) ListPayloads(shard clustermap.ShardID, store kv.Reader) (indexes []uint64, err error) {
-	span := kv.Span{Start: codec.GetRecordKey(shard, codec.PayloadRecordKind), End: codec.GetRecordKey(shard, codec.PayloadRecordKind+1)}
-	iterator, err := store.NewIterator(span)
-	if err != nil {
-		return nil, err
-	}
-	for isValid := iterator.SeekGE(span.Start); isValid; isValid = iterator.Next() {
-		indexes = append(indexes, binary.BigEndian.Uint64(iterator.Key()[codec.RecordKeyPrefixLength:]))
-	}
-	return indexes, iterator.Close()
+	err = visitPayloadRecords(shard, store, func(index uint64, _ []byte) { indexes = append(indexes, index) })
+	return indexes, err
 }
 
 // SummarizeRange implements replication.StateInspector.

@@ -29,6 +29,10 @@ type Restorer struct {
 	LocateChunks func(*segment.Layout) *segment.Layout
 	// Put takes each record. value is nil for a delete.
 	Put func(key, value []byte) error
+
+	// LoadPayloadRecords sets these. stagedTiles is keyed like the checkpoint's records.
+	payloadRecords map[uint64][]byte
+	stagedTiles    map[string]restoredTile
 }
 
 // Restore writes the whole state.
@@ -40,6 +44,9 @@ func (r *Restorer) Restore(readPart checkpoint.PartReader) error {
 	}
 	if r.Manifest != nil {
 		if err := checkpoint.VisitRecords(r.Manifest.Runs, readPart, r.restoreRecord); err != nil {
+			return err
+		}
+		if err := r.restorePayloads(); err != nil {
 			return err
 		}
 		restored.Depth = r.Manifest.Depth + uint64(slices.Index(r.Ancestors, r.Source)+1)
@@ -55,8 +62,9 @@ func (r *Restorer) Restore(readPart checkpoint.PartReader) error {
 var convertedKinds = [...]byte{codec.IndexRecordKind, codec.SegmentRecordKind, codec.SegmentUsageRecordKind, codec.TotalsRecordKind}
 
 func (r *Restorer) restoreRecord(key, value []byte) (err error) {
+	delete(r.stagedTiles, string(key))
 	if value != nil && slices.Contains(convertedKinds[:], key[0]) {
-		if value, err = r.convertValue(key[0], key[1:], value); err != nil {
+		if value, err = r.convertValue(key, value); err != nil {
 			return err
 		}
 	}
@@ -64,12 +72,19 @@ func (r *Restorer) restoreRecord(key, value []byte) (err error) {
 }
 
 // convertValue keeps the bytes that follow the fields which it changes.
-func (r *Restorer) convertValue(kind byte, suffix, value []byte) (converted []byte, err error) {
+func (r *Restorer) convertValue(key, value []byte) (converted []byte, err error) {
+	kind, suffix := key[0], key[1:]
 	converted, isInherited := []byte{codec.FormatVersion}, r.Source != r.Target.ID
 	err = codec.DecodeVersioned("checkpoint record", value, func(reader *wire.Reader) {
 		switch {
 		case kind == codec.IndexRecordKind && !tile.RoutingKey(suffix).IsCatalog():
 			location := tileindex.ReadLocation(reader)
+			if r.payloadRecords[location.PayloadIndex] != nil {
+				info := tile.ReadInfo(reader)
+				r.stagedTiles[string(key)] = restoredTile{payloadIndex: location.PayloadIndex, size: info.Size}
+				converted = info.Append(location.Append(converted))
+				break
+			}
 			if location.IsStaged() {
 				location = tileindex.Location{}
 			}
