@@ -2,14 +2,19 @@ package client
 
 import (
 	"context"
+	"crypto/md5"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/router"
 	"stripeseal/internal/tile"
 )
 
-// IssueWriteTicket is for the S3 gateway. It returns the encoded ticket for a request that writes keys.
+// IssueWriteTicket is for the S3 gateway. It returns the encoded ticket for a request that writes keys, or
+// without keys for one that creates the bucket.
 func (c *Client) IssueWriteTicket(ctx context.Context, callID, bucket string, keys []string) (string, error) {
+	if len(keys) == 0 {
+		return router.Ticket{CallID: callID, MapVersion: c.maps.GetMap().Version}.Encode(), nil
+	}
 	clusterMap, err := c.getMapWithBucket(ctx, bucket)
 	if err != nil {
 		return "", err
@@ -25,4 +30,18 @@ func (c *Client) IssueWriteTicket(ctx context.Context, callID, bucket string, ke
 		return "", newTooLargeError("the keys are in %d shards, and a write ticket covers at most %d", len(shards), router.MaxTicketShardCount)
 	}
 	return c.router.NewTicket(ctx, callID, bucket, shards).Encode(), nil
+}
+
+// PreparePuts is for the S3 gateway, and precedes the ticket of puts that are costly to repeat. A shard that registers
+// a directory may make its earlier fences stale. This causes that now, by a put whose condition never holds.
+func (c *Client) PreparePuts(ctx context.Context, bucket string, keys []string) {
+	clusterMap, randomMD5 := c.maps.GetMap(), [md5.Size]byte(router.NewRequestID(c.scheduler))
+	var failing []Tile
+	isListed := map[clustermap.ShardID]bool{}
+	for _, key := range keys {
+		if shard := clusterMap.FindShard(tile.NewRoutingKey(bucket, key)); !isListed[shard.ID] {
+			failing, isListed[shard.ID] = append(failing, Tile{Key: key, Condition: Condition{IfMD5: &randomMD5}}), true
+		}
+	}
+	c.PutBatch(detachContext(ctx), bucket, failing) // The write reports any error.
 }

@@ -28,6 +28,8 @@ type Ticket struct {
 	// CallID is chosen by the caller. Requests with the same CallID must have the same mutation for a key.
 	CallID string
 	shards map[clustermap.ShardID]ticketShard
+	// MapVersion is the fence of a bucket's creation, or 0.
+	MapVersion uint64
 }
 
 type ticketShard struct {
@@ -46,7 +48,7 @@ func (r *Router) NewTicket(ctx context.Context, callID, bucket string, shards []
 	sched.RunParallel(r.scheduler, len(shards), func(index int) {
 		_, _ = r.Call(ctx, shards[index].ID, protocol.MethodWrite, ticketFenceTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
 	})
-	ticket := Ticket{callID, map[clustermap.ShardID]ticketShard{}}
+	ticket := Ticket{CallID: callID, shards: map[clustermap.ShardID]ticketShard{}}
 	for _, shard := range shards {
 		ticket.shards[shard.ID] = ticketShard{hashRange(shard), r.getLatestFence(shard.ID).Fence}
 	}
@@ -66,18 +68,19 @@ func (t Ticket) Encode() string {
 	for _, id := range slices.Sorted(maps.Keys(t.shards)) {
 		buffer = t.shards[id].fence.Append(wire.AppendUint64(wire.AppendUvarint(buffer, id), t.shards[id].rangeHash))
 	}
-	return base64.RawURLEncoding.EncodeToString(buffer)
+	return base64.RawURLEncoding.EncodeToString(wire.AppendUvarint(buffer, t.MapVersion))
 }
 
 // ParseTicket reads what Ticket.Encode returned.
 func ParseTicket(text string) (Ticket, error) {
 	buffer, err := base64.RawURLEncoding.DecodeString(text)
 	reader := wire.NewReader(buffer)
-	ticket := Ticket{reader.Text(), map[clustermap.ShardID]ticketShard{}}
+	ticket := Ticket{CallID: reader.Text(), shards: map[clustermap.ShardID]ticketShard{}}
 	for range reader.Int(MaxTicketShardCount) {
 		id := clustermap.ShardID(reader.Uvarint())
 		ticket.shards[id] = ticketShard{reader.Uint64(), protocol.ReadFence(reader)}
 	}
+	ticket.MapVersion = reader.Uvarint()
 	if err != nil || reader.Err() != nil || reader.Len() > 0 {
 		return Ticket{}, errors.New("the write ticket is malformed")
 	}

@@ -29,9 +29,17 @@ type TicketRequest struct {
 
 type ticketRequestKey struct{}
 
-// WithTicketRequest returns a context for WriteMutations. getRequest returns nil while there is no ticket.
+// WithTicketRequest returns a context for WriteMutations and GetMapFence. getRequest returns nil while there is no ticket.
 func WithTicketRequest(ctx context.Context, getRequest func() *TicketRequest) context.Context {
 	return context.WithValue(ctx, ticketRequestKey{}, getRequest)
+}
+
+// getTicketRequest returns nil if the request of ctx has no ticket.
+func getTicketRequest(ctx context.Context) *TicketRequest {
+	if getRequest, hasGetter := ctx.Value(ticketRequestKey{}).(func() *TicketRequest); hasGetter {
+		return getRequest()
+	}
+	return nil
 }
 
 // deriveRequestID returns the same ID on every gateway.
@@ -49,10 +57,8 @@ func (t *TicketRequest) deriveRequestID(write Write, mutations []protocol.Mutati
 // WriteMutations is Write for a protocol.WriteRequest of mutations. It follows the TicketRequest of ctx, if there is one.
 func (r *Router) WriteMutations(ctx context.Context, write Write, mutations []protocol.Mutation) (*wire.Reader, error) {
 	// The pieces of a large object have new keys in each request.
-	if getRequest, hasGetter := ctx.Value(ticketRequestKey{}).(func() *TicketRequest); hasGetter && !tile.IsInternalBucket(write.Bucket) {
-		if current := getRequest(); current != nil {
-			return r.writeWithTicket(ctx, current, write, mutations)
-		}
+	if current := getTicketRequest(ctx); current != nil && !tile.IsInternalBucket(write.Bucket) {
+		return r.writeWithTicket(ctx, current, write, mutations)
 	}
 	return r.Write(ctx, write)
 }

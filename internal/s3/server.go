@@ -66,6 +66,7 @@ type Store interface {
 	SetBucketLifecycle(ctx context.Context, name string, rules []client.LifecycleRule) error
 	SetBucketCORS(ctx context.Context, name, document string) error
 	GetMaxTileSize() int
+	PreparePuts(ctx context.Context, bucket string, keys []string)
 	IssueWriteTicket(ctx context.Context, callID, bucket string, keys []string) (string, error)
 }
 

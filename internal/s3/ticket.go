@@ -11,6 +11,7 @@ import (
 // The query parameters of write tickets. See docs/python.md.
 const (
 	issueTicketParameter   = "issue-ticket"
+	preparePutsParameter   = "prepare-puts"
 	strictTicketParameter  = "strict-ticket"
 	resolveTicketParameter = "resolve-ticket"
 
@@ -19,7 +20,7 @@ const (
 
 var ticketParameters = []string{strictTicketParameter, resolveTicketParameter}
 
-// issueTicket returns the ticket for a write of the keys in the body.
+// issueTicket returns the ticket for a write of the keys in the body, or without keys for the creation of the bucket.
 func (r *request) issueTicket() error {
 	callID := r.Query.Get(issueTicketParameter)
 	if len(callID) != callIDLength {
@@ -29,12 +30,17 @@ func (r *request) issueTicket() error {
 	if err != nil {
 		return err
 	}
+	isCreation := len(keys) == 0 && r.scope.Allows(clustermap.VerbAdmin, r.bucket, "")
+	isPut := r.Query.Has(preparePutsParameter)
 	// The write reports the denial of each key that is left out.
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		return !r.scope.Allows(clustermap.VerbWrite, r.bucket, key) && !r.scope.Allows(clustermap.VerbDelete, r.bucket, key)
+		return !r.scope.Allows(clustermap.VerbWrite, r.bucket, key) && (isPut || !r.scope.Allows(clustermap.VerbDelete, r.bucket, key))
 	})
-	if len(keys) == 0 {
+	if len(keys) == 0 && !isCreation {
 		return errOutOfScope
+	}
+	if isPut {
+		r.server.store.PreparePuts(r.connection.ctx, r.bucket, keys)
 	}
 	ticket, err := r.server.store.IssueWriteTicket(r.connection.ctx, callID, r.bucket, keys)
 	if err != nil {

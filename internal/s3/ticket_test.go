@@ -11,6 +11,8 @@ func (*fakeStore) IssueWriteTicket(_ context.Context, callID, _ string, _ []stri
 	return router.Ticket{CallID: callID}.Encode(), nil
 }
 
+func (*fakeStore) PreparePuts(context.Context, string, []string) {}
+
 func TestMalformedTicketsAreRejected(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	gateway.checkRequest("400 InvalidArgument", adminKey, "POST", "/tiles?issue-ticket=short", `["k"]`)

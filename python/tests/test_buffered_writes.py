@@ -62,3 +62,16 @@ def test_keys_of_too_many_shards_get_several_tickets(plain_cluster: Cluster) -> 
         plain_cluster.connect(direct.bucket, endpoints=endpoint).upload(dict.fromkeys(keys, b"1"))
     assert list(direct.list_keys()) == keys
     assert all("strict-ticket" in target for target in targets)
+
+
+def test_large_put_in_new_directory_is_sent_once(disposable_cluster: Cluster) -> None:
+    direct = disposable_cluster.create_bucket()
+    targets: list[str] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        targets.extend([exchange.target] if exchange.is_write else [])
+        return exchange.forward_request(direct.endpoints[0])
+
+    with run_proxy(respond) as endpoint:
+        disposable_cluster.connect(direct.bucket, endpoints=endpoint).put("case/slide.svs", bytes(5 << 20))
+    assert (len(targets), direct.get_size("case/slide.svs")) == (1, 5 << 20)

@@ -112,6 +112,25 @@ def test_lost_response_does_not_create_bucket_again(plain_cluster: Cluster, is_d
     assert len(creations) == 1
 
 
+def test_held_creation_does_not_undo_deletion_of_bucket(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.connect("held-creation")
+    writes: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        if not exchange.is_write:
+            return exchange.forward_request(direct.endpoints[0])
+        writes.append(exchange)
+        return b""
+
+    with run_proxy(respond) as endpoint, pytest.raises(UnknownOutcomeError):
+        plain_cluster.connect(direct.bucket, endpoints=endpoint).create_bucket()
+    direct.create_bucket()
+    direct._transport.send_request(Request("DELETE", f"/{direct.bucket}"), lambda _: None)
+    deliver_with_new_signature(plain_cluster, direct.bucket, writes[0])
+    with pytest.raises(StripesealError, match="404"):
+        direct._transport.send_request(Request("HEAD", f"/{direct.bucket}"), lambda _: None)
+
+
 def test_lost_upload_of_large_members_is_sent_again(tmp_path: Path) -> None:
     tiles = {f"slide/{index}": bytes([index]) * size for index, size in enumerate([9, 300_000, 9, 300_000, 9])}
     lost: list[Exchange] = []

@@ -1,13 +1,16 @@
 """Creates a bucket at most once: a second creation could undo a deletion that followed the first."""
 
-from stripeseal._errors import RefusedError, RetryableError, UnavailableError, UnknownOutcomeError
+import secrets
+
+from stripeseal._errors import RefusedError, RequestError, RetryableError, UnavailableError, UnknownOutcomeError
+from stripeseal._ticket import build_ticket_request, fetch_ticket, is_unsupported
 from stripeseal._transport import Request, Retries, Transport
 
 
 def create_bucket(transport: Transport, bucket: str) -> None:
     # The creation reports the cause of a rejection.
     lookup = Request("HEAD", f"/{bucket}", accepted_statuses=[400, 403, 404])
-    creation = Request("PUT", f"/{bucket}", accepted_statuses=[409])
+    ticket_request = build_ticket_request(bucket, secrets.token_hex(16), [])
     retries, may_be_applied = Retries(transport), False
     while True:
         endpoint, is_sent = retries.choose_endpoint(), False
@@ -17,11 +20,22 @@ def create_bucket(transport: Transport, bucket: str) -> None:
                 return
             if may_be_applied:
                 raise UnknownOutcomeError(f"bucket {bucket!r} is not found after a creation that may have been applied")
+            ticket = fetch_ticket(transport, endpoint, ticket_request)
             is_sent = True
-            transport.send_attempt(endpoint, creation, lambda _: None)
+            _send_creation(transport, endpoint, bucket, ticket)
             return
         except RetryableError as error:
             may_be_applied |= is_sent and not isinstance(error, RefusedError)
             if not retries.wait_after_failure():
                 error_type = UnknownOutcomeError if may_be_applied else UnavailableError
                 raise error_type(retries.describe_timeout(error)) from error
+
+
+def _send_creation(transport: Transport, endpoint: str, bucket: str, ticket: str | None) -> None:
+    creation = Request("PUT", f"/{bucket}", {"strict-ticket": ticket} if ticket else {}, accepted_statuses=[409])
+    try:
+        transport.send_attempt(endpoint, creation, lambda _: None)
+    except RequestError as error:
+        if is_unsupported(error):
+            raise RefusedError(error) from error
+        raise

@@ -1,6 +1,5 @@
 """Applies the mutations of one request at most once. docs/python.md describes the protocol."""
 
-import json
 import re
 import secrets
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -19,13 +18,14 @@ from stripeseal._errors import (
     UnavailableError,
     UnknownOutcomeError,
 )
-from stripeseal._transport import Request, Retries, Transport, parse_xml
+from stripeseal._ticket import build_ticket_request, fetch_ticket, is_unsupported
+from stripeseal._transport import Request, Retries, Transport
 
 _PARTIAL_ARCHIVE_PATTERN = re.compile(r"\([1-9]\d* tiles of the archive were stored\)$")
 # A healthy shard can outdate a ticket, as for its first new directory. These refusals do not count as failures.
 _MAX_TICKET_RENEWAL_COUNT = 3
-# It has no shard, so a gateway reports why it rejects a write, and applies none.
-_EMPTY_TICKET = "AAA"
+# From this size on, a longer ticket request costs less than such a refusal.
+_LARGE_PUT_SIZE = 1 << 20
 
 # The error of each key that has one.
 Failures = dict[str, StripesealError]
@@ -138,16 +138,16 @@ class _WriteCall:
     def _send_mutations(self, mutations: Sequence[Mutation]) -> Failures:
         """Return failures that are a RequestError, a RefusedError or an UnknownOutcomeError."""
         endpoint = self._retries.choose_endpoint()
+        request = self._write.build_request(mutations)
+        is_large_put = request.method == "PUT" and len(request.body) >= _LARGE_PUT_SIZE
+        keys = [each.key for each in mutations]
+        ticket_request = build_ticket_request(self._write.bucket, self._call_id, keys, is_large_put)
         try:
-            ticket: str | None = self._fetch_ticket(endpoint, mutations)
+            ticket = fetch_ticket(self._transport, endpoint, ticket_request, _get_cancellations(mutations))
         except RetryableError as error:
             return _fail_all(mutations, RefusedError(error))
         except RequestError as error:
-            if str(error).startswith("400 EntityTooLarge:") and len(mutations) > 1:  # The keys are in too many shards.
-                return self._send_halves(mutations)
-            # A gateway of an earlier release has no tickets.
-            ticket = None if str(error).startswith("501 ") else _EMPTY_TICKET
-        request = self._write.build_request(mutations)
+            return self._send_halves(mutations) if len(mutations) > 1 else _fail_all(mutations, error)
         query = {"strict-ticket": ticket} if ticket else {}
         try:
             errors = self._send_request(endpoint, request, query, mutations, mutations)
@@ -156,7 +156,7 @@ class _WriteCall:
         except RequestError as error:
             if _PARTIAL_ARCHIVE_PATTERN.search(str(error)):
                 errors = _fail_all(mutations, RetryableError(error))
-            elif ticket and _is_unsupported(error):
+            elif ticket and is_unsupported(error):
                 return _fail_all(mutations, RefusedError(error))
             elif self._isolate_rejections and len(mutations) > 1:
                 return self._send_halves(mutations)
@@ -174,12 +174,6 @@ class _WriteCall:
         middle = len(mutations) // 2
         return self._send_mutations(mutations[:middle]) | self._send_mutations(mutations[middle:])
 
-    def _fetch_ticket(self, endpoint: str, mutations: Sequence[Mutation]) -> str:
-        body = json.dumps([each.key for each in mutations], ensure_ascii=False).encode()
-        request = Request("POST", f"/{self._write.bucket}", {"issue-ticket": self._call_id}, body=body)
-        document = self._transport.send_attempt(endpoint, request, parse_xml, _get_cancellations(mutations))
-        return document.findtext("Ticket") or _EMPTY_TICKET
-
     def _resolve_outcomes(self, request: Request, ticket: str, mutations: Sequence[Mutation], errors: Failures) -> None:
         """Remove each ambiguous error of an applied mutation, and make that of any other a RefusedError."""
         while True:
@@ -194,7 +188,7 @@ class _WriteCall:
             except RetryableError:
                 continue
             except RequestError as error:
-                if _is_unsupported(error):
+                if is_unsupported(error):
                     continue
                 answers = _fail_all(mutations, error)
             for key in (each.key for each in unknown):
@@ -244,8 +238,3 @@ def _is_outdated(error: StripesealError) -> bool:
 
 def _is_not_applied(error: StripesealError) -> bool:
     return str(error)[len("409 ") :].startswith("WriteNotApplied:")
-
-
-def _is_unsupported(error: RequestError) -> bool:
-    """Report whether a ticket has reached a gateway of an earlier release."""
-    return str(error).startswith("501 ") and '-ticket"' in str(error)
