@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -187,8 +188,8 @@ func TestLatePutsSucceedAfterSplits(t *testing.T) {
 	})
 }
 
-// TestGatewayUploadsSurviveOverlaps runs one seed for every sixteen of TestRandomFaults. An upload that is
-// overtaken while its gateway holds it may be refused. It must succeed within the three attempts of an SDK.
+// TestGatewayUploadsSurviveOverlaps runs one seed for every sixteen of TestRandomFaults. An upload may be refused
+// only if another write starts between its deadline and its arrival at the leader. Its first retry must succeed.
 func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/16+1, runtime.GOMAXPROCS(0), func(index int) {
@@ -197,6 +198,8 @@ func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
 			options.Settings.ChunkSize = 16 << 10
 			runTrial(t, options, func(r *trial) {
 				callers := []*caller{r.newCaller("gateway:1"), r.newCaller("gateway:2"), r.newCaller("gateway:3"), r.newCaller("writer:1")}
+				// lastWaitedAt is the last time at which the caller of a write that has been sent is known to have waited.
+				lastWaitedAt := make([]time.Duration, len(callers))
 				sched.RunParallel(r.Main, len(callers), func(index int) {
 					for range 10 {
 						tiles, sender := r.newSlide("slide", 40), callers[index]
@@ -204,10 +207,22 @@ func TestGatewayUploadsSurviveOverlaps(t *testing.T) {
 						ctx, key := router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), choose(r.random, tiles...).Key
 						r.Sleep(r.drawDuration(300 * time.Millisecond))
 						if index == 3 {
+							lastWaitedAt[index] = sched.Forever
 							r.Require(errors.Join(sender.deleteTiles(background, key), sender.putTiles(background, tiles[0])))
+							lastWaitedAt[index] = r.World.Now()
 						} else {
+							const arrivalDelay, clockError = 10 * time.Millisecond, 2 * time.Millisecond
+							deadline, isOvertaken := calledAt+minWaitingTime, false
+							lastWaitedAt[index] = deadline
+							r.World.After(arrivalDelay, func() {
+								isOvertaken = min(slices.Max(slices.Delete(slices.Clone(lastWaitedAt), index, index+1)), r.World.Now()) > deadline-clockError
+							})
 							err := lateCall{r, ctx, calledAt}.send(sender.client.Upload, tiles...)
-							for retryCount := 0; retryCount < 2 && errors.Is(err, client.ErrOverloaded); retryCount++ {
+							if errors.Is(err, client.ErrOverloaded) {
+								if r.Sleep(arrivalDelay); !isOvertaken {
+									r.Fatalf("an upload that no write has overtaken returned %v", err)
+								}
+								lastWaitedAt[index] = r.World.Now() + minWaitingTime
 								ctx = router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond))
 								err = lateCall{r, ctx, r.World.Now()}.send(sender.client.Upload, r.newSlide("slide", 40)...)
 							}
