@@ -13,6 +13,7 @@ const (
 	// The round trip of a reading makes a late write's deadline earlier. Above maxClockError, it takes up to maxClockReadCount.
 	maxClockError     = 20 * time.Millisecond
 	maxClockReadCount = 3
+	maxClockGainCount = 32
 )
 
 // leaderClock is a reading of the monotonic clock of a term's leader, taken between requestedAt and receivedAt.
@@ -40,6 +41,39 @@ func (c *leaderClock) update(other leaderClock) {
 	if other.term > c.term || other.term == c.term && isBetter {
 		*c = other
 	}
+}
+
+// outrunClock is a reading on which the leader's clock had gained by detectedAt.
+type outrunClock struct {
+	leaderClock
+	detectedAt time.Duration
+}
+
+// clockGains is the evidence, oldest first, that a leader's clock has run fast, or the local one slow.
+type clockGains []outrunClock
+
+func (g *clockGains) compareReadings(earlier, later leaderClock) {
+	if _, latest := earlier.convertTime(later.receivedAt); earlier.term != later.term || later.reading <= latest {
+		return
+	}
+	if len(*g) > 0 && (*g)[0].term != later.term {
+		*g = nil
+	}
+	if len(*g) == maxClockGainCount {
+		(*g)[1].leaderClock, *g = (*g)[0].leaderClock, (*g)[1:]
+	}
+	*g = append(*g, outrunClock{earlier, later.receivedAt})
+}
+
+// convertDeadline returns the earliest time on the leader's clock, whenever it has made its gains.
+func (g clockGains) convertDeadline(current leaderClock, deadline time.Duration) time.Duration {
+	converted, _ := current.convertTime(deadline)
+	for _, outrun := range g {
+		if earliest, _ := outrun.convertTime(deadline); outrun.term == current.term && outrun.detectedAt >= deadline {
+			converted = min(converted, earliest)
+		}
+	}
+	return converted
 }
 
 // readLeaderClock returns a reading for a fence of term that the write has already received. The

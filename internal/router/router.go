@@ -76,6 +76,7 @@ type shardState struct {
 	isLeaderConfirmed bool
 	fences            fenceCache
 	clock             leaderClock
+	clockGains        clockGains
 	// relay is the follower that has last reached leader for this router, or 0.
 	relay        clustermap.NodeID
 	outageUntil  time.Duration

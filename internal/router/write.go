@@ -263,6 +263,11 @@ func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waiting
 	}
 	_, timing.StartedAt = clock.convertTime(w.calledAt)
 	timing.Deadline, _ = clock.convertTime(waitingAt)
+	if timing.IsLate {
+		w.router.mutex.Lock()
+		timing.Deadline = w.shard.clockGains.convertDeadline(clock, waitingAt)
+		w.router.mutex.Unlock()
+	}
 	w.timing = timing
 	return true, nil
 }
@@ -294,6 +299,7 @@ func (w *writeState) fetchFence(node *clustermap.Node) (leaderClock, error) {
 		clock := leaderClock{result.Fence.Term, time.Duration(response.ModifiedAt), requestedAt, w.router.scheduler.Now()}
 		w.router.mutex.Lock()
 		defer w.router.mutex.Unlock()
+		w.shard.clockGains.compareReadings(w.shard.clock, clock)
 		w.shard.clock.update(clock)
 		return clock, nil
 	}

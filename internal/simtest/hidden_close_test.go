@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,7 +33,11 @@ func TestKnownBugHiddenCloseUndoesDelete(t *testing.T) {
 			r.Require(r.observer.deleteTiles(background, key))
 			return remote
 		},
-		"the gateway's clock stops": func(r *trial, gateway *caller) *remoteCaller {
+		"fast clock of a leader that is new to the gateway": func(r *trial, gateway *caller) *remoteCaller {
+			r.Sleep(10 * time.Second)
+			return r.abandonBehindFastLeader(gateway, key)
+		},
+		"presigned, and the gateway's clock stops": func(r *trial, gateway *caller) *remoteCaller {
 			remote := newRemoteCaller(gateway.process, time.Millisecond)
 			gateway.process.PauseWithClock()
 			r.Sleep(holdTime)
@@ -73,6 +78,33 @@ func TestStoppedGatewayClockDoesNotHideOldSignature(t *testing.T) {
 			r.Require(gateway.putTiles(router.WithCaller(background, retry), r.newTile(key, 100)))
 		})
 	}
+}
+
+// abandonBehindFastLeader deletes key after the deadline of the returned caller, by less than the leader's clock gains.
+func (r *trial) abandonBehindFastLeader(gateway *caller, key string) *remoteCaller {
+	r.findShard()[0].Process.SetClockRate(1.08)
+	remote := newRemoteCaller(gateway.process, time.Millisecond)
+	r.Sleep(2 * minCallerTimeout)
+	r.Require(r.observer.deleteTiles(background, key))
+	r.Sleep(5 * time.Second)
+	return remote
+}
+
+func TestFastLeaderClockDoesNotHideDelete(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		const key = "slide/0"
+		gateway := r.newCaller("gateway:1")
+		r.Sleep(10 * time.Second)
+		r.Require(gateway.putTiles(background, r.newTile(key, 100)))
+		abandoned := r.abandonBehindFastLeader(gateway, key)
+		// Each of these puts replaces the gateway's reading of the leader's clock.
+		for range 40 {
+			late := newRemoteCaller(gateway.process, time.Millisecond)
+			r.Sleep(minCallerTimeout)
+			r.Require(gateway.putTiles(router.WithCaller(background, late), r.newTile(fmt.Sprint("other/", r.World.Now()), 100)))
+		}
+		r.requireRefusedPut(gateway.client, abandoned, key)
+	})
 }
 
 func TestHiddenCloseDoesNotUndoPrefixDeleteAtLevel1(t *testing.T) {
