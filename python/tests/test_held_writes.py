@@ -127,8 +127,8 @@ def test_held_creation_does_not_undo_deletion_of_bucket(plain_cluster: Cluster) 
     direct.create_bucket()
     direct._transport.send_request(Request("DELETE", f"/{direct.bucket}"), lambda _: None)
     deliver_with_new_signature(plain_cluster, direct.bucket, writes[0])
-    with pytest.raises(StripesealError, match="404"):
-        direct._transport.send_request(Request("HEAD", f"/{direct.bucket}"), lambda _: None)
+    with pytest.raises(StripesealError, match="NoSuchBucket"):
+        list(direct.list_keys())
 
 
 def test_lost_upload_of_large_members_is_sent_again(tmp_path: Path) -> None:
