@@ -14,6 +14,9 @@ const (
 	maxClockError     = 20 * time.Millisecond
 	maxClockReadCount = 3
 	maxClockGainCount = 32
+	// Linux slews a clock by at most 10%. A gain above one part in maxClockGainDivisor is a local pause, which
+	// must not cause the refusal of the requests that follow it.
+	maxClockGainDivisor = 8
 )
 
 // leaderClock is a reading of the monotonic clock of a term's leader, taken between requestedAt and receivedAt.
@@ -68,9 +71,10 @@ func (g *clockGains) compareReadings(earlier, later leaderClock) {
 // convertDeadline returns the earliest time on the leader's clock, whenever it has made its gains.
 func (g clockGains) convertDeadline(current leaderClock, deadline time.Duration) time.Duration {
 	converted, _ := current.convertTime(deadline)
+	lowerLimit := converted - (current.receivedAt-deadline)/maxClockGainDivisor
 	for _, outrun := range g {
 		if earliest, _ := outrun.convertTime(deadline); outrun.term == current.term && outrun.detectedAt >= deadline {
-			converted = min(converted, earliest)
+			converted = min(converted, max(earliest, lowerLimit))
 		}
 	}
 	return converted
