@@ -6,5 +6,4 @@
   proof of a slow clock: an age above 60 s, a retry of the same age, and a later write with an earlier date.
 - **Fix.** Any old signature needs the complete history since its date from some replica, as a late write does. An earlier date counts only if the two ages agree.
 - **Tests.** `TestOldSignatureDoesNotUndoDelete`, `...BeforeSplit`, `...InSnapshot`, `...BySlowClock`, `TestEquallyDelayedRetryDoesNotUndoDelete`.
-- **Cost.** A slow signer cannot overwrite another caller's write until its own clock has passed that write. The gateway holds the 503 that long, up to an age of 10 s.
-  Holding it for up to 15 minutes would have kept `TestSlowClockCostsOneRetry` as it was, but no client waits that long.
+- **Cost.** A slow signer cannot overwrite another caller's write until its own clock has passed that write. The gateway [holds the 503 that long](bug-slow-signer-refused-after-own-request.md).

@@ -13,6 +13,10 @@
 A late write gets 503 if it is overtaken before it reaches the leader, unless it has one key and another overwrite follows within 1 s. Without clocks, that
 execution is the same as one in which the other write ended before it began. Five tests required success there, and were replaced.
 
+One of them was `TestGatewayUploadsSurviveOverlaps`. Its gateway sends nothing for up to 300 ms after an upload has arrived, and meanwhile a delete of one key is acknowledged. Applying the upload
+undoes that delete if its caller has left. Skipping that key loses a write if the upload really arrived after the delete, and the gateway's clock has jumped. The messages are the same in all three,
+so only a refusal is safe. The test now allows one only if another write's caller waited between the upload's deadline and its arrival at the leader, and the first retry must succeed.
+
 The other tests that forbid refusals pass unchanged, because later calls of a key wait up to 1 s for an earlier one that has reached the leader (`running_writes.go`).
 `TestGatewayPutsSurviveTwoFailures` can still meet a refusal when its load ends, because no overwrite follows:
 

@@ -9,8 +9,12 @@
 | A resumed leader accepted a put from its backlog with the time of the resumption, if the key was new in its term or the attempt was a second one. | It asks for another attempt, once, if the key is hot or another write of it is running. | `TestPutsInTheBacklogOfALeaderSucceed` |
 | It read the youngest put of its backlog first. | Such a put waits 2 ms for the others. | The same |
 | A new leader knew its own changes exactly, and only another replica knew the earlier ones. Neither had a bound for both. | The leader keeps the first answer. | `TestPeerBoundIsKeptOnlyForTheChangesThatItCovers` |
+| Backoffs of up to 50 ms let later puts reach a new leader first. | A gateway's small write backs off for at most 5 ms in its first 500 ms. | The rates below |
+| A deposed leader kept puts that waited for other puts or for replicas. | It releases them within 10 ms. | The same |
+| Each late put of a key waited 500 ms in turn for a silent replica, until all writers were late. | Only the first waits that long. | The same |
+| A refused put waited only 1 s for an overwrite, while the overwrites were queued. | It waits while one is running, until its call times out. | The same |
 
-- **Cost:** 2 ms for a gateway's write that has waited 50 ms on its way, or 2 ms if its key is hot.
+- **Cost:** 2 ms for a gateway's write that has waited 50 ms on its way, or 2 ms if its key is hot. More attempts during an election.
 
 ## Open
 
