@@ -226,7 +226,8 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 	}
 	s.lastOverwriteIndex = s.OverwrittenIndex
 	for id, loaded := range m.segments {
-		if !checkpoint.IsPart(id) {
+		// A redacted segment has been freed already.
+		if !checkpoint.IsPart(id) && loaded.FirstKey != redactedKey {
 			loaded.VacatedIndex = max(s.VacatedIndex, s.OverwrittenIndex)
 		}
 	}
