@@ -64,11 +64,10 @@ func (w *checkpointWait) waitWhilePending(ctx context.Context, kind protocol.Upl
 	}
 }
 
-// waitForPieceCheckpoint is step 1, if the upload's key exists.
+// waitForPieceCheckpoint is step 1.
 func (c *Client) waitForPieceCheckpoint(ctx context.Context, upload uploadRef) {
 	wait := checkpointWait{client: c, upload: upload}
-	// After an error, the commit reports the state of the key's shard.
-	if state, _, _ := c.queryUpload(ctx, upload, protocol.QueryOverwrites); state.KeyExists && wait.isPending(ctx, protocol.QueryPiecesAndCheckpoint) {
+	if wait.isPending(ctx, protocol.QueryPiecesAndCheckpoint) {
 		wait.waitWhilePending(ctx, protocol.QueryPieces, pieceCheckpointTimeout)
 	}
 }

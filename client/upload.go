@@ -163,9 +163,6 @@ func (c *Client) closeUpload(ctx context.Context, upload uploadRef) error {
 
 // commitUpload puts target, which refers to the upload, unless the upload has been closed.
 func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile) (Info, error) {
-	if target.manifest.hasPieces() && target.manifest.getSize() > c.GetMaxTileSize() && !target.Condition.IfAbsent {
-		c.waitForPieceCheckpoint(ctx, upload)
-	}
 	var checkError error
 	result := c.PutBatch(router.WithFenceCheck(ctx, func() error {
 		_, checkError = c.readUpload(ctx, upload)
@@ -186,10 +183,21 @@ func (c *Client) commitUpload(ctx context.Context, upload uploadRef, target Tile
 // writeTable stores the extents of an object's parts, and returns its manifest if all their pieces exist.
 func (c *Client) writeTable(ctx context.Context, upload uploadRef, extents []extent) (*manifest, error) {
 	check := c.startTask(func() error { return c.checkExtents(ctx, upload, extents) })
+	var keyState protocol.UploadState
+	query := c.startTask(func() (err error) {
+		if sumExtentSizes(extents) > c.GetMaxTileSize() {
+			keyState, _, err = c.queryUpload(ctx, upload, protocol.QueryOverwrites)
+		}
+		return err
+	})
 	table, err := c.writeTablePages(ctx, upload, extents)
 	if err = cmp.Or(err, c.waitForTask(check)); errors.Is(err, ErrPartLost) {
 		_, recordError := c.readUpload(ctx, upload)
 		err = cmp.Or(recordError, err)
+	}
+	// After an error of the query, the commit reports the state of the key's shard.
+	if c.waitForTask(query) == nil && err == nil && keyState.KeyExists {
+		c.waitForPieceCheckpoint(ctx, upload)
 	}
 	return table, err
 }
