@@ -287,6 +287,9 @@ func (r *randomRecovery) run() {
 	}
 	r.finishRecovery()
 	r.client = r.Dial(r.Main, "later-client:1")
+	// A blank machine may have joined as a new node, and the health waits for the repair of its predecessor.
+	_, err := r.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: clustermap.Settings{RepairDelay: 5 * time.Second}})
+	r.Require(err)
 	r.Sleep(20 * time.Second)
 	r.WaitForStatus("the end of all splits", time.Minute, func(*status.Status) bool { return len(r.findNewestMap().PendingShards) == 0 })
 	r.requireVersions()
