@@ -211,7 +211,11 @@ func (a *Agent) runRefreshes() {
 		if next == nil {
 			return
 		}
-		_, next.err = a.callLeader(leaderRequest{}, refreshTimeout)
+		var response leaderResponse
+		if response, next.err = a.callLeader(leaderRequest{}, refreshTimeout); response.IsInMinority && !a.HasCurrentCredentials() {
+			// A new leader has not heard from half of the nodes yet, and a client's request may be waiting for the lease.
+			a.waitForWitnesses()
+		}
 		next.done.Set()
 	}
 }

@@ -94,18 +94,29 @@ func (a *Agent) runWitnessPolls() {
 	for {
 		sched.Sleep(a.config.Scheduler, heartbeatInterval)
 		if a.getRemainingLease() < credentialLeaseTime-witnessPollDelay {
-			a.pollWitnesses()
+			a.pollWitnesses(&sched.Event{})
 		}
 	}
 }
 
-// pollWitnesses installs the revocations that the witnesses have.
-func (a *Agent) pollWitnesses() {
+// waitForWitnesses returns once they have renewed the lease or failed to, and at the latest after heartbeatInterval.
+func (a *Agent) waitForWitnesses() {
+	var done sched.Event
+	a.config.Scheduler.Go(func() {
+		a.pollWitnesses(&done)
+		done.Set()
+	})
+	done.Wait(context.Background(), a.config.Scheduler, heartbeatInterval)
+}
+
+// pollWitnesses installs the revocations that the witnesses have. It sets renewed without waiting for the silent ones.
+func (a *Agent) pollWitnesses(renewed *sched.Event) {
 	witnesses, sentAt := listWitnesses(a.GetMap()), a.config.Scheduler.Now()
 	var answerCount atomic.Int64
 	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
 		if a.fetchRevocations(witnesses[index].Address) && 2*int(answerCount.Add(1)) >= len(witnesses) {
 			a.renewLease(sentAt)
+			renewed.Set()
 		}
 	})
 }
