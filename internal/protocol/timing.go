@@ -30,8 +30,10 @@ type Timing struct {
 	IsLate              bool
 	// CallID is equal only in the writes of one caller's connection, which sends those of a key one after the other. It may be 0.
 	CallID uint64
-	// SignedAt is X-Amz-Date in Unix seconds, or 0. Version 2 neither sends nor reads it.
+	// SignedAt is X-Amz-Date in Unix seconds, or 0. Version 2 has neither it nor FenceAge.
 	SignedAt int64
+	// FenceAge, unless 0, is the time since the gateway received the newest fence of any attempt with this request ID.
+	FenceAge time.Duration
 }
 
 // HasOldSignature reports whether the request may have waited before it reached the gateway.
@@ -47,8 +49,8 @@ func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
 	buffer = wire.AppendUvarint(buffer, t.CallID)
-	if t.SignedAt != 0 {
-		buffer = wire.AppendUvarint(buffer, uint64(t.SignedAt))
+	if t.SignedAt != 0 || t.FenceAge != 0 {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.SignedAt)), uint64(t.FenceAge))
 	}
 	return buffer
 }
@@ -73,7 +75,7 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 		StartedAt: time.Duration(reader.Uvarint()), Deadline: time.Duration(reader.Uvarint()), IsLate: reader.Bool(), CallID: reader.Uvarint(),
 	}
 	if reader.Len() > 0 {
-		timing.SignedAt = int64(reader.Uvarint())
+		timing.SignedAt, timing.FenceAge = int64(reader.Uvarint()), time.Duration(reader.Uvarint())
 	}
 	return ticketFence, timing
 }

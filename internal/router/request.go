@@ -18,7 +18,8 @@ const (
 	minBackoff = 500 * time.Microsecond
 	maxBackoff = 50 * time.Millisecond
 	// maxOrderedBackoff bounds the time between the arrivals of waiting writes at a new leader.
-	maxOrderedBackoff = 5 * time.Millisecond
+	maxOrderedBackoff      = 5 * time.Millisecond
+	orderedBackoffDuration = 3 * rpc.SilenceTimeout
 	// A read is refused when a disk queue holds a second of work, so faster retries only cost CPU.
 	minRefusedReadBackoff = 10 * time.Millisecond
 	maxRefusedReadBackoff = 800 * time.Millisecond
@@ -86,7 +87,7 @@ func (r *request) increaseBackoff() {
 }
 
 func (r *request) getDelay() time.Duration {
-	if r.isOrdered && r.lastFailure.Status != protocol.StatusOverloaded && r.timeout-r.getRemainingTime() < outageTimeout {
+	if r.isOrdered && r.lastFailure.Status != protocol.StatusOverloaded && r.timeout-r.getRemainingTime() < orderedBackoffDuration {
 		return min(r.delay, maxOrderedBackoff)
 	}
 	return r.delay

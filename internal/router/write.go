@@ -278,6 +278,9 @@ func (w *writeState) appendTiming(body [][]byte) [][]byte {
 		return body
 	}
 	w.timing.Age = w.router.scheduler.Now() - w.calledAt
+	if w.isAmbiguous && !w.write.hasTicket {
+		w.timing.FenceAge = w.router.scheduler.Now() - w.fence.receivedAt
+	}
 	return append(slices.Clip(body), w.timing.Append(make([]byte, 0, 56)))
 }
 

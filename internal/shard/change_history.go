@@ -40,6 +40,9 @@ type historyQuery struct {
 	childStart tile.RoutingKey
 	// isAbsent is sequencer.HistoryQuery.IsAbsent. Version 2 neither sends nor reads it.
 	isAbsent []bool
+	// writeStarts is sequencer.History.WriteStarts, and is sent only after isAbsent. Its times are sent relative to now.
+	writeStarts []sequencer.WriteStart
+	now         time.Duration
 }
 
 func (q *historyQuery) encode() []byte {
@@ -47,6 +50,11 @@ func (q *historyQuery) encode() []byte {
 	buffer = wire.AppendBytes(wire.AppendUvarint(wire.AppendUvarint(buffer, q.position.Term), q.position.Index), q.childStart)
 	for _, isAbsent := range q.isAbsent {
 		buffer = wire.AppendBool(buffer, isAbsent)
+	}
+	if len(q.isAbsent) > 0 {
+		for _, start := range q.writeStarts {
+			buffer = wire.AppendUvarint(wire.AppendUint64(buffer, start.RequestHash), uint64(q.now-start.StartedBy))
+		}
 	}
 	return buffer
 }
@@ -61,6 +69,9 @@ func (q *historyQuery) Decode(reader *wire.Reader) {
 			q.isAbsent = append(q.isAbsent, reader.Bool())
 		}
 	}
+	for reader.Len() > 0 && len(q.writeStarts) < sequencer.MaxWriteStartCount {
+		q.writeStarts = append(q.writeStarts, sequencer.WriteStart{RequestHash: reader.Uint64(), StartedBy: sequencer.ConvertAge(time.Duration(reader.Uvarint()), q.now)})
+	}
 	if len(q.keys) == 0 {
 		reader.Fail()
 	}
@@ -68,7 +79,7 @@ func (q *historyQuery) Decode(reader *wire.Reader) {
 
 // serveHistory serves MethodReadHistory.
 func (s *Service) serveHistory(incoming rpc.Request) ([][]byte, error) {
-	var query historyQuery
+	query := historyQuery{now: s.Scheduler.Now()}
 	reader := wire.NewReader(incoming.Body)
 	query.Decode(reader)
 	if reader.Err() != nil {
@@ -91,6 +102,7 @@ func (s *Service) serveHistory(incoming rpc.Request) ([][]byte, error) {
 			return nil, nil
 		}
 	}
+	hosted.changeLog.LowerStarts(query.writeStarts)
 	since := s.Scheduler.Now() - query.minAge - queryDelayMargin
 	history := hosted.changeLog.Describe(sequencer.HistoryQuery{Keys: query.keys, Since: since, IsAbsent: query.isAbsent})
 	known := history.StartedBy
@@ -136,7 +148,7 @@ func (h *historySearch) run(shard clustermap.ShardID, start tile.RoutingKey, tim
 		return h.history.StartedBy
 	}
 	h.mutex.Lock()
-	h.startQueries(historyQuery{shard: shard, position: h.history.Position}, h.history.MergePeer)
+	h.startQueries(historyQuery{shard: shard, position: h.history.Position, writeStarts: h.history.WriteStarts}, h.history.MergePeer)
 	if h.history.ImportedBy > h.history.Query.Since {
 		h.startQueries(historyQuery{shard: h.history.Parent, childStart: start}, h.history.MergeParent)
 	}
@@ -184,7 +196,7 @@ func (h *historySearch) askReplica(address string, query historyQuery) []time.Du
 	scheduler := h.service.Scheduler
 	for {
 		sentAt, peers := scheduler.Now(), &h.service.silentPeers
-		query.minAge = sequencer.GetMinAge(h.history.Query.Since, sentAt)
+		query.minAge, query.now = sequencer.GetMinAge(h.history.Query.Since, sentAt), sentAt
 		response, err := h.service.Transport.Call(context.Background(), address, codec.MethodReadHistory, peers.getTimeout(address, sentAt), query.encode())
 		peers.recordQuery(address, err, sentAt, scheduler.Now())
 		if err != nil {

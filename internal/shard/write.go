@@ -55,6 +55,9 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	if err != nil {
 		result, err = w.term.Sequencer.Refuse(precondition, err)
 	}
+	if err == nil && request.Fence.Term < w.term.Number {
+		w.changeLog.AddRetriedWrite(precondition)
+	}
 	if !errors.Is(err, sequencer.ErrStaleFence) {
 		w.running.EndAttempt(request.ID, false, w.term.Now())
 	} else {

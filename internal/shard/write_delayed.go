@@ -119,6 +119,9 @@ func (w *tileWriter) resolveDelayedWrite(sender caller, mutation *protocol.Mutat
 		if outcome, isResolved := w.resolveConflict(sender, mutation, refused); isResolved {
 			return w.newResolvedResult(outcome), nil
 		}
+		if w.changeLog.HasRetriedWriteAfter(refused.ReceivedAt) {
+			return state.WriteResult{}, sequencer.ErrStaleFence // The next attempt is checked against a better history.
+		}
 		// The writes that have queued behind this one are late too, so only those that follow them can supersede it.
 		if w.running.HasOverwrite(refused.Keys[0], w.term.Now()) {
 			deadline = max(deadline, min(w.term.Now()+supersedeIdleTime, refused.GetStartedAt()+router.DefaultTimeout))

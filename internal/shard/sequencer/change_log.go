@@ -65,6 +65,9 @@ type ChangeLog struct {
 	parent clustermap.ShardID
 	// position is not before the last logged entry.
 	position replication.LogPosition
+	// writeStarts is not modified in place. See retried_writes.go.
+	writeStarts []WriteStart
+	lastRetryAt time.Duration
 }
 
 // Reset empties the log of a replica whose state has been loaded instead of applied.
@@ -124,7 +127,7 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 			if applied.Sequence != 0 {
 				for _, record := range applied.Records {
 					// Any record may stand for a delete.
-					c.imports.add(loggedChange{newLoggedKey(record.Key), origin, origin.StartedAt, command.Position}, entry.ReceivedBy)
+					c.imports.add(loggedChange{newLoggedKey(record.Key), origin, origin.StartedAt, command.Position, 0}, entry.ReceivedBy)
 				}
 				c.importedAt = max(c.importedAt, origin.StartedAt)
 			}
@@ -141,7 +144,10 @@ func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Ou
 			}
 			continue
 		}
-		change := loggedChange{newLoggedKey(changed.Key), origin, Never, entryPosition}
+		change := loggedChange{newLoggedKey(changed.Key), origin, Never, entryPosition, 0}
+		if len(write.Records) == 1 {
+			change.requestHash = state.HashRequestID(write.ID)
+		}
 		if write.Mutations[position].Kind == protocol.MutationDelete {
 			change.deletedAt = now
 		}
@@ -181,7 +187,7 @@ func (c *ChangeLog) findPrefixDelete(keys []tile.RoutingKey) (startedAt time.Dur
 func (c *ChangeLog) Describe(query HistoryQuery) *History {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	history := &History{Query: HistoryQuery{Keys: query.Keys, Since: query.Since}, Parent: c.parent, ImportedBy: Never, Position: c.position, peerBounds: map[int]time.Duration{}}
+	history := &History{Query: HistoryQuery{Keys: query.Keys, Since: query.Since}, Parent: c.parent, ImportedBy: Never, Position: c.position, WriteStarts: c.writeStarts, coveredFrom: c.writes.coveredFrom, peerBounds: map[int]time.Duration{}}
 	if query.Keys[0].IsCatalog() {
 		history.add(max(c.findPrefixDelete(query.Keys), c.prefixesCoveredFrom), c.importedAt)
 		return history
@@ -213,6 +219,10 @@ func (c *ChangeLog) AdoptPeerBounds(history *History) {
 		// The bound of an absent key covers only its deletes.
 		if bound, isKnown := history.peerBounds[index]; isKnown && !history.Query.IsAbsent[index] {
 			c.writes.lowerBound(last, bound)
+			// After a Reset, the log lacks later changes too.
+			if history.coveredFrom == c.writes.coveredFrom {
+				c.writes.extendCoverage(newLoggedKey(history.Query.Keys[index]), bound)
+			}
 		}
 	}
 }

@@ -56,6 +56,8 @@ type History struct {
 	StartedBy []time.Duration
 	// A replica of the same shard describes the same changes once it has applied the log through Position.
 	Position replication.LogPosition
+	// WriteStarts lets those replicas improve their answers.
+	WriteStarts []WriteStart
 	// Parent, unless 0, is the shard that had the keys before a split. Its changes of them started by ImportedBy.
 	Parent     clustermap.ShardID
 	ImportedBy time.Duration
@@ -64,6 +66,8 @@ type History struct {
 	// lastChanges is keyReport.last of each key, and peerBounds the least bound that MergePeer has added for it.
 	lastChanges []loggedChange
 	peerBounds  map[int]time.Duration
+	// coveredFrom is that of the keyLog.
+	coveredFrom time.Duration
 	// isChanged is keyReport.isChanged of any key.
 	isChanged bool
 }

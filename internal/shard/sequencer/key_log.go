@@ -15,6 +15,8 @@ const (
 	keyLogDuration  = time.Minute
 	keyLogCapacity  = 1 << 17
 	minKeyLogLength = 1 << 10
+	// maxCoveredKeyCount bounds keyLog.keysCoveredFrom.
+	maxCoveredKeyCount = 1 << 12
 	// summaryCount bounds the summaries of a keyLog. Localities that share one can cause each other's refusals.
 	summaryCount = 1 << 12
 	// A routing key starts with the hash of its locality.
@@ -38,6 +40,8 @@ type loggedChange struct {
 	deletedAt time.Duration
 	// position is that of the change's log entry. It is after every fence that was given out before the change.
 	position protocol.Fence
+	// requestHash is 0, unless a WriteStart may still lower origin.
+	requestHash uint64
 }
 
 // keyPositions is two changes of one key: the last, and that with the greatest StartedAt.
@@ -113,10 +117,12 @@ type keyLog struct {
 	summaries         map[uint16]changeSummary
 	pins              map[uint64]*keyPin
 	coveredFrom       time.Duration
+	// keysCoveredFrom replaces coveredFrom for the hashes of keys that another replica has described.
+	keysCoveredFrom map[uint64]time.Duration
 }
 
 func newKeyLog(now, coveredFrom time.Duration) keyLog {
-	return keyLog{current: changeGeneration{createdAt: now}, summaries: map[uint16]changeSummary{}, pins: map[uint64]*keyPin{}, coveredFrom: coveredFrom}
+	return keyLog{current: changeGeneration{createdAt: now}, summaries: map[uint16]changeSummary{}, pins: map[uint64]*keyPin{}, coveredFrom: coveredFrom, keysCoveredFrom: map[uint64]time.Duration{}}
 }
 
 func (l *keyLog) getSummary(key loggedKey) changeSummary {
@@ -180,7 +186,7 @@ func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
 	if query.IsAbsent != nil && query.IsAbsent[index] && deletedAt <= query.Since {
 		report = keyReport{startedBy: min(report.startedBy, deletedAt), wasAbsent: true}
 	}
-	report.startedBy = max(report.startedBy, l.coveredFrom)
+	report.startedBy = max(report.startedBy, l.getCoveredFrom(key))
 	return report
 }
 
@@ -195,6 +201,20 @@ func (l *keyLog) mayHaveChanged(key loggedKey, isAbsent bool, fence protocol.Fen
 		return fence.IsBefore(l.getKeySummary(key).deletePosition)
 	}
 	return fence.IsBefore(l.getKeySummary(key).lastPosition)
+}
+
+func (l *keyLog) getCoveredFrom(key loggedKey) time.Duration {
+	if coveredFrom, isKnown := l.keysCoveredFrom[key.hash]; isKnown {
+		return min(coveredFrom, l.coveredFrom)
+	}
+	return l.coveredFrom
+}
+
+// extendCoverage notes that the changes of key which the log lacks have started by startedBy.
+func (l *keyLog) extendCoverage(key loggedKey, startedBy time.Duration) {
+	if startedBy < l.getCoveredFrom(key) && len(l.keysCoveredFrom) < maxCoveredKeyCount {
+		l.keysCoveredFrom[key.hash] = startedBy
+	}
 }
 
 // lowerBound notes that all changes of a key through covered have started by startedBy. It does nothing after a later change.
