@@ -33,7 +33,7 @@ func TestKnownBugShardBoundaryKeepsAPurgedName(t *testing.T) {
 func TestKnownBugSplitStaysPendingOnFullJournals(t *testing.T) {
 	knownbug.ExpectFailure(t, "the split is still pending", func(t *testing.T) {
 		configure := func(config *node.Config) {
-			config.SplitTileCount, config.JournalCapacity, config.JournalExtentSize = 200, 4<<20, 32<<10
+			config.SplitTileCount, config.JournalCapacity, config.JournalExtentSize = 150, 4<<20, 32<<10 // The journals take 189 whole copies.
 		}
 		runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: configure}, func(m *model) {
 			m.Machines[4].Kill()

@@ -55,14 +55,23 @@ func TestCutOffNodeReturnsABucketChangePromptly(t *testing.T) {
 		_, err := victim.Node.Agent.RefreshMap(background)
 		r.Require(err)
 		r.isolateMachines(victim)
+		isRefused := false
 		r.Require(r.requirePrompt("the change", func() error {
 			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: scratchBucket}
 			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, victim.Address, protocol.MethodChangeBucket, 5*time.Second, request)
-			if err == nil && response.Status != protocol.StatusInterrupted {
-				return fmt.Errorf("status %d, expected an interruption", response.Status)
+			// The node sends nothing if its ping of the leader fails first.
+			isRefused = response.Status == protocol.StatusUnavailable
+			if err == nil && response.Status != protocol.StatusInterrupted && !isRefused {
+				return fmt.Errorf("status %d, expected an interruption or a refusal", response.Status)
 			}
 			return err
 		}))
 		r.Network.Heal()
+		r.Sleep(5 * time.Second)
+		current, err := victim.Node.Agent.RefreshMap(background)
+		r.Require(err)
+		if _, exists := current.Buckets[scratchBucket]; exists && isRefused {
+			r.Fatalf("a refused change has created its bucket")
+		}
 	})
 }
