@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/md5"
+	"slices"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/router"
@@ -44,4 +45,18 @@ func (c *Client) PreparePuts(ctx context.Context, bucket string, keys []string) 
 		}
 	}
 	c.PutBatch(detachContext(ctx), bucket, failing) // The write reports any error.
+}
+
+// regroupByTicket undoes the splits since the ticket of ctx, so that every copy of a request has the same writes.
+func (c *Client) regroupByTicket(ctx context.Context, batches []shardBatch) []shardBatch {
+	merged := batches[:0]
+	for _, batch := range batches {
+		batch.shard = c.router.FindTicketShard(ctx, batch.shard)
+		if last := len(merged) - 1; last >= 0 && merged[last].shard == batch.shard {
+			merged[last].entries = slices.Concat(merged[last].entries, batch.entries)
+		} else {
+			merged = append(merged, batch)
+		}
+	}
+	return merged
 }

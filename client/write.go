@@ -125,6 +125,9 @@ func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Metho
 				c.router.PrefetchFence(ctx, shardBatches[index].shard, bucket)
 			})
 		}
+		if !tile.IsInternalBucket(bucket) {
+			shardBatches = c.regroupByTicket(ctx, shardBatches)
+		}
 		sequences := batch.planRequests(shardBatches, c.router.GetMaxDirectWriteSize())
 		limit := min(max(maxBytesInFlight*len(sequences)/(totalSize+1), 1), maxParallelRequests)
 		sched.RunLimited(c.scheduler, len(sequences), limit, func(index int) {

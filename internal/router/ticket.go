@@ -45,12 +45,17 @@ func hashRange(shard *clustermap.Shard) uint64 {
 
 // NewTicket returns a Ticket with the current fence of each shard.
 func (r *Router) NewTicket(ctx context.Context, callID, bucket string, shards []*clustermap.Shard) Ticket {
+	startedAt := r.scheduler.Now()
 	sched.RunParallel(r.scheduler, len(shards), func(index int) {
 		_, _ = r.Call(ctx, shards[index].ID, protocol.MethodWrite, ticketFenceTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
 	})
 	ticket := Ticket{CallID: callID, shards: map[clustermap.ShardID]ticketShard{}}
 	for _, shard := range shards {
-		ticket.shards[shard.ID] = ticketShard{hashRange(shard), r.getLatestFence(shard.ID).Fence}
+		issued := ticketShard{rangeHash: hashRange(shard)}
+		if latest := r.getLatestFence(shard.ID); latest.receivedAt >= startedAt {
+			issued.fence = latest.Fence
+		}
+		ticket.shards[shard.ID] = issued
 	}
 	return ticket
 }

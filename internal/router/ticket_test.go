@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"stripeseal/internal/clustermap"
@@ -78,10 +79,10 @@ func TestOutdatedTicketSendsNoValidWrite(t *testing.T) {
 			t.Errorf("in a new term, error is %v after the writes %v", err, c.writes)
 		}
 		c.writes, c.cachedMap.Shards[0].Range.End = nil, "middle"
-		for isResolving, expected := range map[bool]error{false: errTicketOutdated, true: ErrUnknownOutcome} {
+		for isResolving, expected := range map[bool]error{false: errTicketOutdated, true: ErrNotApplied} {
 			err := c.sendWithTicket(t, TicketRequest{Ticket: ticket, IsResolving: isResolving}, protocol.MethodWrite)
-			if !errors.Is(err, expected) || len(c.writes) > 0 {
-				t.Errorf("after a split, error is %v after %d writes, expected %v and none", err, len(c.writes), expected)
+			if !errors.Is(err, expected) || len(c.writes) == 0 || slices.ContainsFunc(c.writes, func(sent protocol.WriteRequest) bool { return sent.Mutations[0].Key != "" }) {
+				t.Errorf("after a split, error is %v after %d writes, expected %v and only probes", err, len(c.writes), expected)
 			}
 		}
 	})

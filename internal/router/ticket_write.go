@@ -42,6 +42,26 @@ func getTicketRequest(ctx context.Context) *TicketRequest {
 	return nil
 }
 
+// FindTicketShard returns the shard that had the keys of current when the ticket of ctx was issued, or else current.
+func (r *Router) FindTicketShard(ctx context.Context, current clustermap.ShardID) clustermap.ShardID {
+	request, clusterMap := getTicketRequest(ctx), r.maps.GetMap()
+	if request == nil || clusterMap.GetShard(current) == nil {
+		return current
+	}
+	// A shard keeps the start of its range in a split.
+	var found *clustermap.Shard
+	for id := range request.shards {
+		listed := clusterMap.GetShard(id)
+		if listed != nil && listed.Range.Start <= clusterMap.GetShard(current).Range.Start && (found == nil || listed.Range.Start > found.Range.Start) {
+			found = listed
+		}
+	}
+	if found == nil {
+		return current
+	}
+	return found.ID
+}
+
 // deriveRequestID returns the same ID on every gateway.
 func (t *TicketRequest) deriveRequestID(write Write, mutations []protocol.Mutation) (id protocol.RequestID) {
 	buffer := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(nil, t.AccessKey), t.CallID), write.Bucket)
@@ -76,18 +96,30 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 		return probe.Encode()
 	}
 	switch {
-	case current.IsResolving && (!hasSameRange || issued.fence.Term == 0):
-		return nil, fmt.Errorf("%w: the write ticket has no fence for the current range of shard %d", ErrUnknownOutcome, write.Shard)
+	case current.IsResolving && issued.fence.Term == 0:
+		return nil, fmt.Errorf("%w: the write ticket has no fence for shard %d", ErrUnknownOutcome, write.Shard)
 	case current.IsResolving:
 		return r.resolveWrite(ctx, write, issued.fence, encodeProbe)
-	case !hasSameRange, issued.fence.Term == 0:
+	case issued.fence.Term == 0:
 		return nil, errTicketOutdated
 	}
-	encode, bodyCount, isOutdated := write.Encode, 0, false
+	// A proxy may have sent an earlier copy of the request, before the split or the failover.
+	resolveEarlierCopy := func() (*wire.Reader, error) {
+		reader, err := r.resolveWrite(ctx, write, issued.fence, encodeProbe)
+		if errors.Is(err, ErrNotApplied) {
+			return nil, errTicketOutdated
+		}
+		return reader, err
+	}
+	if !hasSameRange {
+		return resolveEarlierCopy()
+	}
+	encode, bodyCount, isOutdated, hasOtherTerm := write.Encode, 0, false, false
 	write.hasTicket = true
 	write.Encode = func(_ protocol.RequestID, fence protocol.Fence) [][]byte {
 		switch bodyCount++; {
 		case fence.Term != issued.fence.Term: // The ticket's fence says nothing about the attempts of another term.
+			hasOtherTerm = hasOtherTerm || bodyCount == 1
 		case bodyCount == 1:
 			return encode(id, issued.fence)
 		case bodyCount == 2 && r.maps.GetMap().HasLevel(clustermap.Level2):
@@ -98,6 +130,9 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 		return encodeProbe(fence)
 	}
 	reader, err := r.Write(ctx, write)
+	if err != nil && hasOtherTerm {
+		return resolveEarlierCopy()
+	}
 	// A probe's refusal is protocol.StatusWrongShard unless the shard has the empty key. To version 2, the second body is invalid.
 	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && (isOutdated || bodyCount == 2 && refusal.Status == protocol.StatusInvalid) {
 		return nil, errTicketOutdated

@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/node"
 	"stripeseal/internal/router"
 	"stripeseal/internal/simcluster"
 )
@@ -82,6 +83,40 @@ func TestWriteWithTicketIsStoppedAtAnyAge(t *testing.T) {
 					putError := write.sendCopy(false)
 					if _, err := write.gateway.Head(background, scratchBucket, ticketKey); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, client.ErrRefused) {
 						r.Fatalf("the put returned %v and Head returned %v, expected ErrRefused and ErrNotFound", putError, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+// A proxy may resend a request whose response it has lost. A refusal of that copy would make the client repeat the write.
+func TestCopyWithOutdatedTicketReportsEarlierEffect(t *testing.T) {
+	for name, outdate := range map[string]func(*trial){
+		"failover": func(r *trial) { r.findShard()[0].Kill() },
+		"split": func(r *trial) {
+			for index := 0; len(r.Machines[0].Node.Agent.GetMap().Shards) < 3; index++ {
+				r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("present-%d/0", index), 100)))
+			}
+		},
+	} {
+		for _, isApplied := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, applied %t", name, isApplied), func(t *testing.T) {
+				runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 100 }}, func(r *trial) {
+					write := r.newTicketWrite()
+					var tiles []client.Tile
+					for index := range 12 {
+						tiles = append(tiles, r.newTile(fmt.Sprintf("copied-%d/0", index), 100))
+					}
+					ctx := router.WithTicketRequest(background, func() *router.TicketRequest { return &router.TicketRequest{Ticket: write.ticket} })
+					if isApplied {
+						r.Require(write.gateway.Upload(ctx, scratchBucket, tiles)[0].Err)
+					}
+					outdate(r)
+					for _, result := range r.Dial(r.Main, "writer:2").Upload(ctx, scratchBucket, tiles) {
+						if isApplied && result.Err != nil || !isApplied && !errors.Is(result.Err, client.ErrRefused) {
+							r.Fatalf("the copy returned %v, expected success if it was applied, or else ErrRefused", result.Err)
+						}
 					}
 				})
 			})

@@ -4,6 +4,7 @@ import asyncio
 import threading
 from contextlib import nullcontext, suppress
 from pathlib import Path
+from unittest import mock
 from urllib.parse import parse_qsl
 
 import pytest
@@ -12,6 +13,7 @@ from proxy import Exchange, encode_response, run_proxy
 from zarr.core.buffer.cpu import Buffer
 
 from stripeseal import StripesealError, UnknownOutcomeError
+from stripeseal._ticket import fetch_ticket
 from stripeseal._transport import Request
 from stripeseal.zarr import StripesealStore
 
@@ -77,6 +79,20 @@ def test_held_put_does_not_undo_delete(plain_cluster: Cluster, scenario: str, si
     direct.delete_batch(["tile"])
     deliver_with_new_signature(plain_cluster, direct.bucket, writes[-1])
     assert list(direct.list_keys()) == ["other"]
+
+
+def test_refused_write_keeps_its_ticket(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.create_bucket()
+    targets: list[str] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        targets.extend([exchange.target] if exchange.is_write else [])
+        is_refused = exchange.is_write and len(targets) == 1
+        return encode_response(503, b"") if is_refused else exchange.forward_request(direct.endpoints[0])
+
+    with run_proxy(respond) as endpoint, mock.patch("stripeseal._write.fetch_ticket", wraps=fetch_ticket) as fetch:
+        plain_cluster.connect(direct.bucket, endpoints=endpoint).put("tile", b"1")
+    assert fetch.call_count == len(targets) - 1
 
 
 def test_refusals_after_lost_request_are_unknown_outcome(plain_cluster: Cluster) -> None:

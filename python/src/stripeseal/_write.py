@@ -100,6 +100,8 @@ class _WriteCall:
         self._transport, self._write, self._isolate_rejections = transport, write, isolate_rejections
         self._call_id = secrets.token_hex(16)
         self._retries = Retries(transport)
+        # A refusal may be that of a copy which a proxy has resent. The same ticket finds the effect of the first.
+        self._open_tickets: dict[tuple[str, ...], str] = {}
         # A proxy may still deliver an attempt of these keys.
         self._unanswered_keys: set[str] = set()
 
@@ -142,8 +144,9 @@ class _WriteCall:
         is_large_put = request.method == "PUT" and len(request.body) >= _LARGE_PUT_SIZE
         keys = [each.key for each in mutations]
         ticket_request = build_ticket_request(self._write.bucket, self._call_id, keys, is_large_put)
+        ticket = self._open_tickets.pop(tuple(keys), None)
         try:
-            ticket = fetch_ticket(self._transport, endpoint, ticket_request, _get_cancellations(mutations))
+            ticket = ticket or fetch_ticket(self._transport, endpoint, ticket_request, _get_cancellations(mutations))
         except RetryableError as error:
             return _fail_all(mutations, RefusedError(error))
         except RequestError as error:
@@ -157,13 +160,15 @@ class _WriteCall:
             if _PARTIAL_ARCHIVE_PATTERN.search(str(error)):
                 errors = _fail_all(mutations, RetryableError(error))
             elif ticket and is_unsupported(error):
-                return _fail_all(mutations, RefusedError(error))
+                errors = _fail_all(mutations, RefusedError(error))
             elif self._isolate_rejections and len(mutations) > 1:
                 return self._send_halves(mutations)
             else:
                 return _fail_all(mutations, error)
         self._unanswered_keys.update(key for key, error in errors.items() if _is_ambiguous(error))
         if ticket:
+            if not any(map(_is_outdated, errors.values())):
+                self._open_tickets[tuple(key for key in keys if isinstance(errors.get(key), RefusedError))] = ticket
             self._resolve_outcomes(request, ticket, mutations, errors)
         return {
             key: UnknownOutcomeError(f"the write may have been applied: {error}") if _is_ambiguous(error) else error
