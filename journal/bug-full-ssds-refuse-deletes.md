@@ -13,6 +13,14 @@
 - **Second fix:** the tester of this fix, a model, filled SSDs of 256 MiB with `journal_size` 64 MiB. All five reached 0 free bytes in both runs, and a delete of all tiles failed,
   because that reserve was no larger than the one that stops compactions. The reserve is at least the size of the index, up to 1 GiB (`TestDiskReserveGrowsWithTheIndex`).
   Then all 85,000 tiles were deleted, puts succeeded and a purge ended. Half of the index was too little: tombstones filled two of the five SSDs.
-- **Still open:** an index can exceed half of a small SSD under an earlier release, or on up to two voters of a shard. Deletes can then fill that SSD, no compaction fits,
-  and it must be enlarged (`TestDeletesShrinkAnIndexOnASmallSSD`).
+- **Third fix:** the space fixer, a model, saw the first case refuse deletes for 30 s in 1 of 15 runs (SSDs of 85 to 100 MiB). The seals of tiles that were already staged grew the
+  index from about 50 to 75 MiB after puts were refused. Its next compaction was of all of level 0, and did not fit. Below an eighth free, no compaction of any size was admitted,
+  and the index stayed overloaded. That is also how two of five SSDs reached 0 free bytes.
+  - Tables, memtables, levels and the number of compactions now shrink with a file system below 8 GiB.
+  - A compaction may always use three quarters of the free space.
+  - Writes wait while level 0 exceeds a sixteenth of the file system and compactions make progress. Without that, deletes outran them.
+
+  The index then stayed at about 50 MiB. Tests: `TestIndexOfOverHalfTheSSDIsCompactedDuringDeletes`, `TestIndexCompactionLeavesItsReserveOrAQuarterOfTheFreeSpace`.
+  It costs more index writes on SSDs below 8 GiB, which were not measured. On an SSD of 16 MiB, the first test still failed now and then, because the sizes have lower limits.
+- **Still open:** an earlier release can leave an SSD without room for any compaction. It must be enlarged (`TestDeletesShrinkAnIndexOnASmallSSD`).
 - **Not covered:** the room is not allocated. Another program, or the index on up to two voters of a shard, can take it, and such a node needs space to restart.

@@ -21,8 +21,10 @@ const (
 	spaceRetryInterval = 100 * time.Millisecond
 	compactionBackoff  = 3 * time.Second
 	compactionCategory = vfs.DiskWriteCategory("pebble-compaction")
-	// A compaction leaves an eighth of the file system free, up to maxCompactionReserveSize.
+	// A compaction leaves an eighth of the file system free, up to maxCompactionReserveSize. It may always
+	// use three quarters of the free space, or nothing would shrink the index of a fuller file system.
 	compactionReserveDivisor = 8
+	freeSpaceReserveDivisor  = 4
 	maxCompactionReserveSize = 64 << 20
 )
 
@@ -40,6 +42,8 @@ type IndexFS struct {
 	waiterCount   atomic.Int32
 	backoffExpiry atomic.Int64
 	isAborted     atomic.Bool
+	// peakFreeSize is the most free space that a compaction has seen since RecordCompactionEnd.
+	peakFreeSize atomic.Int64
 }
 
 // NewIndexFS returns a file system for paths below GetPath.
@@ -47,8 +51,17 @@ func (d *Directory) NewIndexFS() *IndexFS {
 	return &IndexFS{FS: vfs.Default, directory: d, getSpace: d.getSpace}
 }
 
+// GetSpace returns the size and the free space of the file system.
+func (s *IndexFS) GetSpace() (Space, error) { return s.getSpace() }
+
 // IsOutOfSpace reports that a write is waiting for space.
 func (s *IndexFS) IsOutOfSpace() bool { return s.waiterCount.Load() > 0 }
+
+// IsCompactionRefused reports that the last compaction lacked space, and the next has not started.
+func (s *IndexFS) IsCompactionRefused() bool { return s.backoffExpiry.Load() != 0 }
+
+// RecordCompactionEnd bases the limit of the next compaction on the space that is free then.
+func (s *IndexFS) RecordCompactionEnd() { s.peakFreeSize.Store(0) }
 
 // AbortWaits makes writes fail with ErrNoSpace instead of waiting.
 func (s *IndexFS) AbortWaits() { s.isAborted.Store(true) }
@@ -83,7 +96,9 @@ func (s *IndexFS) admitWithRetry(category vfs.DiskWriteCategory, io request, per
 // checkCompactionSpace keeps a compaction from taking the space of the journal, flushes and the manifest.
 func (s *IndexFS) checkCompactionSpace(size int64) error {
 	space, err := s.getSpace()
-	if err == nil && space.Free-size < min(space.Total/compactionReserveDivisor, maxCompactionReserveSize) {
+	peakFreeSize := max(s.peakFreeSize.Load(), space.Free)
+	s.peakFreeSize.Store(peakFreeSize)
+	if err == nil && space.Free-size < min(space.Total/compactionReserveDivisor, maxCompactionReserveSize, peakFreeSize/freeSpaceReserveDivisor) {
 		return ErrNoSpace
 	}
 	return err
@@ -91,8 +106,9 @@ func (s *IndexFS) checkCompactionSpace(size int64) error {
 
 // Create implements vfs.FS.
 func (s *IndexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionCategory {
-		time.Sleep(time.Duration(s.backoffExpiry.Load()) - s.directory.scheduler.Now())
+	if expiry := s.backoffExpiry.Load(); category == compactionCategory && expiry != 0 {
+		time.Sleep(time.Duration(expiry) - s.directory.scheduler.Now())
+		s.backoffExpiry.CompareAndSwap(expiry, 0)
 	}
 	file := &indexWriter{fileSystem: s, name: name, category: category}
 	err := s.admitWithRetry(category, request{operation: OperationCreate, name: name}, func() (err error) {

@@ -27,6 +27,8 @@ const (
 	flushCountSuffix = ".flushed"
 
 	monitorInterval = 10 * time.Millisecond
+	// maxCompactionGap bounds the time between two consecutive compactions.
+	maxCompactionGap = 100 * time.Millisecond
 )
 
 // Pebble is the Store on a node's SSD. While the file system is full, Flush blocks and
@@ -36,6 +38,7 @@ type Pebble struct {
 	directory     *device.Directory
 	name, path    string
 	fileSystem    *device.IndexFS
+	ssdSize       int64
 	engineOptions *pebble.Options
 	cache         *pebble.Cache
 	database      *pebble.DB
@@ -53,6 +56,8 @@ type Pebble struct {
 
 	monitorSignal       sched.Signal
 	monitorDone         chan struct{}
+	overloadMutex       sync.Mutex
+	compactionEndedAt   atomic.Int64
 	isOverloaded        atomic.Bool
 	sublevelCount       atomic.Int32
 	tableSize           atomic.Int64
@@ -79,9 +84,15 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
+	fileSystem := directory.NewIndexFS()
+	space, err := fileSystem.GetSpace()
+	if err != nil {
+		return nil, fmt.Errorf("query the file system of index %s: %w", name, err)
+	}
+	options.MemTableSize = min(options.MemTableSize, max(space.Total/levelSpaceDivisor, minMemTableSize))
 	p := &Pebble{
 		options: options, directory: directory, name: name, path: filepath.Join(directory.GetPath(), name),
-		fileSystem: directory.NewIndexFS(), monitorSignal: sched.Real{}.NewSignal(), monitorDone: make(chan struct{}),
+		fileSystem: fileSystem, ssdSize: space.Total, monitorSignal: sched.Real{}.NewSignal(), monitorDone: make(chan struct{}),
 		snapshots: map[*pebbleSnapshot]struct{}{},
 	}
 	p.lifetime, p.endLifetime = context.WithCancelCause(context.Background())
@@ -223,15 +234,13 @@ func (p *Pebble) recordFailure(err error) {
 // GetTableSize implements Store.
 func (p *Pebble) GetTableSize() int64 { return p.tableSize.Load() }
 
-// runMonitor keeps Pebble's metrics off the write path. It polls only during a flush.
+// runMonitor keeps Pebble's metrics off the write path. It polls only during a flush or an overload.
 func (p *Pebble) runMonitor() {
 	defer close(p.monitorDone)
 	releaseCredit := func() {}
 	for p.lifetime.Err() == nil {
 		p.compactions.startWaiting()
-		metrics := p.database.Metrics()
-		p.isOverloaded.Store(metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
-			metrics.Levels[0].Sublevels >= overloadSublevelCount)
+		metrics := p.updateOverload()
 		p.sublevelCount.Store(metrics.Levels[0].Sublevels)
 		p.tableSize.Store(metrics.Total().TablesSize)
 		// A filter that misses the cache costs far more than the block that it would save.
@@ -244,11 +253,24 @@ func (p *Pebble) runMonitor() {
 		releaseCredit = p.cache.Reserve(-int(excessSize))
 		releasePrevious()
 		timeout := sched.Forever
-		if metrics.Flush.NumInProgress > 0 || metrics.MemTable.Count > 1 || excessSize > 0 {
+		if metrics.Flush.NumInProgress > 0 || metrics.MemTable.Count > 1 || excessSize > 0 || p.isOverloaded.Load() {
 			timeout = monitorInterval
 		}
 		p.monitorSignal.Wait(p.lifetime, timeout)
 	}
+}
+
+// updateOverload returns the metrics that it has used.
+func (p *Pebble) updateOverload() *pebble.Metrics {
+	p.overloadMutex.Lock()
+	defer p.overloadMutex.Unlock()
+	metrics := p.database.Metrics()
+	isCompacting := metrics.Compact.NumInProgress > 0 || sched.Real{}.Now()-time.Duration(p.compactionEndedAt.Load()) < maxCompactionGap
+	// A compaction may need room for all of level 0, so writes wait while compactions make progress.
+	isBacklogTooLarge := metrics.Levels[0].TablesSize > p.ssdSize/backlogSpaceDivisor && isCompacting && !p.fileSystem.IsCompactionRefused()
+	p.isOverloaded.Store(isBacklogTooLarge || metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
+		metrics.Levels[0].Sublevels >= overloadSublevelCount)
+	return metrics
 }
 
 // IsOverloaded implements Store.
@@ -275,6 +297,7 @@ func (p *Pebble) flushMemTables(count []byte) error {
 		err := p.database.Set([]byte(flushCountKey), count, pebble.NoSync)
 		if err == nil {
 			err = p.database.Flush()
+			p.updateOverload()
 		}
 		if err == nil {
 			// An old count is valid; it only detects less.

@@ -18,9 +18,11 @@ const (
 	DefaultMemTableSize = 64 << 20
 )
 
+// MaxMemTableSize bounds PebbleOptions.MemTableSize.
+const MaxMemTableSize = 1 << 30
+
 const (
 	minMemTableSize = 256 << 10
-	maxMemTableSize = 1 << 30
 	// chargedMemTableCount is the mutable memtable and the one that Pebble keeps for reuse.
 	chargedMemTableCount = 2
 	// Pebble stalls at the first value of each pair; IsOverloaded is true from the second.
@@ -30,6 +32,19 @@ const (
 	filterBitsPerKey                          = 10
 	// tableBytesPerFilterByte is a low estimate, for entries of about 40 bytes.
 	tableBytesPerFilterByte = 32
+)
+
+// A compaction frees its input only when it ends, so on a small SSD all sizes shrink in proportion.
+const (
+	// fullScaleSSDSize is the size of the file system from which tables have their full size.
+	fullScaleSSDSize = 8 << 30
+	minTableSize     = 128 << 10
+	// ssdSizePerCompaction is the size of the file system that permits one more concurrent compaction.
+	ssdSizePerCompaction = 1 << 30
+	// levelSpaceDivisor gives the largest share of the file system for a memtable, and for the level below level 0.
+	levelSpaceDivisor = 64
+	// backlogSpaceDivisor gives the share for level 0 above which IsOverloaded is true.
+	backlogSpaceDivisor = 16
 )
 
 // pebbleFormat is pinned, because Pebble raises the format of a store when it opens it, and an
@@ -58,14 +73,15 @@ func (o *PebbleOptions) applyDefaults() error {
 	if o.CacheSize < 0 {
 		return fmt.Errorf("index cache size %d must not be negative", o.CacheSize)
 	}
-	if o.MemTableSize < minMemTableSize || o.MemTableSize > maxMemTableSize {
-		return fmt.Errorf("memtable size %d must be from %d to %d", o.MemTableSize, minMemTableSize, maxMemTableSize)
+	if o.MemTableSize < minMemTableSize || o.MemTableSize > MaxMemTableSize {
+		return fmt.Errorf("memtable size %d must be from %d to %d", o.MemTableSize, minMemTableSize, MaxMemTableSize)
 	}
 	return nil
 }
 
 // buildEngineOptions returns the settings that journal/pebble.md explains.
 func (p *Pebble) buildEngineOptions() *pebble.Options {
+	ssdSize := p.ssdSize
 	comparer := *pebble.DefaultComparer
 	comparer.FormatKey = func([]byte) fmt.Formatter { return redactedKey{} }
 	options := &pebble.Options{
@@ -80,9 +96,9 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		MemTableStopWritesThreshold: stallMemTableCount,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       stallSublevelCount,
-		LBaseMaxBytes:               128 << 20,
+		LBaseMaxBytes:               min(128<<20, max(ssdSize/levelSpaceDivisor, minMemTableSize)),
 		TargetFileSizes:             [...]int64{2 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, int(min(1+ssdSize/ssdSizePerCompaction, 4)) },
 		MaxManifestFileSize:         1, // replaceManifests needs a rotation at any size
 		MaxOpenFiles:                filelimit.IndexTables.LimitCount(4096),
 		BytesPerSync:                1 << 20,
@@ -96,12 +112,19 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 			CompactionEnd: p.handleCompactionEnd,
 		},
 	}
+	for level, size := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(size, max(size*min(ssdSize, fullScaleSSDSize)/fullScaleSSDSize, minTableSize))
+	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.CompactionScheduler = p.compactions
 	options.Experimental.SpanPolicyFunc = p.findSpanPolicy
 	// With random keys, this rewrites a third less than the default of 10.
 	options.Experimental.LevelMultiplier = 4
+	if ssdSize < ssdSizePerCompaction {
+		// The upper levels then add a ninth to the index instead of a third.
+		options.Experimental.LevelMultiplier = 10
+	}
 	// One more compaction runs for each 4 sublevels. With the default of 10, writes were refused before the third.
 	options.Experimental.L0CompactionConcurrency = 4
 	options.Experimental.FileCacheShards = 4
