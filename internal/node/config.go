@@ -17,6 +17,7 @@ import (
 
 	"stripeseal/internal/bytesize"
 	"stripeseal/internal/control"
+	"stripeseal/internal/kv"
 	"stripeseal/internal/replication"
 )
 
@@ -167,6 +168,7 @@ func (c FileConfig) Validate() error {
 		relative, err := filepath.Rel(filepath.Join(c.Directory, stateDirectoryName), disk.Path)
 		require(err != nil || !filepath.IsLocal(relative), "capacity_disk.path %q must be outside the %s subdirectory of directory", disk.Path, stateDirectoryName)
 	}
+	require(c.MemTableSize <= kv.MaxMemTableSize, "memtable_size of %v is above the maximum of %v", c.MemTableSize, bytesize.Size(kv.MaxMemTableSize))
 	require(c.TLS == TLSFiles{} || c.TLS.CertificateFile != "" && c.TLS.KeyFile != "" && c.TLS.CAFile != "", "[tls] requires certificate_file, key_file and ca_file")
 	require((c.TLS.S3CertificateFile == "") == (c.TLS.S3KeyFile == ""), "tls.s3_certificate_file and tls.s3_key_file require each other")
 	return errors.Join(append(failures, checkOptionalSize("ssd_endurance", c.SSDEndurance, 1<<20),

@@ -51,6 +51,7 @@ func TestInvalidConfigNamesTheKey(t *testing.T) {
 		{"10.0.0.2:7400", "10.0.0.2", `seed "10.0.0.2"`},
 		{`# pprof_address = "127.0.0.1`, `pprof_address = "10.0.0.1`, "loopback"},
 		{`# journal_size = "2GiB"`, `journal_size = "4KiB"`, "journal_size"},
+		{`# journal_size = "2GiB"`, `memtable_size = "2GiB"`, "memtable_size"},
 		{"# split_tile_count = 16777216", "split_tile_count = 5", "split_tile_count 5"},
 		{"ca_file =", "# ca_file =", "[tls] requires"},
 		{`"16TB"`, `"1,5TB"`, "is not a size"},
