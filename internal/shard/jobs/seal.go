@@ -38,6 +38,8 @@ type Sealer struct {
 	stripeCapacity  int
 	minStripeBytes  int
 	isUnderPressure bool
+	// isBacklogBlocked means pressure that no seal can relieve.
+	isBacklogBlocked bool
 	// retryBytes is the unselected size that must be exceeded after a plan has filled no stripe.
 	retryBytes int
 	// extraStagingBytes raises maxStagedBytes; see updateStagingLimit.
@@ -45,7 +47,7 @@ type Sealer struct {
 
 	selections sealSelections
 	urgent     urgentSeals
-	// progress is set and replaced whenever a seal ends.
+	// progress is set and replaced whenever a seal or a split ends.
 	progress *sched.Event
 }
 
@@ -54,6 +56,7 @@ type Sealer struct {
 func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure bool) {
 	const pressureDivisor = 4
 	geometry, err := s.term.Stripes.ChooseGeometry(device.CauseSeal)
+	s.isBacklogBlocked = isUnderPressure && (err != nil || errors.Is(s.getSealError(), stripe.ErrTooFewNodes))
 	s.updateStagingLimit(errors.Is(err, stripe.ErrTooFewNodes) && !errors.Is(err, chunkstore.ErrFull))
 	if err != nil {
 		geometry, _ = segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
@@ -172,13 +175,19 @@ func (s *Sealer) startSeals(stripes [][]*liveTile, added sealSelections, limits 
 			return s.term.RunWithoutHandover(func() error { return s.sealTiles(tiles, limits) })
 		}, finish: func(error) {
 			s.selections = slices.DeleteFunc(s.selections, func(selection *sealSelection) bool { return selection == added[index] })
-			s.progress.Set()
-			s.progress, s.retryBytes = &sched.Event{}, 0
+			s.notifyProgress()
+			s.retryBytes = 0
 			finishSeal()
 			s.scheduleSeal()
 		}})
 	}
 	return len(stripes)
+}
+
+// notifyProgress wakes the puts that wait for staging capacity. The caller holds the runner's lock.
+func (s *Sealer) notifyProgress() {
+	s.progress.Set()
+	s.progress = &sched.Event{}
 }
 
 func isNearlyFull(node clustermap.Node) bool {

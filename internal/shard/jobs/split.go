@@ -130,6 +130,8 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	case len(s.listChildren(clusterMap)) > 0:
 		// The split has ended, but a forced recovery of the control group may have lost the publication.
 		work = func() error { return s.node.splits.PublishShards(s.listChildren(clusterMap)[0].ID) }
+	case s.sealer.isBacklogBlocked:
+		return // The journals may have no room for a copy of the staged tiles.
 	case len(hotKeys) > 0:
 		work = func() error { return s.reserveChildren(hotKeys...) }
 	case float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding:
@@ -146,6 +148,7 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	s.runner.start(task{kind: jobSplit, run: work, finish: func(error) {
 		s.copy = nil
 		clear(s.locks.pinned)
+		s.sealer.notifyProgress()
 	}})
 }
 

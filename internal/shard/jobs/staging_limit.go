@@ -16,7 +16,9 @@ import (
 func (s *Sealer) WaitForStagingCapacity(deadline time.Duration) error {
 	for {
 		s.runner.lockShared()
-		hasCapacity := s.hasStagingCapacity()
+		// A split needs the journals' last room for its copies of the staged tiles.
+		isHeldForSplit := s.isBacklogBlocked && s.runner.countRunning(jobSplit) > 0
+		hasCapacity := s.hasStagingCapacity() && !isHeldForSplit
 		// Staging bridges an outage, but must not accept what the capacity disks will never take.
 		isFull := s.isFull()
 		progress := s.progress

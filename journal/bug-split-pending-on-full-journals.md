@@ -1,0 +1,9 @@
+# A split stayed pending while the journals were full
+
+- **Found by** a developer, a model, in the simulation (row 33).
+- **How it showed:** With four of five nodes, nothing is sealed. A split began, puts filled the journals, and its child stayed pending.
+- **Cause:** A split copies the staged tiles, and nothing kept room for those copies.
+- **Fix:** While the journals are under pressure and seals are impossible, no split starts, and the puts of a shard wait for its running split.
+- **Test:** `TestSplitDoesNotStayPendingOnFullJournals`. All five fill levels fail without the fix.
+- **Cost:** In that state, a hot shard does not split, and a slow split makes its shard refuse puts from half of `journal_size`.
+- **Not covered:** The puts of other shards can still take the room during the copy.
