@@ -1,7 +1,13 @@
-# The repair of a replaced disk does not finish in a full cluster (open)
+# The repair of a replaced disk did not finish in a full cluster
 
 - **Found by** the stability fixer, a model, in the simulation, on adding disk loss to the faults of a full cluster (T10). It was not tried on processes.
 - **How it showed:** In 2 of 25 seeds, some segments stayed degraded after a wiped disk had returned. `health` said so.
 - **Cause:** Checkpoints and compaction may fill a disk further than the 97.5% at which repair stops, so a replacement of the same size cannot take all its chunks.
-- **Fix:** None was tried. A repair into the last reserve would take the space that compaction and checkpoints need to free any.
-- **Tests:** `TestReplacedDiskOfAFullClusterIsRepaired` is expected to fail. `TestFullClusterRecoversFromLostDisks` requires that no tile is lost, and that the repair finishes after deletes.
+- **Fix:** A chunk that returns to its own node may use the whole disk (`WriteReserved`, a new request; a node of an earlier release keeps its limit).
+  A node that is smaller than half of the stripe's other nodes is excepted: it may have lost a disk, and its repair would take compaction's space and still not end.
+  If the stripe's other nodes are 85% full, a repair prefers the chunk's own node. Otherwise one of two replaced disks filled with the chunks of the other (seed 20).
+- **Tests:** `TestReplacedDiskOfAFullClusterIsRepaired` and `TestRepairLeavesTheReserveOfANodeThatHasLostCapacity`. `TestFullClusterRecoversFromLostDisks` now requires the repair before the deletes.
+- **Cost:** A chunk that needs the reserve is sent twice.
+- **Not covered:** The smallest nodes of an uneven cluster stop at 97.5%, and a repair leaves its share of a file system free.
+- **Still open:** Two replaced SSDs get only some of their staged tiles back while the journals are full (`TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs`; 1 of 40 seeds).
+  Whole payloads replace fragments while a node is missing, and take the room. Planning the room for each payload in place of each batch did not help.

@@ -1,7 +1,11 @@
-# Compaction does not resume once its reserve is spent (open)
+# Compaction did not resume once its reserve was spent
 
 - **Found by:** the tester of the wear fixes, a model.
 - **Showed as:** two of five nodes ran version 2 while 40% of a full, split directory was deleted. 4 T after their upgrade, all 300 MiB were still dead, and writes were refused.
 - **Cause:** the old leaders spent the reserve as in bug-shared-segments-spend-reserve.md. Freeing a segment needs one more stripe, for which there is no room.
-- **Fix:** none was attempted. Restaging the survivors would expose sealed tiles to the loss of the SSDs, and the last free blocks are for the checkpoint that the free waits for.
-- **Test:** `TestCompactionResumesAfterItsReserveIsSpent`, an expected failure.
+- **Fix:** a shard whose jobs have been refused for 10 s uses the checkpoints' reserve, for one victim at a time, and waits until that is freeable.
+  A node takes such a chunk only if as much stays free, for the checkpoint.
+- **Test:** `TestCompactionResumesAfterItsReserveIsSpent`.
+- **Cost:** for 30 s after such a refusal, a shard's compactions are serial, and their stripes smaller.
+- **Still open:** disks without room for twice the survivors of one segment. Version 2 can leave its own disks so, and so can the checkpoint of very many deletes of long keys
+  (`TestKnownBugCheckpointOfDeletesLeavesNoRoomForCompaction`). Only staging has room then, where sealed tiles would not survive the loss of the SSDs.

@@ -7,4 +7,5 @@
 - **Test:** `TestUploadIsStagedWhileADiskHangs`.
 - **Cost:** The other chunks of such a stripe are wasted, and count against the write budget as abandoned.
 
-The stall still exceeds the target of 1.5 s. A limit of 1 s met it, but failed `TestNewStripesSurviveTheLossOfARack`, in which a stripe must wait for a rack that takes 2 s.
+That stall still exceeded the target of 1.5 s. A limit of 1 s for all stripes failed `TestNewStripesSurviveTheLossOfARack`, in which a stripe must wait for a rack that takes 2 s.
+So the limit is 1 s only for a stripe that has a chunk on every node, and the test now requires 1.5 s. If only the rack limit excludes the spare nodes, it stays 2.5 s.

@@ -106,6 +106,17 @@ func (c rpcClient) WriteThrough(address string, id ChunkID, parts [][]byte, chec
 	return c.sendChunk(address, methodWriteThrough, id, parts, checksum, cause)
 }
 
+func (c rpcClient) WriteReserved(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
+	storageEpoch, err := c.Write(address, id, parts, checksum, cause)
+	if !errors.Is(err, ErrFull) {
+		return storageEpoch, err
+	}
+	if storageEpoch, err = c.sendChunk(address, methodWriteReserved, id, parts, checksum, cause); errors.Is(err, rpc.ErrNotSent) {
+		return 0, ErrFull
+	}
+	return storageEpoch, err
+}
+
 func (c rpcClient) sendChunk(address string, method rpc.Method, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
 	header := wire.AppendUint32(append(id.Append(newRequest()), byte(cause)), checksum)
 	response, err := c.call(address, method, defaultTimeout, append([][]byte{header}, parts...)...)

@@ -37,14 +37,14 @@ func (d *capacityDisk) changeBlocks(change func() error) error {
 }
 
 // beginWrite returns nil if no slot is ready. canRetry means that a discard or a split may provide one.
-func (d *capacityDisk) beginWrite(header Header, cause device.Cause, maySplit bool) (write *diskWrite, canRetry bool) {
+func (d *capacityDisk) beginWrite(header Header, cause device.Cause, usesReserve, maySplit bool) (write *diskWrite, canRetry bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// A disk that has just returned to service can hold the chunk already.
 	if !d.isServing() || d.isDraining || d.table.index.find(header.ID) != nil {
 		return nil, false
 	}
-	if !d.table.admits(cause) {
+	if isAdmitted := d.table.admits(cause) || usesReserve && d.table.admitsToReserve(header.Length, cause); !isAdmitted {
 		// Freed units can join clean ones to form a slot.
 		return nil, d.table.version == unitVersion && d.table.freedBlockCount > 0
 	}
@@ -59,16 +59,16 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, maySplit bo
 }
 
 // writeChunk stores buffer, which has room for the header before the data.
-func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause) error {
-	if err := d.checkWriteError(d.useFiles(func() error { return d.checkFileSystemSpace(len(buffer), cause) })); err != nil {
+func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause, usesReserve bool) error {
+	if err := d.checkWriteError(d.useFiles(func() error { return d.checkFileSystemSpace(len(buffer), cause, usesReserve) })); err != nil {
 		return err
 	}
 	d.formatLock.Acquire(context.Background(), 1, sched.Forever)
 	defer d.formatLock.Release(1)
-	write, canRetry := d.beginWrite(header, cause, false)
+	write, canRetry := d.beginWrite(header, cause, usesReserve, false)
 	// After discardAll, no part of an earlier write of this chunk is left for a rebuild to confuse with a new one.
 	for attempt := 0; canRetry && attempt < maxDiscardAttemptCount && d.discardAll(false) == nil; attempt++ {
-		write, canRetry = d.beginWrite(header, cause, true)
+		write, canRetry = d.beginWrite(header, cause, usesReserve, true)
 	}
 	if write == nil {
 		return ErrFull

@@ -99,7 +99,7 @@ func (d *capacityDisk) moveChunk(id ChunkID) error {
 			}
 		}
 	}
-	if err := s.writeToAnyDisk(header, data, device.File.WriteAt, classSeal, device.CauseRebalance); err != nil {
+	if err := s.writeToAnyDisk(header, data, device.File.WriteAt, classSeal, device.CauseRebalance, false); err != nil {
 		return err
 	}
 	return d.freeCopy(id)

@@ -13,12 +13,17 @@ const (
 )
 
 // checkFileSystemSpace returns device.ErrNoSpace if a write of size bytes would leave less than the reserve for cause.
-func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause) error {
+func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesReserve bool) error {
 	if device.IsBlockDevice(d.file) {
 		return nil
 	}
+	level := GetReserveLevel(cause)
+	// The sender of a repair knows the size of the disk, but not that of its file system.
+	if usesReserve && cause != device.CauseRepair {
+		level, size = ReserveAll, reservedWriteFactor*size
+	}
 	space, err := d.file.GetFileSystemSpace()
-	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize) >> GetReserveLevel(cause)
+	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize) >> level
 	if err == nil && space.Free+d.getPreallocatedSize(space.FileAllocatedSize)-int64(size) < reserveSize {
 		return device.ErrNoSpace
 	}

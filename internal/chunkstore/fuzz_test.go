@@ -44,7 +44,7 @@ func FuzzRequests(f *testing.F) {
 			for _, handle := range []func(*wire.Reader) ([]byte, error){store.handleRead, store.handleReadVerified, store.handleFindMissing} {
 				_, _ = handle(wire.NewReader(body))
 			}
-			_, _ = store.handleWrite(wire.NewReader(body), device.File.WriteAt)
+			_, _ = store.handleWrite(wire.NewReader(body), device.File.WriteAt, false)
 			n.requireChunk(0, fullLength)
 			_, _ = new(Store).newFreeHandler(store.revokeChunks)(rpc.Request{Body: append(newRequest(), body...)})
 		})

@@ -48,7 +48,7 @@ func writeChunks(tb testing.TB, store *Store, count, parallelCount int) {
 	data := makeData(0, store.config.MaxChunkSize-HeaderSize)
 	checksum := wire.Checksum(data)
 	sched.RunLimited(sched.Real{}, count, parallelCount, func(number int) {
-		if err := store.writeChunk(makeID(number), data, checksum, device.File.WriteAt, device.CauseSeal); err != nil {
+		if err := store.writeChunk(makeID(number), data, checksum, device.File.WriteAt, device.CauseSeal, false); err != nil {
 			tb.Error(err)
 		}
 	})

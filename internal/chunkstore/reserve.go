@@ -7,6 +7,9 @@ const (
 	reserveDivisor = 20
 	// FullPercent is the Status.FillPercent from which seals are refused.
 	FullPercent = 100 - 100/reserveDivisor
+	// reservedWriteFactor times its size must be available for a compaction's chunk in the reserve. The rest is
+	// for the checkpoint that the free of its victim waits for.
+	reservedWriteFactor = 2
 )
 
 // ReserveLevel is how much of a disk's last free slots a write may use.
@@ -21,7 +24,7 @@ const (
 	ReserveHalf
 	// ReserveMost leaves an eightieth. It is for compaction, whose frees wait for a checkpoint.
 	ReserveMost
-	// ReserveAll is for checkpoints.
+	// ReserveAll is for checkpoints, and for Client.WriteReserved.
 	ReserveAll
 	ReserveLevelCount
 )
@@ -43,4 +46,9 @@ func GetReserveLevel(cause device.Cause) ReserveLevel {
 // admits reports whether the reserve remains after a largest chunk. The reserve holds at least one such chunk.
 func (l ReserveLevel) admits(availableBlockCount, totalBlockCount, fullBlockCount int) bool {
 	return l == ReserveAll || availableBlockCount-fullBlockCount >= max(totalBlockCount/(reserveDivisor<<l), fullBlockCount)
+}
+
+// admitsToReserve reports whether Client.WriteReserved may store length bytes.
+func (t *table) admitsToReserve(length int, cause device.Cause) bool {
+	return cause == device.CauseRepair || t.countAvailableBlocks() >= reservedWriteFactor*t.countSlotBlocks(getStoredSize(length))
 }

@@ -162,7 +162,7 @@ func TestReadsRaceWithFreeAndReuse(t *testing.T) {
 		for number := worker * 100; number < worker*100+10; number++ {
 			data := makeData(number, fullLength-number)
 			sched.RunParallel(sched.Real{}, 2, func(int) {
-				if err := store.writeChunk(makeID(number), data, wire.Checksum(data), device.File.WriteAt, device.CauseSeal); err != nil {
+				if err := store.writeChunk(makeID(number), data, wire.Checksum(data), device.File.WriteAt, device.CauseSeal, false); err != nil {
 					t.Error(err)
 				}
 			})

@@ -25,6 +25,8 @@ const (
 	methodRevoke       = rpc.Method(72) // as methodFree; only earlier releases send it
 	methodWriteThrough = 73 | rpc.Bulk  // as methodWrite
 
+	methodWriteReserved = 74 | rpc.Bulk // as methodWrite; earlier releases lack it
+
 	protocolVersion = 1
 )
 
@@ -35,8 +37,9 @@ var (
 
 func (s *Store) addHandlers() {
 	server := s.config.Server
-	server.Handle(methodWrite, s.newWriteHandler(device.File.WriteAt))
-	server.Handle(methodWriteThrough, s.newWriteHandler(device.File.WriteThrough))
+	server.Handle(methodWrite, s.newWriteHandler(device.File.WriteAt, false))
+	server.Handle(methodWriteReserved, s.newWriteHandler(device.File.WriteAt, true))
+	server.Handle(methodWriteThrough, s.newWriteHandler(device.File.WriteThrough, false))
 	server.Handle(methodRead, newHandler(s.handleRead))
 	server.Handle(methodReadBulk, newHandler(s.handleRead))
 	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
@@ -96,18 +99,18 @@ func readIDs(reader *wire.Reader) []ChunkID {
 	return ids
 }
 
-func (s *Store) newWriteHandler(write writeMethod) rpc.Handler {
-	return s.newIdentifiedHandler(func(reader *wire.Reader) ([]byte, error) { return s.handleWrite(reader, write) })
+func (s *Store) newWriteHandler(write writeMethod, usesReserve bool) rpc.Handler {
+	return s.newIdentifiedHandler(func(reader *wire.Reader) ([]byte, error) { return s.handleWrite(reader, write, usesReserve) })
 }
 
-func (s *Store) handleWrite(reader *wire.Reader, write writeMethod) ([]byte, error) {
+func (s *Store) handleWrite(reader *wire.Reader, write writeMethod, usesReserve bool) ([]byte, error) {
 	defer rpc.RecycleBody(reader.GetSource())
 	id, cause, checksum, data := ReadChunkID(reader), readCause(reader), reader.Uint32(), reader.Rest()
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
 	response := wire.AppendUint64(nil, s.epoch.Load())
-	return response, s.writeChunk(id, data, checksum, write, cause)
+	return response, s.writeChunk(id, data, checksum, write, cause, usesReserve)
 }
 
 func (s *Store) handleRead(reader *wire.Reader) ([]byte, error) {

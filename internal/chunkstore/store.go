@@ -112,7 +112,7 @@ func (s *Store) endWrite(id ChunkID) {
 	delete(s.writes, id)
 }
 
-func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, write writeMethod, cause device.Cause) error {
+func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, write writeMethod, cause device.Cause, usesReserve bool) error {
 	if limit := s.config.MaxChunkSize - HeaderSize; len(data) > limit {
 		return fmt.Errorf("chunk has %d bytes of data, but the limit is %d", len(data), limit)
 	}
@@ -138,7 +138,7 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, write write
 			return err
 		}
 	}
-	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, write, class, cause)
+	err := s.writeToAnyDisk(Header{ID: id, Length: len(data), Checksum: checksum}, data, write, class, cause, usesReserve)
 	if err == nil {
 		s.orphans.enqueueWritten(id)
 		s.reportFillChange()
@@ -146,7 +146,7 @@ func (s *Store) writeChunk(id ChunkID, data []byte, checksum uint32, write write
 	return err
 }
 
-func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, class ioClass, cause device.Cause) error {
+func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, class ioClass, cause device.Cause, usesReserve bool) error {
 	pooled := s.buffers.Get().(*[]byte)
 	defer s.buffers.Put(pooled)
 	buffer := (*pooled)[:getStoredSize(len(data))]
@@ -156,7 +156,7 @@ func (s *Store) writeToAnyDisk(header Header, data []byte, write writeMethod, cl
 		refusal = ErrBusy
 	}
 	for _, disk := range s.rankDisks(header.Length) {
-		if err := disk.writeChunk(header, buffer, write, class, cause); errors.Is(err, ErrBusy) {
+		if err := disk.writeChunk(header, buffer, write, class, cause, usesReserve); errors.Is(err, ErrBusy) {
 			refusal = ErrBusy
 		} else if !errors.Is(err, ErrFull) {
 			return err

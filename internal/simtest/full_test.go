@@ -35,7 +35,7 @@ func TestFullClusterRecoversDespiteFaults(t *testing.T) { runFullCluster(t, 0) }
 
 func TestFullUnevenClusterRecoversDespiteFaults(t *testing.T) { runFullCluster(t, 3) }
 
-// A lost disk is replaced by an empty one. Its repair must be complete after the deletes.
+// A lost disk is replaced by an empty one. Its segments must be repaired before the deletes.
 func TestFullClusterRecoversFromLostDisks(t *testing.T) { runFullCluster(t, 0, "wipe", "double loss") }
 
 // runFullCluster adds smallNodeCount nodes with an eighth to a half of the others' capacity.
@@ -55,7 +55,7 @@ func runFullCluster(t *testing.T, smallNodeCount int, addedFaultNames ...string)
 		runSubtest(t, fmt.Sprint("seed-", seed), func(t *testing.T) {
 			runTrial(t, options, func(r *trial) {
 				r.logEvent("%s", description)
-				r.isFull, r.mayLackRepairSpace = true, len(addedFaultNames) > 0
+				r.isFull, r.mayLackJournalSpace = true, len(addedFaultNames) > 0
 				r.fillUntilRefused()
 				load := r.startWorkload()
 				r.runRound(faults, load.callers)

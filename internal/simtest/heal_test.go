@@ -34,16 +34,20 @@ func (n *round) healAll() {
 	// An operation that a fault has already failed may still stop its node.
 	n.Sleep(10 * time.Millisecond)
 	n.restartMachines()
-	if n.mayLackRepairSpace {
-		n.Sleep(time.Minute)
-		return
+	healedAt := n.World.Now()
+	isHealthy := func(current *status.Status) bool {
+		// See TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs. The minute lets the leaders verify their chunks.
+		lacksOnlyJournalSpace := n.mayLackJournalSpace && n.World.Now() > healedAt+time.Minute && current.DegradedSegmentCount == 0 &&
+			slices.ContainsFunc(current.Nodes, func(member status.Node) bool { return 3*member.JournalUsedBytes > 2*member.JournalCapacityBytes })
+		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant || lacksOnlyJournalSpace)
 	}
-	n.WaitForStatus("health ok", 2*time.Minute, func(current *status.Status) bool {
-		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant)
-	})
+	n.WaitForStatus("health ok", 2*time.Minute, isHealthy)
 	if slices.ContainsFunc(n.Machines, func(machine *simcluster.Machine) bool { return n.getState(machine).hasLatentDamage }) {
-		n.waitForScrub()
-		n.WaitUntilHealthy()
+		if n.waitForScrub(); n.isFull {
+			n.WaitForStatus("full redundancy", 2*time.Minute, isHealthy)
+		} else {
+			n.WaitUntilHealthy()
+		}
 	}
 	for _, machine := range n.Machines {
 		state := n.getState(machine)

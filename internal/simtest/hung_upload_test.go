@@ -4,21 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/simcluster"
 )
 
 // The cluster has no spare node for a chunk, and the node of the hung disk still answers probes.
 func TestUploadIsStagedWhileADiskHangs(t *testing.T) {
-	checkUploadsWithHungDisk(t, 3*time.Second)
-}
-
-// The target for a stall is 1.5 s.
-func TestKnownBugUploadStallsWhileADiskHangs(t *testing.T) {
-	knownbug.ExpectFailure(t, "returned <nil> after", func(t *testing.T) { checkUploadsWithHungDisk(t, 1500*time.Millisecond) })
-}
-
-func checkUploadsWithHungDisk(t *testing.T, maxUploadTime time.Duration) {
+	const maxUploadTime = 1500 * time.Millisecond
 	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
 		disk := r.findShard()[1].CapacityDisks[0]
 		disk.InjectHang(true)

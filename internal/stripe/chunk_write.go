@@ -30,6 +30,8 @@ const (
 	maxWriteUnresponsiveDuration = 250 * time.Millisecond
 	// minStalledWriteTime replaces minSlowWriteTime for that failure. A node with a hung disk answers probes.
 	minStalledWriteTime = 2500 * time.Millisecond
+	// minHungWriteTime replaces it if the stripe has a chunk on every node.
+	minHungWriteTime = time.Second
 )
 
 var (
@@ -61,6 +63,8 @@ type stripeWrite struct {
 	cause     device.Cause
 	// isHedged duplicates a slow write on a spare node.
 	isHedged bool
+	// usesReserve is true for the urgency Reserved.
+	usesReserve bool
 	// mayHoldChunks means that the transport may still read chunks, for a failed or overtaken request.
 	mayHoldChunks atomic.Bool
 	// hasFullNode makes every pending write overdue, because too few may succeed for a median.
@@ -174,10 +178,17 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 		case node == nil && len(pending) == 0:
 			return result
 		case node == nil && silence >= maxWriteUnresponsiveDuration,
-			node == nil && w.isHedged && w.isSlow(elapsed, minStalledWriteTime) && !spares.hasHealthyNode(position):
+			node == nil && w.isHedged && w.isSlow(elapsed, getMinStalledTime(spares)) && !spares.hasHealthyNode(position):
 			return w.abandonRace(race, chunkWrite{position: position, node: pending[0], err: errNodeSilent})
 		}
 	}
+}
+
+func getMinStalledTime(spares *placement) time.Duration {
+	if spares.isEmpty() {
+		return minHungWriteTime
+	}
+	return minStalledWriteTime
 }
 
 func (w *stripeWrite) needsHedge(position int, elapsed, silence time.Duration, spares *placement) bool {
@@ -222,6 +233,8 @@ func (w *stripeWrite) sendChunk(write *chunkWrite) {
 	if w.cause == device.CauseSeal && position < w.layout.DataCount {
 		// New slides are the most viewed. See journal/devices.md.
 		send = destination.WriteThrough
+	} else if w.usesReserve || w.cause == device.CauseRepair && mayRepairIntoReserve(s.getMap(), w.layout, position, write.node) {
+		send = destination.WriteReserved
 	}
 	startedAt := s.Scheduler.Now()
 	write.err = s.callNode(write.node.ID, func() (err error) {

@@ -82,6 +82,10 @@ func (c *fakeCluster) handleRequest(address string, handle func(*fakeNode) error
 	return handle(node)
 }
 
+func (c *fakeCluster) WriteReserved(address string, id chunkstore.ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
+	return c.Write(address, id, parts, checksum, cause)
+}
+
 func (c *fakeCluster) WriteThrough(address string, id chunkstore.ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
 	return c.Write(address, id, parts, checksum, cause)
 }

@@ -16,6 +16,8 @@ const (
 	Paced Urgency = iota
 	// Immediate sends all chunks at once.
 	Immediate
+	// Reserved is Paced with chunkstore.Client.WriteReserved.
+	Reserved
 )
 
 // maxPacedStripeCount is the number of concurrent stripes above which none is paced.

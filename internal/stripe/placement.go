@@ -3,6 +3,7 @@ package stripe
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -94,6 +95,12 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 			candidates = append(candidates, node)
 		}
 	}
+	var holders []clustermap.Node
+	for _, node := range candidates {
+		if position := findPosition(layout, node.ID); position != anyPosition && !slices.Contains(positions, position) {
+			holders = append(holders, *node)
+		}
+	}
 	offset := convertToOffset(s.Scheduler.Random())
 	for distance, node := range orderOnRing(candidates, layout, s.Scheduler.Random()) {
 		position := findPosition(layout, node.ID)
@@ -107,6 +114,10 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 		}
 		added := shares.newDestination(node, (float64(distance)+offset)/float64(len(candidates)))
 		added.rank, added.wasFull, added.position = rank, s.health.wasFull(node, cause), position
+		// In a nearly full cluster, the only other room may be what the chunks of another replaced disk need.
+		if position != anyPosition && clustermap.GetFillPercent(holders) >= nearlyFullClusterPercent {
+			added.sortKey, added.rackQuota = math.Inf(-1), layout.GetWidth()
+		}
 		result.destinations = append(result.destinations, added)
 	}
 	return result
@@ -131,6 +142,12 @@ func (p *placement) takeNode(position int) *clustermap.Node {
 	node := p.destinations[bestIndex].node
 	p.destinations = slices.Delete(p.destinations, bestIndex, bestIndex+1)
 	return node
+}
+
+func (p *placement) isEmpty() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.destinations) == 0
 }
 
 // hasHealthyNode reports whether takeNode would return a node that is neither slow nor failing.

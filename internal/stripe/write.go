@@ -34,6 +34,10 @@ func (s *store) callNode(id clustermap.NodeID, send func() error) error {
 }
 
 func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles []segment.Tile, cause device.Cause, urgency Urgency) (Written, error) {
+	usesReserve := urgency == Reserved
+	if usesReserve {
+		urgency = Paced
+	}
 	layout, err := segment.NewLayout(id, geometry, tiles)
 	if err != nil {
 		return Written{}, err
@@ -69,7 +73,7 @@ func (s *store) Write(id chunkstore.SegmentID, geometry segment.Geometry, tiles 
 		return Written{}, err
 	}
 
-	stripe := &stripeWrite{store: s, layout: layout, chunks: chunks, placement: placement, id: id.WriteID, cause: cause, isHedged: urgency == Immediate}
+	stripe := &stripeWrite{store: s, layout: layout, chunks: chunks, placement: placement, id: id.WriteID, cause: cause, isHedged: urgency == Immediate, usesReserve: usesReserve}
 	stored, err := stripe.writeToFullNodes(positions[len(writes):], wereFull)
 	if release(); err != nil {
 		s.freeChunks(layout, stored)

@@ -25,11 +25,14 @@ type compactor struct {
 	// sharedPartBytes is the live bytes of the shared victims since fillReportDelay before sharedPartResetAt.
 	sharedPartBytes   int
 	sharedPartResetAt time.Duration
+	// refusedSince is the first refusal for lack of space since the last job that needed no reserve, or 0.
+	// Jobs use the reserve until usesReserveUntil.
+	refusedSince, usesReserveUntil time.Duration
 }
 
 // scheduleCompaction starts the jobs that package compaction chooses. The caller holds the runner's lock.
 func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
-	for c.runner.canStart(jobCompaction) {
+	for c.runner.canStart(jobCompaction) && !c.isWaitingForReserve() {
 		isPaused := c.term.Governor.GetPause(admission.Compaction) > 0
 		if (isPaused || c.Checkpointer.isCompactionPostponed()) && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
 			return
@@ -54,10 +57,11 @@ func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause
 	}
 	c.reservedBytes += cost
 	c.node.Budget.startJob(cost)
-	records := listRecords(victims)
+	records, writer := listRecords(victims), &relocator{environment: c.environment, usesReserve: c.usesReserve()}
 	c.runner.start(task{kind: jobCompaction, segments: records, run: func() error {
-		return c.term.RunWithoutHandover(func() error { return c.relocator.rewriteSegments(records, cause) })
-	}, finish: func(error) {
+		return c.term.RunWithoutHandover(func() error { return writer.rewriteSegments(records, cause) })
+	}, finish: func(err error) {
+		c.recordAdmission(err, writer.usesReserve)
 		c.reservedBytes -= cost
 		c.node.Budget.finishJob(cost)
 		latest := c.term.Maps.GetMap()
@@ -97,8 +101,12 @@ func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment,
 // getConditions returns conditions without a budget. The caller holds the runner's lock.
 func (c *compactor) getConditions(clusterMap *clustermap.Map) (compaction.Conditions, error) {
 	limits, err := c.relocator.chooseStripeLimits(device.CauseCompaction)
+	stripeCapacity := limits.getCapacity() * 97 / 100 // The rest is for the directory.
+	if c.usesReserve() {
+		stripeCapacity = 0 // A job then has one victim.
+	}
 	return compaction.Conditions{
-		StripeCapacity: limits.getCapacity() * 97 / 100, // The rest is for the directory.
+		StripeCapacity: stripeCapacity,
 		MinStripeBytes: limits.getMinBytes(),
 		ReclaimTime:    clusterMap.Settings.ReclaimTime,
 		FillPercent:    c.getFillPercent(clusterMap),

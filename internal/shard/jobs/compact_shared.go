@@ -184,7 +184,10 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 		}
 	}
 	// The limit of jobs does not apply, because the shard's own victims could occupy it for good.
-	if len(evacuated) > 0 && s.runner.countRunning(jobRules[jobCompaction].excludedBy...) == 0 && !s.state.IsImporting() {
+	if len(evacuated) > 0 && s.runner.countRunning(jobRules[jobCompaction].excludedBy...) == 0 && !s.state.IsImporting() && !s.isWaitingForReserve() {
+		if s.usesReserve() {
+			evacuated = evacuated[:1]
+		}
 		s.startCompaction(evacuated, device.CausePressure)
 	}
 	s.runner.unlock()

@@ -77,7 +77,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.catalogSweeper = catalog.NewSweeper(registry, term.Now())
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
 	e.chunks = newChunkTracker(e)
-	e.relocator, e.Checkpointer = &relocator{e}, &Checkpointer{environment: e}
+	e.relocator, e.Checkpointer = &relocator{environment: e}, &Checkpointer{environment: e}
 	j := &Set{environment: e, repairer: &repairer{e}}
 	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}

@@ -31,8 +31,12 @@ const (
 	stripeWriteConcurrency = 4
 )
 
-// relocator stores tiles in new locations, for seals, compaction, repair and purge. It has no state.
-type relocator struct{ *environment }
+// relocator stores tiles in new locations, for seals, compaction, repair and purge.
+type relocator struct {
+	*environment
+	// usesReserve gives rewritten stripes the urgency stripe.Reserved.
+	usesReserve bool
+}
 
 // liveTile is a tile that is being stored in a new location.
 type liveTile struct {
@@ -281,7 +285,11 @@ func (r *relocator) restageTiles(tiles []*liveTile, cause device.Cause) error {
 
 // rewriteIntoStripes relocates tiles into full stripes, and returns those that fill none.
 func (r *relocator) rewriteIntoStripes(tiles []*liveTile, cause device.Cause) ([]*liveTile, error) {
-	stripes, rest, err := r.writeStripes(tiles, cause, stripe.Paced)
+	urgency := stripe.Paced
+	if r.usesReserve {
+		urgency = stripe.Reserved
+	}
+	stripes, rest, err := r.writeStripes(tiles, cause, urgency)
 	for _, written := range stripes {
 		err = errors.Join(err, r.commitStripe(written, cause))
 	}

@@ -1,0 +1,39 @@
+package simtest
+
+import (
+	"testing"
+	"time"
+
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+)
+
+// Keys of a tenth of the tiles' size make the checkpoint of their deletes as large as the last reserve.
+func TestKnownBugCheckpointOfDeletesLeavesNoRoomForCompaction(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected a quarter of the deleted bytes reclaimed", func(t *testing.T) {
+		const reclaimTime, tileCount, tileSize, nameLength = 20 * time.Second, 6000, 4000, 400
+		options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 12 << 20, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}
+		runTrial(t, options, func(r *trial) {
+			tiles := putTilesNamed(r.Cluster, r.observer.client, tileCount, tileSize, func(index int) string { return "tiles/" + getRandomName(index, nameLength) })
+			r.Sleep(time.Minute)
+			freeFiller := r.spendCompactionReserve()
+			var keys []string
+			for index, deleted := range tiles {
+				if index%3 != 0 {
+					keys = append(keys, deleted.Key)
+				}
+			}
+			for _, result := range r.observer.client.DeleteBatch(background, simcluster.Bucket, keys) {
+				r.Require(result.Err)
+			}
+			r.Sleep(time.Second)
+			r.WaitForStatus("a quarter of the deleted bytes reclaimed", 4*reclaimTime, func(current *status.Status) bool {
+				return current.DeadBytes <= int64(len(keys)*tileSize)*3/4
+			})
+			freeFiller()
+		})
+	})
+}
