@@ -107,3 +107,26 @@ func TestHangDuringARebuildIsReported(t *testing.T) {
 		n.requireMissingCount(makeIDs(0, 50), 0)
 	})
 }
+
+func TestRemovalOfADiskThatHasResumedChangesTheStorageEpoch(t *testing.T) {
+	runSimulation(t, 1, 2, func(n *testNode) {
+		var reportedMissingCount int
+		n.config.OnEpochChange = func() { reportedMissingCount = len(n.store.findMissing(makeIDs(0, 10))) }
+		n.start()
+		n.writeRange(0, 10)
+		for _, drive := range n.capacityDisks {
+			drive.InjectHang(true)
+		}
+		n.sleep(device.MaxHangDetectionTime)
+		configs := n.listDiskConfigs(false)
+		configs[1].IsOffline = true
+		n.requireError(n.store.SetDisks(configs), nil)
+		// The first disk resumes while the reload that removes it waits in vain for the second.
+		n.world.After(time.Second, n.capacityDisks[0].ClearFaults)
+		configs = n.listDiskConfigs(false)[1:]
+		n.requireError(n.store.SetDisks(configs), nil)
+		if reportedMissingCount != 10 {
+			t.Fatalf("%d chunks were missing at the last change of the storage epoch, expected 10", reportedMissingCount)
+		}
+	})
+}

@@ -117,7 +117,10 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 		}
 	}
 	for _, disk := range removed {
-		disk.stopService(errRemoved)
+		// A hung disk may have resumed since the check above, so the leaders may count its chunks again.
+		if wasDrained := disk.getStatus().IsDrained(); disk.stopService(errRemoved) && !wasDrained {
+			s.changeEpoch()
+		}
 		disk.waitForClose()
 	}
 	s.startDisks(openings)
