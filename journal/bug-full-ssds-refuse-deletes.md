@@ -18,7 +18,7 @@
   and the index stayed overloaded. That is also how two of five SSDs reached 0 free bytes.
   - Tables, memtables, levels and the number of compactions now shrink with a file system below 8 GiB.
   - A compaction may always use three quarters of the free space.
-  - Writes wait while level 0 exceeds a sixteenth of the file system and compactions make progress. Without that, deletes outran them.
+  - Writes wait for up to 4 s once level 0 exceeds a sixteenth of the file system. Without that, deletes outran them.
 
   The index then stayed at about 50 MiB. Tests: `TestIndexOfOverHalfTheSSDIsCompactedDuringDeletes`, `TestIndexCompactionLeavesItsReserveOrAQuarterOfTheFreeSpace`.
   It costs more index writes on SSDs below 8 GiB, which were not measured. On an SSD of 16 MiB, the first test still failed now and then, because the sizes have lower limits.

@@ -57,9 +57,6 @@ func (s *IndexFS) GetSpace() (Space, error) { return s.getSpace() }
 // IsOutOfSpace reports that a write is waiting for space.
 func (s *IndexFS) IsOutOfSpace() bool { return s.waiterCount.Load() > 0 }
 
-// IsCompactionRefused reports that the last compaction lacked space, and the next has not started.
-func (s *IndexFS) IsCompactionRefused() bool { return s.backoffExpiry.Load() != 0 }
-
 // RecordCompactionEnd bases the limit of the next compaction on the space that is free then.
 func (s *IndexFS) RecordCompactionEnd() { s.peakFreeSize.Store(0) }
 
@@ -106,9 +103,8 @@ func (s *IndexFS) checkCompactionSpace(size int64) error {
 
 // Create implements vfs.FS.
 func (s *IndexFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if expiry := s.backoffExpiry.Load(); category == compactionCategory && expiry != 0 {
-		time.Sleep(time.Duration(expiry) - s.directory.scheduler.Now())
-		s.backoffExpiry.CompareAndSwap(expiry, 0)
+	if category == compactionCategory {
+		time.Sleep(time.Duration(s.backoffExpiry.Load()) - s.directory.scheduler.Now())
 	}
 	file := &indexWriter{fileSystem: s, name: name, category: category}
 	err := s.admitWithRetry(category, request{operation: OperationCreate, name: name}, func() (err error) {

@@ -27,8 +27,8 @@ const (
 	flushCountSuffix = ".flushed"
 
 	monitorInterval = 10 * time.Millisecond
-	// maxCompactionGap bounds the time between two consecutive compactions.
-	maxCompactionGap = 100 * time.Millisecond
+	// maxBacklogWait bounds the wait of writes for a compaction of level 0. It covers one retry after a lack of space.
+	maxBacklogWait = 4 * time.Second
 )
 
 // Pebble is the Store on a node's SSD. While the file system is full, Flush blocks and
@@ -57,7 +57,7 @@ type Pebble struct {
 	monitorSignal       sched.Signal
 	monitorDone         chan struct{}
 	overloadMutex       sync.Mutex
-	compactionEndedAt   atomic.Int64
+	backlogSince        time.Duration
 	isOverloaded        atomic.Bool
 	sublevelCount       atomic.Int32
 	tableSize           atomic.Int64
@@ -265,9 +265,14 @@ func (p *Pebble) updateOverload() *pebble.Metrics {
 	p.overloadMutex.Lock()
 	defer p.overloadMutex.Unlock()
 	metrics := p.database.Metrics()
-	isCompacting := metrics.Compact.NumInProgress > 0 || sched.Real{}.Now()-time.Duration(p.compactionEndedAt.Load()) < maxCompactionGap
-	// A compaction may need room for all of level 0, so writes wait while compactions make progress.
-	isBacklogTooLarge := metrics.Levels[0].TablesSize > p.ssdSize/backlogSpaceDivisor && isCompacting && !p.fileSystem.IsCompactionRefused()
+	// A compaction may need room for all of level 0, so writes wait for it, unless it does not come or fit.
+	now, level := sched.Real{}.Now(), &metrics.Levels[0]
+	if level.TablesSize <= p.ssdSize/backlogSpaceDivisor || level.Sublevels < compactedSublevelCount {
+		p.backlogSince = 0
+	} else if p.backlogSince == 0 {
+		p.backlogSince = now
+	}
+	isBacklogTooLarge := p.backlogSince != 0 && now-p.backlogSince < maxBacklogWait
 	p.isOverloaded.Store(isBacklogTooLarge || metrics.MemTable.Size >= overloadMemTableCount*uint64(p.options.MemTableSize) ||
 		metrics.Levels[0].Sublevels >= overloadSublevelCount)
 	return metrics

@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"stripeseal/internal/device"
-	"stripeseal/internal/sched"
 )
 
 const (
@@ -70,7 +69,6 @@ func (p *Pebble) compactSpan(span Span) error {
 
 func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo) {
 	p.fileSystem.RecordCompactionEnd()
-	p.compactionEndedAt.Store(int64(sched.Real{}.Now()))
 	p.monitorSignal.Notify()
 	if errors.Is(info.Err, device.ErrNoSpace) {
 		for _, cancel := range p.manualCompactions.Range {

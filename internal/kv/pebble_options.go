@@ -43,6 +43,8 @@ const (
 	ssdSizePerCompaction = 1 << 30
 	// levelSpaceDivisor gives the largest share of the file system for a memtable, and for the level below level 0.
 	levelSpaceDivisor = 64
+	// compactedSublevelCount is the depth from which Pebble compacts level 0.
+	compactedSublevelCount = 4
 	// backlogSpaceDivisor gives the share for level 0 above which IsOverloaded is true.
 	backlogSpaceDivisor = 16
 )
@@ -94,7 +96,7 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 		Cache:                       p.cache,
 		MemTableSize:                uint64(p.options.MemTableSize),
 		MemTableStopWritesThreshold: stallMemTableCount,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       2 * compactedSublevelCount,
 		L0StopWritesThreshold:       stallSublevelCount,
 		LBaseMaxBytes:               min(128<<20, max(ssdSize/levelSpaceDivisor, minMemTableSize)),
 		TargetFileSizes:             [...]int64{2 << 20, 16 << 20, 16 << 20, 32 << 20, 32 << 20, 32 << 20, 32 << 20},
