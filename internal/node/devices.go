@@ -57,7 +57,7 @@ func (p *process) getDeviceOptions(throttle device.Throttle, counters device.Cou
 func (p *process) openCapacityDisks(drives *driveList, configs []DiskFileConfig) (disks []CapacityDisk) {
 	for _, config := range configs {
 		disks = append(disks, CapacityDisk{EnduranceBytes: int64(config.Endurance), DiskConfig: chunkstore.DiskConfig{
-			Disk: p.openCapacityDirectory(config, drives.findDisk(config.Path)), FileName: filepath.Base(config.Path), Path: config.Path,
+			Disk: p.openCapacityDirectory(config, drives.findDisk(config.Path), os.Stat), FileName: filepath.Base(config.Path), Path: config.Path,
 			Size: int64(config.Size), MayFormat: config.MayFormat, IsDraining: config.IsDraining, IsOffline: config.IsOffline,
 		}})
 	}
@@ -65,19 +65,28 @@ func (p *process) openCapacityDisks(drives *driveList, configs []DiskFileConfig)
 }
 
 // openCapacityDirectory returns a disk that continues the counters of previous, which may be nil.
-// It creates a missing directory only for a disk that may be formatted.
-func (p *process) openCapacityDirectory(config DiskFileConfig, previous device.Disk) device.Disk {
+// It creates a missing directory only for a disk that may be formatted. A disk whose mount hangs is out of service.
+func (p *process) openCapacityDirectory(config DiskFileConfig, previous device.Disk, statPath func(string) (os.FileInfo, error)) device.Disk {
 	var counters device.Counters
 	if previous != nil {
 		counters = previous.GetCounters()
 	}
+	options := p.getDeviceOptions(device.ThrottleHDD, counters)
+	// Reads count against a hard disk's rating, so they must outlast a crash like writes.
+	options.OnRead = options.OnWrite
 	var opened *device.Directory
-	_, err := os.Stat(filepath.Dir(config.Path))
-	if err == nil || config.MayFormat && !config.IsOffline {
-		options := p.getDeviceOptions(device.ThrottleHDD, counters)
-		// Reads count against a hard disk's rating, so they must outlast a crash like writes.
-		options.OnRead = options.OnWrite
-		opened, err = device.OpenDirectory(filepath.Dir(config.Path), options)
+	result := make(chan error, 1)
+	go func() {
+		_, err := statPath(filepath.Dir(config.Path))
+		if err == nil || config.MayFormat && !config.IsOffline {
+			opened, err = device.OpenDirectory(filepath.Dir(config.Path), options)
+		}
+		result <- err
+	}()
+	err := device.ErrHung
+	select {
+	case err = <-result:
+	case <-time.After(device.HangTimeout):
 	}
 	if _, isOpen := previous.(*device.Directory); isOpen {
 		return previous // Its file may be in use, and keeps counting there.
