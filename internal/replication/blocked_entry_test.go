@@ -3,33 +3,47 @@ package replication
 import (
 	"testing"
 	"time"
+
+	"stripeseal/internal/knownbug"
 )
 
 // The journals of the followers fill up with other groups' payloads after the leader has admitted
 // an entry. After the longer partition, its log wins every election in which it takes part.
 func TestUncommittedPayloadWithoutRoomDoesNotBlockTheGroup(t *testing.T) {
-	const capacity, fillerSize = 4 << 20, 64 << 10
 	for _, partitionTime := range []time.Duration{0, 2 * time.Second} {
-		runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 5, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
-			leader := c.nodes[0]
-			c.network.Isolate(leader.address)
-			m := leader.getMachine(0)
-			if _, err := m.replica.Propose(m.term, newPut(77, capacity/4)); err != nil {
-				t.Fatal(err)
-			}
-			// Meanwhile the others elect no leader that would replace the entry.
-			for _, n := range c.nodes[1:] {
-				r := n.getControlReplica()
-				r.runLocked(func() { r.election.abstainTick = n.host.tick.Load() + int64((partitionTime+time.Second)/tickInterval) })
-			}
-			for group := 1; group < len(c.histories); group++ {
-				for c.commitProposal(group, newPut(c.world.Rand.Uint64(), fillerSize)) == nil {
-					continue
-				}
-			}
-			c.sleepFor(partitionTime)
-			c.network.Heal()
-			c.waitUntil(5*time.Second, func() error { return c.commitProposal(0, newSeal(0)) })
-		})
+		checkPayloadWithoutRoom(t, partitionTime, 0)
 	}
+}
+
+// Every quorum then includes the entry's holder, which cannot know that it was never acknowledged.
+func TestKnownBugPayloadWithoutRoomBlocksTheGroupWhileTwoVotersAreDown(t *testing.T) {
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2) })
+}
+
+func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int) {
+	const capacity, fillerSize = 4 << 20, 64 << 10
+	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 5, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
+		leader := c.nodes[0]
+		c.network.Isolate(leader.address)
+		m := leader.getMachine(0)
+		if _, err := m.replica.Propose(m.term, newPut(77, capacity/4)); err != nil {
+			t.Fatal(err)
+		}
+		// Meanwhile the others elect no leader that would replace the entry.
+		for _, n := range c.nodes[1:] {
+			r := n.getControlReplica()
+			r.runLocked(func() { r.election.abstainTick = n.host.tick.Load() + int64((partitionTime+time.Second)/tickInterval) })
+		}
+		for group := 1; group < len(c.histories); group++ {
+			for c.commitProposal(group, newPut(c.world.Rand.Uint64(), fillerSize)) == nil {
+				continue
+			}
+		}
+		c.sleepFor(partitionTime)
+		for _, n := range c.nodes[len(c.nodes)-downCount:] {
+			c.crashNode(n)
+		}
+		c.network.Heal()
+		c.waitUntil(5*time.Second, func() error { return c.commitProposal(0, newSeal(0)) })
+	})
 }

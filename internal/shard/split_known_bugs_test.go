@@ -1,10 +1,8 @@
 package shard_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
@@ -24,28 +22,6 @@ func TestKnownBugShardBoundaryKeepsAPurgedName(t *testing.T) {
 				if strings.Contains(string(shard.Range.Start), "tiles/") {
 					m.Fatalf("the boundary %q has the name of the purged directory", shard.Range.Start)
 				}
-			}
-		})
-	})
-}
-
-// With four of five nodes nothing is sealed, so the journals fill up.
-func TestKnownBugSplitStaysPendingOnFullJournals(t *testing.T) {
-	knownbug.ExpectFailure(t, "the split is still pending", func(t *testing.T) {
-		configure := func(config *node.Config) {
-			config.SplitTileCount, config.JournalCapacity, config.JournalExtentSize = 150, 4<<20, 32<<10 // The journals take 189 whole copies.
-		}
-		runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: configure}, func(m *model) {
-			m.Machines[4].Kill()
-			var err error
-			for index := 0; err == nil; index++ {
-				_, err = m.client.Put(background, simcluster.Bucket, m.newTile(fmt.Sprint("tiles/", index), 12<<10))
-			}
-			m.Sleep(time.Minute)
-			if current := m.getMap(); len(current.PendingShards) > 0 {
-				m.Fatalf("the split is still pending after a minute")
-			} else if len(current.Shards) == 1 {
-				m.Fatalf("no split has started at %d tiles", m.GetStatus().TileCount)
 			}
 		})
 	})

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -15,12 +16,23 @@ import (
 )
 
 // Every segment of a flat directory is shared by all the shards that it splits into.
-func TestFullClusterReclaimsSegmentsThatShardsShare(t *testing.T) {
+func TestFullClusterReclaimsSegmentsThatShardsShare(t *testing.T) { checkSharedReclaim(t, 32<<20, 0) }
+
+// The map shows a fill level of about 25%, so the shards do not coordinate their victims.
+func TestFullFileSystemsReclaimSegmentsThatShardsShare(t *testing.T) {
+	checkSharedReclaim(t, 128<<20, 33<<20)
+}
+
+// checkSharedReclaim takes 0 for an unlimited fileSystemSize.
+func checkSharedReclaim(t *testing.T, capacitySize, fileSystemSize int64) {
 	t.Parallel()
 	var splitTileCount int64
-	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 32 << 20, Configure: func(config *node.Config) { config.SplitTileCount = splitTileCount }}
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: capacitySize, Configure: func(config *node.Config) { config.SplitTileCount = splitTileCount }}
 	options.Settings.ChunkSize = 256 << 10
 	runTrial(t, options, func(r *trial) {
+		for _, machine := range r.Machines {
+			machine.CapacityDisks[0].SetCapacity(fileSystemSize)
+		}
 		store := r.observer.client
 		tiles := putTilesNamed(r.Cluster, store, 7500, 12_000, func(index int) string { return "tiles/" + getRandomName(index, 16) })
 		r.Sleep(5 * time.Second)
@@ -41,6 +53,22 @@ func TestFullClusterReclaimsSegmentsThatShardsShare(t *testing.T) {
 		r.Sleep(time.Minute)
 		if current, fillPercent := r.GetStatus(), clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes); fillPercent > compaction.PressureFillPercent+2 {
 			r.Fatalf("the cluster is %v%% full, with %d dead bytes after the writes %v", fillPercent, current.DeadBytes, current.CapacityBytesWritten)
+		}
+		if fileSystemSize > 0 {
+			// These exceed the free space, so each shard is refused until the deleted bytes are reclaimed.
+			for batch := range slices.Chunk(tiles[:deletedCount/2], 100) {
+				added := slices.Clone(batch)
+				for index := range added {
+					added[index].Key += "-added"
+				}
+				r.waitUntil(func() (err error) {
+					for _, result := range store.PutBatch(background, simcluster.Bucket, added) {
+						err = cmp.Or(err, result.Err)
+					}
+					return err
+				})
+				r.Sleep(time.Second)
+			}
 		}
 		for index, result := range store.GetBatch(background, simcluster.Bucket, keys) {
 			if isDeleted := index < deletedCount; isDeleted != errors.Is(result.Err, client.ErrNotFound) || !isDeleted && !slices.Equal(result.Data, tiles[index].Data) {
