@@ -21,7 +21,7 @@
 ## Open
 
 With the first three fixes, the test met a 503 in 14 of about 2,544 runs. With seven it met one in 18 of 2,000, on a build with other changes to commits and to
-`health`. With all nine it met one in 1 of 1,000. A put is refused if no overwrite follows within 1 s, and one of these holds:
+`health`. With all nine it met one in 4 of 3,000. A put is refused if no overwrite follows within 1 s, and one of these holds:
 
 - It reaches a new leader after a later put has been acknowledged. Only [clocks](bug-stopped-leader-clock-loses-put.md) show that it began first.
 - The leader that accepted the previous put accepted it only after a pause, answered, and then failed. No other replica knows when that call began.
