@@ -21,7 +21,8 @@ const (
 
 // PurgeResult is the outcome of a Purge.
 type PurgeResult struct {
-	// PendingNodes is the IDs of unreachable nodes that may still hold purged bytes, in order.
+	// PendingNodes is the IDs of the nodes that may still hold purged bytes, in order: those that are
+	// unreachable, are zeroing a raw device, or have set-aside state.
 	PendingNodes []int
 	Receipt      PurgeReceipt
 }

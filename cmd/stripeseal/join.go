@@ -43,7 +43,7 @@ type joinCommand struct {
 	Directory     string        `type:"path" default:"/var/lib/stripeseal" help:"Directory on the SSD."`
 	CapacityDisks []string      `name:"capacity-disk" type:"path" placeholder:"PATH" help:"A file or a raw block device for each capacity disk."`
 	DiskSize      bytesize.Size `placeholder:"SIZE" help:"Size with which a missing capacity disk file is created."`
-	MayFormat     bool          `help:"Let the node format the capacity disks that have no label."`
+	MayFormat     bool          `help:"Let the node format the capacity disks that have no label and no chunks."`
 	Rack          string        `help:"Replicas and chunks are spread over racks."`
 	S3Port        string        `name:"s3-port" default:"7401" help:"Port of the S3 gateway."`
 }

@@ -13,7 +13,7 @@ import (
 
 type nodeCommand struct {
 	Start     nodeRunCommand       `cmd:"" name:"run" default:"withargs" help:"Run one node. This is the default: stripeseal node --config FILE."`
-	Reload    nodeReloadCommand    `cmd:"" help:"Make the running node apply the capacity disks, certificates and node secrets of its configuration."`
+	Reload    nodeReloadCommand    `cmd:"" help:"Make the running node apply the capacity disks, key pairs and node secrets of its configuration."`
 	CheckStop nodeCheckStopCommand `cmd:"" help:"Check whether nodes are safe to stop together."`
 	Hold      nodeHoldCommand      `cmd:"" help:"Keep a planned stop of nodes or a rack from starting a repair."`
 	Release   nodeReleaseCommand   `cmd:"" help:"End the hold of nodes or a rack."`

@@ -28,7 +28,7 @@ func (e pendingNodesError) Error() string {
 func (pendingNodesError) ExitCode() int { return purgePendingExitCode }
 
 func (c *purgeCommand) Help() string {
-	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete, and %d while nodes are pending.", purgePendingExitCode)
+	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete or, with a warning, when the prefix matches nothing, and %d while nodes are pending.", purgePendingExitCode)
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {
