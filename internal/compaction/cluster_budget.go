@@ -49,6 +49,8 @@ type DiskTraffic struct {
 // SegmentTotals is the sum of the Candidate fields of the same names, over any sample of segments.
 type SegmentTotals struct {
 	TileBytes, LiveBytes, StoredBytes int64
+	// FileSystemBytes is what a file system may have written beside StoredBytes.
+	FileSystemBytes int64
 }
 
 // Allowance is a part of what the cluster may write in its current turnover.
@@ -93,6 +95,8 @@ type ClusterBudget struct {
 	isStarted  bool
 	// recentAbandonedBytes decreases with later seals. See abandonedDivisor.
 	recentAbandonedBytes int64
+	// fileSystemRatio is SegmentTotals.FileSystemBytes for each stored byte, in the last sample.
+	fileSystemRatio float64
 }
 
 // Update accounts for traffic. isChanged reports that the encoding should be stored again.
@@ -177,6 +181,7 @@ func (b *ClusterBudget) start(traffic DiskTraffic, measureSegments func() Segmen
 }
 
 func (b *ClusterBudget) recordSeal(sealBytes, storedBytes int64, totals SegmentTotals) {
+	b.fileSystemRatio = float64(totals.FileSystemBytes) / float64(totals.StoredBytes)
 	b.liveBytes = scale(storedBytes, min(totals.LiveBytes, totals.StoredBytes), totals.StoredBytes)
 	b.ledger.RecordSeal(scale(sealBytes, min(totals.TileBytes, totals.StoredBytes), totals.StoredBytes), sealBytes, b.liveBytes)
 }

@@ -79,3 +79,13 @@ func TestAWeekendDoesNotStopASlowLoad(t *testing.T) {
 		t.Error("a pause of 18 days did not stop a load with turnovers of 100 days")
 	}
 }
+
+func TestCompactionLeavesAMarginForTheFileSystem(t *testing.T) {
+	f := newBudgetFixture(t, time.Second)
+	f.totals.FileSystemBytes = f.totals.StoredBytes * 20 / 64
+	f.traffic.SealBytes += testTurnover / 10
+	countedBytes := testTurnover*12/10 + f.update().OverdueBytes - f.budget.GetMargin(1)
+	if deviceBytes := countedBytes * (64 + 20) / 64; deviceBytes > 2*testTurnover || deviceBytes < testTurnover*19/10 {
+		t.Fatalf("a turnover of %d bytes may write %d to the devices, expected 1.9x to 2.0x", testTurnover, deviceBytes)
+	}
+}

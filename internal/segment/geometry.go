@@ -18,7 +18,12 @@ const (
 	minChunkDivisor = 8
 	minChunkFloor   = 16 << 10
 	minChunkCeiling = 64 << 10
+	// A narrow geometry raises that ceiling until its code and ChunkSyncCost together take maxSmallChunkAmplification.
+	maxSmallChunkAmplification = 1.75
 )
+
+// ChunkSyncCost is the journal commit that ext4 writes for each chunk. XFS writes less, and a raw device nothing.
+const ChunkSyncCost = 20 << 10
 
 func (g Geometry) isValid() bool {
 	return g.DataCount > 0 && g.ParityCount > 0 && g.GetWidth() <= maxWidth
@@ -46,7 +51,11 @@ func GetStripeCapacity(g Geometry, maxChunkSize int) int {
 
 // GetMinStripeBytes returns the bytes of tiles and directory in the smallest stripe worth sealing.
 func GetMinStripeBytes(g Geometry, maxChunkSize int) int {
-	minChunkSize := min(max(device.RoundUp(maxChunkSize/minChunkDivisor), minChunkFloor), minChunkCeiling)
+	ceiling := maxChunkSize
+	if syncShare := maxSmallChunkAmplification*float64(g.DataCount)/float64(g.GetWidth()) - 1; syncShare > 0 {
+		ceiling = max(device.RoundUp(int(ChunkSyncCost/syncShare)), minChunkCeiling)
+	}
+	minChunkSize := min(max(device.RoundUp(maxChunkSize/minChunkDivisor), minChunkFloor), ceiling)
 	return GetStripeCapacity(g, min(maxChunkSize, minChunkSize))
 }
 

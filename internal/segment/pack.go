@@ -13,6 +13,8 @@ const (
 	wholeGroupPaddingRatio = 0.015
 	// goodPaddingRatio is the padding at which the search for a better fit ends.
 	goodPaddingRatio = 0.004
+	// maxPaddedAmplification bounds the code and the padding of a stripe that more tiles could fill.
+	maxPaddedAmplification = 1.9
 	// subsetSize is the number of tiles around the end of a stripe whose subsets are all tried.
 	subsetSize = 14
 	// maxTargetCount is the number of chunk sizes that are tried.
@@ -26,6 +28,7 @@ const (
 // The stripe always holds the oldest tile. If the oldest group reaches the minimum size, it holds
 // no other group. Otherwise it combines the groups below the minimum, whole where the padding
 // allows, and adds tiles of a larger group only if those are too few.
+// If the padding of a few large tiles would exceed maxPaddedAmplification, it combines all groups, or returns nil.
 // The returned keys are those of the directory, so they may be partial.
 func (l Limits) PackStripe(groups [][]Tile) []Tile {
 	packer := newPacker(l)
@@ -46,7 +49,24 @@ func (l Limits) PackStripe(groups [][]Tile) []Tile {
 			return nil
 		}
 	}
-	return packer.collectTiles(packer.chooseSelection())
+	if tiles := packer.packCandidates(); tiles != nil {
+		return tiles
+	}
+	packer = newPacker(l)
+	for index := 0; index < len(groups) && !packer.isFull(); index++ {
+		packer.addGroup(groups[index])
+	}
+	return packer.packCandidates()
+}
+
+// packCandidates returns nil if the stripe exceeds maxPaddedAmplification, and has room for more candidates.
+func (p *packer) packCandidates() []Tile {
+	selected := p.chooseSelection()
+	amplification := (1 + p.limits.getPaddingRatio(selected.contentSize)) * float64(p.limits.GetWidth()) / float64(p.limits.DataCount)
+	if amplification > maxPaddedAmplification && !p.isFull() {
+		return nil
+	}
+	return p.collectTiles(selected)
 }
 
 type candidate struct {

@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/kv"
+	"stripeseal/internal/segment"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
@@ -24,6 +25,8 @@ const (
 	roundingSteps    = 64
 	// minRateInterval is the least time over which the rate of seals is measured.
 	minRateInterval = 250 * time.Millisecond
+	// minExt4ChunkSize is the least --chunk-size whose smallest chunks can pay for segment.ChunkSyncCost.
+	minExt4ChunkSize = 2 << 20
 	// clusterBudgetKey is the whole key of the node's compaction.ClusterBudget.
 	clusterBudgetKey = 'b'
 )
@@ -92,7 +95,9 @@ func (b *Budget) Update(s *leadership.Node, store kv.Store, sample BudgetSample)
 	}
 	traffic.RestagedBytes, traffic.PutBytes = b.restagedBytes.Load(), sumLogicalWritten(sample.Replicas)
 	traffic.LeveledBytes = b.leveledBytes.Load()
-	allowance, isChanged := b.cluster.Update(traffic, func() compaction.SegmentTotals { return measureSegments(sample.Replicas) }, clusterMap.Settings.ReclaimTime, s.Scheduler.Now())
+	allowance, isChanged := b.cluster.Update(traffic, func() compaction.SegmentTotals {
+		return measureSegments(sample.Replicas, clusterMap.Settings.ChunkSize)
+	}, clusterMap.Settings.ReclaimTime, s.Scheduler.Now())
 	if isChanged {
 		if err := b.store(store); err != nil {
 			s.Logger.Warn("storing the cluster's write budget failed", "error", err)
@@ -163,7 +168,7 @@ func sumLogicalWritten(replicas []state.View) (total int64) {
 	return total
 }
 
-func measureSegments(replicas []state.View) (totals compaction.SegmentTotals) {
+func measureSegments(replicas []state.View, maxChunkSize int) (totals compaction.SegmentTotals) {
 	visitViews(replicas, func(view state.View) {
 		for counted := range view.VisitSegments {
 			if checkpoint.IsPart(counted.Layout.ID) {
@@ -172,6 +177,9 @@ func measureSegments(replicas []state.View) (totals compaction.SegmentTotals) {
 			totals.TileBytes += int64(counted.AttributedBytes)
 			totals.LiveBytes += int64(counted.LiveBytes)
 			totals.StoredBytes += int64(counted.GetAttributedPart(counted.Layout.GetStoredBytes()))
+			if maxChunkSize >= minExt4ChunkSize {
+				totals.FileSystemBytes += int64(counted.GetAttributedPart(counted.Layout.GetWidth() * segment.ChunkSyncCost))
+			}
 		}
 	})
 	return totals
