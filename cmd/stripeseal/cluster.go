@@ -32,7 +32,7 @@ type clusterUpCommand struct {
 	Nodes          int                     `placeholder:"12" help:"Number of nodes, at least 5."`
 	BasePort       int                     `placeholder:"PORT" help:"Node INDEX uses PORT+2*INDEX for the Go client and the next port for S3. The default is a free range."`
 	Shards         int                     `placeholder:"N" help:"Number of shards. The default is 8 for each node."`
-	ChunkSize      bytesize.Size           `placeholder:"2MiB" help:"Largest chunk on a capacity disk. A tile holds at most twice this, and at most 4 MiB."`
+	ChunkSize      bytesize.Size           `placeholder:"2MiB" help:"Largest chunk on a capacity disk, at least 64KiB. A tile holds at most twice this, and at most 4 MiB."`
 	CapacityDir    string                  `type:"path" placeholder:"DIR2" help:"Directory for all capacity-disk files. The default is each node's directory."`
 	CapacitySize   bytesize.Size           `placeholder:"16GiB" help:"Total size of a node's 4 capacity disks, which are sparse files."`
 	CacheSize      bytesize.Size           `placeholder:"256MiB" help:"Size of a node's caches."`
@@ -40,7 +40,7 @@ type clusterUpCommand struct {
 	Throttle       bool                    `help:"Limit the disks to those of the reference node: 4 HDDs and one SSD."`
 	VolatileWrites bool                    `help:"Keep unsynced writes in memory, so that SIGKILL acts as a power failure."`
 	RepairDelay    time.Duration           `placeholder:"20s" help:"Time for which a node is down before its data is rebuilt."`
-	ReclaimTime    time.Duration           `placeholder:"10m" help:"Time within which compaction reclaims dead space."`
+	ReclaimTime    time.Duration           `placeholder:"10m" help:"Time within which segments that are at least one third dead are reclaimed, as far as the write budget allows."`
 	DisablePacing  bool                    `help:"Run compaction and repair at full speed, whatever the foreground load."`
 	StagingCode    replication.StagingCode `placeholder:"3+2" help:"Widest code of staged tiles: 3+2, 2+2 or copies."`
 	Pprof          bool                    `help:"Serve pprof on a third port of each node."`
@@ -67,6 +67,7 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	reportRaisedChunkSize(c.ChunkSize, cluster.Options.ChunkSize)
 	fmt.Printf("The cluster serves, with %d nodes and %d shards.\n", len(cluster.Nodes), cluster.Options.ShardCount)
 	fmt.Printf("  S3 endpoint:        %s\n", cluster.Nodes[0].S3Endpoint)
 	fmt.Printf("  Go client address:  %s\n", cluster.Nodes[0].Address)

@@ -58,7 +58,7 @@ func (c *initCommand) Run(ctx context.Context) error {
 func (c *initCommand) bootstrapCluster(ctx context.Context, endpoint *rpc.Endpoint, clusterID string, seeds []string) (accessKey, secretKey string, err error) {
 	options := control.BootstrapOptions{
 		Addresses: c.Nodes, ClusterID: clusterID, ShardCount: c.Shards,
-		Settings:  clustermap.Settings{ChunkSize: int(c.ChunkSize), RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime},
+		Settings:  clustermap.Settings{ChunkSize: control.RaiseChunkSize(int(c.ChunkSize)), RepairDelay: c.RepairDelay, ReclaimTime: c.ReclaimTime},
 		AccessKey: os.Getenv(accessKeyVariable), SecretKey: os.Getenv(secretKeyVariable),
 	}
 	if len(options.Addresses) == 0 {
@@ -71,6 +71,7 @@ func (c *initCommand) bootstrapCluster(ctx context.Context, endpoint *rpc.Endpoi
 	if err != nil {
 		return "", "", err
 	}
+	reportRaisedChunkSize(c.ChunkSize, initial.Settings.ChunkSize)
 	waitUntilServing(ctx, endpoint, options.Addresses)
 	fmt.Fprintf(os.Stderr, "Cluster %s is initialized, with %d founding nodes and %d shards.\n", initial.ClusterID, len(initial.Nodes), len(initial.Shards))
 	for key, credential := range initial.Credentials {

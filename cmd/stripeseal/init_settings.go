@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"stripeseal/internal/bytesize"
+	"stripeseal/internal/control"
 )
 
 // initSettings is the flags of init that describe the new cluster. Zero selects the default.
 type initSettings struct {
 	Shards      int           `json:"shards,omitempty" placeholder:"N" help:"Number of shards. The default is 8 for each founding node."`
-	ChunkSize   bytesize.Size `json:"chunk_size,omitempty" placeholder:"2MiB" help:"Largest chunk on a capacity disk."`
+	ChunkSize   bytesize.Size `json:"chunk_size,omitempty" placeholder:"2MiB" help:"Largest chunk on a capacity disk, at least 64KiB."`
 	RepairDelay time.Duration `json:"repair_delay,omitempty" placeholder:"10m" help:"Time for which a node is down before its data is rebuilt."`
-	ReclaimTime time.Duration `json:"reclaim_time,omitempty" placeholder:"24h" help:"Time within which compaction reclaims dead space."`
+	ReclaimTime time.Duration `json:"reclaim_time,omitempty" placeholder:"24h" help:"Time within which segments that are at least one third dead are reclaimed, as far as the write budget allows."`
 }
 
 // mergeWithFile takes the flags that are not set from the file of an earlier init, and saves the result for the next.
@@ -36,4 +37,11 @@ func (s *initSettings) mergeWithFile(path string) error {
 		return err
 	}
 	return os.WriteFile(path, content, 0o600)
+}
+
+// reportRaisedChunkSize prints a note if the cluster's chunkSize is the result of raising requested.
+func reportRaisedChunkSize(requested bytesize.Size, chunkSize int) {
+	if chunkSize != int(requested) && chunkSize == control.RaiseChunkSize(int(requested)) {
+		fmt.Fprintf(os.Stderr, "--chunk-size %v is raised to %v, because the padding of smaller chunks can exceed 2.0x.\n", requested, bytesize.Size(chunkSize))
+	}
 }

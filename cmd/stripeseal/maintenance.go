@@ -63,7 +63,7 @@ func (c *nodeReleaseCommand) Run(ctx context.Context) error {
 type settingsCommand struct {
 	connectionFlags
 	RepairDelay    *time.Duration       `placeholder:"DURATION" help:"Time for which a node is down before its data is rebuilt."`
-	ReclaimTime    *time.Duration       `placeholder:"DURATION" help:"Time within which compaction reclaims dead space."`
+	ReclaimTime    *time.Duration       `placeholder:"DURATION" help:"Time within which segments that are at least one third dead are reclaimed, as far as the write budget allows."`
 	ScrubPeriod    *time.Duration       `placeholder:"DURATION" xor:"scrub" help:"Time in which every chunk is verified once."`
 	AutomaticScrub bool                 `xor:"scrub" help:"Restore the default scrub period: two weeks, or what keeps a disk's scrub within 55 TB a year."`
 	Audit          clustermap.AuditMode `placeholder:"MODE" help:"What the audit log records: all, or admin for only the administrative acts."`

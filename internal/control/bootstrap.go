@@ -29,6 +29,8 @@ const (
 
 	// foundingSeparator precedes the random suffix of a cluster ID.
 	foundingSeparator = "@"
+
+	minChunkSize, maxChunkSize = 16 << 10, 16 << 20
 )
 
 // DefaultSettings are those of a deployed cluster.
@@ -39,9 +41,18 @@ func GenerateKeys() (accessKey, secretKey string) {
 	return "SS" + rand.Text()[:18], (rand.Text() + rand.Text())[:40]
 }
 
+// RaiseChunkSize returns the chunk size of a new cluster for the value of --chunk-size. Below minFundedChunkSize, the
+// padding of a stripe with one tile can exceed 2.0x. An invalid size is left to ValidateLayout.
+func RaiseChunkSize(size int) int {
+	const minFundedChunkSize = 64 << 10
+	if size < minChunkSize || size%device.BlockSize != 0 {
+		return size
+	}
+	return max(size, minFundedChunkSize)
+}
+
 // ValidateLayout checks the parameters of a new cluster. Its errors name the command line flags.
 func ValidateLayout(nodeCount, shardCount int, settings clustermap.Settings) error {
-	const minChunkSize, maxChunkSize = 16 << 10, 16 << 20
 	switch {
 	case nodeCount < clustermap.VoterCount || nodeCount > maxNodeCount:
 		return fmt.Errorf("a cluster needs %d to %d nodes, but --nodes gives %d", clustermap.VoterCount, maxNodeCount, nodeCount)

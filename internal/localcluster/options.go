@@ -66,7 +66,7 @@ func (o *Options) resolvePaths() (err error) {
 func (o *Options) applyDefaults() {
 	o.NodeCount = cmp.Or(o.NodeCount, 12)
 	o.ShardCount = cmp.Or(o.ShardCount, control.DefaultShardsPerNode*o.NodeCount)
-	o.ChunkSize = cmp.Or(o.ChunkSize, control.DefaultSettings.ChunkSize)
+	o.ChunkSize = cmp.Or(control.RaiseChunkSize(o.ChunkSize), control.DefaultSettings.ChunkSize)
 	o.CapacitySize = cmp.Or(o.CapacitySize, 16<<30)
 	o.CacheSize = cmp.Or(o.CacheSize, 256<<20)
 	// The journals of all nodes share one file system.
@@ -125,11 +125,15 @@ func (o *Options) validate() error {
 
 // checkConflicts returns an error for each option that is set and differs from remembered.
 func (o *Options) checkConflicts(remembered Options) error {
+	chunkSize := o.ChunkSize
+	if control.RaiseChunkSize(chunkSize) == remembered.ChunkSize {
+		chunkSize = remembered.ChunkSize
+	}
 	return errors.Join(
 		checkConflict("--nodes", o.NodeCount, remembered.NodeCount),
 		checkConflict("--base-port", o.BasePort, remembered.BasePort),
 		checkConflict("--shards", o.ShardCount, remembered.ShardCount),
-		checkConflict("--chunk-size", bytesize.Size(o.ChunkSize), bytesize.Size(remembered.ChunkSize)),
+		checkConflict("--chunk-size", bytesize.Size(chunkSize), bytesize.Size(remembered.ChunkSize)),
 		checkConflict("--capacity-dir", o.CapacityDirectory, remembered.CapacityDirectory),
 		checkConflict("--capacity-size", bytesize.Size(o.CapacitySize), bytesize.Size(remembered.CapacitySize)),
 		checkConflict("--cache-size", bytesize.Size(o.CacheSize), bytesize.Size(remembered.CacheSize)),
