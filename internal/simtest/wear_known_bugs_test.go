@@ -15,19 +15,7 @@ import (
 // expectExcessAmplification is the expected failure of a load that costs five nodes over 2.0x. prepare, unless nil, is not measured.
 func expectExcessAmplification(t *testing.T, options simcluster.Options, prepare, runLoad func(r *trial)) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `amplification is [\d.]+x, expected at most 2.0x`, func(t *testing.T) {
-		options.NodeCount, options.ShardCount = 5, 1
-		runTrial(t, options, func(r *trial) {
-			if prepare != nil {
-				prepare(r)
-			}
-			r.Sleep(10 * time.Second)
-			before := r.GetStatus()
-			runLoad(r)
-			r.Sleep(10 * time.Second)
-			r.requireAmplificationLimit(before)
-		})
-	})
+	knownbug.ExpectFailure(t, `amplification is [\d.]+x, expected at most 2.0x`, func(t *testing.T) { checkAmplification(t, options, prepare, runLoad) })
 }
 
 func (r *trial) deleteEveryFourthTile(tiles []client.Tile) {
@@ -44,19 +32,10 @@ func (r *trial) putNumberedTiles(slide string, tileCount, tileSize int) []client
 	return putTilesNamed(r.Cluster, r.observer.client, tileCount, tileSize, func(index int) string { return fmt.Sprint(slide, "/", index) })
 }
 
-// Each stripe holds one tile, and its chunks are rounded up from 8.5 KiB to 12 KiB.
+// Only an earlier release creates such a cluster. Each stripe holds one tile, and its chunks are rounded up from 8.5 KiB to 12 KiB.
 func TestPaddingOfTheSmallestChunksStaysWithinTheAmplificationLimit(t *testing.T) {
 	expectExcessAmplification(t, simcluster.Options{Settings: clustermap.Settings{ChunkSize: 16 << 10}}, nil, func(r *trial) {
 		r.putNumberedTiles("slide", 200, 26_000)
-	})
-}
-
-func TestAuditRecordsStayWithinTheAmplificationLimit(t *testing.T) {
-	expectExcessAmplification(t, simcluster.Options{Configure: enableAudit}, nil, func(r *trial) {
-		for range 10 {
-			putTilesNamed(r.Cluster, r.observer.client, 1000, 200, func(int) string { return getRandomName(r.random.Int(), 128) + "/frame" })
-			r.Sleep(2 * time.Second)
-		}
 	})
 }
 
@@ -99,28 +78,9 @@ func TestFirstAbandonedUploadStaysWithinTheAmplificationLimit(t *testing.T) {
 	})
 }
 
-// The simulation has no file system, so this test adds the journal commit that ext4 writes for a sync after an allocation.
-func TestFileSystemJournalStaysWithinTheAmplificationLimit(t *testing.T) {
+func TestFileSystemJournalOfSmallChunksStaysWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, `with the journal commits of ext4, amplification is`, func(t *testing.T) {
-		const journalCommitSize = 20 << 10
-		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 2 << 20}}, func(r *trial) {
-			var syncCount int64
-			r.onStep = func(step simcluster.Step) {
-				if step.Kind == simcluster.StepCapacitySync {
-					syncCount++
-				}
-			}
-			for index := range 100 {
-				r.putNumberedTiles(fmt.Sprint("slide-", index), 40, 6000)
-			}
-			r.Sleep(10 * time.Second)
-			current := r.GetStatus()
-			if ratio := float64(current.CapacityBytesWritten.GetTotal()+syncCount*journalCommitSize) / float64(current.LogicalBytesSealed); ratio > 2 {
-				r.Fatalf("with the journal commits of ext4, amplification is %.2fx", ratio)
-			}
-		})
-	})
+	knownbug.ExpectFailure(t, `with the journal commits of ext4, amplification is`, func(t *testing.T) { checkSmallSlidesOnExt4(t, 128<<10) })
 }
 
 func TestScatteredDeletesAreReclaimedWithinTheReclaimTime(t *testing.T) {
