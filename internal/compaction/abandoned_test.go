@@ -3,8 +3,6 @@ package compaction
 import (
 	"testing"
 	"time"
-
-	"stripeseal/internal/knownbug"
 )
 
 func (f *budgetFixture) abandonChunks(size int64) {
@@ -20,15 +18,6 @@ func (f *budgetFixture) checkAdmission(name string, logicalBytes int64, expected
 }
 
 func TestAbandonedChunksLimitSealsInFlight(t *testing.T) {
-	checkSealLimits(t, 2*testStepCount)
-}
-
-// The margin after a failure keeps seals limited for longer.
-func TestKnownBugSealsStayLimitedAfterOneTurnover(t *testing.T) {
-	knownbug.ExpectFailure(t, "after further seals", func(t *testing.T) { checkSealLimits(t, testStepCount*11/10) })
-}
-
-func checkSealLimits(t *testing.T, stepCount int) {
 	f := newBudgetFixture(t, time.Minute)
 	f.checkAdmission("nothing abandoned", testTurnover, true)
 	f.abandonChunks(testTurnover / 100)
@@ -38,7 +27,7 @@ func checkSealLimits(t *testing.T, stepCount int) {
 	f.checkAdmission("within the budget", testTurnover/10, true)
 	f.abandonChunks(testTurnover * 7 / 10)
 	f.checkAdmission("spent budget", 1, false)
-	for range stepCount {
+	for range testStepCount * 11 / 10 {
 		f.traffic.SealBytes += testTurnover * 12 / 10 / testStepCount
 		f.update()
 	}

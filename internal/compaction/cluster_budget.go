@@ -31,8 +31,10 @@ const (
 
 // DiskTraffic describes the capacity disks of one node.
 type DiskTraffic struct {
-	// SealBytes and CompactionBytes survive restarts. The other counters start with the process.
+	// SealBytes, CompactionBytes and ForcedBytes survive restarts. The other counters start with the process.
 	SealBytes, CompactionBytes int64
+	// ForcedBytes is the writes that no budget can refuse: those of pressure, purges and rebalances.
+	ForcedBytes int64
 	// ClientReadBytes is what has been read for clients.
 	ClientReadBytes int64
 	// AbandonedBytes is the chunks of stripes that were never committed.
@@ -137,11 +139,17 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 	spentBytes += traffic.LeveledBytes - b.recorded.LeveledBytes
 	b.recorded.LeveledBytes = traffic.LeveledBytes
 	b.ledger.RecordCompaction(max(spentBytes, 0))
+	// Forced writes take what compaction would get. A debt would also stage all uploads, for a whole turnover.
+	if forcedBytes := min(traffic.ForcedBytes-b.recorded.ForcedBytes, b.getLimit(overduePercent)); forcedBytes > 0 {
+		b.ledger.RecordCompaction(forcedBytes)
+		isChanged = true
+	}
+	b.recorded.ForcedBytes = traffic.ForcedBytes
 	b.recorded.CompactionBytes, b.recorded.AbandonedBytes, b.recorded.RestagedBytes = traffic.CompactionBytes, traffic.AbandonedBytes, traffic.RestagedBytes
 
 	allowance = Allowance{Bytes: b.getLimit(clusterPercent), OverdueBytes: b.getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime}
 	// Once compaction has spent most of the budget, even a first failure must fit into the rest.
-	allowance.UncommittedBytes, allowance.IsSealLimited = b.getLimit(maxPercent), b.getLimit(mostlySpentPercent) < 0
+	allowance.UncommittedBytes, allowance.IsSealLimited = b.getLimit(maxPercent), b.getLimit(mostlySpentPercent) < 0 && b.ledger.exceedsInLastTurnover(mostlySpentPercent, b.liveBytes)
 	// After a failure, the margin is for further ones, which are counted only some seconds later.
 	if limit := b.getLimit(budgetPercent); b.recentAbandonedBytes > traffic.StoredBytes/toleratedDivisor || b.recentAbandonedBytes > 0 && limit < 0 {
 		allowance.OverdueBytes, allowance.UncommittedBytes, allowance.IsSealLimited = limit, limit, true
@@ -177,6 +185,7 @@ func (b *ClusterBudget) start(traffic DiskTraffic, measureSegments func() Segmen
 		b.ledger.RecordCompaction(max(compactionBytes-burstBytes, 0) / sampleDivisor)
 	}
 	b.ledger.RecordCompaction(burstBytes)
+	b.recorded.ForcedBytes = traffic.ForcedBytes
 	b.recorded.SealBytes, b.recorded.CompactionBytes, b.isStarted = traffic.SealBytes, traffic.CompactionBytes, true
 }
 

@@ -89,3 +89,15 @@ func TestCompactionLeavesAMarginForTheFileSystem(t *testing.T) {
 		t.Fatalf("a turnover of %d bytes may write %d to the devices, expected 1.9x to 2.0x", testTurnover, deviceBytes)
 	}
 }
+
+func TestCompactionGivesWayToForcedWrites(t *testing.T) {
+	f := newBudgetFixture(t, time.Second)
+	f.traffic.ForcedBytes += testTurnover / 4
+	f.checkPercent("after a purge", 38, 39)
+	f.restart()
+	f.checkPercent("after a restart", 38, 40)
+	f.traffic.ForcedBytes += 2 * testTurnover
+	if allowance := f.update(); allowance.OverdueBytes != 0 {
+		t.Fatalf("allowance is %+v after a rebalance, expected no budget and no debt", allowance)
+	}
+}

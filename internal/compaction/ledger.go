@@ -150,6 +150,18 @@ func (l *Ledger) getWindowBudget(storedLogicalBytes int64) int64 {
 	return min(budget, windowBalance)
 }
 
+// exceedsInLastTurnover reports whether the intervals of the last turnover have written over percent of their logical
+// bytes. Unlike getWindowBudget, it ignores earlier ones, which no future turnover includes.
+func (l *Ledger) exceedsInLastTurnover(percent, storedLogicalBytes int64) bool {
+	var logicalBytes, writtenBytes int64
+	windowSize := l.getWindowSize(storedLogicalBytes)
+	for index := l.count - 1; index >= 0 && logicalBytes <= windowSize; index-- {
+		logicalBytes += l.intervals[index].logicalBytes
+		writtenBytes += l.intervals[index].sealBytes + l.intervals[index].compactionBytes
+	}
+	return writtenBytes > logicalBytes*percent/100
+}
+
 // getFirstWaveAllowance returns firstWavePercent of a turnover, less the compaction that preceded
 // the newest interval.
 func (l *Ledger) getFirstWaveAllowance(storedLogicalBytes int64) int64 {
