@@ -2,7 +2,7 @@ package clustermap
 
 // Rebalance says whether shards move old stripes. It needs feature level 2.
 type Rebalance struct {
-	// Number counts an operator's requests. IsRequested holds until the last is complete or canceled.
+	// Number counts the requests. IsRequested holds until the last is complete or canceled.
 	Number      uint64 `json:"number,omitempty"`
 	IsRequested bool   `json:"is_requested,omitempty"`
 	IsCanceled  bool   `json:"is_canceled,omitempty"`
@@ -11,6 +11,8 @@ type Rebalance struct {
 	PlannedBytes int64         `json:"planned_bytes,omitempty"`
 	// IsLeveling means that the fill levels are so uneven that chunks move within the write budget.
 	IsLeveling bool `json:"is_leveling,omitempty"`
+	// NeedsRackRepair means that lost nodes have lifted the rack limit. A request follows once it holds again.
+	NeedsRackRepair bool `json:"needs_rack_repair,omitempty"`
 }
 
 // RebalanceGoal is the parameters of a rebalance.
@@ -19,6 +21,8 @@ type RebalanceGoal struct {
 	KeepsGeometry bool `json:"keeps_geometry,omitempty"`
 	// FirstNewNode, unless 0, is the ID from which all nodes hold less than their share.
 	FirstNewNode NodeID `json:"first_new_node,omitempty"`
+	// IsRackRepair moves only the stripes that cannot lose a rack. An earlier release ignores it.
+	IsRackRepair bool `json:"is_rack_repair,omitempty"`
 }
 
 const (

@@ -54,17 +54,20 @@ func TestIdleDiskWithReadErrorsIsDetectedAsSoonAsAHungOne(t *testing.T) {
 
 func TestRepairedStripesSurviveARackLossAgainWithoutARebalance(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "expected rack redundancy after the repair", func(t *testing.T) {
-		racks := listRacks(3, 3, 2, 2)
-		runTrial(t, simcluster.Options{NodeCount: 10, Configure: func(config *node.Config) { config.Location.Rack = racks[config.Location.Address] }}, func(r *trial) {
-			r.uploadSlides(4)
-			r.waitForRackRedundancy()
-			for id := clustermap.NodeID(9); id <= 10; id++ {
-				r.loseNode(id)
-			}
-			startIfStopped(r.Machines...)
-			r.WaitForStatus("rack redundancy after the repair", time.Minute, func(current *status.Status) bool { return current.SurvivesRackLoss })
-		})
+	racks := listRacks(3, 3, 2, 2)
+	runTrial(t, simcluster.Options{NodeCount: 10, Configure: func(config *node.Config) { config.Location.Rack = racks[config.Location.Address] }}, func(r *trial) {
+		r.uploadSlides(4)
+		r.waitForRackRedundancy()
+		for id := clustermap.NodeID(9); id <= 10; id++ {
+			r.loseNode(id)
+		}
+		startIfStopped(r.Machines...)
+		r.WaitForStatus("rack redundancy after the repair", time.Minute, func(current *status.Status) bool { return current.SurvivesRackLoss })
+		r.WaitForStatus("the end of the rebalance", time.Minute, func(current *status.Status) bool { return !current.Settings.Rebalance.IsRequested })
+		for _, machine := range r.Machines[:3] {
+			machine.Kill()
+		}
+		r.readAll()
 	})
 }
 

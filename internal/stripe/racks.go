@@ -87,6 +87,20 @@ func getRackLimit(nodes []clustermap.Node, maxFillPercent int) int {
 	return full.ParityCount
 }
 
+// CheckRackLimit reports whether the racks of the members allow a rack limit, and whether only lost nodes prevent one.
+func CheckRackLimit(nodes []clustermap.Node) (hasLimit, isLiftedByLoss bool) {
+	leveled := levelNodes(nodes)
+	if getRackLimit(leveled, chunkstore.FullPercent) != noRackLimit {
+		return true, false
+	}
+	for index := range leveled {
+		if leveled[index].State == clustermap.NodeLost {
+			leveled[index].State = clustermap.NodeUp
+		}
+	}
+	return false, getRackLimit(leveled, chunkstore.FullPercent) != noRackLimit
+}
+
 // getMoveRackLimit returns the rack limit of the placement groups of geometry. A stripe from before the cluster
 // grew has fewer parity chunks than a new one. nodes is a result of levelNodes.
 func getMoveRackLimit(nodes []clustermap.Node, geometry segment.Geometry) int {

@@ -33,7 +33,7 @@ const (
 )
 
 // Rebalancer moves old stripes to the present placement groups, and widens them. It does so on an
-// operator's request, or within the write budget if fill levels are uneven. It stores nothing: a new
+// operator's request, after the return of a lost rack, or within the write budget if fill levels are uneven. It stores nothing: a new
 // leader finds the remaining work in the layouts. See journal/rebalance.md.
 type Rebalancer struct {
 	*environment
@@ -95,6 +95,7 @@ func (r *Rebalancer) scheduleRebalance(clusterMap *clustermap.Map) {
 		goal = &mode.Goal
 	}
 	switch {
+	case !r.isPlanned && goal != nil && goal.IsRackRepair && r.hasWriteWithoutRackLimit():
 	case !r.isPlanned:
 		r.startPlanning(goal)
 	case len(r.steps) == 0 && mode.IsRequested:
@@ -102,6 +103,16 @@ func (r *Rebalancer) scheduleRebalance(clusterMap *clustermap.Map) {
 	case r.node.repairCount.Load() == 0 && r.term.Governor.GetPause(admission.Rebalance) == 0:
 		r.startSteps(clusterMap, goal)
 	}
+}
+
+// hasWriteWithoutRackLimit reports whether a seal or a repair may still commit a stripe that a rack repair must move.
+func (r *Rebalancer) hasWriteWithoutRackLimit() bool {
+	for _, writeMap := range r.locks.openWrites {
+		if _, isLiftedByLoss := stripe.CheckRackLimit(writeMap.Nodes); isLiftedByLoss {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Rebalancer) startPlanning(goal *clustermap.RebalanceGoal) {

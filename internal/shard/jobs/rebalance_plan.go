@@ -46,6 +46,7 @@ func (s rebalanceStep) isRewrite() bool { return s.estimate.WidenedSegmentCount 
 type rebalancePlanner struct {
 	groups     *stripe.Groups
 	clusterMap *clustermap.Map
+	analyzer   *PlacementAnalyzer
 	// goal is nil for leveling, which only moves chunks, and only to emptier nodes.
 	goal            *clustermap.RebalanceGoal
 	meanFillPercent int
@@ -56,6 +57,7 @@ type rebalancePlanner struct {
 func newRebalancePlanner(groups *stripe.Groups, clusterMap *clustermap.Map, goal *clustermap.RebalanceGoal) rebalancePlanner {
 	return rebalancePlanner{
 		groups: groups, clusterMap: clusterMap, goal: goal, meanFillPercent: clustermap.GetFillPercent(clusterMap.Nodes),
+		analyzer: NewPlacementAnalyzer(clusterMap.Nodes, nil),
 		mayWiden: goal != nil && !goal.KeepsGeometry && stripe.CountWideningDestinations(clusterMap.Nodes) >= groups.Geometry.GetWidth(),
 	}
 }
@@ -94,11 +96,22 @@ func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
 		return rebalanceStep{}
 	}
 	moves := p.chooseMoves(layout)
-	if len(moves) == 0 {
+	if len(moves) == 0 || p.goal != nil && p.goal.IsRackRepair && (p.survivesRackLoss(layout, nil) || !p.survivesRackLoss(layout, moves)) {
 		return rebalanceStep{}
 	}
 	size := int64(len(moves) * (layout.ChunkDataSize + chunkstore.HeaderSize))
 	return rebalanceStep{id: layout.ID, moves: moves, estimate: RebalanceEstimate{MovedSegmentCount: 1, ReadBytes: size, WrittenBytes: size, FreedBytes: size}}
+}
+
+// survivesRackLoss reports whether no rack has over the parity count of a stripe's chunks after moves.
+func (p rebalancePlanner) survivesRackLoss(layout *segment.Layout, moves []stripe.ChunkMove) bool {
+	moved, report := *layout, PlacementReport{}
+	moved.Chunks = slices.Clone(layout.Chunks)
+	for _, move := range moves {
+		moved.Chunks[move.Position].Node = move.Node
+	}
+	p.analyzer.addSegment(&report, &moved)
+	return report.RackMargin >= 0
 }
 
 // chooseMoves lets leveling also shift a stripe along its ring, because groups alone leave some nodes fuller by chance.
