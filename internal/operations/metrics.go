@@ -138,7 +138,7 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	}
 	output.writeCounter("cluster_logical_written_bytes_total", "Tile contents written.", current.LogicalBytesWritten)
 	output.writeCounter("cluster_logical_sealed_bytes_total", "Tile contents that have reached a segment.", current.LogicalBytesSealed)
-	output.writeGauge("cluster_capacity_amplification", "Capacity bytes written, without repair and rebalance, per logical byte sealed.", current.CapacityAmplification)
+	output.writeGauge("cluster_capacity_amplification", "Capacity bytes written, without repair, per logical byte sealed.", current.CapacityAmplification)
 	output.writeGauge("cluster_ssd_amplification", "SSD bytes written per logical byte written.", current.SSDAmplification)
 	if !current.HasTileTotals {
 		return

@@ -90,6 +90,7 @@ type Status struct {
 	PaddingBytes          int64     `json:"padding_bytes"`
 	CompactionBudgetBytes int64     `json:"compaction_budget_bytes"`
 	ReclaimBacklogBytes   int64     `json:"reclaim_backlog_bytes"`
+	OverdueReclaimBytes   int64     `json:"overdue_reclaim_bytes,omitempty"`
 	// CheckpointBytes is the size of the index checkpoints. CheckpointLagSeconds is the longest time for
 	// which a delete or a seal has been waiting for one.
 	CheckpointBytes      int64   `json:"checkpoint_bytes"`
@@ -101,7 +102,7 @@ type Status struct {
 	CapacityBytesRead    BytesByCause `json:"capacity_bytes_read"`
 	SSDBytesWritten      BytesByCause `json:"ssd_bytes_written"`
 	SSDBytesRead         BytesByCause `json:"ssd_bytes_read"`
-	// CapacityAmplification is CapacityBytesWritten without repair and rebalance, divided by
+	// CapacityAmplification is CapacityBytesWritten without repair, divided by
 	// LogicalBytesSealed. It is 0 before the first seal.
 	CapacityAmplification float64 `json:"capacity_amplification"`
 	// SSDAmplification is SSDBytesWritten divided by LogicalBytesWritten.

@@ -155,6 +155,7 @@ func (s *Status) addReport(report leaderReport) {
 	s.CheckpointLagSeconds = max(s.CheckpointLagSeconds, report.CheckpointLag.Seconds())
 	s.CompactionBudgetBytes += report.CompactionBudgetBytes
 	s.ReclaimBacklogBytes += report.ReclaimBacklogBytes
+	s.OverdueReclaimBytes += report.OverdueReclaimBytes
 }
 
 // checkPendingShards counts the children of unfinished splits, because each may take over tiles at

@@ -107,7 +107,7 @@ func (s *Status) computeAmplification() {
 	}
 	if sealed := s.LogicalBytesSealed; sealed > 0 {
 		written := s.CapacityBytesWritten
-		s.CapacityAmplification = float64(written.GetTotal()-written[device.CauseRepair.String()]-written[device.CauseRebalance.String()]) / float64(sealed)
+		s.CapacityAmplification = float64(written.GetTotal()-written[device.CauseRepair.String()]) / float64(sealed)
 	}
 	if logical := s.LogicalBytesWritten; logical > 0 {
 		s.SSDAmplification = float64(s.SSDBytesWritten.GetTotal()) / float64(logical)

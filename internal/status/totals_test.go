@@ -72,3 +72,11 @@ func TestReadsWearOnlyCapacityDisks(t *testing.T) {
 		t.Errorf("the output lacks 33.3%%, with error %v:\n%s", err, &output)
 	}
 }
+
+func TestCapacityAmplificationExcludesOnlyRepair(t *testing.T) {
+	current := Status{HasTileTotals: true, HasDeviceTotals: true, LogicalBytesSealed: 100}
+	current.CapacityBytesWritten = map[string]int64{"seal": 125, "rebalance": 100, "repair": 1000}
+	if current.computeAmplification(); current.CapacityAmplification != 2.25 {
+		t.Fatalf("amplification is %v, expected 2.25", current.CapacityAmplification)
+	}
+}

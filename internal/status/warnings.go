@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"stripeseal/internal/bytesize"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/stripe"
@@ -39,7 +40,11 @@ func (s *Status) addWarnings() {
 		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
 	}
 	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
-		s.addWarning("the capacity disks are %s full; add capacity or delete tiles", FormatPercent(usedBytes, usableBytes))
+		s.addWarning("the capacity disks are %s full; add capacity or delete tiles, because compaction may now exceed 2.0x", FormatPercent(usedBytes, usableBytes))
+	}
+	if s.OverdueReclaimBytes > 0 {
+		s.addWarning("%v of dead tiles have been due for compaction for over the reclaim time of %v; compaction waits for new writes if the write budget is spent, "+
+			"and for a lagging checkpoint", bytesize.Size(s.OverdueReclaimBytes), s.Settings.ReclaimTime)
 	}
 	if ids := s.listNodeIDs((*Node).isLost); len(ids) > 0 {
 		s.addWarning("lost after the repair delay: %s (%d in all)", formatNodeIDs(ids), len(ids))

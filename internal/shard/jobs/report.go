@@ -64,6 +64,8 @@ type Report struct {
 	CompactionBudgetBytes int64 `json:"compaction_budget_bytes"`
 	// ReclaimBacklogBytes is the dead bytes in segments that are due for compaction or freeing.
 	ReclaimBacklogBytes int64 `json:"reclaim_backlog_bytes"`
+	// OverdueReclaimBytes is its part in segments that have been due for compaction for over the reclaim time.
+	OverdueReclaimBytes int64 `json:"overdue_reclaim_bytes,omitempty"`
 	// DegradedSegmentCount counts the segments with a chunk that is missing or unreachable.
 	DegradedSegmentCount int `json:"degraded_segment_count"`
 	// RebalanceRemainingBytes is what a requested rebalance still writes. It is nil until the leader has planned it.
@@ -107,9 +109,10 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 			report.SurvivableFailures = -1
 		}
 	}
+	now, _ := j.term.Clock.Read()
 	for counted := range j.state.VisitSegments {
 		if _, isFreed := j.Reclaimer.getFreedAt(counted.Layout.ID); !isFreed {
-			j.addSegmentToReport(&report, counted, clusterMap)
+			j.addSegmentToReport(&report, counted, clusterMap, now.Timestamp)
 			if counted.IsReferenced() || j.locks.isFilling(counted) {
 				analyzer.addSegment(report.Placement, counted.Layout)
 				analyzer.addMoves(report.Placement, counted.Layout.Geometry)
@@ -147,7 +150,7 @@ func (r *Report) countDrainingChunk(node *clustermap.Node) {
 	r.DrainingChunkCount[node.ID]++
 }
 
-func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, clusterMap *clustermap.Map) {
+func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, clusterMap *clustermap.Map, now time.Time) {
 	layout := counted.Layout
 	isPart := checkpoint.IsPart(layout.ID)
 	if isPart && !counted.IsReferenced() {
@@ -167,6 +170,9 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 	report.DeadBytes += deadBytes
 	if compaction.IsDue(counted.AttributedBytes, counted.LiveBytes) && (counted.LiveBytes > 0 || len(counted.References) == 0) {
 		report.ReclaimBacklogBytes += deadBytes
+		if counted.LiveBytes > 0 && counted.DueAt != 0 && getTimeSince(counted.DueAt, now) > clusterMap.Settings.ReclaimTime {
+			report.OverdueReclaimBytes += deadBytes
+		}
 	}
 	if !j.Checkpointer.needsRedundancy(counted) {
 		// A checkpoint or a split may still need a segment without live tiles.
