@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
 )
 
 // checkAmplification fails if a load costs five nodes over 2.0x. prepare, unless nil, is not measured.
@@ -66,4 +69,82 @@ func checkSmallSlidesOnExt4(t *testing.T, chunkSize int) {
 			r.Fatalf("with the journal commits of ext4, amplification is %.2fx", ratio)
 		}
 	})
+}
+
+// The keys outweigh the tiles, so neither shard can pay for its first checkpoint after the split.
+func TestOverwriteAfterASplitStaysWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
+	checkAmplification(t, splitOfTinyTilesOptions, nil, (*trial).overwriteAfterSplitOfTinyTiles)
+}
+
+func TestDeadSegmentsAfterASplitStayWithinTheSpaceBound(t *testing.T) {
+	t.Parallel()
+	runTrial(t, splitOfTinyTilesOptions, func(r *trial) {
+		r.overwriteAfterSplitOfTinyTiles()
+		for index := range 80 {
+			r.putNumberedTiles(fmt.Sprint("slide-", index%8), 20, 6000)
+		}
+		r.Sleep(splitOfTinyTilesOptions.Settings.ReclaimTime)
+		if current := r.GetStatus(); current.DeadBytes > current.LiveBytes {
+			r.Fatalf("%d bytes are dead, expected at most the %d live bytes", current.DeadBytes, current.LiveBytes)
+		}
+	})
+}
+
+var splitOfTinyTilesOptions = simcluster.Options{
+	NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ReclaimTime: 20 * time.Second},
+	Configure: func(config *node.Config) { config.SplitTileCount = 5000 },
+}
+
+func (r *trial) overwriteAfterSplitOfTinyTiles() {
+	putSlides := func() {
+		for index := range 8 {
+			r.putNumberedTiles(fmt.Sprint("slide-", index), 20, 6000)
+		}
+	}
+	putSlides()
+	r.Sleep(10 * time.Second)
+	r.putRandomKeys("flat", 6000, 300, 500)
+	r.WaitForStatus("a split", time.Minute, func(current *status.Status) bool { return current.ShardCount > 1 })
+	r.Sleep(10 * time.Second)
+	putSlides()
+	r.Sleep(2 * splitOfTinyTilesOptions.Settings.ReclaimTime)
+}
+
+// At 3+2, the budget pays for the compaction of only a part of segments that are half dead.
+func TestStatusWarnsOfDeadBytesBeyondTheReclaimTime(t *testing.T) {
+	t.Parallel()
+	const reclaimTime = 20 * time.Second
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}, func(r *trial) {
+		requireWarning := func(isExpected bool) {
+			r.T.Helper()
+			if warnings := r.GetStatus().Warnings; containsText(warnings, "reclaim time") != isExpected {
+				r.Fatalf("the warnings are %q, expected one about the reclaim time: %v", warnings, isExpected)
+			}
+		}
+		tiles := r.putNumberedTiles("slide", 1000, 6000)
+		r.Sleep(2 * reclaimTime)
+		r.deleteTilesAtStride(tiles, 2)
+		r.Sleep(reclaimTime * 3 / 4)
+		requireWarning(false)
+		r.Sleep(reclaimTime / 2)
+		requireWarning(true)
+		r.deleteSlideDirectory("slide")
+		r.Sleep(reclaimTime / 2)
+		requireWarning(false)
+	})
+}
+
+func (r *trial) deleteTilesAtStride(tiles []client.Tile, stride int) {
+	var keys []string
+	for index := 0; index < len(tiles); index += stride {
+		keys = append(keys, tiles[index].Key)
+	}
+	for _, result := range r.observer.client.DeleteBatch(background, simcluster.Bucket, keys) {
+		r.Require(result.Err)
+	}
+}
+
+func (r *trial) putNumberedTiles(slide string, tileCount, tileSize int) []client.Tile {
+	return putTilesNamed(r.Cluster, r.observer.client, tileCount, tileSize, func(index int) string { return fmt.Sprint(slide, "/", index) })
 }

@@ -116,7 +116,9 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 		if observation.FreeDelay == 0 {
 			status.Activity = observation.Activity
 		}
-		plan.isAwaited = c.isAwaitedByParent || c.mayHaveCheckpoint() && c.isFreeWaiting(status)
+		// So do all frees after a split, which need a base of this shard and of each child, within the space bound.
+		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
+		plan.isAwaited = c.isAwaitedByParent || mayExceed && c.mayHaveCheckpoint() && c.isFreeWaiting(status)
 		if plan.allowance >= c.requiredBytes || plan.isAwaited {
 			c.startRun(plan, nil)
 			return
@@ -141,6 +143,12 @@ func (c *Checkpointer) getLag() time.Duration {
 		return max(lag, now.Elapsed.Sub(time.UnixMilli(status.WaitingSince)))
 	}
 	return lag
+}
+
+// isNarrowed reports whether the checkpoint is from before a split.
+func (c *Checkpointer) isNarrowed() bool {
+	manifest := c.state.GetCheckpointStatus().Manifest
+	return manifest.HasRecords() && manifest.Keys != c.state.GetRangeState().Keys
 }
 
 // isSettled is false during a split's handoff, and for a child that is not published.
@@ -299,9 +307,23 @@ func (c *Checkpointer) isFreeWaiting(status state.CheckpointStatus) bool {
 	})) > 0
 }
 
+// sumUnreferencedBytes returns the size of the tiles in the segments that wait for their free.
+func (c *Checkpointer) sumUnreferencedBytes() (total int64) {
+	for candidate := range c.state.VisitSegments {
+		if !candidate.IsReferenced() {
+			total += int64(candidate.Layout.TileBytes)
+		}
+	}
+	return total
+}
+
 // isCompactionPostponed reports whether the allowance lacks the run that the frees of a compaction would need. The
 // caller holds the runner's lock.
 func (c *Checkpointer) isCompactionPostponed() bool {
+	// The allowance of a child may lack its first run.
+	if c.isNarrowed() && c.runner.getLastError(jobCheckpoint) != nil {
+		return true
+	}
 	return c.requiredBytes > 0 && c.mayHaveCheckpoint() && c.planRun(c.state.GetCheckpointStatus(), device.CauseCheckpoint).allowance < c.requiredBytes
 }
 
