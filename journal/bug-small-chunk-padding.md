@@ -1,7 +1,8 @@
-# The smallest chunk size costs 2.37x (open)
+# Padding cost up to 2.37x (F29)
 
-- **Found by:** the stress tester, a model.
-- **Showed as:** 2.37x for tiles of 26,000 bytes with `--chunk-size 16KiB`.
-- **Cause:** a tile cannot span stripes, so each stripe holds one, and its chunks of 8.5 KiB are rounded up to 12 KiB.
-- **Fix:** none. No packing helps: two such tiles exceed a stripe, and fewer data chunks cost more. Refusing the setting would help no existing cluster; tiles that span stripes need a new format.
-- **Test:** `TestPaddingOfTheSmallestChunksStaysWithinTheAmplificationLimit`, expected to fail.
+- **Found by:** the stress tester, a model. The developer, a model, found the second trigger.
+- **Showed as:** 2.37x for tiles of 26,000 bytes with `--chunk-size 16KiB`. With 64 KiB, tiles of 49,200 bytes in one directory each cost 2.06x.
+- **Cause:** chunks grow in steps of 4 KiB, a tile cannot span stripes, and the packer had no limit on padding.
+- **Fix:** a stripe that would cost over 1.9x takes tiles of other slides, or waits for more. That cannot help at 16 KiB, where two such tiles do not fit and one takes 60 KiB at 3+2 and 64 KiB at 2+2. So `init` and `cluster up` raise a new cluster's chunk size to 64 KiB, and say so. The worst stripe there, one tile of just over half its capacity, costs 1.88x. A refusal would have broken scripts that pass the smaller value.
+- **Test:** `TestPaddingOfSingleTileSlidesStaysWithinTheAmplificationLimit`, `TestSmallChunkSizeIsRaisedOnlyForANewCluster`.
+- **Not covered:** an existing cluster keeps its chunk size (`TestPaddingOfTheSmallestChunksStaysWithinTheAmplificationLimit`).

@@ -74,7 +74,8 @@ func TestReadsWearOnlyCapacityDisks(t *testing.T) {
 }
 
 func TestCapacityAmplificationExcludesOnlyRepair(t *testing.T) {
-	current := Status{HasTileTotals: true, HasDeviceTotals: true, LogicalBytesSealed: 100}
+	current := Status{LogicalBytesSealed: 100}
+	current.HasLogicalTotals, current.HasDeviceTotals = true, true
 	current.CapacityBytesWritten = map[string]int64{"seal": 125, "rebalance": 100, "repair": 1000}
 	if current.computeAmplification(); current.CapacityAmplification != 2.25 {
 		t.Fatalf("amplification is %v, expected 2.25", current.CapacityAmplification)
