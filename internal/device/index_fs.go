@@ -78,7 +78,11 @@ func (s *IndexFS) admitWithRetry(category vfs.DiskWriteCategory, io request, per
 		return err
 	}
 	if category == compactionCategory {
-		s.backoffExpiry.Store(int64(s.directory.scheduler.Now() + compactionBackoff))
+		// Pebble removes the input of the previous compaction in the background.
+		time.Sleep(spaceRetryInterval)
+		if err = s.admit(io, perform); errors.Is(err, ErrNoSpace) {
+			s.backoffExpiry.Store(int64(s.directory.scheduler.Now() + compactionBackoff))
+		}
 		return err
 	}
 	s.waiterCount.Add(1)

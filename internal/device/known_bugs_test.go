@@ -15,7 +15,7 @@ func TestDeletesShrinkAnIndexOnASmallSSD(t *testing.T) {
 	knownbug.ExpectFailure(t, "the deletes have left no room for a compaction", func(t *testing.T) {
 		const ssdSize = 16 << 20
 		store, _ := openIndexOnSmallSSD(t, ssdSize)
-		random, keys := generateIndexKeys(ssdSize)
+		random, keys := generateIndexKeys(ssdSize * 6 / 10)
 		puts, deletes := store.NewBatch(), store.NewBatch()
 		for key := range slices.Chunk(keys, indexKeySize) {
 			if puts.Set(key, nil); random.Uint64()%10 != 0 {

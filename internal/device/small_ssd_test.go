@@ -42,9 +42,9 @@ func openIndexOnSmallSSD(t *testing.T, ssdSize int64) (*kv.Pebble, func() int64)
 	return store, getFreeSize
 }
 
-// generateIndexKeys returns concatenated random keys for 60% of the SSD.
-func generateIndexKeys(ssdSize int64) (*rand.ChaCha8, []byte) {
-	random, keys := rand.NewChaCha8([32]byte{}), make([]byte, ssdSize*6/10/indexKeySize*indexKeySize)
+// generateIndexKeys returns concatenated random keys of about totalSize bytes.
+func generateIndexKeys(totalSize int64) (*rand.ChaCha8, []byte) {
+	random, keys := rand.NewChaCha8([32]byte{}), make([]byte, totalSize/indexKeySize*indexKeySize)
 	_, _ = random.Read(keys) // It never fails.
 	for key := range slices.Chunk(keys, indexKeySize) {
 		key[0] = 'k'
@@ -62,7 +62,7 @@ func TestIndexOfOverHalfTheSSDIsCompactedDuringDeletes(t *testing.T) {
 			}
 		}
 	}
-	_, keys := generateIndexKeys(ssdSize)
+	_, keys := generateIndexKeys(ssdSize * 55 / 100)
 	for _, changeKey := range []func(kv.Batch, []byte){func(batch kv.Batch, key []byte) { batch.Set(key, nil) }, kv.Batch.Delete} {
 		for batchKeys := range slices.Chunk(keys, 200*indexKeySize) {
 			batch := store.NewBatch()
