@@ -68,6 +68,8 @@ type Checkpointer struct {
 	mapWaitingSince time.Duration
 	// isMapRequested means that another shard waits for the map.
 	isMapRequested bool
+	// shortage is set while runs are refused for lack of space.
+	shortage *spaceShortage
 }
 
 // checkpointPlan is the input of one task.
@@ -101,6 +103,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	// The chunks of an earlier generation's checkpoints are kept until this one has its own.
 	isRecovered := clustermap.GetGeneration(c.term.Number) > 0 && !status.Manifest.IsOfGeneration(c.term.Number)
 	isMapDue := c.observeMap(clusterMap)
+	c.releaseUnneededSegments()
 	if !c.runner.canStart(jobCheckpoint) {
 		return
 	}
@@ -230,9 +233,10 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 	if !plan.isOnlyForMap {
 		c.isRequested, c.needsBase = false, false
 	}
-	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber}
+	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber, shortage: c.shortage, freeBytes: sumFreeBytes(c.term.Maps.GetMap())}
 	credentials := c.term.Maps.GetMap().Credentials
-	c.runner.start(task{kind: jobCheckpoint, run: run.writeCheckpoint, finish: func(err error) {
+	c.runner.start(task{kind: jobCheckpoint, run: func() error { return run.updateShortage(run.writeCheckpoint()) }, finish: func(err error) {
+		c.shortage = run.shortage
 		if err == nil {
 			c.mapCredentials = credentials
 			c.recordSuccess(run)
@@ -272,6 +276,7 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 		c.requiredBytes, c.measuredTileCount = run.storedBytes, run.tileCount
 	}
 	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, run.manifest.Index)
+	maps.DeleteFunc(c.locks.released, func(id chunkstore.SegmentID, _ struct{}) bool { return c.state.FindSegment(id) == nil })
 	c.pacer.RecordRun()
 }
 
@@ -297,13 +302,13 @@ func (c *Checkpointer) mayHaveCheckpoint() bool {
 
 // needsRedundancy reports whether a shard refers to the segment, or the last checkpoint may. The caller holds the runner's lock.
 func (c *Checkpointer) needsRedundancy(candidate *state.Segment) bool {
-	return candidate.IsReferenced() || candidate.VacatedIndex > c.locks.checkpointedIndex
+	return candidate.IsReferenced() || c.locks.isKeptForCheckpoint(candidate)
 }
 
 // isFreeWaiting reports whether a segment is kept only until the next run.
 func (c *Checkpointer) isFreeWaiting(status state.CheckpointStatus) bool {
 	return status.VacatedIndex > c.locks.checkpointedIndex && len(c.state.SelectSegments(func(candidate *state.Segment) bool {
-		return !candidate.IsReferenced() && candidate.VacatedIndex > c.locks.checkpointedIndex
+		return !candidate.IsReferenced() && c.locks.isKeptForCheckpoint(candidate)
 	})) > 0
 }
 

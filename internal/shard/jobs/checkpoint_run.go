@@ -40,6 +40,9 @@ type checkpointRun struct {
 	*environment
 	checkpointPlan
 	lastNumber *uint64
+	// shortage is that of the previous run, and then of this one. freeBytes is the cluster's at the start.
+	shortage  *spaceShortage
+	freeBytes int64
 
 	export MapExport
 	limits stripeLimits
@@ -116,16 +119,21 @@ func (e *environment) choosePartLimits(cause device.Cause) (stripeLimits, error)
 // partStore receives the parts of a run.
 type partStore func(part checkpoint.PartID, content []byte, isHead bool) error
 
-// writeIfFunded writes no part of a run that exceeds the allowance. To measure a run of several parts, it calls encode twice.
+// writeIfFunded writes no part of a run that exceeds the allowance or is not expected to fit. To measure a run of several parts, it calls encode twice.
 func (r *checkpointRun) writeIfFunded(encode func(store partStore) (*checkpoint.Manifest, error)) (*checkpoint.Manifest, error) {
-	if r.isAwaited || r.allowance == math.MaxInt64 {
+	spaceLimit := r.shortage.getSpaceLimit(r.freeBytes, r.term.Now())
+	limit := spaceLimit
+	if !r.isAwaited {
+		limit = min(limit, r.allowance)
+	}
+	if limit == math.MaxInt64 {
 		return encode(r.storePart)
 	}
 	var measuredBytes int64
 	manifest, err := encode(func(part checkpoint.PartID, content []byte, isHead bool) error {
 		_, size := checkpoint.ChooseGeometry(r.limits.geometry, r.limits.maxChunkSize, len(content))
 		isOnlyPart := isHead && measuredBytes == 0
-		if measuredBytes += int64(size); isOnlyPart && measuredBytes <= r.allowance {
+		if measuredBytes += int64(size); isOnlyPart && measuredBytes <= limit {
 			return r.storePart(part, content, isHead)
 		}
 		if r.term.IsStopped() {
@@ -136,7 +144,9 @@ func (r *checkpointRun) writeIfFunded(encode func(store partStore) (*checkpoint.
 	switch {
 	case err != nil || len(r.parts) > 0:
 		return manifest, err
-	case measuredBytes > r.allowance:
+	case measuredBytes > spaceLimit:
+		return nil, fmt.Errorf("the checkpoint needs %d bytes: %w", measuredBytes, chunkstore.ErrFull)
+	case measuredBytes > limit:
 		r.storedBytes = measuredBytes
 		return nil, errOverAllowance
 	}

@@ -37,7 +37,12 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 		if (isPaused || c.Checkpointer.isCompactionPostponed()) && c.getFillPercent(clusterMap) < compaction.PressureFillPercent {
 			return
 		}
-		victims, cause := c.chooseVictims(clusterMap)
+		shortage := c.Checkpointer.shortage
+		victims, cause := c.chooseVictims(clusterMap, shortage)
+		// One job whose free waits makes the next run due, which shows whether a checkpoint fits by now.
+		if len(victims) == 0 && shortage != nil && !c.Checkpointer.isFreeWaiting(c.state.GetCheckpointStatus()) {
+			victims, cause = c.chooseVictims(clusterMap, nil)
+		}
 		if len(victims) == 0 {
 			return
 		}
@@ -72,9 +77,11 @@ func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause
 	return cost
 }
 
-func (c *compactor) chooseVictims(clusterMap *clustermap.Map) ([]*state.Segment, device.Cause) {
+// chooseVictims omits the segments whose free shortage blocks.
+func (c *compactor) chooseVictims(clusterMap *clustermap.Map, shortage *spaceShortage) ([]*state.Segment, device.Cause) {
 	segments := c.state.SelectSegments(func(candidate *state.Segment) bool {
-		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0
+		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0 &&
+			!shortage.blocksFree(candidate)
 	})
 	if len(segments) == 0 {
 		return nil, 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/shard/state"
 )
 
 // Repairs, checkpoints and earlier releases can take the space that is reserved for compaction. A shard whose jobs
@@ -23,7 +24,9 @@ func (c *compactor) usesReserve() bool { return c.term.Now() < c.usesReserveUnti
 
 // isWaitingForReserve reports whether the previous victim must be freeable before the next job starts.
 func (c *compactor) isWaitingForReserve() bool {
-	return c.usesReserve() && (c.runner.countRunning(jobCompaction) > 0 || c.Checkpointer.isFreeWaiting(c.state.GetCheckpointStatus()))
+	return c.usesReserve() && (c.runner.countRunning(jobCompaction) > 0 || len(c.state.SelectSegments(func(candidate *state.Segment) bool {
+		return !candidate.IsReferenced() && c.locks.isKeptForCheckpoint(candidate) && !c.Checkpointer.shortage.blocksFree(candidate)
+	})) > 0)
 }
 
 // recordAdmission notes the result of a job.

@@ -17,10 +17,15 @@ type segmentLocks struct {
 	lastWriteSequence uint64
 	// checkpointedIndex is the log index through which no checkpoint needs the segments that tiles have left.
 	checkpointedIndex uint64
+	// released is the segments that tiles have left after checkpointedIndex, but that no checkpoint needs.
+	released map[chunkstore.SegmentID]struct{}
 }
 
 func newSegmentLocks() *segmentLocks {
-	return &segmentLocks{locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, openWrites: map[chunkstore.WriteID]*clustermap.Map{}}
+	return &segmentLocks{
+		locked: map[chunkstore.SegmentID]struct{}{}, pinned: map[chunkstore.SegmentID]struct{}{}, released: map[chunkstore.SegmentID]struct{}{},
+		openWrites: map[chunkstore.WriteID]*clustermap.Map{},
+	}
 }
 
 // isIdle reports that no task uses the segment, so that its live bytes can only fall.
@@ -42,7 +47,13 @@ func (s *segmentLocks) isOpen(write chunkstore.WriteID) bool {
 // isFreeable reports that no shard or checkpoint refers to the segment, or ever will.
 func (s *segmentLocks) isFreeable(candidate *state.Segment) bool {
 	_, isPinned := s.pinned[candidate.Layout.ID]
-	return !isPinned && !candidate.IsReferenced() && !s.isFilling(candidate) && candidate.VacatedIndex <= s.checkpointedIndex
+	return !isPinned && !candidate.IsReferenced() && !s.isFilling(candidate) && !s.isKeptForCheckpoint(candidate)
+}
+
+// isKeptForCheckpoint reports that the last checkpoint may place tiles in the segment that have left it.
+func (s *segmentLocks) isKeptForCheckpoint(candidate *state.Segment) bool {
+	_, isReleased := s.released[candidate.Layout.ID]
+	return candidate.VacatedIndex > s.checkpointedIndex && !isReleased
 }
 
 func (s *segmentLocks) lockSegments(records []state.SegmentRecord) {

@@ -1,0 +1,135 @@
+package jobs
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// A run that the write budget has delayed can exceed the free space of a full cluster. The frees that would make
+// room cannot wait for it, so the leader reads which segments the last checkpoint needs, and frees the others.
+
+// maxProbeDelay bounds the time between two writes of a run that is not expected to fit.
+const maxProbeDelay = 5 * time.Minute
+
+// spaceShortage describes a run that was refused for lack of space. It is immutable.
+type spaceShortage struct {
+	// storedBytes had fitted, when the cluster had freeBytes.
+	storedBytes, freeBytes int64
+	// From probeAt, a run is written whatever its size, because the map does not show the space of file systems.
+	probeAt, probeDelay time.Duration
+	// needed is the segments in which the last checkpoint has a tile that existed at tileCount tiles, or nil if unknown.
+	needed    map[chunkstore.SegmentID]struct{}
+	tileCount int64
+	// isInherited means that the last checkpoint is that of an ancestor, which may need any segment of another shard.
+	isInherited bool
+}
+
+func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
+	for _, node := range clusterMap.Nodes {
+		if node.State == clustermap.NodeUp && !node.IsDraining {
+			total += node.CapacityBytes / 100 * int64(100-node.FillPercent)
+		}
+	}
+	return total
+}
+
+// getSpaceLimit returns the size of the largest run that may fit now. s may be nil.
+func (s *spaceShortage) getSpaceLimit(freeBytes int64, now time.Duration) int64 {
+	if s == nil || now >= s.probeAt {
+		return math.MaxInt64
+	}
+	return s.storedBytes + max(freeBytes-s.freeBytes, 0)
+}
+
+// blocksFree reports that candidate is known to stay until a run succeeds. s may be nil.
+func (s *spaceShortage) blocksFree(candidate *state.Segment) bool {
+	if s == nil || s.needed == nil {
+		return false
+	}
+	_, isNeeded := s.needed[candidate.Layout.ID]
+	return isNeeded || s.isInherited && candidate.OwnerShard != 0 || checkpoint.IsPart(candidate.Layout.ID)
+}
+
+// updateShortage takes the result of the run, and returns it.
+func (r *checkpointRun) updateShortage(err error) error {
+	if r.isOnlyForMap || errors.Is(err, errOverAllowance) {
+		return err
+	}
+	if !errors.Is(err, chunkstore.ErrFull) {
+		r.shortage = nil
+		return err
+	}
+	var next spaceShortage
+	if r.shortage != nil {
+		next = *r.shortage
+	}
+	// Other causes have a lower reserve level.
+	if len(r.parts) > 0 && r.cause == device.CauseCheckpoint {
+		next.probeDelay = min(max(4*next.probeDelay, 4*checkpointRetryDelay), maxProbeDelay)
+		next.storedBytes, next.freeBytes, next.probeAt = 0, r.freeBytes, r.term.Now()+next.probeDelay
+		for _, part := range r.parts {
+			next.storedBytes += int64(part.Layout.GetStoredBytes())
+		}
+	}
+	if next.needed == nil || r.tileCount < next.tileCount {
+		next.needed, next.isInherited = r.findNeededSegments(), !r.previous.HasRecords()
+	}
+	next.tileCount, r.shortage = r.tileCount, &next
+	return err
+}
+
+// findNeededSegments returns spaceShortage.needed. A tile that is deleted needs no segment, but one that is overwritten does.
+func (r *checkpointRun) findNeededSegments() map[chunkstore.SegmentID]struct{} {
+	if clustermap.GetGeneration(r.term.Number) > 0 && !r.previous.IsOfGeneration(r.term.Number) {
+		return nil
+	}
+	needed := map[chunkstore.SegmentID]struct{}{}
+	if !r.previous.HasRecords() {
+		return needed
+	}
+	var visitErr error
+	err := r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		visitErr = r.visitRuns(r.previous.Runs, r.cause, func(storedKey, value []byte) error {
+			key := tile.RoutingKey(storedKey[1:])
+			if storedKey[0] != codec.IndexRecordKind || value == nil || key.IsCatalog() {
+				return nil
+			}
+			entry, err := tileindex.DecodeEntry(value)
+			if _, isNeeded := needed[entry.Location.Segment]; err != nil || isNeeded || !entry.Location.IsSealed() {
+				return err
+			}
+			// A key outside the range belongs to a child, for which this checkpoint may still stand in.
+			if _, isFound := index.FindEntry(key); isFound || !r.rangeState.Keys.Contains(key) {
+				needed[entry.Location.Segment] = struct{}{}
+			}
+			return nil
+		})
+	})
+	if err != nil || visitErr != nil || r.state.GetRangeState() != r.rangeState {
+		return nil
+	}
+	return needed
+}
+
+// releaseUnneededSegments lets the dead segments be freed that the last checkpoint does not need. A running
+// checkpoint may name any. The caller holds the runner's lock.
+func (c *Checkpointer) releaseUnneededSegments() {
+	if c.shortage == nil || c.shortage.needed == nil || c.runner.countRunning(jobCheckpoint) > 0 {
+		return
+	}
+	for candidate := range c.state.VisitSegments {
+		if !candidate.IsReferenced() && !c.locks.isFilling(candidate) && !c.shortage.blocksFree(candidate) {
+			c.locks.released[candidate.Layout.ID] = struct{}{}
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# A full cluster freed nothing while its checkpoint did not fit
+
+- **Found by** the operator tester, a model (`full_cluster_waits_for_checkpoint`). Version 2 passed, because it freed regardless (bug-failing-checkpoints-release-frees.md).
+- **How it showed:** Five nodes were full of 6 KB tiles with 2,000 bytes of metadata. After 40% were deleted, nothing was freed, and 50 MiB of checkpoint chunks were abandoned every 20 s.
+  After a restart, even deletes of whole slides freed nothing.
+- **Cause:** The write budget had delayed the checkpoint until it was larger than the reserve. Every free waited for it, also those of segments that no checkpoint named.
+- **Fix:** After a run is refused for lack of space, the leader reads the last checkpoint. It frees the dead segments in which that has no tile that still exists, and compacts such segments first.
+  Later runs are measured first. One is written when the map shows room for it, and otherwise after 8 s, rising to 5 minutes.
+- **Tests:** `TestFullClusterReclaimsAlthoughItsCheckpointCannotFit`. `TestRefusedCheckpointFreesOnlyTheSegmentsThatTheLastOneDoesNotNeed` then loses every SSD, and fails if a needed segment is freed.
+- **Failed attempt:** Forgetting that list after a run over the allowance. The next free then forced a checkpoint that filled the disks again, and 5 of 16 new slides were accepted. Now all are.
+- **Cost:** While runs are refused, the leader scans its changed records every 2 s, and reads the last checkpoint again after deletes.
+- **Not covered:** Partly dead segments that the last checkpoint needs wait until a run fits. So do all inherited segments of a split's child that has no checkpoint yet.
+  Seals reserve no room for the delayed checkpoint.
