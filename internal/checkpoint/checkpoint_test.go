@@ -89,7 +89,7 @@ func TestEveryPartFillsItsStripe(t *testing.T) {
 				geometry, storedBytes := ChooseGeometry(widest, maxChunkSize, size)
 				id := chunkstore.SegmentID{WriteID: PartID{1, 1}.GetWriteID(geometry, false)}
 				layout, err := segment.NewLayout(id, geometry, []segment.Tile{{Size: size, Data: make([]byte, size)}})
-				if err != nil || getGeometry(id) != geometry || geometry.ParityCount != widest.ParityCount || layout.GetStoredBytes() > storedBytes ||
+				if err != nil || getGeometry(id) != geometry || geometry.ParityCount != max(widest.ParityCount, MinPartWidth-geometry.DataCount) || layout.GetStoredBytes() > storedBytes ||
 					layout.ChunkDataSize+chunkstore.HeaderSize > maxChunkSize || size+framingSize <= (geometry.DataCount-1)*layout.ChunkDataSize {
 					t.Fatalf("a part of %d bytes gets %+v and error %v", size, layout, err)
 				}

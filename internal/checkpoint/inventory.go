@@ -246,6 +246,11 @@ func (v *Inventory) SearchHeads(keys tile.Range) (newest, incomplete *Manifest, 
 	return nil, incomplete, nil
 }
 
+// HasWideHead reports whether the writer of manifest, which may be nil, observed MinPartWidth.
+func (v *Inventory) HasWideHead(manifest *Manifest) bool {
+	return manifest.HasRuns() && v.parts[manifest.GetHead()].Sequence&wideFlag != 0
+}
+
 // MapKeys is a range that every checkpoint of MapShard covers.
 var MapKeys = tile.Range{End: "\x00"}
 

@@ -13,12 +13,18 @@ import (
 // MapShard is the shard whose checkpoints have the cluster map.
 const MapShard clustermap.ShardID = 1
 
+// MinPartWidth is the least number of chunks of a part that is written while a stripe of tiles can be written.
+// The three machines that a group loses with its quorum then cannot have all chunks of a head.
+const MinPartWidth = clustermap.QuorumSize + 1
+
 const (
 	formatVersion = 1
 
 	partFlag, headFlag               = 1 << 62, 1 << 61
 	dataCountShift, parityCountShift = 48, 40
 	numberMask                       = 1<<parityCountShift - 1
+	// wideFlag marks a head whose writer observes MinPartWidth. Earlier releases neither set nor read it.
+	wideFlag = 1 << 60
 )
 
 // PartID identifies a part among those of a shard. Later parts compare higher.
@@ -39,6 +45,14 @@ func (p PartID) GetWriteID(geometry segment.Geometry, isHead bool) chunkstore.Wr
 		sequence |= headFlag
 	}
 	return chunkstore.WriteID{Term: p.Term, Sequence: sequence}
+}
+
+// MarkWideHead returns id with wideFlag if it is that of a head with MinPartWidth chunks or more.
+func MarkWideHead(id chunkstore.SegmentID) chunkstore.SegmentID {
+	if isHead(id) && getGeometry(id).GetWidth() >= MinPartWidth {
+		id.Sequence |= wideFlag
+	}
+	return id
 }
 
 // IsPart reports whether a segment is a part of a checkpoint. No index entry refers to such a segment.

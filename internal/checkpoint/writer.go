@@ -36,9 +36,13 @@ func GetPieceSize(widest segment.Geometry, maxChunkSize int) int {
 }
 
 // ChooseGeometry returns the geometry with the parity of widest that stores a part in the fewest bytes, and those bytes.
-// A small part thus fills a narrow stripe, instead of leaving chunks of a wide one empty.
+// A small part thus fills a narrow stripe, instead of leaving chunks of a wide one empty. If widest exceeds MinPartWidth,
+// more parity brings the part to that width.
 func ChooseGeometry(widest segment.Geometry, maxChunkSize, partSize int) (best segment.Geometry, storedBytes int) {
 	for candidate := widest; candidate.DataCount > 0; candidate.DataCount-- {
+		if widest.GetWidth() > MinPartWidth {
+			candidate.ParityCount = max(widest.ParityCount, MinPartWidth-candidate.DataCount)
+		}
 		chunkSize := device.RoundUp((partSize+framingSize/2+candidate.DataCount-1)/candidate.DataCount + chunkstore.HeaderSize)
 		if size := chunkSize * candidate.GetWidth(); candidate == widest || size <= storedBytes && chunkSize <= maxChunkSize {
 			best, storedBytes = candidate, size

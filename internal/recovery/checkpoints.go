@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/sched"
@@ -45,6 +46,8 @@ type checkpointSearch struct {
 	own *checkpoint.Manifest
 	// incomplete is a later checkpoint of the shard that lacks chunks, or nil.
 	incomplete *checkpoint.Manifest
+	// isConclusive means that a later checkpoint than source would have a chunk on the searched disks, and none has.
+	isConclusive bool
 }
 
 // isBehind reports whether a checkpoint, which may be nil, has entries that the copy lacks, which an old member's may for days.
@@ -89,16 +92,18 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 	search := checkpointSearch{
 		source: CheckpointSource{Shard: record.ID, HasChunks: hasSegments}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
 	}
+	hasIncomplete := false
 	for candidate := record; ; candidate = s.clusterMap.GetShard(candidate.SplitFrom) {
 		manifest, incomplete, err := inventory.SearchHeads(record.Range)
 		// A checkpoint follows every seal, and a small one may be wholly on unlisted nodes.
 		if term := inventory.GetLastSegmentTerm(); candidate == record && term > cmp.Or(incomplete, manifest, &checkpoint.Manifest{}).Term {
 			incomplete = &checkpoint.Manifest{Term: term}
 		}
-		if candidate == record {
+		if hasIncomplete = hasIncomplete || incomplete != nil; candidate == record {
 			search.incomplete = incomplete
 		}
 		if manifest.HasRecords() {
+			search.isConclusive = !hasIncomplete && s.listsEveryLaterHead(inventory, manifest)
 			search.source = CheckpointSource{Shard: candidate.ID, Head: manifest.GetHead(), Time: time.UnixMilli(manifest.Time).UTC().Truncate(time.Second)}
 		}
 		if manifest.HasRecords() && candidate == record {
@@ -146,6 +151,24 @@ func (s *survey) listUnlisted(inventory *checkpoint.Inventory) (unlisted []clust
 	return unlisted
 }
 
+// listsEveryLaterHead reports whether inventory has a chunk of each head after that of newest, which may be nil. A head is
+// narrower than checkpoint.MinPartWidth, and wholly on unlisted nodes, only if at most one listed node took chunks.
+func (s *survey) listsEveryLaterHead(inventory *checkpoint.Inventory, newest *checkpoint.Manifest) bool {
+	// That takes three more failures.
+	const minWritableCount = 4
+	writableCount := 0
+	for _, listing := range inventory.Listings {
+		node := s.clusterMap.GetNode(listing.NodeID)
+		if node == nil {
+			return false // The chunk may have been on the machine that this blank one replaces.
+		}
+		if node.State == clustermap.NodeUp && node.CanStoreChunks() && node.FillPercent < chunkstore.FullPercent && !listing.HasFailedDisk {
+			writableCount++
+		}
+	}
+	return inventory.HasWideHead(newest) && len(s.listUnlisted(inventory)) < checkpoint.MinPartWidth && writableCount >= minWritableCount
+}
+
 // planFromCheckpoint gives group its source, or returns why it has none.
 func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (problem string) {
 	search, isSearched := s.searches[record.ID]
@@ -183,7 +206,7 @@ func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
 		return ""
 	}
 	mayBeOutdated := group.Checkpoint != nil || !slices.ContainsFunc(group.Copies, hasRunWithLeader) || group.Copies[0].isBehind(search.incomplete)
-	return s.describeUnsearchedNodes(search.unlisted, mayBeOutdated)
+	return s.describeUnsearchedNodes(search.unlisted, mayBeOutdated && !search.isConclusive)
 }
 
 // hasRunWithLeader is false for a copy that may have been stopped for any time.

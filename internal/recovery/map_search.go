@@ -39,11 +39,12 @@ func (s *Service) fetchCheckpointedMap(answers *survey, finder checkpoint.Finder
 
 // checkHiddenMap sets mapProblem if the newest checkpoint of the map may be readable only with disks that were not searched.
 func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory) error {
-	_, incomplete, err := inventory.SearchHeads(checkpoint.MapKeys)
+	newest, incomplete, err := inventory.SearchHeads(checkpoint.MapKeys)
 	copies := s.collectCopies()
 	own := copies[checkpoint.MapShard]
 	hasEvidence := incomplete != nil && (len(own) == 0 || !own[0].HasState || own[0].isBehind(incomplete))
 	hasRunningNode := slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(copies))...), hasRunWithLeader)
-	s.mapProblem = s.describeUnsearchedNodes(s.listUnlisted(inventory), hasEvidence || !hasRunningNode)
+	isConclusive := incomplete == nil && s.listsEveryLaterHead(inventory, newest)
+	s.mapProblem = s.describeUnsearchedNodes(s.listUnlisted(inventory), hasEvidence || !hasRunningNode && !isConclusive)
 	return err
 }

@@ -117,21 +117,48 @@ func TestNodesThatAllReturnToTheirOldSSDsDoNotServe(t *testing.T) {
 	})
 }
 
-// All chunks of the newest run are on three of nine machines, which stay off during the recovery.
+// deleteAndCheckpoint returns the machines that have the chunks of the run with the delete.
+func (s *recoveryScenario) deleteAndCheckpoint(key string) []*simcluster.Machine {
+	s.waitForCheckpoints()
+	var earlier []chunkstore.ChunkID
+	for _, machine := range s.Machines {
+		earlier = append(earlier, s.listChunkIDs(machine)...)
+	}
+	s.deleteTile(key)
+	s.waitForCheckpoints()
+	return slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool {
+		return !slices.ContainsFunc(s.listChunkIDs(machine), func(id chunkstore.ChunkID) bool { return !slices.Contains(earlier, id) })
+	})
+}
+
+func TestRecoveryFindsTheNewestCheckpointWithoutThreeOfItsNodes(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 9
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		// The purge leaves a base of one data chunk, which is readable without any three nodes.
+		s.Require(getError(s.client.DeletePrefix(background, simcluster.Bucket, "old", time.Time{})))
+		s.Require(getError(s.client.Purge(background, simcluster.Bucket, "old")))
+		s.putTiles(s.newTiles("new", 60))
+		holders := s.deleteAndCheckpoint("new/002")
+		loseSSDs(s.Machines)
+		for _, machine := range holders[:3] {
+			machine.Kill()
+		}
+		s.requireRecovery(true, "Recovered groups")
+		startIfStopped(holders...)
+		s.Sleep(failoverTime)
+		if _, err := s.client.Head(background, simcluster.Bucket, "new/002"); !errors.Is(err, client.ErrNotFound) {
+			s.Fatalf("a head of the deleted tile returned %v, expected ErrNotFound", err)
+		}
+	})
+}
+
+// The machines that have the chunks of the newest run stay off during the recovery.
 func TestRecoveryFindsACheckpointThatIsWhollyOnStoppedNodes(t *testing.T) {
 	options := singleShardOptions
 	options.NodeCount = 9
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
-		s.waitForCheckpoints()
-		var earlier []chunkstore.ChunkID
-		for _, machine := range s.Machines {
-			earlier = append(earlier, s.listChunkIDs(machine)...)
-		}
-		s.deleteTile("old-0/002")
-		s.waitForCheckpoints()
-		holders := slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool {
-			return !slices.ContainsFunc(s.listChunkIDs(machine), func(id chunkstore.ChunkID) bool { return !slices.Contains(earlier, id) })
-		})
+		holders := s.deleteAndCheckpoint("old-0/002")
 		loseSSDs(s.Machines)
 		for _, machine := range holders {
 			machine.Kill()

@@ -86,7 +86,7 @@ func TestNodesThatReturnAfterARecoveryRestoreMovedChunks(t *testing.T) {
 			machine.WipeSSD()
 		}
 		loseSSDs(s.Machines[:5])
-		s.recoverWithoutNodes(6, 7, 8)
+		s.requireRecovery(true, "Recovered groups")
 		startIfStopped(s.Machines...)
 		s.Sleep(time.Minute)
 		s.verifyRecovered(stagedBytes)

@@ -279,7 +279,7 @@ func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead
 	r.term.BackgroundMemory.Acquire(context.Background(), int64(storedBytes), sched.Forever)
 	defer r.term.BackgroundMemory.Release(int64(storedBytes))
 	*r.lastNumber = part.Number
-	id := chunkstore.SegmentID{Shard: r.term.ID, WriteID: part.GetWriteID(geometry, isHead)}
+	id := checkpoint.MarkWideHead(chunkstore.SegmentID{Shard: r.term.ID, WriteID: part.GetWriteID(geometry, isHead)})
 	r.runner.lock()
 	r.locks.openWrites[id.WriteID] = r.term.Maps.GetMap()
 	r.runner.unlock()
