@@ -19,7 +19,8 @@ import (
 // alike. A revocation succeeds only once more than half of the witnesses have it, so the two sets overlap.
 //
 // The lease also stops the members that a forced recovery has fenced behind a partition. They may be a quorum of the
-// control group, so a leader renews leases only while it hears from half of the nodes that are not lost.
+// control group, so a leader renews leases only while it hears from half of the nodes that are not lost. Silent nodes that
+// are draining do not count, because an operator may stop any number of them.
 
 const (
 	credentialLeaseTime = 10 * time.Second
@@ -31,10 +32,6 @@ const (
 	// LeaseExpiryTime bounds how long nodes serve clients after a partition, unless CanRenewLease is true for them.
 	LeaseExpiryTime = downTimeout + credentialLeaseTime
 )
-
-func isLostOrRemoved(node clustermap.Node) bool {
-	return isRemoved(node) || node.State == clustermap.NodeLost
-}
 
 // selectsHalf reports whether isSelected accepts at least half of the nodes that isIgnored rejects.
 func selectsHalf(nodes []clustermap.Node, isIgnored func(clustermap.Node) bool, isSelected func(clustermap.NodeID) bool) bool {
@@ -51,15 +48,23 @@ func selectsHalf(nodes []clustermap.Node, isIgnored func(clustermap.Node) bool, 
 	return balance >= 0
 }
 
+// canLeaderRenewLease reports whether a control leader that hears from the selected nodes renews leases.
+func canLeaderRenewLease(nodes []clustermap.Node, isSelected func(clustermap.NodeID) bool) bool {
+	isIgnored := func(node clustermap.Node) bool {
+		return isRemoved(node) || node.State == clustermap.NodeLost || node.IsDraining && !isSelected(node.ID)
+	}
+	return selectsHalf(nodes, isIgnored, isSelected)
+}
+
 // CanRenewLease reports whether the selected nodes may keep serving clients without all others.
 func CanRenewLease(clusterMap *clustermap.Map, isSelected func(clustermap.NodeID) bool) bool {
-	return selectsHalf(clusterMap.Nodes, isLostOrRemoved, isSelected) || selectsHalf(listWitnesses(clusterMap), isRemoved, isSelected)
+	return canLeaderRenewLease(clusterMap.Nodes, isSelected) || selectsHalf(listWitnesses(clusterMap), isRemoved, isSelected)
 }
 
 // isInMinority requires l.mutex.
 func (l *leader) isInMinority(current *state) bool {
 	now := l.config.Scheduler.Now()
-	return !selectsHalf(current.Nodes, isLostOrRemoved, func(id clustermap.NodeID) bool {
+	return !canLeaderRenewLease(current.Nodes, func(id clustermap.NodeID) bool {
 		observed := l.getSession(current, id)
 		return observed.last != nil && now-observed.silentSince < downTimeout
 	})
@@ -94,29 +99,28 @@ func (a *Agent) runWitnessPolls() {
 	for {
 		sched.Sleep(a.config.Scheduler, heartbeatInterval)
 		if a.getRemainingLease() < credentialLeaseTime-witnessPollDelay {
-			a.pollWitnesses(&sched.Event{})
+			a.pollWitnesses()
 		}
 	}
 }
 
-// waitForWitnesses returns once they have renewed the lease or failed to, and at the latest after heartbeatInterval.
-func (a *Agent) waitForWitnesses() {
-	var done sched.Event
-	a.config.Scheduler.Go(func() {
-		a.pollWitnesses(&done)
-		done.Set()
-	})
-	done.Wait(context.Background(), a.config.Scheduler, heartbeatInterval)
+// waitForLease polls the witnesses, and waits until a new leader must have had the heartbeats of all running nodes.
+func (a *Agent) waitForLease() {
+	const checkInterval = 5 * time.Millisecond
+	scheduler := a.config.Scheduler
+	scheduler.Go(a.pollWitnesses)
+	for deadline := scheduler.Now() + heartbeatInterval + 2*firstLeaseInterval; !a.HasCurrentCredentials() && scheduler.Now() < deadline; {
+		sched.Sleep(scheduler, checkInterval)
+	}
 }
 
-// pollWitnesses installs the revocations that the witnesses have. It sets renewed without waiting for the silent ones.
-func (a *Agent) pollWitnesses(renewed *sched.Event) {
+// pollWitnesses installs the revocations that the witnesses have.
+func (a *Agent) pollWitnesses() {
 	witnesses, sentAt := listWitnesses(a.GetMap()), a.config.Scheduler.Now()
 	var answerCount atomic.Int64
 	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
 		if a.fetchRevocations(witnesses[index].Address) && 2*int(answerCount.Add(1)) >= len(witnesses) {
 			a.renewLease(sentAt)
-			renewed.Set()
 		}
 	})
 }

@@ -22,7 +22,7 @@ func TestFirstReleaseWitnessRenewsLeaseUnlessItsMapIsNewer(t *testing.T) {
 		}
 		agent := &Agent{config: AgentConfig{Scheduler: sched.Real{}, Transport: witness}}
 		agent.state.Store(current)
-		if agent.pollWitnesses(&sched.Event{}); agent.HasCurrentCredentials() != expected {
+		if agent.pollWitnesses(); agent.HasCurrentCredentials() != expected {
 			t.Errorf("with map version %d and witnesses at %d, HasCurrentCredentials is not %v", current.Version, witnessVersion, expected)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/stripe"
@@ -112,6 +113,11 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 	if margin = max(margin, worstMargin); margin < 0 {
 		return 0, errors.New(reason)
 	}
+	if !control.CanRenewLease(v.clusterMap, func(id clustermap.NodeID) bool {
+		return v.clusterMap.GetNode(id).State == clustermap.NodeUp && !slices.Contains(stopped, id)
+	}) {
+		return 0, errors.New("without them, under half of the nodes run, and those serve no client")
+	}
 	if count := clustermap.CountStorageNodes(v.clusterMap.Nodes, stopped...); count < clustermap.VoterCount {
 		return margin, fmt.Errorf("without them, %d nodes can store chunks, but a seal needs %d, so %w", count, clustermap.VoterCount, ErrCannotSeal)
 	}
@@ -187,6 +193,17 @@ func (v *view) survivesRackLoss() bool {
 		if placement := v.shards[group.ID].Placement; placement == nil || placement.RackMargin < 0 {
 			return false
 		}
+	}
+	isRackChecked := map[string]bool{}
+	for _, failed := range v.clusterMap.Nodes {
+		isRunning := func(id clustermap.NodeID) bool {
+			node := v.clusterMap.GetNode(id)
+			return node.State == clustermap.NodeUp && node.Rack != failed.Rack
+		}
+		if !isRackChecked[failed.Rack] && !control.CanRenewLease(v.clusterMap, isRunning) {
+			return false
+		}
+		isRackChecked[failed.Rack] = true
 	}
 	for _, voters := range v.listVoters() {
 		counts := map[string]int{}

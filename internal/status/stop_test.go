@@ -84,6 +84,21 @@ func TestRackLossIsSurvivedOnlyByAllData(t *testing.T) {
 	}
 }
 
+// The placement can do without the added rack, but the other nodes get no credential lease.
+func TestRackWithMostNodesIsNeeded(t *testing.T) {
+	current, reports := buildRackCluster()
+	var added []clustermap.NodeID
+	for id := clustermap.NodeID(len(reports) + 1); id <= 80; id++ {
+		current.Nodes = append(current.Nodes, clustermap.Node{ID: id, State: clustermap.NodeUp, Rack: "large"})
+		reports, added = append(reports, &NodeReport{NodeCounters: control.NodeCounters{Node: id}}), append(added, id)
+	}
+	observed := newView(current, testMapVersion, reports)
+	summary := observed.summarize(nil, time.Time{})
+	if _, err := observed.checkStop(summary, added); summary.SurvivesRackLoss || err == nil || !strings.Contains(err.Error(), "under half") {
+		t.Errorf("SurvivesRackLoss is %v, and checkStop returned %v, expected a refusal", summary.SurvivesRackLoss, err)
+	}
+}
+
 func TestSelectNodes(t *testing.T) {
 	type ids = []clustermap.NodeID
 	current, _ := buildRackCluster()
