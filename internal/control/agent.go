@@ -85,6 +85,8 @@ type Agent struct {
 
 	mutex  sync.Mutex
 	source Source
+	// witnessedUntil has the scheduler time until which an answer of this node may count for the lease of another.
+	witnessedUntil map[clustermap.NodeID]time.Duration
 	// nextRefresh is shared by the callers of RefreshMap that arrive while isRefreshing.
 	nextRefresh  *refresh
 	isRefreshing bool
@@ -107,6 +109,7 @@ func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 		saveSignal:      config.Scheduler.NewSignal(),
 		exchangeSignal:  config.Scheduler.NewSignal(),
 		addresses:       addressBook{heard: map[clustermap.NodeID]heardAnnouncement{}},
+		witnessedUntil:  map[clustermap.NodeID]time.Duration{},
 		installLock:     sched.NewSemaphore(config.Scheduler, 1),
 		cacheLock:       sched.NewSemaphore(config.Scheduler, 1),
 	}

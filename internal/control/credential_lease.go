@@ -125,6 +125,19 @@ func (a *Agent) pollWitnesses() {
 	})
 }
 
+func (a *Agent) recordWitnessPoll(sender clustermap.NodeID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.witnessedUntil[sender] = a.config.Scheduler.Now() + credentialLeaseTime
+}
+
+// IsLeaseWitness reports whether the node with id may hold a lease by an answer of this node, even if it accepts no connection.
+func (a *Agent) IsLeaseWitness(id clustermap.NodeID) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.config.Scheduler.Now() < a.witnessedUntil[id]
+}
+
 // fetchRevocations reports whether this node then has every revocation that the node at address has.
 func (a *Agent) fetchRevocations(address string) bool {
 	if _, err := a.handleFenceNotice("", address); !errors.Is(err, rpc.ErrNotSent) || a.GetMap().HasLevel(clustermap.Level2) {

@@ -32,8 +32,10 @@ func (a *Agent) handleMapQuery(_ string, query mapQuery) (*delta, error) {
 	newest := a.getNewestState()
 	asker := newest.GetNode(query.Asker.Node)
 	isUrgent := isLaterGeneration(newest.Version, query.KnownVersion) || newest.access.Version > query.KnownVersion
-	if asker != nil && asker.Incarnation == query.Asker.Incarnation && !isUrgent {
-		return nil, nil
+	if asker != nil && asker.Incarnation == query.Asker.Incarnation {
+		if a.recordWitnessPoll(asker.ID); !isUrgent {
+			return nil, nil
+		}
 	}
 	return newest.getDelta(query.KnownVersion), nil
 }

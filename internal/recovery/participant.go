@@ -101,6 +101,11 @@ func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, err
 			answer.ReachedAddresses = append(answer.ReachedAddresses, request.ProbedAddresses[index])
 		}
 	}
+	for _, node := range s.Agent.GetMap().Nodes {
+		if s.Agent.IsLeaseWitness(node.ID) && slices.Contains(request.ProbedAddresses, node.Address) {
+			answer.ReachedAddresses = append(answer.ReachedAddresses, node.Address)
+		}
+	}
 	if err != nil || len(request.SetAsideShards) == 0 {
 		return answer, err
 	}

@@ -28,7 +28,7 @@ type nodeSurvey struct {
 	Incarnation uint64                       `json:"incarnation"`
 	MapVersion  uint64                       `json:"map_version"`
 	Replicas    []replication.ReplicaSummary `json:"replicas"`
-	// ReachedAddresses is those of surveyRequest.ProbedAddresses at which a node has answered this one.
+	// ReachedAddresses is those of surveyRequest.ProbedAddresses at which a node has answered this one, or has polled it as a witness.
 	ReachedAddresses []string `json:"reached_addresses,omitempty"`
 	// isEmpty means that the node waits to join, and isDisplaced that another node answers at its address.
 	isEmpty, isDisplaced bool

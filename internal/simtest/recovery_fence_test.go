@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +13,9 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/node"
 	"stripeseal/internal/recovery"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sim"
 	"stripeseal/internal/simcluster"
 )
@@ -67,6 +70,44 @@ func TestFencedMembersBehindAPartitionStopServing(t *testing.T) {
 			machine.Start()
 		}
 		requireRefusals("after a restart")
+	})
+}
+
+// firewalledTransport sends no request to the addresses that isBlocked selects.
+type firewalledTransport struct {
+	rpc.Transport
+	isBlocked func(address string) bool
+}
+
+func (t firewalledTransport) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if t.isBlocked(address) {
+		return nil, rpc.ErrNotSent
+	}
+	return t.Transport.Call(ctx, address, method, timeout, body...)
+}
+
+// The nodes 1 to 3 accept no connection from the others, but reach them as witnesses.
+func TestRecoveryRefusesWhileSilentMembersRenewTheirLeases(t *testing.T) {
+	var blocked []string
+	options := singleShardOptions
+	options.NodeCount, options.Configure = 9, func(config *node.Config) {
+		source := config.Location.Address
+		config.Transport = firewalledTransport{config.Transport, func(address string) bool {
+			return slices.Contains(blocked, address) && !slices.Contains(blocked, source)
+		}}
+	}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		command := s.newCommand(&strings.Builder{})
+		blocked, command.Addresses = s.GetAddresses()[:3], s.GetAddresses()[3:]
+		if err := command.Recover(background, true); err == nil || !strings.Contains(err.Error(), "repair that link") {
+			s.Fatalf("recover returned %v, expected a refusal", err)
+		}
+		for _, machine := range s.Machines[:3] {
+			machine.Kill()
+		}
+		s.Require(command.Recover(background, true))
+		blocked = nil
 	})
 }
 
