@@ -5,7 +5,17 @@
 - **Cause:** unsearched nodes blocked a recovery only with evidence of a newer checkpoint. A small one has three chunks, and leaves none.
 - **Fix:** more than two unsearched nodes block every group that has no survivor which has run with a leader since its start. `--abandon-node` overrides that for each node.
 - **Test:** `TestRecoveryFindsACheckpointThatIsWhollyOnStoppedNodes`.
-- **Cost:** with three destroyed machines or failed disks, such a recovery needs the flag. So do `TestNodesThatReturnAfterARecoveryRestoreMovedChunks` and the script that it came from,
-  whose disks look exactly like those of this bug.
+- **Cost:** such a recovery needs the flag, with the exception below.
 - **Not covered:** a survivor that was paused or cut off. It cannot be told from one whose three peers have died, so only a refusal of every recovery with three dead machines would cover it.
   The printed time is right, and the plan names the nodes. `TestRecoveryFindsTheCheckpointThatACutOffSurvivorLacks` is expected to fail.
+
+## Three nodes off need no flag
+
+The rule also refused `TestNodesThatReturnAfterARecoveryRestoreMovedChunks`, in which no checkpoint is hidden. Going on with a warning cannot be corrected later: the searched disks are the same in both cases,
+and clients have read the deleted tile before the nodes return. So the rechecker, a model, made the cases differ.
+
+- **Fix:** the smallest part is 1+3 instead of 1+2, and a bit in a head's ID says that its writer does so. Three unsearched nodes then hide no head wholly. No flag is needed if the newest head has the bit, no later one
+  has a chunk, no machine is blank, and four searched nodes take chunks.
+- **Test:** `TestRecoveryFindsTheNewestCheckpointWithoutThreeOfItsNodes`.
+- **Cost:** below 21 nodes, the smallest run takes 16 KiB instead of 12 KiB. The pacing already assumed 16 KiB.
+- **Not covered:** a later head of three chunks, from a leader of an earlier release, or written while at most one of the searched nodes took chunks. The plan names the nodes, and the printed time is right.
