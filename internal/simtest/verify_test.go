@@ -134,11 +134,14 @@ func (r *trial) verifyPurge() {
 	r.coverage["verified a purge"]++
 }
 
-// isEveryStripeRefused reports that fewer than five nodes take seals.
+// isEveryStripeRefused reports that fewer than five nodes have a largest chunk available beyond the reserve that a purge must leave.
 func (r *trial) isEveryStripeRefused() bool {
-	const minStripeWidth = 5
+	const minStripeWidth, reserveDivisor = 5, 40
 	return len(slices.DeleteFunc(slices.Clone(r.Machines), func(machine *simcluster.Machine) bool {
-		return machine.IsRunning() && machine.Node.Chunks.GetStatus().FillPercent >= chunkstore.FullPercent
+		return machine.IsRunning() && !slices.ContainsFunc(machine.Node.Chunks.GetStatus().Disks, func(disk chunkstore.DiskStatus) bool {
+			chunkSize := int64(machine.Node.Agent.GetMap().Settings.ChunkSize)
+			return disk.AvailableBytes-chunkSize >= max(disk.CapacityBytes/reserveDivisor, chunkSize)
+		})
 	})) < minStripeWidth
 }
 
