@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -66,17 +67,25 @@ func TestSplitBySizeLendsSegments(t *testing.T) {
 func TestShardBoundariesHoldNoKey(t *testing.T) {
 	configure := func(config *node.Config) { config.SplitTileCount = 200 }
 	runModel(t, simcluster.Options{ShardCount: 1, Configure: configure}, func(m *model) {
+		var slides []string
 		for range 10 {
 			tiles := m.newFlatTiles(50)
 			for range 50 {
-				tiles = append(tiles, m.newTile(fmt.Sprintf("%016x/tile", m.random.Uint64()), 200))
+				slide := fmt.Sprintf("%016x", m.random.Uint64())
+				slides, tiles = append(slides, slide), append(tiles, m.newTile(slide+"/tile", 200))
 			}
 			m.put(tiles...)
 		}
 		m.waitForShardCount(7)
+		slices.Sort(slides)
+		// Adjacent random names may share three bytes, and then no shorter boundary separates them.
+		isShortestSeparator := func(boundary string) bool {
+			index, _ := slices.BinarySearch(slides, boundary)
+			return index > 0 && index < len(slides) && strings.HasPrefix(slides[index], boundary) && strings.HasPrefix(slides[index-1], boundary[:len(boundary)-1])
+		}
 		for _, shard := range m.Machines[0].Node.Agent.GetMap().Shards {
 			rest := strings.TrimPrefix(string(shard.Range.Start), string(tile.NewRoutingKey(simcluster.Bucket, "tiles/")))
-			if rest = strings.TrimPrefix(rest, string(tile.NewCatalogKey(simcluster.Bucket, ""))); len(rest) > 3 {
+			if rest = strings.TrimPrefix(rest, string(tile.NewCatalogKey(simcluster.Bucket, ""))); len(rest) > 3 && !isShortestSeparator(rest) {
 				m.Fatalf("shard %d starts at %q, expected at most 3 bytes of a hash, a tile's name or a slide's name", shard.ID, shard.Range.Start)
 			}
 		}
