@@ -19,3 +19,4 @@ and clients have read the deleted tile before the nodes return. So the rechecker
 - **Test:** `TestRecoveryFindsTheNewestCheckpointWithoutThreeOfItsNodes`.
 - **Cost:** below 21 nodes, the smallest run takes 16 KiB instead of 12 KiB. The pacing already assumed 16 KiB.
 - **Not covered:** a later head of three chunks, from a leader of an earlier release, or written while at most one of the searched nodes took chunks. The plan names the nodes, and the printed time is right.
+  `TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes` is expected to fail. Not writing that head would lose the same changes.

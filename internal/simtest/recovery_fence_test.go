@@ -172,14 +172,18 @@ func (s *recoveryScenario) deleteAndCheckpoint(key string) []*simcluster.Machine
 	})
 }
 
+// replaceWithSmallBase leaves only the slide "new", and a base of one data chunk, which is readable without any three nodes.
+func (s *recoveryScenario) replaceWithSmallBase() {
+	s.Require(getError(s.client.DeletePrefix(background, simcluster.Bucket, "old", time.Time{})))
+	s.Require(getError(s.client.Purge(background, simcluster.Bucket, "old")))
+	s.putTiles(s.newTiles("new", 60))
+}
+
 func TestRecoveryFindsTheNewestCheckpointWithoutThreeOfItsNodes(t *testing.T) {
 	options := singleShardOptions
 	options.NodeCount = 9
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
-		// The purge leaves a base of one data chunk, which is readable without any three nodes.
-		s.Require(getError(s.client.DeletePrefix(background, simcluster.Bucket, "old", time.Time{})))
-		s.Require(getError(s.client.Purge(background, simcluster.Bucket, "old")))
-		s.putTiles(s.newTiles("new", 60))
+		s.replaceWithSmallBase()
 		holders := s.deleteAndCheckpoint("new/002")
 		loseSSDs(s.Machines)
 		for _, machine := range holders[:3] {

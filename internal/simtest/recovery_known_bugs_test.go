@@ -68,3 +68,28 @@ func TestRecoveryFindsTheCheckpointThatACutOffSurvivorLacks(t *testing.T) {
 		s.readAll()
 	})
 }
+
+// Three members that are cut off checkpoint a delete on their own disks before their leases end, and stay off during the recovery.
+func TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 9
+	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+		s.replaceWithSmallBase()
+		isolatedClient, _ := s.isolateThreeMembers()
+		s.Sleep(4 * time.Second)
+		s.Require(isolatedClient.Delete(background, simcluster.Bucket, "new/002"))
+		s.Sleep(checkpoint.MaxDelay + checkpointTime)
+		loseSSDs(s.Machines)
+		for _, machine := range s.Machines[:3] {
+			machine.Kill()
+		}
+		s.Network.Heal()
+		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+		startIfStopped(s.Machines...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "new/002"); err == nil {
+			s.Fatalf("the checkpointed delete is undone")
+		}
+	})
+}
