@@ -88,6 +88,8 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 		return state.WriteResult{}, err
 	}
 	w.jobs.Splitter.WaitForCopy(precondition.Keys)
+	// A protection acts as a condition, also for a write that BeginAttempt refuses.
+	protectMutations(sender, request, nil)
 	precondition.IsOverwrite = isOverwrite(request.Mutations)
 	if err := w.running.BeginAttempt(precondition, w.term.Sequencer); err != nil {
 		return state.WriteResult{}, err
@@ -112,7 +114,7 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 		return state.WriteResult{}, err
 	}
 	protectMutations(sender, request, precondition.LegalHolds)
-	precondition.IsOverwrite = isOverwrite(request.Mutations) // A protection acts as a condition.
+	precondition.IsOverwrite = isOverwrite(request.Mutations)
 	if precondition.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
 		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {
 			return state.WriteResult{}, err
