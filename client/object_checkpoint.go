@@ -16,13 +16,10 @@ import (
 //  2. The overwrite is committed, and reaches a checkpoint.
 //  3. The old pieces are freed.
 //
-// Each wait has a timeout, so that failing checkpoints stop neither writes nor frees.
+// The first wait has a timeout, so that failing checkpoints stop no write.
 
 const (
-	pieceCheckpointTimeout = 3 * time.Second
-	// maxFreeDelay applies unless half the reclaim time is less.
-	maxFreeDelay = 5 * time.Minute
-
+	pieceCheckpointTimeout    = 3 * time.Second
 	minCheckpointPollInterval = 25 * time.Millisecond
 )
 
@@ -56,12 +53,16 @@ func (w *checkpointWait) isPending(ctx context.Context, kind protocol.UploadQuer
 	return state.CoveredIndex < w.requiredIndex && (state.KeyExists || kind != protocol.QueryOverwrites)
 }
 
-func (w *checkpointWait) waitWhilePending(ctx context.Context, kind protocol.UploadQueryKind, timeout time.Duration) {
+// waitWhilePending returns false after timeout.
+func (w *checkpointWait) waitWhilePending(ctx context.Context, kind protocol.UploadQueryKind, timeout time.Duration) bool {
 	scheduler := w.client.scheduler
-	for startedAt, isPending := scheduler.Now(), true; isPending && scheduler.Now()-startedAt < timeout; {
+	for startedAt := scheduler.Now(); scheduler.Now()-startedAt < timeout; {
 		w.client.sleep(ctx, max((scheduler.Now()-startedAt)/4, minCheckpointPollInterval))
-		isPending = w.isPending(ctx, kind)
+		if !w.isPending(ctx, kind) {
+			return true
+		}
 	}
+	return false
 }
 
 // waitForPieceCheckpoint is step 1.
@@ -94,10 +95,11 @@ func (c *Collector) postponeFree(ctx context.Context, upload uploadRef) bool {
 func (c *Collector) freeAfterCheckpoint(wait checkpointWait) {
 	ctx := context.Background()
 	c.client.sleep(ctx, time.Second)
-	wait.waitWhilePending(ctx, protocol.QueryOverwrites, min(c.client.maps.GetMap().Settings.ReclaimTime/2, maxFreeDelay))
-	c.postponedFrees.Acquire(ctx, 1, sched.Forever)
-	_ = c.client.freeIfClosed(ctx, wait.upload, nil) // A sweep repeats what fails.
-	c.postponedFrees.Release(1)
+	if wait.waitWhilePending(ctx, protocol.QueryOverwrites, c.client.maps.GetMap().Settings.ReclaimTime) {
+		c.postponedFrees.Acquire(ctx, 1, sched.Forever)
+		_ = c.client.freeIfClosed(ctx, wait.upload, nil) // A sweep repeats what fails.
+		c.postponedFrees.Release(1)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.isPostponed, wait.upload)

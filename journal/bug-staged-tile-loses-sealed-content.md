@@ -5,15 +5,26 @@
 - **Cause:** the last piece, or the new content, filled no stripe. It stayed staged for as long as its shard was idle, and no checkpoint has staged content.
 - **Fix:** every replica tracks these *urgent* tiles. The leader seals them before each run of a checkpoint, or else after 30 s, in a stripe with smaller chunks.
 - **Test:** `TestIdleLargeObjectOutlivesEverySSD`, `TestLargeObjectThatWasStagedBeforeARestartOutlivesEverySSD`, `TestStagedOverwriteOfASealedTileOutlivesEverySSD`.
-- **Cost:** an exception to "no timer seals". Padding is limited to 1/32 of the logical bytes (`TestSealsOfRareOverwritesStayWithinTheWriteBudget`); a new leader may spend up to 1 MiB of it again. A run waits for up to 2 s. Overwritten slides get smaller segments.
+- **Cost:** an exception to "no timer seals". Each run may pad one stripe (`TestSealsOfRareOverwritesStayWithinTheWriteBudget`). A run waits for up to 2 s. Overwritten slides get smaller segments.
 
 ## Rejected on paper
 
 - Sealing the rest in each direct write of pieces. It misses the pieces that are staged during an outage, and those that are staged already.
 - Keeping the old entry in the checkpoint until the new content is sealed. The old segment would outlive the reclaim time, and a restore would silently return content that was replaced long before its printed time.
 
+## Second fix
+
+The tester of the first fix, a model, showed four cases in which the seal did not run (`TestEveryStagedOverwriteOutlivesEverySSD`):
+
+- A credit limited the padding to 1/32 of the logical bytes, so slow overwrites used it up. It is gone, because the pacing of runs bounds the padding too.
+  Alone, that cost 2.04x for one small key that is overwritten every 9 s: each overwrite emptied its segment, which made the next run due. Such a free now waits for up to half the reclaim time.
+- One node from 85% full stopped these seals. Now only the lack of a stripe does.
+- A restart forgot the overwrites. The activity record now tells whether any tile was urgent, and all staged tiles then are.
+- A split's child did not learn them. The parent seals them first.
+
 ## Not covered
 
-- No such seal runs without padding credit, from 85% full, during a split, or while no stripe can be written.
-- An overwrite between the seal and the run's snapshot, until the next run.
-- A staged overwrite is no longer known as one after a restart or a split that precedes its seal. Pieces are recognized by their keys.
+- While no stripe can be written (`TestOverwriteThatCannotBeSealedOutlivesEverySSD`, expected to fail).
+- An overwrite between the seal and the run's snapshot, until the next run (`TestOverwritesDuringACheckpointOutliveEverySSD`, expected to fail), or during a split's copy.
+
+Both need the old entry in the checkpoint, which was not attempted.

@@ -9,7 +9,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
@@ -128,7 +127,17 @@ func TestOverwrittenLargeObjectOutlivesEverySSD(t *testing.T) {
 
 // The key's shard may write its checkpoint directly after the commit.
 func TestPiecesOfAnOverwriteAreCheckpointedBeforeItsCommit(t *testing.T) {
-	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+	checkPiecesAreCheckpointed(t, singleShardOptions)
+}
+
+func TestPiecesWithinTheTileLimitAreCheckpointedBeforeAnOverwrite(t *testing.T) {
+	options := singleShardOptions
+	options.Settings.ChunkSize = 1 << 20
+	checkPiecesAreCheckpointed(t, options)
+}
+
+func checkPiecesAreCheckpointed(t *testing.T, options simcluster.Options) {
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
 		s.waitForCheckpoints()
 		id, parts, err := uploadParts(background, s.client, largeObjectKey, make([]byte, 2_000_000))
@@ -147,7 +156,7 @@ func TestPiecesOfAnOverwriteAreCheckpointedBeforeItsCommit(t *testing.T) {
 	})
 }
 
-func TestOverwrittenLargeObjectIsFreedWhileCheckpointsFail(t *testing.T) {
+func TestOverwrittenLargeObjectStaysOnlyWhileCheckpointsFail(t *testing.T) {
 	const reclaimTime = 40 * time.Second
 	isFailing, options := false, singleShardOptions
 	options.Settings.ReclaimTime = reclaimTime
@@ -157,11 +166,15 @@ func TestOverwrittenLargeObjectIsFreedWhileCheckpointsFail(t *testing.T) {
 		expected := s.waitForCheckpoints().LiveBytes
 		isFailing = true
 		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("later"))))
+		s.Sleep(2 * reclaimTime)
+		if liveBytes := s.GetStatus().LiveBytes; liveBytes <= expected {
+			s.Fatalf("the content that the last checkpoint names is freed")
+		}
+		isFailing = false
 		s.Sleep(reclaimTime * 3 / 4)
 		if liveBytes := s.GetStatus().LiveBytes; liveBytes != expected {
 			s.Fatalf("%d bytes are live, expected %d", liveBytes, expected)
 		}
-		isFailing = false
 	})
 }
 
@@ -170,19 +183,17 @@ func TestOverwrittenTileOutlivesEverySSDWhileCheckpointsLag(t *testing.T) {
 	const reclaimTime = 40 * time.Second
 	options := singleShardOptions
 	options.Settings.ReclaimTime = reclaimTime
-	knownbug.ExpectFailure(t, "an overwritten tile has neither content", func(t *testing.T) {
-		runRecoveryScenario(t, options, func(s *recoveryScenario) {
-			s.waitForCheckpoints()
-			undo := s.allowUndo()
-			putTilesNamed(s.Cluster, s.client, 6000, 100, func(index int) string { return "long/" + getRandomName(index, 400) })
-			s.writeSlides("old")
-			s.Sleep(reclaimTime)
-			loseSSDs(s.Machines)
-			undo()
-			s.requireRecovery(true, "its checkpoint")
-			if _, _, err := s.client.Get(background, simcluster.Bucket, "old-0/002"); err != nil {
-				s.Fatalf("an overwritten tile has neither content: %v", err)
-			}
-		})
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		undo := s.allowUndo()
+		putTilesNamed(s.Cluster, s.client, 6000, 100, func(index int) string { return "long/" + getRandomName(index, 400) })
+		s.writeSlides("old")
+		s.Sleep(reclaimTime)
+		loseSSDs(s.Machines)
+		undo()
+		s.requireRecovery(true, "its checkpoint")
+		if _, _, err := s.client.Get(background, simcluster.Bucket, "old-0/002"); err != nil {
+			s.Fatalf("an overwritten tile has neither content: %v", err)
+		}
 	})
 }

@@ -100,6 +100,7 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	observation := c.observe(clusterMap, status)
 	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, observation.CoveredIndex)
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase
+	isOverdue := c.isOverwriteOverdue(status, observation.FreeDelay == 0, clusterMap.Settings.ReclaimTime)
 	// The chunks of an earlier generation's checkpoints are kept until this one has its own.
 	isRecovered := clustermap.GetGeneration(c.term.Number) > 0 && !status.Manifest.IsOfGeneration(c.term.Number)
 	isMapDue := c.observeMap(clusterMap)
@@ -110,30 +111,33 @@ func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
 	if tileCount := c.state.GetTotals().TileCount; 2*tileCount < c.measuredTileCount {
 		c.requiredBytes = 0
 	}
-	if (isDue || isRecovered) && c.isSettled(clusterMap) {
+	if (isDue || isOverdue || isRecovered) && c.isSettled(clusterMap) {
 		plan := c.planRun(status, device.CauseCheckpoint)
 		if isRecovered {
 			plan.cause, plan.allowance = device.CauseRepair, math.MaxInt64
 		}
-		// Overwrites cannot be postponed like compaction, so their frees exceed the allowance only for a purge or on full disks.
-		if observation.FreeDelay == 0 {
-			status.Activity = observation.Activity
-		}
-		// So do all frees after a split, which need a base of this shard and of each child, within the space bound.
+		// The frees after a split need a base of this shard and of each child. They exceed the allowance only for a purge, on full disks or beyond the space bound.
 		mayExceed := observation.FreeDelay == 0 || !c.isNarrowed() || c.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes
-		plan.isAwaited = c.isAwaitedByParent || mayExceed && c.mayHaveCheckpoint() && c.isFreeWaiting(status)
+		plan.isAwaited = c.isAwaitedByParent || isOverdue || mayExceed && c.mayHaveCheckpoint() && c.isFreeWaiting(status)
 		if plan.allowance >= c.requiredBytes || plan.isAwaited {
 			c.startRun(plan, nil)
 			return
 		}
 		c.recordFailure()
-		if c.getLag() >= clusterMap.Settings.ReclaimTime/2 {
-			c.releaseOverwrittenSegments()
-		}
 	}
 	if !isRecovered && isMapDue {
 		c.startRun(checkpointPlan{previous: status.Manifest, isOnlyForMap: true, cause: device.CauseCheckpoint, allowance: math.MaxInt64}, nil)
 	}
+}
+
+// isOverwriteOverdue reports whether a run must exceed the allowance so that overwritten content is freed. That content
+// is never freed before the run, because the last checkpoint has no other for its key.
+func (c *Checkpointer) isOverwriteOverdue(status state.CheckpointStatus, isFreeUrgent bool, reclaimTime time.Duration) bool {
+	if status.OverwrittenIndex <= c.locks.checkpointedIndex || !c.mayHaveCheckpoint() {
+		return false
+	}
+	isAfterSplit := c.isNarrowed() || !status.Manifest.HasRecords()
+	return isFreeUrgent || c.getLag() >= reclaimTime/2 && (!isAfterSplit || c.sumUnreferencedBytes() > c.state.GetTotals().LiveBytes)
 }
 
 // getLag is checkpoint.Pacer.GetLag, and includes the wait before this term. The caller holds the runner's lock.
@@ -172,6 +176,10 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 	}
 	if status.Manifest != nil {
 		observation.CoveredIndex = status.Manifest.Index
+	}
+	// A run after an overwrite also pads a stripe, which the next overwrite of that key empties.
+	if status.VacatedIndex <= observation.CoveredIndex {
+		observation.FreeDelay = clusterMap.Settings.ReclaimTime / 2
 	}
 	if c.runner.countRunning(jobPurge) > 0 || c.compactor.getFillPercent(clusterMap) >= compaction.PressureFillPercent {
 		observation.FreeDelay = 0
@@ -284,14 +292,6 @@ func (c *Checkpointer) recordSuccess(run *checkpointRun) {
 func (c *Checkpointer) recordFailure() {
 	if !c.mayHaveCheckpoint() {
 		c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, c.state.GetCommittedIndex())
-	}
-}
-
-// releaseOverwrittenSegments lets the frees after overwrites go ahead like those after deletes. It does nothing
-// while the last checkpoint may name the source of a moved tile, whose content is current.
-func (c *Checkpointer) releaseOverwrittenSegments() {
-	if status := c.state.GetCheckpointStatus(); status.VacatedIndex <= c.locks.checkpointedIndex {
-		c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, min(status.OverwrittenIndex, c.state.GetCommittedIndex()))
 	}
 }
 

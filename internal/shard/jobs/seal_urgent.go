@@ -2,40 +2,43 @@ package jobs
 
 import (
 	"slices"
+	"strings"
 	"time"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/device"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/tile"
 )
 
 // The urgent tiles of state.View.ListUrgentKeys are sealed before each checkpoint, even if they fill no stripe.
-// See journal/bug-staged-tile-loses-sealed-content.md.
+// The pacing of checkpoints thus bounds the padding. See journal/bug-staged-tile-loses-sealed-content.md.
 
 const (
-	// These seals may pad their stripes by one byte for each logicalBytesPerPaddingByte, and save up maxPaddingCredit.
-	logicalBytesPerPaddingByte = 32
-	maxPaddingCredit           = 1 << 20
 	// urgentSealTimeout bounds the delay of a checkpoint.
 	urgentSealTimeout = 2 * time.Second
-	// urgentSealInterval is the time after which urgent tiles are sealed without a checkpoint that is due.
-	urgentSealInterval = 30 * time.Second
+	// Without a checkpoint, urgent tiles are sealed after urgentSealInterval, or after maxUrgentSealInterval while one is pending.
+	urgentSealInterval    = 30 * time.Second
+	maxUrgentSealInterval = checkpoint.MaxDelay + urgentSealInterval
 )
 
 // urgentSeals is the state of a Sealer for urgent tiles. The runner's lock guards it.
 type urgentSeals struct {
-	// spentPaddingBytes includes the credit that has exceeded maxPaddingCredit.
-	spentPaddingBytes int64
-	dueAt             time.Duration
+	// waitingSince is the last time without urgent tiles, or the start of the last plan.
+	waitingSince time.Duration
 	// taskCount is the number of running plans and seals.
 	taskCount int
 }
 
 // scheduleUrgentSeal seals the urgent tiles that no checkpoint has waited for. The caller holds the runner's lock.
 func (s *Sealer) scheduleUrgentSeal() {
-	if now := s.term.Now(); s.urgent.dueAt == 0 || !s.state.HasUrgentKeys() {
-		s.urgent.dueAt = now + urgentSealInterval
-	} else if now >= s.urgent.dueAt {
+	interval := urgentSealInterval
+	if s.state.GetCheckpointStatus().UrgentIndex > s.locks.checkpointedIndex {
+		interval = maxUrgentSealInterval
+	}
+	if now := s.term.Now(); s.urgent.waitingSince == 0 || !s.state.HasUrgentKeys() {
+		s.urgent.waitingSince = now
+	} else if now >= s.urgent.waitingSince+interval {
 		s.startUrgentSeal()
 	}
 }
@@ -51,14 +54,14 @@ func (s *Sealer) sealUrgentTiles() error {
 
 // startUrgentSeal returns false if it must wait for another job. The caller holds the runner's lock.
 func (s *Sealer) startUrgentSeal() bool {
-	if !s.state.HasUrgentKeys() || s.areSealsPostponed() || slices.ContainsFunc(s.term.Maps.GetMap().Nodes, isNearlyFull) {
+	if !s.state.HasUrgentKeys() {
 		return true
 	}
 	if s.urgent.taskCount > 0 || !s.canStartPlan() {
 		return false
 	}
 	keys := s.state.ListUrgentKeys()
-	s.urgent.dueAt, s.urgent.taskCount = s.term.Now()+urgentSealInterval, 1
+	s.urgent.waitingSince, s.urgent.taskCount = s.term.Now(), 1
 	s.runner.start(task{kind: jobSealPlan, run: func() error { return s.planUrgentSeals(keys) }, finish: func(error) {
 		s.urgent.taskCount--
 		s.scheduleSeal()
@@ -70,13 +73,13 @@ func (s *Sealer) startUrgentSeal() bool {
 func (s *Sealer) planUrgentSeals(keys []tile.RoutingKey) error {
 	limits, err := s.relocator.chooseStripeLimits(device.CauseSeal)
 	if err != nil {
-		return err
+		return nil //nolint:nilerr // No seal is due, so puts must not be refused for it.
 	}
 	slices.Sort(keys)
 	tiles, err := s.listUnselectedTiles(func() (staged []*liveTile, err error) {
 		err = s.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 			for _, key := range keys {
-				if entry, isFound := index.FindEntry(key); isFound && entry.Location.IsStaged() {
+				if entry, isFound := index.FindEntry(key); isFound && entry.Location.IsStaged() && !isOnlyPiece(index, s.state.GetRange(), key) {
 					staged = append(staged, newLiveTile(key, entry))
 				}
 			}
@@ -88,24 +91,27 @@ func (s *Sealer) planUrgentSeals(keys []tile.RoutingKey) error {
 	}
 	identifySlides(tiles)
 	stripes, rest := packStripes(tiles, limits, func(int, int) bool { return false })
+	if len(rest) > 0 {
+		stripes, _ = packRest(stripes, rest, limits)
+	}
 
 	s.runner.lock()
 	defer s.runner.unlock()
-	if len(rest) > 0 && s.spendPadding(int64(limits.geometry.GetWidth()*device.BlockSize)) {
-		stripes, _ = packRest(stripes, rest, limits)
-	}
 	s.urgent.taskCount += s.startSeals(stripes, newSealSelections(stripes), limits, func() { s.urgent.taskCount-- })
 	return nil
 }
 
-// spendPadding takes size bytes from the credit, if it has them. The caller holds the runner's lock.
-func (s *Sealer) spendPadding(size int64) bool {
-	totals := s.state.GetTotals()
-	earnedBytes := max(totals.LogicalWritten, totals.LiveBytes) / logicalBytesPerPaddingByte
-	spentBytes := max(s.urgent.spentPaddingBytes, earnedBytes-maxPaddingCredit) + size
-	if spentBytes > earnedBytes {
+// isOnlyPiece reports whether key is a piece whose upload has no other and no table. A completion copies it into a
+// tile, so a seal would write its content twice.
+func isOnlyPiece(index *tileindex.Reader, keys tile.Range, key tile.RoutingKey) bool {
+	upload := key.GetLocality()
+	if !tile.IsObjectContent(key.Split()) || !keys.Contains(upload) || !keys.Contains(tile.GetPrefixEnd(upload)) {
 		return false
 	}
-	s.urgent.spentPaddingBytes = spentBytes
+	for isValid := index.Seek(upload); isValid && strings.HasPrefix(string(index.GetKey()), string(upload)); isValid = index.Next() {
+		if other := index.GetKey(); other != key && tile.IsObjectContent(other.Split()) {
+			return false
+		}
+	}
 	return true
 }

@@ -49,6 +49,8 @@ type checkpointState struct {
 	keyLog checkpoint.KeyLog
 	// lastOverwriteIndex is the last entry that has overwritten a sealed tile or a large object.
 	lastOverwriteIndex uint64
+	// hadUrgentKeys is View.HasUrgentKeys as Load has found it stored.
+	hadUrgentKeys bool
 	// committedIndex is the last entry whose batch is in the store.
 	committedIndex atomic.Uint64
 	// batch is that of the running Apply, whose last entry is lastIndex.
@@ -197,7 +199,8 @@ func (m *Machine) storeActivity() {
 	s := &m.checkpoints
 	value := wire.AppendUvarint(append(make([]byte, 0, 32), codec.FormatVersion), s.ChangeIndex)
 	value = wire.AppendUvarint(wire.AppendUvarint(value, s.UrgentIndex), s.VacatedIndex)
-	s.batch.Set(m.getCheckpointKey(activitySuffix), wire.AppendUvarint(wire.AppendUvarint(value, s.lastOverwriteIndex), s.WaitingSince))
+	value = wire.AppendUvarint(wire.AppendUvarint(value, s.lastOverwriteIndex), s.WaitingSince)
+	s.batch.Set(m.getCheckpointKey(activitySuffix), wire.AppendBool(value, len(m.urgentKeys) > 0))
 }
 
 // loadCheckpoints follows the loading of the segments and payloads. The caller holds the mutex.
@@ -217,6 +220,7 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 			if reader.Len() > 0 { // The record of an earlier release ends here.
 				s.OverwrittenIndex, s.WaitingSince = reader.Uvarint(), int64(reader.Uvarint())
 			}
+			s.hadUrgentKeys = reader.Len() > 0 && reader.Bool()
 		})
 	}
 	if value, isFound := iterator.Find(m.getCheckpointKey(manifestSuffix)); isFound && err == nil {

@@ -175,7 +175,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 			m.loadRecord(key[codec.RecordKeyPrefixLength-1], key[codec.RecordKeyPrefixLength:], reader)
 		})
 	}
-	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage(), m.pruneLoadedUrgentKeys()); err != nil {
+	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
 	}
 
@@ -189,7 +189,7 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 		m.totals.StagedCount += payload.LiveCount
 		m.totals.PinnedBytes += payload.Ref.Size
 	}
-	return refs, m.loadCheckpoints(appliedIndex)
+	return refs, errors.Join(m.loadCheckpoints(appliedIndex), m.pruneLoadedUrgentKeys())
 }
 
 // loadRecord relies on the key order: a usage record follows the record that it describes.
@@ -210,7 +210,7 @@ func (m *Machine) loadRecord(kind byte, suffix []byte, reader *wire.Reader) {
 		keys := codec.ReadRoutingKeys(reader)
 		m.payloads[ref.Index] = &Payload{Ref: ref, LiveBytes: ref.Size, LiveCount: len(keys), isStored: true}
 		for _, key := range keys {
-			m.noteStagedKey(key)
+			m.urgentKeys[key] = struct{}{}
 		}
 	case codec.PayloadUsageRecordKind:
 		if loaded := m.payloads[binary.BigEndian.Uint64(suffix)]; loaded != nil {

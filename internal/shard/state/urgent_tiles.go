@@ -9,8 +9,8 @@ import (
 )
 
 // A checkpoint has no staged content. A staged tile is urgent if a restore would lose sealed content with it: it is
-// a piece of a large object, or has overwritten a sealed tile or a large object. The set is not stored, and Load
-// and the child of a split find only the pieces again.
+// a piece of a large object, or has overwritten a sealed tile or a large object. Only whether the set is empty is stored:
+// if it was not, Load makes every staged tile urgent. The child of a split finds only the pieces again.
 
 // noteStagedPut precedes the put of a staged tile to target.
 func (m *Machine) noteStagedPut(target *tileindex.Record) {
@@ -22,9 +22,14 @@ func (m *Machine) noteStagedPut(target *tileindex.Record) {
 
 // noteStagedKey makes key urgent if it is that of a piece.
 func (m *Machine) noteStagedKey(key tile.RoutingKey) {
-	if bucket, _ := key.Split(); tile.IsInternalBucket(bucket) {
+	if isPiece(key) {
 		m.urgentKeys[key] = struct{}{}
 	}
+}
+
+func isPiece(key tile.RoutingKey) bool {
+	bucket, _ := key.Split()
+	return tile.IsInternalBucket(bucket)
 }
 
 func isLargeObject(entry *tileindex.Entry) bool { return entry.Info.GetObjectSize() > entry.Info.Size }
@@ -38,8 +43,15 @@ func (m *Machine) pruneUrgentKeys(records ...tileindex.Record) {
 	}
 }
 
-// pruneLoadedUrgentKeys removes the dead pieces that the records of payloads have named.
+// pruneLoadedUrgentKeys reduces the keys that the records of payloads have named to the urgent ones. It follows loadCheckpoints.
 func (m *Machine) pruneLoadedUrgentKeys() error {
+	if !m.checkpoints.hadUrgentKeys {
+		loaded := m.urgentKeys
+		m.urgentKeys = map[tile.RoutingKey]struct{}{}
+		for key := range loaded {
+			m.noteStagedKey(key)
+		}
+	}
 	return m.GetView().GetIndex().Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 		for _, key := range slices.Sorted(maps.Keys(m.urgentKeys)) {
 			m.pruneUrgentKeys(tileindex.ReadRecord(index, key))
