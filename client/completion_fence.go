@@ -56,17 +56,17 @@ func (c *Client) checkOmittedParts(ctx context.Context, upload uploadRef, parts 
 
 // confirmPart follows the write of a part's record. It returns ErrNoSuchUpload if the upload has ended without the part.
 func (c *Client) confirmPart(ctx context.Context, upload uploadRef) error {
-	isCommitted := false
+	var state protocol.UploadState
 	// A credential that may only write can list the tiles of its upload, but not read them.
 	markers, err := c.List(ctx, upload.getPieceBucket(), ListOptions{Prefix: upload.getMarkerKey(), Limit: 1})
 	if len(markers.Tiles) > 0 {
-		isCommitted, err = c.findCommit(ctx, upload)
+		state, err = c.findCommit(ctx, upload)
 	}
 	if err == nil {
 		_, err = c.readUpload(ctx, upload)
 	}
 	switch {
-	case isCommitted, errors.Is(err, ErrNoSuchUpload):
+	case state.IsCommitted, errors.Is(err, ErrNoSuchUpload):
 		return ErrNoSuchUpload
 	case err != nil:
 		return fmt.Errorf("%w: the part is stored, but its upload may have ended: %s", ErrUnknownOutcome, err.Error())
@@ -75,10 +75,10 @@ func (c *Client) confirmPart(ctx context.Context, upload uploadRef) error {
 }
 
 // findCommit reports whether the upload has written its key, once no commit in flight can succeed.
-func (c *Client) findCommit(ctx context.Context, upload uploadRef) (bool, error) {
+func (c *Client) findCommit(ctx context.Context, upload uploadRef) (protocol.UploadState, error) {
 	state, _, err := c.queryUpload(ctx, upload, protocol.QueryCommit)
 	if state.IsAnswered || err != nil && !errors.Is(err, ErrDenied) {
-		return state.IsCommitted, err
+		return state, err
 	}
 	// The leader is of an earlier release, or the credential lacks write. This finds nothing unless it may read and delete the key.
 	var object *manifest
@@ -86,7 +86,7 @@ func (c *Client) findCommit(ctx context.Context, upload uploadRef) (bool, error)
 		object, err = c.findObject(ctx, upload)
 	}
 	if errors.Is(err, ErrDenied) {
-		return false, nil
+		err = nil
 	}
-	return object != nil, err
+	return protocol.UploadState{IsCommitted: object != nil}, err
 }

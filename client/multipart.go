@@ -79,7 +79,7 @@ func (c *Client) UploadPart(ctx context.Context, bucket, uploadID string, number
 	}
 	recordKey := upload.getPieceKey(partRecordGroup, number)
 	if router.HasCaller(ctx) {
-		finished := c.startRenewals(func() { c.pinHistory(upload.getPieceBucket(), recordKey) })
+		finished := c.startRenewals(tile.NewRoutingKey(upload.getPieceBucket(), recordKey), func() { c.pinHistory(upload.getPieceBucket(), recordKey) })
 		defer finished.Set()
 	}
 	written, digest, err := c.writePiecesIfSpace(ctx, upload, source.ExpectedSize, &pieceReader{source: source.Content, pieceSize: c.getPieceSize()}, nil)
@@ -179,19 +179,6 @@ func (c *Client) CompleteUploadAt(ctx context.Context, bucket, key, uploadID str
 	return info, c.closeCommittedUpload(ctx, upload)
 }
 
-// closeCommittedUpload must succeed before a completion does, because a repeated one would otherwise restore a deleted key.
-func (c *Client) closeCommittedUpload(ctx context.Context, upload uploadRef) error {
-	for deadline := c.scheduler.Now() + internalRetryTimeout; ; c.sleep(ctx, retryInterval) {
-		err := c.closeUpload(context.WithoutCancel(ctx), upload)
-		if err == nil || errors.Is(err, ErrNoSuchBucket) {
-			return nil
-		}
-		if !IsTransient(err) || ctx.Err() != nil || c.scheduler.Now() >= deadline {
-			return fmt.Errorf("%w: the object is stored, but its upload may still be open: %s", ErrUnknownOutcome, err.Error())
-		}
-	}
-}
-
 // storeParts commits target with the content of parts.
 func (c *Client) storeParts(ctx context.Context, upload uploadRef, target Tile, parts []Part, extents []extent) (_ Info, err error) {
 	// A part of several pieces may be sealed already, and a tile would write it to the capacity disks again.
@@ -255,16 +242,7 @@ func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) 
 	if err != nil {
 		return err
 	}
-	if err := c.Delete(ctx, upload.getRecordBucket(), upload.getRecordKey()); err != nil {
-		return err
-	}
-	switch isCommitted, err := c.findCommit(ctx, upload); {
-	case isCommitted:
-		return ErrNoSuchUpload
-	case err != nil:
-		return fmt.Errorf("%w: the upload is closed, but a concurrent completion may have succeeded: %s", ErrUnknownOutcome, err.Error())
-	}
-	return nil
+	return c.closeAbortedUpload(ctx, upload)
 }
 
 // ListUploadsOptions selects open multipart uploads. Prefix, Delimiter and Limit are as in ListOptions.

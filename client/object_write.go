@@ -10,10 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/tile"
 )
 
 const (
@@ -77,7 +79,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	if err != nil {
 		return Info{}, err
 	}
-	finished := c.startRenewals(func() {
+	finished := c.startRenewals(tile.NewRoutingKey(bucket, upload.key), func() {
 		_ = c.renewUpload(context.Background(), upload, Attributes{})
 		if router.HasCaller(ctx) {
 			c.pinHistory(bucket, upload.key)
@@ -95,12 +97,18 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	return info, err
 }
 
-// startRenewals calls renew periodically until finished is set. The next call makes up for a failure.
-func (c *Client) startRenewals(renew func()) (finished *sched.Event) {
+// startRenewals calls renew periodically until finished is set, and after a split has moved pinnedKey to a shard that
+// has no pin for it. The next call makes up for a failure.
+func (c *Client) startRenewals(pinnedKey tile.RoutingKey, renew func()) (finished *sched.Event) {
 	finished = &sched.Event{}
+	findShard := func() clustermap.ShardID { return c.maps.GetMap().FindShard(pinnedKey).ID }
 	c.scheduler.Go(func() {
-		for delay := firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, delay); delay = streamRenewInterval {
-			renew()
+		for shard, dueAt := findShard(), c.scheduler.Now()+firstRenewalDelay; !finished.Wait(context.Background(), c.scheduler, time.Second); {
+			if findShard() != shard || c.scheduler.Now() >= dueAt {
+				shard = findShard()
+				renew()
+				dueAt = c.scheduler.Now() + streamRenewInterval
+			}
 		}
 	})
 	return finished

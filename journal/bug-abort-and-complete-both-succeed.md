@@ -10,4 +10,7 @@
 That left a Go client whose credential may not read and delete the key, and an object that is replaced between its completion and that read. Claiming the record in the completion would cover both, but a writer that crashed after its claim would leave an upload that cannot be aborted.
 
 Second fix: the key's leader now fences and looks on the caller's behalf, which needs only `write`. Every replica remembers the last 16,384 uploads whose objects it has replaced or deleted (`TestUploadWithACommitTakesNoAbortAndNoPart`).
-A late part uses the same query. Not covered: a replaced object if that leader has restarted since, and a leader of version 2.
+A late part uses the same query.
+
+Third fix, for a leader that restarts and forgets: the delete of the record decides. An abort must make that delete itself, and have the same leader before and after it. A completion that does not make it must still find its commit (`client/upload_end.go`;
+`TestAbortAndCompletionDoNotBothSucceedAcrossARestart`, `TestAbortThatClosesACommittedUploadFailsAcrossARestart`). An abort takes one more read, and has an unknown outcome if that leader changes meanwhile. Not covered: a leader of version 2.

@@ -10,4 +10,7 @@
 
 At first every failing conditional delete took one of the 1,024 pins, as the third tester, a model, noticed: each abort and collection sends one. Now only a delete that is marked for it does.
 
+After a split, the child had no pin for up to a minute, and the parent's pin expired although the child still needs its history. The tester of the large-object fixes, a model, showed both in the simulation.
+A gateway now renews within a second of the split, and an expired pin stays until its place is needed (`TestLongPutDependsOnlyOnItsOwnKeyAfterASplit`).
+
 Not covered: the keys of a tar upload, which are unknown at its start.

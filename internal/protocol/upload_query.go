@@ -56,6 +56,10 @@ type UploadState struct {
 	KeyExists  bool
 	// IsCommitted reports that the upload has written its key, which may have been replaced or deleted since.
 	IsCommitted bool
+	// IsRemovedInEarlierTerm means that the object was removed before the leader's term, so that a leader in between may not have known it.
+	IsRemovedInEarlierTerm bool
+	// HistoryID differs between two answers if the second may lack a removal that has followed the first.
+	HistoryID uint64
 	// The change is in a checkpoint, or no free waits for one, once CoveredIndex has reached RequiredIndex.
 	RequiredIndex, CoveredIndex uint64
 }
@@ -65,6 +69,7 @@ func (s *UploadState) append(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = wire.AppendBool(wire.AppendBool(buffer, s.KeyExists), s.IsCommitted)
+	buffer = wire.AppendUvarint(wire.AppendBool(buffer, s.IsRemovedInEarlierTerm), s.HistoryID)
 	return wire.AppendUvarint(wire.AppendUvarint(buffer, s.RequiredIndex), s.CoveredIndex)
 }
 
@@ -72,5 +77,5 @@ func readUploadState(reader *wire.Reader) UploadState {
 	if reader.Len() == 0 {
 		return UploadState{}
 	}
-	return UploadState{true, reader.Bool(), reader.Bool(), reader.Uvarint(), reader.Uvarint()}
+	return UploadState{true, reader.Bool(), reader.Bool(), reader.Bool(), reader.Uvarint(), reader.Uvarint(), reader.Uvarint()}
 }

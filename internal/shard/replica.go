@@ -53,8 +53,9 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	current := r.leader.Load()
 	var caches *tileindex.Caches
 	var currentSequencer *sequencer.Sequencer
+	var leaderTerm uint64
 	if current != nil {
-		caches, currentSequencer = current.term.Caches, current.term.Sequencer
+		caches, currentSequencer, leaderTerm = current.term.Caches, current.term.Sequencer, current.term.Number
 		currentSequencer.WaitForProposal(entries[len(entries)-1].Index)
 	}
 	applied, err := r.machine.Apply(entries, batch, caches)
@@ -65,7 +66,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	for _, key := range applied.RemovedCatalogKeys {
 		r.service.emptied.add(key)
 	}
-	r.service.removedUploads.addRemovals(applied.RemovedManifests)
+	r.service.removedUploads.addRemovals(applied.RemovedManifests, leaderTerm)
 	r.changeLog.AddEntries(entries, &applied, r.state.GetRangeState(), currentSequencer)
 	for _, index := range applied.ReleasedPayloads {
 		r.raft.ReleasePayload(index)

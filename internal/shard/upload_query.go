@@ -2,7 +2,10 @@ package shard
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
@@ -16,30 +19,36 @@ const removedUploadCount = 16384
 
 // removedUploads has the uploads whose objects the replicas of a node have lately replaced or deleted.
 type removedUploads struct {
-	mutex             sync.Mutex
-	current, previous map[[sha256.Size]byte]bool
+	mutex sync.Mutex
+	// The values are the terms in which the replicas led, or 0.
+	current, previous map[[sha256.Size]byte]uint64
+	rotationCount     int
 }
 
 func hashUpload(key tile.RoutingKey, uploadID string) [sha256.Size]byte {
 	return sha256.Sum256([]byte(tile.NewUploadKey(string(key), uploadID)))
 }
 
-func (r *removedUploads) addRemovals(removals []tile.RemovedManifest) {
+func (r *removedUploads) addRemovals(removals []tile.RemovedManifest, term uint64) {
 	for _, removed := range removals {
 		r.mutex.Lock()
 		if r.current == nil || len(r.current) == removedUploadCount {
-			r.current, r.previous = map[[sha256.Size]byte]bool{}, r.current
+			r.current, r.previous = map[[sha256.Size]byte]uint64{}, r.current
+			r.rotationCount += len(r.previous) / removedUploadCount
 		}
-		r.current[hashUpload(removed.Key, tile.GetUploadID(removed.Manifest))] = true
+		r.current[hashUpload(removed.Key, tile.GetUploadID(removed.Manifest))] = term
 		r.mutex.Unlock()
 	}
 }
 
-func (r *removedUploads) hasUpload(key tile.RoutingKey, uploadID string) bool {
+func (r *removedUploads) findUpload(key tile.RoutingKey, uploadID string) (term uint64, isFound bool, rotationCount int) {
 	hash := hashUpload(key, uploadID)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.current[hash] || r.previous[hash]
+	if term, isFound = r.current[hash]; !isFound {
+		term, isFound = r.previous[hash]
+	}
+	return term, isFound, r.rotationCount
 }
 
 // answerUploadQuery serves a protocol.MethodScan that has an UploadQuery.
@@ -68,9 +77,12 @@ func (r *tileReader) answerUploadQuery(sender caller, bucket string, query proto
 	if query.Kind == protocol.QueryCommit {
 		// This waits for the end of an apply whose removal the index has shown.
 		err = r.term.ReadInRange(sender.keys, func() error { return nil })
-		answer.IsCommitted = tile.GetUploadID(manifest) == query.UploadID || r.service.removedUploads.hasUpload(key, query.UploadID)
 	} else {
 		answer.RequiredIndex, answer.CoveredIndex = r.jobs.Checkpointer.AnswerUploadQuery(query.Kind)
 	}
+	removalTerm, isRemoved, rotationCount := r.service.removedUploads.findUpload(key, query.UploadID)
+	isCurrent := tile.GetUploadID(manifest) == query.UploadID
+	answer.IsCommitted, answer.IsRemovedInEarlierTerm = isCurrent || isRemoved, !isCurrent && isRemoved && removalTerm != r.term.Number
+	answer.HistoryID = xxh3.HashString(fmt.Sprint(r.term.ID, r.term.Number, rotationCount))
 	return &protocol.ScanResponse{HasLocations: true, Upload: answer}, err
 }

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/node"
 	"stripeseal/internal/router"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
+	"stripeseal/internal/tile"
 )
 
 // The put outlasts the change logs, which other keys of its slide fill.
@@ -56,6 +59,59 @@ func TestLongPutDependsOnlyOnItsOwnKey(t *testing.T) {
 				}
 				startIfStopped(r.Machines...)
 				r.Require(errors.Join(r.emptyScratchBucket(), other.DeleteBucket(background, scratchBucket)))
+			})
+		})
+	}
+}
+
+// The key moves to the child of a split, whose parent receives no further renewal of the pin.
+func TestLongPutDependsOnlyOnItsOwnKeyAfterASplit(t *testing.T) {
+	const key = "slide/image.svs"
+	for name, test := range map[string]struct{ burstCount, minuteCount int }{
+		"long after it": {minuteCount: 9}, "with a burst before the next renewal": {burstCount: 250},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 100 }}
+			runTrial(t, options, func(r *trial) {
+				gateway, other := r.dialWriter("writer:1"), r.observer.client
+				r.Require(getError(other.Put(background, scratchBucket, r.newTile(key, 100))))
+				r.Sleep(2 * time.Second)
+				parentSlide := "other/"
+				for tile.NewRoutingKey(scratchBucket, parentSlide) > tile.NewRoutingKey(scratchBucket, key) {
+					parentSlide = "o" + parentSlide
+				}
+				deleteKeys := func(slide string) {
+					keys := make([]string, 1100)
+					for index := range keys {
+						keys[index] = fmt.Sprint(slide, "-absent-", index)
+					}
+					r.Require(other.DeleteBatch(background, scratchBucket, keys)[0].Err)
+				}
+				fillChangeLogs := func(minuteCount int) {
+					for range minuteCount {
+						r.Sleep(61 * time.Second)
+						deleteKeys("slide/")
+						deleteKeys(parentSlide)
+					}
+				}
+				source := newObject(key, r.newObjectContent(600_000))
+				source.Verify = func(*client.Info) error {
+					fillChangeLogs(3)
+					r.Sleep(8 * time.Second)
+					for index := range 110 {
+						r.Require(getError(other.Put(background, scratchBucket, client.Tile{Key: fmt.Sprint(parentSlide, index)})))
+					}
+					r.WaitForStatus("a split", time.Minute, func(current *status.Status) bool { return current.ShardCount == 2 })
+					r.Require(getError(gateway.Head(background, scratchBucket, key))) // A node receives the new map by itself.
+					r.Sleep(2 * time.Second)
+					for range test.burstCount {
+						deleteKeys("slide/")
+					}
+					fillChangeLogs(test.minuteCount)
+					return nil
+				}
+				r.Require(getError(gateway.PutObject(router.WithCaller(background, newRemoteCaller(r.Main, time.Millisecond)), scratchBucket, source)))
 			})
 		})
 	}

@@ -74,6 +74,52 @@ func TestUploadWithACommitTakesNoAbortAndNoPart(t *testing.T) {
 	}
 }
 
+// The abort has found the upload open, and looks for the object only after the nodes have forgotten it.
+func TestAbortAndCompletionDoNotBothSucceedAcrossARestart(t *testing.T) {
+	runUploadScenario(t, func(r *trial) {
+		upload, owner := r.createScratchUpload().uploadSmallPart(), r.observer.client
+		aborter := r.dialStalling(func() {
+			r.Require(upload.completeWith(owner))
+			r.replaceObjectAndRestart()
+		})
+		if aborter.AbortUpload(background, scratchBucket, uploadKey, upload.id) == nil {
+			r.Fatalf("the abort and the completion have both succeeded")
+		}
+	})
+}
+
+// The abort closes the upload after the commit, and the object is replaced before the abort looks for it.
+func TestAbortThatClosesACommittedUploadFailsAcrossARestart(t *testing.T) {
+	runUploadScenario(t, func(r *trial) {
+		upload, hasRestarted := r.createScratchUpload().uploadSmallPart(), false
+		aborter := r.dialIntercepted(func(method rpc.Method, body []byte) error {
+			if !hasRestarted && method == protocol.MethodWrite && isRecordWrite(body) {
+				if _, err := r.observer.client.GetUpload(background, scratchBucket, uploadKey, upload.id); errors.Is(err, client.ErrNoSuchUpload) {
+					hasRestarted = true
+					r.replaceObjectAndRestart()
+				}
+			}
+			return nil
+		})
+		var abortError error
+		err := upload.completeWith(r.dialStalling(func() { abortError = aborter.AbortUpload(background, scratchBucket, uploadKey, upload.id) }))
+		if !hasRestarted || err == nil && abortError == nil {
+			r.Fatalf("the abort returned %v and the completion %v; hasRestarted is %t", abortError, err, hasRestarted)
+		}
+	})
+}
+
+// replaceObjectAndRestart leaves no node with the overwrite in its memory or its replayed log.
+func (r *trial) replaceObjectAndRestart() {
+	r.Require(getError(r.observer.client.Put(background, scratchBucket, client.Tile{Key: uploadKey})))
+	r.Sleep(500 * time.Millisecond)
+	for _, machine := range r.Machines {
+		r.Require(machine.Node.Host.Checkpoint())
+		machine.Kill()
+	}
+	startIfStopped(r.Machines...)
+}
+
 // uploadSmallPart stores a part that becomes a tile.
 func (u *scratchUpload) uploadSmallPart() *scratchUpload {
 	part, err := u.observer.client.UploadPart(background, scratchBucket, u.id, 1, newObject(uploadKey, []byte("small")))

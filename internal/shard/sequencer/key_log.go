@@ -145,7 +145,7 @@ func (l *keyLog) add(change loggedChange, now time.Duration) {
 		for _, dropped := range l.previous.changes {
 			l.summaries[dropped.key.summaryIndex] = l.getSummary(dropped.key).add(dropped)
 		}
-		l.updatePins(l.previous.changes, now)
+		l.updatePins(l.previous.changes)
 		l.previous = l.current
 		l.current = changeGeneration{changes: make([]loggedChange, 0, length), createdAt: now}
 	}

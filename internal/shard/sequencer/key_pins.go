@@ -7,7 +7,8 @@ import (
 
 const (
 	maxPinCount = 1024
-	// A gateway renews a pin every minute.
+	// A gateway renews a pin every minute. One that has expired stays until there are maxPinCount, because the child of a
+	// split receives the renewals but still needs the history of its parent.
 	pinDuration = 5 * time.Minute
 )
 
@@ -19,6 +20,9 @@ type keyPin struct {
 }
 
 func (l *keyLog) pinKey(key loggedKey, now time.Duration) {
+	if len(l.pins) == maxPinCount {
+		maps.DeleteFunc(l.pins, func(_ uint64, pin *keyPin) bool { return now-pin.renewedAt > pinDuration })
+	}
 	if pin := l.pins[key.hash]; pin != nil {
 		pin.renewedAt = now
 	} else if len(l.pins) < maxPinCount {
@@ -26,9 +30,8 @@ func (l *keyLog) pinKey(key loggedKey, now time.Duration) {
 	}
 }
 
-// updatePins adds dropped changes to the pins of their keys, and removes the expired pins.
-func (l *keyLog) updatePins(dropped []loggedChange, now time.Duration) {
-	maps.DeleteFunc(l.pins, func(_ uint64, pin *keyPin) bool { return now-pin.renewedAt > pinDuration })
+// updatePins adds dropped changes to the pins of their keys.
+func (l *keyLog) updatePins(dropped []loggedChange) {
 	for _, change := range dropped {
 		if pin := l.pins[change.key.hash]; pin != nil {
 			pin.summary = pin.summary.add(change)
