@@ -73,7 +73,7 @@ func (s *Sealer) startUrgentSeal() bool {
 func (s *Sealer) planUrgentSeals(keys []tile.RoutingKey) error {
 	limits, err := s.relocator.chooseStripeLimits(device.CauseSeal)
 	if err != nil {
-		return nil //nolint:nilerr // No seal is due, so puts must not be refused for it.
+		return nil // No seal is due, so puts must not be refused for it.
 	}
 	slices.Sort(keys)
 	tiles, err := s.listUnselectedTiles(func() (staged []*liveTile, err error) {
