@@ -13,4 +13,6 @@ Second fix: the key's leader now fences and looks on the caller's behalf, which 
 A late part uses the same query.
 
 Third fix, for a leader that restarts and forgets: the delete of the record decides. An abort must make that delete itself, and have the same leader before and after it. A completion that does not make it must still find its commit (`client/upload_end.go`;
-`TestAbortAndCompletionDoNotBothSucceedAcrossARestart`, `TestAbortThatClosesACommittedUploadFailsAcrossARestart`). An abort takes one more read, and has an unknown outcome if that leader changes meanwhile. Not covered: a leader of version 2.
+`TestAbortAndCompletionDoNotBothSucceedAcrossARestart`, `TestAbortThatClosesACommittedUploadFailsAcrossARestart`). An abort takes one more read, and has an unknown outcome if that leader changes meanwhile.
+It also covers a commit that a concurrent overwrite supersedes, which leaves no removal. The tester of the second fix, a model, saw that once in 173 races on processes (`TestAbortAndSupersededCompletionDoNotBothSucceed`).
+Of two concurrent completions of one upload to a contended key, one can now get 500 (12 of 150). Not covered: a leader or gateway of version 2.

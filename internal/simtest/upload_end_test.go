@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 )
 
@@ -105,6 +106,29 @@ func TestAbortThatClosesACommittedUploadFailsAcrossARestart(t *testing.T) {
 		err := upload.completeWith(r.dialStalling(func() { abortError = aborter.AbortUpload(background, scratchBucket, uploadKey, upload.id) }))
 		if !hasRestarted || err == nil && abortError == nil {
 			r.Fatalf("the abort returned %v and the completion %v; hasRestarted is %t", abortError, err, hasRestarted)
+		}
+	})
+}
+
+// A commit that counts as applied just before a concurrent overwrite leaves no removal for the abort to find.
+func TestAbortAndSupersededCompletionDoNotBothSucceed(t *testing.T) {
+	runUploadScenario(t, func(r *trial) {
+		owner := r.observer.client
+		for range 20 {
+			upload, isFinished := r.createScratchUpload().uploadSmallPart(), false
+			var abortError, completionError error
+			completer := r.dialStalling(func() { abortError = owner.AbortUpload(background, scratchBucket, uploadKey, upload.id) })
+			sched.RunParallel(r.Main, 5, func(task int) {
+				if task == 0 {
+					completionError, isFinished = upload.completeWith(completer), true
+				}
+				for !isFinished {
+					_, _ = owner.Put(background, scratchBucket, client.Tile{Key: uploadKey}) // A contended put may be refused.
+				}
+			})
+			if abortError == nil && completionError == nil {
+				r.Fatalf("the abort and the completion have both succeeded")
+			}
 		}
 	})
 }
