@@ -6,3 +6,5 @@
 - **Fix:** after a failed condition or `ErrFull`, PutObject and UploadPart read the rest of the body before they answer.
 - **Test:** `TestSlowSenderReceivesTheRefusalOfALargeObject`, for both conditions. No test covers `ErrFull`.
 - **Cost:** such a refusal arrives only after the whole body.
+
+A tar upload that filled the cluster had the same fault, and has the same fix: `TestSlowSenderReceivesTheRefusalOfAnArchive`. It keeps its batch memory while the rest is read.

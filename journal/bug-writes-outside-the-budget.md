@@ -14,5 +14,5 @@ Each has a test in `wear_known_bugs_test.go`. C is the cost of a seal.
 - **A purge** must rewrite at any d, so the same formula exceeds 2.0. **From 85% full** the alternative is to refuse puts while dead space remains; replacing tiles at a dead share d costs C/d, over 2.0 below d = 60% at 16+3.
 - **A widening rebalance** writes every byte a second time, at least 1.2 + 1.2. A drain of one of N nodes adds C/N.
 - **A trickle of deletes.** A delete reaches a checkpoint within 2 minutes, and one that survives two failures takes three blocks, 12 KiB, however little is written. Delaying it would let a recovery undo deletes of any age. At the largest minimum size that is 4.3 GB a year for a shard.
-- **The first failure among few uploads.** At 3+2, losing 19% of a turnover exceeds 2.0. Avoiding it means staging all uploads of a new cluster. Not tried.
+- **The first failure among few uploads.** At 3+2, losing 19% of a turnover exceeds 2.0. Limiting the seals in flight from the start was tried. That test then cost 1.69x, but a new cluster staged all its uploads, and four other tests failed, `TestDirectSealSkipsTheJournal` among them. It was undone.
 - **Abandoned chunks on a node that restarts are not charged.** Its first sweep cannot tell them from chunks that were freed or repaired while it was down, and charging those would stop compaction after every outage. The restart limits its seals and doubles its margin instead. Not tried: a stored list of unconfirmed chunks.

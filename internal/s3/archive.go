@@ -80,6 +80,7 @@ func (r *request) extractArchive() error {
 	state := &extraction{request: r, attributes: attributes}
 	err = state.storeEntries(stream)
 	if err = cmp.Or(state.upload.Wait(), err); err != nil {
+		r.discardRefusedBody(err)
 		return state.describeFailure(err)
 	}
 	return writeXML(r.exchange, struct {

@@ -1,6 +1,8 @@
 package s3_test
 
 import (
+	"archive/tar"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -54,4 +56,37 @@ func TestSlowSenderReceivesTheRefusalOfALargeObject(t *testing.T) {
 			requireStatus(t, socket, test.expectedStatus)
 		})
 	}
+}
+
+func TestSlowSenderReceivesTheRefusalOfAnArchive(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster of processes")
+	}
+	// The cluster is full after a third of the members. The last ones take twice as long as a closed connection lingers.
+	const memberSize, memberCount, slowMemberCount, memberInterval, blockSize = 128 << 10, 1400, 40, 100 * time.Millisecond, 512
+	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 5, ShardCount: 1, ChunkSize: 128 << 10, CapacitySize: 16 << 20, JournalSize: 128 << 20})
+	requireStatus(t, sendRequest(t, cluster, 0, "PUT", "/tiles", ""), http.StatusOK)
+	address := strings.TrimPrefix(cluster.Nodes[0].S3Endpoint, "http://")
+	socket, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	request := sigv4.Request{Method: "PUT", Path: "/tiles/slide/", Query: sigv4.Fields{{Name: "extract", Value: "tar"}}}
+	timestamp, authorization := sigv4.NewSigner(cluster.AccessKey, cluster.SecretKey, "any").Sign(request, address, sigv4.UnsignedPayload, time.Now())
+	_, err = fmt.Fprintf(socket, "PUT %s?extract=tar HTTP/1.1\r\nHost: %s\r\nx-amz-date: %s\r\nx-amz-content-sha256: %s\r\nAuthorization: %s\r\nContent-Length: %d\r\n\r\n",
+		request.Path, address, timestamp, sigv4.UnsignedPayload, authorization, memberCount*(blockSize+memberSize)+2*blockSize)
+	archive, content := tar.NewWriter(socket), make([]byte, memberSize)
+	for index := 0; index < memberCount && err == nil; index++ {
+		if err = archive.WriteHeader(&tar.Header{Name: fmt.Sprint(index), Size: memberSize}); err == nil {
+			_, err = archive.Write(content)
+		}
+		if index >= memberCount-slowMemberCount {
+			time.Sleep(memberInterval)
+		}
+	}
+	if err = errors.Join(err, archive.Close()); err != nil {
+		t.Fatalf("send the archive: %v", err)
+	}
+	requireStatus(t, socket, http.StatusInternalServerError) // The archive is stored in part.
 }
