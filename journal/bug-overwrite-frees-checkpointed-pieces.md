@@ -9,4 +9,6 @@
 
 The queries travel in a scan without selections. A method of their own was the first plan, but the router takes a missing handler for an unreachable node, which would stall writes during an upgrade.
 
-Not covered: a checkpoint of the new pieces that takes over 3 s, an object of one piece from a credential that may not read, a split between the overwrite and its checkpoint, and leaders or writers of version 2.
+Not covered: a checkpoint of the new pieces that takes over 3 s (`TestOverwrittenLargeObjectOutlivesEverySSDWhileCheckpointsOfItsPiecesFail`, expected to fail), an object of one piece from a credential that may not read, a split between the overwrite and its checkpoint, and leaders or writers of version 2.
+
+Tried: refusing the overwrite after that timeout. Its test then passes, but every overwrite fails while a shard's checkpoints fail or a long base is written, and each retry seals its pieces again. It was not kept.

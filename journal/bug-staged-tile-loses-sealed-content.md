@@ -27,4 +27,5 @@ The tester of the first fix, a model, showed four cases in which the seal did no
 - While no stripe can be written (`TestOverwriteThatCannotBeSealedOutlivesEverySSD`, expected to fail).
 - An overwrite between the seal and the run's snapshot, until the next run (`TestOverwritesDuringACheckpointOutliveEverySSD`, expected to fail), or during a split's copy.
 
-Both need the old entry in the checkpoint, which was not attempted.
+Tried for the first: the 2+2 or 1+2 stripes of checkpoints. Its test then passes, but those tiles cost 2x or 3x plus padding whenever one of five nodes is down, and the old content
+matters only after more than two failures. It was not kept. Tried for the second: repeating the seal until nothing is urgent. Under continuous overwrites, its test still fails.
