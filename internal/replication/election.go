@@ -54,6 +54,8 @@ type electionState struct {
 	failedCount  int
 	// abstainTick is the tick until which the replica does not campaign.
 	abstainTick int64
+	// commitNoticeTick is when the replica last sent a kindCommitNotice.
+	commitNoticeTick int64
 	// voteExpiry is when the election of the replica's last vote has had time to finish.
 	voteExpiry time.Duration
 	// recovery is nil, or belongs to the last election in which the replica had coded entries to decode.
@@ -176,6 +178,7 @@ func (r *replica) handleClaim(m *message) {
 func (r *replica) pollFollower(tick int64) {
 	switch {
 	case r.leaderID == 0:
+		r.sendCommitNotices(tick)
 		if r.election.campaignTime == sched.Forever && r.canCampaign() {
 			r.scheduleCampaign(r.getStaggerDelay())
 		}

@@ -93,6 +93,8 @@ const (
 	kindAuditRequest
 	// kindReportWithdrawal shortens the log of the sender's kindStateReport to logTerm and index.
 	kindReportWithdrawal
+	// kindCommitNotice says that the entry with logTerm at index commit is committed. Earlier releases ignore it.
+	kindCommitNotice
 )
 
 // message has the fields of raftpb.Message that are sent; flag is Reject and hint is RejectHint.

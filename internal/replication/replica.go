@@ -267,6 +267,8 @@ func (r *replica) handleMessage(m *message) {
 			r.stepRaft(m.convertToRaft(raftpb.MsgTimeoutNow))
 			r.scheduleCampaign(r.getRetryDelay())
 		}
+	case kindCommitNotice:
+		r.handleCommitNotice(m)
 	case kindSnapshotRequest:
 		if f := r.findFollower(m.from); f != nil && m.term == r.term {
 			r.startSnapshot(f)
