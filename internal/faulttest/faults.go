@@ -163,7 +163,9 @@ func (i *injector) startWithoutTwo() {
 	i.endFault()
 }
 
-func isServing(current *status.Status) bool { return current.Health != status.HealthUnavailable }
+func isServing(current *status.Status) bool {
+	return current.Health != status.HealthUnavailable && current.HasAllShards()
+}
 
 // restartEachNode records one fault for each node.
 func (i *injector) restartEachNode() {
