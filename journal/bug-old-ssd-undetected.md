@@ -11,6 +11,12 @@
   between a boot of an earlier release and the next of this one can be taken for an old copy, if this release had run before.
 - **Not covered.** A copy from the last 2 s before the node stopped, and a witness disk that is offline at the start.
 
+## A copy from the last 2 s
+
+`TestRecentCopyOfAnSSDIsDetectedWithoutThePeersThatHeardFromIt` is expected to fail, and `TestCopyOfAnIdleSSDIsDetectedAfterTwoSeconds` checks the bound.
+If no capacity disk is written between the copy and the stop, the copy of the SSD is one of the whole machine, and the proof below applies. So a fix must write a capacity disk before each acknowledgement.
+That is 4 KiB on three nodes for each commit, which computes to 2.0x more for single 6 KB tiles, and so breaks the wear promise within two failures for the sake of a case with three. It was not built.
+
 ## No fix exists for a copy of the whole machine
 
 Take two runs. In both, nodes 4 and 5 stop at time t, and all disks of node 3 are copied then. In run A, nodes 1 to 3 stop at t too. In run B they first commit a put, and the copy is restored. Then 3 to 5

@@ -13,9 +13,17 @@ import (
 
 // putOnThreeMachines returns a tile that only the first three machines have, with all five stopped.
 func (s *damageScenario) putOnThreeMachines() client.Tile {
+	s.stopLastTwoMachines()
+	return s.putAndStopMachines()
+}
+
+func (s *damageScenario) stopLastTwoMachines() {
 	s.Machines[3].Kill()
 	s.Machines[4].Kill()
 	s.Sleep(5 * time.Second)
+}
+
+func (s *damageScenario) putAndStopMachines() client.Tile {
 	last := client.Tile{Key: "slide/last", Data: bytes.Repeat([]byte("<last>"), 600)}
 	s.Require(getError(s.client.Put(background, simcluster.Bucket, last)))
 	for _, machine := range s.Machines[:3] {
@@ -89,6 +97,31 @@ func TestOldSSDIsDetectedWithoutThePeersThatHeardFromIt(t *testing.T) {
 		target := s.Machines[2]
 		oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
 		last := s.putOnThreeMachines()
+		target.SSD, target.Store = oldSSD, oldStore
+		startIfStopped(s.Machines[2:]...)
+		s.requireNotAbsent(last.Key)
+	})
+}
+
+// A put does not wait for the capacity disk's record; see journal/bug-old-ssd-undetected.md.
+func TestRecentCopyOfAnSSDIsDetectedWithoutThePeersThatHeardFromIt(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "an acknowledged tile is not found", func(t *testing.T) { runRecentCopyScenario(t, 0) })
+}
+
+func TestCopyOfAnIdleSSDIsDetectedAfterTwoSeconds(t *testing.T) {
+	t.Parallel()
+	runRecentCopyScenario(t, 2*time.Second)
+}
+
+// runRecentCopyScenario restores a copy of an SSD that was taken age before its last put, with two machines down.
+func runRecentCopyScenario(t *testing.T, age time.Duration) {
+	runDamageScenario(t, 5, func(s *damageScenario) {
+		s.stopLastTwoMachines()
+		target := s.Machines[2]
+		oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
+		s.Sleep(age)
+		last := s.putAndStopMachines()
 		target.SSD, target.Store = oldSSD, oldStore
 		startIfStopped(s.Machines[2:]...)
 		s.requireNotAbsent(last.Key)
