@@ -97,8 +97,12 @@ func (o *diskOpening) inspectDisk(onOpen func(device.File)) (err error) {
 			d.label, o.isLabelRecovered, err = original, hasChunks, recoveryErr
 		}
 	}
-	if err == nil && config.FormerNodeID != 0 && d.label.NodeID == config.FormerNodeID && d.label.ClusterID == config.ClusterID {
-		d.label.NodeID, o.isLabelRecovered = config.NodeID, true
+	if err == nil {
+		if isFormer, err := config.isFormerDisk(&d.label); err != nil {
+			return err
+		} else if isFormer {
+			d.label.NodeID, o.isLabelRecovered = config.NodeID, true
+		}
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrNoLabel):

@@ -25,7 +25,7 @@ type Config struct {
 	Logger    *slog.Logger
 	ClusterID string
 	NodeID    clustermap.NodeID
-	// FormerNodeID, unless 0, is a node whose disks get NodeID. Their chunks are then orphans.
+	// FormerNodeID, unless 0, is replaced by NodeID on the disks of RecordFormerDisks. Their chunks are then orphans.
 	FormerNodeID clustermap.NodeID
 	// MetadataDisk holds the slot tables, in files whose names start with "slots-".
 	MetadataDisk device.Disk

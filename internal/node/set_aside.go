@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
@@ -140,14 +141,13 @@ func (c *Config) checkDisplaced(seed string) error {
 	case !status.Collect(context.Background(), c.Scheduler, c.Transport, []string{seed}).IsFullyRedundant:
 		return errors.New("this machine joins under a new ID once the cluster has full redundancy")
 	}
-	return nil
+	states := make([]device.Disk, len(names))
+	for index, name := range names {
+		if states[index], err = c.SetAsideStates.OpenDisk(name); err != nil {
+			return err
+		}
+	}
+	return chunkstore.RecordFormerDisks(c.SSD, states)
 }
 
-// findFormerNodeID returns 0 once the set-aside state is removed, so that no disk of the successor is relabeled later.
-func (n *Node) findFormerNodeID() (clustermap.NodeID, error) {
-	names, err := n.config.SetAsideStates.List()
-	if len(names) == 0 {
-		return 0, err
-	}
-	return n.Identity.FormerNodeID, err
-}
+func (n *Node) findFormerNodeID() (clustermap.NodeID, error) { return n.Identity.FormerNodeID, nil }

@@ -1,0 +1,38 @@
+package chunkstore
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+
+	"stripeseal/internal/device"
+)
+
+// formerDisksFileName has one line for each slot table file that the node had under Config.FormerNodeID. Its
+// successor's disks have the same node ID, and must not be relabeled.
+const formerDisksFileName = "former-disks"
+
+// RecordFormerDisks durably records on metadataDisk the capacity disks that have a slot table in formerStates.
+func RecordFormerDisks(metadataDisk device.Disk, formerStates []device.Disk) error {
+	var names []string
+	for _, state := range formerStates {
+		found, err := state.List(tableFilePrefix)
+		if err != nil {
+			return err
+		}
+		names = append(names, found...)
+	}
+	return metadataDisk.WriteFile(formerDisksFileName, []byte(strings.Join(names, "\n")))
+}
+
+// isFormerDisk reports whether label is that of a disk that this node had under FormerNodeID.
+func (c *Config) isFormerDisk(label *Label) (bool, error) {
+	if c.FormerNodeID == 0 || label.NodeID != c.FormerNodeID || label.ClusterID != c.ClusterID {
+		return false, nil
+	}
+	content, err := c.MetadataDisk.ReadFile(formerDisksFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return strings.Contains(string(content), getTableName(label.DiskID)), err
+}
