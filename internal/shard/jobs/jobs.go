@@ -79,8 +79,8 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.chunks = newChunkTracker(e)
 	e.relocator, e.Checkpointer = &relocator{environment: e}, &Checkpointer{environment: e}
 	j := &Set{environment: e, repairer: &repairer{e}}
-	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
+	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer, sealer: j.Sealer}
 	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
 	j.compactor = &compactor{environment: e, sealer: j.Sealer, reclaimer: j.Reclaimer}
 	j.sharedCompactor = &sharedCompactor{compactor: j.compactor}

@@ -38,6 +38,7 @@ const (
 type Rebalancer struct {
 	*environment
 	repairer *repairer
+	sealer   *Sealer
 	// mode is what steps were planned for, if isPlanned.
 	mode      clustermap.Rebalance
 	isPlanned bool
@@ -174,7 +175,9 @@ func (r *Rebalancer) isFunded(cost int64) bool {
 func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.RebalanceGoal) {
 	holders := r.selectBatch(clusterMap)
 	cost := sumEstimates(r.steps[:len(holders)]).WrittenBytes
-	if len(holders) == 0 || goal == nil && !r.isFunded(cost) {
+	// Leveling that lets a full cluster take writes again is paid like a request.
+	isBudgeted := goal == nil && !errors.Is(r.sealer.getSealError(), chunkstore.ErrFull)
+	if len(holders) == 0 || isBudgeted && !r.isFunded(cost) {
 		return
 	}
 	if r.node.rebalanceCount.Add(1) > maxNodeRebalanceCount {
@@ -182,14 +185,16 @@ func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.Reb
 		return
 	}
 	budgetedBytes := int64(0)
-	if goal == nil {
+	if isBudgeted {
 		budgetedBytes = cost
+	}
+	if goal == nil {
 		bytesPerSecond := levelingRate * clustermap.GetMeanCapacity(clusterMap.Nodes) / float64(len(clusterMap.Shards))
 		r.runner.postpone(jobRebalance, time.Duration(float64(cost)/bytesPerSecond*float64(time.Second)))
 	}
 	r.node.Budget.startJob(budgetedBytes)
 	r.runner.start(task{kind: jobRebalance, segments: listRecords(holders), run: func() error {
-		return r.term.RunWithoutHandover(func() error { return r.rebalanceSegments(holders, goal) })
+		return r.term.RunWithoutHandover(func() error { return r.rebalanceSegments(holders, goal, isBudgeted) })
 	}, finish: func(err error) {
 		r.node.rebalanceCount.Add(-1)
 		r.node.Budget.finishJob(budgetedBytes)
@@ -202,7 +207,7 @@ func (r *Rebalancer) startSteps(clusterMap *clustermap.Map, goal *clustermap.Reb
 }
 
 // rebalanceSegments plans again, because nodes, fill levels and layouts may have changed.
-func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clustermap.RebalanceGoal) error {
+func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clustermap.RebalanceGoal, isBudgeted bool) error {
 	planner := r.newPlanner(goal)
 	var rewritten []state.SegmentRecord
 	for _, holder := range holders {
@@ -211,7 +216,7 @@ func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clusterma
 		if step.isRewrite() {
 			rewritten = append(rewritten, holder.SegmentRecord)
 		} else if len(step.moves) > 0 {
-			if err := r.moveChunks(holder.Layout, step, goal == nil); err != nil {
+			if err := r.moveChunks(holder.Layout, step, isBudgeted); err != nil {
 				return err
 			}
 		}
@@ -232,9 +237,9 @@ func (r *Rebalancer) rebalanceSegments(holders []*state.Segment, goal *clusterma
 	return r.relocator.rewriteSegments(rewritten, device.CauseRebalance)
 }
 
-func (r *Rebalancer) moveChunks(layout *segment.Layout, step rebalanceStep, isLeveling bool) error {
+func (r *Rebalancer) moveChunks(layout *segment.Layout, step rebalanceStep, isBudgeted bool) error {
 	return r.repairer.replaceChunks(layout, func(write chunkstore.WriteID) (stripe.Written, state.Operation, error) {
-		if !isLeveling {
+		if !isBudgeted {
 			written, err := r.term.Stripes.Move(layout, step.moves, write, device.CauseRebalance)
 			return written, &state.ReplaceChunksOperation{Layout: written.Layout}, err
 		}
