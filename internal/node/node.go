@@ -234,15 +234,11 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		FenceCommits: n.collector.FenceCommits, IsObjectLost: n.collector.IsObjectLost,
 		ArePiecesUnused: n.collector.ArePiecesUnused, HasCurrentCredentials: n.Agent.HasCurrentCredentials,
 	})
-	formerID, err := n.findFormerNodeID()
-	if err != nil {
-		return err
-	}
 	sources.scanner.Stop()
 	if n.Chunks, err = chunkstore.Open(chunkstore.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
-		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, IsClusterRedundant: n.setAside.isClusterRedundant, FormerNodeID: formerID, Generation: n.Agent.GetMap().Control.Recovery.Generation,
+		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, IsClusterRedundant: n.setAside.isClusterRedundant, FormerNodeID: n.Identity.FormerNodeID, Generation: n.Agent.GetMap().Control.Recovery.Generation,
 		GetLevel:       func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
 		GetScrubPeriod: func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
 		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
@@ -130,7 +129,8 @@ func checkFounder(states SetAsideStates) error {
 	return err
 }
 
-// checkDisplaced implements control.AgentConfig.CheckDisplaced. Without set-aside state, the disks may be those of a running node.
+// checkDisplaced implements control.AgentConfig.CheckDisplaced, and records the disks that may be relabeled.
+// Without set-aside state, they may be those of a running node.
 func (c *Config) checkDisplaced(seed string) error {
 	names, err := c.SetAsideStates.List()
 	switch {
@@ -149,5 +149,3 @@ func (c *Config) checkDisplaced(seed string) error {
 	}
 	return chunkstore.RecordFormerDisks(c.SSD, states)
 }
-
-func (n *Node) findFormerNodeID() (clustermap.NodeID, error) { return n.Identity.FormerNodeID, nil }
