@@ -13,7 +13,6 @@ import (
 	"os"
 	"path"
 	"strings"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -25,11 +24,11 @@ var errFileAndDirectory = errors.New("a path is both a file and a directory")
 
 type exporter struct {
 	tracker
-	store         Store
-	source        Location
-	root          *os.Root
-	fileSystems   fileSystemSet
-	manifestMutex sync.Mutex
+	store       Store
+	source      Location
+	root        *os.Root
+	fileSystems fileSystemSet
+	manifests   manifestWriter
 }
 
 // Export copies the tiles below source to outputDirectory, which it creates if needed, and replaces
@@ -173,9 +172,7 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 	if len(records) == 0 {
 		return storeError
 	}
-	e.manifestMutex.Lock()
-	defer e.manifestMutex.Unlock()
-	if err := appendManifest(directory, records); err != nil {
+	if err := e.manifests.appendManifest(directory, records); err != nil {
 		for _, key := range writtenKeys {
 			e.addFailure(key, fmt.Errorf("write %s: %w", manifestName, err))
 		}

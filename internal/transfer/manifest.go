@@ -12,6 +12,7 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"sync"
 	"syscall"
 	"unicode/utf8"
 
@@ -23,6 +24,7 @@ const (
 	// each line. A file's last record applies. See docs/formats.md.
 	manifestName    = reservedPrefix + "manifest"
 	manifestVersion = 1
+	byteOrderMark   = "\uFEFF"
 )
 
 var errContentChanged = errors.New("the file has changed since its export")
@@ -123,9 +125,39 @@ func escapeText(text string) string {
 	return url.PathEscape(text)
 }
 
+// manifestWriter appends to the manifests of one export.
+type manifestWriter struct {
+	mutex sync.Mutex
+	// isChecked has the names of recent directories whose manifest is readable, so that each batch does not read it again.
+	isChecked map[string]bool
+}
+
+// checkManifest returns an error if an import would refuse the existing manifest of directory, with all records added to it.
+func (w *manifestWriter) checkManifest(directory *os.Root) error {
+	const maxCheckedCount = 1024
+	if w.isChecked[directory.Name()] {
+		return nil
+	}
+	file, err := directory.Open(manifestName)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := decodeManifest(file); err != nil {
+		return fmt.Errorf("the existing one is damaged, so remove it and export again: %w", err)
+	}
+	if len(w.isChecked)%maxCheckedCount == 0 {
+		w.isChecked = map[string]bool{}
+	}
+	w.isChecked[directory.Name()] = true
+	return nil
+}
+
 // appendManifest adds records to the manifest of directory. Implied records are written only to an
-// existing manifest, where they replace those of an earlier export. Calls must not overlap.
-func appendManifest(directory *os.Root, records []manifestRecord) error {
+// existing manifest, where they replace those of an earlier export.
+func (w *manifestWriter) appendManifest(directory *os.Root, records []manifestRecord) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	flags, previousSize := os.O_WRONLY|os.O_APPEND|syscall.O_NONBLOCK, int64(0)
 	info, err := directory.Lstat(manifestName)
 	isNew := errors.Is(err, os.ErrNotExist)
@@ -137,6 +169,9 @@ func appendManifest(directory *os.Root, records []manifestRecord) error {
 	case !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink > 1:
 		return errors.New("it is a link or a special file")
 	default:
+		if err := w.checkManifest(directory); err != nil {
+			return err
+		}
 		previousSize = info.Size()
 	}
 	var lines bytes.Buffer
@@ -170,7 +205,19 @@ func readManifest(manifestPath string) (map[string]*manifestRecord, error) {
 		return nil, err
 	}
 	defer file.Close()
-	records, decoder := map[string]*manifestRecord{}, json.NewDecoder(file)
+	return decodeManifest(file)
+}
+
+func decodeManifest(file io.Reader) (map[string]*manifestRecord, error) {
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	// The JSON decoder would replace the invalid bytes of a key or a file name.
+	if !utf8.Valid(content) {
+		return nil, errors.New("it is not encoded as UTF-8")
+	}
+	records, decoder := map[string]*manifestRecord{}, json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte(byteOrderMark))))
 	for number := 1; ; number++ {
 		var record manifestRecord
 		err := decoder.Decode(&record)
@@ -188,6 +235,7 @@ func readManifest(manifestPath string) (map[string]*manifestRecord, error) {
 		if err != nil {
 			return nil, fmt.Errorf("record %d: %w", number, err)
 		}
+		record.MD5, record.FileMD5 = strings.ToLower(record.MD5), strings.ToLower(record.FileMD5)
 		records[record.File] = &record
 	}
 }

@@ -115,3 +115,25 @@ func TestExportDoesNotAppendThroughALinkedManifest(t *testing.T) {
 	requireNoError(t, err)
 	checkFailures(t, failures, map[string]string{"a": "link"})
 }
+
+func TestImportOfManifestsFromEditors(t *testing.T) {
+	record := fmt.Sprintf(`{"version":1,"file":"café","content_language":"fr","file_md5":"%X"}`+"\r\n", md5.Sum([]byte("x")))
+	directory := createTree(t, map[string]string{
+		"marked/café": "x", "marked/" + manifestName: "\uFEFF" + record,
+		"latin/café": "x", "latin/" + manifestName: strings.ReplaceAll(record, "é", "\xe9"),
+	})
+	checkTiles(t, importTree(t, directory, "", map[string]string{filepath.Join(directory, "latin/café"): "UTF-8"}), map[string]client.Tile{
+		"marked/café": {Key: "marked/café", Data: []byte("x"), Attributes: client.Attributes{ContentLanguage: "fr"}},
+	})
+}
+
+func TestExportReportsAManifestThatImportWouldRefuse(t *testing.T) {
+	directory := createTree(t, map[string]string{"intact/17/" + manifestName: "", "torn/17/" + manifestName: `{"version":1,"fi`})
+	store, failures := newMemoryStore(map[string]string{"intact/17/a": "x", "torn/17/a": "x"}), map[string]string{}
+	_, err := Export(t.Context(), store, Location{Bucket: "bucket"}, directory, recordFailures(failures))
+	requireNoError(t, err)
+	checkFailures(t, failures, map[string]string{"torn/17/a": "remove it and export again"})
+	requireNoError(t, os.Remove(filepath.Join(directory, "torn/17", manifestName)))
+	exportStore(t, store, "", directory)
+	checkTiles(t, importTree(t, directory, "", nil), store.tiles)
+}
