@@ -53,7 +53,7 @@ func (f *Filter) Matches(record *audit.Record) bool {
 
 func (f *Filter) matchesSlide(record *audit.Record) bool {
 	switch {
-	case isInScope(&record.Event, tile.Scope(f.Slide)):
+	case isInScope(&record.Event, tile.Scope(f.Slide)), record.IsPrefix && !record.IsPurged() && selectsName(f.Slide, record.Slide):
 		return true
 	case record.Bucket == "" || record.Bucket == tile.AuditBucket || !strings.HasPrefix(f.Slide, record.Slide) && !strings.HasPrefix(audit.GetSlide(f.Slide), record.Slide):
 		return false
@@ -62,12 +62,17 @@ func (f *Filter) matchesSlide(record *audit.Record) bool {
 	}
 	for _, name := range []string{f.Slide, audit.GetSlide(f.Slide)} {
 		for length := len(record.Slide); length <= len(name); length++ {
-			if record.HasName(name[:length]) && (tile.Scope(name[:length]).Contains(name) || !isOfWholeName(record)) {
+			if record.HasName(name[:length]) && (selectsName(name[:length], name) || !isOfWholeName(record)) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// selectsName reports whether scope has the key name or the directory name, as "S1" has "S1_files".
+func selectsName(scope, name string) bool {
+	return tile.Scope(scope).Contains(name) || tile.Scope(scope).ContainsPrefix(name+"/")
 }
 
 // isOfWholeName reports whether record is a legal hold or a purge that has not selected longer names.

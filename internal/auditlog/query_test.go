@@ -41,6 +41,8 @@ func TestFilterSelectsWholeNamesAndWhatMayIncludeThem(t *testing.T) {
 		{Filter{Slide: "study-10"}, act(`{"is_partial":true}`), true},
 		{Filter{Slide: "study-10"}, act(""), true},
 		{Filter{Slide: "study-1/s.dzi"}, act(`{"is_partial":false}`), true},
+		{Filter{Slide: "study-1_files"}, act(`{"is_partial":false}`), true},
+		{Filter{Slide: "S1"}, summary("slides", "S1_files"), true},
 		{Filter{Credential: "other"}, summary("", ""), false},
 		{Filter{Credential: "owner"}, read(""), true},
 		{Filter{Slide: "study-1"}, audit.Event{Action: audit.ActionCreateBucket, Bucket: "slides"}, false},
