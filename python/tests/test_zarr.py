@@ -44,6 +44,14 @@ def test_array_round_trip(client: Client, options: dict[str, Any]) -> None:
     assert list(client.list_keys()) == ["slide.zarr2/other"]
 
 
+def test_array_does_not_count_chunks_of_longer_name(client: Client) -> None:
+    group = zarr.create_group(StripesealStore(client, "slide.zarr"))
+    array = group.create_array("1", data=IMAGE, chunks=(320, 320))
+    stored_size = array.nbytes_stored()
+    group.create_array("10", data=IMAGE, chunks=(320, 320))
+    assert (array.nchunks_initialized, array.nbytes_stored()) == (4, stored_size)
+
+
 def test_concurrent_chunks_share_requests(client: Client) -> None:
     array = zarr.create_array(StripesealStore(client, "slide.zarr"), shape=IMAGE.shape, chunks=(32, 32), dtype="u1")
     spy = mock.patch.object(client._transport, "send_attempt", wraps=client._transport.send_attempt)

@@ -3,13 +3,13 @@
 import copy
 import os
 from collections.abc import Callable, Iterator, Mapping
-from itertools import chain, islice
+from itertools import chain, islice, repeat
 from typing import Any, Self
 
 import numpy as np
 import torch
 import torch.distributed
-from torch.utils.data import DataLoader, IterableDataset, get_worker_info
+from torch.utils.data import DataLoader, IterableDataset, Sampler, get_worker_info
 
 from stripeseal._archive import Tile
 from stripeseal._client import Client
@@ -176,10 +176,23 @@ def _keep_batch(batch: Any) -> Any:
     return batch
 
 
+class _EpochSampler(Sampler[None]):
+    """The endless sampler of an IterableDataset. After a checkpoint between epochs, Lightning calls only set_epoch."""
+
+    epoch = 0
+
+    def __iter__(self) -> Iterator[None]:
+        return repeat(None)
+
+    def set_epoch(self, epoch: int) -> None:
+        self.epoch = epoch
+
+
 class TileLoader(DataLoader[Any]):
     """A DataLoader that counts its batches. Each iteration continues the current epoch, or starts the next."""
 
     dataset: ShuffledTiles
+    sampler: _EpochSampler
 
     def __init__(self, dataset: ShuffledTiles, **options: Any) -> None:
         """Take the options of DataLoader, other than batch_size, collate_fn and in_order."""
@@ -187,8 +200,13 @@ class TileLoader(DataLoader[Any]):
         self.epoch = 0
         self.batch_index = 0
         self._position = Position()
+        self._has_position = False
+        vars(self)["sampler"] = _EpochSampler()  # DataLoader rejects a sampler for an IterableDataset.
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
+        # A trainer's later epochs need not be this loader's, because it may end them early.
+        if not self._has_position:
+            self.set_epoch(self.epoch or self.sampler.epoch)
         epoch, start_index, batch_count = self.epoch, self.batch_index, len(self.dataset)
         for batch_index, batch in enumerate(self._start_iterator(), start_index + 1):
             # A caller that takes exactly len(self) batches never resumes the generator after the last one.
@@ -199,6 +217,7 @@ class TileLoader(DataLoader[Any]):
 
     def set_epoch(self, epoch: int) -> None:
         """Go to the start of `epoch`, unless it is the current one."""
+        self._has_position = True
         if epoch != self.epoch:
             self.epoch, self.batch_index = epoch, 0
 
@@ -213,6 +232,7 @@ class TileLoader(DataLoader[Any]):
                 raise ValueError(
                     f"the state was saved within an epoch with {name}={state[name]}, but it is now {value}"
                 )
+        self._has_position = True
         self._move_to_batch(state["epoch"], state["batch_index"], len(self.dataset))
 
     def _move_to_batch(self, epoch: int, batch_index: int, batch_count: int) -> None:

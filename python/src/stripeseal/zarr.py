@@ -129,7 +129,8 @@ class StripesealStore(Store):
         return self.list_prefix("")
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
-        async for key in self._list_keys(self._root + prefix, ""):
+        """List the directory `prefix`, as LocalStore does. Zarr passes the path of an array without a final slash."""
+        async for key in self._list_keys(self._root + _convert_directory(prefix), ""):
             yield key.removeprefix(self._root)
 
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
