@@ -14,12 +14,6 @@ import (
 	"stripeseal/client"
 )
 
-func (p *resourcePool) getUsedSize() int64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.usedSize
-}
-
 func runWithConfig(t *testing.T, config Config, test func(*testing.T, *testGateway)) {
 	t.Parallel()
 	// No connection ends by a timeout during a test.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"stripeseal/client"
 )
@@ -30,8 +31,10 @@ func (s *heldLookupStore) waitForGate() {
 
 func (s *heldLookupStore) CheckLargeObjects(context.Context) error { return nil }
 
-func (s *heldLookupStore) List(context.Context, string, client.ListOptions) (client.ListPage, error) {
-	s.waitForGate()
+func (s *heldLookupStore) List(_ context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
+	if options.Limit*infoMemory > unreservedSize {
+		s.waitForGate()
+	}
 	return client.ListPage{}, nil
 }
 
@@ -70,6 +73,31 @@ func TestListingsAndLookupsReserveMemoryFirst(t *testing.T) {
 			gateway.checkRequest("200", adminKey, method, target, body)
 		})
 	}
+}
+
+// unavailableShardStore blocks every listing that has a prefix.
+type unavailableShardStore struct{ heldLookupStore }
+
+func (s *unavailableShardStore) List(_ context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
+	if options.Prefix != "" {
+		s.waitForGate()
+	}
+	return client.ListPage{}, nil
+}
+
+func TestListingsOfAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
+	t.Parallel()
+	store := &unavailableShardStore{heldLookupStore{fakeStore: newFakeStore(), gate: t.Context()}}
+	gateway := startGateway(t, Config{Client: store, Maps: store})
+	for index := range int64(workMemoryLimit / (maxListCount * infoMemory)) {
+		writeText(t, gateway.dial(), gateway.formatHead(adminKey, "GET", "/tiles?prefix=a"))
+		for deadline := time.Now().Add(time.Minute); store.count.Load() == index; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("listing %d has not reached the store", index)
+			}
+		}
+	}
+	gateway.checkRequest("200", adminKey, "GET", "/tiles", "")
 }
 
 func TestXMLElementsAreLimitedWhileDecoding(t *testing.T) {

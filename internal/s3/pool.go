@@ -55,6 +55,12 @@ func (p *resourcePool) hasRoom(accessKey string, size, limit int64) bool {
 	return total <= limit || p.credentialSizes[accessKey]+size <= limit+limit/2-total
 }
 
+func (p *resourcePool) getUsedSize() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.usedSize
+}
+
 // changeHolding adds difference to what owner holds.
 func (p *resourcePool) changeHolding(owner holder, held holding, difference int64) {
 	if p.holders == nil {
