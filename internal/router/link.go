@@ -5,9 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
 
@@ -17,7 +15,7 @@ const (
 	linkTargetTime = 10 * time.Second
 	// Only an attempt of more than slowAttemptTime reduces the size.
 	slowAttemptTime = 15 * time.Second
-	// Up to maxTransferCount calls of one write that each exceed minTransferTime do not count towards its timeout.
+	// Up to maxTransferCount calls of one request that each exceed minTransferTime do not count towards its timeout.
 	minTransferTime  = time.Second
 	maxTransferCount = 6
 )
@@ -61,20 +59,19 @@ func (l *clientLink) recordAttempt(size int, duration time.Duration) {
 	}
 }
 
-// send is request.send for a write. On a slow link, a redirect, the request for a fence and an attempt whose fence
-// is rejected, as the first put to a new slide may be, each take seconds although the cluster is healthy.
-func (w *writeState) send(node *clustermap.Node, method rpc.Method, timeout time.Duration, body [][]byte) (result, error) {
-	sentAt := w.router.scheduler.Now()
-	response, err := w.request.send(node, method, timeout, body)
-	if err != nil || w.router.link == nil || w.write.Size < largeWriteSize || w.transferCount == maxTransferCount {
-		return response, err
+// excludeTransferTime keeps an attempt's time on a client's slow link out of the timeout. There, a redirect, the
+// request for a fence and an attempt whose fence is rejected each take seconds although the cluster is healthy.
+// That holds for a small request too, which waits behind the client's large ones.
+func (r *request) excludeTransferTime(duration time.Duration) {
+	if r.router.link != nil && r.transferCount < maxTransferCount && duration > minTransferTime {
+		r.startedAt, r.lastTransferTime = r.startedAt+duration, duration
+		r.transferCount++
 	}
-	isProgress := response.Status == protocol.StatusOK || isFenceRejection(response.Status) || response.Status == protocol.StatusNotLeader && response.Leader != 0
-	if duration := w.router.scheduler.Now() - sentAt; isProgress && duration > minTransferTime {
-		w.startedAt += duration
-		w.transferCount++
-	}
-	return response, nil
+}
+
+// isProgress reports whether a response brings a result, a fence or a leader.
+func isProgress(header protocol.Header) bool {
+	return header.Status == protocol.StatusOK || isFenceRejection(header.Status) || header.Status == protocol.StatusNotLeader && header.Leader != 0
 }
 
 // newProgressCheck returns the argument of sched.Window.EnterWhile for a batch, or nil in a node. Each request in

@@ -59,6 +59,9 @@ type request struct {
 	wasInterrupted bool
 	// transferCount is the number of calls whose time was excluded from timeout.
 	transferCount int
+	// lastTransferTime is the excluded time of the last attempt.
+	lastTransferTime time.Duration
+	isInUploadWindow bool
 }
 
 // result is the outcome of one attempt. Transport errors are mapped to statuses.
@@ -134,7 +137,9 @@ func (r *request) checkTimeout() error {
 	if elapsed < r.timeout && (!isLeaderless || now >= r.shard.outageUntil) {
 		return nil
 	}
-	r.router.timeoutCount++
+	if r.isInUploadWindow {
+		r.router.timeoutCount++
+	}
 	r.shard.timeoutCount++
 	status, cause := protocol.StatusUnavailable, cmp.Or(r.lastFailure.Message, "no leader is reachable")
 	if isOverloaded {
@@ -229,7 +234,11 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 	} else {
 		r.isLate = errors.Is(err, rpc.ErrTimeout) && timeout > rpc.SilenceTimeout
 	}
+	r.lastTransferTime = 0
 	if err != nil {
+		if lost, isLost := errors.AsType[*rpc.TransferError](err); isLost {
+			r.excludeTransferTime(lost.Duration)
+		}
 		header, err := r.classifyError(node.ID, err)
 		r.lastFailure = header
 		r.increaseBackoff()
@@ -241,6 +250,9 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 		return result{}, rpc.RemoteError(fmt.Sprintf("node %d sent a malformed response header", node.ID))
 	}
 	r.recordResponse(node.ID, header, sentAt)
+	if r.router.link != nil && isProgress(header) {
+		r.excludeTransferTime(r.router.scheduler.Now() - sentAt)
+	}
 	if isRetryable(header.Status) {
 		r.lastFailure = header
 		// Two consecutive redirects may be a cycle of old hints, so the second one is delayed.

@@ -66,7 +66,7 @@ type Router struct {
 	isRefreshingMap   bool
 	nextMapRefresh    time.Duration
 	requiresPingUntil time.Duration
-	// timeoutCount is the number of requests that have timed out. Each shardState has its own too.
+	// timeoutCount is the number of requests that have timed out in uploadWindow. That of a shardState counts all of its requests.
 	timeoutCount int
 }
 

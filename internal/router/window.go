@@ -31,15 +31,18 @@ const (
 	stagedWindow windowKind = iota
 	// keyWindow is for writes without contents, which must pass the puts that wait for staging.
 	keyWindow
+	// linkBatchWindow is for a client's large staged batches, which hold it while they wait for the link.
+	linkBatchWindow
 	directWindow
 	readWindow
 )
 
 var windowLimits = [...]sched.WindowLimits{
-	stagedWindow: {MinSize: minStagedWindowSize, MaxSize: maxStagedWindowSize, TargetTime: stagedTargetTime},
-	keyWindow:    {MinSize: minStagedWindowSize, MaxSize: maxStagedWindowSize, TargetTime: stagedTargetTime},
-	directWindow: {MinSize: directWindowSize, MaxSize: directWindowSize},
-	readWindow:   {MinSize: readWindowSize, MaxSize: readWindowSize},
+	stagedWindow:    {MinSize: minStagedWindowSize, MaxSize: maxStagedWindowSize, TargetTime: stagedTargetTime},
+	keyWindow:       {MinSize: minStagedWindowSize, MaxSize: maxStagedWindowSize, TargetTime: stagedTargetTime},
+	linkBatchWindow: {MinSize: minStagedWindowSize, MaxSize: maxStagedWindowSize, TargetTime: stagedTargetTime},
+	directWindow:    {MinSize: directWindowSize, MaxSize: directWindowSize},
+	readWindow:      {MinSize: readWindowSize, MaxSize: readWindowSize},
 }
 
 // chooseWindow returns the weight 0 for a write that needs no window.
@@ -74,6 +77,9 @@ func (s windowShare) Leave() {
 }
 
 func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, timeout time.Duration, isBatch bool) (windowShare, error) {
+	if r.link != nil && isBatch && key.kind == stagedWindow && weight >= largeWriteSize {
+		key.kind = linkBatchWindow
+	}
 	r.mutex.Lock()
 	window := r.windows[key]
 	if window == nil {
@@ -90,7 +96,7 @@ func (r *Router) enterWindow(ctx context.Context, key windowKey, weight int64, t
 	if !isAdmitted {
 		return windowShare{}, cmp.Or[error](ctx.Err(), protocol.NewError(protocol.StatusOverloaded, "earlier requests to shard %d did not complete within %v", key.shard, timeout))
 	}
-	if loadsLink := r.link != nil && isBatch && key.kind == stagedWindow && weight >= largeWriteSize; key.kind != directWindow && !loadsLink {
+	if key.kind != directWindow && key.kind != linkBatchWindow {
 		return windowShare{shard: share}, nil
 	}
 	// The shard's window comes first, so that the backlog of one shard does not hold up the others.

@@ -84,6 +84,7 @@ func (r *Router) writeInWindow(state *writeState) (*wire.Reader, error) {
 			return nil, err
 		}
 		defer share.Leave()
+		state.isInUploadWindow = share.uploadEnded != nil
 		// A longer wait for the upload window still leaves half of the timeout.
 		state.startedAt = max(state.startedAt, r.scheduler.Now()-write.Timeout/2)
 	}
@@ -183,7 +184,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			return result.reader, nil
 		case result.Status == protocol.StatusInterrupted:
 			if w.isAmbiguous = true; !w.wasInterrupted {
-				w.wasInterrupted, w.startedAt = true, sentAt
+				w.wasInterrupted, w.startedAt = true, sentAt+w.lastTransferTime
 			}
 		case result.Status == protocol.StatusOverloaded:
 			w.delay += time.Duration(w.write.Size) * resendTimePerByte

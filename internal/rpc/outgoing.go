@@ -56,6 +56,8 @@ type outgoingConnection struct {
 	isSwept    bool
 	// silence is how long calls have waited without traffic, as of silenceCheckedAt.
 	silence, silenceCheckedAt time.Duration
+	// answeredQueuedAt is the latest getQueuedAt of an answered call. All responses from before then have arrived.
+	answeredQueuedAt time.Duration
 	// sweptBatchCount is the writer's batchCount at the last sweep.
 	sweptBatchCount int64
 	dialError       error
@@ -174,7 +176,11 @@ func (c *outgoingConnection) closeLocked(cause error) {
 			socket.close()
 		}
 		for _, call := range calls {
-			call.finish(nil, err)
+			if socket != nil && call.transferTime > 0 {
+				call.finish(nil, &TransferError{err, call.transferTime})
+			} else {
+				call.finish(nil, err)
+			}
 		}
 	}()
 }

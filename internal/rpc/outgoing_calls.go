@@ -20,12 +20,16 @@ type pendingCall struct {
 	startedAt, timeout time.Duration
 	// transferTime is the time that has been excluded from timeout.
 	transferTime time.Duration
+	// deliveredAt is a time by which the peer had the request, or 0.
+	deliveredAt time.Duration
 	// buffers is nil unless the response's memory will be reused.
 	buffers *ResponseBuffers
 	handler ResponseHandler
 	// isBorrowed means that the response is valid only until handler returns.
 	isBorrowed bool
 }
+
+func (c *pendingCall) getQueuedAt() time.Duration { return c.startedAt - c.transferTime }
 
 // isPooled reports whether the response needs a buffer from getPooledBuffer.
 func (c *pendingCall) isPooled() bool { return c.buffers != nil || c.isBorrowed }
@@ -92,6 +96,9 @@ func (c *outgoingConnection) removeCall(callID uint32) *pendingCall {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	call := c.calls[callID]
+	if call != nil {
+		c.answeredQueuedAt = max(c.answeredQueuedAt, call.getQueuedAt())
+	}
 	delete(c.calls, callID)
 	return call
 }

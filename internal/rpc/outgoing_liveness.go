@@ -61,13 +61,13 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	}
 	hasTimedOut := false
 	// A transfer without progress ends as a silence.
-	isTransferring := c.excludesTransfers && (c.isReceiving.Load() || c.writer.queuedSize.Load() > 0)
+	isTransferring := c.excludesTransfers && (c.isReceiving.Load() || c.writer.queuedSize.Load() > 0 || hadCalls && c.socket != nil && c.socket.hasSendBacklog())
 	for callID, call := range c.calls {
 		if isTransferring {
 			elapsed := max(now-max(previousSweepAt, call.startedAt), 0)
 			call.startedAt, call.transferTime = call.startedAt+elapsed, call.transferTime+elapsed
 		}
-		if now-call.startedAt >= call.timeout {
+		if now-call.startedAt >= call.timeout || c.checkHandlerTimeout(call, now) {
 			hasTimedOut = true
 			delete(c.calls, callID)
 			go call.finish(nil, ErrTimeout)
@@ -76,6 +76,16 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	needsPing = hadCalls && (c.silence >= pingDelay || hasTimedOut) && c.startPing(now)
 	c.isSwept = len(c.calls) > 0
 	return c.isSwept, needsPing
+}
+
+// checkHandlerTimeout reports whether the handler of call has had its whole timeout, which transfers would hide
+// on a busy connection. Frames arrive in order, so the answers to later calls prove it. It requires c.mutex.
+func (c *outgoingConnection) checkHandlerTimeout(call *pendingCall, now time.Duration) bool {
+	// Concurrent calls may enter the writer's queue in either order, so the later one needs a margin.
+	if call.deliveredAt == 0 && c.answeredQueuedAt > call.getQueuedAt()+SilenceTimeout {
+		call.deliveredAt = now
+	}
+	return call.deliveredAt != 0 && c.answeredQueuedAt-call.deliveredAt >= call.timeout
 }
 
 // getTransferSilenceTimeout returns how long a silence may last in a long transfer, which would be costly to repeat.

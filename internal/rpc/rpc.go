@@ -23,9 +23,18 @@ var (
 	// SilenceTimeout while a call was outstanding.
 	ErrConnectionLost = errors.New("connection lost")
 	// ErrTimeout means that the call's timeout elapsed. That of a client excludes the time in which
-	// its connection was transferring frames.
+	// its connection was transferring frames, unless the answers to later calls show that its handler is late.
 	ErrTimeout = errors.New("request timed out")
 )
+
+// TransferError is the ErrConnectionLost of a client's call that has spent Duration on the transfer of frames.
+type TransferError struct {
+	Err      error
+	Duration time.Duration
+}
+
+func (e *TransferError) Error() string { return e.Err.Error() }
+func (e *TransferError) Unwrap() error { return e.Err }
 
 // SilenceTimeout bounds how long a call waits for a paused or unreachable peer.
 const SilenceTimeout = 700 * time.Millisecond

@@ -68,6 +68,16 @@ func (s *socket) getReadiness() (isReadable, isWritable bool) {
 	return isReadable, isWritable
 }
 
+// hasSendBacklog reports whether the kernel is still sending more than a few small frames. It can hold megabytes.
+func (s *socket) hasSendBacklog() (hasBacklog bool) {
+	const minBacklogSize = 4 << 10
+	_ = s.raw.Control(func(descriptor uintptr) { // A closed socket has none.
+		size, err := rawsocket.GetSendQueueSize(descriptor)
+		hasBacklog = err == nil && size >= minBacklogSize
+	})
+	return hasBacklog
+}
+
 // getStream is for the handshake.
 func (s *socket) getStream() net.Conn {
 	if s.tls != nil {
