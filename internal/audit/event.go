@@ -134,8 +134,6 @@ type Event struct {
 	Detail string `json:"-"`
 	// Digests is empty until a purge shortens Slide. See redaction.go.
 	Digests string `json:"-"`
-	// ContentSize is the bytes of the tiles of an ActionWrite, or 0 if they are unknown. It is not encoded.
-	ContentSize int `json:"-"`
 }
 
 // Record is the equal events of one node in one interval.

@@ -50,12 +50,11 @@ type Recorder struct {
 
 	mutex          sync.Mutex
 	accesses, acts *table
-	writeCredits   writeCredits
 }
 
 // NewRecorder returns an empty Recorder.
 func NewRecorder(scheduler sched.Scheduler) *Recorder {
-	return &Recorder{scheduler: scheduler, accesses: newTable(), acts: newTable(), writeCredits: writeCredits{}}
+	return &Recorder{scheduler: scheduler, accesses: newTable(), acts: newTable()}
 }
 
 // Attach starts the recording.
@@ -99,7 +98,6 @@ func (r *Recorder) Add(event *Event, count int) {
 	if isAct {
 		r.acts.add(added, count, now, actBudgetSize, clusterMap.Credentials)
 	} else {
-		added = r.writeCredits.limitPrecision(added, now, r.accesses)
 		r.accesses.add(added, count, now, accessBudgetRate*int(GetInterval(clusterMap)/time.Second), clusterMap.Credentials)
 	}
 	r.mutex.Unlock()
@@ -139,7 +137,6 @@ func (r *Recorder) cutTable(current **table) Cut {
 	defer r.mutex.Unlock()
 	removed := Cut{counters: (*current).counters}
 	*current = newTable()
-	r.writeCredits.removeRefilled(r.scheduler.Now())
 	return removed
 }
 
@@ -164,13 +161,10 @@ func (r *Run) Add(action Action, outcome Outcome, slide string) {
 	r.count++
 }
 
-// AddContentSize adds to the Event.ContentSize of the last tile.
-func (r *Run) AddContentSize(size int) { r.event.ContentSize += size }
-
 // Finish records the last run.
 func (r *Run) Finish() {
 	if r.count > 0 {
 		r.recorder.Add(&r.event, r.count)
-		r.count, r.event.ContentSize = 0, 0
+		r.count = 0
 	}
 }

@@ -59,16 +59,11 @@ func newTable() *table {
 	return &table{counters: map[string]*counter{}, budgetUsage: map[budgetKey]int{}, accountUsage: map[accountKey]int{}}
 }
 
-// findCounter returns nil if event has no record. It leaves the key in encodedBuffer.
-func (t *table) findCounter(event *Event) *counter {
-	t.encodedBuffer = appendEvent(t.encodedBuffer[:0], event)
-	return t.counters[string(t.encodedBuffer)]
-}
-
 // add counts event. budgetSize is that of exact records with an effect, in bytes.
 func (t *table) add(event Event, count int, now time.Duration, budgetSize int, credentials map[string]clustermap.Credential) {
 	for current := precisionExact; ; current++ {
-		if found := t.findCounter(&event); found != nil {
+		t.encodedBuffer = appendEvent(t.encodedBuffer[:0], &event)
+		if found := t.counters[string(t.encodedBuffer)]; found != nil {
 			found.count += int64(count)
 			found.lastAt = max(found.lastAt, now)
 			return

@@ -232,9 +232,7 @@ func (e *extraction) storeTiles(batch []client.Tile) error {
 		return err
 	}
 	results := e.request.server.store.Upload(e.request.connection.ctx, e.request.bucket, batch)
-	e.request.recordTiles(audit.ActionWrite, len(batch), func(index int) (string, int, error) {
-		return batch[index].Key, len(batch[index].Data), results[index].Err
-	})
+	e.request.recordTiles(audit.ActionWrite, len(batch), func(index int) (string, error) { return batch[index].Key, results[index].Err })
 	var failure error
 	for index, result := range results {
 		switch {

@@ -91,9 +91,6 @@ func (r *request) recordAudit(ended outcome) {
 		event.Action, event.Slide, event.IsPrefix = audit.ActionWrite, r.key, true
 	case r.key != "":
 		event.Action, event.Slide = r.describeTileRequest(ended)
-		if r.Method == http.MethodPut {
-			event.ContentSize = int(max(r.body.size, 0))
-		}
 	case r.Method == http.MethodPost:
 		event.Action, event.IsPrefix = audit.ActionDelete, true
 	case r.isRead() && (ended == outcomeDenied || r.operation != nil && slices.Contains(r.operation.parameters, "prefix")):
@@ -155,14 +152,13 @@ func (r *request) recordBucketChange(event audit.Event) {
 	r.server.config.Audit.AddAct(event, r.audit.arguments)
 }
 
-// recordTiles records count tiles of a batch. getTile returns the key of each, the size that it writes, and its error.
-func (r *request) recordTiles(action audit.Action, count int, getTile func(index int) (key string, size int, err error)) {
+// recordTiles records count tiles of a batch. getTile returns the key of each, and its error.
+func (r *request) recordTiles(action audit.Action, count int, getTile func(index int) (key string, err error)) {
 	run := r.server.config.Audit.StartRun(r.audit.caller, r.bucket)
 	defer run.Finish()
 	for index := range count {
-		key, size, err := getTile(index)
+		key, err := getTile(index)
 		run.Add(action, r.classifyForAudit(classifyError(err)), audit.GetSlide(key))
-		run.AddContentSize(size)
 	}
 }
 

@@ -71,7 +71,7 @@ func (r *request) deleteTiles() error {
 	}
 	failures := r.deleteEntries(document.Entries)
 	r.audit.hasRecordedTiles = true
-	r.recordTiles(audit.ActionDelete, len(failures), func(index int) (string, int, error) { return document.Entries[index].Key, 0, failures[index] })
+	r.recordTiles(audit.ActionDelete, len(failures), func(index int) (string, error) { return document.Entries[index].Key, failures[index] })
 	for index, err := range failures {
 		key := newKeyText(document.Entries[index].Key)
 		switch {

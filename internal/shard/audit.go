@@ -156,7 +156,6 @@ func (s *Service) recordWrite(sender caller, request *protocol.WriteRequest, res
 			outcome = classifyOutcome(response.Outcomes[index])
 		}
 		run.Add(action, outcome, slide)
-		run.AddContentSize(len(mutation.Data))
 	}
 }
 

@@ -107,6 +107,15 @@ func TestRebalanceStaysWithinTheAmplificationLimit(t *testing.T) {
 	})
 }
 
+func TestAuditRecordsStayWithinTheAmplificationLimit(t *testing.T) {
+	expectExcessAmplification(t, simcluster.Options{Configure: enableAudit}, nil, func(r *trial) {
+		for range 10 {
+			putTilesNamed(r.Cluster, r.observer.client, 1000, 200, func(int) string { return getRandomName(r.random.Int(), 128) + "/frame" })
+			r.Sleep(2 * time.Second)
+		}
+	})
+}
+
 func TestAuditRecordsOfReadsStayWithinTheAmplificationLimit(t *testing.T) {
 	expectExcessAmplification(t, simcluster.Options{Configure: enableAudit}, nil, func(r *trial) {
 		tiles := putTilesNamed(r.Cluster, r.observer.client, 100, 6000, func(index int) string { return getRandomName(index, 128) + "/frame" })

@@ -27,16 +27,6 @@ func checkAmplification(t *testing.T, options simcluster.Options, prepare, runLo
 	})
 }
 
-func TestAuditRecordsStayWithinTheAmplificationLimit(t *testing.T) {
-	t.Parallel()
-	checkAmplification(t, simcluster.Options{Configure: enableAudit}, nil, func(r *trial) {
-		for range 10 {
-			putTilesNamed(r.Cluster, r.observer.client, 1000, 200, func(int) string { return getRandomName(r.random.Int(), 128) + "/frame" })
-			r.Sleep(2 * time.Second)
-		}
-	})
-}
-
 // Each tile just exceeds a smallest stripe, whose chunks are then rounded up from 16 KiB to 20 KiB.
 func TestPaddingOfSingleTileSlidesStaysWithinTheAmplificationLimit(t *testing.T) {
 	t.Parallel()
