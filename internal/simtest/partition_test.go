@@ -1,10 +1,14 @@
 package simtest
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"stripeseal/internal/node"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
@@ -73,5 +77,39 @@ func TestCutOffNodeReturnsABucketChangePromptly(t *testing.T) {
 		if _, exists := current.Buckets[scratchBucket]; exists && isRefused {
 			r.Fatalf("a refused change has created its bucket")
 		}
+	})
+}
+
+// bucketObserver calls onSend before each request that names scratchBucket.
+type bucketObserver struct {
+	rpc.Transport
+	onSend func()
+}
+
+func (o bucketObserver) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if bytes.Contains(slices.Concat(body...), []byte(scratchBucket)) {
+		o.onSend()
+	}
+	return o.Transport.Call(ctx, address, method, timeout, body...)
+}
+
+func TestNodeThatIsCutOffAfterItsPingInterruptsABucketChangePromptly(t *testing.T) {
+	isolate := func() {}
+	configure := func(config *node.Config) { config.Transport = bucketObserver{config.Transport, func() { isolate() }} }
+	runScenario(t, simcluster.Options{Configure: configure}, func(r *trial) {
+		victim := r.Machines[6]
+		_, err := victim.Node.Agent.RefreshMap(background)
+		r.Require(err)
+		isolate = func() { r.isolateMachines(victim) }
+		r.Require(r.requirePrompt("the change", func() error {
+			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: scratchBucket}
+			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, victim.Address, protocol.MethodChangeBucket, 5*time.Second, request)
+			if err == nil && response.Status != protocol.StatusInterrupted {
+				return fmt.Errorf("status %d, expected an interruption", response.Status)
+			}
+			return err
+		}))
+		isolate = func() {}
+		r.Network.Heal()
 	})
 }
