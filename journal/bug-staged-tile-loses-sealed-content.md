@@ -22,6 +22,9 @@ The tester of the first fix, a model, showed four cases in which the seal did no
 - A restart forgot the overwrites. The activity record now tells whether any tile was urgent, and all staged tiles then are.
 - A split's child did not learn them. The parent seals them first.
 
+Overwrites of 6 KB tiles on five processes, for 6 minutes, one run each: at 1.5 KB/s for each shard 1.60x, and 0.10x more for what stayed staged. At 300 B/s 2.21x, of which 0.40x is checkpoints
+(`TestSlowOverwritesStayWithinTheAmplificationLimit`, expected to fail). Version 2 wrote 0.30x there, and kept all content staged.
+
 ## Not covered
 
 - While no stripe can be written (`TestOverwriteThatCannotBeSealedOutlivesEverySSD`, expected to fail).

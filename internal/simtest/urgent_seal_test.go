@@ -143,3 +143,15 @@ func TestSmallLastPartOutlivesEverySSD(t *testing.T) {
 		s.requireLargeObject()
 	})
 }
+
+// Every two minutes, a run takes 16 KiB and pads a stripe.
+func TestSlowOverwritesStayWithinTheAmplificationLimit(t *testing.T) {
+	var tiles []client.Tile
+	prepare := func(r *trial) { tiles = r.putNumberedTiles("slide", 200, 6000) }
+	expectExcessAmplification(t, simcluster.Options{}, prepare, func(r *trial) {
+		for _, overwritten := range tiles[:30] {
+			r.Require(getError(r.observer.client.Put(background, simcluster.Bucket, overwritten)))
+			r.Sleep(20 * time.Second)
+		}
+	})
+}
