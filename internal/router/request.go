@@ -53,6 +53,9 @@ type request struct {
 	isRelayed bool
 	// lastFailure is the cause that a timeout reports.
 	lastFailure protocol.Header
+	// lastRefusal is the message of the last response with StatusUnavailable, which refusingNode has sent.
+	lastRefusal  string
+	refusingNode clustermap.NodeID
 	// isLate means that the last attempt timed out on a node that answers pings.
 	isLate bool
 	// wasInterrupted means that an attempt of the call or write may have run.
@@ -255,6 +258,11 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 	}
 	if isRetryable(header.Status) {
 		r.lastFailure = header
+		if header.Status == protocol.StatusUnavailable {
+			r.lastRefusal, r.refusingNode = header.Message, node.ID
+		} else if header.Status == protocol.StatusNotLeader && header.Leader != 0 && header.Leader == r.refusingNode {
+			r.lastFailure.Message = r.lastRefusal
+		}
 		// Two consecutive redirects may be a cycle of old hints, so the second one is delayed.
 		r.wasRedirected = !r.wasRedirected && header.Leader != 0 && header.Leader != node.ID
 		if !r.wasRedirected {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,7 @@ type testCluster struct {
 	fence                 protocol.Fence
 	// script has the statuses for the leader's next writes, and its last one repeats.
 	script         []protocol.Status
+	message        string
 	writes         []protocol.WriteRequest
 	misroutedCount int
 	onWrite        func()
@@ -61,6 +63,7 @@ func (c *testCluster) serveWrite(node clustermap.NodeID, body []byte) protocol.H
 	header := protocol.Header{Status: protocol.StatusStaleFence, Fence: c.fence}
 	if len(request.Mutations) > 0 {
 		header.Status, c.script = c.script[0], c.script[min(1, len(c.script)-1):]
+		header.Message = c.message
 		c.writes = append(c.writes, request)
 		c.onWrite()
 	}
@@ -285,4 +288,16 @@ func TestSlowLeaderIsReportedAsOverloaded(t *testing.T) {
 			t.Errorf("outcome is %q (%v), expected overload", describeOutcome(err), err)
 		}
 	})
+}
+
+func TestTimeoutNamesTheLeadersRefusalAfterARedirect(t *testing.T) {
+	for seed := range uint64(30) {
+		runCluster(t, seed, func(c *testCluster) {
+			c.network.SetExtraLatency("client", 10*time.Millisecond)
+			c.script, c.message = []protocol.Status{protocol.StatusUnavailable}, "the leader's reason"
+			if err := c.sendWrite(context.Background(), 1); err == nil || !strings.Contains(err.Error(), c.message) {
+				t.Errorf("seed %d: the error is %v, expected one with %q", seed, err, c.message)
+			}
+		})
+	}
 }
