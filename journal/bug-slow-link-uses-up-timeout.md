@@ -11,4 +11,4 @@
   `TestLostConnectionReportsItsTransferTime`, `TestTimeoutOfAClientExcludesTheSendQueueOfTheKernel`.
 - **Cost:** a client can have two staged windows in flight to a shard, and makes one system call per sweep for each connection with a waiting call.
 - **Failed attempt:** without the send queue, 1 of 12 batches still timed out.
-- **Not covered:** an interrupted write keeps its fence, which leaders remember for 30 s. A repetition that arrives later can have an unknown outcome.
+- **Not covered:** an interrupted write keeps its fence, which leaders remember for 30 s. A later repetition may therefore have an unknown outcome. Two attempts to show that, with a kill after 15 s and after 21 s, ended in a successful write.

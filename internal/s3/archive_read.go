@@ -173,7 +173,14 @@ func parseKeyList(body []byte) ([]string, error) {
 }
 
 func (r *request) lookUpSizes(keys []string, skipsMissing bool) ([]client.TileSize, error) {
-	if err := r.connection.reserveWorkMemory(min(len(keys), lookupCount)*infoMemory, reserveTimeout); err != nil {
+	size := min(len(keys), lookupCount) * infoMemory
+	if r.server.workMemory.needsShardProbe(size, workMemoryLimit) {
+		if err := r.server.store.HeadBatch(r.connection.ctx, r.bucket, keys[:1])[0].Err; errors.Is(err, client.ErrUnavailable) {
+			r.audit.failedKey = keys[0]
+			return nil, describeKeyError(keys[0], err)
+		}
+	}
+	if err := r.connection.reserveWorkMemory(size, reserveTimeout); err != nil {
 		return nil, err
 	}
 	defer r.connection.releaseWorkMemory()
@@ -212,7 +219,12 @@ func (r *request) getPrefixArchive() error {
 			return errOutOfScope
 		}
 	}
-	if err := r.connection.reserveRequestMemory(client.StoragePageSize + maxPipelineMemory); err != nil {
+	const size = client.StoragePageSize + maxPipelineMemory
+	options := client.ListOptions{Prefix: r.key, StartAfter: r.Query.Get(startAfterParameter)}
+	if err := r.probeListing(&r.server.memory, size, r.server.config.MemoryLimit, r.bucket, options); err != nil {
+		return err
+	}
+	if err := r.connection.reserveRequestMemory(size); err != nil {
 		return err
 	}
 	if format == "keys" {
@@ -240,7 +252,8 @@ func (r *request) planPrefixBatches() iter.Seq2[archiveBatch, error] {
 
 // listStoragePage waits long for memory, because the response may have started.
 func (r *request) listStoragePage(startAfter string) (client.StoragePage, error) {
-	if err := r.connection.reserveWorkMemory(protocol.MaxScanCount*(tile.MaxStoredKeyLength+tile.MaxAttributesSize), r.server.config.Timeout); err != nil {
+	const pageMemory = protocol.MaxScanCount * (tile.MaxStoredKeyLength + tile.MaxAttributesSize)
+	if err := r.reserveListingMemory(pageMemory, r.server.config.Timeout, r.bucket, client.ListOptions{Prefix: r.key, StartAfter: startAfter}); err != nil {
 		return client.StoragePage{}, err
 	}
 	defer r.connection.releaseWorkMemory()

@@ -76,7 +76,7 @@ func (r *request) listTiles() error {
 	if err != nil {
 		return err
 	}
-	if err := r.reserveListingMemory(options); err != nil {
+	if err := r.reserveListingMemory(options.Limit*infoMemory, reserveTimeout, r.bucket, options); err != nil {
 		return err
 	}
 	var page client.ListPage
@@ -104,19 +104,6 @@ func (r *request) listTiles() error {
 		response.NextContinuationToken = base64.RawURLEncoding.EncodeToString(append([]byte{continuationVersion}, page.NextStartAfter...))
 	}
 	return r.writeListing(response)
-}
-
-// reserveListingMemory first lists one key, which needs no reservation, if little work memory is left. Listings
-// of an unavailable shard wait and fail there, so they cannot take the remainder from those of other shards.
-func (r *request) reserveListingMemory(options client.ListOptions) error {
-	size := options.Limit * infoMemory
-	if size > unreservedSize && r.server.workMemory.getUsedSize()+int64(size) > workMemoryLimit*3/4 {
-		options.Limit = 1
-		if _, err := r.server.store.List(r.connection.ctx, r.bucket, options); err != nil {
-			return err
-		}
-	}
-	return r.connection.reserveWorkMemory(size, reserveTimeout)
 }
 
 func (l *listResponse) addPage(page client.ListPage, hasOwner bool) {

@@ -44,7 +44,9 @@ func (s *heldLookupStore) ListUploads(context.Context, string, client.ListUpload
 }
 
 func (s *heldLookupStore) HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result {
-	s.waitForGate()
+	if len(keys)*infoMemory > unreservedSize {
+		s.waitForGate()
+	}
 	return s.fakeStore.HeadBatch(ctx, bucket, keys)
 }
 
@@ -75,29 +77,58 @@ func TestListingsAndLookupsReserveMemoryFirst(t *testing.T) {
 	}
 }
 
-// unavailableShardStore blocks every listing that has a prefix.
+// unavailableShardStore blocks every request for the name "unavailable", whatever its size.
 type unavailableShardStore struct{ heldLookupStore }
 
-func (s *unavailableShardStore) List(_ context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
-	if options.Prefix != "" {
+func (s *unavailableShardStore) waitForShard(name string) {
+	if name == "unavailable" {
 		s.waitForGate()
 	}
+}
+
+func (s *unavailableShardStore) List(_ context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
+	s.waitForShard(options.Prefix)
 	return client.ListPage{}, nil
 }
 
-func TestListingsOfAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
+func (s *unavailableShardStore) ListUploads(_ context.Context, _ string, options client.ListUploadsOptions) (client.UploadPage, error) {
+	s.waitForShard(options.Prefix)
+	return client.UploadPage{}, nil
+}
+
+func (s *unavailableShardStore) ListStorageOrder(_ context.Context, _, prefix, _ string) (client.StoragePage, error) {
+	s.waitForShard(prefix)
+	return client.StoragePage{}, nil
+}
+
+func (s *unavailableShardStore) HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result {
+	s.waitForShard(keys[0])
+	return s.fakeStore.HeadBatch(ctx, bucket, keys)
+}
+
+func TestRequestsToAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
 	t.Parallel()
-	store := &unavailableShardStore{heldLookupStore{fakeStore: newFakeStore(), gate: t.Context()}}
-	gateway := startGateway(t, Config{Client: store, Maps: store})
-	for index := range int64(workMemoryLimit / (maxListCount * infoMemory)) {
-		writeText(t, gateway.dial(), gateway.formatHead(adminKey, "GET", "/tiles?prefix=a"))
-		for deadline := time.Now().Add(time.Minute); store.count.Load() == index; time.Sleep(time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("listing %d has not reached the store", index)
+	keyList := "[" + strings.Repeat(`"unavailable",`, 999) + `"k"]`
+	for _, request := range [][3]string{
+		{"GET", "/tiles?prefix=unavailable"}, {"GET", "/tiles?prefix=unavailable&uploads"},
+		{"GET", "/tiles/unavailable?archive=keys"}, {"POST", "/tiles?archive=tar&missing=skip", keyList},
+	} {
+		method, target, body := request[0], request[1], request[2]
+		t.Run(target, func(t *testing.T) {
+			t.Parallel()
+			store := &unavailableShardStore{heldLookupStore{fakeStore: newFakeStore(), gate: t.Context()}}
+			gateway := startGateway(t, Config{Client: store, Maps: store})
+			for index := range int64(40) {
+				writeText(t, gateway.dial(), gateway.formatHead(adminKey, method, target, fmt.Sprint("content-length: ", len(body)))+body)
+				for deadline := time.Now().Add(time.Minute); store.count.Load() == index; time.Sleep(time.Millisecond) {
+					if time.Now().After(deadline) {
+						t.Fatalf("request %d has not reached the store", index)
+					}
+				}
 			}
-		}
+			gateway.checkRequest("200", adminKey, method, strings.ReplaceAll(target, "unavailable", "healthy"), strings.ReplaceAll(body, "unavailable", "healthy"))
+		})
 	}
-	gateway.checkRequest("200", adminKey, "GET", "/tiles", "")
 }
 
 func TestXMLElementsAreLimitedWhileDecoding(t *testing.T) {

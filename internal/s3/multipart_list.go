@@ -5,6 +5,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/tile"
 )
 
 var (
@@ -116,7 +117,7 @@ func (r *request) listUploads() error {
 		return err
 	}
 	// ListUploads reads whole pages of records, whatever options.Limit is.
-	if err := r.connection.reserveWorkMemory(maxListCount*infoMemory, reserveTimeout); err != nil {
+	if err := r.reserveListingMemory(maxListCount*infoMemory, reserveTimeout, r.bucket+tile.UploadsSuffix, client.ListOptions{Prefix: options.Prefix}); err != nil {
 		return err
 	}
 	page, err := r.server.store.ListUploads(r.connection.ctx, r.bucket, options)
