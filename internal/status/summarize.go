@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"time"
 
 	"stripeseal/internal/clustermap"
@@ -99,6 +100,8 @@ func (s *Status) addShards(v *view) {
 		s.addReport(report)
 		reachableCount := v.countReachable(report.Voters)
 		s.SurvivableFailures = max(-1, min(s.SurvivableFailures, report.SurvivableFailures, reachableCount-clustermap.QuorumSize))
+		// The leader counts the payloads of a failed voter until its liveness timeout.
+		s.SurvivableFailures = min(s.SurvivableFailures, max(report.SurvivableFailures-(report.HealthyVoterCount-reachableCount), 0))
 		if reachableCount < clustermap.QuorumSize {
 			leaderless = append(leaderless, group.ID)
 			continue
@@ -171,11 +174,24 @@ func (s *Status) checkPendingShards(v *view) {
 	}
 }
 
+// findVerifiedChunkMargin returns the least number of spare chunks that the shards have verified under the map, from 0 to spareVoterCount.
+func (v *view) findVerifiedChunkMargin() int {
+	margin := spareVoterCount
+	for _, group := range v.clusterMap.Shards {
+		report := v.shards[group.ID]
+		if report.Report == nil || report.MapVersion < v.nodesVersion {
+			return 0
+		}
+		margin = min(margin, *cmp.Or(report.VerifiedChunkMargin, &report.SurvivableFailures))
+	}
+	return max(margin, 0)
+}
+
 // checkNodes requires that the map describes every node as it is now, because the shards judge
 // their redundancy by the map.
 func (s *Status) checkNodes(v *view) {
 	// The shards still count the chunks of a node that has failed but is up in the map.
-	margin := spareVoterCount
+	margin := v.findVerifiedChunkMargin()
 	problems := make([]string, len(s.Nodes))
 	for index := range s.Nodes {
 		node, report := &s.Nodes[index], v.nodes[index]
@@ -196,9 +212,9 @@ func (s *Status) checkNodes(v *view) {
 		problems[index] = problem
 		if problem != "" && node.State == clustermap.NodeUp {
 			margin = max(0, margin-1)
-			s.SurvivableFailures = min(s.SurvivableFailures, margin)
 		}
 	}
+	s.SurvivableFailures = min(s.SurvivableFailures, margin)
 	s.reportNodes(problems)
 	if s.RedundantShardCount == s.ShardCount && v.control != nil {
 		for index := range s.Nodes {
