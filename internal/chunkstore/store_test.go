@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/wire"
 )
 
@@ -48,7 +49,14 @@ func (n *testNode) fill(first, length int, cause device.Cause) (end int) {
 	}
 }
 
-func TestFullDiskKeepsReserveAndChangesSlotSize(t *testing.T) {
+func TestFullDiskKeepsReserveAndChangesSlotSize(t *testing.T) { checkReserveAfterSmallChunks(t, 4) }
+
+// A split slot has a further header, so the last chunk lacks a block.
+func TestKnownBugSplitSlotsShrinkTheReserve(t *testing.T) {
+	knownbug.ExpectFailure(t, "compaction and checkpoints wrote 4 chunks", func(t *testing.T) { checkReserveAfterSmallChunks(t, 5) })
+}
+
+func checkReserveAfterSmallChunks(t *testing.T, minChunkCount int) {
 	runSimulation(t, 2, 1, func(n *testNode) {
 		n.diskSize = 100*testChunkSize + labelSize
 		n.start()
@@ -63,9 +71,8 @@ func TestFullDiskKeepsReserveAndChangesSlotSize(t *testing.T) {
 		if count := compactionEnd - sealEnd; count != 3 {
 			t.Fatalf("compaction wrote %d chunks, expected 3", count)
 		}
-		// A split slot has a further header, so the last chunk may lack a block.
-		if count := n.fill(compactionEnd, fullLength, device.CauseCheckpoint) - sealEnd; count < 4 {
-			t.Fatalf("compaction and checkpoints wrote %d chunks, expected 4 or 5", count)
+		if count := n.fill(compactionEnd, fullLength, device.CauseCheckpoint) - sealEnd; count < minChunkCount {
+			t.Fatalf("compaction and checkpoints wrote %d chunks, expected at least %d", count, minChunkCount)
 		}
 	})
 }

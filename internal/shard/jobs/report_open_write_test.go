@@ -4,7 +4,13 @@ import (
 	"slices"
 	"testing"
 
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/kv"
+	"stripeseal/internal/shard/catalog"
+	"stripeseal/internal/shard/leadership"
+	"stripeseal/internal/shard/state"
 )
 
 func TestOpenWriteWithoutARackLimitLowersTheStopMargin(t *testing.T) {
@@ -18,9 +24,17 @@ func TestOpenWriteWithoutARackLimitLowersTheStopMargin(t *testing.T) {
 		earlierNodes[index].State = clustermap.NodeLost
 	}
 	analyzer := NewPlacementAnalyzer(nodes, []clustermap.NodeID{1, 2, 3, 4})
+	fake := &planningEnvironment{clusterMap: clustermap.Map{Version: 2, Nodes: nodes}}
+	machine := state.NewMachine(fake, kv.NewMemory().Attach(fake), clustermap.Shard{ID: 1})
+	if _, err := machine.Load(0); err != nil {
+		t.Fatal(err)
+	}
+	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
+	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView()}
+	jobs := NewSet(NewNode(fake, nil, 0, 0), term, catalog.NewRegistry(term))
 	for expected, writeNodes := range map[int][]clustermap.Node{0: nodes, -1: earlierNodes} {
-		report := PlacementReport{FutureStopMargin: new(9)}
-		if analyzer.addOpenWrite(&report, &clustermap.Map{Nodes: writeNodes}); *report.FutureStopMargin != expected {
+		jobs.locks.openWrites[chunkstore.WriteID{Term: 2}] = &clustermap.Map{Version: 1, Nodes: writeNodes}
+		if report := jobs.BuildReport(&fake.clusterMap, analyzer).Placement; *report.FutureStopMargin != expected {
 			t.Errorf("FutureStopMargin is %d, expected %d", *report.FutureStopMargin, expected)
 		}
 	}
