@@ -18,6 +18,7 @@ func TestRequestsFailInTimeBeyondTolerance(t *testing.T) {
 	directory := t.TempDir()
 	report, err := RunFaults(t.Context(), cluster, faultNames, Options{RecordDirectory: directory, Seed: 1, Progress: t.Output()})
 	checkReport(t, report, err)
+	checkAvailability(t, report)
 	checkTimesToError(t, directory)
 	if report.summariesByName["kill_three_or_more"].errorCount == 0 {
 		t.Error("no request failed during kill_three_or_more")

@@ -11,7 +11,7 @@ import (
 	"stripeseal/internal/localcluster/clustertest"
 )
 
-// checkReport fails the test for a violation. Missed targets depend on the machine's speed, and are only printed.
+// checkReport fails the test for a violation. Short stalls depend on the machine's speed, and are only printed.
 func checkReport(t *testing.T, report *Report, err error) {
 	t.Helper()
 	if err != nil {
@@ -29,6 +29,7 @@ func TestRunFaults(t *testing.T) {
 	faultNames := []string{"kill_two", "pause_two", "kill_all", "destroy_both", "restore_both", "corrupt_chunks"}
 	report, err := RunFaults(t.Context(), cluster, faultNames, Options{RecordDirectory: t.TempDir(), Seed: 1, Progress: t.Output()})
 	checkReport(t, report, err)
+	checkAvailability(t, report)
 	for _, cause := range []string{"seal", "repair"} {
 		if report.finalStatus.CapacityBytesWritten[cause] == 0 {
 			t.Errorf("capacity_bytes_written has no bytes of cause %s", cause)
@@ -42,6 +43,7 @@ func TestCheckRecordFindsLostWrite(t *testing.T) {
 	options := Options{RecordDirectory: t.TempDir(), Seed: 1, Duration: 2 * time.Second, Progress: t.Output()}
 	report, err := RunLoad(t.Context(), target, options)
 	checkReport(t, report, err)
+	checkAvailability(t, report)
 
 	path := filepath.Join(options.RecordDirectory, operationsFileName)
 	operations, err := readLines[history.Operation](path)
@@ -63,8 +65,9 @@ func TestCheckRecordFindsLostWrite(t *testing.T) {
 // holds a chunk of every stripe.
 type scenario struct {
 	*injector
-	t      *testing.T
-	caller *caller
+	t           *testing.T
+	caller      *caller
+	hasWorkload bool
 }
 
 // runScenario runs steps on a new cluster. It then reads and lists everything, and checks the record.
@@ -85,6 +88,15 @@ func runScenario(t *testing.T, adjustOptions func(*localcluster.Options), steps 
 	s.checkError(nil)
 	report, err := i.finish()
 	checkReport(t, report, err)
+	if s.hasWorkload {
+		checkAvailability(t, report)
+	}
+}
+
+// startCheckedWorkload is startWorkload for a scenario in which no request is meant to fail.
+func (s *scenario) startCheckedWorkload() (stop func()) {
+	s.hasWorkload = true
+	return s.startWorkload()
 }
 
 // checkError ends the test if err is not nil or the injector has failed.

@@ -29,9 +29,11 @@ type Report struct {
 	// MissedTargets describes the errors and stalls that the availability targets exclude.
 	MissedTargets []string
 
-	outcomeCounts   map[history.Outcome]int
-	summariesByName map[string]*faultSummary
-	finalStatus     *status.Status
+	// errorsWithinTolerance has the failed requests of live gateways and the Go client while at most two machines were down.
+	errorsWithinTolerance []*history.Operation
+	outcomeCounts         map[history.Outcome]int
+	summariesByName       map[string]*faultSummary
+	finalStatus           *status.Status
 }
 
 // faultSummary covers all faults with one name.
@@ -89,6 +91,7 @@ func (r *Report) addFault(fault history.Fault, availability history.Availability
 	limit := maxTimeToError
 	if fault.FailureCount <= history.ToleratedFailureCount {
 		limit = maxStall
+		r.errorsWithinTolerance = append(r.errorsWithinTolerance, availability.Errors...)
 		if len(availability.Errors) > 0 {
 			r.MissedTargets = append(r.MissedTargets, fmt.Sprintf("%s: %d errors, first %v", description, len(availability.Errors), availability.Errors[0]))
 		}

@@ -136,12 +136,13 @@ func TestFullJournalsRefuseWritesAndRecover(t *testing.T) {
 
 func TestPowerLossUnderLoadWithTruncatedIndex(t *testing.T) {
 	runScenario(t, nil, func(s *scenario) {
-		defer s.startWorkload()()
+		defer s.startCheckedWorkload()()
 		s.putSlides("slide", 4)
 		// A restart writes the index to tables.
+		s.beginFault([]int{2})
 		s.terminateNode(2)
 		s.startNodes([]int{2})
-		s.waitUntil("health ok", isHealthy)
+		s.endFault()
 
 		s.beginFault(allNodes)
 		s.killNodes(allNodes)
