@@ -30,7 +30,9 @@ type memoryContent struct {
 	isBlockDevice bool
 	// isUnreadable makes reads fail with EIO.
 	isUnreadable bool
-	blocks       map[int64]*block
+	// badSectors has the blocks whose reads fail with EIO. A write or a discard replaces the block.
+	badSectors []*block
+	blocks     map[int64]*block
 	// unsynced lists the changes since the last sync, oldest first.
 	unsynced    []blockChange
 	syncedCount int
@@ -151,6 +153,14 @@ func (d *MemoryDisk) MakeUnreadable(name string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.files[name].isUnreadable = true
+}
+
+// AddBadSector makes reads of the allocated block at location fail with EIO, until it is written or discarded.
+func (d *MemoryDisk) AddBadSector(location Location) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	content := d.files[location.Name]
+	content.badSectors = append(content.badSectors, content.blocks[location.Offset/BlockSize])
 }
 
 // CorruptRandomByte inverts one byte of an allocated block, if there is one. Half of the calls

@@ -125,6 +125,9 @@ func (f *memoryFile) readAt(buffer []byte, offset int64, _ bool) error {
 		for len(buffer) > 0 {
 			length := min(len(buffer), int(BlockSize-offset%BlockSize))
 			if stored := f.content.blocks[offset/BlockSize]; stored != nil {
+				if slices.Contains(f.content.badSectors, stored) {
+					return syscall.EIO
+				}
 				copy(buffer, stored[offset%BlockSize:])
 			} else {
 				clear(buffer[:length])

@@ -53,6 +53,10 @@ type Cluster struct {
 	Machines []*Machine
 	// Admin is an endpoint of Main with the admin credential.
 	Admin *simnet.Endpoint
+	// ChangeCount increases whenever a process of a machine ends, or finishes a reload.
+	ChangeCount int
+	// WrapStatus, if not nil, runs each collection of GetStatus.
+	WrapStatus func(collect func() *status.Status) *status.Status
 
 	options Options
 }
@@ -149,7 +153,11 @@ func (c *Cluster) Dial(process *sim.Process, address string) *client.Client {
 
 // GetStatus returns what `stripeseal status` would print.
 func (c *Cluster) GetStatus() *status.Status {
-	return status.Collect(context.Background(), c.Main, c.Admin, c.GetAddresses())
+	collect := func() *status.Status { return status.Collect(context.Background(), c.Main, c.Admin, c.GetAddresses()) }
+	if c.WrapStatus != nil {
+		return c.WrapStatus(collect)
+	}
+	return collect()
 }
 
 // WaitForStatus returns the first status that meets condition, and fails the test after timeout.

@@ -1,6 +1,7 @@
 package simcluster
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -25,6 +26,8 @@ type Machine struct {
 	SSD           *device.MemoryDisk
 	Store         *kv.Memory
 	CapacityDisks []*device.MemoryDisk
+	// AttachedDisks has the capacity disks that the process may use. A replaced one stays until a reload succeeds.
+	AttachedDisks []*device.MemoryDisk
 	// IsFirstDiskDraining applies from the next start or reload.
 	IsFirstDiskDraining bool
 	Process             *sim.Process
@@ -120,6 +123,7 @@ func (m *Machine) buildConfig() node.Config {
 		JournalCapacity: 128 << 20, JournalExtentSize: 1 << 20, CacheSize: 1 << 20,
 		GetNodeSecret: func() string { return NodeSecret },
 	}
+	m.AttachedDisks = nil
 	config.CapacityDisks = m.AttachCapacityDisks()
 	return config
 }
@@ -128,6 +132,9 @@ func (m *Machine) buildConfig() node.Config {
 // disk's path is its index.
 func (m *Machine) AttachCapacityDisks() (disks []node.CapacityDisk) {
 	for index, disk := range m.CapacityDisks {
+		if !slices.Contains(m.AttachedDisks, disk) {
+			m.AttachedDisks = append(m.AttachedDisks, disk)
+		}
 		disks = append(disks, node.CapacityDisk{DiskConfig: chunkstore.DiskConfig{
 			Disk: m.attachDisk(disk, StepCapacityWrite, StepCapacitySync), FileName: CapacityFileName, Path: strconv.Itoa(index),
 			Size: m.cluster.options.CapacitySize, MayFormat: true, IsDraining: index == 0 && m.IsFirstDiskDraining,
@@ -141,15 +148,20 @@ func (m *Machine) StartReload() {
 	if running := m.Node; m.IsRunning() && running != nil {
 		m.Process.Go(func() {
 			// A real reload opens the paths when it runs. After a pause, these tasks run in any order.
+			replaced := slices.DeleteFunc(slices.Clone(m.AttachedDisks), func(disk *device.MemoryDisk) bool { return slices.Contains(m.CapacityDisks, disk) })
 			if err := running.SetCapacityDisks(m.AttachCapacityDisks()); err != nil {
 				m.cluster.NewLogger(m.Address).Warn("the reload is refused", "error", err)
+			} else {
+				m.AttachedDisks = slices.DeleteFunc(m.AttachedDisks, func(disk *device.MemoryDisk) bool { return slices.Contains(replaced, disk) })
 			}
+			m.cluster.ChangeCount++
 		})
 	}
 }
 
 // KillProcess ends the process. Its unsynced writes stay readable, until a power loss.
 func (m *Machine) KillProcess() {
+	m.cluster.ChangeCount++
 	m.Process.Kill()
 	m.Store.Crash(m.cluster.World.Rand)
 }

@@ -59,6 +59,7 @@ func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (na
 // TestAnyMixtureFillsTheCluster fills uneven disks with small slides, and the gaps that deletes leave
 // with large ones. It then repairs a node into such gaps.
 func TestAnyMixtureFillsTheCluster(t *testing.T) {
+	t.Parallel()
 	const largestSize = 8 << 20
 	for seed := range uint64(2) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -36,6 +36,7 @@ func (r *trial) checkStop(ids []clustermap.NodeID, racks ...string) (status.Stop
 
 // The nodes are stopped only after more stripes and splits, which a slow rack tries to misplace.
 func TestNodesThatAreSafeToStopAreNotNeeded(t *testing.T) {
+	t.Parallel()
 	const rackSize, rackCount = 4, 7
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/24+1, runtime.GOMAXPROCS(0), func(index int) {

@@ -91,6 +91,7 @@ func (s *recoveryScenario) sumCapacityWrites() (total int64) {
 }
 
 func TestRecoveryFromFiveLostSSDs(t *testing.T) {
+	t.Parallel()
 	for _, group := range []clustermap.ShardID{1, 2} {
 		t.Run(fmt.Sprint("shard-", group), func(t *testing.T) {
 			runRecoveryScenario(t, simcluster.Options{NodeCount: 12}, func(s *recoveryScenario) {
@@ -107,6 +108,7 @@ func TestRecoveryFromFiveLostSSDs(t *testing.T) {
 }
 
 func TestRecoveryFromTheLossOfEverySSD(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{5, 21} {
 		t.Run(fmt.Sprint(nodeCount, "-nodes"), func(t *testing.T) {
 			runRecoveryScenario(t, simcluster.Options{NodeCount: nodeCount, ShardCount: 3}, func(s *recoveryScenario) {
@@ -210,6 +212,7 @@ func (s *recoveryScenario) allowUndo() (restore func()) {
 // The power fails at a random time while shards split, compact and write checkpoints. No tile that was sealed
 // and checkpointed before may be lost, wherever it has moved since, unless compaction has staged it again.
 func TestRecoveryDuringSplitsAndCompaction(t *testing.T) {
+	t.Parallel()
 	options := simcluster.Options{NodeCount: 9, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 700 }}
 	options.Settings.ReclaimTime = 4 * time.Second
 	for _, isTotal := range []bool{true, false} {
@@ -396,6 +399,7 @@ func TestCheckpointsAreRepairedAndIdleClustersWriteNothing(t *testing.T) {
 
 // A shard takes one tile a second for 40 minutes, with or without a delete for each.
 func TestCheckpointCostOfATrickle(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		hasDeletes bool
 		maxShare   float64
@@ -444,6 +448,7 @@ func TestCheckpointsPrevailOverAnOldMember(t *testing.T) {
 
 // The power fails everywhere after a random number of the chunks of a base of several parts.
 func TestPowerFailsInMidCheckpoint(t *testing.T) {
+	t.Parallel()
 	options := simcluster.Options{ShardCount: 1, IsThrottled: true, Settings: clustermap.Settings{ChunkSize: 16 << 10}}
 	for _, chunkCount := range []int{1, 3, 6, 9} {
 		t.Run(fmt.Sprint(chunkCount), func(t *testing.T) {

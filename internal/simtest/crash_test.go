@@ -188,6 +188,7 @@ func (c *crashCase) crashAtStep(t *testing.T, number int, isPowerLost bool) {
 // TestCrashAtEveryStep counts the disk writes, syncs, index flushes and calls of an operation, and
 // replays it up to each of them.
 func TestCrashAtEveryStep(t *testing.T) {
+	t.Parallel()
 	for _, c := range crashCases {
 		t.Run(c.name, func(t *testing.T) {
 			stepCount := 0

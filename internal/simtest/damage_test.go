@@ -130,6 +130,7 @@ func (s *damageScenario) corruptManifest(machine *simcluster.Machine) {
 }
 
 func TestReplaceableFilesAreReplacedOnAllNodesAtOnce(t *testing.T) {
+	t.Parallel()
 	selections := [][]string{replaceablePrefixes}
 	for _, prefix := range replaceablePrefixes {
 		selections = append(selections, []string{prefix})
@@ -332,6 +333,7 @@ func TestCorruptPayloadIsKeptWhileNoIntactCopyExists(t *testing.T) {
 }
 
 func TestRevokedCredentialStaysRevokedWithoutTheControlGroup(t *testing.T) {
+	t.Parallel()
 	const accessKey = "REVOKEDKEY"
 	cases := map[string]func(s *damageScenario, target *simcluster.Machine){
 		"crash":   func(*damageScenario, *simcluster.Machine) {},

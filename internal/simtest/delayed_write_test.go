@@ -84,6 +84,7 @@ func TestDelayedWriteOfUnchangedKeySucceedsAfterFailover(t *testing.T) {
 }
 
 func TestSlowClockCostsOneRetry(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []time.Duration{-10 * time.Minute, 700 * time.Millisecond, 5 * time.Second, 40 * time.Second, 10 * time.Minute} {
 		t.Run(skew.String(), func(t *testing.T) {
 			runScenario(t, simcluster.Options{}, func(r *trial) {

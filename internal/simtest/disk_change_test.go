@@ -40,6 +40,7 @@ func (r *trial) changeDisks(target *simcluster.Machine, isDone func(disks []chun
 }
 
 func TestDiskChangesFailNoRequest(t *testing.T) {
+	t.Parallel()
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
 		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 5, IsThrottled: index%2 == 0}

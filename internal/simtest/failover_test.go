@@ -138,6 +138,7 @@ func (r *trial) requireInvisible(gateways []*simcluster.Machine, inject func()) 
 }
 
 func TestTwoUnreachableNodesAreInvisible(t *testing.T) {
+	t.Parallel()
 	for name, cut := range map[string]func(r *trial, victim *simcluster.Machine){
 		"silent":       func(r *trial, victim *simcluster.Machine) { r.Network.Isolate(victim.Address) },
 		"clients_only": func(r *trial, victim *simcluster.Machine) { r.isolateMachines(victim) },
@@ -180,6 +181,7 @@ func TestPartialPartitionIsInvisible(t *testing.T) {
 }
 
 func TestSlowDisksAreInvisible(t *testing.T) {
+	t.Parallel()
 	for name, delays := range map[string][2]time.Duration{"capacity": {0, 2 * time.Second}, "all": {200 * time.Millisecond, 200 * time.Millisecond}} {
 		t.Run(name, func(t *testing.T) {
 			runFailover(t, 12, func(r *trial) {
@@ -366,6 +368,7 @@ func TestBriefLagOfAStandbyLeavesHealthOK(t *testing.T) {
 
 // The victims are any two machines, so they include members of the control group and holders of chunks.
 func TestAnyTwoSilentNodesAreInvisible(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{5, 7, 12} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			runFailover(t, nodeCount, func(r *trial) {

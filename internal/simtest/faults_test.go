@@ -48,8 +48,11 @@ var allFaults = []fault{
 	{"double loss", 2, (*round).destroyVoters},
 	{"rollback", 4, (*round).rollBackDisks},
 	{"bit rot", 5, (*round).corruptDisk},
+	{"bad sector", 2, (*round).addBadSector},
 	{"damaged files", 2, (*round).damageReplaceableFiles},
 	{"drain", 1, (*round).drainNode},
+	{"cancelled drain", 2, (*round).cancelDrainAfterSplit},
+	{"reused address", 2, (*round).swapAddresses},
 	{"graceful restart", 2, (*round).restartGracefully},
 	{"disk drain", 2, (*round).toggleDiskDrain},
 	{"disk swap", 2, (*round).swapDisk},
@@ -381,6 +384,29 @@ func (n *round) corruptDisk(target *simcluster.Machine) {
 		} else {
 			disk.CorruptRandomByte(n.random)
 		}
+	}
+	state.hasLatentDamage, state.mayWipeSSD = true, state.mayWipeSSD || disk == target.SSD
+}
+
+// addBadSector makes one allocated block unreadable, often the first, which has the label of a capacity disk.
+func (n *round) addBadSector(target *simcluster.Machine) {
+	target = n.claimLoss(target)
+	disk, state := choose(n.random, target.GetDisks()...), n.getState(target)
+	var locations []device.Location
+	for location := range disk.IterateBlocks() {
+		locations = append(locations, location)
+	}
+	if len(locations) == 0 {
+		return
+	}
+	location := locations[0]
+	if n.drawBool(0.8) {
+		location = choose(n.random, locations...)
+	}
+	n.logEvent("bad sector at %v of disk %d of %s", location, slices.Index(target.GetDisks(), disk), target.Address)
+	disk.AddBadSector(location)
+	if location == (device.Location{Name: simcluster.CapacityFileName}) {
+		state.unreadableLabelDisks = append(state.unreadableLabelDisks, disk)
 	}
 	state.hasLatentDamage, state.mayWipeSSD = true, state.mayWipeSSD || disk == target.SSD
 }

@@ -16,6 +16,7 @@ func TestFullJournalsRestoreAReplacedSSD(t *testing.T) { checkRestoreIntoFullJou
 
 // While one node is missing, whole payloads replace fragments, and take the room that the other fragments need.
 func TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "expected full redundancy", func(t *testing.T) { checkRestoreIntoFullJournals(t, 2) })
 }
 

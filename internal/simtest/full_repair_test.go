@@ -33,6 +33,7 @@ func TestReplacedDiskOfAFullClusterIsRepaired(t *testing.T) {
 
 // The chunks of the lost disk do not fit the node's other disk, on which compaction must keep its reserve.
 func TestRepairLeavesTheReserveOfANodeThatHasLostCapacity(t *testing.T) {
+	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, CapacityDiskCount: 2, CapacitySize: 4 << 20}, func(r *trial) {
 		r.fillUntilRefused()
 		r.Machines[0].CapacityDisks[0].InjectHang(true)

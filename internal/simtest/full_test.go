@@ -88,6 +88,7 @@ func (r *trial) waitForLevelingToEnd() {
 }
 
 func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
+	t.Parallel()
 	for name, limitSpace := range map[string]func(r *trial){
 		"slots": func(*trial) {},
 		// The slot tables of these nodes still have room.

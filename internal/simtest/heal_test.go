@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
 	"stripeseal/internal/rpc/simnet"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
@@ -39,6 +40,9 @@ func (n *round) healAll() {
 		// See TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs. The minute lets the leaders verify their chunks.
 		lacksOnlyJournalSpace := n.mayLackJournalSpace && n.World.Now() > healedAt+time.Minute && current.DegradedSegmentCount == 0 &&
 			slices.ContainsFunc(current.Nodes, func(member status.Node) bool { return 3*member.JournalUsedBytes > 2*member.JournalCapacityBytes })
+		if n.World.Now() > healedAt+30*time.Second {
+			n.eraseDisplacedMachines(current)
+		}
 		return !n.reopenFailedDisks() && (current.Health == status.HealthOK || n.isFull && current.IsFullyRedundant || lacksOnlyJournalSpace)
 	}
 	n.WaitForStatus("health ok", 2*time.Minute, isHealthy)
@@ -64,8 +68,28 @@ func (n *round) healAll() {
 // destroyDrainedMachines does not count as a loss.
 func (n *round) destroyDrainedMachines() {
 	for _, member := range n.GetStatus().Nodes {
-		if machine := n.Machines[slices.Index(n.GetAddresses(), member.Address)]; member.IsDrained && machine.IsRunning() {
+		if machine := n.Machines[slices.Index(n.GetAddresses(), member.Address)]; member.IsDrained && member.IsReachable && machine.IsRunning() {
 			n.logEvent("destroy the drained %s", machine.Address)
+			machine.Destroy()
+			machine.Start()
+		}
+	}
+}
+
+// eraseDisplacedMachines does what an operator must do for a machine that cannot join, because another has the ID of its disks.
+// See TestKnownBugDisplacedNodeCannotRejoinAsTheFifth.
+func (n *round) eraseDisplacedMachines(current *status.Status) {
+	for _, machine := range n.Machines {
+		if !machine.IsRunning() || machine.Node != nil || !n.getState(machine).hasNewAddress {
+			continue
+		}
+		if slices.ContainsFunc(machine.CapacityDisks, func(disk *device.MemoryDisk) bool {
+			label, _ := scanDisk(disk)
+			return slices.ContainsFunc(current.Nodes, func(member status.Node) bool {
+				return member.ID == label.NodeID && member.IsReachable && member.Address != machine.Address
+			})
+		}) {
+			n.logEvent("erase the displaced %s", machine.Address)
 			machine.Destroy()
 			machine.Start()
 		}
@@ -97,6 +121,14 @@ func (n *round) restartMachines() {
 	downCount := 0
 	for _, machine := range n.chooseMachines(len(n.Machines)) {
 		state := n.getState(machine)
+		// A disk with an unreadable label stays out of service, and a node with an empty SSD waits for its replacement.
+		for index, disk := range machine.CapacityDisks {
+			if slices.Contains(state.unreadableLabelDisks, disk) {
+				n.logEvent("replace disk %d of %s", index+1, machine.Address)
+				machine.Kill()
+				machine.CapacityDisks[index] = device.NewMemoryDisk()
+			}
+		}
 		if machine.IsRunning() && state.hasLatentDamage {
 			n.logEvent("restart %s", machine.Address)
 			machine.Kill()

@@ -61,6 +61,7 @@ func containsText(lines []string, text string) bool {
 }
 
 func TestHungDeviceCountsAsFailedUntilItResumes(t *testing.T) {
+	t.Parallel()
 	for diskIndex, kind := range []status.DeviceKind{status.DeviceSSD, status.DeviceCapacity} {
 		t.Run(string(kind), func(t *testing.T) {
 			runScenario(t, simcluster.Options{NodeCount: 8, ShardCount: 2}, func(r *trial) {
@@ -114,6 +115,7 @@ func TestThreeHungDisksLoseNothing(t *testing.T) {
 }
 
 func TestLastingRefusalIsNamedAndEnds(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		setFault func(machine *simcluster.Machine, isSet bool)
 		expected string
@@ -149,6 +151,7 @@ func TestLastingRefusalIsNamedAndEnds(t *testing.T) {
 // No shard reaches a stripe of the largest size. With the larger tiles an extent holds only one, so the
 // journal is full long before half of its bytes are live.
 func TestJournalOfPartlyLiveExtentsRefusesNoPut(t *testing.T) {
+	t.Parallel()
 	options := simcluster.Options{NodeCount: 5, ShardCount: 5, Settings: clustermap.Settings{ChunkSize: 1 << 20}, Configure: func(config *node.Config) {
 		config.JournalCapacity, config.JournalExtentSize = 4<<20, 256<<10
 	}}

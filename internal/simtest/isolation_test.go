@@ -188,6 +188,7 @@ func (g *gridCluster) sumRepairedBytes() (total int64) {
 
 // The latencies are in simulated time, so they do not depend on the machine.
 func TestViewportsGoAheadOfBulkReads(t *testing.T) {
+	t.Parallel()
 	const duration = 8 * time.Second
 	const same, other = simcluster.AccessKey, "OTHERKEY"
 	for name, test := range map[string]struct {

@@ -41,6 +41,7 @@ func getRandomName(index, length int) string {
 }
 
 func TestLongKeysOfTinyTilesStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
 	for name, format := range map[string]string{"directories": "%s/%s/frames/1", "flat": "%s/%s"} {
 		t.Run(name, func(t *testing.T) {
 			simcluster.Run(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: 64 << 10}}, func(c *simcluster.Cluster) {

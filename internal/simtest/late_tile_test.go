@@ -33,6 +33,7 @@ func (g *gridCluster) measureLoneTiles(offset time.Duration, readOthers func(key
 }
 
 func TestLoneTileOfAViewportGoesAheadOfSamples(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		offset time.Duration
 		// A gateway that has copies of the other tiles asks only for their Info.

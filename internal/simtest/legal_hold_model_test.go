@@ -218,6 +218,7 @@ func (w *holdWorkload) checkSteps() {
 }
 
 func TestLegalHoldsAreLinearizableUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runLevel2Seeds(t, holdSeedCount, 2, runHoldWorkload)
 }
 

@@ -318,6 +318,7 @@ func TestDelayedReleaseDoesNotEndALaterHold(t *testing.T) {
 }
 
 func TestThousandsOfLegalHoldsSurviveSplitsAndForcedRecovery(t *testing.T) {
+	t.Parallel()
 	const holdCount = 3000
 	for _, group := range []clustermap.ShardID{clustermap.ControlShard, 1} {
 		t.Run(fmt.Sprint("group-", group), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 
 // The put outlasts the change logs, which other keys of its slide fill.
 func TestLongPutDependsOnlyOnItsOwnKey(t *testing.T) {
+	t.Parallel()
 	const key = "slide/image.svs"
 	for _, test := range []struct{ exists, isDeleted, hasFailover, hasFailedDeletes bool }{
 		{}, {exists: true}, {exists: true, hasFailover: true}, {isDeleted: true}, {exists: true, isDeleted: true, hasFailover: true},
@@ -119,6 +120,7 @@ func TestLongPutDependsOnlyOnItsOwnKeyAfterASplit(t *testing.T) {
 
 // The part replaces another, and outlasts the change logs, whose summary includes its own pieces.
 func TestLongPartDependsOnlyOnItsOwnNumber(t *testing.T) {
+	t.Parallel()
 	const key = "slide/image.svs"
 	for _, isOvertaken := range []bool{false, true} {
 		t.Run(fmt.Sprint("isOvertaken=", isOvertaken), func(t *testing.T) {

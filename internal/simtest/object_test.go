@@ -206,6 +206,7 @@ func runLevel2Seeds(t *testing.T, seedCount, stream uint64, runWorkload func(*tr
 }
 
 func TestLargeObjectsUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	runLevel2Seeds(t, objectSeedCount, 1, runObjectWorkload)
 }
 

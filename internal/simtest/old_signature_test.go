@@ -44,6 +44,7 @@ func TestOldSignatureDoesNotUndoDeleteBeforeSplit(t *testing.T) {
 }
 
 func TestOldSignatureDoesNotUndoDelete(t *testing.T) {
+	t.Parallel()
 	for name, event := range map[string]func(r *trial){
 		"after 10 minutes": func(r *trial) { r.Sleep(10 * time.Minute) },
 		"after a restart of all replicas": func(r *trial) {

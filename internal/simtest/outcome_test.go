@@ -130,6 +130,7 @@ func (r *trial) restartInTurn() {
 
 // TestTwoFailuresFailNoRequest runs one seed for every eight of TestRandomFaults.
 func TestTwoFailuresFailNoRequest(t *testing.T) {
+	t.Parallel()
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
 		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 5 + 2*(index%3), Configure: func(config *node.Config) {

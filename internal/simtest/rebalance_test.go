@@ -67,6 +67,7 @@ func getFillRange(current *status.Status) (lowest, highest float64) {
 }
 
 func TestRebalanceFollowsItsPlan(t *testing.T) {
+	t.Parallel()
 	for _, growth := range []struct {
 		addedCount, splitTileCount int
 		keepsGeometry              bool
@@ -194,6 +195,7 @@ func TestReadFollowsChunksThatMoveUnderIt(t *testing.T) {
 }
 
 func TestFillLevelsConvergeWithinTheWriteBudget(t *testing.T) {
+	t.Parallel()
 	for _, growth := range []struct {
 		oldCount, addedCount int
 		isFunded             bool
@@ -235,6 +237,7 @@ func (n *round) rebalanceToAddedNodes(*simcluster.Machine) {
 
 // The checkpoints do not have the new layouts yet.
 func TestLossOfEverySSDDuringARebalanceLosesNoSealedTile(t *testing.T) {
+	t.Parallel()
 	for _, keepsGeometry := range []bool{true, false} {
 		t.Run(fmt.Sprint("keeps-geometry-", keepsGeometry), func(t *testing.T) {
 			runRecoveryScenario(t, simcluster.Options{NodeCount: 5, ShardCount: 2}, func(s *recoveryScenario) {

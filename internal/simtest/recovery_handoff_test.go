@@ -31,6 +31,7 @@ func (r activationRejector) Call(ctx context.Context, address string, method rpc
 }
 
 func TestSplitEndsAfterARecoveryBetweenHandoffAndPublication(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name        string
 		isActivated bool

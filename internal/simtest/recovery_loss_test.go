@@ -45,6 +45,7 @@ func (s *recoveryScenario) countChunks() (count int) {
 // The two survivors were down while a slide was sealed and a tile was deleted. No checkpoint has that either:
 // level 1 has none, and at level 2 the other members fail before it is due.
 func TestChunksOfLostEntriesStayUntilTheReport(t *testing.T) {
+	t.Parallel()
 	t.Run("level 1", func(t *testing.T) {
 		testChunksOfLostEntries(t, clustermap.Level1, 3*time.Second, "its node last ran with a leader")
 	})

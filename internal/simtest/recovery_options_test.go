@@ -80,6 +80,7 @@ func TestRecoverySalvagesOnlyRetainedPayloads(t *testing.T) {
 
 // A member stops with the payload of a staged tile. The shard's checkpoint is newer than its log.
 func TestRestoreKeepsTheStagedTilesOfOutdatedMembers(t *testing.T) {
+	t.Parallel()
 	for _, isSetAside := range []bool{false, true} {
 		t.Run(fmt.Sprint("set-aside-", isSetAside), func(t *testing.T) {
 			runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {

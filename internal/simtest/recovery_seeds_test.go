@@ -299,6 +299,7 @@ func (r *randomRecovery) run() {
 
 // TestRandomRecoveries loses three or more SSDs after random splits, drains, growth and purges.
 func TestRandomRecoveries(t *testing.T) {
+	t.Parallel()
 	first, last := getSeedRange(t)
 	if os.Getenv("STRIPESEAL_SEEDS") == "" {
 		last = defaultRecoverySeedCount

@@ -210,6 +210,7 @@ func (s *recoveryScenario) requireControlGroup() {
 }
 
 func TestRecoveryFromLostSSDs(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		nodeCount, lostCount int
 		group                clustermap.ShardID
@@ -253,6 +254,7 @@ func TestRecoveryRaisesTheFeatureLevel(t *testing.T) {
 
 // No tile may be lost, since the set-aside journals have every fragment.
 func TestRecoveryFromSetAsideState(t *testing.T) {
+	t.Parallel()
 	corruptJournal := func(machine *simcluster.Machine) { machine.SSD.CorruptBytes("journal.manifest", 0, 2*device.BlockSize) }
 	for _, test := range []struct {
 		name   string
@@ -277,6 +279,7 @@ func TestRecoveryFromSetAsideState(t *testing.T) {
 
 // The old members keep their SSDs, and are a quorum of the control group and of a shard when they return.
 func TestFencedMembersDoNoHarm(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name        string
 		isRestarted bool

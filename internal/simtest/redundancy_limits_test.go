@@ -94,6 +94,7 @@ func (r *trial) putLargeTiles(first, end int) {
 }
 
 func TestPutsSucceedWhileOneOfFiveNodesIsStopped(t *testing.T) {
+	t.Parallel()
 	defer debug.SetGCPercent(debug.SetGCPercent(25)) // The disks take 1.5 GiB.
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.JournalCapacity = 2 << 30 }}, func(r *trial) {
 		r.Machines[0].Kill()

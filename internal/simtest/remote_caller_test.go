@@ -173,6 +173,7 @@ func TestGatewayPutsSurviveRepeatedPrefixDeletes(t *testing.T) {
 
 // TestGatewayPutsSurviveTwoFailures runs one seed for every eight of TestRandomFaults.
 func TestGatewayPutsSurviveTwoFailures(t *testing.T) {
+	t.Parallel()
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
 		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 5 + 2*(index%3), ShardCount: 1 + index%2}

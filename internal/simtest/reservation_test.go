@@ -14,6 +14,7 @@ import (
 // A rival rewrites a key with the same content, without a pause. A put on the condition of that content
 // is then neither superseded nor failed, and succeeds only by a reservation.
 func TestGatewayPutWinsAContendedKey(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name              string
 		rivalTileCount    int
@@ -88,6 +89,7 @@ func TestGatewayPutsSurviveAnOverloadedIndex(t *testing.T) {
 }
 
 func TestPrefixDeleteWinsContendedKeys(t *testing.T) {
+	t.Parallel()
 	for _, prefix := range []string{"ho", "hot/", "hot/k"} {
 		t.Run(prefix, func(t *testing.T) {
 			runScenario(t, simcluster.Options{}, func(r *trial) {

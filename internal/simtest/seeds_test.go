@@ -39,6 +39,8 @@ var expectedEvents = []string{
 	"rebuilding the slot table from chunk headers", "capacity disk is out of service", "capacity disk has resumed", "the SSD has resumed",
 	"drained a node", "added a node", "removed a node", "started a rebalance", "verified a purge",
 	"finalized an upgrade", "refused a finalization", "writes are accepted again",
+	"checked survivable failures: 1", "checked survivable failures: 2", "checked a drained node", "checked an approval of check-stop",
+	"swapped two addresses", "cancelled a drain after a split",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 
@@ -71,7 +73,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		cacheSize: choose[int64](random, 1, 1<<20), splitTileCount: choose[int64](random, 60, 150, 0), snapshotChunkSize: choose(random, 512, 0),
 		splitLoad: choose[int64](random, 100, 300, 0, 0), rackSize: choose(random, 2, 3, 100, 100),
 	}
-	if hasFault(faults, "bit rot") || hasRollback(faults) {
+	if hasFault(faults, "bit rot") || hasFault(faults, "bad sector") || hasRollback(faults) {
 		limits.scrubPeriod = scrubPeriod
 	}
 	description := fmt.Sprintf("%d nodes, %d shards, %d capacity disks, throttled: %v, %+v, %+v",
@@ -101,6 +103,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 		}
 		load := r.startWorkload()
 		load.startRefusalCheck()
+		load.startRedundancyCheck()
 		if options.Settings.Level < clustermap.LatestLevel {
 			r.startFinalization()
 		}
@@ -193,6 +196,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedsReplayExactly(t *testing.T) {
+	t.Parallel()
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
 		seed := first + uint64(index)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,6 +41,10 @@ type machineState struct {
 	mayWipeSSD    bool
 	mayBeDraining bool
 	mayBeRemoved  bool
+	// With hasNewAddress, an empty machine at its earlier address may have taken its node ID.
+	hasNewAddress bool
+	// unreadableLabelDisks are replaced at the end of the round.
+	unreadableLabelDisks []*device.MemoryDisk
 }
 
 // trial is one simulated cluster and the record of its clients. It implements simcluster.Observer.
@@ -131,11 +136,15 @@ func (r *trial) ObserveFailure(machine *simcluster.Machine, err error) {
 	state := r.getState(machine)
 	switch {
 	case errors.Is(err, errInjected), errors.Is(err, device.ErrNoSpace):
+	case state.mayWipeSSD && errors.Is(err, syscall.EIO) && !node.RequiresSetAside(err):
+		r.coverage["read a bad sector of an SSD"]++
 	case state.mayBeRemoved && (errors.Is(err, control.ErrRemoved) || errors.Is(err, chunkstore.ErrIncompatible)):
 		machine.Destroy()
 		machine.Start()
 	case !node.RequiresSetAside(err):
 		r.Fatalf("%s has stopped without a device error: %v", machine.Address, err)
+	case state.hasNewAddress && strings.Contains(err.Error(), "the SSD has incarnation"):
+		r.coverage["displaced a node"]++
 	case !state.mayWipeSSD:
 		r.Fatalf("%s has set aside an intact SSD: %v", machine.Address, err)
 	case errors.Is(err, replication.ErrRolledBack):

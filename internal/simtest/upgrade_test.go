@@ -40,6 +40,7 @@ func (r *trial) startFinalization() {
 
 // TestFinalizationRacesWithAnEmptyNode replaces a node's SSD at each stage of the finalization.
 func TestFinalizationRacesWithAnEmptyNode(t *testing.T) {
+	t.Parallel()
 	refusalCount := 0
 	for seed := range uint64(24) {
 		runTrial(t, simcluster.Options{Seed: seed, IsThrottled: true, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {

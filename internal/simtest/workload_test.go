@@ -212,7 +212,7 @@ func (w *workload) writeSlide(ctx context.Context, sender *caller, tiles []clien
 }
 
 // writeThroughPausedGateway pauses a process that holds a put, or delays its request. The put's caller gives up and
-// writes the key again through another client, before the process resumes. A proxy hides that, unless the timeout is short.
+// writes the key again through another client, before the process resumes. A proxy usually hides that.
 func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *caller) {
 	key := choose(w.random, w.hotKeys...)
 	if w.drawBool(0.3) {
@@ -234,8 +234,19 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	timeout := w.drawDuration(500 * time.Millisecond)
 	w.Sleep(timeout)
 	// Only time shows that a caller has left behind a proxy, and a fast clock overstates the age of the later write.
-	remote.hasLeft, remote.isBehindProxy = true, timeout >= minCallerTimeout && w.coverage[fastClockEvent] == 0
-	w.recordOperation(describeWrite(history.Put, "paused Put", source), calledAt, err)
+	remote.hasLeft, remote.isBehindProxy = true, (timeout >= minCallerTimeout || w.drawBool(0.5)) && w.coverage[fastClockEvent] == 0
+	var recorded sched.Event
+	outcome := err
+	recordPut := func() {
+		w.recordOperation(describeWrite(history.Put, "paused Put", source), calledAt, outcome)
+		recorded.Set()
+	}
+	if remote.isBehindProxy && timeout < minCallerTimeout && !finished.IsSet() {
+		// The put may replace the writes that start within minCallerTimeout of its arrival, and no others.
+		w.World.After(minCallerTimeout-timeout, recordPut)
+	} else {
+		recordPut()
+	}
 	switch w.random.IntN(3) {
 	case 0:
 		_ = w.observer.putTiles(ctx, w.newHotTile(key))
@@ -248,6 +259,7 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	gateway.process.Resume()
 	finished.Wait(background, w.Main, sched.Forever)
 	_ = w.observer.headTile(ctx, source.Key)
+	recorded.Wait(background, w.Main, sched.Forever)
 }
 
 // logsPrefixDeletes reports whether every node has feature level 2, from which on prefix deletes are logged.
