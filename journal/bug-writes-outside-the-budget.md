@@ -2,9 +2,9 @@
 
 - **Found by:** developers and an independent checker, all models. They were documented as limits.
 - **Cause:** compaction spent its whole budget beside purges, rebalances and pressure. The amplification in `status` left rebalances out. Nothing reported overdue compaction, and `--help` promised all dead space.
-- **Fix:** those writes are charged to the cluster's budget, up to 1.9. More would stage every upload for a turnover, and save nothing. `status` counts rebalances, and warns of overdue compaction. The help states the true bound.
+- **Fix:** those writes are charged to the cluster's budget, up to 1.9, [except for self-paying segments](bug-drain-stops-reclaim.md). `status` counts rebalances, and warns of overdue compaction. The help states the true bound.
 - **Test:** `TestCompactionGivesWayToForcedWrites`, `TestCapacityAmplificationExcludesOnlyRepair`, `TestStatusWarnsOfDeadBytesBeyondTheReclaimTime`.
-- **Cost:** after a large rebalance, compaction waits for new writes or a stopped load, and fewer seals are in flight.
+- **Cost:** after a large rebalance, the compaction of other segments waits for up to a turnover, or for a stopped load.
 
 ## What stays open
 

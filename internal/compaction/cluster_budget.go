@@ -87,7 +87,10 @@ func (a Allowance) AdmitsSeals(logicalBytes int64) bool {
 // Its encoding is a Ledger and four varints: live bytes, the mean sample time, and the seal and
 // compaction bytes that the ledger has seen.
 type ClusterBudget struct {
-	ledger         Ledger
+	ledger Ledger
+	// totalLedger also has DiskTraffic.ForcedBytes. It limits only Allowance.Bytes, because the space bound needs all
+	// of ledger for self-paying segments. Earlier releases would reject it in the encoding, so it has its own.
+	totalLedger    Ledger
 	liveBytes      int64
 	meanSampleTime time.Duration
 	// recorded is the traffic that the ledger has seen. Its PutBytes is from before the load stopped.
@@ -138,16 +141,17 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 	spentBytes := traffic.CompactionBytes - b.recorded.CompactionBytes + abandonedBytes + computeEarned(traffic.RestagedBytes-b.recorded.RestagedBytes)
 	spentBytes += traffic.LeveledBytes - b.recorded.LeveledBytes
 	b.recorded.LeveledBytes = traffic.LeveledBytes
-	b.ledger.RecordCompaction(max(spentBytes, 0))
-	// Forced writes take what compaction would get. A debt would also stage all uploads, for a whole turnover.
-	if forcedBytes := min(traffic.ForcedBytes-b.recorded.ForcedBytes, b.getLimit(overduePercent)); forcedBytes > 0 {
-		b.ledger.RecordCompaction(forcedBytes)
+	b.recordCompaction(max(spentBytes, 0))
+	// Forced writes take what optional compaction would get, and leave no debt.
+	if forcedBytes := min(traffic.ForcedBytes-b.recorded.ForcedBytes, b.getLedgerLimit(&b.totalLedger, overduePercent)); forcedBytes > 0 {
+		b.totalLedger.RecordCompaction(forcedBytes)
 		isChanged = true
 	}
 	b.recorded.ForcedBytes = traffic.ForcedBytes
 	b.recorded.CompactionBytes, b.recorded.AbandonedBytes, b.recorded.RestagedBytes = traffic.CompactionBytes, traffic.AbandonedBytes, traffic.RestagedBytes
 
 	allowance = Allowance{Bytes: b.getLimit(clusterPercent), OverdueBytes: b.getLimit(overduePercent), IsLoadStopped: now-b.loadSeenAt >= stopTime}
+	allowance.Bytes = min(allowance.Bytes, b.getLedgerLimit(&b.totalLedger, clusterPercent))
 	// Once compaction has spent most of the budget, even a first failure must fit into the rest.
 	allowance.UncommittedBytes, allowance.IsSealLimited = b.getLimit(maxPercent), b.getLimit(mostlySpentPercent) < 0 && b.ledger.exceedsInLastTurnover(mostlySpentPercent, b.liveBytes)
 	// After a failure, the margin is for further ones, which are counted only some seconds later.
@@ -158,8 +162,15 @@ func (b *ClusterBudget) Update(traffic DiskTraffic, measureSegments func() Segme
 }
 
 // getLimit returns the bytes that would bring the last turnover to percent.
-func (b *ClusterBudget) getLimit(percent int64) int64 {
-	return b.ledger.getWindowBudget(b.liveBytes) + b.ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
+func (b *ClusterBudget) getLimit(percent int64) int64 { return b.getLedgerLimit(&b.ledger, percent) }
+
+func (b *ClusterBudget) getLedgerLimit(ledger *Ledger, percent int64) int64 {
+	return ledger.getWindowBudget(b.liveBytes) + ledger.getWindowSize(b.liveBytes)*(percent-budgetPercent)/100
+}
+
+func (b *ClusterBudget) recordCompaction(writtenBytes int64) {
+	b.ledger.RecordCompaction(writtenBytes)
+	b.totalLedger.RecordCompaction(writtenBytes)
 }
 
 // start accounts for the traffic between the stored encoding and this process, with its compaction as
@@ -182,9 +193,9 @@ func (b *ClusterBudget) start(traffic DiskTraffic, measureSegments func() Segmen
 	burstBytes := max(min(compactionBytes, computeEarned(tileBytes)-traffic.StoredBytes), 0)
 	for range sampleDivisor {
 		b.recordSeal(max(sealBytes, 0)/sampleDivisor, traffic.StoredBytes, totals)
-		b.ledger.RecordCompaction(max(compactionBytes-burstBytes, 0) / sampleDivisor)
+		b.recordCompaction(max(compactionBytes-burstBytes, 0) / sampleDivisor)
 	}
-	b.ledger.RecordCompaction(burstBytes)
+	b.recordCompaction(burstBytes)
 	b.recorded.ForcedBytes = traffic.ForcedBytes
 	b.recorded.SealBytes, b.recorded.CompactionBytes, b.isStarted = traffic.SealBytes, traffic.CompactionBytes, true
 }
@@ -192,7 +203,9 @@ func (b *ClusterBudget) start(traffic DiskTraffic, measureSegments func() Segmen
 func (b *ClusterBudget) recordSeal(sealBytes, storedBytes int64, totals SegmentTotals) {
 	b.fileSystemRatio = float64(totals.FileSystemBytes) / float64(totals.StoredBytes)
 	b.liveBytes = scale(storedBytes, min(totals.LiveBytes, totals.StoredBytes), totals.StoredBytes)
-	b.ledger.RecordSeal(scale(sealBytes, min(totals.TileBytes, totals.StoredBytes), totals.StoredBytes), sealBytes, b.liveBytes)
+	logicalBytes := scale(sealBytes, min(totals.TileBytes, totals.StoredBytes), totals.StoredBytes)
+	b.ledger.RecordSeal(logicalBytes, sealBytes, b.liveBytes)
+	b.totalLedger.RecordSeal(logicalBytes, sealBytes, b.liveBytes)
 }
 
 // Append appends the encoding of the state that outlasts a process.
@@ -206,8 +219,15 @@ func (b *ClusterBudget) Append(buffer []byte) []byte {
 
 // ReadClusterBudget reads what ClusterBudget.Append wrote.
 func ReadClusterBudget(reader *wire.Reader) ClusterBudget {
+	ledger := ReadLedger(reader)
 	return ClusterBudget{
-		ledger: ReadLedger(reader), liveBytes: readBytes(reader), meanSampleTime: time.Duration(reader.Int(math.MaxInt64 / stoppedFactor)),
+		ledger: ledger, totalLedger: ledger, liveBytes: readBytes(reader), meanSampleTime: time.Duration(reader.Int(math.MaxInt64 / stoppedFactor)),
 		recorded: DiskTraffic{SealBytes: readBytes(reader), CompactionBytes: readBytes(reader)},
 	}
 }
+
+// AppendTotalLedger appends the encoding of the Ledger that includes forced writes.
+func (b *ClusterBudget) AppendTotalLedger(buffer []byte) []byte { return b.totalLedger.Append(buffer) }
+
+// ReadTotalLedger reads what AppendTotalLedger wrote.
+func (b *ClusterBudget) ReadTotalLedger(reader *wire.Reader) { b.totalLedger = ReadLedger(reader) }

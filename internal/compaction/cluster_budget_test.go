@@ -48,7 +48,9 @@ func (f *budgetFixture) checkPercent(name string, minPercent, maxPercent int64) 
 }
 
 func (f *budgetFixture) restart() {
+	totalLedger := f.budget.AppendTotalLedger(nil)
 	f.budget, f.traffic.PutBytes = ReadClusterBudget(wire.NewReader(f.budget.Append(nil))), 0
+	f.budget.ReadTotalLedger(wire.NewReader(totalLedger))
 }
 
 func TestClusterBudgetCoversOneTurnover(t *testing.T) {
@@ -97,7 +99,7 @@ func TestCompactionGivesWayToForcedWrites(t *testing.T) {
 	f.restart()
 	f.checkPercent("after a restart", 38, 40)
 	f.traffic.ForcedBytes += 2 * testTurnover
-	if allowance := f.update(); allowance.OverdueBytes != 0 {
-		t.Fatalf("allowance is %+v after a rebalance, expected no budget and no debt", allowance)
+	if allowance := f.update(); allowance.Bytes > 0 || allowance.Bytes < -testTurnover*6/100 || allowance.OverdueBytes < testTurnover*69/100 {
+		t.Fatalf("allowance is %+v after a rebalance, expected a budget only for self-paying segments, and no debt", allowance)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
@@ -122,6 +123,32 @@ func TestStatusWarnsOfDeadBytesBeyondTheReclaimTime(t *testing.T) {
 		r.deleteSlideDirectory("slide")
 		r.Sleep(reclaimTime / 2)
 		requireWarning(false)
+	})
+}
+
+// At 3+2, the drain of one of six nodes writes more than the budget of a turnover.
+func TestSelfPayingSegmentsAreReclaimedUnderLoadAfterADrain(t *testing.T) {
+	t.Parallel()
+	const reclaimTime = 20 * time.Second
+	runTrial(t, simcluster.Options{NodeCount: 6, ShardCount: 1, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}, func(r *trial) {
+		tiles := r.putNumberedTiles("old", 4000, 6000)
+		r.Sleep(5 * time.Second)
+		r.Require(getError(r.Administer(control.AdminRequest{Action: control.DrainNode, Node: 6})))
+		r.Sleep(reclaimTime)
+		var deleted []client.Tile
+		for index, stored := range tiles[:2000] {
+			if index%20 != 0 {
+				deleted = append(deleted, stored)
+			}
+		}
+		r.deleteTilesAtStride(deleted, 1)
+		for index := range 10 {
+			r.putNumberedTiles(fmt.Sprint("new-", index), 80, 6000)
+			r.Sleep(reclaimTime / 10)
+		}
+		if deadBytes, limit := r.GetStatus().DeadBytes, int64(len(deleted))*6000/10; deadBytes > limit {
+			r.Fatalf("%d bytes are dead after the reclaim time, expected at most %d", deadBytes, limit)
+		}
 	})
 }
 

@@ -5,6 +5,7 @@
 // Each value starts with its format version.
 //
 //	'b'                           this node's compaction.ClusterBudget
+//	'b' 't'                       its compaction.Ledger with forced writes; optional
 //	's' shard 'g' segment ID      segment.Layout, least and greatest routing key
 //	's' shard 'l'                 key range and state in a split
 //	's' shard 'p' log index       staged payload: term, size, checksum, routing keys

@@ -29,6 +29,8 @@ const (
 	minExt4ChunkSize = 2 << 20
 	// clusterBudgetKey is the whole key of the node's compaction.ClusterBudget.
 	clusterBudgetKey = 'b'
+	// totalLedgerKey is that of its ledger with forced writes. Earlier releases neither write nor read it.
+	totalLedgerKey = "bt"
 )
 
 // Budget is the part of the cluster's write budget that the leaders of one node may spend.
@@ -134,6 +136,7 @@ func (b *Budget) Update(s *leadership.Node, store kv.Store, sample BudgetSample)
 func (b *Budget) store(store kv.Store) error {
 	batch := store.NewBatch()
 	batch.Set([]byte{clusterBudgetKey}, b.cluster.Append([]byte{codec.FormatVersion}))
+	batch.Set([]byte(totalLedgerKey), b.cluster.AppendTotalLedger([]byte{codec.FormatVersion}))
 	return batch.Commit()
 }
 
@@ -146,6 +149,9 @@ func (b *Budget) Load(store kv.Store) error {
 	var loaded compaction.ClusterBudget
 	if value, isFound := iterator.Find([]byte{clusterBudgetKey}); isFound {
 		err = codec.DecodeVersioned("cluster budget", value, func(reader *wire.Reader) { loaded = compaction.ReadClusterBudget(reader) })
+	}
+	if value, isFound := iterator.Find([]byte(totalLedgerKey)); isFound && err == nil {
+		err = codec.DecodeVersioned("cluster budget with forced writes", value, loaded.ReadTotalLedger)
 	}
 	if err := errors.Join(err, iterator.Close()); err != nil {
 		return err

@@ -66,7 +66,7 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 	s.window.recordActivity(s.state.GetTotals().LogicalWritten, isUnderPressure, s.term.Now())
 	threshold := s.window.getSize(limits, s.term.Now())
 	if isUnderPressure && s.threshold > 0 {
-		threshold = max(s.threshold/pressureDivisor, s.minStripeBytes)
+		threshold = max(s.threshold/pressureDivisor, getPressureLimits(limits).getMinBytes())
 	}
 	if threshold != s.threshold || !isSealDue(s.state.GetTotals().StagedBytes, s.state.GetTotals().StagedCount, threshold, s.stripeCapacity) {
 		s.threshold, s.retryBytes = threshold, 0
@@ -74,6 +74,14 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 		s.runner.clearLastError(jobSeal)
 	}
 	s.scheduleRestage(max(threshold, s.stripeCapacity))
+}
+
+// getPressureLimits returns limits whose smallest chunks have at most 64 KiB. Those do not pay for segment.ChunkSyncCost,
+// but a journal may lack the room for a larger stripe of each shard.
+func getPressureLimits(limits stripeLimits) stripeLimits {
+	const maxChunkSize = 512 << 10
+	limits.maxChunkSize = min(limits.maxChunkSize, maxChunkSize)
+	return limits
 }
 
 // isSealDue takes the staged tiles that no seal has selected. A window above stripeCapacity holds more tiles.
@@ -208,6 +216,9 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 	s.runner.unlock()
 	if !isSealDue(sumSizes(tiles), len(tiles), threshold, limits.getCapacity()) {
 		return nil
+	}
+	if sumSizes(tiles) < limits.getMinBytes() && threshold < limits.getMinBytes() {
+		limits = getPressureLimits(limits)
 	}
 	target := min(threshold, max(threshold*3/4, limits.getCapacity()))
 	return packOlderSlides(tiles, limits, func(restBytes, restCount int) bool { return !isSealDue(restBytes, restCount, target, target) })
