@@ -264,6 +264,8 @@ func (a *Agent) runHeartbeats(source Source) {
 		isConnected = failure == nil
 		interval := heartbeatInterval
 		if isConnected && a.leaseEnd.Load() == 0 {
+			// A new leader has not heard from half of the nodes yet, and the shards that this node leads refuse clients.
+			a.config.Scheduler.Go(a.pollWitnesses)
 			interval = firstLeaseInterval
 		}
 		a.heartbeatSignal.Wait(context.Background(), max(0, startedAt+interval-a.config.Scheduler.Now()))

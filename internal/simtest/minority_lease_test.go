@@ -39,6 +39,24 @@ func TestRefreshUnderANewControlLeaderYieldsALease(t *testing.T) {
 	}
 }
 
+// Only a gateway refreshes its map for a request. A shard's leader refuses Go clients until it has a lease.
+func TestHealthyClusterHasLeasesAfterARestart(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		simcluster.Run(t, simcluster.Options{Seed: seed, NodeCount: 9}, func(c *simcluster.Cluster) {
+			c.Initialize()
+			c.Sleep(time.Second + time.Duration(seed)*100*time.Millisecond)
+			restarted := c.Machines[c.WaitUntilHealthy().ControlLeader-1]
+			restarted.Kill()
+			restarted.Start()
+			c.WaitUntilHealthy()
+			if c.Sleep(100 * time.Millisecond); !restarted.Node.Agent.HasCurrentCredentials() {
+				t.Errorf("seed %d: the health is ok, but %s has no lease", seed, restarted.Address)
+			}
+		})
+	}
+}
+
 func TestClusterServesWithoutADrainedMajority(t *testing.T) {
 	runRecoveryScenario(t, simcluster.Options{NodeCount: 11}, func(s *recoveryScenario) {
 		drainNodes(s.Cluster, 6, 7, 8, 9, 10, 11)
