@@ -6,4 +6,4 @@
 - **Fix.** Level 1 logs them as an import that is out of sequence, which every release applies without effect. The fence of `DeleteBucket` logs a delete of the empty prefix.
 - **Tests.** `TestHiddenCloseDoesNotUndoPrefixDeleteAtLevel1`, `TestAbandonedPutIsNotAppliedToRecreatedBucket`. On processes, clusters with two nodes of version 1 or 2 stayed healthy through 12 bucket deletions and a restart.
 - **Cost.** One more commit in each catalog shard. At level 1 a late put now needs the catalog, as at level 2.
-- **Not covered.** Version 1 cannot answer the query. So level 1 omits it while any member reports no capacity, as those of version 1 do, and those without a working capacity disk.
+- **Not covered.** Version 1 cannot answer the query. So level 1 omits it while any member has room but reports no capacity, as those of version 1 do (`TestNodeWithoutCapacityDiskIsNotTakenForVersion1`).

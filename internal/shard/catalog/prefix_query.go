@@ -78,8 +78,9 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 }
 
 // mayHaveVersion1Node reports whether a catalog shard's leader may lack MethodFindPrefixDelete.
+// A full node of version 1 looks like a later one without a capacity disk. If it is asked, the put is refused.
 func mayHaveVersion1Node(clusterMap *clustermap.Map) bool {
 	return !clusterMap.HasLevel(clustermap.Level2) && slices.ContainsFunc(clusterMap.Nodes, func(node clustermap.Node) bool {
-		return node.IsMember() && node.CapacityBytes == 0
+		return node.CanStoreChunks() && node.CapacityBytes == 0
 	})
 }
