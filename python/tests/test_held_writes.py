@@ -95,6 +95,28 @@ def test_refused_write_keeps_its_ticket(plain_cluster: Cluster) -> None:
     assert fetch.call_count == len(targets) - 1
 
 
+def test_refused_key_keeps_its_ticket_beside_an_outdated_one(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.create_bucket()
+    messages = {"outdated": "a key has changed since the write ticket was issued", "refused": "overloaded"}
+    errors = "".join(
+        f"<Error><Key>{key}</Key><Code>SlowDown</Code><Message>{message}</Message></Error>"
+        for key, message in messages.items()
+    )
+    targets: list[str] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        if exchange.is_write and b"<Key>refused</Key>" in exchange.body:
+            targets.append(exchange.target)
+            if len(targets) == 1:
+                direct.put("refused", b"a new ticket has another fence")
+                return encode_response(200, f"<DeleteResult>{errors}</DeleteResult>".encode())
+        return exchange.forward_request(direct.endpoints[0])
+
+    with run_proxy(respond) as endpoint:
+        plain_cluster.connect(direct.bucket, endpoints=endpoint).delete_batch(list(messages))
+    assert targets[1] == targets[0]
+
+
 def test_refusals_after_lost_request_are_unknown_outcome(plain_cluster: Cluster) -> None:
     direct = plain_cluster.create_bucket()
     writes: list[Exchange] = []

@@ -101,7 +101,7 @@ class _WriteCall:
         self._call_id = secrets.token_hex(16)
         self._retries = Retries(transport)
         # A refusal may be that of a copy which a proxy has resent. The same ticket finds the effect of the first.
-        self._open_tickets: dict[tuple[str, ...], str] = {}
+        self._open_tickets: dict[str, str] = {}
         # A proxy may still deliver an attempt of these keys.
         self._unanswered_keys: set[str] = set()
 
@@ -115,7 +115,10 @@ class _WriteCall:
             pending = [each for each in pending if each.key not in failures]
             if not pending:
                 return failures
-            sent, unsent = pending[:max_key_count], pending[max_key_count:]
+            ticket = self._open_tickets.get(pending[0].key)
+            sent = [each for each in pending if self._open_tickets.get(each.key) == ticket][:max_key_count]
+            sent_keys = {each.key for each in sent}
+            unsent = [each for each in pending if each.key not in sent_keys]
             errors = self._send_mutations(sent)
             failures |= {key: error for key, error in errors.items() if not isinstance(error, RefusedError)}
             refused = [each for each in sent if isinstance(errors.get(each.key), RefusedError)]
@@ -144,7 +147,7 @@ class _WriteCall:
         is_large_put = request.method == "PUT" and len(request.body) >= _LARGE_PUT_SIZE
         keys = [each.key for each in mutations]
         ticket_request = build_ticket_request(self._write.bucket, self._call_id, keys, is_large_put)
-        ticket = self._open_tickets.pop(tuple(keys), None)
+        ticket = self._open_tickets.get(keys[0])
         try:
             ticket = ticket or fetch_ticket(self._transport, endpoint, ticket_request, _get_cancellations(mutations))
         except RetryableError as error:
@@ -167,8 +170,11 @@ class _WriteCall:
                 return _fail_all(mutations, error)
         self._unanswered_keys.update(key for key, error in errors.items() if _is_ambiguous(error))
         if ticket:
-            if not any(map(_is_outdated, errors.values())):
-                self._open_tickets[tuple(key for key in keys if isinstance(errors.get(key), RefusedError))] = ticket
+            for key, failure in errors.items():
+                if isinstance(failure, RefusedError) and not _is_outdated(failure):
+                    self._open_tickets[key] = ticket
+                else:
+                    self._open_tickets.pop(key, None)
             self._resolve_outcomes(request, ticket, mutations, errors)
         return {
             key: UnknownOutcomeError(f"the write may have been applied: {error}") if _is_ambiguous(error) else error
