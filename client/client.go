@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"stripeseal/internal/admission"
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
@@ -43,9 +44,9 @@ type Client struct {
 
 // NewEmbedded returns a Client that uses the transport and the cluster map of a node. It keeps up
 // to cacheSize bytes of tiles that it reads repeatedly, so the Data of its reads must not be modified.
-func NewEmbedded(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source, governor *admission.Governor, cacheSize int64) *Client {
+func NewEmbedded(scheduler sched.Scheduler, transport rpc.Transport, maps clustermap.Source, clusterClock *clock.Clock, governor *admission.Governor, cacheSize int64) *Client {
 	embedded := newClient(&controlCaller{scheduler: scheduler, transport: transport, maps: maps, timeout: router.DefaultTimeout})
-	embedded.router.Governor = governor
+	embedded.router.Clock, embedded.router.Governor = clusterClock, governor
 	embedded.hotTiles = newHotTiles(cacheSize)
 	return embedded
 }

@@ -16,7 +16,7 @@ refuses Y. The proxy can hold each retry too, so it must refuse as long as an X 
 | X | A safe server would refuse |
 |---|---|
 | Presigned | Every use of a URL after the key's first change since its signing |
-| Signed by a clock that is ahead by the delay | Every write of a key that has ever been changed |
+| Signed by a clock that is ahead by the delay | Every write of a key that has changed in the last 15 minutes, the skew limit; or ever, if the signer may be further ahead |
 | Held for less than 1.1 s | Every second write of a key within about a second, which `check_rapid_overwrites` requires |
 | The DELETE's clock is slow by the delay | Every overwrite by a slow signer of its own write, until its clock has passed it |
 

@@ -7,10 +7,16 @@
 - **Tests.** `TestStoppedGatewayClockDoesNotHideOldSignature`, `TestFastLeaderClockDoesNotHideDelete`.
 - **Cost.** Five bytes in a gateway's write. Time on the way to the leader now counts toward a signature's age, once that exceeds 1.6 s.
 
+## Replicas and bucket changes
+
+| Case | Fix | Test | Cost |
+|---|---|---|---|
+| A fast follower, or a fast leader that is new to the gateway | Each node compares its monotonic clock with its peers' clocks. After a gain on two of them, it takes an eighth off the ages that it measures. | `TestFastReplicaClockDoesNotHideDelete` | Late writes start up to about ten clock rounds a second, and wait up to 20 ms for one. |
+| A bucket change at a gateway whose clock has stopped | The gateway measures the signature's age by a clock round that follows its read of the map. | `TestStoppedGatewayClockDoesNotHideOldBucketChange` | One round for each change |
+
 ## Not covered
 
-- Cluster time is known to 0.5 s, so a stopped gateway hides an age of up to 1.6 s. It hides any delay of a presigned request or a bucket change.
-- A leader's gain is not seen by a gateway that had no reading of that leader before, and a follower's is not seen at all. It misdates a write by the gain during the delay.
-- A gain counts only up to 12% of the delay. Without that limit, `TestPutAfterPauseOfGatewayClockIsStored` was refused.
-
-Witnesses could bound these gains, at the price of a round to several nodes in each write. That was not built.
+- **A stopped gateway, with a presigned request or a signature under 1.6 s old.** X: the request arrives, and the machine stops before it sends anything. Y: the machine stops, and the same bytes arrive
+  as it resumes. All clocks and messages are equal, so [a safe server refuses Y](bug-hidden-close.md). Counting a gain beyond 12% did that, and `TestPutAfterPauseOfGatewayClockIsStored` failed.
+  The last 0.5 s is the error that cluster time allows a right clock.
+- **A clock over 12% fast,** which Linux cannot slew to. This is a chosen limit, with no proof. The same holds for a gain within the last 100 ms, or one that is below a peer's round trip.

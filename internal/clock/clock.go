@@ -38,6 +38,7 @@ type Clock struct {
 	// current is nil before the first successful round.
 	current     atomic.Pointer[estimate]
 	roundSignal sched.Signal
+	gains       *gainDetector
 
 	mutex sync.Mutex
 	// nextEstimate is set and replaced when current changes.
@@ -65,7 +66,7 @@ type Reading struct {
 
 // Start returns a Clock that samples its peers in the background. They must call Serve.
 func Start(config Config) *Clock {
-	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), nextEstimate: &sched.Event{}}
+	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), gains: newGainDetector(), nextEstimate: &sched.Event{}}
 	config.Scheduler.Go(c.runRounds)
 	return c
 }
@@ -124,7 +125,7 @@ func (c *Clock) runRounds() {
 	scheduler := c.config.Scheduler
 	for {
 		startedAt := scheduler.Now()
-		if samples := collectSamples(c.config); samples != nil {
+		if samples := collectSamples(c.config, c.gains); samples != nil {
 			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt})
 		} else {
 			sched.Sleep(scheduler, retryInterval)

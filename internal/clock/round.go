@@ -40,6 +40,7 @@ type round struct {
 	// hasOldPeers is set at clustermap.Level1, where a peer may lack methodReadClock.
 	hasOldPeers bool
 	answered    sched.Signal
+	gains       *gainDetector
 
 	mutex        sync.Mutex
 	samples      []bounds
@@ -49,13 +50,13 @@ type round struct {
 
 // collectSamples returns samples of the local clock and of at least two others, or nil. Peers of
 // the first release count without a sample, so that the first upgraded nodes can accept writes.
-func collectSamples(config Config) []bounds {
+func collectSamples(config Config, gains *gainDetector) []bounds {
 	clusterMap := config.Maps.GetMap()
 	sentAt := config.Scheduler.Now()
 	wallTime := config.Scheduler.WallTime()
 	r := &round{
 		Config: config, hasOldPeers: !clusterMap.HasLevel(clustermap.Level2), answered: config.Scheduler.NewSignal(),
-		samples: []bounds{newSample(wallTime, sentAt, config.Scheduler.Now())},
+		samples: []bounds{newSample(wallTime, sentAt, config.Scheduler.Now())}, gains: gains,
 	}
 	for addresses := range slices.Chunk(listPeers(clusterMap, config.NodeID), batchSize) {
 		if samples, oldPeerCount := r.sampleBatch(addresses); len(samples)+oldPeerCount >= minSampleCount {
@@ -122,6 +123,7 @@ func (r *round) samplePeer(address string) {
 	defer r.mutex.Unlock()
 	if err == nil {
 		r.samples = append(r.samples, sample)
+		r.gains.addSample(address, sample, r.Scheduler.Now())
 	} else if isOld {
 		r.oldPeerCount++
 	}

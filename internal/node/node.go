@@ -153,7 +153,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
 	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
-	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, config.governor, config.CacheSize/hotTileDivisor)
+	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, node.Clock, config.governor, config.CacheSize/hotTileDivisor)
 	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)
 	if err := node.openStorage(sources); err != nil {

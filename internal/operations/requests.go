@@ -26,7 +26,7 @@ var (
 		protocol.StatusStaleFence: "stale_fence", protocol.StatusFenceExpired: "fence_expired", protocol.StatusInterrupted: "interrupted",
 		protocol.StatusOverloaded: "overloaded", protocol.StatusFull: "full", protocol.StatusUnavailable: "unavailable",
 		protocol.StatusInvalid: "invalid", protocol.StatusDenied: "denied", protocol.StatusCannotSeal: "cannot_seal",
-		protocol.StatusDelayed: "delayed",
+		protocol.StatusDelayed: "delayed", protocol.StatusRateLimited: "rate_limited", protocol.StatusPossibleCopy: "possible_copy",
 	}
 )
 

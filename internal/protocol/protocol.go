@@ -71,6 +71,9 @@ const (
 	// StatusRateLimited means that the credential has exceeded its read rate. Only a read whose
 	// ReadOrigin is refusable gets it.
 	StatusRateLimited
+	// StatusPossibleCopy means that the write has no effect, but that another copy of its caller's request may have had one.
+	// Only a write with Timing.SignedAt or Timing.HasTicket gets it.
+	StatusPossibleCopy
 )
 
 // ClassifyCallError returns the status of a failed rpc call: StatusInterrupted if its handler may

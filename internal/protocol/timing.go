@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"time"
 
 	"stripeseal/internal/wire"
@@ -30,11 +31,30 @@ type Timing struct {
 	IsLate              bool
 	// CallID is equal only in the writes of one caller's connection, which sends those of a key one after the other. It may be 0.
 	CallID uint64
-	// SignedAt is X-Amz-Date in Unix seconds, or 0. Version 2 has neither it nor FenceAge.
+	// SignedAt is X-Amz-Date in Unix seconds, or 0. Version 2 has neither it nor the later fields.
 	SignedAt int64
 	// FenceAge, unless 0, is the time since the gateway received the newest fence of any attempt with this request ID.
 	FenceAge time.Duration
+	// HasTicket means that the call changes each key at most once, and that its first attempt has the fence of its ticket.
+	HasTicket bool
+	// PrecedesTerm means that the receiver has sent a NoTermResponse since the write began, and so all its fences since.
+	PrecedesTerm bool
 }
+
+// GetCallHash returns the part of the ID that is equal for all copies of a request with Timing.SignedAt or Timing.HasTicket.
+func (id *RequestID) GetCallHash() uint32 { return binary.LittleEndian.Uint32(id[:]) }
+
+// SetCallHash sets the result of GetCallHash.
+func (id *RequestID) SetCallHash(hash uint32) { binary.LittleEndian.PutUint32(id[:], hash) }
+
+// NoTermResponse follows StatusNotLeader if the node serves no term of the shard. An earlier release omits it.
+type NoTermResponse struct{}
+
+// Encode returns the response's body.
+func (NoTermResponse) Encode() [][]byte { return [][]byte{wire.AppendBool(nil, true)} }
+
+// IsNoTermResponse reports whether the body in reader is a NoTermResponse.
+func IsNoTermResponse(reader *wire.Reader) bool { return reader.Len() > 0 && reader.Bool() }
 
 // HasOldSignature reports whether the request may have waited before it reached the gateway.
 func (t Timing) HasOldSignature() bool {
@@ -49,8 +69,9 @@ func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
 	buffer = wire.AppendUvarint(buffer, t.CallID)
-	if t.SignedAt != 0 || t.FenceAge != 0 {
+	if t.SignedAt != 0 || t.FenceAge != 0 || t.HasTicket || t.PrecedesTerm {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.SignedAt)), uint64(t.FenceAge))
+		buffer = wire.AppendBool(wire.AppendBool(buffer, t.HasTicket), t.PrecedesTerm)
 	}
 	return buffer
 }
@@ -76,6 +97,7 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 	}
 	if reader.Len() > 0 {
 		timing.SignedAt, timing.FenceAge = int64(reader.Uvarint()), time.Duration(reader.Uvarint())
+		timing.HasTicket, timing.PrecedesTerm = reader.Bool(), reader.Bool()
 	}
 	return ticketFence, timing
 }

@@ -37,6 +37,8 @@ type CallerTiming struct {
 	// SignatureAge and SignedAt are as in protocol.Timing.
 	SignatureAge time.Duration
 	SignedAt     int64
+	// SignatureHash is set with SignedAt.
+	SignatureHash uint32
 	// CallID is protocol.Timing.CallID.
 	CallID uint64
 }

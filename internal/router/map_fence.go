@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"stripeseal/internal/clock"
 	"stripeseal/internal/protocol"
 )
 
@@ -31,6 +32,17 @@ func (r *Router) GetMapFence(ctx context.Context, version uint64, timeout time.D
 	waitingAt := min(openAt, timing.Deadline)
 	if timing.SignatureAge > protocol.MaxFreshSignatureAge {
 		waitingAt = min(waitingAt, timing.StartedAt-timing.SignatureAge)
+	}
+	// If the local clock has stood still, only the other nodes show the age of the signature.
+	if r.Clock != nil && timing.SignedAt != 0 {
+		now, err := r.Clock.ReadSince(readAt, timeout)
+		if err != nil {
+			return 0, protocol.NewError(protocol.StatusUnavailable, "read the cluster time: %v", err)
+		}
+		signedAt := r.scheduler.Now() - now.Timestamp.Sub(time.Unix(timing.SignedAt, 0))
+		if timing.StartedAt-signedAt-clock.Tolerance > max(timing.SignatureAge, protocol.MaxFreshSignatureAge) {
+			waitingAt = min(waitingAt, signedAt)
+		}
 	}
 	if waitingAt > readAt {
 		return version, ctx.Err()

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"stripeseal/internal/admission"
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
@@ -46,6 +47,8 @@ const (
 type Router struct {
 	// Governor, unless nil, is told how long small writes take. It is set before the first call.
 	Governor *admission.Governor
+	// Clock is nil outside a node. It is set before the first call.
+	Clock *clock.Clock
 
 	scheduler sched.Scheduler
 	transport rpc.Transport
@@ -58,6 +61,8 @@ type Router struct {
 	uploadBacklog atomic.Int64
 	// longDelayCount is the calls of WaitForSlowSigner that exceed longResignDelay.
 	longDelayCount atomic.Int32
+	// leaderWatches maps a clustermap.ShardID to a *leaderWatch.
+	leaderWatches sync.Map
 
 	mutex             sync.Mutex
 	shards            map[clustermap.ShardID]*shardState

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/tile"
@@ -65,12 +67,14 @@ func (r *Router) FindTicketShard(ctx context.Context, current clustermap.ShardID
 // deriveRequestID returns the same ID on every gateway.
 func (t *TicketRequest) deriveRequestID(write Write, mutations []protocol.Mutation) (id protocol.RequestID) {
 	buffer := wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(nil, t.AccessKey), t.CallID), write.Bucket)
+	callHash := uint32(xxh3.Hash(buffer))
 	buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, write.Shard), write.Method)
 	for index := range mutations {
 		buffer = wire.AppendBytes(append(buffer, byte(mutations[index].Kind)), mutations[index].Key)
 	}
 	digest := sha256.Sum256(buffer)
 	copy(id[:], digest[:])
+	id.SetCallHash(callHash)
 	return id
 }
 

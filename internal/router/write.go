@@ -67,10 +67,17 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 	state.caller, _ = ctx.Value(callerKey{}).(Caller)
 	if state.caller != nil {
 		state.calledAt, state.isOrdered = state.caller.GetTiming().StartedAt, write.Size < largeWriteSize
+		if timing := state.caller.GetTiming(); timing.SignedAt != 0 {
+			state.id.SetCallHash(timing.SignatureHash)
+		}
+		if write.MutationCount == 1 && !write.hasTicket {
+			state.watched = r.watchLeader(write.Shard)
+			defer state.watched.endWrite()
+		}
 	}
 	reader, err := r.writeInWindow(&state)
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
-	if isRefusal && refusal.Status == protocol.StatusDelayed {
+	if isRefusal && refusal.Status == protocol.StatusDelayed || state.isPossibleCopy && !write.hasTicket {
 		r.WaitForSlowSigner(ctx)
 	}
 	return reader, err
@@ -117,6 +124,9 @@ type writeState struct {
 	minFence protocol.Fence
 	// isAmbiguous means that an attempt with fence may have been applied, so fence must not change.
 	isAmbiguous bool
+	// isPossibleCopy means that the leader has answered with protocol.StatusPossibleCopy.
+	isPossibleCopy bool
+	watched        watchedWrite
 }
 
 func (w *writeState) run() (*wire.Reader, error) {
@@ -161,6 +171,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 			w.fenceCount++
 			body = prependShardID(w.shardID, w.write.Encode(w.id, w.fence.Fence))
 		}
+		w.timing.HasTicket, w.timing.PrecedesTerm = w.write.hasTicket, !w.isRelayed && w.watched.precedesTerm(node.Address)
 		sentAt := w.router.scheduler.Now()
 		// A short last attempt would time out, and turn a refusal into an unknown outcome.
 		result, err := w.send(node, w.write.Method, max(w.getRemainingTime(), 0)+w.timeout/2, w.appendTiming(body))
@@ -186,6 +197,9 @@ func (w *writeState) run() (*wire.Reader, error) {
 			if w.isAmbiguous = true; !w.wasInterrupted {
 				w.wasInterrupted, w.startedAt = true, sentAt+w.lastTransferTime
 			}
+		case result.Status == protocol.StatusPossibleCopy:
+			w.isAmbiguous, w.isPossibleCopy = true, true
+			return nil, result.getError()
 		case result.Status == protocol.StatusOverloaded:
 			w.delay += time.Duration(w.write.Size) * resendTimePerByte
 		case isFenceRejection(result.Status):

@@ -18,9 +18,10 @@ const minCallerTimeout = 100 * time.Millisecond
 // arrival is when some input reached this machine: between earliest and readAt.
 type arrival struct {
 	earliest, readAt time.Duration
-	// signatureAge and signedAt, in Unix seconds, are set for the head of a write.
-	signatureAge time.Duration
-	signedAt     int64
+	// signatureAge, signatureHash and signedAt, in Unix seconds, are set for the head of a write.
+	signatureAge  time.Duration
+	signatureHash uint32
+	signedAt      int64
 }
 
 // getEarliestArrival bounds the arrival of input that a waiting reader was offered at receivedAt.
@@ -80,7 +81,7 @@ func (r *request) noteArrival() {
 func (r *request) noteSignatureAge() error {
 	if signedAt, current := r.authorization.SignedAt, &r.connection.arrival; !r.isRead() && !signedAt.IsZero() {
 		current.signatureAge = time.Since(signedAt) - (sched.Real{}.Now() - current.readAt)
-		current.signedAt = signedAt.Unix()
+		current.signedAt, current.signatureHash = signedAt.Unix(), r.authorization.HashSignature()
 	}
 	return nil
 }
@@ -89,6 +90,6 @@ func (r *request) noteSignatureAge() error {
 func (c *callerStream) GetTiming() router.CallerTiming {
 	return router.CallerTiming{
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
-		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, CallID: c.socket.callID,
+		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, CallID: c.socket.callID,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"stripeseal/internal/clock"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/rpc"
@@ -112,10 +113,20 @@ func (s *Service) serveHistory(incoming rpc.Request) ([][]byte, error) {
 		known = search.run(0, hosted.state.GetRange().Start, historyTimeout/2)
 	}
 	var response []byte
-	for _, startedBy := range known {
+	for _, startedBy := range s.correctStarts(known, since) {
 		response = sequencer.AppendStartBound(response, startedBy, s.Scheduler.Now())
 	}
 	return [][]byte{response}, nil
+}
+
+// correctStarts precedes the conversion of startedBy to ages. It removes what this node's clock may have gained after since.
+func (s *Service) correctStarts(startedBy []time.Duration, since time.Duration) []time.Duration {
+	if s.Clock.HasRunFast(since) {
+		for index := range startedBy {
+			startedBy[index] += (s.Scheduler.Now() - startedBy[index]) / clock.MaxGainDivisor
+		}
+	}
+	return startedBy
 }
 
 // historySearch is the queries that complete one History.

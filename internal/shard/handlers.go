@@ -83,7 +83,9 @@ func (s *Service) addHandlers() {
 func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, getServer func(*leader) Server, serve func(Server, caller, Request) (codec.Encodable, error)) {
 	handler := func(shard clustermap.ShardID, origin rpc.Sender, reader *wire.Reader) [][]byte {
 		current, sender, refusal := s.findLeader(shard, origin, method)
-		if current == nil {
+		if current == nil && method == protocol.MethodWrite && refusal.Status == protocol.StatusNotLeader {
+			return encodeResponse(refusal, protocol.NoTermResponse{})
+		} else if current == nil {
 			return encodeResponse(refusal, nil)
 		}
 		sender.body = reader.GetSource()

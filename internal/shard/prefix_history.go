@@ -42,6 +42,6 @@ func (l *leader) servePrefixQuery(sender caller, request *catalog.PrefixQuery) (
 	if err != nil {
 		return nil, err
 	}
-	startedBy := l.service.completeHistory(l.term, history)[0]
+	startedBy := l.service.correctStarts(l.service.completeHistory(l.term, history), since)[0]
 	return &catalog.PrefixReport{DeleteAge: l.term.Now() - min(startedAt, startedBy), BoundAge: l.term.Now() - startedBy, End: sender.keys.End}, nil
 }

@@ -76,7 +76,7 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	}
 	w.paceDeletes(result.DeletedCount)
 	if err != nil {
-		return nil, err
+		return nil, w.qualifyRefusal(request.Mutations, precondition, err)
 	}
 	result.Outcomes = w.checkUnchangedPuts(request, result.Outcomes)
 	return newWriteResponse(request, result, precondition.LegalHolds)
@@ -92,6 +92,9 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	protectMutations(sender, request, nil)
 	precondition.IsOverwrite = isOverwrite(request.Mutations)
 	if err := w.running.BeginAttempt(precondition, w.term.Sequencer); err != nil {
+		return state.WriteResult{}, err
+	}
+	if err := w.checkTicketCopy(request.Mutations, precondition); err != nil {
 		return state.WriteResult{}, err
 	}
 	for _, key := range precondition.Keys {
@@ -115,7 +118,8 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	}
 	protectMutations(sender, request, precondition.LegalHolds)
 	precondition.IsOverwrite = isOverwrite(request.Mutations)
-	if precondition.Timing.MayBeAbandoned() && request.Fence.Term == w.term.Number {
+	// A ticket is from a time when the caller waited, whatever any clock shows.
+	if precondition.Timing.MayBeAbandoned() && !precondition.Timing.HasTicket && request.Fence.Term == w.term.Number {
 		if err := w.checkDelayedWrite(sender, write, precondition); err != nil {
 			return state.WriteResult{}, err
 		}

@@ -1,11 +1,15 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"stripeseal/internal/clock"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
@@ -60,17 +64,49 @@ func (w *tileWriter) checkTicketFence(precondition *sequencer.WritePrecondition)
 func (w *tileWriter) checkDelayedWrite(sender caller, write *state.WriteOperation, precondition *sequencer.WritePrecondition) error {
 	w.waitForChangeLog(precondition)
 	since := w.term.Now()
-	for _, query := range precondition.ListHistoryQueries() {
+	for _, query := range w.listHistoryQueries(precondition) {
 		if err := w.checkUnchanged(write.Mutations, query); err != nil {
 			return err
 		}
 		since = min(since, query.Since)
 	}
-	prefixesDeletedBy, err := w.catalog.FindPrefixDelete(sender.clusterMap, precondition.Bucket, selectPutKeys(write.Mutations, precondition.Keys), since)
+	return w.checkPrefixDeletes(sender.clusterMap, selectPutKeys(write.Mutations, precondition.Keys), precondition, since)
+}
+
+// checkPrefixDeletes returns ErrDelayed if a prefix delete of one of putKeys may have started after since. It returns
+// ErrStaleFence once an overwrite supersedes the write, since the catalog may be unavailable for the rest of this term.
+func (w *tileWriter) checkPrefixDeletes(clusterMap *clustermap.Map, putKeys []tile.RoutingKey, precondition *sequencer.WritePrecondition, since time.Duration) error {
+	var done sched.Event
+	var prefixesDeletedBy time.Duration
+	var err error
+	w.term.Scheduler.Go(func() {
+		prefixesDeletedBy, err = w.catalog.FindPrefixDelete(clusterMap, precondition.Bucket, putKeys, since)
+		done.Set()
+	})
+	for !done.Wait(context.Background(), w.term.Scheduler, supersedePollInterval) {
+		if len(precondition.Keys) == 1 && precondition.IsOverwrite && w.term.Sequencer.WaitUntilSuperseded(precondition) {
+			return sequencer.ErrStaleFence
+		}
+	}
 	if err == nil && prefixesDeletedBy > since {
 		return sequencer.ErrDelayed
 	}
 	return err
+}
+
+// listHistoryQueries extends the write's queries by what this node's clock may have gained, which makes changes seem older.
+func (w *tileWriter) listHistoryQueries(precondition *sequencer.WritePrecondition) []sequencer.HistoryQuery {
+	queries := precondition.ListHistoryQueries()
+	if !slices.ContainsFunc(queries, func(query sequencer.HistoryQuery) bool { return w.term.Clock.HasRunFast(query.Since) }) {
+		return queries
+	}
+	extended := *precondition
+	timing := &extended.Timing
+	timing.Deadline -= (w.term.Now() - timing.Deadline) / clock.MaxGainDivisor
+	if timing.HasOldSignature() {
+		timing.SignatureAge += (timing.SignatureAge + timing.Age) / clock.MaxGainDivisor
+	}
+	return extended.ListHistoryQueries()
 }
 
 // checkUnchanged returns ErrDelayed, unless each mutation has no effect, or some replica has the complete

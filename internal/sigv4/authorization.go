@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -46,6 +48,9 @@ type Authorization struct {
 	signedHeaders string
 	signature     string
 }
+
+// HashSignature returns a value that is equal for all copies of a request.
+func (a *Authorization) HashSignature() uint32 { return uint32(xxh3.HashString(a.signature)) }
 
 // ParseAuthorization finds the signature in the headers or the query, and checks its time.
 func ParseAuthorization(request *Request, now time.Time) (Authorization, error) {

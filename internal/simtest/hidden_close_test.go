@@ -1,10 +1,12 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/knownbug"
 	"stripeseal/internal/router"
@@ -33,9 +35,11 @@ func TestKnownBugHiddenCloseUndoesDelete(t *testing.T) {
 			r.Require(r.observer.deleteTiles(background, key))
 			return remote
 		},
-		"fast clock of a leader that is new to the gateway": func(r *trial, gateway *caller) *remoteCaller {
-			r.Sleep(10 * time.Second)
-			return r.abandonBehindFastLeader(gateway, key)
+		"leader's clock faster than any slew": func(r *trial, gateway *caller) *remoteCaller {
+			remote := r.abandonBehindFastLeader(gateway, key)
+			r.findShard()[0].Process.SetClockRate(1.5)
+			r.Sleep(holdTime)
+			return remote
 		},
 		"presigned, and the gateway's clock stops": func(r *trial, gateway *caller) *remoteCaller {
 			remote := newRemoteCaller(gateway.process, time.Millisecond)
@@ -80,6 +84,27 @@ func TestStoppedGatewayClockDoesNotHideOldSignature(t *testing.T) {
 	}
 }
 
+func TestStoppedGatewayClockDoesNotHideOldBucketChange(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 7, ShardCount: 1}, func(r *trial) {
+		gateway, signedAt := r.Machines[6], r.Main.WallTime().Unix()
+		deleteBucket := func(signedAt int64) error {
+			remote := newRemoteCaller(gateway.Process, time.Millisecond)
+			remote.timing.SignatureAge, remote.timing.SignedAt = time.Millisecond, signedAt
+			return gateway.Node.Client.DeleteBucket(router.WithCaller(background, remote), scratchBucket)
+		}
+		r.Require(r.observer.client.CreateBucket(background, scratchBucket))
+		r.Sleep(100 * time.Millisecond)
+		gateway.Process.PauseWithClock()
+		r.Sleep(2 * time.Second)
+		r.Require(errors.Join(r.observer.client.DeleteBucket(background, scratchBucket), r.observer.client.CreateBucket(background, scratchBucket)))
+		gateway.Process.Resume()
+		if err := deleteBucket(signedAt); !errors.Is(err, client.ErrRefused) {
+			r.Fatalf("the abandoned deletion of a bucket that was created again returned %v, expected ErrRefused", err)
+		}
+		r.Require(deleteBucket(r.Main.WallTime().Unix()))
+	})
+}
+
 // abandonBehindFastLeader deletes key after the deadline of the returned caller, by less than the leader's clock gains.
 func (r *trial) abandonBehindFastLeader(gateway *caller, key string) *remoteCaller {
 	r.findShard()[0].Process.SetClockRate(1.08)
@@ -105,6 +130,36 @@ func TestFastLeaderClockDoesNotHideDelete(t *testing.T) {
 		}
 		r.requireRefusedPut(gateway.client, abandoned, key)
 	})
+}
+
+// The gateway has no earlier reading of the leader's clock, so only the fast replica's own comparisons show the gain.
+func TestFastReplicaClockDoesNotHideDelete(t *testing.T) {
+	for name, scenario := range map[string]struct{ hasFailover, isInProxy bool }{
+		"leader": {}, "leader, old signature": {isInProxy: true}, "follower": {hasFailover: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				const key = "slide/0"
+				r.Sleep(10 * time.Second)
+				release := r.abandonBehindProxy(scenario.isInProxy)
+				r.Sleep(2 * minCallerTimeout)
+				r.Require(r.observer.deleteTiles(background, key))
+				r.Sleep(time.Second)
+				voters := r.findShard()
+				fast := voters[0]
+				if scenario.hasFailover {
+					voters[0].Kill()
+					r.Sleep(2 * time.Second)
+					if fast = voters[1]; len(fast.Node.Shards.GetReports()) > 0 {
+						fast = voters[2]
+					}
+				}
+				fast.Process.SetClockRate(1.08)
+				r.Sleep(4 * time.Second)
+				r.requireRefusedPut(r.Dial(r.Main, "gateway:1"), release(), key)
+			})
+		})
+	}
 }
 
 func TestHiddenCloseDoesNotUndoPrefixDeleteAtLevel1(t *testing.T) {

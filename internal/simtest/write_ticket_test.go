@@ -27,10 +27,14 @@ type ticketWrite struct {
 func (r *trial) newTicketWrite() ticketWrite {
 	gateway := r.dialWriter("writer:1")
 	r.Require(getError(gateway.Put(background, scratchBucket, r.newTile("slide/other", 100))))
+	return ticketWrite{r, gateway, r.issueTicket(gateway), r.newTile(ticketKey, 100)}
+}
+
+func (r *trial) issueTicket(gateway *client.Client) router.Ticket {
 	text, issueError := gateway.IssueWriteTicket(background, "call", scratchBucket, []string{ticketKey})
 	ticket, err := router.ParseTicket(text)
 	r.Require(errors.Join(issueError, err))
-	return ticketWrite{r, gateway, ticket, r.newTile(ticketKey, 100)}
+	return ticket
 }
 
 // sendCopy sends a request in which no clock shows a delay.
@@ -60,6 +64,16 @@ func TestWriteWithOldTicketSucceeds(t *testing.T) {
 	})
 }
 
+func TestWriteWithTicketSucceedsWithASlowClock(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		r.Require(getError(r.dialWriter("writer:2").Put(background, scratchBucket, r.newTile(ticketKey, 100))))
+		gateway := r.Dial(r.Main, "writer:1")
+		request := &router.TicketRequest{Ticket: r.issueTicket(gateway)}
+		ctx := router.WithTicketRequest(router.WithCaller(background, r.newSignedCaller(time.Minute)), func() *router.TicketRequest { return request })
+		r.Require(getError(gateway.Put(ctx, scratchBucket, r.newTile(ticketKey, 100))))
+	})
+}
+
 func TestWriteWithTicketIsStoppedAtAnyAge(t *testing.T) {
 	for name, stop := range map[string]func(ticketWrite) error{
 		"delete": func(w ticketWrite) error { return w.gateway.Delete(background, scratchBucket, ticketKey) },
@@ -80,13 +94,36 @@ func TestWriteWithTicketIsStoppedAtAnyAge(t *testing.T) {
 					write := r.newTicketWrite()
 					r.Require(stop(write))
 					write.expireFence()
-					putError := write.sendCopy(false)
-					if _, err := write.gateway.Head(background, scratchBucket, ticketKey); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, client.ErrRefused) {
-						r.Fatalf("the put returned %v and Head returned %v, expected ErrRefused and ErrNotFound", putError, err)
+					// After a refusal, the client would apply the write again.
+					putError, expected := write.sendCopy(false), client.ErrRefused
+					if name == "applied and deleted" {
+						expected = client.ErrUnknownOutcome
+					}
+					if _, err := write.gateway.Head(background, scratchBucket, ticketKey); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, expected) {
+						r.Fatalf("the put returned %v and Head returned %v, expected %v and ErrNotFound", putError, err, expected)
 					}
 				})
 			})
 		}
+	}
+}
+
+func TestCallWithTicketChangesAKeyOnce(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			write := r.newTicketWrite()
+			r.Require(errors.Join(write.sendCopy(false), write.gateway.Delete(background, scratchBucket, ticketKey)))
+			if hasFailover {
+				r.findShard()[0].Kill()
+			}
+			// The call's next request has a new ticket, and its write has other keys and another method.
+			renewed := r.issueTicket(write.gateway)
+			ctx := router.WithTicketRequest(background, func() *router.TicketRequest { return &router.TicketRequest{Ticket: renewed} })
+			putError := write.gateway.Upload(ctx, scratchBucket, []client.Tile{write.source, r.newTile("slide/2", 100)})[0].Err
+			if _, err := write.gateway.Head(background, scratchBucket, ticketKey); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, client.ErrUnknownOutcome) {
+				r.Fatalf("the upload returned %v and Head returned %v, expected ErrUnknownOutcome and ErrNotFound", putError, err)
+			}
+		})
 	}
 }
 

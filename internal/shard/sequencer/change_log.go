@@ -127,7 +127,7 @@ func (c *ChangeLog) addEntry(entry replication.Entry, command *state.Command, re
 			if applied.Sequence != 0 {
 				for _, record := range applied.Records {
 					// Any record may stand for a delete.
-					c.imports.add(loggedChange{newLoggedKey(record.Key), origin, origin.StartedAt, command.Position, 0}, entry.ReceivedBy)
+					c.imports.add(loggedChange{key: newLoggedKey(record.Key), origin: origin, deletedAt: origin.StartedAt, position: command.Position}, entry.ReceivedBy)
 				}
 				c.importedAt = max(c.importedAt, origin.StartedAt)
 			}
@@ -144,7 +144,10 @@ func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Ou
 			}
 			continue
 		}
-		change := loggedChange{newLoggedKey(changed.Key), origin, Never, entryPosition, 0}
+		change := loggedChange{key: newLoggedKey(changed.Key), origin: origin, deletedAt: Never, position: entryPosition}
+		if len(outcomes) == 0 || outcomes[position] == protocol.OutcomeOK {
+			change.copyHash = hashCopy(write.ID, &write.Mutations[position])
+		}
 		if len(write.Records) == 1 {
 			change.requestHash = state.HashRequestID(write.ID)
 		}

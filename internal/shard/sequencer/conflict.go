@@ -11,15 +11,15 @@ import (
 // supersedes reports whether refused may count as applied just before other, where nothing can observe it.
 // It requires the mutex.
 //
-// The other write's fence must be from after the refused write's first arrival. Its caller was then still
-// waiting after the refused call began, whatever any clock shows. The ChangeLog must also date the other
-// write after that beginning, because it will have no other trace of it.
+// The other write's fence must be from after the refused write's first arrival, or from a term that it precedes.
+// Its caller was then still waiting after the refused call began, whatever any clock shows. The ChangeLog must
+// also date the other write after that beginning, because it will have no other trace of it.
 func (p *Sequencer) supersedes(other, refused *WritePrecondition) bool {
 	if other == nil || !other.canSupersede() || !slices.Contains(other.Keys, refused.Keys[0]) {
 		return false
 	}
 	record, isRecorded := p.refusals.find(refused.ID)
-	return isRecorded && other.Fence.Index >= record.firstSequence &&
+	return isRecorded && (refused.Timing.PrecedesTerm || other.Fence.Index >= record.firstSequence) &&
 		(other.Timing == protocol.Timing{} || other.describeLoggedOrigin(p.createdAt).StartedAt >= refused.GetStartedAt())
 }
 

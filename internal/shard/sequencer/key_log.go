@@ -42,6 +42,10 @@ type loggedChange struct {
 	position protocol.Fence
 	// requestHash is 0, unless a WriteStart may still lower origin.
 	requestHash uint64
+	// copyHash is the result of hashCopy, or 0 if the change has had no effect.
+	copyHash uint32
+	// previousNumber is one more than the index of the key's previous change in the generation, or 0. find sets it.
+	previousNumber int32
 }
 
 // keyPositions is two changes of one key: the last, and that with the greatest StartedAt.
@@ -73,6 +77,9 @@ func (g *changeGeneration) find(keyHash uint64) (last, latestStarted *loggedChan
 	for ; g.indexedCount < len(g.changes); g.indexedCount++ {
 		added := &g.changes[g.indexedCount]
 		positions, isKnown := g.positions[added.key.hash]
+		if isKnown {
+			added.previousNumber = positions.last + 1
+		}
 		positions.last = int32(g.indexedCount)
 		if !isKnown || added.origin.StartedAt >= g.changes[positions.latestStarted].origin.StartedAt {
 			positions.latestStarted = positions.last

@@ -22,6 +22,8 @@ const (
 	// The requests that have queued during a pause of the leader usually arrive within backlogDelay of each other.
 	backlogDelay     = 2 * time.Millisecond
 	stopPollInterval = 10 * time.Millisecond
+	// The writes that have waited for an election usually arrive within electionBacklogDelay of each other.
+	electionBacklogDelay = 20 * time.Millisecond
 )
 
 type runningWrite struct {
@@ -30,9 +32,9 @@ type runningWrite struct {
 	keys        []tile.RoutingKey
 	isOverwrite bool
 	wasMisdated bool
-	// arrivalSequence and startedAt are those of the first attempt.
-	arrivalSequence uint64
-	startedAt       time.Duration
+	// arrivalSequence and receivedAt are those of the first attempt, and startedAt is the least of any.
+	arrivalSequence       uint64
+	receivedAt, startedAt time.Duration
 	// The calls that arrive from protectedFrom to expiresAt must not overtake the write.
 	protectedFrom, expiresAt time.Duration
 	// attemptEnded is replaced for each attempt.
@@ -57,10 +59,10 @@ func (r *RunningWrites) find(id protocol.RequestID) int {
 	return slices.IndexFunc(r.writes, func(running *runningWrite) bool { return running.id == id })
 }
 
-// add records the attempt of a gateway's write, and returns the start by which any write is ordered.
-func (r *RunningWrites) add(arrived *WritePrecondition) (startedAt time.Duration) {
+// add records the attempt of a gateway's write, and returns the start by which any write is ordered, and its first arrival.
+func (r *RunningWrites) add(arrived *WritePrecondition, termStart time.Duration) (startedAt, receivedAt time.Duration) {
 	if arrived.Timing.CallID == 0 {
-		return arrived.GetStartedAt()
+		return arrived.GetStartedAt(), arrived.ReceivedAt
 	}
 	keys := arrived.Keys
 	if !slices.IsSorted(keys) {
@@ -71,21 +73,22 @@ func (r *RunningWrites) add(arrived *WritePrecondition) (startedAt time.Duration
 	r.writes = slices.DeleteFunc(r.writes, func(running *runningWrite) bool { return running.expiresAt <= arrived.ReceivedAt })
 	index := r.find(arrived.ID)
 	if index < 0 && len(r.writes) == maxRunningWriteCount {
-		return arrived.GetStartedAt()
+		return arrived.GetStartedAt(), arrived.ReceivedAt
 	}
 	if index < 0 {
 		index = len(r.writes)
 		r.writes = append(r.writes, &runningWrite{
 			id: arrived.ID, keys: keys, isOverwrite: arrived.IsOverwrite, arrivalSequence: arrived.arrivalSequence,
-			startedAt: min(arrived.GetStartedAt(), arrived.Timing.StartedAt), attemptEnded: &sched.Event{},
+			receivedAt: arrived.ReceivedAt, startedAt: arrived.Timing.StartedAt, attemptEnded: &sched.Event{},
 		})
 	}
 	running := r.writes[index]
+	running.startedAt = min(running.startedAt, arrived.GetStartedAt())
 	running.protectedFrom, running.expiresAt = running.startedAt, sched.Forever
-	if len(keys) == 1 && !arrived.Timing.IsLate {
+	if len(keys) == 1 && !arrived.Timing.IsLate && running.startedAt >= termStart+electionBacklogDelay {
 		running.protectedFrom += minProtectedAge
 	}
-	return running.startedAt
+	return running.startedAt, running.receivedAt
 }
 
 // findOvertaken returns a copy of a running write that arrived would overtake without superseding it, or nil.
@@ -156,10 +159,16 @@ func (r *RunningWrites) markMisdated(id protocol.RequestID) bool {
 // BeginAttempt waits for the earlier calls and the reservations that have a key of arrived. It returns
 // ErrStaleFence if arrived should take a new fence instead. EndAttempt must follow.
 func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequencer) error {
-	startedAt, deadline := r.add(arrived), arrived.ReceivedAt+AdmissionTimeout
+	startedAt, receivedAt := r.add(arrived, current.createdAt)
 	if r.waitForBacklog(arrived, current) {
 		return ErrStaleFence
 	}
+	// The writes that have waited longer for this term may still be on their way.
+	isInBacklog := arrived.Timing.CallID != 0 && arrived.Fence.Term == current.Term && startedAt < current.createdAt+electionBacklogDelay
+	if delay := receivedAt + electionBacklogDelay - current.Scheduler.Now(); isInBacklog && delay > 0 {
+		sched.Sleep(current.Scheduler, delay)
+	}
+	deadline := arrived.ReceivedAt + AdmissionTimeout
 	for now := current.Scheduler.Now(); now < deadline && arrived.Fence.Term == current.Term; now = current.Scheduler.Now() {
 		overtaken, needsFence := r.findOvertaken(arrived, startedAt, now)
 		if overtaken == nil {

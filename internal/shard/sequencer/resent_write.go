@@ -1,0 +1,59 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/tile"
+)
+
+// A proxy that loses a response may resend the request, and its caller sees only the answer to that copy. So a
+// write is not reported as refused if the ChangeLog has, or may lack, a change by another copy.
+
+// ErrPossibleCopy is sent as its status.
+var ErrPossibleCopy = protocol.NewError(protocol.StatusPossibleCopy, "the request was not applied now, but an earlier copy of it, as from a proxy that resends writes, may have been")
+
+// hashCopy is never 0, and is equal for the copies of one mutation.
+func hashCopy(id protocol.RequestID, mutation *protocol.Mutation) uint32 {
+	return max(id.GetCallHash()^binary.LittleEndian.Uint32(mutation.Info.MD5[:]), 1)
+}
+
+// HasCopy reports whether the log has a change by a copy of any of mutations, which are those of write.
+func (c *ChangeLog) HasCopy(write *WritePrecondition, mutations []protocol.Mutation) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, key := range write.Keys {
+		keyHash, copyHash := newLoggedKey(key).hash, hashCopy(write.ID, &mutations[index])
+		if c.writes.current.hasCopy(keyHash, copyHash) || c.writes.previous.hasCopy(keyHash, copyHash) {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *changeGeneration) hasCopy(keyHash uint64, copyHash uint32) bool {
+	change, _ := g.find(keyHash)
+	for change != nil && change.copyHash != copyHash && change.previousNumber != 0 {
+		change = &g.changes[change.previousNumber-1]
+	}
+	return change != nil && change.copyHash == copyHash
+}
+
+// MayLackChangeSince reports whether HasCopy may miss a change of keys that started after since.
+func (c *ChangeLog) MayLackChangeSince(keys []tile.RoutingKey, since time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return max(c.writes.coveredFrom, c.importedAt) > since || slices.ContainsFunc(keys, func(key tile.RoutingKey) bool {
+		return c.writes.getKeySummary(newLoggedKey(key)).latest.StartedAt > since
+	})
+}
+
+// MayLackChangeAfter reports whether HasCopy may miss a change of key after fence. The arguments are those of MayHaveChanged.
+func (c *ChangeLog) MayLackChangeAfter(key tile.RoutingKey, isAbsent bool, fence protocol.Fence) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	logged := newLoggedKey(key)
+	return fence.IsBefore(c.writes.getKeySummary(logged).lastPosition) && c.writes.mayHaveChanged(logged, isAbsent, fence)
+}
