@@ -242,7 +242,7 @@ func (a *Agent) callLeader(request leaderRequest, timeout time.Duration) (leader
 }
 
 func (a *Agent) runHeartbeats(source Source) {
-	isConnected := true
+	isConnected, isAwaitingLease := true, false
 	for {
 		for a.isSuspended.Load() {
 			// The gateway still needs the map. A failure is repeated in the next interval.
@@ -264,9 +264,11 @@ func (a *Agent) runHeartbeats(source Source) {
 		isConnected = failure == nil
 		interval := heartbeatInterval
 		if isConnected && a.leaseEnd.Load() == 0 {
-			// A new leader has not heard from half of the nodes yet, and the shards that this node leads refuse clients.
-			a.config.Scheduler.Go(a.pollWitnesses)
-			interval = firstLeaseInterval
+			// The shards that this node leads refuse clients. If all nodes start together, the second heartbeat gives the lease.
+			if isAwaitingLease {
+				a.config.Scheduler.Go(a.pollWitnesses)
+			}
+			interval, isAwaitingLease = firstLeaseInterval, true
 		}
 		a.heartbeatSignal.Wait(context.Background(), max(0, startedAt+interval-a.config.Scheduler.Now()))
 	}
