@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
@@ -115,12 +116,29 @@ func appendReadEntries(entries []batchEntry, batch *protocol.ReadRequest, result
 	return entries
 }
 
+// divideByPendingShard divides batches at the boundaries of unfinished splits, so that a parent can forward each part whole.
+func divideByPendingShard(clusterMap *clustermap.Map, batches []shardBatch) (parts []shardBatch) {
+	if len(clusterMap.PendingShards) == 0 {
+		return batches
+	}
+	for _, batch := range batches {
+		for entries := batch.entries; len(entries) > 0; {
+			child, count := clusterMap.FindPendingShard(entries[0].routingKey), 1
+			for count < len(entries) && clusterMap.FindPendingShard(entries[count].routingKey) == child {
+				count++
+			}
+			parts, entries = append(parts, shardBatch{batch.shard, entries[:count:count]}), entries[count:]
+		}
+	}
+	return parts
+}
+
 func (c *Client) readBatch(ctx context.Context, batch protocol.ReadRequest) []Result {
 	results := make([]Result, len(batch.Keys))
 	entries := appendReadEntries(make([]batchEntry, 0, len(batch.Keys)), &batch, results)
 	c.runBatch(ctx, batch.Bucket, entries, results, func(shardBatches []shardBatch) {
 		var reads []*shardRead
-		for _, whole := range shardBatches {
+		for _, whole := range divideByPendingShard(c.maps.GetMap(), shardBatches) {
 			for part := range slices.Chunk(whole.entries, maxKeysPerRead) {
 				reads = append(reads, &shardRead{Read: router.Read{Shard: whole.shard}, batch: batch, pending: part})
 			}

@@ -3,6 +3,10 @@
 - **Found by:** the history tester, a model.
 - **How it showed:** the control group lost its quorum during the copy of a split, and the upper half of the keys failed until it returned.
 - **Cause:** the parent committed the handoff although no map could name the children.
-- **Fix:** partial. The parent checks the control group before the copy and before the handoff. A loss of the quorum between that check and the publication still has the effect. Clients could route to an activated pending child, but purges, legal holds and bucket fences enumerate the published shards, so that needs a design of its own. It was not tried.
-- **Test:** `TestControlOutageDuringTheCopyOfASplit`. `TestControlOutageAfterTheHandoffOfASplit` is expected to fail.
-- **Cost:** two reads of the map for each split. The copy is repeated after an outage.
+- **Fix:** the parent checks the control group before the copy and before the handoff. If the quorum is lost between that check and the publication, the parent forwards gets and heads of the moved keys to the child.
+- **Tests:** `TestControlOutageDuringTheCopyOfASplit`, `TestControlOutageAfterTheHandoffOfASplit`.
+- **Cost:** two reads of the map for each split. The copy is repeated after an outage. While a split is pending, a batch read makes one request for each child.
+- **Rejected:** routing clients to the pending child. Before its import, a child answers as an empty shard.
+- **Open:** writes and listings of the moved keys (`TestKnownBugControlOutageAfterAHandoffRefusesWrites`). Purges, legal holds and bucket fences visit only published shards, and a child cannot tell
+  a control group that is down from one that is cut off. It would acknowledge a delete under a new hold. Nor can the parent take the range back, because its request to publish may have committed.
+  A fix needs parents that pass every fence on to their children, which those of earlier releases do not. It was not tried.

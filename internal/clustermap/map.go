@@ -120,7 +120,7 @@ type Map struct {
 	Control Shard  `json:"control"`
 	// Shards is ordered by range, and covers all routing keys.
 	Shards []Shard `json:"shards"`
-	// PendingShards is the children of unfinished splits. They serve no client yet.
+	// PendingShards is the children of unfinished splits. No client sends requests to them yet.
 	PendingShards []Shard           `json:"pending_shards,omitempty"`
 	Buckets       map[string]Bucket `json:"buckets"`
 	// OnlyBucket, unless nil, is the only name that Buckets can have for the client that gets this map.
@@ -143,6 +143,16 @@ func (m *Map) GetNode(id NodeID) *Node {
 // FindShard returns the shard whose range contains key.
 func (m *Map) FindShard(key tile.RoutingKey) *Shard {
 	return &m.Shards[sort.Search(len(m.Shards), func(index int) bool { return m.Shards[index].Range.Start > key })-1]
+}
+
+// FindPendingShard returns the child of an unfinished split whose range has key, or nil.
+func (m *Map) FindPendingShard(key tile.RoutingKey) *Shard {
+	for index := range m.PendingShards {
+		if m.PendingShards[index].Range.Contains(key) {
+			return &m.PendingShards[index]
+		}
+	}
+	return nil
 }
 
 // GetShard returns the shard or the control group with the given ID, or nil.

@@ -94,13 +94,28 @@ func TestControlOutageDuringTheCopyOfASplit(t *testing.T) {
 	})
 }
 
+func runOutageAfterHandoff(t *testing.T, scenario func(m *model)) {
+	runSplit(t, func(m *model, parent clustermap.ShardID) {
+		m.pollUntil(func() bool { return m.hasSplitAttempt(parent) })
+		m.stopControlGroup()
+		m.Sleep(20 * time.Second)
+		if len(m.getMap().PendingShards) == 0 {
+			m.Fatalf("the split was published before the outage")
+		}
+		scenario(m)
+	})
+}
+
 func TestControlOutageAfterTheHandoffOfASplit(t *testing.T) {
-	knownbug.ExpectFailure(t, "a tile is unreadable without the control group", func(t *testing.T) {
-		runSplit(t, func(m *model, parent clustermap.ShardID) {
-			m.pollUntil(func() bool { return m.hasSplitAttempt(parent) })
-			m.stopControlGroup()
-			m.Sleep(20 * time.Second)
-			m.requireReadable(m.client)
+	runOutageAfterHandoff(t, func(m *model) { m.requireReadable(m.client) })
+}
+
+func TestKnownBugControlOutageAfterAHandoffRefusesWrites(t *testing.T) {
+	knownbug.ExpectFailure(t, "a moved key is not writable without the control group", func(t *testing.T) {
+		runOutageAfterHandoff(t, func(m *model) {
+			if _, err := m.client.Put(background, simcluster.Bucket, client.Tile{Key: slices.Max(m.listKeys("")), Data: []byte("content")}); err != nil {
+				m.Fatalf("a moved key is not writable without the control group: %v", err)
+			}
 		})
 	})
 }

@@ -165,7 +165,9 @@ func (c *readCall) admit() error {
 	c.allocateTiles(len(request.Keys))
 	for index, key := range request.Keys {
 		routingKey := tile.NewRoutingKey(request.Bucket, key)
-		if err := c.sender.checkAccess(clustermap.VerbRead, request.Bucket, key, routingKey); err != nil {
+		if err := c.sender.checkAccess(clustermap.VerbRead, request.Bucket, key, routingKey); errors.Is(err, codec.ErrWrongShard) {
+			return c.forwardToChild()
+		} else if err != nil {
 			return err
 		}
 		c.tiles[index] = stripe.TileRead{Key: routingKey}
