@@ -159,7 +159,8 @@ func (a *Agent) confirmRevocation(version uint64) error {
 		}
 	})
 	if 2*int(informedCount.Load()) <= len(witnesses) {
-		return fmt.Errorf("the credential is revoked, but only %d of %d sampled nodes confirm it; the unreachable ones may accept it until they reconnect", informedCount.Load(), len(witnesses))
+		return fmt.Errorf("the credential is revoked, but only %d of %d sampled nodes confirm it; the unreachable ones may accept it until they reconnect. "+
+			"A lost node counts until `node remove`, because it may only be cut off", informedCount.Load(), len(witnesses))
 	}
 	return nil
 }
