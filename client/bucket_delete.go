@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
+	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 )
 
@@ -24,18 +27,35 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	if err := c.freeUnusedPieces(ctx, name); err != nil {
 		return err
 	}
-	closed, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketClose, Name: name})
+	closed, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketClose, Name: name, SendsRenewals: true})
 	if errors.Is(err, ErrUnknownOutcome) {
 		return cmp.Or(ctx.Err(), newRefusal(ErrUnavailable, "close the bucket: "+err.Error()))
 	} else if err != nil {
 		return err
 	}
+	defer c.startDeletionRenewals(name).Set()
 	request := protocol.BucketRequest{Action: protocol.BucketDelete, Name: name, ClosedVersion: closed.Buckets[name].ClosedVersion}
 	if err = c.deleteClosedBucket(ctx, closed, request); err != nil {
 		request.Action = protocol.BucketReopen
 		_ = c.changeBucket(detachContext(context.WithoutCancel(ctx)), request) // The control group reopens it after a timeout.
 	}
 	return err
+}
+
+// startDeletionRenewals keeps the control group from reopening a bucket, until finished is set. A renewal
+// that waits for a failed node does not delay the next.
+func (c *Client) startDeletionRenewals(name string) (finished *sched.Event) {
+	const renewalInterval = 500 * time.Millisecond
+	finished = &sched.Event{}
+	renewal := protocol.GetMapRequest{KnownVersion: math.MaxUint64, RenewedBucket: name}
+	c.scheduler.Go(func() {
+		for !finished.Wait(context.Background(), c.scheduler, renewalInterval) {
+			c.scheduler.Go(func() {
+				_, _, _ = c.control.call(context.Background(), protocol.MethodGetMap, renewal, true) // A reopening fails the deletion.
+			})
+		}
+	})
+	return finished
 }
 
 func (c *Client) deleteClosedBucket(ctx context.Context, closed *clustermap.Map, request protocol.BucketRequest) error {

@@ -8,8 +8,16 @@
 - **Cost:** two map lookups for each request.
 - **Not covered:** a leader that cannot reach the control group answers as for an empty bucket, after the refresh has failed.
 
+## An abandoned deletion refused puts for 15 s
+
+- **Cause:** the control leader had no evidence of whether the caller still ran.
+- **Fix:** the caller sends a renewal every 500 ms, and the bucket reopens after 3 s without one, which is within a put's timeout. The limit of 15 s stays. Both new fields are optional.
+- **Tests:** `TestPutOutlastsAnAbandonedBucketDeletion`, `TestSlowBucketDeletionKeepsTheBucketClosed`.
+- **Cost:** a deletion fails if its caller is paused or cut off for 3 s, or moves to a node of an earlier release, which drops renewals. If it has aborted uploads, the error is `ErrUnknownOutcome`, as before.
+- **Not covered:** it is still 15 s for a caller of an earlier release, and after a change of the control leader.
+
 ## Tried in vain
 
-Puts are still refused for 15 s after an abandoned deletion (`TestKnownBugAbandonedBucketDeletionRefusesPuts`). Letting a put reopen the bucket after its wait of 1.5 s passed that test.
+Letting a put reopen the bucket after its wait of 1.5 s ended the refusals too.
 It was dropped because a leader cannot tell an abandoned deletion from a slow one. Any part of an open upload would then cancel a deletion that is aborting the uploads,
 which loses acknowledged parts and keeps the bucket. `TestAbandonedDeletionReopensTheBucket` also requires the refusal.

@@ -3,14 +3,20 @@ package control
 import (
 	"cmp"
 	"errors"
+	"maps"
+	"sync"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 )
 
-// maxClosedDuration is how long a bucket stays closed if the client that deletes it has failed.
-const maxClosedDuration = 15 * time.Second
+const (
+	// maxClosedDuration bounds how long one leader keeps a bucket closed.
+	maxClosedDuration = 15 * time.Second
+	// renewalTimeout is the silence after which a deletion that sends renewals counts as abandoned.
+	renewalTimeout = 3 * time.Second
+)
 
 var (
 	errBucketExists   = errors.New("bucket already exists")
@@ -66,24 +72,54 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 	return planBucketRecords(current, changed)
 }
 
-// closedBuckets has the time at which a leader first saw each clustermap.Bucket.ClosedVersion.
-type closedBuckets map[uint64]time.Duration
+// closedBuckets is what one leader knows about the running deletions, by clustermap.Bucket.ClosedVersion.
+type closedBuckets struct {
+	mutex  sync.Mutex
+	seenAt map[uint64]time.Duration
+	// renewedAt has only the deletions that have announced renewals to this leader.
+	renewedAt map[uint64]time.Duration
+}
+
+func (c *closedBuckets) recordClose(bucket clustermap.Bucket, sendsRenewals bool, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.renewedAt == nil {
+		c.renewedAt = map[uint64]time.Duration{}
+	}
+	if sendsRenewals {
+		c.renewedAt[bucket.ClosedVersion] = now
+	} else {
+		delete(c.renewedAt, bucket.ClosedVersion)
+	}
+}
+
+func (c *closedBuckets) recordRenewal(bucket clustermap.Bucket, now time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if _, sendsRenewals := c.renewedAt[bucket.ClosedVersion]; sendsRenewals {
+		c.renewedAt[bucket.ClosedVersion] = now
+	}
+}
 
 // planReopening reopens the buckets whose deletion has been abandoned. It returns nil if there is none.
 func (c *closedBuckets) planReopening(current *state, now time.Duration) (*delta, error) {
-	previous := *c
-	*c = closedBuckets{}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.seenAt
+	c.seenAt = map[uint64]time.Duration{}
 	reopened := map[string]*clustermap.Bucket{}
 	for name, bucket := range current.Buckets {
 		if bucket.ClosedVersion == 0 {
 			continue
 		}
 		seenAt := cmp.Or(previous[bucket.ClosedVersion], now)
-		if (*c)[bucket.ClosedVersion] = seenAt; now-seenAt >= maxClosedDuration {
+		renewedAt, sendsRenewals := c.renewedAt[bucket.ClosedVersion]
+		if c.seenAt[bucket.ClosedVersion] = seenAt; now-seenAt >= maxClosedDuration || sendsRenewals && now-renewedAt >= renewalTimeout {
 			bucket.ClosedVersion = 0
 			reopened[name] = new(bucket)
 		}
 	}
+	maps.DeleteFunc(c.renewedAt, func(version uint64, _ time.Duration) bool { return c.seenAt[version] == 0 })
 	if len(reopened) == 0 {
 		return nil, nil
 	}

@@ -87,6 +87,11 @@ func (a *Agent) handlePush(_ string, changes *delta) (uint64, error) {
 }
 
 func (a *Agent) handleGetMap(accessKey string, request protocol.GetMapRequest) (response protocol.MapResponse, _ error) {
+	if request.RenewedBucket != "" && a.AuthorizeAdmin(accessKey, request.RenewedBucket) == nil {
+		if _, failure := a.callLeader(leaderRequest{RenewedBucket: request.RenewedBucket}, refreshTimeout); failure != nil {
+			response.Status, response.Message = protocol.StatusUnavailable, failure.Message
+		}
+	}
 	if request.IsLinearizable {
 		if _, err := a.RefreshMap(context.Background()); err != nil {
 			response.Status, response.Message = protocol.StatusUnavailable, err.Error()

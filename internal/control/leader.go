@@ -26,6 +26,7 @@ type leader struct {
 	// commitLock admits one change at a time.
 	commitLock    *sched.Semaphore
 	subjects      subjectLog
+	closedBuckets closedBuckets
 	monitorSignal sched.Signal
 	publishSignal sched.Signal
 
@@ -185,6 +186,9 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		// Closing a bucket must not make the fence of its own deletion stale.
 		plan = l.subjects.applyFence(request.Bucket.Fence, listBucketSubjects(request.Bucket), request.Bucket.Action != protocol.BucketClose, plan)
 		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), plan)
+		if err == nil && request.Bucket.Action == protocol.BucketClose {
+			l.closedBuckets.recordClose(l.group.getState().Buckets[request.Bucket.Name], request.Bucket.SendsRenewals, l.config.Scheduler.Now())
+		}
 	case request.Admin != nil && request.Admin.Action == FinalizeUpgrade:
 		err = l.finalizeUpgrade(request.Admin.ID, request.Admin.Level)
 	case request.Admin != nil:
@@ -199,6 +203,9 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		err = l.commitCounters(1)
 		response.Counters = l.group.getCounters()
 	default:
+		if request.RenewedBucket != "" {
+			l.closedBuckets.recordRenewal(l.group.getState().Buckets[request.RenewedBucket], l.config.Scheduler.Now())
+		}
 		err = l.group.replica.ConfirmLeadership(l.term).Wait()
 	}
 	switch failure, hasStatus := errors.AsType[*protocol.Error](err); {

@@ -64,6 +64,8 @@ type leaderRequest struct {
 	Split        *splitRequest           `json:"split,omitempty"`
 	Counters     []NodeCounters          `json:"counters,omitempty"`
 	Recovery     *recoveryRequest        `json:"recovery,omitempty"`
+	// RenewedBucket is that of protocol.GetMapRequest.
+	RenewedBucket string `json:"renewed_bucket,omitempty"`
 	// MaxLevel is the highest feature level of the sender; see getSupportedLevel.
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 	// UnreachableAddress asks a follower to relay the request if its leader has this address.

@@ -97,9 +97,8 @@ func (l *leader) runMonitor() {
 	planRebalance := func(current *state) (command, error) {
 		return command{Delta: planRebalanceProgress(current, l.getRecentReports())}, nil
 	}
-	var closed closedBuckets
 	planBuckets := func(current *state) (command, error) {
-		changes, err := closed.planReopening(current, scheduler.Now())
+		changes, err := l.closedBuckets.planReopening(current, scheduler.Now())
 		return command{Delta: changes}, err
 	}
 	for !l.isStopped.Load() {

@@ -18,6 +18,8 @@ type GetMapRequest struct {
 	IsLinearizable bool `json:"is_linearizable"`
 	// AcceptsBucketPages allows a response with only the buckets that may have changed since KnownVersion.
 	AcceptsBucketPages bool `json:"accepts_bucket_pages,omitempty"`
+	// RenewedBucket, unless empty, is a closed bucket that the sender is still deleting.
+	RenewedBucket string `json:"renewed_bucket,omitempty"`
 }
 
 const (
@@ -50,6 +52,8 @@ type BucketRequest struct {
 	CORS      string                     `json:"cors,omitempty"`
 	// ClosedVersion is the clustermap.Bucket.ClosedVersion that BucketDelete and BucketReopen expect.
 	ClosedVersion uint64 `json:"closed_version,omitempty"`
+	// SendsRenewals means that the sender of BucketClose repeats GetMapRequest.RenewedBucket until its deletion ends.
+	SendsRenewals bool `json:"sends_renewals,omitempty"`
 	// LegalHolds is those to set or release. A release is refused if one was set after the map version KnownVersion.
 	LegalHolds   []clustermap.LegalHold `json:"legal_holds,omitempty"`
 	KnownVersion uint64                 `json:"known_version,omitempty"`

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/knownbug"
-	"stripeseal/internal/protocol"
 	"stripeseal/internal/simcluster"
 )
 
@@ -39,14 +37,42 @@ func TestStaleClientLearnsOfTheDeletionOfABucket(t *testing.T) {
 	}
 }
 
-func TestKnownBugAbandonedBucketDeletionRefusesPuts(t *testing.T) {
+func (r *trial) waitUntilScratchBucketIsClosed() {
+	for deadline := r.World.Now() + time.Minute; r.Machines[0].Node.Agent.GetMap().Buckets[scratchBucket].ClosedVersion == 0; r.Sleep(50 * time.Microsecond) {
+		if r.World.Now() > deadline {
+			r.Fatalf("the deletion did not close the bucket")
+		}
+	}
+}
+
+func TestPutOutlastsAnAbandonedBucketDeletion(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "is being deleted", func(t *testing.T) {
-		runTrial(t, simcluster.Options{}, func(r *trial) {
-			writer := r.dialWriter("writer:1")
-			r.changeBucket(protocol.BucketRequest{Action: protocol.BucketClose, Name: scratchBucket})
-			r.Sleep(time.Second)
-			r.Require(getError(writer.Put(background, scratchBucket, r.newTile("slide/1", 100))))
+	runTrial(t, simcluster.Options{}, func(r *trial) {
+		writer, deleter := r.dialWriter("writer:1"), r.World.NewProcess()
+		deleter.Go(func() { _ = r.Dial(deleter, "deleter:1").DeleteBucket(background, scratchBucket) })
+		r.waitUntilScratchBucketIsClosed()
+		deleter.Kill()
+		r.Sleep(time.Second)
+		r.Require(getError(writer.Put(background, scratchBucket, r.newTile("slide/1", 100))))
+	})
+}
+
+func TestSlowBucketDeletionKeepsTheBucketClosed(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{}, func(r *trial) {
+		r.dialWriter("writer:1")
+		for range 3 {
+			r.Require(getError(r.observer.client.CreateUpload(background, scratchBucket, "large", client.Attributes{})))
+		}
+		deleter := r.Dial(r.Main, "deleter:1")
+		var closedAt time.Duration
+		r.runParallel(func() { r.Require(deleter.DeleteBucket(background, scratchBucket)) }, func() {
+			r.waitUntilScratchBucketIsClosed()
+			closedAt = r.World.Now()
+			r.Network.SetExtraLatency("deleter:1", 200*time.Millisecond)
 		})
+		if elapsed := r.World.Now() - closedAt; elapsed < 4500*time.Millisecond {
+			r.Fatalf("the bucket was closed for %v, which needs no renewal", elapsed)
+		}
 	})
 }
