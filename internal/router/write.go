@@ -85,16 +85,12 @@ func (r *Router) Write(ctx context.Context, write Write) (*wire.Reader, error) {
 
 func (r *Router) writeInWindow(state *writeState) (*wire.Reader, error) {
 	ctx, write := state.ctx, state.write
-	if kind, weight := write.chooseWindow(); weight > 0 {
-		share, err := r.enterWindow(ctx, windowKey{write.Shard, kind}, weight, write.Timeout/2, write.MutationCount > 1)
-		if err != nil {
-			return nil, err
-		}
-		defer share.Leave()
-		state.isInUploadWindow = share.uploadEnded != nil
-		// A longer wait for the upload window still leaves half of the timeout.
-		state.startedAt = max(state.startedAt, r.scheduler.Now()-write.Timeout/2)
+	if err := state.enterWindow(write.Timeout / 2); err != nil {
+		return nil, err
 	}
+	defer state.leaveWindow()
+	// A longer wait for the upload window still leaves half of the timeout.
+	state.startedAt = max(state.startedAt, r.scheduler.Now()-write.Timeout/2)
 	reader, err := state.run()
 	switch {
 	case err == nil, !state.isAmbiguous:
@@ -127,6 +123,25 @@ type writeState struct {
 	// isPossibleCopy means that the leader has answered with protocol.StatusPossibleCopy.
 	isPossibleCopy bool
 	watched        watchedWrite
+	// share is zero outside the window.
+	share windowShare
+	// hasLeftWindow means that the next attempt must enter the window again.
+	hasLeftWindow bool
+}
+
+func (w *writeState) enterWindow(timeout time.Duration) (err error) {
+	if kind, weight := w.write.chooseWindow(); weight > 0 {
+		w.share, err = w.router.enterWindow(w.ctx, windowKey{w.shardID, kind}, weight, timeout, w.write.MutationCount > 1)
+		w.isInUploadWindow, w.hasLeftWindow = w.share.uploadEnded != nil, err != nil
+	}
+	return err
+}
+
+func (w *writeState) leaveWindow() {
+	if w.share != (windowShare{}) {
+		w.share.Leave()
+		w.share, w.hasLeftWindow = windowShare{}, true
+	}
 }
 
 func (w *writeState) run() (*wire.Reader, error) {
@@ -139,6 +154,10 @@ func (w *writeState) run() (*wire.Reader, error) {
 		node, err := w.waitForNode()
 		if err != nil {
 			return nil, err
+		}
+		if w.hasLeftWindow && w.enterWindow(w.getRemainingTime()) != nil {
+			w.increaseBackoff()
+			continue // waitForNode reports the timeout, with the leader's reason.
 		}
 		fences, isLeader := w.getCachedFences(node.ID)
 		latest, now := fences.getLatest(), w.router.scheduler.Now()
@@ -201,6 +220,10 @@ func (w *writeState) run() (*wire.Reader, error) {
 			w.isAmbiguous, w.isPossibleCopy = true, true
 			return nil, result.getError()
 		case result.Status == protocol.StatusOverloaded:
+			w.delay += time.Duration(w.write.Size) * resendTimePerByte
+		case result.Status == protocol.StatusUnavailable && result.IsFinalRefusal(w.fence.Fence):
+			// The leader lacks something that other writes may not need, such as the catalog, so they go first.
+			w.leaveWindow()
 			w.delay += time.Duration(w.write.Size) * resendTimePerByte
 		case isFenceRejection(result.Status):
 			if err := w.handleFenceRejection(result.Header); err != nil {

@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/wire"
 )
@@ -20,6 +21,7 @@ import (
 const relayTimeout = time.Minute
 
 func (s *Service) addRelayHandlers() {
+	catalog.ServeForwardedCalls(s.Server, s.Router)
 	for public, relayed := range map[rpc.Method]rpc.Method{protocol.MethodRelay: codec.MethodRelayed, protocol.MethodRelayBulk: codec.MethodRelayedBulk} {
 		s.Server.Handle(public, func(incoming rpc.Request) ([][]byte, error) { return s.relayRequest(incoming, relayed) })
 		s.Server.Handle(relayed, func(incoming rpc.Request) ([][]byte, error) {

@@ -101,7 +101,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 		Payloads: sequencer.NewPayloadCache(&service.payloadCacheFreeBytes),
 	}
 	term.Start()
-	started := &leader{service: service, changeLog: &r.changeLog, term: term, catalog: catalog.NewRegistry(term)}
+	started := &leader{service: service, changeLog: &r.changeLog, term: term, catalog: catalog.NewRegistry(term, service.Transport)}
 	started.jobs = jobs.NewSet(service.jobs, term, started.catalog)
 	started.reader = &tileReader{service: service, term: term, catalog: started.catalog, jobs: started.jobs}
 	started.writer = &tileWriter{service: service, changeLog: &r.changeLog, term: term, catalog: started.catalog, jobs: started.jobs}

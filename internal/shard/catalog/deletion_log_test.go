@@ -9,7 +9,7 @@ import (
 )
 
 func TestConcurrentRegistrationsRaiseTheFloorOnce(t *testing.T) {
-	l := NewRegistry(&leadership.Term{Sequencer: &sequencer.Sequencer{}})
+	l := NewRegistry(&leadership.Term{Sequencer: &sequencer.Sequencer{}}, nil)
 	position := codec.DeletionPosition{Term: 2, Index: 5}
 	first := l.advanceCursor(1, position)
 	l.term.Sequencer.AdvanceFence()

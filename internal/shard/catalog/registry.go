@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
@@ -40,7 +40,8 @@ const (
 // removes a record only if the locality was empty and unpinned throughout a check. Additions and
 // removals carry rising generations, so a delayed removal cannot undo a later addition.
 type Registry struct {
-	term *leadership.Term
+	term   *leadership.Term
+	routes routeTable
 
 	mutex sync.Mutex
 	// localities is keyed by tile.RoutingKey.GetLocality.
@@ -51,9 +52,10 @@ type Registry struct {
 }
 
 // NewRegistry returns the registry of one term.
-func NewRegistry(term *leadership.Term) *Registry {
+func NewRegistry(term *leadership.Term, transport rpc.Transport) *Registry {
 	return &Registry{
 		term:       term,
+		routes:     routeTable{term: term, transport: transport, indirect: map[clustermap.ShardID]*indirectRoute{}},
 		localities: map[tile.RoutingKey]*registration{},
 		shrunkAt:   map[tile.RoutingKey]time.Duration{},
 		cursors:    map[clustermap.ShardID]deletionCursor{},
@@ -228,9 +230,7 @@ func (r *Registry) sendCatalogChange(registrations []*registration, change state
 
 // callCatalog sends a CatalogOperation.
 func (r *Registry) callCatalog(holder clustermap.ShardID, body []byte) (*wire.Reader, error) {
-	return leadership.RunWhileLeading(r.term, func() (*wire.Reader, error) {
-		return r.term.Router.CallAfterPing(context.Background(), holder, codec.MethodChangeCatalog, catalogTimeout, body)
-	})
+	return r.routes.callShard(holder, codec.MethodChangeCatalog, body)
 }
 
 // PrepareCleanup returns the check of the localities that have shrunk, or nil if none is due.

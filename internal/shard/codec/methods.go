@@ -27,6 +27,8 @@ const (
 	MethodRefreshLayouts    rpc.Method = 155
 	// MethodCompactShared is unknown to earlier releases, at either feature level.
 	MethodCompactShared rpc.Method = 156
+	// MethodForwardCatalogCall is served by any node. Earlier releases do not know it.
+	MethodForwardCatalogCall rpc.Method = 157
 	// MethodRelayed is what a follower makes of a protocol.MethodRelay.
 	MethodRelayed     rpc.Method = 158
 	MethodRelayedBulk            = 159 | rpc.Bulk

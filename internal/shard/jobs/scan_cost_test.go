@@ -76,7 +76,7 @@ func BenchmarkLeaderScans(b *testing.B) {
 	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
 	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView(), Caches: &tileindex.Caches{}}
 	node := NewNode(fake, nil, 0, 0)
-	surveyed := NewSet(node, term, catalog.NewRegistry(term))
+	surveyed := NewSet(node, term, catalog.NewRegistry(term, nil))
 	for _, sealed := range segments {
 		for position := range sealed.Layout.Chunks {
 			surveyed.chunks.setPresence(sealed.Layout.GetChunkID(position), 1, false)
