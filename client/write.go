@@ -162,7 +162,8 @@ func (c *Client) readUnchangedTimes(ctx context.Context, bucket string, results 
 func (c *Client) sendSequence(ctx context.Context, batch *mutationBatch, requests []shardBatch) (err error) {
 	for _, request := range requests {
 		// A request that will be repeated must not be overtaken by the rest of its sequence.
-		if !errors.Is(err, errWrongShard) {
+		// An object needs all of its pieces, so each further one would only add its timeout.
+		if isSkipped := errors.Is(err, errWrongShard) || errors.Is(err, ErrUnavailable) && tile.IsInternalBucket(batch.bucket); !isSkipped {
 			err = c.sendMutations(ctx, batch, request)
 		}
 		switch {
