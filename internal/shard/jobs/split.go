@@ -116,7 +116,8 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	memberCount := clustermap.CountMembers(clusterMap.Nodes)
 	s.load.crowding = computeCrowding(len(clusterMap.Shards)+len(clusterMap.PendingShards), memberCount)
 	hotKeys := s.load.findSplitKeys(s.term.Now(), s.state.GetRange(), memberCount)
-	recordCount := s.state.GetTotals().TileCount + s.catalogSweeper.GetRecordCount()
+	tileCount := s.state.GetTotals().TileCount
+	recordCount := tileCount + s.catalogSweeper.GetRecordCount()
 	if s.node.splits == nil || !s.runner.canStart(jobSplit) {
 		return
 	}
@@ -135,7 +136,13 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	case len(hotKeys) > 0:
 		work = func() error { return s.reserveChildren(hotKeys...) }
 	case float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding:
-		work = func() error {
+		work = func() (err error) {
+			// An unfinished sweep has counted only the first catalog records.
+			if recordCount > tileCount {
+				if recordCount, err = s.countRecords(); err != nil {
+					return err
+				}
+			}
 			middleKey, err := s.FindMiddleKey(recordCount)
 			if err != nil {
 				return err

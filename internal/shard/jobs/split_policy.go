@@ -179,6 +179,14 @@ func findSeparator(low, high tile.RoutingKey) tile.RoutingKey {
 	return high
 }
 
+func (s *Splitter) countRecords() (count int64, err error) {
+	err = visitKeySlices(s.term, s.state.GetRange(), func(keys []tile.RoutingKey) error {
+		count += int64(len(keys))
+		return nil
+	})
+	return count, err
+}
+
 // errMiddleKeyFound ends the scan of FindMiddleKey.
 var errMiddleKeyFound = errors.New("middle key is found")
 
