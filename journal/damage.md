@@ -22,7 +22,7 @@ permanent loss for three. An audit of every delete found four more cases:
 
 A wrong guess: that the control group's applied state in the index is always a usable provisional map. The index has no
 write-ahead log, so in a young cluster that state is only in the journal, and replaying it needs peers' addresses. So the index holds a copy
-of the identity and the map. The cost: while the control group is down, a member with a provisional map can win a shard's election and not serve it.
+of the identity and the map. A member with a provisional map that wins a shard's election [hands over](bug-leader-with-stale-map.md).
 
 Other nodes wait for the control group before they start. Their shards then treat them as down.
 

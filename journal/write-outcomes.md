@@ -72,5 +72,4 @@ measured. `DeleteBucket` costs one commit in every shard.
 On 12 node processes with 96 shards at add1ec6, 300 races of one put with `DeleteBucket` ended 280 times with
 `ErrBucketNotEmpty` and 20 times with `ErrNoSuchBucket`, and never with two successes. A deletion took 52 ms.
 
-A leader whose map is older than that version refuses puts to all buckets until it reaches the control
-group. That needs a failover to a node that missed the map, while the group has no quorum or is cut off.
+A leader whose map is older than that version refuses puts to all buckets until it has [fetched the map](bug-leader-with-stale-map.md).

@@ -84,6 +84,9 @@ func (a *Agent) retryUntilAnswered(attempt func() error) {
 	}
 }
 
+// HasConfirmedMap reports whether the map is not provisional.
+func (a *Agent) HasConfirmedMap() bool { return !a.isProvisional.Load() }
+
 // ConfirmMap returns once the map is not provisional. The node's replicas must be running.
 func (a *Agent) ConfirmMap() error {
 	if !a.isProvisional.Load() {

@@ -66,6 +66,7 @@ type trackedMachine struct {
 
 func (m *trackedMachine) StartLeading(term, appliedIndex uint64) {
 	m.StateMachine.StartLeading(term, appliedIndex)
+	m.application.agent.StartPeerMapFetch(m.id, func() uint64 { return m.application.shards.GetMinMapVersion(m.id) })
 	m.application.mutex.Lock()
 	defer m.application.mutex.Unlock()
 	m.application.leaders[m.id] = leadership{replica: m.replica, term: term}

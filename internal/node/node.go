@@ -252,7 +252,7 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
 		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
 		CheckpointLogSize: config.CheckpointLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
-		Witness: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
+		CanServe: n.Agent.HasConfirmedMap, Witness: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
 	}); err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
 	}

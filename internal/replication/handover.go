@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 func (h *Host) HandOver(timeout time.Duration) (leaderCount int) {
 	const pollInterval = tickInterval / 4
 	h.isStopping.Store(true)
-	raiseTo(&h.declineLeadershipTick, math.MaxInt64)
 	for deadline := h.scheduler.Now() + timeout; ; sched.Sleep(h.scheduler, pollInterval) {
 		h.noteActivity()
 		leaderCount = 0
@@ -36,6 +34,12 @@ func (h *Host) HandOver(timeout time.Duration) (leaderCount int) {
 
 // IsStopping reports whether HandOver has been called.
 func (h *Host) IsStopping() bool { return h.isStopping.Load() }
+
+// mustHandOver reports whether the node gives up its leaderships and declines new ones. It still
+// campaigns, because it may have the only log that can win an election.
+func (h *Host) mustHandOver() bool {
+	return h.isStopping.Load() || h.config.CanServe != nil && !h.config.CanServe()
+}
 
 // hasSuccessor reports whether a live voter accepts leadership, and has a quorum without this node.
 func (r *replica) hasSuccessor() bool {

@@ -38,6 +38,8 @@ type Config struct {
 	Transport         rpc.Transport
 	Application       Application
 	Maps              clustermap.Source
+	// CanServe, unless nil, is false while the node could answer no client as a leader. It must not block.
+	CanServe func() bool
 	// Witness may be nil.
 	Witness Witness
 	// Governor is nil if nothing is paced.

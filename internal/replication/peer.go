@@ -272,7 +272,7 @@ func (p *peer) sendBatch() {
 		tick := h.tick.Load()
 		sent.heartbeat = heartbeat{
 			address: h.self.getAddress(), isRequest: tick-p.neededTick.Load() < heartbeatLingerTicks, hearsRecipient: p.hasReceived(),
-			declinesLeadership: tick < h.declineLeadershipTick.Load(), checkedPosition: p.checkedPosition,
+			declinesLeadership: tick < h.declineLeadershipTick.Load() || h.mustHandOver(), checkedPosition: p.checkedPosition,
 		}
 		if len(p.positions) > 0 {
 			sent.heartbeat.recipientPosition = p.positions[len(p.positions)-1]

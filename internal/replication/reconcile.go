@@ -171,7 +171,7 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 			plan.caughtUp |= 1 << f.memberIndex
 		}
 	}
-	if l.transfer.slowSyncCount >= slowSyncTicks || r.host.isStopping.Load() {
+	if l.transfer.slowSyncCount >= slowSyncTicks || r.host.mustHandOver() {
 		r.startTransfer(rankLeaders(plan.placement, r.key.shard), tick)
 	}
 	if l.transfer.target != nil || r.applied.index < l.pendingConfigIndex {

@@ -68,6 +68,16 @@ func (g *holdGate) getHolds(clusterMap *clustermap.Map) (_ *clustermap.LegalHold
 	return holds, nil
 }
 
+// GetMinMapVersion returns the map version that this node needs to accept writes to shard, or 0 unless it leads that.
+func (s *Service) GetMinMapVersion(shard clustermap.ShardID) uint64 {
+	if hosted := s.findReplica(shard); hosted != nil {
+		if current := hosted.leader.Load(); current != nil {
+			return current.writer.holds.minMapVersion
+		}
+	}
+	return 0
+}
+
 func (g *holdGate) isRecent(clusterMap *clustermap.Map) bool {
 	shard := clusterMap.FindShard(g.term.State.GetRange().Start)
 	return clusterMap.Version >= g.minMapVersion && shard.ID == g.term.ID && shard.Recovery.Generation >= clustermap.GetGeneration(g.term.Number)
