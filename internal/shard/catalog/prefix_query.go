@@ -1,14 +1,12 @@
 package catalog
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/tile"
 	"stripeseal/internal/wire"
@@ -62,9 +60,7 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 	for start := slices.Min(localities); start != "" && start <= keys[len(keys)-1]; {
 		holder, body := clusterMap.FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), keys)
 		body = wire.AppendUvarint(body, uint64(sequencer.GetMinAge(since, r.term.Now())))
-		reader, err := leadership.RunWhileLeading(r.term, func() (*wire.Reader, error) {
-			return r.term.Router.CallAfterPing(context.Background(), holder, codec.MethodFindPrefixDelete, catalogTimeout, body)
-		})
+		reader, err := r.routes.callShard(holder, codec.MethodFindPrefixDelete, body)
 		if err == nil {
 			_, boundAge := reader.Uvarint(), time.Duration(reader.Uvarint())
 			startedBy = max(startedBy, sequencer.ConvertAge(boundAge, r.term.Now()))
