@@ -25,8 +25,8 @@ The leader's window adds nothing, and a small one would let one stalled shard ho
 - With the window alone, S3 on those three cores still had 322 unknown outcomes, of shards that had lost their leader. So a write's timeout restarts with its first
   interrupted attempt. The longest write is now 2.5 timeouts instead of 1.5. This change was not measured alone.
 
-A cost: a write that hangs for another reason also shrinks the window. While a catalog shard has no quorum, a sender's puts to new slides can
-therefore hold up its other puts to the same shard.
+A cost: a write that hangs for another reason also shrinks the window. While a catalog shard has no quorum, a sender's puts to new slides
+therefore [held up](bug-catalog-outage-delays-other-puts.md) its other puts to the same shard.
 
 ## Result
 
