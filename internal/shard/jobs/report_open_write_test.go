@@ -31,7 +31,7 @@ func TestOpenWriteWithoutARackLimitLowersTheStopMargin(t *testing.T) {
 	}
 	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
 	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView()}
-	jobs := NewSet(NewNode(fake, nil, 0, 0), term, catalog.NewRegistry(term))
+	jobs := NewSet(NewNode(fake, nil, 0, 0), term, catalog.NewRegistry(term, nil))
 	for expected, writeNodes := range map[int][]clustermap.Node{0: nodes, -1: earlierNodes} {
 		jobs.locks.openWrites[chunkstore.WriteID{Term: 2}] = &clustermap.Map{Version: 1, Nodes: writeNodes}
 		if report := jobs.BuildReport(&fake.clusterMap, analyzer).Placement; *report.FutureStopMargin != expected {
