@@ -246,6 +246,16 @@ func (v *Inventory) SearchHeads(keys tile.Range) (newest, incomplete *Manifest, 
 	return nil, incomplete, nil
 }
 
+// MayHaveLaterHead reports whether a disk is unlisted, or has a chunk of a head after that of manifest, which may be nil.
+func (v *Inventory) MayHaveLaterHead(manifest *Manifest) bool {
+	for part, id := range v.parts {
+		if isHead(id) && (!manifest.HasRuns() || part.Compare(manifest.GetHead()) > 0) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(v.Listings, func(listing chunkstore.Listing) bool { return listing.HasFailedDisk })
+}
+
 // HasWideHead reports whether the writer of manifest, which may be nil, observed MinPartWidth.
 func (v *Inventory) HasWideHead(manifest *Manifest) bool {
 	return manifest.HasRuns() && v.parts[manifest.GetHead()].Sequence&wideFlag != 0

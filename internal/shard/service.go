@@ -118,6 +118,7 @@ func NewService(config Config) *Service {
 		shared: &leadership.Node{
 			Scheduler: config.Scheduler, Logger: config.Logger, Maps: config.Maps, Router: config.Router, Stripes: config.Stripes, Clock: config.Clock, Chunks: config.Chunks,
 			Governor:         config.Governor,
+			Transport:        config.Transport,
 			Proposer:         sequencer.NewProposer(config.Scheduler),
 			ReadMemory:       config.Memory.NewAccount(),
 			SealMemory:       config.Memory.NewAccount(),

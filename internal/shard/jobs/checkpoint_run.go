@@ -49,12 +49,14 @@ type checkpointRun struct {
 	parts  []*WrittenStripe
 	// storedBytes is the size of the whole run, even if the allowance keeps it from being written.
 	storedBytes int64
+	// hasSentHead means that the disks may have the head, even if its write has failed.
+	hasSentHead bool
 	// manifest is set once the run is committed.
 	manifest *checkpoint.Manifest
 }
 
 // writeCheckpoint writes a run and commits it. A crash before the commit leaves orphan chunks.
-func (r *checkpointRun) writeCheckpoint() (err error) {
+func (r *checkpointRun) writeCheckpoint() error {
 	write := r.writeMapRun
 	if !r.isOnlyForMap {
 		if err := r.waitForOtherShards(); err != nil {
@@ -77,6 +79,11 @@ func (r *checkpointRun) writeCheckpoint() (err error) {
 			return nil
 		}
 	}
+	return r.commitRun(func() (*checkpoint.Manifest, error) { return write(now.Elapsed.Add(-applyMargin).UnixMilli()) })
+}
+
+// commitRun commits the parts that write stores, and the manifest that it returns.
+func (r *checkpointRun) commitRun(write func() (*checkpoint.Manifest, error)) (err error) {
 	if r.limits, err = r.choosePartLimits(r.cause); err != nil {
 		return err
 	}
@@ -84,7 +91,7 @@ func (r *checkpointRun) writeCheckpoint() (err error) {
 		return err
 	}
 	operation := &state.CheckpointOperation{Cause: r.cause}
-	if operation.Manifest, err = write(now.Elapsed.Add(-applyMargin).UnixMilli()); err == nil {
+	if operation.Manifest, err = write(); err == nil {
 		for _, part := range r.parts {
 			operation.Parts = append(operation.Parts, part.record)
 		}
@@ -177,17 +184,24 @@ func (r *checkpointRun) exportMap() error {
 	return nil
 }
 
-// writeMapRun changes only the map of the checkpoint. It replaces a last run of its own kind.
+// writeMapRun changes only the map of the checkpoint. It replaces the last runs without records.
 func (r *checkpointRun) writeMapRun(startTime int64) (*checkpoint.Manifest, error) {
+	manifest := r.copyManifest(func(last checkpoint.Run) bool { return last.RecordCount == 0 })
+	manifest.MapDigest, manifest.MapTime = r.export.Digest, r.getMapTime(startTime)
+	return r.newWriter(r.export.Encrypted, r.storePart).Finish(manifest, checkpoint.Run{HasMap: true})
+}
+
+// copyManifest returns the previous manifest for this term, without the last runs for which isReplaced is true.
+func (r *checkpointRun) copyManifest(isReplaced func(last checkpoint.Run) bool) checkpoint.Manifest {
 	manifest := checkpoint.Manifest{Keys: r.state.GetRange()}
 	if r.previous.HasRuns() {
 		manifest = *r.previous
-		if last := len(manifest.Runs) - 1; manifest.Runs[last].RecordCount == 0 {
-			manifest.Runs = manifest.Runs[:last]
-		}
 	}
-	manifest.Term, manifest.MapDigest, manifest.MapTime = r.term.Number, r.export.Digest, r.getMapTime(startTime)
-	return r.newWriter(r.export.Encrypted, r.storePart).Finish(manifest, checkpoint.Run{HasMap: true})
+	for len(manifest.Runs) > 0 && isReplaced(manifest.Runs[len(manifest.Runs)-1]) {
+		manifest.Runs = manifest.Runs[:len(manifest.Runs)-1]
+	}
+	manifest.Term = r.term.Number
+	return manifest
 }
 
 // writeRun writes the records that have changed, or all.
@@ -278,7 +292,7 @@ func (r *checkpointRun) storePart(part checkpoint.PartID, content []byte, isHead
 	}
 	r.term.BackgroundMemory.Acquire(context.Background(), int64(storedBytes), sched.Forever)
 	defer r.term.BackgroundMemory.Release(int64(storedBytes))
-	*r.lastNumber = part.Number
+	*r.lastNumber, r.hasSentHead = part.Number, isHead
 	id := checkpoint.MarkWideHead(chunkstore.SegmentID{Shard: r.term.ID, WriteID: part.GetWriteID(geometry, isHead)})
 	r.runner.lock()
 	r.locks.openWrites[id.WriteID] = r.term.Maps.GetMap()

@@ -81,18 +81,29 @@ func (r *checkpointRun) updateShortage(err error) error {
 			next.storedBytes += int64(part.Layout.GetStoredBytes())
 		}
 	}
-	if next.needed == nil || r.tileCount < next.tileCount {
+	if !r.confirmRecoverySource(next.needed == nil || r.hasSentHead) {
+		next.needed = nil
+	} else if next.needed == nil || r.tileCount < next.tileCount {
 		next.needed, next.isInherited = r.findNeededSegments(), !r.previous.HasRecords()
 	}
 	next.tileCount, r.shortage = r.tileCount, &next
 	return err
 }
 
+// confirmRecoverySource reports whether a recovery would use r.previous, which it may replace by an equivalent checkpoint.
+func (r *checkpointRun) confirmRecoverySource(mayHaveUncommittedHead bool) bool {
+	if clustermap.GetGeneration(r.term.Number) > 0 && !r.previous.IsOfGeneration(r.term.Number) {
+		return false
+	}
+	var err error
+	if mayHaveUncommittedHead {
+		r.previous, err = r.excludeUncommittedHeads()
+	}
+	return err == nil
+}
+
 // findNeededSegments returns spaceShortage.needed. A tile that is deleted needs no segment, but one that is overwritten does.
 func (r *checkpointRun) findNeededSegments() map[chunkstore.SegmentID]struct{} {
-	if clustermap.GetGeneration(r.term.Number) > 0 && !r.previous.IsOfGeneration(r.term.Number) {
-		return nil
-	}
 	needed := map[chunkstore.SegmentID]struct{}{}
 	if !r.previous.HasRecords() {
 		return needed

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
+	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
@@ -28,6 +29,7 @@ type Node struct {
 	Logger    *slog.Logger
 	Maps      clustermap.Source
 	Router    *router.Router
+	Transport rpc.Transport
 	Stripes   stripe.Store
 	Clock     *clock.Clock
 	Chunks    chunkstore.Client
