@@ -20,9 +20,19 @@ import (
 
 // Long keys make the checkpoint lag by more than the reserve of a full cluster.
 func TestFullClusterReclaimsAlthoughItsCheckpointCannotFit(t *testing.T) {
+	checkReclaimWithoutCheckpoint(t, 0)
+}
+
+// The parent's checkpoint waits for the first one of its child, which does not fit.
+func TestFullClusterReclaimsAlthoughTheCheckpointOfAChildCannotFit(t *testing.T) {
+	checkReclaimWithoutCheckpoint(t, 12000)
+}
+
+func checkReclaimWithoutCheckpoint(t *testing.T, splitTileCount int64) {
 	t.Parallel()
 	const reclaimTime, tileSize, nameLength, batchSize = 20 * time.Second, 1500, 900, 100
 	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 8 << 20, Settings: clustermap.Settings{ReclaimTime: reclaimTime, ChunkSize: 32 << 10}}
+	options.Configure = func(config *node.Config) { config.SplitTileCount = splitTileCount }
 	runTrial(t, options, func(r *trial) {
 		store := r.observer.client
 		putTilesNamed(r.Cluster, store, 300, 6000, func(index int) string { return fmt.Sprint("first/", index) })
@@ -40,6 +50,9 @@ func TestFullClusterReclaimsAlthoughItsCheckpointCannotFit(t *testing.T) {
 		}
 		for putBatch() == nil {
 			r.Sleep(100 * time.Millisecond)
+		}
+		if hasSplit := r.GetStatus().ShardCount > 1; hasSplit != (splitTileCount > 0) {
+			r.Fatalf("hasSplit is %t with splitTileCount %d", hasSplit, splitTileCount)
 		}
 		for _, result := range store.DeleteBatch(background, simcluster.Bucket, deletedKeys) {
 			r.Require(result.Err)

@@ -65,14 +65,14 @@ func (c *Checkpointer) RequireCheckpoint(request *CheckpointRequest) (codec.Enco
 
 // WaitForMap returns once the checkpoint of the cluster map has version or a later one.
 func (c *Checkpointer) WaitForMap(version uint64) error {
-	_, err := waitForCheckpoint(c.term, checkpoint.MapShard, CheckpointRequest{mapVersion: version, isAwaited: true})
+	_, err := waitForCheckpoint(c.term, checkpoint.MapShard, CheckpointRequest{mapVersion: version, isAwaited: true}, checkpointWaitTimeout)
 	return err
 }
 
 // waitForCheckpoint returns the range of another shard's checkpoint.
-func waitForCheckpoint(term *leadership.Term, shard clustermap.ShardID, request CheckpointRequest) (tile.Range, error) {
+func waitForCheckpoint(term *leadership.Term, shard clustermap.ShardID, request CheckpointRequest, timeout time.Duration) (tile.Range, error) {
 	body := wire.AppendBool(wire.AppendUvarint(nil, request.mapVersion), request.isAwaited)
-	for deadline := term.Now() + checkpointWaitTimeout; term.Now() < deadline; {
+	for deadline := term.Now() + timeout; term.Now() < deadline; {
 		reader, err := term.Router.Call(context.Background(), shard, codec.MethodRequireCheckpoint, splitCallTimeout, body)
 		if err != nil {
 			return tile.Range{}, fmt.Errorf("ask shard %d for a checkpoint: %w", shard, err)
@@ -84,5 +84,5 @@ func waitForCheckpoint(term *leadership.Term, shard clustermap.ShardID, request 
 			return tile.Range{}, err
 		}
 	}
-	return tile.Range{}, fmt.Errorf("shard %d has not written its checkpoint within %v", shard, checkpointWaitTimeout)
+	return tile.Range{}, fmt.Errorf("shard %d has not written its checkpoint within %v", shard, timeout)
 }

@@ -31,8 +31,9 @@ const applyMargin = time.Second
 const narrowDataCount, narrowParityCount = 2, 2
 
 var (
-	errOverAllowance   = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
-	errUnreadableChain = errors.New("the checkpoint is unreadable")
+	errOverAllowance    = errors.New("the checkpoint would exceed the write budget, because keys and attributes are large beside the tiles")
+	errAwaitsOtherShard = errors.New("the checkpoint waits for that of another shard")
+	errUnreadableChain  = errors.New("the checkpoint is unreadable")
 )
 
 // checkpointRun is one task of a Checkpointer.
@@ -60,7 +61,7 @@ func (r *checkpointRun) writeCheckpoint() error {
 	write := r.writeMapRun
 	if !r.isOnlyForMap {
 		if err := r.waitForOtherShards(); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", errAwaitsOtherShard, err)
 		}
 		if err := r.Checkpointer.sealer.sealUrgentTiles(); err != nil {
 			return err
@@ -244,6 +245,10 @@ func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) 
 		if err := r.addRecords(snapshot, keys, writer); err != nil {
 			return nil, err
 		}
+		// This run would replace an ancestor's for a new child too, whose released segments this shard has not kept.
+		if !r.previous.HasRecords() && r.rangeState.Depth > 0 && r.state.GetRange() != r.rangeState.Keys {
+			return nil, errors.New("the shard has split during its first checkpoint")
+		}
 		if r.isBase {
 			manifest.OtherRecordCount = max(writer.GetRecordCount()-r.tileCount, 0)
 		}
@@ -346,8 +351,12 @@ func (r *checkpointRun) waitForOtherShards() error {
 	if record := clusterMap.GetShard(r.term.ID); record == nil || record.Range != keys {
 		return fmt.Errorf("map version %d does not have the shard's range yet", clusterMap.Version)
 	}
+	timeout := checkpointWaitTimeout
+	if r.shortage != nil {
+		timeout = checkpointRetryDelay // No segment is released during the wait.
+	}
 	for start := keys.End; isNarrowed && start != "" && r.previous.Keys.Contains(start); {
-		covered, err := waitForCheckpoint(r.term, clusterMap.FindShard(start).ID, CheckpointRequest{isAwaited: r.isAwaited || r.cause != device.CauseCheckpoint})
+		covered, err := waitForCheckpoint(r.term, clusterMap.FindShard(start).ID, CheckpointRequest{isAwaited: r.isAwaited || r.cause != device.CauseCheckpoint}, timeout)
 		if err != nil {
 			return err
 		} else if !covered.Contains(start) {
@@ -358,6 +367,6 @@ func (r *checkpointRun) waitForOtherShards() error {
 	if r.term.ID == checkpoint.MapShard {
 		return nil
 	}
-	_, err := waitForCheckpoint(r.term, checkpoint.MapShard, CheckpointRequest{mapVersion: clusterMap.Version})
+	_, err := waitForCheckpoint(r.term, checkpoint.MapShard, CheckpointRequest{mapVersion: clusterMap.Version}, timeout)
 	return err
 }

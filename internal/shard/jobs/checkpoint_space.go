@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
 	"stripeseal/internal/device"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
@@ -18,8 +19,12 @@ import (
 // A run that the write budget has delayed can exceed the free space of a full cluster. The frees that would make
 // room cannot wait for it, so the leader reads which segments the last checkpoint needs, and frees the others.
 
-// maxProbeDelay bounds the time between two writes of a run that is not expected to fit.
-const maxProbeDelay = 5 * time.Minute
+const (
+	// maxProbeDelay bounds the time between two writes of a run that is not expected to fit. Continued frees can double it.
+	maxProbeDelay = 5 * time.Minute
+	// maxReleaseInterval exceeds the pauses of a compaction that waits for another shard or for its reserve.
+	maxReleaseInterval = checkpointWaitTimeout + minRefusedTime
+)
 
 // spaceShortage describes a run that was refused for lack of space. It is immutable.
 type spaceShortage struct {
@@ -27,11 +32,11 @@ type spaceShortage struct {
 	storedBytes, freeBytes int64
 	// From probeAt, a run is written whatever its size, because the map does not show the space of file systems.
 	probeAt, probeDelay time.Duration
+	// reclaimsUntil is maxReleaseInterval after the last release of a segment.
+	reclaimsUntil time.Duration
 	// needed is the segments in which the last checkpoint has a tile that existed at tileCount tiles, or nil if unknown.
 	needed    map[chunkstore.SegmentID]struct{}
 	tileCount int64
-	// isInherited means that the last checkpoint is that of an ancestor, which may need any segment of another shard.
-	isInherited bool
 }
 
 func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
@@ -45,10 +50,18 @@ func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
 
 // getSpaceLimit returns the size of the largest run that may fit now. s may be nil.
 func (s *spaceShortage) getSpaceLimit(freeBytes int64, now time.Duration) int64 {
-	if s == nil || now >= s.probeAt {
+	if s == nil || s.probeAt == 0 {
 		return math.MaxInt64
 	}
-	return s.storedBytes + max(freeBytes-s.freeBytes, 0)
+	availableBytes := s.storedBytes + max(freeBytes-s.freeBytes, 0)
+	switch {
+	case now < min(s.reclaimsUntil, s.probeAt+maxProbeDelay):
+		// After the run, every free waits for another one, so compaction must keep room for both.
+		return availableBytes / 2
+	case now < s.probeAt:
+		return availableBytes
+	}
+	return math.MaxInt64
 }
 
 // blocksFree reports that candidate is known to stay until a run succeeds. s may be nil.
@@ -57,7 +70,7 @@ func (s *spaceShortage) blocksFree(candidate *state.Segment) bool {
 		return false
 	}
 	_, isNeeded := s.needed[candidate.Layout.ID]
-	return isNeeded || s.isInherited && candidate.OwnerShard != 0 || checkpoint.IsPart(candidate.Layout.ID)
+	return isNeeded || checkpoint.IsPart(candidate.Layout.ID)
 }
 
 // updateShortage takes the result of the run, and returns it.
@@ -65,7 +78,7 @@ func (r *checkpointRun) updateShortage(err error) error {
 	if r.isOnlyForMap || errors.Is(err, errOverAllowance) {
 		return err
 	}
-	if !errors.Is(err, chunkstore.ErrFull) {
+	if !r.isBlockedByFullDisks(err) {
 		r.shortage = nil
 		return err
 	}
@@ -84,10 +97,16 @@ func (r *checkpointRun) updateShortage(err error) error {
 	if !r.confirmRecoverySource(next.needed == nil || r.hasSentHead) {
 		next.needed = nil
 	} else if next.needed == nil || r.tileCount < next.tileCount {
-		next.needed, next.isInherited = r.findNeededSegments(), !r.previous.HasRecords()
+		next.needed = r.findNeededSegments()
 	}
 	next.tileCount, r.shortage = r.tileCount, &next
 	return err
+}
+
+// isBlockedByFullDisks reports whether the run does not fit, or waits on nearly full disks for that of another shard.
+func (r *checkpointRun) isBlockedByFullDisks(err error) bool {
+	return errors.Is(err, chunkstore.ErrFull) ||
+		errors.Is(err, errAwaitsOtherShard) && r.Checkpointer.compactor.getReportedFillPercent(r.term.Maps.GetMap()) >= compaction.PressureFillPercent
 }
 
 // confirmRecoverySource reports whether a recovery would use r.previous, which it may replace by an equivalent checkpoint.
@@ -106,7 +125,7 @@ func (r *checkpointRun) confirmRecoverySource(mayHaveUncommittedHead bool) bool 
 func (r *checkpointRun) findNeededSegments() map[chunkstore.SegmentID]struct{} {
 	needed := map[chunkstore.SegmentID]struct{}{}
 	if !r.previous.HasRecords() {
-		return needed
+		return needed // An ancestor keeps the segments of its checkpoint even after their release.
 	}
 	var visitErr error
 	err := r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
@@ -138,9 +157,14 @@ func (c *Checkpointer) releaseUnneededSegments() {
 	if c.shortage == nil || c.shortage.needed == nil || c.runner.countRunning(jobCheckpoint) > 0 {
 		return
 	}
+	releasedCount := len(c.locks.released)
 	for candidate := range c.state.VisitSegments {
 		if !candidate.IsReferenced() && !c.locks.isFilling(candidate) && !c.shortage.blocksFree(candidate) {
 			c.locks.released[candidate.Layout.ID] = struct{}{}
 		}
+	}
+	if len(c.locks.released) > releasedCount {
+		next := *c.shortage
+		next.reclaimsUntil, c.shortage = c.term.Now()+maxReleaseInterval, &next
 	}
 }

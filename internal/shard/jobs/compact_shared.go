@@ -147,7 +147,7 @@ func (s *sharedCompactor) chooseSharedVictims() (victims SegmentIDs, err error) 
 		return nil, err
 	}
 	for index, count := range counts {
-		candidates[index].LiveBytes = count
+		candidates[index].LiveBytes = min(count, candidates[index].TileBytes)
 		if count == 0 {
 			candidates[index] = compaction.Candidate{} // It waits only for its free.
 		}
@@ -170,12 +170,17 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 	counts, indexesByShard := make(liveByteCounts, len(request.ids)), map[clustermap.ShardID][]int{}
 	var evacuated []*state.Segment
 	s.runner.lock()
+	isFreeWaiting := s.Checkpointer.isFreeWaiting(s.state.GetCheckpointStatus())
 	for index, id := range request.ids {
 		holder := s.state.FindSegment(id)
 		if holder == nil {
 			continue
 		}
 		counts[index] = holder.LiveBytes
+		// A segment whose free would wait counts as wholly live, except for one job that makes the next run due.
+		if !request.isEvacuation && isFreeWaiting && s.Checkpointer.shortage.blocksFree(holder) {
+			counts[index] = holder.Layout.TileBytes
+		}
 		if request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) && s.chunks.getBackoff(id) == 0 {
 			evacuated = append(evacuated, holder)
 		}
