@@ -22,5 +22,9 @@
 
   The index then stayed at about 50 MiB. Tests: `TestIndexOfOverHalfTheSSDIsCompactedDuringDeletes`, `TestIndexCompactionLeavesItsReserveOrAQuarterOfTheFreeSpace`.
   It costs more index writes on SSDs below 8 GiB, which were not measured. On an SSD of 16 MiB, the first test still failed now and then, because the sizes have lower limits.
+- **Fourth fix:** the first of those tests had failed in 2 of 100 runs, and its fill was lowered from 60 to 55%. The tester of the third fix, a model, restored 60%.
+  With the 4 s cut to 40 ms, to imitate a slow SSD, it failed in 3 of 3 runs: writes overtook a running compaction, and the next one never fitted.
+  Writes now wait for as long as a compaction runs, unless two in a row have failed. With the same 40 ms, it then passed 60 of 60 runs.
+  Test: `TestIndexWritesWaitForASlowCompaction`. Cost: writes wait for a slow compaction to its end, and 7 s for one that does not fit.
 - **Still open:** an earlier release can leave an SSD without room for any compaction. It must be enlarged (`TestDeletesShrinkAnIndexOnASmallSSD`).
 - **Not covered:** the room is not allocated. Another program, or the index on up to two voters of a shard, can take it, and such a node needs space to restart.

@@ -14,7 +14,7 @@ import (
 func TestDeletesShrinkAnIndexOnASmallSSD(t *testing.T) {
 	knownbug.ExpectFailure(t, "the deletes have left no room for a compaction", func(t *testing.T) {
 		const ssdSize = 16 << 20
-		store, _ := openIndexOnSmallSSD(t, ssdSize)
+		store, _ := openIndexOnSmallSSD(t, ssdSize, func() {})
 		random, keys := generateIndexKeys(ssdSize * 6 / 10)
 		puts, deletes := store.NewBatch(), store.NewBatch()
 		for key := range slices.Chunk(keys, indexKeySize) {

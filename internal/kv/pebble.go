@@ -27,7 +27,7 @@ const (
 	flushCountSuffix = ".flushed"
 
 	monitorInterval = 10 * time.Millisecond
-	// maxBacklogWait bounds the wait of writes for a compaction of level 0. It covers one retry after a lack of space.
+	// maxBacklogWait bounds the wait of writes for a compaction of level 0 while none runs, or after a retry has failed too.
 	maxBacklogWait = 4 * time.Second
 )
 
@@ -53,6 +53,9 @@ type Pebble struct {
 	failureOnce sync.Once
 	isOpen      atomic.Bool
 	isWedged    atomic.Bool
+
+	// failedCompactionCount counts the failures since the last compaction that has succeeded.
+	failedCompactionCount atomic.Int64
 
 	monitorSignal       sched.Signal
 	monitorDone         chan struct{}
@@ -269,7 +272,7 @@ func (p *Pebble) updateOverload() *pebble.Metrics {
 	now, level := sched.Real{}.Now(), &metrics.Levels[0]
 	if level.TablesSize <= p.ssdSize/backlogSpaceDivisor || level.Sublevels < compactedSublevelCount {
 		p.backlogSince = 0
-	} else if p.backlogSince == 0 {
+	} else if p.backlogSince == 0 || metrics.Compact.NumInProgress > 0 && p.failedCompactionCount.Load() <= 1 {
 		p.backlogSince = now
 	}
 	isBacklogTooLarge := p.backlogSince != 0 && now-p.backlogSince < maxBacklogWait

@@ -69,6 +69,11 @@ func (p *Pebble) compactSpan(span Span) error {
 
 func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo) {
 	p.fileSystem.RecordCompactionEnd()
+	if info.Err == nil {
+		p.failedCompactionCount.Store(0)
+	} else {
+		p.failedCompactionCount.Add(1)
+	}
 	p.monitorSignal.Notify()
 	if errors.Is(info.Err, device.ErrNoSpace) {
 		for _, cancel := range p.manualCompactions.Range {
