@@ -9,5 +9,6 @@
 - **Tests:** `TestFullClusterReclaimsAlthoughItsCheckpointCannotFit`. `TestRefusedCheckpointFreesOnlyTheSegmentsThatTheLastOneDoesNotNeed` then loses every SSD, and fails if a needed segment is freed.
 - **Failed attempt:** Forgetting that list after a run over the allowance. The next free then forced a checkpoint that filled the disks again, and 5 of 16 new slides were accepted. Now all are.
 - **Cost:** While runs are refused, the leader scans its changed records every 2 s, and reads the last checkpoint again after deletes.
-- **Not covered:** Partly dead segments that the last checkpoint needs wait until a run fits. So do all inherited segments of a split's child that has no checkpoint yet.
+- **Not covered:** Partly dead segments that the last checkpoint needs wait until a run fits. That can be never
+  (`TestKnownBugFullClusterKeepsTheSegmentsThatItsCheckpointNeeds`). See also bug-full-cluster-waits-for-child-checkpoint.md and bug-uncommitted-checkpoint-names-freed-segments.md.
   Seals reserve no room for the delayed checkpoint.

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/tile"
 )
 
 // With four of five nodes nothing is sealed, so the journals fill up. The split is due at different fill levels.
@@ -33,4 +35,24 @@ func TestSplitDoesNotStayPendingOnFullJournals(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The child is reserved by hand, as if the other shard had filled the journals during the copy.
+func TestKnownBugSplitStaysPendingIfAnotherShardFillsTheJournals(t *testing.T) {
+	knownbug.ExpectFailure(t, "the split is still pending", func(t *testing.T) {
+		configure := func(config *node.Config) { config.JournalCapacity, config.JournalExtentSize = 4<<20, 32<<10 }
+		runModel(t, simcluster.Options{NodeCount: 5, ShardCount: 2, Configure: configure}, func(m *model) {
+			m.Machines[4].CapacityDisks[0].InjectHang(true)
+			var err error
+			for index := 0; err == nil; index++ {
+				_, err = m.client.Put(background, simcluster.Bucket, m.newTile(fmt.Sprint("slide-", index, "/0"), 12<<10))
+			}
+			parent := m.getMap().Shards[0]
+			m.Require(m.Machines[0].Node.Agent.ReserveShards(parent.ID, []tile.Range{{Start: "\x20", End: parent.Range.End}}))
+			m.Sleep(time.Minute)
+			if len(m.getMap().PendingShards) > 0 {
+				m.Fatalf("the split is still pending after a minute")
+			}
+		})
+	})
 }

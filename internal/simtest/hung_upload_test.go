@@ -1,16 +1,32 @@
 package simtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
 
 // The cluster has no spare node for a chunk, and the node of the hung disk still answers probes.
 func TestUploadIsStagedWhileADiskHangs(t *testing.T) {
+	checkUploadsWithHungDisk(t, simcluster.Options{NodeCount: 5})
+}
+
+// Such a stripe waits for a slow rack, and cannot tell a hung disk from it.
+func TestKnownBugUploadStallsWhileTheRackLimitExcludesAllSpares(t *testing.T) {
+	racks := []string{"a", "a", "a", "b", "c", "d"}
+	options := simcluster.Options{NodeCount: len(racks), Configure: func(config *node.Config) {
+		config.Location.Rack = racks[slices.Index(config.Seeds, config.Location.Address)]
+	}}
+	knownbug.ExpectFailure(t, "returned <nil> after", func(t *testing.T) { checkUploadsWithHungDisk(t, options) })
+}
+
+func checkUploadsWithHungDisk(t *testing.T, options simcluster.Options) {
 	const maxUploadTime = 1500 * time.Millisecond
-	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+	runScenario(t, options, func(r *trial) {
 		disk := r.findShard()[1].CapacityDisks[0]
 		disk.InjectHang(true)
 		for _, name := range []string{"first", "second", "third"} {
