@@ -173,6 +173,10 @@ func (s *Splitter) listChildren(clusterMap *clustermap.Map) []clustermap.Shard {
 
 // reserveChildren is step 1. starts is ascending.
 func (s *Splitter) reserveChildren(starts ...tile.RoutingKey) error {
+	starts, err := s.limitChildren(starts)
+	if err != nil {
+		return err
+	}
 	keys := s.state.GetRange()
 	if starts[0] <= keys.Start || !keys.Contains(starts[len(starts)-1]) {
 		return nil

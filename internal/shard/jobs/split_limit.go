@@ -1,0 +1,48 @@
+package jobs
+
+import (
+	"maps"
+	"slices"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/replication"
+	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
+)
+
+// maxHandoffReferenceCount keeps the handoff within one command. A reference has 10 to 20 bytes, so there is room
+// for the segments that are sealed during the split.
+const maxHandoffReferenceCount = replication.MaxCommandSize / 32
+
+// limitChildren returns starts, or the start of a single child if the handoff might have too many references.
+func (s *Splitter) limitChildren(starts []tile.RoutingKey) ([]tile.RoutingKey, error) {
+	s.state.RLock()
+	segmentCount := len(s.state.SelectSegments(func(candidate *state.Segment) bool { return candidate.LiveBytes > 0 }))
+	s.state.RUnlock()
+	if segmentCount*len(starts) <= maxHandoffReferenceCount {
+		return starts, nil
+	}
+	child, lastKeys := tile.Range{Start: starts[len(starts)/2], End: s.state.GetRange().End}, map[chunkstore.SegmentID]tile.RoutingKey{}
+	err := visitKeySlices(s.term, child, func(keys []tile.RoutingKey) error {
+		return s.term.Index.Read(child, func(index *tileindex.Reader) {
+			for _, key := range keys {
+				if location := tileindex.ReadRecord(index, key).Entry.Location; location.IsSealed() {
+					lastKeys[location.Segment] = key
+				}
+			}
+		})
+	})
+	return []tile.RoutingKey{raiseChildStart(child.Start, lastKeys)}, err
+}
+
+// raiseChildStart returns start, or a later key from which at most maxHandoffReferenceCount segments have a tile.
+func raiseChildStart(start tile.RoutingKey, lastKeys map[chunkstore.SegmentID]tile.RoutingKey) tile.RoutingKey {
+	excessCount := len(lastKeys) - maxHandoffReferenceCount
+	if excessCount <= 0 {
+		return start
+	}
+	sorted := slices.Sorted(maps.Values(lastKeys))
+	// A wide interval has a short separator.
+	return findSeparator(sorted[excessCount-1], sorted[excessCount+maxHandoffReferenceCount/5])
+}
