@@ -29,10 +29,11 @@ type leader struct {
 	closedBuckets closedBuckets
 	monitorSignal sched.Signal
 	publishSignal sched.Signal
-
-	mutex sync.Mutex
 	// proposal is the last one. It is done before the next change is computed.
-	proposal *proposal
+	proposal atomic.Pointer[proposal]
+
+	// mutex must not be acquired while group.mutex is held.
+	mutex sync.Mutex
 	// sessions has the node with ID n at index n-1.
 	sessions []session
 	reports  map[clustermap.ShardID]timedReport
@@ -53,10 +54,10 @@ func startLeader(replica *group, term uint64, counters counterTable) *leader {
 		commitLock:    sched.NewSemaphore(config.Scheduler, 1),
 		monitorSignal: config.Scheduler.NewSignal(),
 		publishSignal: config.Scheduler.NewSignal(),
-		proposal:      &proposal{},
 		reports:       map[clustermap.ShardID]timedReport{},
 	}
-	started.proposal.done.Set()
+	started.proposal.Store(&proposal{})
+	started.getProposal().done.Set()
 	config.Logger.Info("leading the control group", "term", term)
 	config.Scheduler.Go(started.runMonitor)
 	config.Scheduler.Go(started.runPublisher)
@@ -70,11 +71,7 @@ func (l *leader) stop() {
 	l.publishSignal.Notify()
 }
 
-func (l *leader) getProposal() *proposal {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.proposal
-}
+func (l *leader) getProposal() *proposal { return l.proposal.Load() }
 
 func (l *leader) finishProposal(sequence uint64) {
 	if pending := l.getProposal(); pending.sequence == sequence {
@@ -117,9 +114,7 @@ func (l *leader) commit(plan func(current *state) (command, error)) error {
 	if err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	l.proposal = pending
-	l.mutex.Unlock()
+	l.proposal.Store(pending)
 	if _, err := l.group.replica.Propose(l.term, replication.Proposal{Command: encoded}); err != nil {
 		pending.done.Set()
 		return err
