@@ -53,14 +53,19 @@ func (f *Filter) Matches(record *audit.Record) bool {
 
 func (f *Filter) matchesSlide(record *audit.Record) bool {
 	switch {
-	case isInScope(&record.Event, tile.Scope(f.Slide)), record.IsPrefix && !record.IsPurged() && selectsName(f.Slide, record.Slide):
+	case isInScope(&record.Event, tile.Scope(f.Slide)):
 		return true
-	case record.Bucket == "" || record.Bucket == tile.AuditBucket || !strings.HasPrefix(f.Slide, record.Slide) && !strings.HasPrefix(audit.GetSlide(f.Slide), record.Slide):
+	case record.Bucket == "" || record.Bucket == tile.AuditBucket:
 		return false
 	case !record.IsPrefix:
-		return record.HasName(audit.GetSlide(f.Slide)) && !record.Action.IsAdministrative()
+		slide := audit.GetSlide(f.Slide)
+		return strings.HasPrefix(slide, record.Slide) && record.HasName(slide) && !record.Action.IsAdministrative()
 	}
-	for _, name := range []string{f.Slide, audit.GetSlide(f.Slide)} {
+	keys, directories := tile.Scope(f.Slide).Expand()
+	for _, name := range slices.Concat(keys, directories, []string{audit.GetSlide(f.Slide)}) {
+		if !strings.HasPrefix(name, record.Slide) {
+			continue
+		}
 		for length := len(record.Slide); length <= len(name); length++ {
 			if record.HasName(name[:length]) && (selectsName(name[:length], name) || !isOfWholeName(record)) {
 				return true
