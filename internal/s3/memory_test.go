@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/knownbug"
 )
 
 // heldLookupStore blocks listings and lookups until gate is closed, and closes it at maxCount of them.
@@ -102,7 +103,9 @@ func (s *unavailableShardStore) ListStorageOrder(_ context.Context, _, prefix, _
 }
 
 func (s *unavailableShardStore) HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result {
-	s.waitForShard(keys[0])
+	for _, key := range keys {
+		s.waitForShard(key)
+	}
 	return s.fakeStore.HeadBatch(ctx, bucket, keys)
 }
 
@@ -129,6 +132,23 @@ func TestRequestsToAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
 			gateway.checkRequest("200", adminKey, method, strings.ReplaceAll(target, "unavailable", "healthy"), strings.ReplaceAll(body, "unavailable", "healthy"))
 		})
 	}
+}
+
+func TestKnownBugLaterKeysOfAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `prefix=healthy .* = 503 SlowDown`, func(t *testing.T) {
+		const requestCount = workMemoryLimit / (lookupCount * infoMemory)
+		allWaiting, signalAllWaiting := context.WithTimeout(t.Context(), time.Minute)
+		defer signalAllWaiting()
+		store := &unavailableShardStore{heldLookupStore{fakeStore: newFakeStore(), gate: t.Context(), openGate: signalAllWaiting, maxCount: requestCount}}
+		gateway := startGateway(t, Config{Client: store, Maps: store})
+		body := "[" + strings.Repeat(`"k",`, lookupCount-1) + `"unavailable"]`
+		for range requestCount {
+			writeText(t, gateway.dial(), gateway.formatHead(adminKey, "POST", "/tiles?archive=tar&missing=skip", fmt.Sprint("content-length: ", len(body)))+body)
+		}
+		<-allWaiting.Done()
+		gateway.checkRequest("200", adminKey, "GET", "/tiles?prefix=healthy", "")
+	})
 }
 
 func TestXMLElementsAreLimitedWhileDecoding(t *testing.T) {
