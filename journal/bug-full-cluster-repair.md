@@ -11,3 +11,11 @@
 - **Not covered:** The smallest nodes of an uneven cluster stop at 97.5%, and a repair leaves its share of a file system free.
 - **Still open:** Two replaced SSDs get only some of their staged tiles back while the journals are full (`TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs`; 1 of 40 seeds).
   Whole payloads replace fragments while a node is missing, and take the room. Planning the room for each payload in place of each batch did not help.
+
+## The replacements filled before their repair had ended
+
+- **Found by** seed 6 of that test, after other changes had given it a new schedule. Two replaced disks were 99% and 100% full, the other four nodes 91 to 95%, and six segments stayed degraded.
+- **Cause:** the nodes with space could not take those chunks. Probably a purge and the seals had preferred the empty disks.
+- **Fix:** while a repair lacks a node, its shard moves chunks of other stripes off the full node (`jobs/repair_space.go`), as a rebalance does.
+- **Cost:** one scan of the shard's segments for each move. The moves count as `rebalance`.
+- **Not covered:** a shard that has no chunk to move. Only that seed tests the fix, and a new schedule may not.

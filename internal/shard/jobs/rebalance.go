@@ -43,6 +43,8 @@ type Rebalancer struct {
 	mode      clustermap.Rebalance
 	isPlanned bool
 	plannedAt time.Duration
+	// nextRepairMoveAt is the earliest time of the next search of startMoveForRepair.
+	nextRepairMoveAt time.Duration
 	// steps includes those of the running task.
 	steps []rebalanceStep
 	// completedNumber is the last request that the shard has nothing left to do for.
@@ -79,7 +81,7 @@ func (r *Rebalancer) getRemainingBytes(mode clustermap.Rebalance) *int64 {
 
 // scheduleRebalance starts the next task. The caller holds the runner's lock.
 func (r *Rebalancer) scheduleRebalance(clusterMap *clustermap.Map) {
-	if r.runner.countRunning(jobRebalance) > 0 {
+	if r.runner.countRunning(jobRebalance) > 0 || r.startMoveForRepair(clusterMap) {
 		return
 	}
 	mode := clusterMap.Settings.Rebalance
