@@ -10,12 +10,16 @@ import (
 	"stripeseal/internal/sched"
 )
 
-// sendUpload sends the largest direct write to a new shard on node.
-func (c *testCluster) sendUpload(ctx context.Context, node clustermap.NodeID) error {
+func (c *testCluster) addShard(node clustermap.NodeID) clustermap.ShardID {
 	shard := clustermap.ShardID(len(c.currentMap.Shards) + 1)
 	c.currentMap = &clustermap.Map{Nodes: c.currentMap.Nodes, Shards: append(c.currentMap.Shards, clustermap.Shard{ID: shard, Nodes: []clustermap.NodeID{node}})}
 	c.cachedMap = c.currentMap
-	_, err := c.router.Write(ctx, Write{Shard: shard, Method: protocol.MethodWriteDirect, Timeout: 40 * time.Second, Size: protocol.MaxDirectWriteBytes, Encode: encodeDelete})
+	return shard
+}
+
+// sendUpload sends the largest direct write to a new shard on node.
+func (c *testCluster) sendUpload(ctx context.Context, node clustermap.NodeID) error {
+	_, err := c.router.Write(ctx, Write{Shard: c.addShard(node), Method: protocol.MethodWriteDirect, Timeout: 40 * time.Second, Size: protocol.MaxDirectWriteBytes, Encode: encodeDelete})
 	return err
 }
 
@@ -95,5 +99,18 @@ func TestSmallUploadWaitsBehindLargeOnes(t *testing.T) {
 		if _, err := c.router.Write(t.Context(), Write{Shard: 1, Method: protocol.MethodWriteDirect, Timeout: DefaultTimeout, Size: 1 << 20, Encode: encodeDelete}); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestUploadsOfTinyTilesWaitInTheSender(t *testing.T) {
+	const serviceTime, uploadCount, tileCount, tileSize = time.Second, 16, 32768, 200
+	runCluster(t, 1, func(c *testCluster) {
+		maxHeldCount := c.serveInTurn(serviceTime)
+		sched.RunParallel(c.process, uploadCount, func(index int) {
+			write := Write{Shard: c.addShard(c.leader), Method: protocol.MethodWriteDirect, Timeout: DefaultTimeout, Size: tileCount * tileSize, MutationCount: tileCount, Encode: encodeDelete}
+			if _, err := c.router.Write(t.Context(), write); err != nil {
+				t.Errorf("upload %d failed after the leader had held %d: %v", index, *maxHeldCount, err)
+			}
+		})
 	})
 }

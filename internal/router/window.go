@@ -48,7 +48,7 @@ var windowLimits = [...]sched.WindowLimits{
 // chooseWindow returns the weight 0 for a write that needs no window.
 func (w *Write) chooseWindow() (kind windowKind, weight int64) {
 	if w.Method == protocol.MethodWriteDirect {
-		return directWindow, int64(w.Size)
+		return directWindow, int64(max(w.Size, w.MutationCount*mutationWeight))
 	}
 	if kind = stagedWindow; w.Size == 0 {
 		kind = keyWindow
