@@ -174,15 +174,15 @@ func (s *Status) checkPendingShards(v *view) {
 	}
 }
 
-// findVerifiedChunkMargin returns the least number of spare chunks that the shards have verified under the map, from 0 to spareVoterCount.
-func (v *view) findVerifiedChunkMargin() int {
+// findVerifiedMargin returns the least number of spare chunks, payload copies or voters that the shards have verified under the map, from 0 to spareVoterCount.
+func (v *view) findVerifiedMargin() int {
 	margin := spareVoterCount
 	for _, group := range v.clusterMap.Shards {
 		report := v.shards[group.ID]
 		if report.Report == nil || report.MapVersion < v.nodesVersion {
 			return 0
 		}
-		margin = min(margin, *cmp.Or(report.VerifiedChunkMargin, &report.SurvivableFailures))
+		margin = min(margin, report.SurvivableFailures, *cmp.Or(report.VerifiedChunkMargin, &report.SurvivableFailures))
 	}
 	return max(margin, 0)
 }
@@ -190,8 +190,8 @@ func (v *view) findVerifiedChunkMargin() int {
 // checkNodes requires that the map describes every node as it is now, because the shards judge
 // their redundancy by the map.
 func (s *Status) checkNodes(v *view) {
-	// The shards still count the chunks of a node that has failed but is up in the map.
-	margin := v.findVerifiedChunkMargin()
+	// The shards may still count the chunks and replicas of a node that has failed but is up in the map.
+	margin := v.findVerifiedMargin()
 	problems := make([]string, len(s.Nodes))
 	for index := range s.Nodes {
 		node, report := &s.Nodes[index], v.nodes[index]

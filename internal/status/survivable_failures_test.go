@@ -24,6 +24,9 @@ func TestSurvivableFailuresCountOnlyVerifiedCopies(t *testing.T) {
 		"down voter that its leader still counts": {func(m *clustermap.Map, r reports) {
 			r[4], m.Nodes[4].State, r[1].Shards[0].SurvivableFailures = nil, clustermap.NodeDown, 1
 		}, 0},
+		"silent voter beside one that is behind": {func(_ *clustermap.Map, r reports) {
+			r[4], r[1].Shards[0].SurvivableFailures, r[1].Shards[0].HealthyVoterCount, r[1].Shards[0].VerifiedChunkMargin = nil, 1, 4, new(2)
+		}, 0},
 		"unverified chunk":      {func(_ *clustermap.Map, r reports) { r[1].Shards[0].VerifiedChunkMargin = new(1) }, 1},
 		"all chunks unverified": {func(_ *clustermap.Map, r reports) { r[1].Shards[0].VerifiedChunkMargin = new(-3) }, 0},
 		"report of an old map":  {func(_ *clustermap.Map, r reports) { r[1].Shards[0].MapVersion-- }, 0},
