@@ -14,20 +14,26 @@ const (
 	// HasRunFast waits up to gainRoundTimeout for a round of at most maxGainRoundAge.
 	maxGainRoundAge  = 100 * time.Millisecond
 	gainRoundTimeout = 20 * time.Millisecond
+	// HasLostTime ignores up to minLostTime.
+	minLostTime = time.Millisecond
 )
 
-// peerOffset is the lower bound of a peer's offset at the monotonic time sampledAt.
-type peerOffset struct{ earliest, sampledAt time.Duration }
+// peerOffset is the bounds of a peer's offset at the monotonic time sampledAt.
+type peerOffset struct {
+	bounds
+	sampledAt time.Duration
+}
 
 // gainDetector compares the local monotonic clock with the clock of each peer. Its maps are keyed by address.
 type gainDetector struct {
-	mutex    sync.Mutex
-	offsets  map[string]peerOffset
-	outrunAt map[string]time.Duration
+	mutex   sync.Mutex
+	offsets map[string]peerOffset
+	// outrunAt and laggedAt are when the local clock was last found to have gained and lost time.
+	outrunAt, laggedAt map[string]time.Duration
 }
 
 func newGainDetector() *gainDetector {
-	return &gainDetector{offsets: map[string]peerOffset{}, outrunAt: map[string]time.Duration{}}
+	return &gainDetector{offsets: map[string]peerOffset{}, outrunAt: map[string]time.Duration{}, laggedAt: map[string]time.Duration{}}
 }
 
 // addSample keeps the tightest bound, so that the small gains between frequent samples add up.
@@ -40,15 +46,20 @@ func (d *gainDetector) addSample(address string, sample bounds, now time.Duratio
 		} else {
 			sample.earliest = max(sample.earliest, earliest)
 		}
+		if latest := known.latest + (now-known.sampledAt)/maxDriftDivisor; sample.earliest > latest+minLostTime {
+			d.laggedAt[address] = now
+		} else {
+			sample.latest = min(sample.latest, latest)
+		}
 	}
-	d.offsets[address] = peerOffset{sample.earliest, now}
+	d.offsets[address] = peerOffset{sample, now}
 }
 
-func (d *gainDetector) countOutrunPeers(since time.Duration) (count int) {
+func (d *gainDetector) countPeers(detectedAt map[string]time.Duration, since time.Duration) (count int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, outrunAt := range d.outrunAt {
-		if outrunAt >= since {
+	for _, detectionTime := range detectedAt {
+		if detectionTime >= since {
 			count++
 		}
 	}
@@ -59,5 +70,12 @@ func (d *gainDetector) countOutrunPeers(since time.Duration) (count int) {
 // The node then overstates the ages that it measures.
 func (c *Clock) HasRunFast(since time.Duration) bool {
 	_, _ = c.ReadSince(c.config.Scheduler.Now()-maxGainRoundAge, gainRoundTimeout) // After a timeout, the earlier rounds decide.
-	return c.gains.countOutrunPeers(since-roundInterval) >= minOutrunPeerCount
+	return c.gains.countPeers(c.gains.outrunAt, since-roundInterval) >= minOutrunPeerCount
+}
+
+// HasLostTime reports whether peers show that the local monotonic clock may have stopped or run slow between its time
+// since and this call. An age from another node then converts to a local time that is too early.
+func (c *Clock) HasLostTime(since time.Duration) bool {
+	_, _ = c.ReadSince(c.config.Scheduler.Now(), gainRoundTimeout) // After a timeout, the samples so far decide.
+	return c.gains.countPeers(c.gains.laggedAt, since) >= minOutrunPeerCount
 }

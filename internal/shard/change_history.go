@@ -144,7 +144,12 @@ type historySearch struct {
 // replicas add until it is conclusive.
 func (s *Service) completeHistory(term *leadership.Term, history *sequencer.History) []time.Duration {
 	search := &historySearch{service: s, history: history}
+	local := slices.Clone(history.StartedBy)
 	startedBy := search.run(term.ID, term.State.GetRange().Start, historyTimeout)
+	// The gateway may have converted Since by a reading from before a stop of this clock.
+	if !slices.Equal(startedBy, local) && s.Clock.HasLostTime(history.Query.Since) {
+		return local
+	}
 	if hosted := s.findReplica(term.ID); hosted != nil {
 		search.mutex.Lock()
 		defer search.mutex.Unlock()
