@@ -18,15 +18,16 @@
 | A put waited 0.7 s at a paused leader or relay, while later puts reached the new leader. | The gateway asks the replicas meanwhile. One that does not lead yet proves, without a clock, that the put precedes its term, so any overwrite of that term supersedes the put. | `TestPutThatPrecedesATermIsSupersededInIt` |
 | The puts that had waited for an election arrived in any order. | Each waits 20 ms for the others. | `TestPutsThatWaitForAnElectionAllSucceed` |
 | A superseded put waited for the catalog until its leader had handed over. | It stops waiting. | The rates below |
+| The overwrites that could supersede a late put queued behind conditional puts until they were late too. | They pass those. | `TestOverwriteOvertakesConditionalWriteOnlyToSupersedeALateOne` |
 
 - **Cost:** 20 ms for a gateway's write that spans a change of leader. Five small requests for a write whose leader is silent. 2 ms for a gateway's write that has waited 50 ms on its way, or 2 ms if its key is hot. More attempts during an election, and 8 bytes for each logged change.
 
 ## Open
 
 With the first three fixes, the test met a 503 in 14 of about 2,544 runs. With seven it met one in 18 of 2,000, on a build with other changes to commits and to
-`health`. With nine it met one in 4 of 3,000.
+`health`. With nine it met one in 4 of 3,000, with twelve in 3 of 1,700, and with all thirteen in none of 2,680.
 
-It fails only if its writers stop before another overwrite. A variant whose writers stop with each fault had a refusal after about 30 of 1,500 double failures, and with the last three fixes after 3 of 3,000.
+A variant whose writers stop with each fault had a refusal after about 30 of 1,500 double failures, and with twelve fixes after 3 of 3,000.
 A put is still refused if no overwrite follows within 1 s, and one of these holds:
 
 - It is overtaken in a term that ends before the put is answered, or by a late put that arrives over 20 ms before it. Only [clocks](bug-stopped-leader-clock-loses-put.md) then show that it began first.

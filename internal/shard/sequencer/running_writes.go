@@ -31,6 +31,7 @@ type runningWrite struct {
 	// keys is sorted.
 	keys        []tile.RoutingKey
 	isOverwrite bool
+	isLate      bool
 	wasMisdated bool
 	// arrivalSequence and receivedAt are those of the first attempt, and startedAt is the least of any.
 	arrivalSequence       uint64
@@ -83,7 +84,7 @@ func (r *RunningWrites) add(arrived *WritePrecondition, termStart time.Duration)
 		})
 	}
 	running := r.writes[index]
-	running.startedAt = min(running.startedAt, arrived.GetStartedAt())
+	running.startedAt, running.isLate = min(running.startedAt, arrived.GetStartedAt()), arrived.Timing.IsLate
 	running.protectedFrom, running.expiresAt = running.startedAt, sched.Forever
 	if len(keys) == 1 && !arrived.Timing.IsLate && running.startedAt >= termStart+electionBacklogDelay {
 		running.protectedFrom += minProtectedAge
@@ -96,12 +97,20 @@ func (r *RunningWrites) add(arrived *WritePrecondition, termStart time.Duration)
 func (r *RunningWrites) findOvertaken(arrived *WritePrecondition, startedAt, now time.Duration) (overtaken *runningWrite, needsFence bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	isSingleOverwrite := arrived.canSupersede() && len(arrived.Keys) == 1
+	// A late overwrite may succeed only by being superseded, which arrived could not do after a wait.
+	isUrgent := isSingleOverwrite && slices.ContainsFunc(r.writes, func(running *runningWrite) bool {
+		return running.isLate && running.isOverwrite && running.expiresAt > now && len(running.keys) == 1 && running.contains(arrived.Keys[0])
+	})
 	for _, running := range r.writes {
+		if isUrgent && !running.isOverwrite && len(running.keys) == 1 {
+			continue // Its condition usually fails after arrived.
+		}
 		if running.startedAt >= startedAt || running.protectedFrom > arrived.ReceivedAt || running.expiresAt <= now || running.id == arrived.ID ||
 			!slices.ContainsFunc(arrived.Keys, running.contains) {
 			continue
 		}
-		canSupersede := arrived.canSupersede() && len(arrived.Keys) == 1 && running.isOverwrite && len(running.keys) == 1
+		canSupersede := isSingleOverwrite && running.isOverwrite && len(running.keys) == 1
 		if !canSupersede || arrived.Fence.Index <= running.arrivalSequence {
 			return new(*running), canSupersede
 		}
@@ -166,6 +175,9 @@ func (r *RunningWrites) BeginAttempt(arrived *WritePrecondition, current *Sequen
 	// The writes that have waited longer for this term may still be on their way.
 	isInBacklog := arrived.Timing.CallID != 0 && arrived.Fence.Term == current.Term && startedAt < current.createdAt+electionBacklogDelay
 	if delay := receivedAt + electionBacklogDelay - current.Scheduler.Now(); isInBacklog && delay > 0 {
+		if len(arrived.Keys) == 1 && arrived.IsOverwrite && current.WaitUntilSuperseded(arrived) {
+			return ErrStaleFence
+		}
 		sched.Sleep(current.Scheduler, delay)
 	}
 	deadline := arrived.ReceivedAt + AdmissionTimeout
