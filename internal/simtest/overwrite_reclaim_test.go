@@ -6,12 +6,24 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/simcluster"
 )
 
-// The keys outweigh the tiles, so the allowance pays for no checkpoint after the first. One run exceeds it.
+// The run that the frees need exceeds the write budget.
 func TestOverwrittenSegmentsAreFreedWhileCheckpointsLag(t *testing.T) {
 	t.Parallel()
+	knownbug.ExpectFailure(t, `the amplification is 2\.0`, func(t *testing.T) { checkOverwrittenSegmentsAreFreed(t, 2) })
+}
+
+// This bounds the excess of the known bug above.
+func TestOverwrittenSegmentsAreFreedByOneRunOverTheBudget(t *testing.T) {
+	t.Parallel()
+	checkOverwrittenSegmentsAreFreed(t, 2.05)
+}
+
+// The keys outweigh the tiles, so the allowance pays for no checkpoint after the first.
+func checkOverwrittenSegmentsAreFreed(t *testing.T, maxAmplification float64) {
 	const reclaimTime, tileCount, tileSize = 40 * time.Second, 3000, 300
 	settings := clustermap.Settings{ReclaimTime: reclaimTime, ChunkSize: 64 << 10}
 	simcluster.Run(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(c *simcluster.Cluster) {
@@ -26,8 +38,12 @@ func TestOverwrittenSegmentsAreFreedWhileCheckpointsLag(t *testing.T) {
 			c.Fatalf("only %d dead bytes wait for a checkpoint", deadBytes)
 		}
 		c.Sleep(reclaimTime - reclaimTime/8)
-		if current := c.GetStatus(); current.DeadBytes > tileCount*tileSize/2 || current.CapacityAmplification > 2.05 {
-			c.Fatalf("%d bytes are dead after the reclaim time, and the amplification is %.2f", current.DeadBytes, current.CapacityAmplification)
+		current := c.GetStatus()
+		if current.DeadBytes > tileCount*tileSize/2 {
+			c.Fatalf("%d bytes are dead after the reclaim time", current.DeadBytes)
+		}
+		if current.CapacityAmplification > maxAmplification {
+			c.Fatalf("the amplification is %.3f, expected at most %v: %v", current.CapacityAmplification, maxAmplification, current.CapacityBytesWritten)
 		}
 	})
 }
