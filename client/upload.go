@@ -185,9 +185,7 @@ func (c *Client) writeTable(ctx context.Context, upload uploadRef, extents []ext
 	check := c.startTask(func() error { return c.checkExtents(ctx, upload, extents) })
 	var keyState protocol.UploadState
 	query := c.startTask(func() (err error) {
-		if sumExtentSizes(extents) > c.getPieceSize() {
-			keyState, _, err = c.queryUpload(ctx, upload, protocol.QueryOverwrites)
-		}
+		keyState, _, err = c.queryUpload(ctx, upload, protocol.QueryOverwrites)
 		return err
 	})
 	table, err := c.writeTablePages(ctx, upload, extents)

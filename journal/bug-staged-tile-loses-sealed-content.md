@@ -28,7 +28,7 @@ Overwrites of 6 KB tiles on five processes, for 6 minutes, one run each: at 1.5 
 ## Not covered
 
 - While no stripe can be written (`TestOverwriteThatCannotBeSealedOutlivesEverySSD`, expected to fail).
-- An overwrite between the seal and the run's snapshot, until the next run (`TestOverwritesDuringACheckpointOutliveEverySSD`, expected to fail), or during a split's copy.
+- An overwrite between the seal and the run's snapshot, until the next run (`TestOverwritesDuringACheckpointOutliveEverySSD`, expected to fail).
 
 Tried for the first: the 2+2 or 1+2 stripes of checkpoints. Its test then passes, but those tiles cost 2x or 3x plus padding whenever one of five nodes is down, and the old content
 matters only after more than two failures. It was not kept. Tried for the second: repeating the seal until nothing is urgent. Under continuous overwrites, its test still fails.

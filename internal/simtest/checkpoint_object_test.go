@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
@@ -136,24 +137,33 @@ func TestPiecesWithinTheTileLimitAreCheckpointedBeforeAnOverwrite(t *testing.T) 
 	checkPiecesAreCheckpointed(t, options)
 }
 
-func checkPiecesAreCheckpointed(t *testing.T, options simcluster.Options) {
-	runRecoveryScenario(t, options, func(s *recoveryScenario) {
-		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
-		s.waitForCheckpoints()
-		id, parts, err := uploadParts(background, s.client, largeObjectKey, make([]byte, 2_000_000))
-		s.Require(err)
-		completeUpload := func(condition client.Condition) error {
-			return getError(s.client.CompleteUpload(background, simcluster.Bucket, largeObjectKey, id, parts, client.Attributes{}, condition))
-		}
-		// This completion ends at its commit, and leaves the upload open.
-		if err := completeUpload(client.Condition{IfMD5: new([16]byte)}); !errors.Is(err, client.ErrConditionFailed) {
-			s.Fatalf("the completion returned %v, expected ErrConditionFailed", err)
-		}
-		loseSSDs(s.Machines)
-		s.requireRecovery(true, "its checkpoint")
-		s.Require(completeUpload(client.Condition{}))
-		s.requireLargeObject()
+// A credential that may not read cannot copy the only piece into a tile.
+func TestOnlyPieceOfAnOverwriteIsCheckpointedBeforeItsCommit(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.checkPiecesAreCheckpointed((&trial{Cluster: s.Cluster}).dialWithScope("WRITER", "", "", clustermap.VerbWrite), 3000)
 	})
+}
+
+func checkPiecesAreCheckpointed(t *testing.T, options simcluster.Options) {
+	runRecoveryScenario(t, options, func(s *recoveryScenario) { s.checkPiecesAreCheckpointed(s.client, 2_000_000) })
+}
+
+func (s *recoveryScenario) checkPiecesAreCheckpointed(writer *client.Client, size int) {
+	s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
+	s.waitForCheckpoints()
+	id, parts, err := uploadParts(background, writer, largeObjectKey, make([]byte, size))
+	s.Require(err)
+	completeUpload := func(condition client.Condition) error {
+		return getError(writer.CompleteUpload(background, simcluster.Bucket, largeObjectKey, id, parts, client.Attributes{}, condition))
+	}
+	// This completion ends at its commit, and leaves the upload open.
+	if err := completeUpload(client.Condition{IfMD5: new([16]byte)}); !errors.Is(err, client.ErrConditionFailed) {
+		s.Fatalf("the completion returned %v, expected ErrConditionFailed", err)
+	}
+	loseSSDs(s.Machines)
+	s.requireRecovery(true, "its checkpoint")
+	s.Require(completeUpload(client.Condition{}))
+	s.requireLargeObject()
 }
 
 func TestOverwrittenLargeObjectStaysOnlyWhileCheckpointsFail(t *testing.T) {

@@ -8,6 +8,10 @@ func (c *Checkpointer) AnswerUploadQuery(kind protocol.UploadQueryKind) (require
 	defer c.runner.unlock()
 	status := c.state.GetCheckpointStatus()
 	if kind == protocol.QueryOverwrites {
+		// The checkpoint that stands in for a child's first one may lack an overwrite from before the split.
+		if c.state.GetRangeState().Depth > 0 && !status.Manifest.HasRecords() {
+			status.OverwrittenIndex = max(status.OverwrittenIndex, 1)
+		}
 		return status.OverwrittenIndex, c.locks.checkpointedIndex
 	}
 	if kind == protocol.QueryPiecesAndCheckpoint && status.UrgentIndex > c.locks.checkpointedIndex {

@@ -224,7 +224,7 @@ func (s *splitCopy) run() error {
 		return err
 	}
 	startedAt := s.term.Now()
-	// The children do not learn which staged tiles have overwritten sealed ones.
+	// Children on an earlier release do not learn which staged tiles have overwritten sealed ones.
 	if s.term.Maps.GetMap().HasLevel(clustermap.Level2) {
 		if err := s.splitter.sealer.sealUrgentTiles(); err != nil {
 			return err

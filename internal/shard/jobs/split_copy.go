@@ -146,6 +146,9 @@ func (s *childCopy) buildImport(records []state.ImportedRecord) (*state.ImportOp
 		switch _, isSent := s.sentSegments[id]; {
 		case staged[index] != nil && staged[index].data != nil:
 			imported.Contents = append(imported.Contents, staged[index].data)
+			if s.state.IsUrgentKey(record.Key) {
+				record.Entry.Location.Offset = state.UrgentOffset
+			}
 		case staged[index] != nil, record.Entry.Location.IsSealed() && !isSent && (holder == nil || holder.LiveBytes == 0):
 			s.parent.changedKeys[record.Key] = struct{}{}
 			continue

@@ -265,6 +265,9 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 	for index, record := range o.Records {
 		target := o.targets[index]
 		if record.Entry.Location.IsStaged() {
+			if record.Entry.Location.Offset == UrgentOffset {
+				c.urgentKeys[record.Key] = struct{}{}
+			}
 			record.Entry.Location = c.stageTile(record.Key, stagedOffset)
 			stagedOffset += record.Entry.Info.Size
 			c.noteStagedKey(record.Key)

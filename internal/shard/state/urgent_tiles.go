@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"stripeseal/internal/shard/tileindex"
@@ -10,7 +11,10 @@ import (
 
 // A checkpoint has no staged content. A staged tile is urgent if a restore would lose sealed content with it: it is
 // a piece of a large object, or has overwritten a sealed tile or a large object. Only whether the set is empty is stored:
-// if it was not, Load makes every staged tile urgent. The child of a split finds only the pieces again.
+// if it was not, Load makes every staged tile urgent.
+
+// UrgentOffset is the Location.Offset of an urgent tile in an ImportedRecord. Earlier releases ignore that offset.
+const UrgentOffset = math.MaxInt32
 
 // noteStagedPut precedes the put of a staged tile to target.
 func (m *Machine) noteStagedPut(target *tileindex.Record) {
@@ -45,7 +49,9 @@ func (m *Machine) pruneUrgentKeys(records ...tileindex.Record) {
 
 // pruneLoadedUrgentKeys reduces the keys that the records of payloads have named to the urgent ones. It follows loadCheckpoints.
 func (m *Machine) pruneLoadedUrgentKeys() error {
-	if !m.checkpoints.hadUrgentKeys {
+	// Nothing is stored before the first checkpoint, although that of an ancestor has the tiles of a child.
+	isNewChild := m.checkpoints.Manifest == nil && m.rangeState.Load().Depth > 0
+	if !m.checkpoints.hadUrgentKeys && !isNewChild {
 		loaded := m.urgentKeys
 		m.urgentKeys = map[tile.RoutingKey]struct{}{}
 		for key := range loaded {
@@ -65,4 +71,10 @@ func (v View) HasUrgentKeys() bool { return len(v.machine.urgentKeys) > 0 }
 // ListUrgentKeys returns the keys of the urgent tiles, in any order. It needs the lock.
 func (v View) ListUrgentKeys() []tile.RoutingKey {
 	return slices.Collect(maps.Keys(v.machine.urgentKeys))
+}
+
+// IsUrgentKey needs the lock.
+func (v View) IsUrgentKey(key tile.RoutingKey) bool {
+	_, isUrgent := v.machine.urgentKeys[key]
+	return isUrgent
 }
