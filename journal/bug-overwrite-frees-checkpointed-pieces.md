@@ -9,6 +9,11 @@
 
 The queries travel in a scan without selections. A method of their own was the first plan, but the router takes a missing handler for an unreachable node, which would stall writes during an upgrade.
 
-Not covered: a checkpoint of the new pieces that takes over 3 s (`TestOverwrittenLargeObjectOutlivesEverySSDWhileCheckpointsOfItsPiecesFail`, expected to fail), an object of one piece from a credential that may not read, a split between the overwrite and its checkpoint, and leaders or writers of version 2.
+The second tester of this fix, a model, showed two remainders in the simulation, and fixed them:
+
+- An object of one piece, from a credential that may not read, skipped the first wait. Each such overwrite now costs a run and a padded stripe (`TestOnlyPieceOfAnOverwriteIsCheckpointedBeforeItsCommit`).
+- The child of a split knew of no overwrite, so the old pieces were freed. Frees now wait for its first checkpoint, also those of aborted uploads to existing keys (`TestLargeObjectThatWasOverwrittenBeforeASplitOutlivesEverySSD`).
+
+Not covered: a checkpoint of the new pieces that takes over 3 s (`TestOverwrittenLargeObjectOutlivesEverySSDWhileCheckpointsOfItsPiecesFail`, expected to fail), and leaders or writers of version 2.
 
 Tried: refusing the overwrite after that timeout. Its test then passes, but every overwrite fails while a shard's checkpoints fail or a long base is written, and each retry seals its pieces again. It was not kept.

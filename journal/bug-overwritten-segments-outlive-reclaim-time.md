@@ -5,5 +5,5 @@
 - **Cause:** since the fix of `bug-overwrite-frees-checkpointed-segments.md`, these frees wait for the next run, and that run waited for the allowance without limit.
 - **First fix, undone:** after T/2 these frees went ahead without a run. A restore then had neither content of those tiles.
 - **Fix:** once the allowance has delayed the run for T/2, it is written anyway. Overwritten content is never freed before it. After a split, the rule of `bug-free-after-split-forces-checkpoints.md` applies.
-- **Test:** `TestOverwrittenSegmentsAreFreedWhileCheckpointsLag`, `TestOverwrittenTileOutlivesEverySSDWhileCheckpointsLag`.
+- **Test:** `TestOverwrittenSegmentsAreFreedByOneRunOverTheBudget`, `TestOverwrittenTileOutlivesEverySSDWhileCheckpointsLag`. `TestOverwrittenSegmentsAreFreedWhileCheckpointsLag` keeps its limit of 2.0x, and is expected to fail with 2.003x.
 - **Cost:** overwrites of tiles that are smaller than their keys can exceed 2.0x (`TestCheckpointOfOverwrittenTinyTilesStaysWithinTheAmplificationLimit`, expected to fail). The content, the reclaim bound and 2.0x exclude each other there, and the content comes first.
