@@ -65,9 +65,21 @@ func (c *Copy) isBehind(manifest *checkpoint.Manifest) bool {
 	return c.Last.Index < manifest.Index
 }
 
-// searchCheckpoints searches the capacity disks for the shards of plan.
-func (s *survey) searchCheckpoints(finder checkpoint.Finder, plan *Plan) error {
+// listSearchedShards returns the data shards of plan, and the pending children in previous. A child with a quorum may
+// be in a plan only once its parent is searched, so it must stay listed when that search is repeated.
+func (s *survey) listSearchedShards(plan *Plan, previous []clustermap.ShardID) []clustermap.ShardID {
 	shards := slices.DeleteFunc(plan.listShards(), isControl)
+	for _, child := range s.clusterMap.PendingShards {
+		if slices.Contains(previous, child.ID) && !slices.Contains(shards, child.ID) {
+			shards = append(shards, child.ID)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+// searchCheckpoints searches the capacity disks for shards.
+func (s *survey) searchCheckpoints(finder checkpoint.Finder, shards []clustermap.ShardID) error {
 	searches, failures := make([]checkpointSearch, len(shards)), make([]error, len(shards))
 	sched.RunLimited(finder.Scheduler, len(shards), searchConcurrency, func(index int) {
 		searches[index], failures[index] = s.searchShard(&finder, s.clusterMap.GetShard(shards[index]))

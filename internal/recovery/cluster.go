@@ -97,7 +97,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 		return nil, err
 	}
 	finder.ClusterID = current.ClusterID
-	if err := answers.searchCheckpoints(finder, answers.buildPlan(selectAll)); err != nil {
+	if err := answers.searchCheckpoints(finder, answers.listSearchedShards(answers.buildPlan(selectAll), nil)); err != nil {
 		return nil, err
 	}
 	plan := answers.buildPlan(selectAll)

@@ -193,7 +193,7 @@ func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.S
 		answers.options = options
 		answers.searches, answers.searchedAddresses, answers.mapProblem = searched.searches, searched.searchedAddresses, searched.mapProblem
 		plan := answers.buildPlan(isSelected)
-		needed := surveyRequest{SetAsideShards: slices.DeleteFunc(plan.listShards(), isControl), ProbedAddresses: answers.listSilent()}
+		needed := surveyRequest{SetAsideShards: answers.listSearchedShards(plan, request.SetAsideShards), ProbedAddresses: answers.listSilent()}
 		switch silenceErr := answers.checkSilentNodes(s.Identity.NodeID); {
 		case len(plan.Groups) == 0:
 			return answers, plan, nil
@@ -205,7 +205,7 @@ func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.S
 		case searched.searches != nil:
 			return answers, plan, nil
 		default:
-			if isMapReplaced, err := s.searchDisks(answers, plan, options.Addresses); err != nil {
+			if isMapReplaced, err := s.searchDisks(answers, plan, request.SetAsideShards, options.Addresses); err != nil {
 				return nil, nil, err
 			} else if isMapReplaced {
 				return s.planRecovery(options, isSelected)
@@ -215,8 +215,8 @@ func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.S
 	}
 }
 
-// searchDisks searches every node that it can discover for the checkpoints of plan. It stops if it installs a newer map.
-func (s *Service) searchDisks(answers *survey, plan *Plan, addresses []string) (isMapReplaced bool, err error) {
+// searchDisks searches every node that it can discover for the checkpoints of shards. It stops if it installs a newer map.
+func (s *Service) searchDisks(answers *survey, plan *Plan, shards []clustermap.ShardID, addresses []string) (isMapReplaced bool, err error) {
 	finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, ClusterID: s.Identity.ClusterID}
 	for index, node := range answers.clusterMap.Nodes {
 		if answers.nodes[index].Incarnation != 0 || answers.nodes[index].isDisplaced {
@@ -236,7 +236,7 @@ func (s *Service) searchDisks(answers *survey, plan *Plan, addresses []string) (
 			return true, nil
 		}
 	}
-	return false, answers.searchCheckpoints(finder, plan)
+	return false, answers.searchCheckpoints(finder, shards)
 }
 
 func isControl(id clustermap.ShardID) bool { return id == clustermap.ControlShard }

@@ -55,6 +55,8 @@ func (c *Checkpointer) RequireCheckpoint(request *CheckpointRequest) (codec.Enco
 		}
 	case request.mapVersion > 0:
 		return &checkpointResponse{exists: true}, nil
+	case !c.term.Maps.GetMap().IsRecoveryReported(c.term.ID, c.term.Number):
+		// This shard may use segments that only the sender's last checkpoint keeps, until AssertReferences has run.
 	case manifest.HasRecords():
 		return &checkpointResponse{exists: true, keys: manifest.Keys}, nil
 	case c.runner.countRunning(jobCheckpoint) == 0:
