@@ -7,3 +7,4 @@
   the key without end. `TestLostNodesCountAsWitnesses` shows that, so a success would be a wrong answer.
 - **Fix:** the error names `node remove`, by which an operator asserts what no node can observe (`TestRevocationIsConfirmedOnceLostNodesAreRemoved`).
 - **Not tried:** another lease, whose witness set changes with the consent of most of the old one. The proof holds only for the present lease, on which [`recover`](bug-fenced-members-keep-serving.md) relies too.
+- **Open:** since another lease could confirm that revocation, `TestKnownBugLostNodesCountAsWitnesses` stays, expected to fail.

@@ -10,6 +10,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/simcluster"
 )
 
@@ -27,6 +28,17 @@ func (c revocationCase) requireUnconfirmedRevocation() {
 	if err := c.revokeReader(); err == nil || !strings.Contains(err.Error(), "is revoked, but only 5 of 10") || !strings.Contains(err.Error(), "node remove") {
 		c.Fatalf("the revocation returned %v, expected an error with the count of witnesses and the remedy", err)
 	}
+}
+
+func TestKnownBugLostNodesCountAsWitnesses(t *testing.T) {
+	knownbug.ExpectFailure(t, "only 5 of 10 sampled nodes confirm it", func(t *testing.T) {
+		runRevocationCase(t, func(c revocationCase) {
+			c.loseThreeNodes((*simcluster.Machine).Kill)
+			c.Machines[5].Kill()
+			c.Machines[6].Kill()
+			c.Require(c.revokeReader())
+		})
+	})
 }
 
 func TestRevocationIsConfirmedOnceLostNodesAreRemoved(t *testing.T) {
