@@ -11,10 +11,11 @@ import (
 	"stripeseal/internal/simcluster"
 )
 
-// Each overwrite empties the stripe of the previous one. From 85% full, that free starts a run at once.
+// Each overwrite empties the stripe of the previous one. The disks are 90% full.
 func TestOverwritesOfOneKeyOnNearlyFullDisksStayWithinTheAmplificationLimit(t *testing.T) {
+	t.Parallel()
 	prepare := func(r *trial) { r.putNumberedTiles("slide", 3700, 6000) }
-	expectExcessAmplification(t, simcluster.Options{CapacitySize: 8 << 20}, prepare, func(r *trial) {
+	checkAmplification(t, simcluster.Options{CapacitySize: 8 << 20}, prepare, func(r *trial) {
 		for round := range 120 {
 			r.Require(getError(r.observer.client.Put(background, simcluster.Bucket, client.Tile{Key: "slide/0", Data: bytes.Repeat([]byte{byte(round)}, 6000)})))
 			r.Sleep(time.Second)

@@ -24,6 +24,8 @@ const (
 	checkpointRetryDelay = 2 * time.Second
 	// maxFreeWait bounds the time until a run is due for a free.
 	maxFreeWait = 30 * time.Second
+	// minUrgentFreeBytes of overwritten tiles start a run at once on nearly full disks.
+	minUrgentFreeBytes = 16 * checkpoint.SmallestRunSize
 	// freeDelayDivisor gives the share of the reclaim time for which a free may wait for the next run.
 	freeDelayDivisor = 16
 	// The map is compared with the checkpoint's after a change, and after mapCheckInterval for a new node secret.
@@ -181,10 +183,25 @@ func (c *Checkpointer) observe(clusterMap *clustermap.Map, status state.Checkpoi
 	if status.VacatedIndex <= observation.CoveredIndex {
 		observation.FreeDelay = clusterMap.Settings.ReclaimTime / 2
 	}
-	if c.runner.countRunning(jobPurge) > 0 || c.compactor.getFillPercent(clusterMap) >= compaction.PressureFillPercent {
+	if c.runner.countRunning(jobPurge) > 0 || c.isSpaceNeeded(clusterMap, status, observation.CoveredIndex) {
 		observation.FreeDelay = 0
 	}
 	return observation
+}
+
+// isSpaceNeeded reports whether the disks are too full for frees to wait. Until seals fail, the frees after a few small
+// overwrites do wait, because their run would take as much space as they return.
+func (c *Checkpointer) isSpaceNeeded(clusterMap *clustermap.Map, status state.CheckpointStatus, coveredIndex uint64) bool {
+	fillPercent := c.compactor.getFillPercent(clusterMap)
+	if fillPercent < compaction.PressureFillPercent {
+		return false
+	}
+	if fillPercent >= chunkstore.FullPercent || status.VacatedIndex > coveredIndex || status.OverwrittenIndex <= coveredIndex {
+		return true
+	}
+	// The pieces of an overwritten large object still count as live.
+	waitingBytes := c.sumUnreferencedBytes()
+	return waitingBytes == 0 || waitingBytes >= minUrgentFreeBytes
 }
 
 // observeMap reports whether a comparison of the map with the checkpoint's is due. None is until the cluster
