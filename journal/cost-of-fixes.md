@@ -10,3 +10,18 @@ The runs are short: 6 s, and 2 s for uploads.
 | `put --mode upload` | 149,840; 268,057; 286,753 | 199,796; 253,165; 272,672 | -6%; the ranges overlap |
 
 The amplification of the S3 puts was 1.68 to 1.69 before, and 1.68 to 1.70 after. The cause of the lower GET rate was not traced.
+
+## With the later fixes
+
+d40f0dd against 5cb2377, by the same method.
+
+| | d40f0dd | 5cb2377 | Medians |
+|---|---|---|---|
+| `put --s3`, tiles a second | 33,128; 46,964; 47,873 | 45,812; 47,502; 47,563 | +1% |
+| `get --s3 --size 256MiB`, tiles a second | 135,351; 135,251; 126,215 | 120,241; 129,855; 131,824 | -4%; the ranges overlap |
+| `put --mode upload`, tiles a second | 257,400; 281,842; 312,668 | 277,463; 266,764; 275,173 | -2%; the ranges overlap |
+| The uploads' p99, ms | 605; 633; 563 | 933; 896; 811 | +48%; not traced |
+| Capacity amplification of the S3 puts | 1.677; 1.687; 1.690 | 1.689; 1.702; 1.704 | +1% |
+| SSD amplification of the S3 puts | 2.22; 1.99; 1.94 | 2.08; 2.10; 2.23 | +6% |
+
+A saturated journal has large frames, so these runs understate what [its confirmations](bug-damaged-last-frame.md) cost at ordinary rates.
