@@ -130,6 +130,10 @@ func (m *Manifest) EstimateBaseSize(tileCount, chainBytes int64) int64 {
 
 // IsBaseDue reports whether a new base should replace the chain of a shard of tileCount tiles.
 func (m *Manifest) IsBaseDue(tileCount int64) bool {
+	// Once all tiles of the base are gone, OtherRecordCount is outdated: it includes their segments.
+	if tileCount == 0 && m.HasRuns() && m.Runs[0].RecordCount > m.OtherRecordCount {
+		return true
+	}
 	return m.countRecords() > garbageFactor*(tileCount+m.OtherRecordCount)+minGarbageCount || len(m.Runs) >= maxRunCount || tileCount+m.OtherRecordCount <= smallBaseCount
 }
 
