@@ -42,7 +42,7 @@ type Pebble struct {
 	engineOptions *pebble.Options
 	cache         *pebble.Cache
 	database      *pebble.DB
-	compactions   compactionScheduler
+	compactions   *compactionScheduler
 	boundaries    tableBoundaries
 	// loadedTableCount numbers the tables of all loaders.
 	loadedTableCount atomic.Uint64

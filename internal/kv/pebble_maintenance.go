@@ -54,17 +54,20 @@ func (p *Pebble) rewriteSpan(span Span) error {
 }
 
 // compactSpan fails as soon as any compaction lacks space, because Pebble repeats an automatic
-// compaction for good, and ahead of the manual ones.
+// compaction for good, and ahead of the manual ones. The manual compaction then stays in Pebble's queue.
 func (p *Pebble) compactSpan(span Span) error {
 	ctx, cancel := context.WithCancelCause(p.lifetime)
 	defer cancel(nil)
 	p.manualCompactions.Store(ctx, cancel)
 	defer p.manualCompactions.Delete(ctx)
-	err := p.database.Compact(ctx, span.Start, span.End, false)
-	if cause := context.Cause(ctx); err != nil && errors.Is(cause, device.ErrNoSpace) {
-		return cause
+	result := make(chan error, 1)
+	go func() { result <- p.compactions.runManualCompaction(p.database, span) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
-	return err
 }
 
 func (p *Pebble) handleCompactionEnd(info pebble.CompactionInfo) {

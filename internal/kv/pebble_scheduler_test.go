@@ -1,8 +1,12 @@
 package kv
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"stripeseal/internal/device"
 )
@@ -27,4 +31,36 @@ func TestCompactionBacklogIsClearedAfterOpen(t *testing.T) {
 		}
 	}
 	requireNoError(t, store.Close())
+}
+
+func TestCompactEndsWhileItsCompactionWaitsForTheScheduler(t *testing.T) {
+	for name, test := range map[string]struct {
+		interrupt func(*Pebble)
+		expected  error
+	}{
+		"no space": {func(store *Pebble) { store.handleCompactionEnd(pebble.CompactionInfo{Err: device.ErrNoSpace}) }, device.ErrNoSpace},
+		"failure":  {func(store *Pebble) { store.recordFailure(ErrCorrupt) }, ErrCorrupt},
+	} {
+		for _, isGranted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, granted=%t", name, isGranted), func(t *testing.T) {
+				store := openTestPebble(t, openTestDirectory(t, device.Options{}), PebbleOptions{})
+				requireNoError(t, setTiles(store, 0, 100), store.Flush())
+				// The scheduler grants nothing, as if other compactions were running.
+				store.isOpen.Store(false)
+				result := make(chan error, 1)
+				go func() { result <- store.compactSpan(testSpan) }()
+				for isWaiting := false; !isWaiting; time.Sleep(time.Millisecond) {
+					isWaiting, _ = store.database.GetWaitingCompaction()
+				}
+				test.interrupt(store)
+				err := <-result
+				store.isOpen.Store(isGranted)
+				store.compactions.startWaiting()
+				if !errors.Is(err, test.expected) {
+					t.Errorf("compactSpan returned %v, expected %v", err, test.expected)
+				}
+				requireNoError(t, store.Close())
+			})
+		}
+	}
 }
