@@ -12,5 +12,16 @@
 
 - **Rejected:** deleting the other files, which may be the user's own or the last copy of a tile. A record for every file, because a plain tree must come back as the same tree.
 - **Cost:** an export reads its directories again, and needs `--merge` for a directory with other files. `--delete` compares both stores again for each 64 MiB of keys to delete.
-- **Not covered:** a file without a record has no digest. A listing is no snapshot, so a tile that is renamed during both passes, or into a partition that has finished, is missing until the next run.
+- **Not covered:** a file without a record has no digest. A listing is no snapshot, so a tile that is renamed during both passes is missing until the next run.
   internal/transfer/known_bugs_test.go shows the first and the last.
+
+## Renames across partitions
+
+- **Fix:** before it deletes, a partition lists the whole source, and copies each changed object that has the size of a tile to delete.
+- **Test:** `TestImportBucket/rename-partitions`.
+- **Cost:** that listing, even with `--partition-depth`. Two processes may read the same object.
+
+## No fix exists
+
+- **Repeated renames** (`TestImportBucket/known-bug-rename`). A tile that is never on the page being listed gives exactly the responses of a deleted one, for any number of passes. A run that keeps it would never delete.
+- **A file without a record.** While a plain tree is exported as the same tree, a damaged export equals the intact export of other content, byte for byte.

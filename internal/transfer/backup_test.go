@@ -96,3 +96,37 @@ func testDamagedLargeFiles(r *importTrial) {
 	requireNoError(r.T, importError)
 	checkFailures(r.T, failures, expected)
 }
+
+// Every tile is renamed after the first partition has finished.
+func testRenameAcrossPartitions(r *importTrial) {
+	r.requireSummary(Summary{CopiedCount: 7})
+	original := r.listCopies()
+	for key := range original {
+		r.putObject("renamed-"+key, r.objects[key])
+		r.runLocked(func() { delete(r.objects, key) })
+	}
+	r.job.Deletes, r.job.Partition = true, Partition{Index: 1, Count: 2}
+	_, err := r.runImport()
+	requireNoError(r.T, err)
+	copies := r.listCopies()
+	for key := range original {
+		if copies[key].Key == "" && copies["renamed-"+key].Key == "" {
+			r.Errorf("the backup has neither name of %q", key)
+		}
+	}
+}
+
+func TestSecondExportAfterAChangeBetweenFileAndDirectory(t *testing.T) {
+	for oldKey, newKey := range map[string]string{"a": "a/b/c", "a/b/c": "a"} {
+		directory, failures := t.TempDir(), map[string]string{}
+		exportStore(t, newMemoryStore(map[string]string{oldKey: "old"}), "", directory)
+		store := newMemoryStore(map[string]string{newKey: "new"})
+		_, err := Export(t.Context(), store, Location{Bucket: "bucket"}, directory, recordFailures(failures))
+		requireNoError(t, err)
+		checkFailures(t, failures, map[string]string{newKey: "remove what the output directory has there"})
+		checkTree(t, directory, map[string]string{oldKey: "old"})
+		requireNoError(t, os.Remove(filepath.Join(directory, oldKey)))
+		exportStore(t, store, "", directory)
+		checkTree(t, directory, map[string]string{newKey: "new"})
+	}
+}

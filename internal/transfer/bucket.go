@@ -70,7 +70,7 @@ func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, o
 	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
 	err := i.prepareImport(ctx)
 	if err == nil {
-		err = i.copyObjects(ctx)
+		err = i.copyObjects(ctx, i.listSource)
 	}
 	if err == nil && job.Deletes {
 		err = i.deleteAbsentTiles(ctx)
@@ -145,12 +145,12 @@ func (i *bucketImporter) listSource(ctx context.Context) iter.Seq2[[]s3source.En
 }
 
 // copyObjects does not rely on the order of the listing.
-func (i *bucketImporter) copyObjects(ctx context.Context) error {
+func (i *bucketImporter) copyObjects(ctx context.Context, listObjects func(context.Context) iter.Seq2[[]s3source.Entry, error]) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	pages := make(chan []s3source.Entry, listAheadPageCount)
 	tasks.Go(func() error {
 		defer close(pages)
-		for entries, err := range i.listSource(ctx) {
+		for entries, err := range listObjects(ctx) {
 			if err != nil {
 				return err
 			}

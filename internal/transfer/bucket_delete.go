@@ -62,7 +62,7 @@ func (i *bucketImporter) checkDeletesAllowed(ctx context.Context) error {
 // last copy pass had passed by then, so another pass comes first.
 func (i *bucketImporter) deleteAfterCopy(ctx context.Context, relativeKeys []string) error {
 	if len(relativeKeys) > 0 && i.OnDryRun == nil {
-		if err := i.copyChanges(ctx); err != nil {
+		if err := i.copyChanges(ctx, relativeKeys); err != nil {
 			return err
 		}
 		if err := i.checkDeletesAllowed(ctx); err != nil {
@@ -78,13 +78,54 @@ func (i *bucketImporter) deleteAfterCopy(ctx context.Context, relativeKeys []str
 }
 
 // copyChanges repeats copyObjects, without counting a skipped object or restoring an unreadable one again.
-func (i *bucketImporter) copyChanges(ctx context.Context) error {
+func (i *bucketImporter) copyChanges(ctx context.Context, absentKeys []string) error {
+	listObjects := i.listSource
+	if i.Partition.Count > 1 {
+		sizes, err := i.readSizes(ctx, absentKeys)
+		if err != nil {
+			return err
+		}
+		listObjects = func(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
+			return i.listRenameCandidates(ctx, sizes)
+		}
+	}
 	previous := i.summary
 	i.getUnreadable = func() (map[string]*clustermap.LegalHold, error) { return nil, nil }
-	err := i.copyObjects(ctx)
+	err := i.copyObjects(ctx, listObjects)
 	i.summary.CurrentCount, i.summary.ExpiredCount = previous.CurrentCount, previous.ExpiredCount
 	i.summary.FoundCount = i.summary.GetFinishedCount()
 	return err
+}
+
+// readSizes returns the set of the sizes that relativeKeys have in the destination.
+func (i *bucketImporter) readSizes(ctx context.Context, relativeKeys []string) (map[int]bool, error) {
+	sizes := map[int]bool{}
+	for batch := range slices.Chunk(relativeKeys, s3source.MaxBatchKeyCount) {
+		keys := make([]string, len(batch))
+		for index, key := range batch {
+			keys[index] = i.Destination.Prefix + key
+		}
+		results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, i.Destination.Bucket, keys) })
+		for index, result := range results {
+			if result.Err == nil {
+				sizes[result.Info.Size] = true
+			} else if !errors.Is(result.Err, client.ErrNotFound) {
+				return nil, fmt.Errorf("look up %q in the destination: %w", keys[index], result.Err)
+			}
+		}
+	}
+	return sizes, nil
+}
+
+// listRenameCandidates yields the source's objects with one of sizes, also those of other partitions, whose processes may have finished.
+func (i *bucketImporter) listRenameCandidates(ctx context.Context, sizes map[int]bool) iter.Seq2[[]s3source.Entry, error] {
+	return func(yield func([]s3source.Entry, error) bool) {
+		for entries, err := range i.Source.ListPages(ctx, i.SourceLocation.Prefix, "") {
+			if !yield(slices.DeleteFunc(entries, func(entry s3source.Entry) bool { return entry.IsCommonPrefix || !sizes[entry.Size] }), err) {
+				return
+			}
+		}
+	}
 }
 
 func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {

@@ -40,8 +40,9 @@ func TestImportBucket(t *testing.T) {
 		"held": testHeldObjectsDoNotExpire, "same-second": testTileOfTheSameSecondIsKept, "future": testFutureTime,
 		"repeated-part": testRepeatedPart, "unsorted": testUnsortedLookup, "composite": testCompositeChecksumWithoutPartCount,
 		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes, "held-again": testHeldCopyOfARepeatedPut, "empty-part": testEmptyLastPart,
-		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles, "known-bug-rename": testKnownBugRenameAcrossPartitions,
-		"overlap": func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
+		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles, "rename-partitions": testRenameAcrossPartitions,
+		"known-bug-rename": testKnownBugRepeatedRenames,
+		"overlap":          func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -20,7 +20,7 @@ import (
 	"stripeseal/client"
 )
 
-var errFileAndDirectory = errors.New("a path is both a file and a directory")
+var errFileAndDirectory = errors.New("a path is both a file and a directory; remove what the output directory has there, or export to an empty directory")
 
 type exporter struct {
 	tracker
@@ -35,7 +35,7 @@ type exporter struct {
 // existing files. It never writes outside outputDirectory, or through a link at a file's own name.
 // What a file cannot hold of its tile goes into the manifest of its directory, for Import.
 // A nil error implies that the copies are durable, but not that Summary.FailureCount is zero.
-// It deletes nothing, but fails after the copy if outputDirectory has other files, whose paths observer gets.
+// It deletes no file, but fails after the copy if outputDirectory has other files, whose paths observer gets.
 func Export(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer) (Summary, error) {
 	summary, err := ExportAndMerge(ctx, store, source, outputDirectory, observer)
 	if err == nil && summary.FailureCount == 0 {
@@ -237,7 +237,9 @@ func replaceFile(directory *os.Root, name string, content io.Reader) error {
 	case err != nil:
 		return err
 	case info.IsDir():
-		return errFileAndDirectory
+		if err := removeEmptyTree(directory, name); err != nil {
+			return err
+		}
 	case !info.Mode().IsRegular():
 		return fmt.Errorf("the destination is a symbolic link or a special file (mode %v)", info.Mode())
 	}
@@ -250,4 +252,21 @@ func replaceFile(directory *os.Root, name string, content io.Reader) error {
 		_ = directory.Remove(temporaryName)
 	}
 	return err
+}
+
+// removeEmptyTree removes the directory name, or returns errFileAndDirectory if it has anything but directories below it.
+func removeEmptyTree(parent *os.Root, name string) error {
+	entries, err := fs.ReadDir(parent.FS(), name)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			return errFileAndDirectory
+		}
+		if err := removeEmptyTree(parent, path.Join(name, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return parent.Remove(name)
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -20,23 +21,28 @@ func TestKnownBugFileWithoutARecordIsNotVerified(t *testing.T) {
 	})
 }
 
-// Every tile is renamed after the first partition has finished.
-func testKnownBugRenameAcrossPartitions(r *importTrial) {
+// The source has the tile at all times, but never on the page that is being listed.
+func testKnownBugRepeatedRenames(r *importTrial) {
 	r.requireSummary(Summary{CopiedCount: 7})
-	original := r.listCopies()
-	for key := range original {
-		r.putObject("renamed-"+key, r.objects[key])
-		r.runLocked(func() { delete(r.objects, key) })
-	}
-	r.job.Deletes, r.job.Partition = true, Partition{Index: 1, Count: 2}
+	name := "c"
+	r.setIntercept(func(_ http.ResponseWriter, request *http.Request, _ string) bool {
+		r.runLocked(func() {
+			object := r.objects[name]
+			delete(r.objects, name)
+			if name = "z"; request.URL.Query().Has("continuation-token") {
+				name = "0"
+			}
+			r.objects[name] = object
+		})
+		return false
+	})
+	r.job.Deletes = true
 	_, err := r.runImport()
 	requireNoError(r.T, err)
 	copies := r.listCopies()
-	knownbug.ExpectFailure(r.T, "has neither name", func(t *testing.T) {
-		for key := range original {
-			if copies[key].Key == "" && copies["renamed-"+key].Key == "" {
-				t.Errorf("the backup has neither name of %q", key)
-			}
+	knownbug.ExpectFailure(r.T, "has no name", func(t *testing.T) {
+		if len(copies) < 7 {
+			t.Error("the backup has no name of the renamed tile")
 		}
 	})
 }
