@@ -155,3 +155,28 @@ func TestSlowOverwritesStayWithinTheAmplificationLimit(t *testing.T) {
 		}
 	})
 }
+
+// After a restart, the write budget admits one seal at a time. Interleaved slides keep more than a stripe staged.
+func TestOverwritesOfSeveralStripesAreSealedUnderTheSealLimit(t *testing.T) {
+	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		for _, machine := range s.Machines {
+			machine.Kill()
+		}
+		startIfStopped(s.Machines...)
+		s.WaitUntilHealthy()
+		s.Sleep(checkpointTime)
+		var keys []string
+		for index := 2; index < 50; index++ {
+			for slide := range 4 {
+				overwritten := s.newTiles(fmt.Sprint("old-", slide), index+1)[index:]
+				s.putTiles(overwritten)
+				keys = append(keys, overwritten[0].Key)
+			}
+		}
+		s.Sleep(checkpoint.BusyDelay + 3*time.Second)
+		loseSSDs(s.Machines)
+		s.requireRecovery(true, "its checkpoint")
+		s.requireReadable(keys)
+	})
+}

@@ -167,29 +167,40 @@ func (s *Sealer) planSeals(payloadIndexes []uint64, unselectedBytes int) error {
 	if errors.Is(s.runner.getLastError(jobSeal), chunkstore.ErrFull) && !slices.ContainsFunc(s.term.Maps.GetMap().Nodes, isNearlyFull) {
 		s.runner.clearLastError(jobSeal)
 	}
+	if s.getJobLimit() == 1 {
+		stripes = stripes[:min(len(stripes), 1)] // The next plan takes the others.
+	}
 	s.startSeals(stripes, added, limits, func() {})
 	return nil
 }
 
-// startSeals returns the number of jobs that it has started. added has the selection of each stripe. The caller holds
-// the runner's lock, and so does each job when it calls finishSeal.
-func (s *Sealer) startSeals(stripes [][]*liveTile, added sealSelections, limits stripeLimits, finishSeal func()) int {
-	if s.getJobLimit() == 1 {
-		stripes = stripes[:min(len(stripes), 1)]
-	}
+// startSeals runs a job for each stripe, one after another if the job limit is 1. added has the selection of each stripe.
+// The caller holds the runner's lock, and so does each job when it calls finishSeal.
+func (s *Sealer) startSeals(stripes [][]*liveTile, added sealSelections, limits stripeLimits, finishSeal func()) {
 	s.selections = append(s.selections, added[:len(stripes)]...)
-	for index, tiles := range stripes {
+	isSequential := s.getJobLimit() == 1
+	var startJobs func(index int)
+	startJobs = func(index int) {
+		if index == len(stripes) {
+			return
+		}
 		s.runner.start(task{kind: jobSeal, run: func() error {
-			return s.term.RunWithoutHandover(func() error { return s.sealTiles(tiles, limits) })
+			return s.term.RunWithoutHandover(func() error { return s.sealTiles(stripes[index], limits) })
 		}, finish: func(error) {
 			s.selections = slices.DeleteFunc(s.selections, func(selection *sealSelection) bool { return selection == added[index] })
 			s.notifyProgress()
 			s.retryBytes = 0
 			finishSeal()
+			if isSequential {
+				startJobs(index + 1)
+			}
 			s.scheduleSeal()
 		}})
+		if !isSequential {
+			startJobs(index + 1)
+		}
 	}
-	return len(stripes)
+	startJobs(0)
 }
 
 // notifyProgress wakes the puts that wait for staging capacity. The caller holds the runner's lock.

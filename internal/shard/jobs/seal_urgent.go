@@ -26,7 +26,7 @@ const (
 type urgentSeals struct {
 	// waitingSince is the last time without urgent tiles, or the start of the last plan.
 	waitingSince time.Duration
-	// taskCount is the number of running plans and seals.
+	// taskCount is the number of unfinished plans and seals.
 	taskCount int
 }
 
@@ -69,7 +69,7 @@ func (s *Sealer) startUrgentSeal() bool {
 	return true
 }
 
-// planUrgentSeals packs the unselected staged tiles of keys, and starts a job for each stripe.
+// planUrgentSeals packs the unselected staged tiles of keys, and starts the seals of all their stripes.
 func (s *Sealer) planUrgentSeals(keys []tile.RoutingKey) error {
 	limits, err := s.relocator.chooseStripeLimits(device.CauseSeal)
 	if err != nil {
@@ -97,7 +97,8 @@ func (s *Sealer) planUrgentSeals(keys []tile.RoutingKey) error {
 
 	s.runner.lock()
 	defer s.runner.unlock()
-	s.urgent.taskCount += s.startSeals(stripes, newSealSelections(stripes), limits, func() { s.urgent.taskCount-- })
+	s.urgent.taskCount += len(stripes)
+	s.startSeals(stripes, newSealSelections(stripes), limits, func() { s.urgent.taskCount-- })
 	return nil
 }
 
