@@ -20,3 +20,12 @@ and clients have read the deleted tile before the nodes return. So the rechecker
 - **Cost:** below 21 nodes, the smallest run takes 16 KiB instead of 12 KiB. The pacing already assumed 16 KiB.
 - **Not covered:** a later head of three chunks, from a leader of an earlier release, or written while at most one of the searched nodes took chunks. The plan names the nodes, and the printed time is right.
   `TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes` is expected to fail. Not writing that head would lose the same changes.
+
+## Stopped nodes beside blank machines
+
+- **Found by:** the rechecker, a model, by reading. In the simulation, two stopped and two blank machines hid a head, and a delete was undone.
+- **Cause:** a blank machine counted as searched, and up to two unsearched nodes were always accepted.
+- **Fix:** blank machines count towards those two. They alone still block nothing.
+- **Test:** `TestRecoveryWaitsForStoppedNodesBesideBlankMachines`.
+- **Cost:** such a recovery needs the stopped nodes, or `--abandon-node`.
+- **Not covered:** a replaced disk, or a blank machine that has been admitted and labeled already.

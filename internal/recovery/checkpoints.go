@@ -40,7 +40,9 @@ func (c *CheckpointSource) isEmpty() bool { return c.Head == checkpoint.PartID{}
 type checkpointSearch struct {
 	source CheckpointSource
 	// unlisted is the nodes that may have more chunks.
-	unlisted   []clustermap.NodeID
+	unlisted []clustermap.NodeID
+	// blankCount is the result of countBlankMachines.
+	blankCount int
 	generation clustermap.Generation
 	// own is the manifest of source if the shard itself has written it.
 	own *checkpoint.Manifest
@@ -103,6 +105,7 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 	hasSegments := inventory.GetLastSegmentTerm() > 0 || record.SplitFrom == 0 && len(record.Founders) > 0
 	search := checkpointSearch{
 		source: CheckpointSource{Shard: record.ID, HasChunks: hasSegments}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
+		blankCount: countBlankMachines(inventory),
 	}
 	hasIncomplete := false
 	for candidate := record; ; candidate = s.clusterMap.GetShard(candidate.SplitFrom) {
@@ -163,6 +166,16 @@ func (s *survey) listUnlisted(inventory *checkpoint.Inventory) (unlisted []clust
 	return unlisted
 }
 
+// countBlankMachines counts the machines without labels. Those that they replace may have had the other chunks of a head on unlisted nodes.
+func countBlankMachines(inventory *checkpoint.Inventory) (count int) {
+	for _, listing := range inventory.Listings {
+		if listing.NodeID == 0 && !listing.HasFailedDisk {
+			count++
+		}
+	}
+	return count
+}
+
 // listsEveryLaterHead reports whether inventory has a chunk of each head after that of newest, which may be nil. A head is
 // narrower than checkpoint.MinPartWidth, and wholly on unlisted nodes, only if at most one listed node took chunks.
 func (s *survey) listsEveryLaterHead(inventory *checkpoint.Inventory, newest *checkpoint.Manifest) bool {
@@ -218,7 +231,7 @@ func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
 		return ""
 	}
 	mayBeOutdated := group.Checkpoint != nil || !slices.ContainsFunc(group.Copies, hasRunWithLeader) || group.Copies[0].isBehind(search.incomplete)
-	return s.describeUnsearchedNodes(search.unlisted, mayBeOutdated && !search.isConclusive)
+	return s.describeUnsearchedNodes(search.unlisted, search.blankCount, mayBeOutdated && !search.isConclusive)
 }
 
 // hasRunWithLeader is false for a copy that may have been stopped for any time.
@@ -228,12 +241,12 @@ func (s *survey) isAbandoned(id clustermap.NodeID) bool {
 	return slices.Contains(s.options.AbandonedNodes, id)
 }
 
-// describeUnsearchedNodes returns a problem if the unlisted nodes can hide a whole checkpoint, and either are most
+// describeUnsearchedNodes returns a problem if the unlisted nodes can hide all surviving chunks of a checkpoint, and either are most
 // nodes or the source mayBeOutdated.
-func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, mayBeOutdated bool) (problem string) {
+func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, blankCount int, mayBeOutdated bool) (problem string) {
 	nodes := slices.DeleteFunc(slices.Clone(s.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved })
 	unsearched := slices.DeleteFunc(slices.Clone(unlisted), s.isAbandoned)
-	if len(unlisted) <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= len(nodes) {
+	if len(unlisted)+blankCount <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= len(nodes) {
 		return ""
 	}
 	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, "+

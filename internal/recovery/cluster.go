@@ -80,7 +80,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 	if err != nil {
 		return nil, err
 	}
-	current := imported.GetMap()
+	current, blankCount := imported.GetMap(), countBlankMachines(inventory)
 	answers := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes)), options: c.newPlanRequest()}
 	for index, node := range current.Nodes {
 		probeIndex := slices.IndexFunc(probes, func(probe control.NodeProbe) bool { return probe.Address == node.Address })
@@ -93,7 +93,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 			answers.nodes[index] = nodeSurvey{Incarnation: probes[probeIndex].Incarnation, isEmpty: true}
 		}
 	}
-	if err := answers.checkHiddenMap(inventory); err != nil {
+	if err := answers.checkHiddenMap(inventory, blankCount); err != nil {
 		return nil, err
 	}
 	finder.ClusterID = current.ClusterID

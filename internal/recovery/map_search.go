@@ -34,17 +34,18 @@ func (s *Service) fetchCheckpointedMap(answers *survey, finder checkpoint.Finder
 	if serving := slices.DeleteFunc(slices.Clone(nodes), func(node clustermap.Node) bool { return !answers.isServing(node.ID) }); 2*len(serving) > len(nodes) {
 		return false, nil
 	}
-	return false, errors.Join(err, answers.checkHiddenMap(inventory))
+	return false, errors.Join(err, answers.checkHiddenMap(inventory, countBlankMachines(inventory)))
 }
 
 // checkHiddenMap sets mapProblem if the newest checkpoint of the map may be readable only with disks that were not searched.
-func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory) error {
+func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory, blankCount int) error {
 	newest, incomplete, err := inventory.SearchHeads(checkpoint.MapKeys)
 	copies := s.collectCopies()
 	own := copies[checkpoint.MapShard]
 	hasEvidence := incomplete != nil && (len(own) == 0 || !own[0].HasState || own[0].isBehind(incomplete))
 	hasRunningNode := slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(copies))...), hasRunWithLeader)
-	isConclusive := incomplete == nil && s.listsEveryLaterHead(inventory, newest)
-	s.mapProblem = s.describeUnsearchedNodes(s.listUnlisted(inventory), hasEvidence || !hasRunningNode && !isConclusive)
+	unlisted := s.listUnlisted(inventory)
+	isConclusive := incomplete == nil && len(unlisted)+blankCount < checkpoint.MinPartWidth && s.listsEveryLaterHead(inventory, newest)
+	s.mapProblem = s.describeUnsearchedNodes(unlisted, blankCount, hasEvidence || !hasRunningNode && !isConclusive)
 	return err
 }

@@ -1,0 +1,32 @@
+package simtest
+
+import (
+	"errors"
+	"testing"
+
+	"stripeseal/client"
+	"stripeseal/internal/simcluster"
+)
+
+// Two of the machines with the chunks of the newest run are off, and blank ones have replaced the others.
+func TestRecoveryWaitsForStoppedNodesBesideBlankMachines(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 14
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		holders := s.deleteAndCheckpoint("old-0/002")
+		for _, machine := range holders[2:] {
+			machine.Destroy()
+		}
+		loseSSDs(s.Machines)
+		for _, machine := range holders[:2] {
+			machine.Kill()
+		}
+		_, firstErr := s.recoverAsNode(true, simcluster.NodeSecret)
+		startIfStopped(holders...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); !errors.Is(err, client.ErrNotFound) {
+			s.Fatalf("a head of the deleted tile returned %v, expected ErrNotFound; the first recovery returned %v", err, firstErr)
+		}
+	})
+}
