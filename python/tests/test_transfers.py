@@ -7,7 +7,7 @@ import socket
 import tarfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Any
 
@@ -21,6 +21,7 @@ from zarr.core.buffer import default_buffer_prototype
 
 from stripeseal import Client, NotFoundError, UnavailableError
 from stripeseal._archive import _parse_members
+from stripeseal._connection import create_pool
 from stripeseal._transport import Request
 from stripeseal.zarr import StripesealStore
 
@@ -95,6 +96,21 @@ def test_slow_body_does_not_time_out() -> None:
         request = Request("PUT", "/bucket/tile", body=bytes(chunk_size * chunk_count))
         assert client._transport.send_request(request, lambda response: response.status) == 200
         assert received_size.result() == len(request.body)
+
+
+def test_kernel_buffers_little_of_a_body(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The time in which a slow link drains the unsent bytes counts against the timeout of the response."""
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
+        connection: Any = create_pool(f"http://127.0.0.1:{listener.getsockname()[1]}", None, 15, 1)._new_conn()
+        connection.connect()
+        connection.sock.setblocking(False)
+        buffered_size = 0
+        with connection.sock, suppress(BlockingIOError):
+            while True:
+                buffered_size += connection.sock.send(bytes(64 << 10))
+    assert buffered_size <= 512 << 10
 
 
 def test_retry_goes_to_untried_gateway(monkeypatch: pytest.MonkeyPatch) -> None:

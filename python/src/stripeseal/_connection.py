@@ -1,6 +1,7 @@
 """Connection pools whose requests can be cancelled, and time out only if they make no progress."""
 
 import socket
+import sys
 from collections.abc import Collection
 from contextlib import ExitStack
 from contextvars import ContextVar
@@ -14,6 +15,8 @@ from stripeseal._cancellation import Cancellation
 _CONNECT_TIMEOUT_SECONDS = 3.0
 # socket.sendall applies its timeout to all of its argument.
 _SEND_SIZE = 64 << 10
+# A Python that was built with old headers, such as conda-forge's, lacks socket.TCP_NOTSENT_LOWAT.
+_TCP_NOTSENT_LOWAT = {"linux": 25, "darwin": 0x201}.get(sys.platform)
 
 # Those of the request that this thread is sending.
 request_cancellations: ContextVar[Collection[Cancellation]] = ContextVar("request_cancellations", default=())
@@ -53,9 +56,9 @@ class _TLSConnection(_Connection, HTTPSConnection):
 def create_pool(endpoint: str, ca_file: str | None, timeout: float, max_idle_count: int) -> urllib3.HTTPConnectionPool:
     is_tls = endpoint.startswith("https:")
     options: dict[str, Any] = {"ca_certs": ca_file} if is_tls else {}
-    if hasattr(socket, "TCP_NOTSENT_LOWAT"):  # Windows lacks it.
+    if _TCP_NOTSENT_LOWAT is not None:
         # The time in which a slow link drains a large send buffer would count as silence.
-        unsent_limit = (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 4 * _SEND_SIZE)
+        unsent_limit = (socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 4 * _SEND_SIZE)
         options["socket_options"] = [*HTTPConnection.default_socket_options, unsent_limit]
     timeouts = urllib3.Timeout(connect=min(timeout, _CONNECT_TIMEOUT_SECONDS), read=timeout)
     pool = urllib3.connection_from_url(
