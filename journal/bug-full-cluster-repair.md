@@ -9,8 +9,6 @@
 - **Tests:** `TestReplacedDiskOfAFullClusterIsRepaired` and `TestRepairLeavesTheReserveOfANodeThatHasLostCapacity`. `TestFullClusterRecoversFromLostDisks` now requires the repair before the deletes.
 - **Cost:** A chunk that needs the reserve is sent twice.
 - **Not covered:** The smallest nodes of an uneven cluster stop at 97.5%, and a repair leaves its share of a file system free.
-- **Still open:** Two replaced SSDs get only some of their staged tiles back while the journals are full (`TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs`; 1 of 40 seeds).
-  Whole payloads replace fragments while a node is missing, and take the room. Planning the room for each payload in place of each batch did not help.
 
 ## The replacements filled before their repair had ended
 

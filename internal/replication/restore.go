@@ -43,29 +43,49 @@ func planRestore(tags []partTag, candidates []int, copyCount int) []partTag {
 	return planned
 }
 
+// planFragments is planRestore for candidates that may have no room for a whole payload.
+func planFragments(tags []partTag, candidates []int, copyCount int) []partTag {
+	planned := slices.Clone(tags)
+	for _, index := range candidates {
+		if census := takeCensus(planned); planned[index] == noPart && census.countCopies() < copyCount && census.selectAddedPart().isFragment() {
+			planned[index] = census.selectAddedPart()
+		}
+	}
+	return planned
+}
+
+// listCandidates returns those of a.answering that have room for size bytes.
+func (a *audit) listCandidates(size int) []int {
+	return slices.DeleteFunc(slices.Clone(a.answering), func(index int) bool {
+		if a.table.self.contains(index) {
+			return !a.replica.host.getSpace().hasCapacity(size, reserveLimit)
+		}
+		return !a.table.peers[index].getSpace().hasCapacity(size, reserveLimit)
+	})
+}
+
 // restorePayloads adds parts on the voters until each payload has enough copies. holdings is parallel
 // to references, has the tag on each member, and is updated.
 func (a *audit) restorePayloads(references []PayloadRef, holdings [][]partTag) {
 	r, h := a.replica, a.replica.host
-	size := 0
-	for _, reference := range references {
+	size, fragmentSize := 0, 0
+	for index, reference := range references {
 		size += reference.Size
+		if tag := takeCensus(holdings[index]).selectAddedPart(); tag.isFragment() {
+			fragmentSize += tag.getSize(reference.Size)
+		}
 	}
 	// After the loss of a node, every shard that it had would otherwise restore all its staged tiles at once.
 	h.config.Governor.Wait(admission.Restore, int64(max(size, minRestoreSize, len(references)*minPayloadCost)))
 	h.restoreBytes.Acquire(context.Background(), int64(size), sched.Forever)
 	defer h.restoreBytes.Release(int64(size))
-	candidates := slices.DeleteFunc(slices.Clone(a.answering), func(index int) bool {
-		if a.table.self.contains(index) {
-			return !h.getSpace().hasCapacity(size, reserveLimit)
-		}
-		return !a.table.peers[index].getSpace().hasCapacity(size, reserveLimit)
-	})
+	candidates, wholeCandidates := a.listCandidates(fragmentSize), a.listCandidates(size)
+	copyCount := clustermap.PayloadCopyCount - a.assumedCount
 	var needed []PayloadRef
 	var neededHoldings, plans [][]partTag
 	r.runLocked(func() {
 		for index, reference := range references {
-			plan := planRestore(holdings[index], candidates, clustermap.PayloadCopyCount-a.assumedCount)
+			plan := planRestore(planFragments(holdings[index], candidates, copyCount), wholeCandidates, copyCount)
 			if r.leader == a.leader && r.payloads.retained[reference.Index] == reference && !slices.Equal(plan, holdings[index]) {
 				needed = append(needed, reference)
 				neededHoldings = append(neededHoldings, holdings[index])

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
@@ -14,10 +13,10 @@ import (
 
 func TestFullJournalsRestoreAReplacedSSD(t *testing.T) { checkRestoreIntoFullJournals(t, 1) }
 
-// While one node is missing, whole payloads replace fragments, and take the room that the other fragments need.
-func TestKnownBugFullJournalsDoNotRestoreTwoReplacedSSDs(t *testing.T) {
+// While one node is missing, whole payloads that add no copy must not take the room that the other fragments need.
+func TestFullJournalsRestoreTwoReplacedSSDs(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "expected full redundancy", func(t *testing.T) { checkRestoreIntoFullJournals(t, 2) })
+	checkRestoreIntoFullJournals(t, 2)
 }
 
 // checkRestoreIntoFullJournals replaces the SSDs of lostCount machines, which return 20 s apart.
