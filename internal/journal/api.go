@@ -85,6 +85,8 @@ type Record struct {
 type Usage struct {
 	// Capacity is the configured limit, lowered while the file system is full.
 	Capacity int64
+	// FileSystemCapacity is what the file system could hold beside the index, whatever the configured limit.
+	FileSystemCapacity int64
 	// Used is the size of all extents that cannot be reused yet, plus Queued.
 	Used int64
 	// LivePayloads is the size of all payloads that are not released.

@@ -270,7 +270,8 @@ func (j *extentJournal) updateCapacity() error {
 				unflushedSize += size
 			}
 		}
-		j.capacity = min(j.config.Capacity, max(available-j.config.Capacity/indexSpaceDivisor, minExtentCount*j.config.ExtentSize))
+		j.fileSystemCapacity = available - j.config.Capacity/indexSpaceDivisor
+		j.capacity = min(j.config.Capacity, max(j.fileSystemCapacity, minExtentCount*j.config.ExtentSize))
 		j.isDiskNearlyFull = available-unflushedSize < j.getDiskReserveSize(space)
 	})
 	return nil

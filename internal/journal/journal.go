@@ -113,6 +113,7 @@ type extentJournal struct {
 	queuedSize      int64
 	// capacity is Config.Capacity, lowered to what the file system can hold.
 	capacity            int64
+	fileSystemCapacity  int64
 	isDiskNearlyFull    bool
 	isWriterOutOfSpace  bool
 	isCleanerOutOfSpace bool
@@ -147,10 +148,11 @@ func (j *extentJournal) GetUsage() Usage {
 	usage := Usage{
 		Capacity: j.capacity, Used: j.usedSize + j.queuedSize, LivePayloads: j.livePayloadSize,
 		Queued: j.queuedSize, SinceLogRelease: j.logPinnedSize, ExtentSize: j.config.ExtentSize,
-		IsDiskNearlyFull: j.isDiskNearlyFull,
+		IsDiskNearlyFull: j.isDiskNearlyFull, FileSystemCapacity: j.fileSystemCapacity,
 	}
 	if j.isWriterOutOfSpace {
 		usage.Capacity = min(j.capacity, max(j.usedSize, j.config.ExtentSize))
+		usage.FileSystemCapacity = usage.Capacity
 	}
 	return usage
 }

@@ -1,14 +1,43 @@
 package replication
 
-import "stripeseal/internal/clustermap"
+import (
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/journal"
+)
 
 // A leader admits a payload only if three journals have room for it. If the append is lost, other
 // groups can take that room. The entry then blocks all later ones, including the seals and deletes
-// that would free space. Only a leader that lacks the entry can drop it.
+// that would free space. Only a leader that lacks the entry can drop it. While voters are down, every
+// quorum may include a holder, so the others must store the payload above hardLimit.
 
 // blockedEntryTicks is below campaignBackoffTicks, so that a second holder of the entry gives up too while
 // the first still abstains.
 const blockedEntryTicks = 10
+
+// overflowTicks leaves pollBlockedEntry the time to have the entry dropped.
+const overflowTicks = 2 * blockedEntryTicks
+
+// payloadRefusal is a replica's first refusal of an admitted payload at one commit index of its group.
+type payloadRefusal struct {
+	commit uint64
+	// overflowTick is overflowTicks after the refusal, or 0 if there was none.
+	overflowTick int64
+}
+
+// admitPayloads reports whether the journal takes size bytes of payloads that a leader has admitted. They may exceed
+// hardLimit once the group has stayed at commit for overflowTicks, if the file system also keeps room for the log.
+// A journal above logLimit takes none, which bounds the excess to one append.
+func (p *payloadRefusal) admitPayloads(usage journal.Usage, size int, commit uint64, tick int64) bool {
+	space := packSpace(usage)
+	if space.hasCapacity(size, hardLimit) {
+		return true
+	}
+	if p.overflowTick == 0 || p.commit != commit {
+		*p = payloadRefusal{commit: commit, overflowTick: tick + overflowTicks}
+	}
+	return tick >= p.overflowTick && space.hasCapacity(0, logLimit) &&
+		usage.Used+int64(size)+2*getRetainedLogSize(usage) <= usage.FileSystemCapacity
+}
 
 // pollBlockedEntry steps down once an entry has been blocked for blockedEntryTicks, and reports whether it has.
 func (r *replica) pollBlockedEntry(tick int64) bool {

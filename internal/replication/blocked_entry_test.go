@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/knownbug"
+	"stripeseal/internal/journal"
 )
 
 // The journals of the followers fill up with other groups' payloads after the leader has admitted
@@ -16,8 +16,8 @@ func TestUncommittedPayloadWithoutRoomDoesNotBlockTheGroup(t *testing.T) {
 }
 
 // Every quorum then includes the entry's holder, which cannot know that it was never acknowledged.
-func TestKnownBugPayloadWithoutRoomBlocksTheGroupWhileTwoVotersAreDown(t *testing.T) {
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2) })
+func TestPayloadWithoutRoomDoesNotBlockTheGroupWhileTwoVotersAreDown(t *testing.T) {
+	checkPayloadWithoutRoom(t, 0, 2)
 }
 
 func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int) {
@@ -46,4 +46,29 @@ func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCoun
 		c.network.Heal()
 		c.waitUntil(5*time.Second, func() error { return c.commitProposal(0, newSeal(0)) })
 	})
+}
+
+func TestPayloadOverflowIsBounded(t *testing.T) {
+	const unit = 1 << 20
+	for _, test := range []struct {
+		name                                   string
+		elapsedTicks, used, fileSystemCapacity int64
+		commit                                 uint64
+		isAdmitted                             bool
+	}{
+		{"blocked group", overflowTicks, 12, 18, 0, true},
+		{"before overflowTicks", overflowTicks - 1, 12, 18, 0, false},
+		{"advancing commit index", overflowTicks, 12, 18, 1, false},
+		{"file system without room for the log", overflowTicks, 12, 17, 0, false},
+		{"journal above logLimit", overflowTicks, 16, 100, 0, false},
+	} {
+		var refusal payloadRefusal
+		usage := journal.Usage{Capacity: 16 * unit, Used: test.used * unit, FileSystemCapacity: test.fileSystemCapacity * unit}
+		if refusal.admitPayloads(usage, 4*unit, 0, 0) {
+			t.Errorf("%s: the first append above hardLimit was admitted", test.name)
+		}
+		if isAdmitted := refusal.admitPayloads(usage, 4*unit, test.commit, test.elapsedTicks); isAdmitted != test.isAdmitted {
+			t.Errorf("%s: admitPayloads returned %t, expected %t", test.name, isAdmitted, test.isAdmitted)
+		}
+	}
 }

@@ -158,7 +158,7 @@ func (r *replica) copyLatePayloads() {
 		if entry.copyIndex != 0 || matches.hasEnoughFragments(entry) {
 			continue
 		}
-		if !packSpace(r.host.refreshUsage()).hasCapacity(sumPartSizes(r.offered)+entry.reference.Size, hardLimit) {
+		if !r.refusal.admitPayloads(r.host.refreshUsage(), sumPartSizes(r.offered)+entry.reference.Size, r.commit, r.host.tick.Load()) {
 			r.processOffered()
 			r.abstainFromLeading("the journal has no room for the whole payload of a coded entry")
 			return

@@ -44,7 +44,7 @@ func (r *replica) handleAppend(m *message) {
 	if slices.ContainsFunc(m.entries, isProposal) && r.host.isLogFull(usage, sumDataSizes(m.entries)) {
 		return
 	}
-	if len(m.payloads) > 0 && !packSpace(usage).hasCapacity(wire.SumLengths(m.payloads), hardLimit) {
+	if len(m.payloads) > 0 && !r.refusal.admitPayloads(usage, wire.SumLengths(m.payloads), max(m.commit, r.commit), r.host.tick.Load()) {
 		// The committed entries need no payload, and may be the seals that make room.
 		if m.commit <= m.index {
 			return

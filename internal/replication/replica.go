@@ -60,6 +60,7 @@ type replica struct {
 	// applyingIndex is the last entry that was given to the state machine.
 	applyingIndex uint64
 	receipts      receiptTimes
+	refusal       payloadRefusal
 	// upToDateTime is when an append last reached the commit index of its leader, or 0.
 	upToDateTime time.Duration
 	applyQueue   []*raftpb.Message

@@ -1,0 +1,10 @@
+# An entry without room blocked its shard while voters were down
+
+- **Found by** a developer, a model, in the simulation.
+- **How it showed:** An append was lost, and other shards filled the followers' journals. With two voters down, the shard then committed nothing, not even a delete or a seal.
+- **Cause:** The only remedy was a leader that lacks the entry, and every quorum included its holder.
+- **Fix:** A replica that has refused admitted payloads for 2 s at one commit index takes them above its limit. Its journal must be under 15/16 full before, and its file system must keep room for the log and the index.
+  The same holds for a leader's whole copy of a coded entry. No entry is dropped, and no message changes.
+- **Tests:** `TestPayloadWithoutRoomDoesNotBlockTheGroupWhileTwoVotersAreDown`, and `TestPayloadOverflowIsBounded` for the limits.
+- **Cost:** A journal can exceed `journal_size` by one append.
+- **Not covered:** A file system without that room, a journal that is over 15/16 full already, and followers of an earlier release. It was not tried on processes.
