@@ -17,3 +17,11 @@
 - **Fix:** while a repair lacks a node, its shard moves chunks of other stripes off the full node (`jobs/repair_space.go`), as a rebalance does.
 - **Cost:** one scan of the shard's segments for each move. The moves count as `rebalance`.
 - **Not covered:** a shard that has no chunk to move. Only that seed tests the fix, and a new schedule may not.
+
+## Failed attempts for the smallest node
+
+In `TestKnownBugReplacedDiskOfTheSmallestNodeIsNotRepaired`, each of the other four nodes ends with 4.9 MiB, and the smallest has a disk of 4 MiB. The reserve level is thus not the only cause.
+Neither change below altered the result, and both were dropped:
+
+- Comparing the target's capacity with the used bytes of the stripe's other nodes, in place of their capacity.
+- Starting no compaction while chunks are lost and a free waits for a failing checkpoint.

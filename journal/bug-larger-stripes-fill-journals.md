@@ -7,3 +7,4 @@
 - **Test:** `TestJournalPressureSealsStripesBelowTheUsualMinimum`.
 - **Cost:** such stripes can exceed 2.0x on ext4.
 - **Not covered:** journals without room for 192 KiB of each shard, as in the releases (`TestKnownBugJournalWithoutRoomForAStripeOfEachShardRefusesPuts`).
+- **Failed attempt:** a shard sealed a padded stripe after its puts had been refused for 2 s. Three of four seeds passed. In the fourth, puts were refused again, probably because the shards that pinned the one full journal were not refused themselves.
