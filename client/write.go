@@ -100,10 +100,12 @@ type mutationBatch struct {
 	tiles     []Tile
 	mutations []protocol.Mutation
 	results   []Result
+	// hasTicket means that every gateway must divide the batch into the same requests.
+	hasTicket bool
 }
 
 func (c *Client) writeBatch(ctx context.Context, bucket string, method rpc.Method, kind protocol.MutationKind, tiles []Tile) []Result {
-	batch := &mutationBatch{bucket, method, tiles, make([]protocol.Mutation, len(tiles)), make([]Result, len(tiles))}
+	batch := &mutationBatch{bucket, method, tiles, make([]protocol.Mutation, len(tiles)), make([]Result, len(tiles)), router.HasTicket(ctx)}
 	entries := make([]batchEntry, 0, len(tiles))
 	maxTileSize, totalSize := c.GetMaxTileSize(), 0
 	for index := range tiles {

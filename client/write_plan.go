@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
 )
 
 // mutationOverhead bounds the encoded header of a mutation, apart from its key and attributes.
@@ -31,8 +32,18 @@ func (b *mutationBatch) getLoad(entries []batchEntry) requestLoad {
 	for _, entry := range entries {
 		mutation := &b.mutations[entry.index]
 		load = load.add(requestLoad{1, mutationOverhead + len(mutation.Key) + len(mutation.Info.Attributes), len(mutation.Data)})
+		if b.hasTicket && mutation.Kind == protocol.MutationPut {
+			load.headerBytes += getContentTypePadding(b.tiles[entry.index].Attributes.ContentType)
+		}
 	}
 	return load
+}
+
+// getContentTypePadding extends the encoded size of contentType to that of router.MaxDerivedContentTypeSize bytes.
+func getContentTypePadding(contentType string) int {
+	const tagAndLengthSize = 3
+	var buffer [tagAndLengthSize + router.MaxDerivedContentTypeSize]byte
+	return max(len(buffer)-len(appendAttributes(buffer[:0], &Attributes{ContentType: contentType})), 0)
 }
 
 // planRequests splits shardBatches into requests, and returns sequences of them. Sequences may run

@@ -15,6 +15,10 @@ import (
 	"stripeseal/internal/wire"
 )
 
+// MaxDerivedContentTypeSize limits a content type that a gateway takes from its machine's MIME table. The IDs of a ticket's
+// writes depend on how the request is divided, so that division counts every content type with this size.
+const MaxDerivedContentTypeSize = 96
+
 // ErrNotApplied is the result of resolving a write that has had no effect, and whose attempts in flight will have none.
 var ErrNotApplied = errors.New("the write was not applied")
 
@@ -43,6 +47,9 @@ func getTicketRequest(ctx context.Context) *TicketRequest {
 	}
 	return nil
 }
+
+// HasTicket reports whether the request of ctx has a ticket.
+func HasTicket(ctx context.Context) bool { return getTicketRequest(ctx) != nil }
 
 // FindTicketShard returns the shard that had the keys of current when the ticket of ctx was issued, or else current.
 func (r *Router) FindTicketShard(ctx context.Context, current clustermap.ShardID) clustermap.ShardID {

@@ -19,6 +19,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/router"
 )
 
 const (
@@ -188,7 +189,7 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 		e.request.audit.failedKey = tile.Key
 		return describeKeyError(tile.Key, err)
 	}
-	tile.Attributes.ContentType = mime.TypeByExtension(path.Ext(name))
+	tile.Attributes.ContentType = deriveContentType(name)
 	e.fileCount++
 	if header.Size > e.request.getTileLimit() {
 		return e.storeLargeEntry(tile, int(header.Size), content)
@@ -203,6 +204,13 @@ func (e *extraction) addEntry(header *tar.Header, content io.Reader) error {
 	e.batchSize += getEntryMemory(tile.Key, &tile.Attributes, len(tile.Data))
 	e.batch = append(e.batch, tile)
 	return nil
+}
+
+func deriveContentType(name string) string {
+	if contentType := mime.TypeByExtension(path.Ext(name)); len(contentType) <= router.MaxDerivedContentTypeSize {
+		return contentType
+	}
+	return ""
 }
 
 // storeBatch starts to store the batch once the previous one is stored. The next one is read

@@ -7,9 +7,10 @@ import (
 	"stripeseal/client"
 )
 
-// getEntryMemory returns what a tile of contentSize bytes adds to the batch of a tar upload.
+// getEntryMemory returns what a tile of contentSize bytes adds to the batch of a tar upload. The content type is
+// part of entryOverhead, so that batches end at the same tiles with any MIME table.
 func getEntryMemory(key string, attributes *client.Attributes, contentSize int) int {
-	return headerCopyCount*(len(key)+attributes.EstimateSize()) + contentSize + entryOverhead
+	return headerCopyCount*(len(key)+attributes.EstimateSize()-len(attributes.ContentType)) + contentSize + entryOverhead
 }
 
 // getMaxBatchMemory covers a batch of a tar upload and its last tile.
