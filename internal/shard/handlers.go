@@ -124,7 +124,7 @@ func (s *Service) findLeader(shard clustermap.ShardID, origin rpc.Sender, method
 	if current == nil {
 		return nil, sender, describeError(hosted.raft, replication.ErrNotLeader)
 	}
-	if method&rpc.Public != 0 && hosted.state.IsImporting() {
+	if method&rpc.Public != 0 && hosted.isUnfilledChild(sender.clusterMap) {
 		return nil, sender, describeError(hosted.raft, codec.ErrWrongShard)
 	}
 	if sender.accessKey != "" && !s.HasCurrentCredentials() {

@@ -16,7 +16,7 @@ import (
 
 // Between the handoff of a split and its publication, which needs the control group, every map names the parent for
 // the moved keys. The parent forwards their reads. A client must not ask a pending child itself: before its import, a
-// child answers as an empty shard. Only the parent's handoff shows that the child is past that.
+// child of an earlier release answers as an empty shard. Only the parent's handoff shows that the child is past that.
 
 const forwardedReadTimeout = 2 * time.Second
 

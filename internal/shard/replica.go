@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"stripeseal/internal/clustermap"
@@ -38,6 +39,15 @@ type leader struct {
 	writer    *tileWriter
 }
 
+// isUnfilledChild reports whether the replica is of a split's child that its parent has not activated. Before its import,
+// such a child has the state of an empty first shard.
+func (r *shardReplica) isUnfilledChild(clusterMap *clustermap.Map) bool {
+	if current := r.state.GetRangeState(); current.Phase == state.PhaseImporting || current.Depth > 0 {
+		return current.Phase == state.PhaseImporting
+	}
+	return slices.ContainsFunc(clusterMap.PendingShards, func(pending clustermap.Shard) bool { return pending.ID == r.id })
+}
+
 // Load implements replication.StateMachine.
 func (r *shardReplica) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 	r.changeLog.Reset(appliedIndex, r.service.Scheduler.Now())
@@ -66,7 +76,7 @@ func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error 
 	for _, key := range applied.RemovedCatalogKeys {
 		r.service.emptied.add(key)
 	}
-	r.service.removedUploads.addRemovals(applied.RemovedManifests, leaderTerm)
+	r.service.removedUploads.addRemovals(applied.RemovedManifests, shardTerm{r.id, leaderTerm})
 	r.changeLog.AddEntries(entries, &applied, r.state.GetRangeState(), currentSequencer)
 	for _, index := range applied.ReleasedPayloads {
 		r.raft.ReleasePayload(index)

@@ -17,11 +17,17 @@ import (
 // removedUploadCount is the least number of removals that a node remembers.
 const removedUploadCount = 16384
 
+// shardTerm is a term of one shard. The terms of a split's child are numbered independently of its parent's.
+type shardTerm struct {
+	shard  clustermap.ShardID
+	number uint64
+}
+
 // removedUploads has the uploads whose objects the replicas of a node have lately replaced or deleted.
 type removedUploads struct {
 	mutex sync.Mutex
-	// The values are the terms in which the replicas led, or 0.
-	current, previous map[[sha256.Size]byte]uint64
+	// The values are the terms in which the replicas led, with the number 0 for a follower.
+	current, previous map[[sha256.Size]byte]shardTerm
 	rotationCount     int
 }
 
@@ -29,11 +35,11 @@ func hashUpload(key tile.RoutingKey, uploadID string) [sha256.Size]byte {
 	return sha256.Sum256([]byte(tile.NewUploadKey(string(key), uploadID)))
 }
 
-func (r *removedUploads) addRemovals(removals []tile.RemovedManifest, term uint64) {
+func (r *removedUploads) addRemovals(removals []tile.RemovedManifest, term shardTerm) {
 	for _, removed := range removals {
 		r.mutex.Lock()
 		if r.current == nil || len(r.current) == removedUploadCount {
-			r.current, r.previous = map[[sha256.Size]byte]uint64{}, r.current
+			r.current, r.previous = map[[sha256.Size]byte]shardTerm{}, r.current
 			r.rotationCount += len(r.previous) / removedUploadCount
 		}
 		r.current[hashUpload(removed.Key, tile.GetUploadID(removed.Manifest))] = term
@@ -41,7 +47,7 @@ func (r *removedUploads) addRemovals(removals []tile.RemovedManifest, term uint6
 	}
 }
 
-func (r *removedUploads) findUpload(key tile.RoutingKey, uploadID string) (term uint64, isFound bool, rotationCount int) {
+func (r *removedUploads) findUpload(key tile.RoutingKey, uploadID string) (term shardTerm, isFound bool, rotationCount int) {
 	hash := hashUpload(key, uploadID)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -82,7 +88,7 @@ func (r *tileReader) answerUploadQuery(sender caller, bucket string, query proto
 	}
 	removalTerm, isRemoved, rotationCount := r.service.removedUploads.findUpload(key, query.UploadID)
 	isCurrent := tile.GetUploadID(manifest) == query.UploadID
-	answer.IsCommitted, answer.IsRemovedInEarlierTerm = isCurrent || isRemoved, !isCurrent && isRemoved && removalTerm != r.term.Number
+	answer.IsCommitted, answer.IsRemovedInEarlierTerm = isCurrent || isRemoved, !isCurrent && isRemoved && removalTerm != shardTerm{r.term.ID, r.term.Number}
 	answer.HistoryID = xxh3.HashString(fmt.Sprint(r.term.ID, r.term.Number, rotationCount))
 	return &protocol.ScanResponse{HasLocations: true, Upload: answer}, err
 }
