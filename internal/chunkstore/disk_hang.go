@@ -26,13 +26,15 @@ func (d *capacityDisk) startWatchdog() *device.Watchdog {
 
 // runProbe follows a failed probe with reads of chunk headers, until one succeeds or the disk has failed.
 func (d *capacityDisk) runProbe(probe func() error) error {
-	probeErr := d.checkReadError(0, d.useFiles(probe))
+	// These reads are of different blocks, so their errors need no confirmation.
+	confirmFailure := func() bool { return true }
+	probeErr := d.checkReadError(0, d.useFiles(probe), confirmFailure)
 	for count, err := 1, probeErr; err != nil && count < maxReadErrorCount; count++ {
 		if d.stopped.Wait(context.Background(), d.store.config.Scheduler, probeRetryInterval) {
 			break
 		}
 		offset := d.findProbeOffset(count)
-		err = d.checkReadError(offset, d.useFiles(func() error { return d.file.ReadAt(make([]byte, device.BlockSize), offset, device.CauseScrub) }))
+		err = d.checkReadError(offset, d.useFiles(func() error { return d.file.ReadAt(make([]byte, device.BlockSize), offset, device.CauseScrub) }), confirmFailure)
 	}
 	return probeErr
 }

@@ -3,6 +3,7 @@ package chunkstore
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"stripeseal/internal/device"
 )
@@ -17,14 +18,41 @@ func (d *capacityDisk) readAt(offset int64, length int, class ioClass, flow Flow
 		data, err = d.io.read(offset, length, class, flow, cause)
 		return err
 	})
-	if err = d.checkReadError(offset, err); err != nil {
+	if err = d.checkReadError(offset, err, func() bool { return d.isUnreadable(class) }); err != nil {
 		return nil, err
 	}
 	return data, nil
 }
 
-// checkReadError returns nil, ErrBusy or ErrMissing. Repeated device errors fail the disk.
-func (d *capacityDisk) checkReadError(offset int64, err error) error {
+// isUnreadable reports whether the device fails to read the label and the sampled headers. Concurrent reads of one bad
+// region cause any number of consecutive errors.
+func (d *capacityDisk) isUnreadable(class ioClass) bool {
+	return !slices.ContainsFunc(append([]int64{0}, d.sampleHeaderOffsets()...), func(offset int64) bool {
+		err := d.useFiles(func() error {
+			_, err := d.io.read(offset, device.BlockSize, class, 0, device.CauseScrub)
+			return err
+		})
+		if err == nil {
+			d.readErrorCount.Store(0)
+		}
+		return err == nil || errors.Is(err, ErrBusy)
+	})
+}
+
+func (d *capacityDisk) sampleHeaderOffsets() (offsets []int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.table == nil {
+		return nil
+	}
+	for _, sampled := range d.table.sampleSlots(maxReadErrorCount / 2) {
+		offsets = append(offsets, getBlockOffset(sampled.block))
+	}
+	return offsets
+}
+
+// checkReadError returns nil, ErrBusy or ErrMissing. Repeated device errors fail the disk, if confirmFailure returns true.
+func (d *capacityDisk) checkReadError(offset int64, err error, confirmFailure func() bool) error {
 	switch {
 	case err == nil:
 		d.readErrorCount.Store(0)
@@ -35,7 +63,7 @@ func (d *capacityDisk) checkReadError(offset int64, err error) error {
 		return ErrMissing
 	}
 	d.store.config.Logger.Warn("capacity disk read failed", "file", d.config.Path, "offset", offset, "error", err)
-	if d.readErrorCount.Add(1) >= maxReadErrorCount {
+	if d.readErrorCount.Add(1) >= maxReadErrorCount && confirmFailure() {
 		d.fail(fmt.Errorf("%d consecutive reads failed: %w", maxReadErrorCount, err))
 	}
 	return ErrMissing
@@ -101,14 +129,9 @@ func (d *capacityDisk) readAnyBlock(entry slot, class ioClass, cause device.Caus
 	if !errors.Is(err, ErrMissing) {
 		return err
 	}
-	blocks := []int{entry.block}
-	d.mutex.Lock()
-	for _, sampled := range d.table.sampleSlots(maxReadErrorCount / 2) {
-		blocks = append(blocks, sampled.block)
-	}
-	d.mutex.Unlock()
-	for index := 0; index < len(blocks) && errors.Is(err, ErrMissing); index++ {
-		_, err = d.readAt(getBlockOffset(blocks[index]), device.BlockSize, class, 0, cause)
+	offsets := append([]int64{getBlockOffset(entry.block)}, d.sampleHeaderOffsets()...)
+	for index := 0; index < len(offsets) && errors.Is(err, ErrMissing); index++ {
+		_, err = d.readAt(offsets[index], device.BlockSize, class, 0, cause)
 	}
 	return err
 }
