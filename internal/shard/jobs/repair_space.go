@@ -53,7 +53,7 @@ func (r *Rebalancer) findMoveForRepair(clusterMap *clustermap.Map) (*state.Segme
 		if position < 0 {
 			continue
 		}
-		if move, isFound := planner.findSpareNode(holder.Layout, position); isFound {
+		if move, isFound := planner.findSpareNode(holder.Layout, position, r.term.Scheduler.Random()); isFound {
 			return holder, move
 		}
 	}
@@ -69,15 +69,20 @@ func isChunkDestination(node *clustermap.Node) bool {
 }
 
 // findSpareNode returns a move of the chunk at position to a node with space. It keeps the stripe's tolerance of a rack's loss.
-func (p rebalancePlanner) findSpareNode(layout *segment.Layout, position int) (_ stripe.ChunkMove, isFound bool) {
+// random selects among the eligible nodes, so that one that refuses chunks does not fail every attempt.
+func (p rebalancePlanner) findSpareNode(layout *segment.Layout, position int, random uint64) (_ stripe.ChunkMove, isFound bool) {
+	var moves []stripe.ChunkMove
 	for index := range p.clusterMap.Nodes {
 		node := &p.clusterMap.Nodes[index]
 		move := stripe.ChunkMove{Position: position, Node: node.ID}
 		if isChunkDestination(node) && node.FillPercent <= chunkstore.FullPercent &&
 			!slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID }) &&
 			(p.survivesRackLoss(layout, []stripe.ChunkMove{move}) || !p.survivesRackLoss(layout, nil)) {
-			return move, true
+			moves = append(moves, move)
 		}
 	}
-	return stripe.ChunkMove{}, false
+	if len(moves) == 0 {
+		return stripe.ChunkMove{}, false
+	}
+	return moves[random%uint64(len(moves))], true
 }
