@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"slices"
 	"unicode/utf8"
 
 	"stripeseal/internal/clock"
@@ -77,6 +78,9 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	w.paceDeletes(result.DeletedCount)
 	if err != nil {
 		return nil, w.qualifyRefusal(request.Mutations, precondition, err)
+	}
+	if slices.ContainsFunc(result.Outcomes, isConditionFailure) && w.isLateCopy(request.Mutations, precondition) {
+		return nil, sequencer.ErrPossibleCopy
 	}
 	result.Outcomes = w.checkUnchangedPuts(request, result.Outcomes)
 	return newWriteResponse(request, result, precondition.LegalHolds)

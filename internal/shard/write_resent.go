@@ -24,6 +24,18 @@ func (w *tileWriter) checkTicketCopy(mutations []protocol.Mutation, precondition
 	return nil
 }
 
+func isConditionFailure(outcome protocol.Outcome) bool {
+	return outcome == protocol.OutcomeConditionFailed || outcome == protocol.OutcomeNotFound
+}
+
+// isLateCopy reports whether a write of one key has an old signature, with which an earlier write has made the same change.
+// With a fresh signature it may be a second call. One request can repeat a change in an internal bucket.
+func (w *tileWriter) isLateCopy(mutations []protocol.Mutation, write *sequencer.WritePrecondition) bool {
+	timing := write.Timing
+	return len(write.Keys) == 1 && !tile.IsInternalBucket(write.Bucket) && !timing.HasTicket && timing.SignedAt != 0 && timing.HasOldSignature() &&
+		w.changeLog.HasCopy(write, mutations)
+}
+
 // qualifyRefusal returns ErrPossibleCopy in place of a refusal that an earlier copy of the request may have caused.
 func (w *tileWriter) qualifyRefusal(mutations []protocol.Mutation, refused *sequencer.WritePrecondition, cause error) error {
 	timing, isPossibleCopy := refused.Timing, false

@@ -1,11 +1,13 @@
 package simtest
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/router"
 	"stripeseal/internal/simcluster"
 )
@@ -47,4 +49,86 @@ func TestResentPutIsNotReportedAsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+// runResendTrial gives scenario a gateway, and a function that returns the context of one more copy of a signed request.
+func runResendTrial(t *testing.T, scenario func(r *trial, gateway *client.Client, newCopy func() context.Context)) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		gateway := r.Dial(r.Main, "gateway:1")
+		r.Sleep(2 * time.Second)
+		sentAt, signedAt := r.Main.Now(), r.Main.WallTime().Unix()
+		scenario(r, gateway, func() context.Context {
+			remote := r.newSignedCaller(r.Main.Now() - sentAt + time.Millisecond)
+			remote.timing.SignedAt, remote.timing.SignatureHash = signedAt, 1
+			return router.WithCaller(background, remote)
+		})
+	})
+}
+
+func runResentConditionalPut(t *testing.T, delay time.Duration) {
+	runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+		source := client.Tile{Key: "slide/0", Data: []byte("first"), Condition: client.Condition{IfAbsent: true}}
+		r.Require(getError(gateway.Put(newCopy(), simcluster.Bucket, source)))
+		r.Sleep(delay)
+		if _, err := gateway.Put(newCopy(), simcluster.Bucket, source); !errors.Is(err, client.ErrUnknownOutcome) {
+			r.Fatalf("the second copy returned %v, expected ErrUnknownOutcome", err)
+		}
+		source.Data = []byte("other")
+		if _, err := gateway.Put(newCopy(), simcluster.Bucket, source); !errors.Is(err, client.ErrConditionFailed) {
+			r.Fatalf("a put of other content returned %v, expected ErrConditionFailed", err)
+		}
+	})
+}
+
+func TestLateCopyOfAConditionalPutDoesNotFailItsCondition(t *testing.T) {
+	runResentConditionalPut(t, 3*time.Second)
+}
+
+// The next three have the same input as requests that must get these results; see journal/bug-resent-put-reported-as-refused.md.
+func TestKnownBugImmediateCopyOfAConditionalPutFailsItsCondition(t *testing.T) {
+	knownbug.ExpectFailure(t, "the second copy returned", func(t *testing.T) { runResentConditionalPut(t, 0) })
+}
+
+func TestKnownBugImmediateCopyOfAPutIsAppliedAgain(t *testing.T) {
+	knownbug.ExpectFailure(t, "the second copy has undone a delete", func(t *testing.T) {
+		runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+			source := r.newTile("slide/0", 100)
+			r.Require(errors.Join(getError(gateway.Put(newCopy(), simcluster.Bucket, source)), r.observer.deleteTiles(background, source.Key)))
+			if _, err := gateway.Put(newCopy(), simcluster.Bucket, source); err == nil && r.observer.headTile(background, source.Key) == nil {
+				r.Fatalf("the second copy has undone a delete")
+			}
+		})
+	})
+}
+
+func TestKnownBugCopyOfAPutIsRefusedDuringAnOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "the second copy of an applied put is refused", func(t *testing.T) {
+		runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+			source := r.newTile("slide/0", 100)
+			r.Require(getError(gateway.Put(newCopy(), simcluster.Bucket, source)))
+			for _, machine := range r.Machines[:3] {
+				machine.Kill()
+			}
+			r.Sleep(5 * time.Second)
+			if _, err := gateway.Put(newCopy(), simcluster.Bucket, source); errors.Is(err, client.ErrRefused) {
+				r.Fatalf("the second copy of an applied put is refused: %v", err)
+			}
+			startIfStopped(r.Machines...)
+		})
+	})
+}
+
+func TestKnownBugLateCopyOfABucketChangeIsRefused(t *testing.T) {
+	knownbug.ExpectFailure(t, "the second copy of an applied change is refused", func(t *testing.T) {
+		runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+			r.Require(errors.Join(gateway.CreateBucket(newCopy(), "resent"), gateway.DeleteBucket(background, "resent")))
+			r.Sleep(3 * time.Second)
+			switch err := gateway.CreateBucket(newCopy(), "resent"); {
+			case err == nil:
+				r.Fatalf("the second copy has undone a delete")
+			case errors.Is(err, client.ErrRefused):
+				r.Fatalf("the second copy of an applied change is refused: %v", err)
+			}
+		})
+	})
 }
