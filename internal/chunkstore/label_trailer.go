@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"stripeseal/internal/device"
@@ -43,6 +44,8 @@ type storedLabel struct {
 	lock       *sched.Semaphore
 	trailer    labelTrailer
 	isUpgraded bool
+	// hasFinalRecord keeps a delayed SaveWitnessRecord from replacing the record of SaveFinalWitnessRecord.
+	hasFinalRecord bool
 }
 
 // updateLabel durably writes the label after change. An error does not fail the disk.
@@ -69,12 +72,30 @@ func (s *Store) SaveWitnessRecord(record []byte) {
 			s.config.Scheduler.Go(func() {
 				defer disk.isSavingWitnessRecord.Store(false)
 				// The disk stays in service, because two nodes are down and its chunks may be readable. Another disk takes over.
-				if disk.updateLabel(func(stored *storedLabel) { stored.trailer.witnessRecord = record }) != nil {
+				if disk.updateLabel(func(stored *storedLabel) { stored.setWitnessRecord(record) }) != nil {
 					sched.Sleep(s.config.Scheduler, witnessRetryDelay)
 				}
 			})
 			return
 		}
+	}
+}
+
+// SaveFinalWitnessRecord implements replication.Witness. It uses every disk in service, since any may be offline at the next start.
+func (s *Store) SaveFinalWitnessRecord(record []byte) error {
+	disks := s.getDisks()
+	errs := make([]error, len(disks))
+	sched.RunParallel(s.config.Scheduler, len(disks), func(index int) {
+		if disks[index].getStatus().State == DiskOK {
+			errs[index] = disks[index].updateLabel(func(stored *storedLabel) { stored.trailer.witnessRecord, stored.hasFinalRecord = record, true })
+		}
+	})
+	return errors.Join(errs...)
+}
+
+func (s *storedLabel) setWitnessRecord(record []byte) {
+	if !s.hasFinalRecord {
+		s.trailer.witnessRecord = record
 	}
 }
 

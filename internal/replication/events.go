@@ -214,7 +214,9 @@ func (h *Host) runCompletions() {
 		h.durableMutex.Unlock()
 		h.refreshUsage()
 		for _, r := range replicas {
-			r.completeWrites(int(r.durableWriteCount.Swap(0)))
+			if count := r.durableWriteCount.Swap(0); !h.hasFinalPosition.Load() {
+				r.completeWrites(int(count))
+			}
 		}
 		clear(replicas)
 		h.flushPeers()

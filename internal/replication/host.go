@@ -99,6 +99,8 @@ type Host struct {
 	isSuspended atomic.Bool
 	// isStopping is set by HandOver.
 	isStopping atomic.Bool
+	// hasFinalPosition is set by SaveFinalPosition.
+	hasFinalPosition atomic.Bool
 	// timerDeadline is when the timer task wakes next.
 	timerDeadline atomic.Int64
 

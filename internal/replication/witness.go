@@ -23,14 +23,18 @@ const witnessInterval = time.Second
 type Witness interface {
 	// SaveWitnessRecord starts to store record, which has at most 36 bytes. It does not block, and may fail silently.
 	SaveWitnessRecord(record []byte)
+	// SaveFinalWitnessRecord stores record, and returns once it is durable.
+	SaveFinalWitnessRecord(record []byte) error
 	// ListWitnessRecords returns the last records that earlier processes have stored.
 	ListWitnessRecords() [][]byte
 }
 
 // hasMinimalQuorum reports whether exactly a quorum of the voters is live.
 func (t *memberTable) hasMinimalQuorum() bool {
-	return (t.getLiveSet() & t.voters).getCount() == clustermap.QuorumSize
+	return t.countLiveVoters() == clustermap.QuorumSize
 }
+
+func (t *memberTable) countLiveVoters() int { return (t.getLiveSet() & t.voters).getCount() }
 
 func (h *Host) needsWitness() bool {
 	return h.config.Witness != nil && slices.ContainsFunc(h.replicas.list(), func(r *replica) bool { return r.table.Load().hasMinimalQuorum() })
@@ -41,14 +45,39 @@ func (h *Host) runWitness() {
 	for {
 		h.witnessSignal.Wait(context.Background(), sched.Forever)
 		// A quorum that is minimal only while nodes start costs no write.
-		for sched.Sleep(h.scheduler, witnessInterval/2); h.needsWitness(); sched.Sleep(h.scheduler, witnessInterval) {
-			h.logSizeSinceCheckpoint.Add(1)
-			if h.syncThrough(h.journal.Append(journal.Record{Log: emptyRecord, Cause: device.CauseJournal, MaxDelay: lazySyncDelay})) != nil {
+		sched.Sleep(h.scheduler, witnessInterval/2)
+		// One more record follows the end of a minimal quorum, for the writes of its last interval.
+		for wasNeeded := h.needsWitness(); wasNeeded; sched.Sleep(h.scheduler, witnessInterval) {
+			wasNeeded = h.needsWitness()
+			record, err := h.advancePosition()
+			if err != nil {
 				return
 			}
-			h.config.Witness.SaveWitnessRecord(h.getPosition().appendTo(nil))
+			h.config.Witness.SaveWitnessRecord(record)
 		}
 	}
+}
+
+// advancePosition returns an encoded journal position that no earlier copy of the SSD has.
+func (h *Host) advancePosition() ([]byte, error) {
+	h.logSizeSinceCheckpoint.Add(1)
+	err := h.syncThrough(h.journal.Append(journal.Record{Log: emptyRecord, Cause: device.CauseJournal, MaxDelay: lazySyncDelay}))
+	return h.getPosition().appendTo(nil), err
+}
+
+// SaveFinalPosition gives the witness the journal position of a node that stops, unless each of its groups has a fourth
+// live voter. The node then acknowledges no further record.
+func (h *Host) SaveFinalPosition() error {
+	hasFewLiveVoters := func(r *replica) bool { return r.table.Load().countLiveVoters() <= clustermap.QuorumSize }
+	if h.config.Witness == nil || !slices.ContainsFunc(h.replicas.list(), hasFewLiveVoters) {
+		return nil
+	}
+	h.hasFinalPosition.Store(true)
+	record, err := h.advancePosition()
+	if err != nil {
+		return err
+	}
+	return h.config.Witness.SaveFinalWitnessRecord(record)
 }
 
 // checkWitness returns ErrRolledBack if the witness has a position that the SSD lacks.

@@ -8,6 +8,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/knownbug"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
 )
 
@@ -125,5 +126,62 @@ func runRecentCopyScenario(t *testing.T, age time.Duration) {
 		target.SSD, target.Store = oldSSD, oldStore
 		startIfStopped(s.Machines[2:]...)
 		s.requireNotAbsent(last.Key)
+	})
+}
+
+func TestRecentCopyOfAnSSDIsDetectedUnlessItsNodeCrashesAtOnce(t *testing.T) {
+	t.Parallel()
+	stopCleanly := func(s *damageScenario, target *simcluster.Machine) {
+		var saved sched.Event
+		var err error
+		target.Process.Go(func() {
+			err = target.Node.Host.SaveFinalPosition()
+			saved.Set()
+		})
+		saved.Wait(background, s.Main, sched.Forever)
+		s.Require(err)
+	}
+	for name, beforeStop := range map[string]func(*damageScenario, *simcluster.Machine){
+		"clean stop":  stopCleanly,
+		"later crash": func(s *damageScenario, _ *simcluster.Machine) { s.Sleep(3 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			// The delays cover the interval of the witness records.
+			for delay := time.Duration(0); delay < time.Second; delay += 250 * time.Millisecond {
+				runDamageScenario(t, 5, func(s *damageScenario) {
+					s.stopLastTwoMachines()
+					s.Sleep(delay)
+					target := s.Machines[2]
+					oldSSD, oldStore := target.SSD.Clone(), target.Store.Clone()
+					s.Require(getError(s.client.Put(background, simcluster.Bucket, client.Tile{Key: "slide/last", Data: []byte("content")})))
+					s.Machines[0].Kill()
+					s.Machines[1].Kill()
+					beforeStop(s, target)
+					target.Kill()
+					target.SSD, target.Store = oldSSD, oldStore
+					startIfStopped(s.Machines[2:]...)
+					s.requireNotAbsent("slide/last")
+				})
+			}
+		})
+	}
+}
+
+func TestKnownBugIdleNodeWritesItsCapacityDiskWhileTwoVotersAreDown(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "an idle node has replaced its witness record", func(t *testing.T) {
+		runDamageScenario(t, 5, func(s *damageScenario) {
+			s.stopLastTwoMachines()
+			target := s.Machines[2]
+			readRecordAfterRestart := func() []byte {
+				target.Kill()
+				target.Start()
+				s.Sleep(10 * time.Second)
+				return bytes.Join(target.Node.Chunks.ListWitnessRecords(), nil)
+			}
+			if first, second := readRecordAfterRestart(), readRecordAfterRestart(); !bytes.Equal(first, second) {
+				s.Fatalf("an idle node has replaced its witness record")
+			}
+		})
 	})
 }
