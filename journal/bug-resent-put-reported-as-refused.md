@@ -8,8 +8,21 @@
 - **Test.** `TestResentPutIsNotReportedAsRefused`. The original case had 19,987 successes, one 500 and no 503.
 - **Cost.** 8 bytes for each logged change. After a split or a leader's restart, a slow signer's refusal can be 500 instead of 503.
 
+## A 412 for the first copy's effect
+
+A conditional write with a signature over 1.1 s old now gets 500 if the leader's log has the same change under the same signature (`TestLateCopyOfAConditionalPutDoesNotFailItsCondition`).
+Cost: a signer with a slow clock that makes one conditional put twice in a second gets 500 for the second.
+
+## No fix exists within 1.1 s
+
+A signature has the time in whole seconds and no nonce, so two calls in one second can have the same bytes. Take two runs. In A, a caller puts, deletes and puts again. In B, it puts once, another deletes, and a proxy
+resends the put. The servers get the same bytes at the same times. A must store the tile, so B does (`TestKnownBugImmediateCopyOfAPutIsAppliedAgain`). Without the delete and with `If-None-Match`, A must get 412, so B does
+(`TestKnownBugImmediateCopyOfAConditionalPutFailsItsCondition`).
+
+A gateway that is overloaded or reaches no leader has the same input for a second copy as for a first. Only one that never says "no effect" would be right (`TestKnownBugCopyOfAPutIsRefusedDuringAnOutage`).
+
 ## Not covered
 
-- A copy that is refused for overload or an outage. Its gateway has the same input as for a first copy, and may reach no replica. So only a server that never says "no effect" would be right.
-- A 412 for a copy's own effect. A second call with the same bytes must get it.
-- Bucket changes and the abort of an upload, which were not examined.
+- A late copy gets 412 if the leader's log has lost the first, as after a restart. The alternative is 500 for the failed conditions of every slow signer on a busy shard.
+- A late copy of a bucket change is not applied again, but gets 503 (`TestKnownBugLateCopyOfABucketChangeIsRefused`). The control leader would have to log the signature's hash with each subject. That was not built.
+- A resent abort gets 404 `NoSuchUpload` and has no effect (from reading).

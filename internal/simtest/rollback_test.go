@@ -3,6 +3,7 @@ package simtest
 import (
 	"bytes"
 	"errors"
+	"hash/crc32"
 	"testing"
 	"time"
 
@@ -169,18 +170,19 @@ func TestRecentCopyOfAnSSDIsDetectedUnlessItsNodeCrashesAtOnce(t *testing.T) {
 
 func TestKnownBugIdleNodeWritesItsCapacityDiskWhileTwoVotersAreDown(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "an idle node has replaced its witness record", func(t *testing.T) {
+	knownbug.ExpectFailure(t, "an idle node has written its capacity disk", func(t *testing.T) {
 		runDamageScenario(t, 5, func(s *damageScenario) {
 			s.stopLastTwoMachines()
-			target := s.Machines[2]
-			readRecordAfterRestart := func() []byte {
-				target.Kill()
-				target.Start()
-				s.Sleep(10 * time.Second)
-				return bytes.Join(target.Node.Chunks.ListWitnessRecords(), nil)
+			hashDisk := func() uint32 {
+				hash := crc32.NewIEEE()
+				for _, block := range s.Machines[2].CapacityDisks[0].IterateBlocks() {
+					_, _ = hash.Write(block) // A hash.Hash never fails.
+				}
+				return hash.Sum32()
 			}
-			if first, second := readRecordAfterRestart(), readRecordAfterRestart(); !bytes.Equal(first, second) {
-				s.Fatalf("an idle node has replaced its witness record")
+			before := hashDisk()
+			if s.Sleep(2 * time.Second); hashDisk() != before {
+				s.Fatalf("an idle node has written its capacity disk")
 			}
 		})
 	})
