@@ -9,13 +9,24 @@
 - **Tests.** `TestOldSSDIsDetectedWithoutThePeersThatHeardFromIt`, `TestOldCopyThatHasPassedItsSequenceIsDetectedWithoutItsBootHistory`.
 - **Cost.** With two voters down, 4 KiB a second on one capacity disk (350 MB a day) and one journal record, even while idle. A node whose boot history is lost
   between a boot of an earlier release and the next of this one can be taken for an old copy, if this release had run before.
-- **Not covered.** A copy from the last 2 s before the node stopped, and a witness disk that is offline at the start.
+- **Not covered.** A copy from the last 2 s before the node crashed, and a witness disk that is offline at the start.
 
 ## A copy from the last 2 s
 
 `TestRecentCopyOfAnSSDIsDetectedWithoutThePeersThatHeardFromIt` is expected to fail, and `TestCopyOfAnIdleSSDIsDetectedAfterTwoSeconds` checks the bound.
 If no capacity disk is written between the copy and the stop, the copy of the SSD is one of the whole machine, and the proof below applies. So a fix must write a capacity disk before each acknowledgement.
-That is 4 KiB on three nodes for each commit, which computes to 2.0x more for single 6 KB tiles, and so breaks the wear promise within two failures for the sake of a case with three. It was not built.
+That was tried: `runCompletions` saved the position before each completion in a minimal quorum, and the test passed. But in the simulation, 300 single puts of 6 KB with two nodes down then wrote 2.08x their bytes to labels alone,
+instead of 0.02x. It breaks the wear promise within two failures for the sake of a case with three, and every commit of the node would wait for a hung disk. It was not kept.
+
+Two cheaper parts were (`TestRecentCopyOfAnSSDIsDetectedUnlessItsNodeCrashesAtOnce`):
+
+- A node that stops cleanly with at most three live voters in a group ends its acknowledgements, and writes its position to every capacity disk.
+- The records ended with the quorum, so the last second's writes were never recorded, however long the node ran on. One more record now follows.
+
+## Costs that remain
+
+- An idle node keeps writing (`TestKnownBugIdleNodeWritesItsCapacityDiskWhileTwoVotersAreDown`). Otherwise a copy of any age would pass after one put and a crash, unless that put waited for the disk.
+- A boot of an earlier release is in no journal. Once the history is lost, it looks like a boot that an old copy has missed (`TestKnownBugBootOfAnEarlierReleaseIsRejectedAfterTheLossOfTheHistory`). Accepting it would undo the second fix.
 
 ## No fix exists for a copy of the whole machine
 
