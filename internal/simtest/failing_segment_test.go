@@ -11,7 +11,10 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
 	"stripeseal/internal/control"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
@@ -36,19 +39,65 @@ func TestUnreadableSegmentsDoNotStopTheCompactionOfOthers(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.CacheSize = 1 }}, func(r *trial) {
 		lost, kept := r.uploadMarkedSlide("lost", 400), r.uploadMarkedSlide("kept", 1200)
-		for _, machine := range r.Machines {
-			for location, block := range machine.CapacityDisks[0].Clone().IterateBlocks() {
-				if bytes.Contains(block, []byte("<lost>")) {
-					machine.CapacityDisks[0].CorruptBytes(location.Name, location.Offset+chunkstore.HeaderSize, int64(len(block)-chunkstore.HeaderSize))
-				}
-			}
-		}
+		r.corruptLostMarkers()
 		for index, key := range slices.Concat(lost, kept) {
 			if index < len(lost) && index%10 != 0 || index >= len(lost) && index%4 != 0 {
 				r.Require(r.observer.client.Delete(background, simcluster.Bucket, key))
 			}
 		}
 		r.WaitForStatus("the compaction of the intact slide", 3*time.Minute, func(current *status.Status) bool { return current.DeadBytes < 500*6000 })
+	})
+}
+
+// corruptLostMarkers damages each block of the capacity disks that contains "<lost>".
+func (r *trial) corruptLostMarkers() {
+	for _, machine := range r.Machines {
+		for location, block := range machine.CapacityDisks[0].Clone().IterateBlocks() {
+			if bytes.Contains(block, []byte("<lost>")) {
+				machine.CapacityDisks[0].CorruptBytes(location.Name, location.Offset+chunkstore.HeaderSize, int64(len(block)-chunkstore.HeaderSize))
+			}
+		}
+	}
+}
+
+// The cluster is over 85% full, and the unreadable segments are the best victims.
+func TestKnownBugUnreadableSharedSegmentsStopTheCompactionOfOthers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected the compaction of the intact segments", checkCompactionBesideUnreadableSharedSegments)
+}
+
+func checkCompactionBesideUnreadableSharedSegments(t *testing.T) {
+	const lostCount, tileCount = 400, 3800
+	var splitTileCount int64
+	configure := func(config *node.Config) { config.CacheSize, config.SplitTileCount = 1, splitTileCount }
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 8 << 20, Configure: configure}, func(r *trial) {
+		var deletedKeys []string
+		for index := range tileCount {
+			key, marker, isDeleted := "tiles/"+getRandomName(index, 16), "<kept>", index%2 == 0
+			if index < lostCount {
+				marker, isDeleted = "<lost>", index%10 != 0
+			}
+			_, err := r.observer.client.Put(background, simcluster.Bucket, client.Tile{Key: key, Data: bytes.Repeat([]byte(marker), 1000)})
+			r.Require(err)
+			if isDeleted {
+				deletedKeys = append(deletedKeys, key)
+			}
+		}
+		r.Sleep(5 * time.Second)
+		splitTileCount = tileCount * 2 / 3
+		r.killAll()
+		startIfStopped(r.Machines...)
+		r.WaitForStatus("the split", time.Minute, func(current *status.Status) bool { return current.ShardCount >= 2 })
+		r.Sleep(20 * time.Second)
+		getFillPercent := func() int { return clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes) }
+		if getFillPercent() < compaction.PressureFillPercent+4 {
+			r.Fatalf("the cluster is only %d%% full before the deletes", getFillPercent())
+		}
+		r.corruptLostMarkers()
+		for _, result := range r.observer.client.DeleteBatch(background, simcluster.Bucket, deletedKeys) {
+			r.Require(result.Err)
+		}
+		r.WaitForStatus("the compaction of the intact segments", time.Minute, func(*status.Status) bool { return getFillPercent() <= compaction.PressureFillPercent })
 	})
 }
 
