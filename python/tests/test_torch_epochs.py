@@ -57,16 +57,6 @@ def test_sampler_sets_only_the_first_epoch(dataset: ShuffledTiles) -> None:
     assert list(resumed) == expected[0][4:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Lightning does not restore the loader's state")
-def test_known_bug_limited_run_resumes_between_epochs(dataset: ShuffledTiles) -> None:
-    """The calls are Lightning's with limit_train_batches=4, with and without a restart after its first epoch."""
-    loader, resumed = TileLoader(dataset), TileLoader(dataset)
-    list(islice(loader, 4))
-    loader.sampler.set_epoch(1)
-    resumed.sampler.set_epoch(1)
-    assert list(islice(resumed, 4)) == list(islice(loader, 4))
-
-
 @pytest.mark.parametrize("copy_dataset", [copy.deepcopy, lambda dataset: pickle.loads(pickle.dumps(dataset))])
 def test_persistent_workers_follow_copied_dataset(dataset: ShuffledTiles, copy_dataset: Any) -> None:
     options: dict[str, Any] = {"num_workers": 2, "persistent_workers": True, "multiprocessing_context": "fork"}

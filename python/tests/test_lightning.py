@@ -1,0 +1,93 @@
+"""A resumed Lightning run gets the batches of an uninterrupted one. The package must be installed."""
+
+import pickle
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+from pytorch_lightning import LightningModule, Trainer
+from pytorch_lightning.callbacks import ModelCheckpoint
+from test_torch import get_keys, upload_slides
+
+from stripeseal import Client, StorageIndex
+from stripeseal.torch import ShuffledTiles, TileLoader
+
+pytestmark = pytest.mark.filterwarnings("ignore:::pytorch_lightning")
+
+
+class RecordingModule(LightningModule):
+    def __init__(self, create_loader: Callable[[], TileLoader], estimates_steps: bool = False) -> None:
+        super().__init__()
+        self.weight = torch.nn.Parameter(torch.ones(1))
+        self.create_loader, self.estimates_steps = create_loader, estimates_steps
+        self.batches: list[list[str]] = []
+
+    def train_dataloader(self) -> TileLoader:
+        return self.create_loader()
+
+    def training_step(self, batch: list[str]) -> torch.Tensor:
+        self.batches.append(batch)
+        return self.weight.sum()
+
+    def configure_optimizers(self) -> torch.optim.Optimizer:
+        if self.estimates_steps:
+            assert self.trainer.estimated_stepping_batches > 0
+        return torch.optim.SGD(self.parameters())
+
+
+@pytest.fixture
+def dataset(client: Client, tmp_path: Path) -> ShuffledTiles:
+    upload_slides(client, 1, 50)
+    index = StorageIndex.build(client, "study/", tmp_path / "index", range_size=30_000)
+    return ShuffledTiles(client, index, batch_size=10, collate=get_keys)
+
+
+def create_trainer(directory: Path, step_interval: int | None = None, **options: Any) -> Trainer:
+    saver = ModelCheckpoint(directory, "{step}", save_top_k=-1, every_n_train_steps=step_interval)
+    return Trainer(accelerator="cpu", max_epochs=3, logger=False, enable_progress_bar=False, callbacks=saver, **options)
+
+
+@pytest.mark.parametrize("step_interval", [None, 1])
+@pytest.mark.parametrize("estimates_steps", [False, True])
+@pytest.mark.parametrize(("batch_limit", "reload_interval"), [(5, 0), (3, 0), (3, 1), (3, 2)])
+def test_resumed_run_gets_remaining_batches(
+    dataset: ShuffledTiles,
+    tmp_path: Path,
+    step_interval: int | None,
+    estimates_steps: bool,
+    batch_limit: int,
+    reload_interval: int,
+) -> None:
+    options = {"limit_train_batches": batch_limit, "reload_dataloaders_every_n_epochs": reload_interval}
+    original = RecordingModule(partial(TileLoader, dataset), estimates_steps)
+    create_trainer(tmp_path, step_interval, **options).fit(original)
+    # The loader's epoch has 5 batches, and its end also ends the trainer's.
+    for step in range(3, 7) if step_interval else (batch_limit, 5):
+        resumed = RecordingModule(partial(TileLoader, dataset), estimates_steps)
+        create_trainer(tmp_path / "resumed", None, **options).fit(resumed, ckpt_path=tmp_path / f"step={step}.ckpt")
+        expected = original.batches[step:]
+        if (step, batch_limit, step_interval) == (5, 3, 1):
+            # The trainer had not yet seen that end, so it takes the next batch to reach its limit.
+            loader = TileLoader(dataset)
+            loader.set_epoch(1)
+            expected.append(list(loader)[len(expected)])
+        assert resumed.batches == expected, f"{step=}"
+
+
+def test_other_parameters_within_epoch_need_set_epoch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    create_trainer(tmp_path, limit_train_batches=3).fit(RecordingModule(partial(TileLoader, dataset)))
+    loader = TileLoader(ShuffledTiles(dataset._client, dataset._index, batch_size=5, collate=get_keys))
+    resumed, path = RecordingModule(lambda: loader), tmp_path / "step=3.ckpt"
+    with pytest.raises(ValueError, match=r"batch_size=10.*set_epoch"):
+        create_trainer(tmp_path, limit_train_batches=3).fit(resumed, ckpt_path=path)
+    loader.set_epoch(7)
+    create_trainer(tmp_path, limit_train_batches=3).fit(resumed, ckpt_path=path)
+    assert (loader.epoch, loader.batch_index) == (7, 6)
+
+
+def test_callback_is_pickled_for_spawned_ranks(tmp_path: Path) -> None:
+    trainer = pickle.loads(pickle.dumps(create_trainer(tmp_path)))
+    assert "TileLoaderRestorer" in [callback.state_key for callback in trainer.callbacks]
