@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/replication"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
@@ -118,6 +119,10 @@ func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(In) (O
 		// Only a holder of the node secret may have this node dial other addresses with it.
 		if options, isPlanned := any(request).(interface{ hasAddresses() bool }); isPlanned && options.hasAddresses() && sender.AccessKey != "" {
 			return response, errors.New("a recovery with a list of nodes needs the node secret")
+		}
+		// The abandoned nodes may be running behind a partition, and may have revoked the credential.
+		if options, isPlanned := any(request).(interface{ hasAbandonedNodes() bool }); isPlanned && options.hasAbandonedNodes() && sender.AccessKey != "" && !s.Agent.HasCurrentCredentials() {
+			return response, protocol.NewError(protocol.StatusDenied, "--abandon-node needs the node secret, from --config or --authority, because %s", clustermap.StaleCredentialsMessage)
 		}
 		acquireLock(s.executionLock)
 		defer s.executionLock.Release(1)
