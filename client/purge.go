@@ -22,7 +22,7 @@ const (
 // PurgeResult is the outcome of a Purge.
 type PurgeResult struct {
 	// PendingNodes is the IDs of the nodes that may still hold purged bytes, in order: those that are
-	// unreachable, are zeroing a raw device, or have set-aside state.
+	// unreachable, are zeroing a raw device, or have set-aside state or a failed capacity disk.
 	PendingNodes []int
 	Receipt      PurgeReceipt
 }

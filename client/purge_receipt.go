@@ -4,12 +4,14 @@ import (
 	"context"
 	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/router"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/tile"
 )
 
 // PurgeReceipt says who has purged what and when, and which nodes have confirmed it.
@@ -26,6 +28,7 @@ func (c *Client) issueReceipt(ctx context.Context, result *PurgeResult, bucket, 
 	receipt.ConfirmedNodes = slices.DeleteFunc(append([]int{}, receipt.ConfirmedNodes...), func(id int) bool {
 		return slices.Contains(result.PendingNodes, id) || !slices.Contains(members, id)
 	})
+	receipt.RemovedNodes, receipt.BoundaryShards = listRemovedIDs(c.maps.GetMap()), listBoundaryShards(c.maps.GetMap(), receipt)
 	if !c.maps.GetMap().HasLevel(clustermap.Level2) {
 		return
 	}
@@ -34,7 +37,8 @@ func (c *Client) issueReceipt(ctx context.Context, result *PurgeResult, bucket, 
 		return
 	}
 	if logged, err := rpc.CallJSON[PurgeReceipt](ctx, c.control.transport, *address, protocol.MethodLogPurge, c.timeout, receipt); err == nil {
-		*receipt = logged
+		// A node of an earlier release drops the fields that it does not know.
+		receipt.AccessKey, receipt.Owner, receipt.Source, receipt.IsLogged = logged.AccessKey, logged.Owner, logged.Source, logged.IsLogged
 	}
 }
 
@@ -43,6 +47,27 @@ func listMemberIDs(clusterMap *clustermap.Map) (ids []int) {
 	for _, node := range clusterMap.Nodes {
 		if node.State != clustermap.NodeRemoved {
 			ids = append(ids, int(node.ID))
+		}
+	}
+	return ids
+}
+
+func listRemovedIDs(clusterMap *clustermap.Map) (ids []int) {
+	for _, node := range clusterMap.Nodes {
+		if node.State == clustermap.NodeRemoved {
+			ids = append(ids, int(node.ID))
+		}
+	}
+	return ids
+}
+
+// listBoundaryShards returns the shards that start at a name which the purge of receipt selects.
+func listBoundaryShards(clusterMap *clustermap.Map, receipt *PurgeReceipt) (ids []int) {
+	for _, shard := range clusterMap.Shards {
+		bucket, name := shard.Range.Start.SplitBoundary()
+		isSelected := strings.HasPrefix(name, receipt.Prefix) && (!receipt.IsWholeName || tile.Scope(receipt.Prefix).Contains(name))
+		if name != "" && tile.GetOwnerBucket(bucket) == receipt.Bucket && (isSelected || name+"/" == receipt.Prefix) {
+			ids = append(ids, int(shard.ID))
 		}
 	}
 	return ids

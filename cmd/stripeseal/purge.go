@@ -10,25 +10,29 @@ import (
 	"stripeseal/client"
 )
 
-const purgePendingExitCode = 3
+const (
+	purgePendingExitCode = 3
+	purgeNoMatchExitCode = 4
+)
 
 type purgeCommand struct {
 	prefixFlags
-	IsJSON bool `name:"json" help:"Print only the receipt, as JSON."`
+	IsMissingOK bool `name:"missing-ok" help:"Exit with 0 even if the prefix is a directory of which the cluster has no record."`
+	IsJSON      bool `name:"json" help:"Print only the receipt, as JSON."`
 }
 
 // pendingNodesError lists the IDs of the nodes that may still hold purged tiles.
 type pendingNodesError []int
 
 func (e pendingNodesError) Error() string {
-	return fmt.Sprintf("purge is pending on the nodes with IDs %v, which are offline or still erasing; run it again later", []int(e))
+	return fmt.Sprintf("purge is pending on the nodes with IDs %v, which are offline, are still erasing or have a failed disk; run it again later", []int(e))
 }
 
 // ExitCode implements kong.ExitCoder.
 func (pendingNodesError) ExitCode() int { return purgePendingExitCode }
 
 func (c *purgeCommand) Help() string {
-	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete or, with a warning, when the prefix matches nothing, and %d while nodes are pending.", purgePendingExitCode)
+	return fmt.Sprintf("Live tiles are kept, so delete them first. Open uploads to the selected keys are aborted. The exit code is 0 when the erasure is complete, %d while nodes are pending, and %d if the prefix is a directory (NAME/) that matches nothing.", purgePendingExitCode, purgeNoMatchExitCode)
 }
 
 func (c *purgeCommand) Run(ctx context.Context) error {
@@ -50,7 +54,13 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	case err != nil:
 		fmt.Fprintln(os.Stderr, "note: the purge has stopped early, while nodes are down:", replaceControls(err.Error()))
 	}
-	if c.printNotes(ctx, connection, result) && !c.IsJSON {
+	var matchErr error
+	if hasLiveTile := c.printNotes(ctx, connection, result.Receipt); !hasLiveTile && !c.IsAll && len(result.PendingNodes) == 0 {
+		matchErr = c.checkSelectionKnown(ctx, connection)
+	}
+	if matchErr != nil {
+		fmt.Fprintf(c.getNoteOutput(), "warning: check the spelling of %q: %s. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, replaceControls(matchErr.Error()), c.Bucket)
+	} else if len(result.PendingNodes) == 0 && !c.IsJSON {
 		fmt.Printf("purge is complete: every node has erased the deleted tiles with the prefix %q in the bucket %q\n", c.Prefix, c.Bucket)
 	}
 	if err := c.printReceipt(result.Receipt); err != nil {
@@ -59,30 +69,35 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	if len(result.PendingNodes) > 0 {
 		return pendingNodesError(result.PendingNodes)
 	}
+	if errors.Is(matchErr, errNoMatch) && c.isCatalogDirectory() && !c.IsMissingOK {
+		return unknownDirectoryError(c.Prefix)
+	}
 	return nil
 }
 
-func (c *purgeCommand) printNotes(ctx context.Context, connection *client.Client, result client.PurgeResult) (isComplete bool) {
-	output, hasLiveTile := os.Stdout, false
+func (c *purgeCommand) getNoteOutput() *os.File {
 	if c.IsJSON {
-		output = os.Stderr
+		return os.Stderr
 	}
+	return os.Stdout
+}
+
+// printNotes names what the purge has not erased.
+func (c *purgeCommand) printNotes(ctx context.Context, connection *client.Client, receipt client.PurgeReceipt) (hasLiveTile bool) {
+	output := c.getNoteOutput()
 	// A credential without the verbs read and list gets no note.
 	_ = c.visitTiles(ctx, connection, func(info client.Info) bool {
 		fmt.Fprintf(output, "note: live tiles with this prefix are kept, such as %q; `stripeseal delete` deletes them\n", info.Key)
 		hasLiveTile = true
 		return false
 	})
-	if len(result.PendingNodes) > 0 {
-		return false
+	if len(receipt.RemovedNodes) > 0 {
+		fmt.Fprintf(output, "note: the disks of the removed nodes %v are not erased\n", receipt.RemovedNodes)
 	}
-	if !hasLiveTile && !c.IsAll {
-		if err := c.checkSelectionKnown(ctx, connection); err != nil {
-			fmt.Fprintf(output, "warning: check the spelling of %q: %v. No node holds a deleted tile with this prefix in the bucket %q now.\n", c.Prefix, err, c.Bucket)
-			return false
-		}
+	if len(receipt.BoundaryShards) > 0 {
+		fmt.Fprintf(output, "note: a name with this prefix is not erased from the boundaries of the shards %v\n", receipt.BoundaryShards)
 	}
-	return true
+	return hasLiveTile
 }
 
 func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
@@ -100,19 +115,4 @@ func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
 	fmt.Fprintf(table, "Erased\t%d segments and %d staged payloads, and the journals and indexes of %d shards\n", receipt.SegmentCount, receipt.PayloadCount, receipt.ShardCount)
 	fmt.Fprintf(table, "Confirmed nodes\t%v\nPending nodes\t%v\n", receipt.ConfirmedNodes, receipt.PendingNodes)
 	return table.Flush()
-}
-
-// checkSelectionKnown returns nil if the cluster confirms that a selected directory has had tiles.
-func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *client.Client) error {
-	_, prefixes := c.expandSelection()
-	for _, prefix := range prefixes {
-		isKnown, err := connection.IsDirectoryKnown(ctx, c.Bucket, prefix)
-		if err != nil {
-			return fmt.Errorf("the cluster cannot tell whether it matches anything: %w", err)
-		}
-		if isKnown {
-			return nil
-		}
-	}
-	return errors.New("it matches no tile and no recently deleted directory")
 }

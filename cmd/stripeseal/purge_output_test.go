@@ -1,11 +1,15 @@
 package main
 
 import (
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"stripeseal/internal/knownbug"
 	"stripeseal/internal/localcluster"
+	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/status"
 )
 
 func TestJSONOutputEscapesControlCharacters(t *testing.T) {
@@ -24,14 +28,37 @@ func TestJSONOutputEscapesControlCharacters(t *testing.T) {
 func TestJSONPurgeWarnsOfAMistypedPrefix(t *testing.T) {
 	t.Parallel()
 	cluster := startAuditedCluster(t, localcluster.Options{})
-	requireSubstring(t, requireSuccess(t, "purge", "--json", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy/"), "check the spelling")
+	requireSubstring(t, requireSuccess(t, "purge", "--json", "--missing-ok", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy/"), "check the spelling")
 }
 
+func TestPurgeTellsAMistypedDirectoryFromAPurgedOne(t *testing.T) {
+	t.Parallel()
+	cluster := startAuditedCluster(t, localcluster.Options{})
+	runOnPrefix := func(exitCode int, command, prefix string) string {
+		return runDataCommand(t, exitCode, command, "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", prefix)
+	}
+	cluster.sendS3(http.StatusOK, cluster.GetClientConfig(), "PUT /slides/study/slide/tile", nil)
+	runOnPrefix(0, "delete", "study/")
+	runOnPrefix(0, "delete", "stduy/")
+	runOnPrefix(0, "purge", "study/")
+	requireSubstring(t, runOnPrefix(purgeNoMatchExitCode, "purge", "stduy/"), "check the spelling")
+
+	// After a restart, only the audit log has the deleted directory.
+	requireNoError(t, cluster.Down())
+	for index := range cluster.Nodes {
+		requireNoError(t, cluster.StartNode(index))
+	}
+	clustertest.WaitForHealth(t, cluster.Cluster, status.HealthOK, time.Minute)
+	requireSubstring(t, runOnPrefix(0, "purge", "study/"), "purge is complete")
+	runOnPrefix(purgeNoMatchExitCode, "purge", "stduy/")
+}
+
+// A name without a final slash may be a single key, of whose deletion no record has the name.
 func TestKnownBugMistypedPurgeExitsWithZero(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "a purge of a mistyped prefix exited with 0", func(t *testing.T) {
 		cluster := startAuditedCluster(t, localcluster.Options{})
-		if output, err := executeProgram(t, "purge", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy/"); err == nil {
+		if output, err := executeProgram(t, "purge", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy"); err == nil {
 			t.Errorf("a purge of a mistyped prefix exited with 0:\n%s", output)
 		}
 	})

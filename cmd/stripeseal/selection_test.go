@@ -89,7 +89,7 @@ func TestANameSelectsOneStudy(t *testing.T) {
 		_, err = admin.GetUpload(ctx, "slides", key, uploadIDs[key])
 		requireError("GetUpload of "+key, err, nil)
 	}
-	if output := runOnBucket(0, "purge", "--prefix", "stduy-1/"); strings.Contains(output, "complete") || !strings.Contains(output, "spelling") {
+	if output := runOnBucket(purgeNoMatchExitCode, "purge", "--prefix", "stduy-1/"); strings.Contains(output, "complete") || !strings.Contains(output, "spelling") {
 		t.Errorf("purge of a mistyped prefix printed %q", output)
 	}
 	requireSubstring(t, runOnBucket(0, "delete", "--prefix", "study-1.d", "--partial"), "deleted 1 tiles")

@@ -21,7 +21,7 @@ func (w *Writer) logPurge(sender rpc.Sender, receipt protocol.PurgeReceipt) (pro
 		return receipt, errors.New("access denied: the credential may not purge this prefix")
 	}
 	if len(receipt.ID) > maxReceiptIDLength || len(receipt.Prefix) > tile.MaxKeyLength || len(receipt.Bucket) > tile.MaxKeyLength ||
-		len(receipt.ConfirmedNodes)+len(receipt.PendingNodes) > 2*len(clusterMap.Nodes) {
+		len(receipt.ConfirmedNodes)+len(receipt.PendingNodes)+len(receipt.RemovedNodes) > 2*len(clusterMap.Nodes) {
 		return receipt, fmt.Errorf("the receipt has an ID above %d bytes, a name above %d bytes, or too many nodes", maxReceiptIDLength, tile.MaxKeyLength)
 	}
 	receipt.AccessKey, receipt.Owner, receipt.Source, receipt.IsLogged = sender.AccessKey, credential.Owner, sender.Source, false

@@ -2,7 +2,6 @@ package chunkstore
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 
@@ -12,8 +11,8 @@ import (
 // tailBatchSize is the number of table entries whose tails an erase discards at a time.
 const tailBatchSize = 256
 
-// eraseFreed returns once all data that was freed before the call is discarded or overwritten, on
-// the disks in service.
+// eraseFreed returns once all data that was freed before the call is discarded or overwritten. It
+// returns an error if a disk is out of service, because that disk keeps its data.
 func (s *Store) eraseFreed() error {
 	return s.visitDisks(func(disk *capacityDisk) error {
 		switch disk.getStatus().State {
@@ -22,7 +21,7 @@ func (s *Store) eraseFreed() error {
 		case DiskOK:
 			return disk.eraseFreed()
 		}
-		return nil
+		return errOutOfService
 	})
 }
 
@@ -43,9 +42,6 @@ func (d *capacityDisk) eraseFreed() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.table.eraseCount--
-	if errors.Is(err, errOutOfService) {
-		return nil
-	}
 	return err
 }
 

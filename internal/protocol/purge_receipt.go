@@ -41,6 +41,10 @@ type PurgeReceipt struct {
 	// ConfirmedNodes have erased the tiles, and PendingNodes may still hold some. Both are IDs in order.
 	ConfirmedNodes []int `json:"confirmed_nodes"`
 	PendingNodes   []int `json:"pending_nodes"`
+	// RemovedNodes is the IDs of the former members, whose disks no purge reaches.
+	RemovedNodes []int `json:"removed_nodes,omitempty"`
+	// BoundaryShards is the IDs of the shards whose first boundary has a selected name, which no purge erases.
+	BoundaryShards []int `json:"boundary_shards,omitempty"`
 	// IsLogged reports that the audit log has stored the receipt.
 	IsLogged bool `json:"is_logged,omitempty"`
 }

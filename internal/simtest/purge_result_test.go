@@ -102,6 +102,9 @@ func TestReceiptOmitsANodeThatIsRemovedBeforeItIsAsked(t *testing.T) {
 		if confirmed := result.Receipt.ConfirmedNodes; err != nil || len(confirmed) != 5 || slices.Contains(confirmed, int(id)) {
 			r.Fatalf("the confirmed nodes are %v with the error %v, expected all but node %d", confirmed, err, id)
 		}
+		if !slices.Equal(result.Receipt.RemovedNodes, []int{int(id)}) {
+			r.Fatalf("RemovedNodes is %v, expected node %d", result.Receipt.RemovedNodes, id)
+		}
 	})
 }
 
@@ -126,6 +129,28 @@ func TestPurgeWithoutEnoughNodesIsPendingOnAll(t *testing.T) {
 		r.WaitUntilHealthy()
 		if result, err = writer.Purge(background, scratchBucket, ""); err != nil || len(result.PendingNodes) > 0 {
 			r.Fatalf("the repeated purge has the pending nodes %v and the error %v, expected neither", result.PendingNodes, err)
+		}
+	})
+}
+
+func TestNodeWithAFailedDiskIsPendingInAPurge(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 6, ShardCount: 1}, func(r *trial) {
+		target := r.Machines[5]
+		id := int(target.Node.Identity.NodeID)
+		target.Kill()
+		target.CapacityDisks[0].MakeUnreadable(simcluster.CapacityFileName)
+		target.Start()
+		r.Sleep(time.Minute)
+		result, err := r.observer.client.Purge(background, simcluster.Bucket, "study/")
+		if err != nil || !slices.Equal(result.PendingNodes, []int{id}) {
+			r.Fatalf("the pending nodes are %v with the error %v, expected node %d", result.PendingNodes, err, id)
+		}
+		target.WipeCapacityDisks()
+		target.StartReload()
+		r.WaitUntilHealthy()
+		if result, err = r.observer.client.Purge(background, simcluster.Bucket, "study/"); err != nil || len(result.PendingNodes) > 0 {
+			r.Fatalf("after the replacement, the pending nodes are %v with the error %v, expected neither", result.PendingNodes, err)
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package jobs
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,8 +24,6 @@ const (
 	maxPurgeCount = 1024
 	// purgeRetention is how long a leader keeps a purge that its sender no longer asks about.
 	purgeRetention = time.Minute
-	// purgeRetryTime is for how long after its first failure a purge is started again.
-	purgeRetryTime = 20 * time.Second
 	// purgeFreeTimeout bounds the wait for the shards that refer to a segment.
 	purgeFreeTimeout = time.Minute
 )
@@ -44,9 +41,7 @@ type purgeProgress struct {
 	err       error
 	response  protocol.PurgeResponse
 	askedAt   time.Duration
-	// firstFailureAt is when the first error was returned, or 0. needsRestart makes the next poll start another attempt.
-	firstFailureAt time.Duration
-	needsRestart   bool
+	retry     purgeRetry
 }
 
 // purgeTarget is the tiles that a purge erases, if they are dead. The earlier versions of the audit log's
@@ -90,14 +85,13 @@ func (p *Purger) PollPurge(clusterMap *clustermap.Map, request *protocol.PurgeRe
 		progress = &purgeProgress{response: protocol.PurgeResponse{IsRunning: true}}
 		requests[request.ID] = progress
 	}
-	if progress.needsRestart {
-		*progress, isFirstPoll = purgeProgress{response: protocol.PurgeResponse{IsRunning: true}, firstFailureAt: progress.firstFailureAt}, true
+	if progress.retry.startAttempt(now) {
+		*progress, isFirstPoll = purgeProgress{response: protocol.PurgeResponse{IsRunning: true}, retry: progress.retry}, true
 	}
 	progress.askedAt = now
 	if progress.err != nil {
 		// The sender repeats a poll that fails, so only an error that every poll gets reaches its caller.
-		progress.firstFailureAt = cmp.Or(progress.firstFailureAt, now)
-		progress.needsRestart = now-progress.firstFailureAt < purgeRetryTime
+		progress.retry.recordFailure(now)
 		return nil, protocol.NewError(protocol.StatusUnavailable, "purge shard %d: %v", p.term.ID, progress.err)
 	}
 	isSplitting := p.state.GetRangeState().Phase != state.PhaseActive || slices.ContainsFunc(clusterMap.PendingShards, p.splitter.isOwnChild)
