@@ -13,7 +13,7 @@
 
 ## Still open
 
-- **A mistyped prefix exits with 0 (row 50).** A complete purge leaves no trace of its names, and nodes forget deleted directories when they restart, so a repeated purge and a mistyped one meet the same state.
+- **A mistyped prefix exits with 0 (row 50),** now [only without a final slash](bug-purge-hides-what-it-left.md). A complete purge leaves no trace of its names, and nodes forget deleted directories when they restart, so a repeated purge and a mistyped one meet the same state.
   The audit log could tell them apart only within its retention, and only for a credential that may read it. The case storage/purge_exits_on_full_ssd also requires 0 for a prefix that never existed.
 - **A shard boundary keeps a directory's name (row 48),** and so do that directory's catalog record and the checkpoint manifests. Removing the record alone would erase nothing. The boundary can only go if the
   empty range between it and a shorter one moves to the neighbor, which needs a new operation in both shards' logs, and so a new feature level.
