@@ -7,4 +7,4 @@
 - **Test:** `TestSlowSenderReceivesTheRefusalOfALargeObject`, for both conditions. No test covers `ErrFull`.
 - **Cost:** such a refusal arrives only after the whole body.
 
-A tar upload that filled the cluster had the same fault, and has the same fix: `TestSlowSenderReceivesTheRefusalOfAnArchive`. It keeps its batch memory while the rest is read.
+A tar upload that filled the cluster had the same fault, and has the same fix: `TestSlowSenderReceivesTheRefusalOfAnArchive`. It kept its batch memory while the rest was read, which the tester of this fix, a model, found by reading. It now releases it first: `TestRefusedTarUploadReleasesItsMemoryBeforeItsEnd`.

@@ -81,6 +81,9 @@ func (r *request) extractArchive() error {
 	state := &extraction{request: r, attributes: attributes}
 	err = state.storeEntries(stream)
 	if err = cmp.Or(state.upload.Wait(), err); err != nil {
+		// The rest of the body may take long to arrive, and needs no batch.
+		state.batch = nil
+		r.connection.releaseMemory()
 		r.discardRefusedBody(err)
 		return state.describeFailure(err)
 	}
