@@ -14,7 +14,8 @@
 - **Fix:** the caller sends a renewal every 500 ms, and the bucket reopens after 3 s without one, which is within a put's timeout. The limit of 15 s stays. Both new fields are optional.
 - **Tests:** `TestPutOutlastsAnAbandonedBucketDeletion`, `TestSlowBucketDeletionKeepsTheBucketClosed`.
 - **Cost:** a deletion fails if its caller is paused or cut off for 3 s, or moves to a node of an earlier release, which drops renewals. If it has aborted uploads, the error is `ErrUnknownOutcome`, as before.
-- **Not covered:** it is still 15 s for a caller of an earlier release, and after a change of the control leader.
+- **After a change of the control leader** it was still 15 s. A new leader now expects renewals of the deletions that it finds (`TestNewControlLeaderReopensAnAbandonedBucket`). One by an earlier release then has 3 s to end.
+- **Not covered:** otherwise it is still 15 s for a caller of an earlier release.
 
 ## Tried in vain
 

@@ -76,21 +76,26 @@ func planBucketChange(current *state, request *protocol.BucketRequest, now time.
 type closedBuckets struct {
 	mutex  sync.Mutex
 	seenAt map[uint64]time.Duration
-	// renewedAt has only the deletions that have announced renewals to this leader.
+	// renewedAt has the deletions that have announced renewals to this leader, or have begun before its term.
 	renewedAt map[uint64]time.Duration
 }
 
 func (c *closedBuckets) recordClose(bucket clustermap.Bucket, sendsRenewals bool, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.renewedAt == nil {
-		c.renewedAt = map[uint64]time.Duration{}
-	}
 	if sendsRenewals {
-		c.renewedAt[bucket.ClosedVersion] = now
+		c.expectRenewals(bucket, now)
 	} else {
 		delete(c.renewedAt, bucket.ClosedVersion)
 	}
+}
+
+// expectRenewals requires c.mutex.
+func (c *closedBuckets) expectRenewals(bucket clustermap.Bucket, now time.Duration) {
+	if c.renewedAt == nil {
+		c.renewedAt = map[uint64]time.Duration{}
+	}
+	c.renewedAt[bucket.ClosedVersion] = now
 }
 
 func (c *closedBuckets) recordRenewal(bucket clustermap.Bucket, now time.Duration) {
@@ -111,6 +116,9 @@ func (c *closedBuckets) planReopening(current *state, now time.Duration) (*delta
 	for name, bucket := range current.Buckets {
 		if bucket.ClosedVersion == 0 {
 			continue
+		}
+		if previous == nil {
+			c.expectRenewals(bucket, now)
 		}
 		seenAt := cmp.Or(previous[bucket.ClosedVersion], now)
 		renewedAt, sendsRenewals := c.renewedAt[bucket.ClosedVersion]

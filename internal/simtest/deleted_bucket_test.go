@@ -57,6 +57,23 @@ func TestPutOutlastsAnAbandonedBucketDeletion(t *testing.T) {
 	})
 }
 
+func TestNewControlLeaderReopensAnAbandonedBucket(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{}, func(r *trial) {
+		writer, deleter := r.dialWriter("writer:1"), r.World.NewProcess()
+		deleter.Go(func() { _ = r.Dial(deleter, "deleter:1").DeleteBucket(background, scratchBucket) })
+		r.waitUntilScratchBucketIsClosed()
+		deleter.Kill()
+		for _, machine := range r.Machines {
+			if machine.Node.Agent.GetControlReport() != nil {
+				machine.Kill()
+			}
+		}
+		r.Sleep(3 * time.Second)
+		r.Require(getError(writer.Put(background, scratchBucket, r.newTile("slide/1", 100))))
+	})
+}
+
 func TestSlowBucketDeletionKeepsTheBucketClosed(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{}, func(r *trial) {
