@@ -4,4 +4,4 @@
 - **Cause:** a batch of 16 MiB that cannot be sealed is staged in parts. Once staging was full, each part waited for its own timeout of 8 s, and the retry did so again.
 - **Fix:** after one part of an object is refused as unavailable, the rest of its batch is refused unsent.
 - **Test:** `TestLargePutIsRefusedAfterItsRetryPeriod`.
-- **Not covered:** the refusal still takes 37 s: one timeout, the 20 s for which an upload outlasts an outage, and the last attempt.
+- **Not covered:** the refusal still takes 37 s: one timeout, the 20 s for which an upload outlasts an outage, and the last attempt. `TestKnownBugLargePutIsRefusedLate` shows it.

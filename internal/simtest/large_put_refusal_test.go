@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
@@ -14,7 +15,16 @@ import (
 func TestLargePutIsRefusedAfterItsRetryPeriod(t *testing.T) {
 	t.Parallel()
 	// Pieces are retried for 20 s after a first timeout, and the last retry has a timeout too.
-	const limit = 20*time.Second + 2*10*time.Second
+	requireLargePutRefusal(t, 20*time.Second+2*10*time.Second)
+}
+
+// The limit is the retry period of 20 s and one timeout.
+func TestKnownBugLargePutIsRefusedLate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "expected a refusal within 28s", func(t *testing.T) { requireLargePutRefusal(t, 28*time.Second) })
+}
+
+func requireLargePutRefusal(t *testing.T, limit time.Duration) {
 	options := simcluster.Options{NodeCount: 5, ShardCount: 5, CapacitySize: 1 << 30, Configure: func(config *node.Config) { config.JournalCapacity = 32 << 20 }}
 	runTrial(t, options, func(r *trial) {
 		r.Machines[3].Kill()
