@@ -15,6 +15,7 @@ class Cancellation:
         self.is_cancelled = False
         self._lock = threading.Lock()
         self._sockets: set[socket.socket] = set()
+        self._children: set[Cancellation] = set()
 
     def cancel(self) -> None:
         with self._lock:
@@ -23,6 +24,24 @@ class Cancellation:
                 with suppress(OSError):  # The peer may have closed it.
                     # SSLSocket.shutdown would discard the TLS state that another thread is using.
                     socket.socket.shutdown(stream, socket.SHUT_RDWR)
+            for child in self._children:
+                child.cancel()
+
+    @contextmanager
+    def watch_parent(self, parent: "Cancellation | None") -> Iterator[None]:
+        """Within the block, a cancellation of `parent`, even an earlier one, cancels this too."""
+        if parent is None:
+            yield
+            return
+        with parent._lock:
+            parent._children.add(self)
+            if parent.is_cancelled:
+                self.cancel()
+        try:
+            yield
+        finally:
+            with parent._lock:
+                parent._children.remove(self)
 
     @contextmanager
     def watch_socket(self, stream: socket.socket) -> Iterator[None]:

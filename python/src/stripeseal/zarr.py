@@ -12,15 +12,17 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Sto
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from stripeseal._batcher import Batcher
-from stripeseal._cancellation import cancel_on_exit
 from stripeseal._client import Client
 from stripeseal._concurrency import map_ordered
 from stripeseal._errors import NotFoundError, RequestError, UnavailableError
 from stripeseal._read import read_range
 from stripeseal._write import Mutation, Write, send_single_write, send_write
 from stripeseal._write_requests import check_key, plan_deletes, plan_put, plan_upload
+from stripeseal._zarr_calls import cancel_with_call, wrap_entry_points
 
 __all__ = ["StripesealStore"]
+
+wrap_entry_points()
 
 _LIST_PAGE_LENGTH = 1000
 
@@ -110,7 +112,7 @@ class StripesealStore(Store):
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         self._check_writable()
-        with cancel_on_exit() as cancellation:
+        with cancel_with_call() as cancellation:
             mutation = Mutation(self._root + key, _convert_buffer(value), cancellation)
             write = plan_put(self._client.bucket, mutation, {}, if_absent=True)
             await asyncio.to_thread(send_single_write, self._client._transport, write)
@@ -122,7 +124,7 @@ class StripesealStore(Store):
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
         keys = self._client.list_keys(self._root + _convert_directory(prefix))
-        with cancel_on_exit() as cancellation:
+        with cancel_with_call() as cancellation:
             await asyncio.to_thread(self._client._delete_keys, keys, cancellation)
 
     def list(self) -> AsyncIterator[str]:
@@ -162,7 +164,7 @@ class StripesealStore(Store):
 
     async def _submit_mutation(self, batcher: Batcher[Mutation, None], key: str, data: bytes) -> None:
         check_key(self._root + key)
-        with cancel_on_exit() as cancellation:
+        with cancel_with_call() as cancellation:
             await batcher.submit(Mutation(self._root + key, data, cancellation))
 
     def _get_many_tiles(self, keys: builtins.list[str]) -> builtins.list[bytes | Exception | None]:

@@ -1,0 +1,104 @@
+"""Cancels the remaining writes of a Zarr call that has raised.
+
+Zarr leaves a call's other tasks running after an error, a timeout or KeyboardInterrupt, and tells the store
+nothing. The wrappers of its entry points therefore put a Cancellation into a context variable, which those tasks
+inherit. Only StripesealStore reads it.
+"""
+
+import inspect
+import sys
+from collections.abc import AsyncIterator, Callable, Iterator
+from contextlib import aclosing, contextmanager, suppress
+from contextvars import ContextVar
+from functools import wraps
+from typing import Any
+
+import zarr.api.asynchronous
+import zarr.core.array
+import zarr.core.group
+from zarr import AsyncArray, AsyncGroup
+from zarr.core.common import concurrent_map
+from zarr.core.sync import sync
+
+from stripeseal._cancellation import Cancellation, cancel_on_exit
+from stripeseal._errors import CancelledWriteError
+
+_call_cancellation: ContextVar[Cancellation] = ContextVar("call_cancellation")
+
+
+@contextmanager
+def cancel_with_call() -> Iterator[Cancellation]:
+    """Yield the Cancellation of one write. It is cancelled on exit, or when an enclosing Zarr call raises."""
+    with cancel_on_exit() as cancellation, cancellation.watch_parent(_call_cancellation.get(None)):
+        if cancellation.is_cancelled:
+            raise CancelledWriteError
+        yield cancellation
+
+
+def wrap_entry_points() -> None:
+    """Wrap `sync`, which runs every synchronous call, and the functions of the asynchronous API."""
+    for owner in (AsyncArray, AsyncGroup):
+        for name, method in _list_async_functions(owner).items():
+            setattr(owner, name, _wrap_function(method))
+    functions: list[Callable[..., Any]] = [sync]
+    # A program may have imported an API function by name already. Those call the functions of zarr.core.
+    for module in (zarr.api.asynchronous, zarr.core.array, zarr.core.group):
+        functions += _list_async_functions(module).values()
+    # concurrent_map runs several times for each chunk, always within another of them.
+    wrappers = {id(function): _wrap_function(function) for function in functions if function is not concurrent_map}
+    # Zarr's modules import these functions by name.
+    for module in [module for name, module in sys.modules.copy().items() if name.partition(".")[0] == "zarr"]:
+        for name, value in vars(module).copy().items():
+            if id(value) in wrappers:
+                setattr(module, name, wrappers[id(value)])
+
+
+def _list_async_functions(owner: object) -> dict[str, Callable[..., Any]]:
+    return {
+        name: value
+        for name, value in vars(owner).items()
+        if inspect.iscoroutinefunction(value) or inspect.isasyncgenfunction(value)
+    }
+
+
+def _wrap_function(function: Callable[..., Any]) -> Callable[..., Any]:
+    @wraps(function)
+    def call_function(*args: Any, **kwargs: Any) -> Any:
+        with _track_call(Cancellation()):
+            return function(*args, **kwargs)
+
+    @wraps(function)
+    async def await_function(*args: Any, **kwargs: Any) -> Any:
+        with _track_call(Cancellation()):
+            return await function(*args, **kwargs)
+
+    @wraps(function)
+    async def iterate_function(*args: Any, **kwargs: Any) -> AsyncIterator[Any]:
+        cancellation, end = Cancellation(), object()
+        async with aclosing(function(*args, **kwargs)) as items:
+            while True:
+                # The consumer shares this context, so the variable must not be set during a yield.
+                with _track_call(cancellation):
+                    item = await anext(items, end)
+                if item is end:
+                    return
+                yield item
+
+    if inspect.isasyncgenfunction(function):
+        return iterate_function
+    return await_function if inspect.iscoroutinefunction(function) else call_function
+
+
+@contextmanager
+def _track_call(cancellation: Cancellation) -> Iterator[None]:
+    with cancellation.watch_parent(_call_cancellation.get(None)):
+        token = _call_cancellation.set(cancellation)
+        try:
+            yield
+        except BaseException:
+            cancellation.cancel()
+            raise
+        finally:
+            # The garbage collector closes an unfinished coroutine in another context.
+            with suppress(ValueError):
+                _call_cancellation.reset(token)
