@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -34,5 +35,22 @@ func TestConcurrentReadsOfOneBadSectorDoNotFailTheDisk(t *testing.T) {
 		}
 		n.sleep(time.Second)
 		n.requireMissingCount(makeIDs(0, 3), 1)
+	})
+}
+
+func TestProbeOfABadLabelSectorAfterReadsOfABadSectorDoesNotFailTheDisk(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 3)
+		disk, badOffset := n.store.getDisks()[0], n.findOffset(1)+10_000
+		disk.io.file = badSectorFile{File: disk.file, badOffset: badOffset}
+		for range maxReadErrorCount - 1 {
+			_, err := disk.readAt(badOffset, 1, classBackground, 0, device.CauseRead)
+			n.requireError(err, ErrMissing)
+		}
+		n.requireError(disk.runProbe(func() error { return syscall.EIO }), ErrMissing)
+		if status := n.store.GetStatus().Disks[0]; status.State != DiskOK {
+			t.Fatalf("the disk is %s, expected it in service", status)
+		}
 	})
 }

@@ -26,10 +26,12 @@ func (d *capacityDisk) startWatchdog() *device.Watchdog {
 
 // runProbe follows a failed probe with reads of chunk headers, until one succeeds or the disk has failed.
 func (d *capacityDisk) runProbe(probe func() error) error {
-	// These reads are of different blocks, so their errors need no confirmation.
-	confirmFailure := func() bool { return true }
+	// Only the last read confirms a failure, because the error count includes other reads, which may all be of one bad sector.
+	count := 0
+	confirmFailure := func() bool { return count == maxReadErrorCount-1 }
 	probeErr := d.checkReadError(0, d.useFiles(probe), confirmFailure)
-	for count, err := 1, probeErr; err != nil && count < maxReadErrorCount; count++ {
+	for err := probeErr; err != nil && count < maxReadErrorCount-1; {
+		count++
 		if d.stopped.Wait(context.Background(), d.store.config.Scheduler, probeRetryInterval) {
 			break
 		}
