@@ -15,6 +15,8 @@ import (
 	"stripeseal/internal/rpc"
 )
 
+var errPossibleBucketCopy = fmt.Errorf("%w: the bucket was not changed now, but an earlier copy of the request may have changed it", ErrUnknownOutcome)
+
 // LifecycleRule expires the tiles under a prefix.
 type LifecycleRule = clustermap.LifecycleRule
 
@@ -135,6 +137,8 @@ func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRe
 		return response, convertError(err)
 	}
 	version := query.KnownVersion
+	var hasOldSignature bool
+	request.SignatureHash, _, hasOldSignature = router.GetSignature(ctx)
 	for deadline := c.scheduler.Now() + c.timeout; ; {
 		if response.Map != nil {
 			version = response.Map.Version
@@ -145,6 +149,9 @@ func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRe
 		}
 		if fence <= request.Fence || c.scheduler.Now() >= deadline {
 			c.router.WaitForSlowSigner(ctx)
+			if response.IsPossibleCopy && hasOldSignature {
+				return response, errPossibleBucketCopy
+			}
 			return response, newRefusal(ErrOverloaded, fmt.Sprintf("bucket %q has changed since the request was signed or sent", request.Name))
 		}
 		request.Fence = fence

@@ -28,7 +28,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	closed, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: protocol.BucketClose, Name: name, SendsRenewals: true})
-	if errors.Is(err, ErrUnknownOutcome) {
+	if errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, errPossibleBucketCopy) {
 		return cmp.Or(ctx.Err(), newRefusal(ErrUnavailable, "close the bucket: "+err.Error()))
 	} else if err != nil {
 		return err

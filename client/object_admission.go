@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/router"
 	"stripeseal/internal/segment"
 )
 
@@ -36,12 +37,20 @@ func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source
 	switch {
 	case errors.Is(err, ErrNotFound) && condition.IfMD5 != nil:
 		return ErrNotFound
+	case err == nil && mayBeLateCopy(ctx, source, &stored): // Only the commit can tell.
 	case err == nil && (condition.IfAbsent || condition.IfMD5 != nil && *condition.IfMD5 != stored.MD5):
 		return ErrConditionFailed
 	case err == nil && source.ExpectedSize > 0 && source.ExpectedSize != stored.Size:
 		return protection
 	}
 	return nil
+}
+
+// mayBeLateCopy reports whether an earlier copy of the request of ctx may have written stored.
+func mayBeLateCopy(ctx context.Context, source *Object, stored *Info) bool {
+	const signerClockTolerance = 2 * time.Second
+	_, signedAt, isOld := router.GetSignature(ctx)
+	return isOld && (source.ExpectedSize <= 0 || source.ExpectedSize == stored.Size) && signedAt.Sub(stored.ModifiedAt) < signerClockTolerance
 }
 
 // findProtection returns the error of a put that would change key, or nil if none is known.

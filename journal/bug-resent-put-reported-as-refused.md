@@ -13,6 +13,18 @@
 A conditional write with a signature over 1.1 s old now gets 500 if the leader's log has the same change under the same signature (`TestLateCopyOfAConditionalPutDoesNotFailItsCondition`).
 Cost: a signer with a slow clock that makes one conditional put twice in a second gets 500 for the second.
 
+## A 412 from the gateway
+
+- **Found by** the tester of that fix, a model: a late copy with `If-Match`, or of a large object, still got 412, because the gateway checks those conditions itself.
+- **Fix.** With an old signature, the gateway leaves a different MD5 to the leader. For a large object it does so only if the stored one has the same size and is at most 2 s older than the signature.
+- **Tests.** `TestIfMatchWithAnOldSignatureIsLeftToTheShard`, `TestLateCopyOfAConditionalLargePutDoesNotFailItsCondition`.
+- **Cost.** Such a large copy is sealed before it is refused. A slow signer's stale `If-Match` is treated like its other conditions, so it can get 503 before its retry gets 412.
+
+## A 503 for a bucket change
+
+- **Fix.** A bucket request has the signature's hash in an optional field, and the control leader logs it beside the subjects. If the fence is stale, and the log has the hash or starts after the fence, a request with an old signature gets 500.
+- **Test.** `TestLateCopyOfABucketChangeIsNotReportedAsRefused`.
+
 ## No fix exists within 1.1 s
 
 A signature has the time in whole seconds and no nonce, so two calls in one second can have the same bytes. Take two runs. In A, a caller puts, deletes and puts again. In B, it puts once, another deletes, and a proxy
@@ -24,5 +36,5 @@ A gateway that is overloaded or reaches no leader has the same input for a secon
 ## Not covered
 
 - A late copy gets 412 if the leader's log has lost the first, as after a restart. The alternative is 500 for the failed conditions of every slow signer on a busy shard.
-- A late copy of a bucket change is not applied again, but gets 503 (`TestKnownBugLateCopyOfABucketChangeIsRefused`). The control leader would have to log the signature's hash with each subject. That was not built.
 - A resent abort gets 404 `NoSuchUpload` and has no effect (from reading).
+- A late copy still gets 412 for a large object if its signer's clock is over 2 s ahead, and for the ETags of `DeleteObjects`. One of a creation or a deletion gets 409 or 404, which describes the present state.

@@ -15,6 +15,8 @@ const maxLoggedSubjectCount = 1 << 14
 
 var errStaleFence = errors.New("a subject of the request has changed after its fence")
 
+var errPossibleCopy = fmt.Errorf("%w, possibly by an earlier copy of the request", errStaleFence)
+
 // subjectLog has the map version in which each subject has last changed. leader.commitLock guards it.
 type subjectLog struct {
 	// firstVersion is the version after which versions is complete.
@@ -52,6 +54,24 @@ func (s *subjectLog) applyFence(fence uint64, subjects []string, isLogged bool, 
 		// A request that changes nothing must stop earlier requests too, so it gets a version.
 		changes.changesSettings = changes.changesSettings || changes.isEmpty()
 		return changes, nil
+	}
+}
+
+// detectCopy logs the signature of request as a subject. It replaces errStaleFence of plan with errPossibleCopy if the log has that
+// signature, or does not reach back to the fence.
+func (s *subjectLog) detectCopy(request *protocol.BucketRequest, plan func(current *state) (*delta, error)) func(current *state) (*delta, error) {
+	if request.SignatureHash == 0 {
+		return plan
+	}
+	subject := fmt.Sprint("signature ", request.SignatureHash)
+	return func(current *state) (*delta, error) {
+		changes, err := plan(current)
+		if err == nil {
+			s.versions[subject] = changes.Version
+		} else if errors.Is(err, errStaleFence) && max(s.firstVersion, s.versions[subject]) > request.Fence {
+			err = errPossibleCopy
+		}
+		return changes, err
 	}
 }
 

@@ -123,7 +123,7 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 	} else if result, failure := a.callLeader(leaderRequest{Bucket: &request}, changeTimeout); failure != nil {
 		response.Status, response.Message = failure.Status, failure.Message
 	} else {
-		response.Outcome, response.IsFenceStale = result.Outcome, result.IsFenceStale
+		response.Outcome, response.IsFenceStale, response.IsPossibleCopy = result.Outcome, result.IsFenceStale, result.IsPossibleCopy
 		response.Map, _ = a.GetPublicMap()
 		if request.OmitsOtherBuckets {
 			response.Map.Buckets = selectBucket(response.Map.Buckets, request.Name)

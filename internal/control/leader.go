@@ -180,7 +180,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		}
 		// Closing a bucket must not make the fence of its own deletion stale.
 		plan = l.subjects.applyFence(request.Bucket.Fence, listBucketSubjects(request.Bucket), request.Bucket.Action != protocol.BucketClose, plan)
-		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), plan)
+		err = l.commitChange(request.Bucket.ID, getPublishTimeout(request.Bucket.Action), l.subjects.detectCopy(request.Bucket, plan))
 		if err == nil && request.Bucket.Action == protocol.BucketClose {
 			l.closedBuckets.recordClose(l.group.getState().Buckets[request.Bucket.Name], request.Bucket.SendsRenewals, l.config.Scheduler.Now())
 		}
@@ -207,7 +207,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	case errors.Is(err, errBucketExists), errors.Is(err, errBucketReopened):
 		response.Outcome = protocol.OutcomeConditionFailed
 	case errors.Is(err, errStaleFence):
-		response.Outcome, response.IsFenceStale = protocol.OutcomeConditionFailed, true
+		response.Outcome, response.IsFenceStale, response.IsPossibleCopy = protocol.OutcomeConditionFailed, true, errors.Is(err, errPossibleCopy)
 	case errors.Is(err, errBucketNotFound):
 		response.Outcome = protocol.OutcomeNotFound
 	case hasStatus:

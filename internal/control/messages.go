@@ -78,6 +78,8 @@ type leaderResponse struct {
 	Message      string           `json:"message,omitempty"`
 	Outcome      protocol.Outcome `json:"outcome,omitempty"`
 	IsFenceStale bool             `json:"is_fence_stale,omitempty"`
+	// IsPossibleCopy is that of protocol.MapResponse.
+	IsPossibleCopy bool `json:"is_possible_copy,omitempty"`
 	// IsInMinority means that the answer renews no credential lease.
 	IsInMinority bool `json:"is_in_minority,omitempty"`
 	// LeaderAddress is a hint that comes with StatusNotLeader, or empty.

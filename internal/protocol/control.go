@@ -59,6 +59,8 @@ type BucketRequest struct {
 	KnownVersion uint64                 `json:"known_version,omitempty"`
 	// Fence, unless it is 0, is the map version after which what the request changes must be unchanged.
 	Fence uint64 `json:"fence,omitempty"`
+	// SignatureHash, unless it is 0, is equal for the copies of one S3 request. Version 2 ignores it.
+	SignatureHash uint32 `json:"signature_hash,omitempty"`
 	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
 	OmitsOtherBuckets bool `json:"omits_other_buckets,omitempty"`
 }
@@ -73,6 +75,8 @@ type MapResponse struct {
 	Outcome Outcome `json:"outcome,omitempty"`
 	// IsFenceStale means that BucketRequest.Fence has stopped this attempt and all later ones.
 	IsFenceStale bool `json:"is_fence_stale,omitempty"`
+	// IsPossibleCopy adds to IsFenceStale that a request with the same SignatureHash may have been applied.
+	IsPossibleCopy bool `json:"is_possible_copy,omitempty"`
 	// Map is nil if the caller's known version is current.
 	Map *clustermap.Map `json:"map,omitempty"`
 	// HasBucketPages means that Map has only the buckets of BucketPages, and that the others are unchanged.

@@ -40,3 +40,14 @@ func (r *Router) WaitForSlowSigner(ctx context.Context) {
 		r.scheduler.NewSignal().Wait(ctx, min(callerPollInterval, end-r.scheduler.Now()))
 	}
 }
+
+// GetSignature describes the header signature of the request of ctx. isOld means that the request may be a late copy, as from
+// a proxy that resends writes. All results are zero for a request without such a signature, or with a ticket.
+func GetSignature(ctx context.Context) (hash uint32, signedAt time.Time, isOld bool) {
+	caller, isRemote := ctx.Value(callerKey{}).(Caller)
+	if !isRemote || HasTicket(ctx) || caller.GetTiming().SignedAt == 0 {
+		return 0, time.Time{}, false
+	}
+	timing := caller.GetTiming()
+	return timing.SignatureHash, time.Unix(timing.SignedAt, 0), timing.SignatureAge > protocol.MaxFreshSignatureAge
+}

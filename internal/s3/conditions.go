@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"stripeseal/client"
+	"stripeseal/internal/router"
 )
 
 // readConditions holds the values of the conditional headers of a read.
@@ -61,7 +62,7 @@ func isModifiedSince(date string, info *client.Info) (isModified, isValid bool) 
 // parseWriteCondition returns the precondition of a put, a copy or a delete.
 func (r *request) parseWriteCondition() (condition client.Condition, err error) {
 	if ifMatch, isPresent := r.Headers.Lookup("if-match"); isPresent {
-		condition, err = r.checkIfMatch(r.key, ifMatch)
+		condition, err = r.checkIfMatch(r.key, ifMatch, true)
 	}
 	switch ifNoneMatch := r.Headers.Get("if-none-match"); {
 	case r.Headers.Has("if-unmodified-since"):
@@ -77,7 +78,8 @@ func (r *request) parseWriteCondition() (condition client.Condition, err error) 
 }
 
 // checkIfMatch returns the condition for the ETag text of key. A shard compares only the MD5, so it compares the part count itself.
-func (r *request) checkIfMatch(key, text string) (client.Condition, error) {
+// With isOnlyKey and an old signature, it leaves a different MD5 to the shard, which knows whether an earlier copy of the request has caused it.
+func (r *request) checkIfMatch(key, text string, isOnlyKey bool) (client.Condition, error) {
 	if text == "*" || strings.Contains(text, ",") {
 		return client.Condition{}, newNotImplemented("If-Match on a write, other than one ETag,")
 	}
@@ -86,7 +88,8 @@ func (r *request) checkIfMatch(key, text string) (client.Condition, error) {
 		return client.Condition{}, errPreconditionFailed
 	}
 	info, err := r.server.store.Head(r.connection.ctx, r.bucket, key)
-	if err == nil && !matchesETag(text, &info) {
+	_, _, isOld := router.GetSignature(r.connection.ctx)
+	if err == nil && !matchesETag(text, &info) && (!isOnlyKey || !isOld || info.MD5 == digest) {
 		err = errPreconditionFailed
 	}
 	return client.Condition{IfMD5: &digest}, err

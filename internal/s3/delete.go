@@ -122,5 +122,5 @@ func (r *request) checkDeleteEntry(entry deleteEntry) (client.Condition, error) 
 	if entry.ETag == nil {
 		return client.Condition{}, nil
 	}
-	return r.checkIfMatch(entry.Key, *entry.ETag)
+	return r.checkIfMatch(entry.Key, *entry.ETag, false)
 }

@@ -1,8 +1,10 @@
 package simtest
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -118,17 +120,48 @@ func TestKnownBugCopyOfAPutIsRefusedDuringAnOutage(t *testing.T) {
 	})
 }
 
-func TestKnownBugLateCopyOfABucketChangeIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, "the second copy of an applied change is refused", func(t *testing.T) {
-		runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
-			r.Require(errors.Join(gateway.CreateBucket(newCopy(), "resent"), gateway.DeleteBucket(background, "resent")))
-			r.Sleep(3 * time.Second)
-			switch err := gateway.CreateBucket(newCopy(), "resent"); {
-			case err == nil:
-				r.Fatalf("the second copy has undone a delete")
-			case errors.Is(err, client.ErrRefused):
-				r.Fatalf("the second copy of an applied change is refused: %v", err)
-			}
-		})
+func TestLateCopyOfAConditionalLargePutDoesNotFailItsCondition(t *testing.T) {
+	runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+		putObject := func(content []byte) error {
+			return getError(gateway.PutObject(newCopy(), simcluster.Bucket, client.Object{
+				Key: "slide/0", Content: bytes.NewReader(content), ExpectedSize: len(content), Condition: client.Condition{IfAbsent: true},
+			}))
+		}
+		content := make([]byte, gateway.GetMaxTileSize()+1)
+		r.Require(putObject(content))
+		r.Sleep(3 * time.Second)
+		if err := putObject(content); !errors.Is(err, client.ErrUnknownOutcome) {
+			r.Fatalf("the second copy returned %v, expected ErrUnknownOutcome", err)
+		}
+		if err := putObject(append(content, 0)); !errors.Is(err, client.ErrConditionFailed) {
+			r.Fatalf("a put of other content returned %v, expected ErrConditionFailed", err)
+		}
 	})
+}
+
+func TestLateCopyOfABucketChangeIsNotReportedAsRefused(t *testing.T) {
+	for name, event := range map[string]func(*trial){
+		"same leader": func(*trial) {},
+		"failover":    func(r *trial) { r.findControlLeader().Kill() },
+	} {
+		for _, isDeletion := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/deletion=", isDeletion), func(t *testing.T) {
+				runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+					bucket, applyChange, undoChange := "resent", gateway.CreateBucket, gateway.DeleteBucket
+					if isDeletion {
+						bucket, applyChange, undoChange = simcluster.Bucket, undoChange, applyChange
+					}
+					r.Require(errors.Join(applyChange(newCopy(), bucket), undoChange(background, bucket)))
+					event(r)
+					r.Sleep(3 * time.Second)
+					if err := applyChange(newCopy(), bucket); !errors.Is(err, client.ErrUnknownOutcome) {
+						r.Fatalf("the second copy returned %v, expected ErrUnknownOutcome", err)
+					}
+					if _, err := gateway.GetBucket(background, bucket); errors.Is(err, client.ErrNoSuchBucket) == isDeletion {
+						r.Fatalf("the second copy was applied: GetBucket returned %v", err)
+					}
+				})
+			})
+		}
+	}
 }
