@@ -114,3 +114,20 @@ Tests:
 - `TestManyInterleavedSlidesKeepTheirSegments` is deterministic, but any change can redraw it. In 40 runs with 20 seeds, the dead share was at most 10.8%, and at least 11 were over its limit of 10%.
 - The simulation cannot show a [lock order inversion](bug-control-leader-deadlock.md), and CI has no check of the order.
 - The tests on processes still only print stalls of over 1.5 s.
+
+## After 794b715
+
+Closed from the previous section: the pending child's answer, early seals, `removedUploads`, a blank machine beside two nodes that are off, the MIME table, resent bucket changes, `checkReadError`,
+`firstFailureAt`, the slow Python put, the repeated `export`, `findSpareNode`, and a refused tar upload's memory. `sendInParts` is correct, by reading. Unreadable shared segments and the three
+"seen" lines on wear now have expected-to-fail tests.
+
+New, from reading unless a line says "seen":
+- `serveHistory`: a parent that asks its own parent does not check `HasLostTime`.
+- `replaceAttributes` commits on the MD5 alone, so two racing self-copies may both pass `x-amz-copy-source-if-unmodified-since`.
+- A late resent copy still gets 412 for a large object whose signer is over 2 s ahead, and for the ETags of DeleteObjects.
+- Version 2 does not advance the erase number. A raw device that was copied before a purge under it, and put back later, may keep purged data.
+- A disk that is taken out of the configuration is in no purge receipt.
+- A leader with fewer than three caught-up voters reports -1 survivable failures, which `status` prints as "unreadable data".
+- Seen once, at a load average of about 75: `TestClusterCommandsFollowTheContract` got `unavailable` just after one kill. 188 repetitions passed. The cause is unknown: the line above, or an election of over 3 s.
+  The test now prints the problems.
+- The refusal of a Version 2 presigned listing of `/BUCKET` was built but not merged, because the case for C1 requires 200 for that URL.

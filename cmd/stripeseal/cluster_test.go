@@ -91,7 +91,7 @@ func TestClusterCommandsFollowTheContract(t *testing.T) {
 	requireNoError(t, cluster.KillNode(1))
 	requireNoError(t, os.RemoveAll(cluster.Nodes[1].Directory))
 	if killed := readStatus(t, directory); killed.Health != status.HealthDegraded || killed.SSDBytesWritten.GetTotal() < before.SSDBytesWritten.GetTotal() {
-		t.Errorf("after a kill, health is %s and SSD bytes went from %v to %v", killed.Health, before.SSDBytesWritten, killed.SSDBytesWritten)
+		t.Errorf("after a kill, health is %s %q and SSD bytes went from %v to %v", killed.Health, killed.Problems, before.SSDBytesWritten, killed.SSDBytesWritten)
 	}
 	requireSuccess(t, "cluster", "start-node", "--dir", directory, "1")
 	if pid := loadCluster(t, directory).Nodes[1].PID; pid == cluster.Nodes[1].PID || syscall.Kill(pid, 0) != nil {

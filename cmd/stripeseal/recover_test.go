@@ -108,8 +108,23 @@ func (c *recordedCluster) verifyTiles() (lostBytes int64) {
 	return lostBytes
 }
 
+// stageOnFirstThreeNodes puts a tile of which the last two of five nodes get the index entry, but not the content.
+// Whether they have whole copies of the other staged tiles depends on the timing of those puts.
+func (c *recordedCluster) stageOnFirstThreeNodes() {
+	const key = "slide-0/last"
+	requireNoError(c.t, errors.Join(c.KillNode(3), c.KillNode(4)))
+	_, err := c.client.Put(c.t.Context(), "slides", client.Tile{Key: key, Data: []byte(key)})
+	requireNoError(c.t, err)
+	c.contents[key], c.stagedBytes = []byte(key), c.stagedBytes+int64(len(key))
+	for _, index := range []string{"3", "4"} {
+		requireSuccess(c.t, "cluster", "start-node", "--dir", c.directory, index)
+	}
+	clustertest.WaitForHealth(c.t, c.Cluster, status.HealthOK, time.Minute)
+}
+
 func TestRecoverFromThreeLostSSDs(t *testing.T) {
 	c := startRecordedCluster(t, 5)
+	c.stageOnFirstThreeNodes()
 	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory, "--yes"), "Every group has a quorum")
 	c.killNodes(3, func(state string) { requireNoError(t, os.RemoveAll(state)) })
 	requireSubstring(t, requireSuccess(t, "recover", "--dir", c.directory), "Nothing has been changed")
