@@ -7,4 +7,5 @@
   The same holds for a leader's whole copy of a coded entry. No entry is dropped, and no message changes.
 - **Tests:** `TestPayloadWithoutRoomDoesNotBlockTheGroupWhileTwoVotersAreDown`, and `TestPayloadOverflowIsBounded` for the limits.
 - **Cost:** A journal can exceed `journal_size` by one append.
-- **Not covered:** A file system without that room, a journal that is over 15/16 full already, and followers of an earlier release. It was not tried on processes.
+- **Not covered:** A file system without that room, followers of an earlier release, and a journal that is over 15/16 full already
+  (`TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit`). The blocked entry was not reproduced on processes.

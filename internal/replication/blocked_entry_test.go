@@ -5,22 +5,44 @@ import (
 	"time"
 
 	"stripeseal/internal/journal"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/wire"
 )
 
 // The journals of the followers fill up with other groups' payloads after the leader has admitted
 // an entry. After the longer partition, its log wins every election in which it takes part.
 func TestUncommittedPayloadWithoutRoomDoesNotBlockTheGroup(t *testing.T) {
 	for _, partitionTime := range []time.Duration{0, 2 * time.Second} {
-		checkPayloadWithoutRoom(t, partitionTime, 0)
+		checkPayloadWithoutRoom(t, partitionTime, 0, 0)
 	}
 }
 
 // Every quorum then includes the entry's holder, which cannot know that it was never acknowledged.
 func TestPayloadWithoutRoomDoesNotBlockTheGroupWhileTwoVotersAreDown(t *testing.T) {
-	checkPayloadWithoutRoom(t, 0, 2)
+	checkPayloadWithoutRoom(t, 0, 2, 0)
 }
 
-func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int) {
+// A journal above logLimit refuses the payload even after overflowTicks.
+func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit(t *testing.T) {
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, logLimit) })
+}
+
+// fillJournal appends uncommitted payloads of group 1 until the live payloads exceed limit sixteenths of the capacity.
+func (c *testCluster) fillJournal(n *testNode, limit int64) {
+	usage := n.host.GetJournalUsage()
+	size := usage.Capacity/16*limit - usage.LivePayloads
+	if size <= 0 {
+		return
+	}
+	content := make([]byte, size+1)
+	payload := journal.Payload{ID: journal.PayloadID{Shard: 1, Term: 1 << 20, Index: 1 << 20}, Parts: [][]byte{content}, Checksum: wire.Checksum(content)}
+	if err := n.host.syncThrough(n.host.journal.Append(journal.Record{Log: emptyRecord, Payloads: []journal.Payload{payload}})); err != nil {
+		c.Fatal(err)
+	}
+}
+
+// checkPayloadWithoutRoom fills the followers' journals with puts, and then up to fillLimit sixteenths of their capacity.
+func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int, fillLimit int64) {
 	const capacity, fillerSize = 4 << 20, 64 << 10
 	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 5, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
 		leader := c.nodes[0]
@@ -38,6 +60,9 @@ func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCoun
 			for c.commitProposal(group, newPut(c.world.Rand.Uint64(), fillerSize)) == nil {
 				continue
 			}
+		}
+		for _, n := range c.nodes[1:] {
+			c.fillJournal(n, fillLimit)
 		}
 		c.sleepFor(partitionTime)
 		for _, n := range c.nodes[len(c.nodes)-downCount:] {
