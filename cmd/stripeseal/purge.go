@@ -45,6 +45,7 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 	if c.IsPartial {
 		purge = connection.Purge
 	}
+	hadUpload := c.hasOpenUpload(ctx, connection)
 	result, err := purge(ctx, c.Bucket, c.Prefix)
 	switch {
 	case errors.Is(err, client.ErrNoSuchBucket):
@@ -55,7 +56,7 @@ func (c *purgeCommand) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "note: the purge has stopped early, while nodes are down:", replaceControls(err.Error()))
 	}
 	var matchErr error
-	if hasLiveTile := c.printNotes(ctx, connection, result.Receipt); !hasLiveTile && !c.IsAll && len(result.PendingNodes) == 0 {
+	if hasLiveTile := c.printNotes(ctx, connection, result.Receipt); !hasLiveTile && !hadUpload && !c.IsAll && len(result.PendingNodes) == 0 {
 		matchErr = c.checkSelectionKnown(ctx, connection)
 	}
 	if matchErr != nil {

@@ -9,6 +9,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/audit"
 	"stripeseal/internal/auditlog"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/tile"
 )
 
@@ -42,24 +43,47 @@ func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *clie
 			return nil
 		}
 	}
-	if c.isCatalogDirectory() && c.hasAuditedDelete(ctx, connection) {
-		return nil
+	if !c.isCatalogDirectory() {
+		return errNoMatch
 	}
-	return errNoMatch
+	return c.checkAuditLog(ctx, connection)
 }
 
-// hasAuditedDelete covers the directories that the nodes have forgotten in a restart. The purge has flushed the log.
-func (c *purgeCommand) hasAuditedDelete(ctx context.Context, connection *client.Client) bool {
-	errFound := errors.New("the audit log has a delete")
+// hasOpenUpload reports whether the selected directory has an upload. It must precede the purge, which aborts them.
+func (c *purgeCommand) hasOpenUpload(ctx context.Context, connection *client.Client) bool {
+	if c.IsAll || !c.isCatalogDirectory() {
+		return false
+	}
+	page, err := connection.ListUploads(ctx, c.Bucket, client.ListUploadsOptions{Prefix: c.Prefix, Limit: 1})
+	return err == nil && len(page.Uploads) > 0
+}
+
+// checkAuditLog covers the directories that the nodes have forgotten in a restart. The purge has flushed the log.
+// It returns errNoMatch only if the log records deletes and was read without an error.
+func (c *purgeCommand) checkAuditLog(ctx context.Context, connection *client.Client) error {
+	errFound, result := errors.New("the audit log has the directory"), errNoMatch
 	filter := auditlog.Filter{
 		Since: time.Now().Add(-deleteSearchPeriod), Bucket: c.Bucket, Slide: c.Prefix,
-		Actions: []audit.Action{audit.ActionDelete, audit.ActionExpire}, Outcomes: []audit.Outcome{audit.OutcomeOK},
+		Actions: []audit.Action{audit.ActionDelete, audit.ActionExpire, audit.ActionUpload}, Outcomes: []audit.Outcome{audit.OutcomeOK},
 	}
-	// Any other error, such as a denial, leaves the directory unconfirmed.
-	return errors.Is(auditlog.Query(ctx, connection, filter, func(record *audit.Record) error {
-		if record.Action == audit.ActionGap || record.IsSummary {
-			return nil
+	err := auditlog.Query(ctx, connection, filter, func(record *audit.Record) error {
+		switch {
+		case record.Action == audit.ActionGap || record.IsSummary:
+		case record.Action == audit.ActionDelete && record.Protocol != audit.ProtocolRPC:
+			result = errors.New("its only record is an S3 delete, which also succeeds for an absent key")
+		default:
+			return errFound
 		}
-		return errFound
-	}), errFound)
+		return nil
+	})
+	if errors.Is(err, errFound) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("it matches no tile, and the audit log cannot be searched for its deletion: %w", err)
+	}
+	if current, err := c.getStatus(ctx); err != nil || current.Settings.Audit == clustermap.AuditAdmin {
+		return errors.New("it matches no tile, and the audit log may omit deletes")
+	}
+	return result
 }
