@@ -33,6 +33,8 @@ type nodeHealth struct {
 	reachedAt time.Duration
 
 	failingUntil, slowUntil time.Duration
+	// rankedEpoch is the node's StorageEpoch at the last getWriteRank, or 0.
+	rankedEpoch uint64
 	// fullUntil is indexed by reserve level. It ends with fullEpoch, because a failed disk counts as
 	// full and its return changes the storage epoch. It stays above 0 until a later write succeeds.
 	fullUntil [chunkstore.ReserveLevelCount]time.Duration
@@ -142,8 +144,24 @@ func (h *health) recordOverdueRead(id clustermap.NodeID, sentAt time.Duration) {
 	h.updateNode(id, func(node *nodeHealth, _ time.Duration) { node.isSilent = node.isSilent || node.respondedAt <= sentAt })
 }
 
+// observeEpoch is getNode, but a new storage epoch ends failingUntil. A restarted node would otherwise
+// get no chunks because of the requests that failed while it was stopped.
+func (h *health) observeEpoch(node *clustermap.Node) nodeHealth {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	observed := h.nodes[node.ID]
+	if observed.rankedEpoch != node.StorageEpoch {
+		if observed.rankedEpoch != 0 {
+			observed.failingUntil = 0
+		}
+		observed.rankedEpoch = node.StorageEpoch
+		h.nodes[node.ID] = observed
+	}
+	return observed
+}
+
 func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRank {
-	observed, now := h.getNode(node.ID), h.scheduler.Now()
+	observed, now := h.observeEpoch(node), h.scheduler.Now()
 	switch {
 	case node.State != clustermap.NodeUp || node.IsDraining || node.FillPercent >= 100,
 		node.FillPercent >= chunkstore.FullPercent && chunkstore.GetReserveLevel(cause) == chunkstore.ReserveNone,
