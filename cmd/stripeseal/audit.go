@@ -17,6 +17,7 @@ import (
 
 	"stripeseal/internal/audit"
 	"stripeseal/internal/auditlog"
+	"stripeseal/internal/recovery"
 	"stripeseal/internal/sched"
 )
 
@@ -78,7 +79,9 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	}
 	defer endpoint.Close()
 	if c.IsDiscarding {
-		count, err := auditlog.DiscardUnreadable(ctx, connection, endpoint, addresses, filter)
+		count, err := auditlog.DiscardUnreadable(ctx, connection, endpoint, addresses, filter, func(visit func(bucket, key string)) error {
+			return c.runRecoveryCommand(func(command *recovery.Command) error { return command.VisitUnreadable(ctx, visit) })
+		})
 		fmt.Printf("discarded %d unreadable batches\n", count)
 		return err
 	}

@@ -14,20 +14,44 @@ import (
 )
 
 // A stripe that has lost too many chunks keeps the health unavailable while it has a live tile. No credential
-// can delete a batch, so a node replaces one with a gap, if it cannot read it either.
+// can delete a batch, so a node replaces one with a gap, if it cannot read it either. A cache can still
+// serve a batch on a missing chunk, which repair cannot move. A node writes that batch again.
 
 const (
-	// methodDiscard takes the key of a batch, and has no response.
+	// methodRewrite and methodDiscard take the key of a batch, and have no response.
+	methodRewrite  = 118 | rpc.Public
 	methodDiscard  = 119 | rpc.Public
 	discardTimeout = 30 * time.Second
 )
 
-func (w *Writer) discardBatch(sender rpc.Sender, key string) (struct{}, error) {
+// authorizeDiscard returns the event of a successful discard by sender. It records a denial.
+func (w *Writer) authorizeDiscard(sender rpc.Sender) (audit.Event, error) {
 	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionDiscardRecords, Outcome: audit.OutcomeOK}
 	if credential := w.GetMap().Credentials[sender.AccessKey]; sender.AccessKey != "" && !credential.Allows(clustermap.VerbAdmin, "", "") {
 		event.Outcome = audit.OutcomeDenied
 		w.Recorder.AddAct(event, nil)
-		return struct{}{}, errors.New("access denied: discarding audit records needs the verb admin, without a bucket or prefix")
+		return event, errors.New("access denied: discarding audit records needs the verb admin, without a bucket or prefix")
+	}
+	return event, nil
+}
+
+// rewriteBatch stores the content of a batch again, unless a purge or an expiry has changed it since the read.
+func (w *Writer) rewriteBatch(sender rpc.Sender, key string) (struct{}, error) {
+	if _, err := w.authorizeDiscard(sender); err != nil {
+		return struct{}{}, err
+	}
+	ctx := context.Background()
+	data, info, err := w.Client.Get(ctx, tile.AuditBucket, key)
+	if err == nil {
+		_, err = w.Client.Put(ctx, tile.AuditBucket, client.Tile{Key: key, Data: data, Condition: client.Condition{IfMD5: &info.MD5}})
+	}
+	return struct{}{}, err
+}
+
+func (w *Writer) discardBatch(sender rpc.Sender, key string) (struct{}, error) {
+	event, err := w.authorizeDiscard(sender)
+	if err != nil {
+		return struct{}{}, err
 	}
 	ctx := context.Background()
 	info, err := w.Client.Head(ctx, tile.AuditBucket, key)
@@ -57,30 +81,44 @@ func newBatchGap(key, reason string) (audit.Record, error) {
 	return gap, err
 }
 
-// DiscardUnreadable replaces each batch of the period of filter whose chunks are missing with a gap.
-func DiscardUnreadable(ctx context.Context, connection *client.Client, transport rpc.Transport, addresses []string, filter Filter) (count int, err error) {
+// DiscardUnreadable replaces each batch of the period of filter that cannot be read with a gap, and returns their count.
+// It rewrites the readable batches among the tiles on missing chunks, which visitUnreadable visits.
+func DiscardUnreadable(ctx context.Context, connection *client.Client, transport rpc.Transport, addresses []string, filter Filter,
+	visitUnreadable func(visit func(bucket, key string)) error,
+) (count int, err error) {
+	isOnMissingChunk := map[string]bool{}
+	// A shard whose listing fails does not keep the batches of the other shards from being replaced.
+	listError := visitUnreadable(func(bucket, key string) {
+		if bucket == tile.AuditBucket {
+			isOnMissingChunk[key] = true
+		}
+	})
 	needsBatch := func(key string) (bool, error) {
 		parsed, err := parseKey(key)
 		return filter.needsBatch(parsed), err
 	}
 	err = readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, needsBatch, func(batches []client.Result) error {
 		for _, batch := range batches {
-			if batch.Err == nil || errors.Is(batch.Err, client.ErrLost) {
-				continue
+			switch key := batch.Info.Key; {
+			case batch.Err == nil && isOnMissingChunk[key]:
+				if err := callBatchMethod(ctx, transport, addresses, methodRewrite, key); err != nil {
+					return fmt.Errorf("rewrite the batch %s, which only a cache has: %w", key, err)
+				}
+			case batch.Err != nil && !errors.Is(batch.Err, client.ErrLost):
+				if err := callBatchMethod(ctx, transport, addresses, methodDiscard, key); err != nil {
+					return fmt.Errorf("discard the batch %s: %w", key, err)
+				}
+				count++
 			}
-			if err := callDiscard(ctx, transport, addresses, batch.Info.Key); err != nil {
-				return fmt.Errorf("discard the batch %s: %w", batch.Info.Key, err)
-			}
-			count++
 		}
 		return nil
 	})
-	return count, err
+	return count, errors.Join(err, listError)
 }
 
-func callDiscard(ctx context.Context, transport rpc.Transport, addresses []string, key string) (err error) {
+func callBatchMethod(ctx context.Context, transport rpc.Transport, addresses []string, method rpc.Method, key string) (err error) {
 	for _, address := range addresses {
-		if _, err = rpc.CallJSON[struct{}](ctx, transport, address, methodDiscard, discardTimeout, key); !errors.Is(err, rpc.ErrNotSent) {
+		if _, err = rpc.CallJSON[struct{}](ctx, transport, address, method, discardTimeout, key); !errors.Is(err, rpc.ErrNotSent) {
 			break
 		}
 	}
