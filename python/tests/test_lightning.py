@@ -11,6 +11,7 @@ import torch
 from pytorch_lightning import LightningModule, Trainer
 from pytorch_lightning.callbacks import ModelCheckpoint
 from test_torch import get_keys, upload_slides
+from torch.utils.data import DataLoader
 
 from stripeseal import Client, StorageIndex
 from stripeseal.torch import ShuffledTiles, TileLoader
@@ -19,13 +20,13 @@ pytestmark = pytest.mark.filterwarnings("ignore:::pytorch_lightning")
 
 
 class RecordingModule(LightningModule):
-    def __init__(self, create_loader: Callable[[], TileLoader], estimates_steps: bool = False) -> None:
+    def __init__(self, create_loader: Callable[[], DataLoader[Any]], estimates_steps: bool = False) -> None:
         super().__init__()
         self.weight = torch.nn.Parameter(torch.ones(1))
         self.create_loader, self.estimates_steps = create_loader, estimates_steps
         self.batches: list[list[str]] = []
 
-    def train_dataloader(self) -> TileLoader:
+    def train_dataloader(self) -> DataLoader[Any]:
         return self.create_loader()
 
     def training_step(self, batch: list[str]) -> torch.Tensor:
@@ -91,3 +92,19 @@ def test_other_parameters_within_epoch_need_set_epoch(dataset: ShuffledTiles, tm
 def test_callback_is_pickled_for_spawned_ranks(tmp_path: Path) -> None:
     trainer = pickle.loads(pickle.dumps(create_trainer(tmp_path)))
     assert "TileLoaderRestorer" in [callback.state_key for callback in trainer.callbacks]
+
+
+@pytest.mark.parametrize("state", [None, 3])
+def test_run_without_tile_loader_resumes(tmp_path: Path, state: object) -> None:
+    loader = DataLoader(torch.utils.data.TensorDataset(torch.ones(2)))
+    vars(loader).update(state_dict=lambda: state, load_state_dict=lambda _state: None)
+    create_trainer(tmp_path).fit(RecordingModule(lambda: loader))
+    resumed = RecordingModule(lambda: loader)
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=2.ckpt")
+    assert len(resumed.batches) == 4
+
+
+def test_lightning_1_gets_no_callback(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("pytorch_lightning.__version__", "1.9.4")
+    trainer: Any = create_trainer(tmp_path)
+    assert "TileLoaderRestorer" not in [callback.state_key for callback in trainer.callbacks]

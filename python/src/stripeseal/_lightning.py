@@ -6,6 +6,9 @@ from typing import Any
 
 from stripeseal.torch import TileLoader
 
+# These distinguish the state of a TileLoader from those of other loaders.
+_STATE_KEYS = {"index", "epoch", "batch_index", "buffer_size"}
+
 
 class _TileLoaderRestorer:
     """Loads the states that Lightning saves, but ignores between epochs and after estimated_stepping_batches."""
@@ -21,7 +24,7 @@ class _TileLoaderRestorer:
         if trainer.state.fn == "fit":
             loop_state = checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {})
             states = loop_state.get("combined_loader", [])
-            self._states = [state for state in states if "index" in state and "batch_index" in state]
+            self._states = [state for state in states if isinstance(state, dict) and state.keys() >= _STATE_KEYS]
 
     def on_train_start(self, trainer: Any, _module: Any) -> None:
         if self._states:
@@ -61,7 +64,10 @@ class _TileLoaderRestorer:
 
 def _create_callback(package: str) -> Any:
     """Lightning is distributed under two package names, each with its own Callback class."""
-    return type("TileLoaderRestorer", (_TileLoaderRestorer, import_module(package).Callback), {})(package)
+    lightning = import_module(package)
+    if lightning.__version__.startswith("1."):
+        return []  # Its checkpoints have no loader states, and it lacks utilities.CombinedLoader.
+    return type("TileLoaderRestorer", (_TileLoaderRestorer, lightning.Callback), {})(package)
 
 
 create_lightning_callback = partial(_create_callback, "lightning.pytorch")
