@@ -64,12 +64,18 @@ func TestNewControlLeaderReopensAnAbandonedBucket(t *testing.T) {
 		deleter.Go(func() { _ = r.Dial(deleter, "deleter:1").DeleteBucket(background, scratchBucket) })
 		r.waitUntilScratchBucketIsClosed()
 		deleter.Kill()
+		r.Sleep(time.Second) // The close request ends, so that no node repeats it to the next leader.
 		for _, machine := range r.Machines {
 			if machine.Node.Agent.GetControlReport() != nil {
 				machine.Kill()
 			}
 		}
-		r.Sleep(3 * time.Second)
+		r.Sleep(8 * time.Second)
+		for _, machine := range r.Machines {
+			if machine.IsRunning() && machine.Node.Agent.GetMap().Buckets[scratchBucket].ClosedVersion != 0 {
+				r.Fatalf("the bucket is closed at %s 8 s after the failure of the control leader", machine.Address)
+			}
+		}
 		r.Require(getError(writer.Put(background, scratchBucket, r.newTile("slide/1", 100))))
 	})
 }
