@@ -131,3 +131,6 @@ New, from reading unless a line says "seen":
 - Seen once, at a load average of about 75: `TestClusterCommandsFollowTheContract` got `unavailable` just after one kill. 188 repetitions passed. The cause is unknown: the line above, or an election of over 3 s.
   The test now prints the problems.
 - The refusal of a Version 2 presigned listing of `/BUCKET` was built but not merged, because the case for C1 requires 200 for that URL.
+- A purge waits for two generations of jobs, but an early seal can queue more stripes under the seal limit. Four variants of a simulation found no purged tile left, so a wait for all planned seals was not merged.
+- The audit discard makes a gap after two failed reads, without asking whether the chunks are missing.
+- Not run: a restart, or a rollback to version 2, with a journal above its limit.
