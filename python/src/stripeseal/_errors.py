@@ -7,7 +7,7 @@ class RequestError(StripesealError):
 
 
 class NotFoundError(RequestError):
-    """The tile does not exist. An outage or a missing bucket never raises this."""
+    """The tile does not exist. An outage never raises this, nor a bucket whose deletion the nodes know of."""
 
 
 class UnavailableError(StripesealError):
