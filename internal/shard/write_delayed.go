@@ -21,6 +21,8 @@ const (
 	// A refused write waits for an overwrite until its key has been idle for supersedeIdleTime, or its call times out.
 	supersedeIdleTime     = time.Second
 	supersedePollInterval = 10 * time.Millisecond
+	// A leader whose clock stands still for over maxUndeposedPause is replaced, and commits nothing afterwards.
+	maxUndeposedPause = time.Minute
 )
 
 // correctSignatureAge measures the age of a write's signature in cluster time, if that proves it to be older than
@@ -88,7 +90,8 @@ func (w *tileWriter) checkPrefixDeletes(clusterMap *clustermap.Map, putKeys []ti
 			return sequencer.ErrStaleFence
 		}
 	}
-	if err == nil && prefixesDeletedBy > since {
+	// The gateway may have converted since by a reading from before a stop of this clock, which makes prefixesDeletedBy too early.
+	if err == nil && (prefixesDeletedBy > since || prefixesDeletedBy > since-maxUndeposedPause && w.term.Clock.HasLostTime(since)) {
 		return sequencer.ErrDelayed
 	}
 	return err

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,6 +34,33 @@ func TestLeaderClockThatStopsBeforeAHistoryQueryDoesNotHideDelete(t *testing.T) 
 		}
 		if r.requireRefusedPut(gateway.client, abandoned, key); r.onStep != nil {
 			r.Fatalf("the leader has sent no history query")
+		}
+	})
+}
+
+// The leader asks the catalog for the age of the later prefix delete. Its clock stops between the gateway's reading
+// and that query. Some of the directories have another leader than their catalog records.
+func TestLeaderClockThatStopsBeforeACatalogQueryDoesNotHidePrefixDelete(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 5}, func(r *trial) {
+		gateway := r.newCaller("gateway:1")
+		for index := range 5 {
+			r.Sleep(2 * time.Second)
+			directory, abandoned := fmt.Sprintf("slide-%d/", index), newRemoteCaller(gateway.process, time.Millisecond)
+			r.Sleep(minCallerTimeout + 20*time.Millisecond)
+			r.Require(r.observer.deletePrefix(background, directory))
+			// The first put of a directory needs a second fence, with which the gateway would read the clock again.
+			r.Require(r.observer.putTiles(background, r.newTile(directory+"1", 100)))
+			r.onStep = func(step simcluster.Step) {
+				if step.Method == codec.MethodFindPrefixDelete {
+					r.onStep = nil
+					step.Machine.Process.PauseWithClock()
+					r.World.After(100*time.Millisecond, step.Machine.Process.Resume)
+					r.Sleep(time.Microsecond)
+				}
+			}
+			if r.requireRefusedPut(gateway.client, abandoned, directory+"0"); r.onStep != nil {
+				r.Fatalf("the leader has sent no catalog query")
+			}
 		}
 	})
 }
