@@ -7,5 +7,11 @@
 - **Tests.** `python/tests/test_zarr_failed_calls.py`: assignments, deletes and resizes with and without shards, `async.timeout`, SIGINT, and asynchronous calls.
 - **Cost.** The import replaces functions of Zarr, which adds frames to tracebacks.
 - **Rejected.** Failing all writes of a store after one error also fails other callers, and sees neither a codec's error nor Ctrl-C.
-- **Not covered.** The asynchronous `save_group`, if a program has imported it by name before `stripeseal.zarr`. Wrapping the functions of `zarr.core` covers `create_array` in that case, but the `gather` of `save_group` is in the unwrapped function itself. It has a strict `xfail`.
 - **Elsewhere.** `send_writes` and `map_ordered`, the package's only thread pools, join their threads before they raise, and the first cancels them after Ctrl-C.
+
+## Functions that a program has imported first
+
+- **Symptom.** The asynchronous `save_group`, imported by name before `stripeseal.zarr`, kept writing after an error. The writes fixer, a model, found that `create_hierarchy` kept deleting.
+- **Cause.** Their `gather` is in the unwrapped function itself.
+- **Fix.** Their two modules see an `asyncio` whose `gather` counts as a call.
+- **Tests.** `test_failed_asynchronous_save_group_writes_no_more_arrays`, `test_failed_create_hierarchy_that_was_imported_first_deletes_no_more_nodes`.

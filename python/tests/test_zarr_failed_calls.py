@@ -4,7 +4,7 @@ import asyncio
 import inspect
 import signal
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
 from typing import Any
 
@@ -19,6 +19,7 @@ from zarr.core.group import GroupMetadata
 from zarr.core.sync import sync
 
 from stripeseal import Client, UnavailableError
+from stripeseal._cancellation import Cancellation
 from stripeseal.zarr import StripesealStore
 
 
@@ -198,10 +199,7 @@ def test_failed_asynchronous_creation_writes_no_more_metadata(client: Client) ->
     assert list(client.list_keys()) == []
 
 
-@pytest.mark.parametrize(
-    "is_imported_first",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"))],
-)
+@pytest.mark.parametrize("is_imported_first", [False, True])
 def test_failed_asynchronous_save_group_writes_no_more_arrays(client: Client, is_imported_first: bool) -> None:
     store, save = FailingStore(client, "arr_"), zarr.api.asynchronous.save_group
     save = inspect.unwrap(save) if is_imported_first else save
@@ -213,3 +211,44 @@ def test_failed_asynchronous_save_group_writes_no_more_arrays(client: Client, is
 
     asyncio.run(save_arrays())
     assert list(client.list_keys("arr_")) == []
+
+
+def test_failed_create_hierarchy_that_was_imported_first_deletes_no_more_nodes(client: Client) -> None:
+    create = inspect.unwrap(zarr.api.asynchronous.create_hierarchy)
+    for name in "ab":
+        zarr.create_array(StripesealStore(client), name=name, shape=(1,), dtype="u1")
+    store, keys = FailingStore(client), list(client.list_keys())
+
+    async def replace_arrays() -> None:
+        with pytest.raises(UnavailableError):
+            async for _ in create(store=store, nodes={name: GroupMetadata() for name in "ab"}, overwrite=True):
+                pass
+        await store.finish_writes()
+
+    asyncio.run(replace_arrays())
+    assert list(client.list_keys()) == keys
+
+
+@pytest.mark.parametrize("is_parent_locked", [False, True])
+def test_finalizer_ends_a_call_in_a_thread_that_holds_a_lock(is_parent_locked: bool) -> None:
+    """The garbage collector closes an unfinished coroutine at any point of any thread."""
+    parent, child = Cancellation(), Cancellation()
+
+    def run_call() -> Generator[None, None, None]:
+        with child.watch_parent(parent):
+            try:
+                yield
+            finally:
+                child.cancel()
+
+    def finalize_call() -> None:
+        call = run_call()
+        next(call)
+        with (parent if is_parent_locked else child)._lock:
+            call.close()
+
+    thread = threading.Thread(target=finalize_call, daemon=True)
+    thread.start()
+    thread.join(30)
+    assert not thread.is_alive()
+    assert child.is_cancelled

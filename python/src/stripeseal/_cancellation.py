@@ -13,19 +13,21 @@ class Cancellation:
 
     def __init__(self) -> None:
         self.is_cancelled = False
-        self._lock = threading.Lock()
+        # The garbage collector can end a call in a thread that holds this lock, so it is reentrant and guards only
+        # _sockets. _children needs none: a child is added before it reads is_cancelled, which is set before the copy.
+        self._lock = threading.RLock()
         self._sockets: set[socket.socket] = set()
         self._children: set[Cancellation] = set()
 
     def cancel(self) -> None:
         with self._lock:
             self.is_cancelled = True
-            for stream in self._sockets:
+            for stream in self._sockets.copy():
                 with suppress(OSError):  # The peer may have closed it.
                     # SSLSocket.shutdown would discard the TLS state that another thread is using.
                     socket.socket.shutdown(stream, socket.SHUT_RDWR)
-            for child in self._children:
-                child.cancel()
+        for child in self._children.copy():
+            child.cancel()
 
     @contextmanager
     def watch_parent(self, parent: "Cancellation | None") -> Iterator[None]:
@@ -33,27 +35,25 @@ class Cancellation:
         if parent is None:
             yield
             return
-        with parent._lock:
-            parent._children.add(self)
+        parent._children.add(self)
+        try:
             if parent.is_cancelled:
                 self.cancel()
-        try:
             yield
         finally:
-            with parent._lock:
-                parent._children.remove(self)
+            parent._children.remove(self)
 
     @contextmanager
     def watch_socket(self, stream: socket.socket) -> Iterator[None]:
-        with self._lock:
-            if self.is_cancelled:
-                raise CancelledWriteError
-            self._sockets.add(stream)
         try:
+            with self._lock:
+                self._sockets.add(stream)
+                if self.is_cancelled:
+                    raise CancelledWriteError
             yield
         finally:
             with self._lock:
-                self._sockets.remove(stream)
+                self._sockets.discard(stream)
 
 
 @contextmanager

@@ -5,6 +5,7 @@ nothing. The wrappers of its entry points therefore put a Cancellation into a co
 inherit. Only StripesealStore reads it.
 """
 
+import asyncio
 import inspect
 import sys
 from collections.abc import AsyncIterator, Callable, Iterator
@@ -51,6 +52,20 @@ def wrap_entry_points() -> None:
         for name, value in vars(module).copy().items():
             if id(value) in wrappers:
                 setattr(module, name, wrappers[id(value)])
+    # save_group and create_hierarchy start tasks themselves, also if a program holds them unwrapped.
+    for module in (zarr.api.asynchronous, zarr.core.group):
+        vars(module)["asyncio"] = _TrackedAsyncio()
+
+
+class _TrackedAsyncio:
+    """The module asyncio, with a `gather` that counts as a call."""
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(asyncio, name)
+
+    async def gather(self, *awaitables: Any, **options: Any) -> Any:
+        with _track_call(Cancellation()):
+            return await asyncio.gather(*awaitables, **options)
 
 
 def _list_async_functions(owner: object) -> dict[str, Callable[..., Any]]:
