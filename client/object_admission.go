@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"stripeseal/internal/chunkstore"
@@ -27,7 +28,8 @@ type fullRefusal struct {
 }
 
 // checkObjectCondition returns the error of a condition or a protection that is known to fail now. The commit evaluates both again.
-func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source *Object) error {
+// first is the pieces that have been read from content.
+func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source *Object, content *pieceReader, first [][]byte) error {
 	condition, protection := source.Condition, c.findProtection(ctx, bucket, source.Key)
 	// openUpload rejects a condition with both fields.
 	if condition.IfAbsent && condition.IfMD5 != nil || condition == (Condition{}) && protection == nil {
@@ -37,20 +39,38 @@ func (c *Client) checkObjectCondition(ctx context.Context, bucket string, source
 	switch {
 	case errors.Is(err, ErrNotFound) && condition.IfMD5 != nil:
 		return ErrNotFound
-	case err == nil && mayBeLateCopy(ctx, source, &stored): // Only the commit can tell.
 	case err == nil && (condition.IfAbsent || condition.IfMD5 != nil && *condition.IfMD5 != stored.MD5):
-		return ErrConditionFailed
+		return c.qualifyFailedCondition(ctx, bucket, source.Key, content, first, stored.MD5)
 	case err == nil && source.ExpectedSize > 0 && source.ExpectedSize != stored.Size:
 		return protection
 	}
 	return nil
 }
 
-// mayBeLateCopy reports whether an earlier copy of the request of ctx may have written stored.
-func mayBeLateCopy(ctx context.Context, source *Object, stored *Info) bool {
-	const signerClockTolerance = 2 * time.Second
-	_, signedAt, isOld := router.GetSignature(ctx)
-	return isOld && (source.ExpectedSize <= 0 || source.ExpectedSize == stored.Size) && signedAt.Sub(stored.ModifiedAt) < signerClockTolerance
+// qualifyFailedCondition returns ErrConditionFailed, or ErrUnknownOutcome if an earlier copy of the request of ctx has written key.
+func (c *Client) qualifyFailedCondition(ctx context.Context, bucket, key string, content *pieceReader, first [][]byte, storedMD5 [md5.Size]byte) error {
+	if !router.IsCopyDetectable(ctx) {
+		return ErrConditionFailed
+	}
+	digest := storedMD5
+	// Only a late copy is worth reading to its end, in case its first one has been replaced since.
+	if _, _, isOld := router.GetSignature(ctx); isOld {
+		hash := md5.New()
+		for _, piece := range first {
+			_, _ = hash.Write(piece) // A hash never fails.
+		}
+		if !content.isAtEnd {
+			if _, err := io.Copy(hash, content.source); err != nil {
+				return fmt.Errorf("read the content: %w", err)
+			}
+		}
+		digest = [md5.Size]byte(hash.Sum(nil))
+	}
+	_, err := c.Put(ctx, bucket, Tile{Key: key, MD5: &digest, Condition: Condition{IfMD5: &protocol.CopyProbeMD5}})
+	if err == nil || errors.Is(err, ErrNotFound) {
+		return ErrConditionFailed
+	}
+	return err
 }
 
 // findProtection returns the error of a put that would change key, or nil if none is known.

@@ -71,7 +71,7 @@ func (c *Client) PutObject(ctx context.Context, bucket string, source Object) (I
 	if content.size <= c.GetMaxTileSize() {
 		return c.putSmallObject(ctx, bucket, &source, first)
 	}
-	if err := c.checkObjectCondition(ctx, bucket, &source); err != nil {
+	if err := c.checkObjectCondition(ctx, bucket, &source, content, first); err != nil {
 		releasePieces(first)
 		return Info{}, err
 	}

@@ -74,7 +74,8 @@ func (c *Client) SetAttributes(ctx context.Context, bucket, key string, attribut
 		if err != nil {
 			return Info{}, err
 		}
-		if condition.IfAbsent || (condition.IfMD5 != nil && *condition.IfMD5 != info.MD5) {
+		limit := router.GetModificationLimit(ctx)
+		if condition.IfAbsent || (condition.IfMD5 != nil && *condition.IfMD5 != info.MD5) || limit != 0 && info.ModifiedAt.UnixMilli() > limit {
 			return Info{}, ErrConditionFailed
 		}
 		if err := checkRoomForManifest(&attributes); err != nil && info.manifest != nil {

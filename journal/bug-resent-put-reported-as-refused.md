@@ -25,9 +25,25 @@ Cost: a signer with a slow clock that makes one conditional put twice in a secon
 - **Fix.** A bucket request has the signature's hash in an optional field, and the control leader logs it beside the subjects. If the fence is stale, and the log has the hash or starts after the fence, a request with an old signature gets 500.
 - **Test.** `TestLateCopyOfABucketChangeIsNotReportedAsRefused`.
 
-## No fix exists within 1.1 s
+## The gateway's remaining 412s
 
-A signature has the time in whole seconds and no nonce, so two calls in one second can have the same bytes. Take two runs. In A, a caller puts, deletes and puts again. In B, it puts once, another deletes, and a proxy
+- **Found by** the fixers, models, by reading: a large object whose signer's clock was over 2 s ahead or that had been replaced, the ETags of `DeleteObjects`, and the conditions of a copy's source.
+- **Fix.** The guess by size and date is gone. The gateway sends a put that cannot succeed, with the MD5 that the first copy would have logged, and the leader answers 412 or "possible copy". `DeleteObjects` leaves a different MD5 to the leader.
+- **Tests.** `TestLateCopyOfALargePutIsDetectedWithAnyClockAndSuccessor`, `TestShardDecidesTheFailedConditionsOfAnSDKCall`.
+- **Cost.** One empty write. A large late copy is read for its MD5, but no longer sealed.
+
+## Within 1.1 s, from an AWS SDK
+
+- **Found by** the lead, a model: the proof below needs requests without a nonce, but the SDKs send `amz-sdk-invocation-id`.
+- **Fix.** That header and `amz-sdk-request`, which numbers the attempts, go into the hash of a put, a copy or a delete. A leader that has logged the hash answers 500, as for a ticket.
+- **Tests.** `TestImmediateCopyWithANonceIsDetected`, `TestConcurrentCopiesWithANonceDoNotFailTheirCondition`, `TestOnlyCopiesOfOneAttemptHaveTheSameHash`.
+- **Cost.** Such a copy gets 500 where it got 200, and the SDK retries. Each write of an SDK scans the shard's unfinished writes, and its failed `If-Match` goes to the leader.
+- **Rejected.** The same for the SDK's own retry. With 500, a lost response would fail the whole call. With 200, a collision of 32 bits would acknowledge a write without effect.
+- **Not covered.** Presigned requests, tar uploads, bucket changes, and a `DeleteObjects` that repeats a key.
+
+## No fix exists within 1.1 s without a nonce
+
+A signature has the time in whole seconds, so two calls in one second can have the same bytes. Take two runs. In A, a caller puts, deletes and puts again. In B, it puts once, another deletes, and a proxy
 resends the put. The servers get the same bytes at the same times. A must store the tile, so B does (`TestKnownBugImmediateCopyOfAPutIsAppliedAgain`). Without the delete and with `If-None-Match`, A must get 412, so B does
 (`TestKnownBugImmediateCopyOfAConditionalPutFailsItsCondition`).
 
@@ -37,4 +53,5 @@ A gateway that is overloaded or reaches no leader has the same input for a secon
 
 - A late copy gets 412 if the leader's log has lost the first, as after a restart. The alternative is 500 for the failed conditions of every slow signer on a busy shard.
 - A resent abort gets 404 `NoSuchUpload` and has no effect (from reading).
-- A late copy still gets 412 for a large object if its signer's clock is over 2 s ahead, and for the ETags of `DeleteObjects`. One of a creation or a deletion gets 409 or 404, which describes the present state.
+- A second `CopyObject` gets 412 for its source if its target has changed again, and so does an SDK's large put within 1.1 s: the gateway lacks the first one's MD5.
+- A late copy of a creation or a deletion gets 409 or 404, which describes the present state.

@@ -39,6 +39,10 @@ type Timing struct {
 	HasTicket bool
 	// PrecedesTerm means that the receiver has sent a NoTermResponse since the write began, and so all its fences since.
 	PrecedesTerm bool
+	// HasNonce means that no other call has the same RequestID.GetCallHash, and that the call changes each key at most once.
+	HasNonce bool
+	// ModificationLimit, unless 0, fails the condition of a write of one key whose tile was modified after it, in Unix milliseconds.
+	ModificationLimit int64
 }
 
 // GetCallHash returns the part of the ID that is equal for all copies of a request with Timing.SignedAt or Timing.HasTicket.
@@ -46,6 +50,10 @@ func (id *RequestID) GetCallHash() uint32 { return binary.LittleEndian.Uint32(id
 
 // SetCallHash sets the result of GetCallHash.
 func (id *RequestID) SetCallHash(hash uint32) { binary.LittleEndian.PutUint32(id[:], hash) }
+
+// CopyProbeMD5 is the MD5 of no tile, so a put with it as its ExpectedMD5 has no effect. Such a put gets StatusPossibleCopy
+// if an earlier copy of its request has made a change with its Info.MD5.
+var CopyProbeMD5 = [16]byte([]byte("\x00copy probe\x00\x00\x00\x00\x00"))
 
 // NoTermResponse follows StatusNotLeader if the node serves no term of the shard. An earlier release omits it.
 type NoTermResponse struct{}
@@ -69,9 +77,13 @@ func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
 	buffer = wire.AppendUvarint(buffer, t.CallID)
-	if t.SignedAt != 0 || t.FenceAge != 0 || t.HasTicket || t.PrecedesTerm {
+	hasLastFields := t.HasNonce || t.ModificationLimit != 0
+	if t.SignedAt != 0 || t.FenceAge != 0 || t.HasTicket || t.PrecedesTerm || hasLastFields {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.SignedAt)), uint64(t.FenceAge))
 		buffer = wire.AppendBool(wire.AppendBool(buffer, t.HasTicket), t.PrecedesTerm)
+	}
+	if hasLastFields {
+		buffer = wire.AppendUvarint(wire.AppendBool(buffer, t.HasNonce), uint64(t.ModificationLimit))
 	}
 	return buffer
 }
@@ -98,6 +110,9 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 	if reader.Len() > 0 {
 		timing.SignedAt, timing.FenceAge = int64(reader.Uvarint()), time.Duration(reader.Uvarint())
 		timing.HasTicket, timing.PrecedesTerm = reader.Bool(), reader.Bool()
+	}
+	if reader.Len() > 0 {
+		timing.HasNonce, timing.ModificationLimit = reader.Bool(), int64(reader.Uvarint())
 	}
 	return ticketFence, timing
 }

@@ -39,6 +39,8 @@ type CallerTiming struct {
 	SignedAt     int64
 	// SignatureHash is set with SignedAt.
 	SignatureHash uint32
+	// HasNonce is as in protocol.Timing.
+	HasNonce bool
 	// CallID is protocol.Timing.CallID.
 	CallID uint64
 }

@@ -51,3 +51,11 @@ func GetSignature(ctx context.Context) (hash uint32, signedAt time.Time, isOld b
 	timing := caller.GetTiming()
 	return timing.SignatureHash, time.Unix(timing.SignedAt, 0), timing.SignatureAge > protocol.MaxFreshSignatureAge
 }
+
+// IsCopyDetectable reports whether a leader can tell that the request of ctx is a second copy. Its answer then takes
+// precedence over a condition that the first copy may have made fail.
+func IsCopyDetectable(ctx context.Context) bool {
+	_, signedAt, isOld := GetSignature(ctx)
+	caller, isRemote := ctx.Value(callerKey{}).(Caller)
+	return isOld || isRemote && !signedAt.IsZero() && caller.GetTiming().HasNonce
+}

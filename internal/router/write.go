@@ -290,8 +290,9 @@ func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waiting
 	var timing protocol.Timing
 	if w.caller != nil {
 		known := w.caller.GetTiming()
-		timing = protocol.Timing{SignatureAge: known.SignatureAge, SignedAt: known.SignedAt, CallID: known.CallID, IsLate: waitingAt <= fence.receivedAt}
+		timing = protocol.Timing{SignatureAge: known.SignatureAge, SignedAt: known.SignedAt, CallID: known.CallID, HasNonce: known.HasNonce, IsLate: waitingAt <= fence.receivedAt}
 	}
+	timing.ModificationLimit = GetModificationLimit(w.ctx)
 	clock, err := w.readLeaderClock(node, fence.Term, timing.MayBeAbandoned())
 	if err != nil || clock.term != fence.Term {
 		if clock.term != 0 {

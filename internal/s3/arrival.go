@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"stripeseal/internal/router"
@@ -22,6 +23,8 @@ type arrival struct {
 	signatureAge  time.Duration
 	signatureHash uint32
 	signedAt      int64
+	// hasNonce is protocol.Timing.HasNonce.
+	hasNonce bool
 }
 
 // getEarliestArrival bounds the arrival of input that a waiting reader was offered at receivedAt.
@@ -86,10 +89,20 @@ func (r *request) noteSignatureAge() error {
 	return nil
 }
 
+// noteSingleChanges precedes the writes of a request that changes each key at most once. The AWS SDKs send a random ID
+// with each call and number its attempts, so a request that repeats both is a copy, however fresh its signature is.
+func (r *request) noteSingleChanges() {
+	if invocationID, current := r.Headers.Get("amz-sdk-invocation-id"), &r.connection.arrival; invocationID != "" && current.signedAt != 0 {
+		current.signatureHash ^= uint32(xxh3.HashString(invocationID + r.Headers.Get("amz-sdk-request")))
+		current.hasNonce = true
+	}
+}
+
 // GetTiming implements router.Caller.
 func (c *callerStream) GetTiming() router.CallerTiming {
 	return router.CallerTiming{
 		StartedAt: c.arrival.readAt, Deadline: c.arrival.earliest + minCallerTimeout,
-		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, CallID: c.socket.callID,
+		SignatureAge: c.arrival.signatureAge, SignedAt: c.arrival.signedAt, SignatureHash: c.arrival.signatureHash, HasNonce: c.arrival.hasNonce,
+		CallID: c.socket.callID,
 	}
 }

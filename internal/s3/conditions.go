@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/router"
@@ -42,6 +43,15 @@ func (c readConditions) evaluate(info *client.Info) int {
 	return http.StatusOK
 }
 
+// getModificationLimit returns the last time in Unix milliseconds that passes ifUnmodifiedSince, or 0 if evaluate ignores that.
+func (c readConditions) getModificationLimit() int64 {
+	limit, err := http.ParseTime(c.ifUnmodifiedSince)
+	if err != nil || c.ifMatch != "" {
+		return 0
+	}
+	return limit.Add(time.Second).UnixMilli() - 1
+}
+
 func matchesETag(list string, info *client.Info) bool {
 	for text := range strings.SplitSeq(list, ",") {
 		if digest, partCount, isValid := parseETag(text); isValid && digest == info.MD5 && partCount == info.GetPartCount() {
@@ -62,7 +72,7 @@ func isModifiedSince(date string, info *client.Info) (isModified, isValid bool) 
 // parseWriteCondition returns the precondition of a put, a copy or a delete.
 func (r *request) parseWriteCondition() (condition client.Condition, err error) {
 	if ifMatch, isPresent := r.Headers.Lookup("if-match"); isPresent {
-		condition, err = r.checkIfMatch(r.key, ifMatch, true)
+		condition, err = r.checkIfMatch(r.key, ifMatch)
 	}
 	switch ifNoneMatch := r.Headers.Get("if-none-match"); {
 	case r.Headers.Has("if-unmodified-since"):
@@ -78,8 +88,8 @@ func (r *request) parseWriteCondition() (condition client.Condition, err error) 
 }
 
 // checkIfMatch returns the condition for the ETag text of key. A shard compares only the MD5, so it compares the part count itself.
-// With isOnlyKey and an old signature, it leaves a different MD5 to the shard, which knows whether an earlier copy of the request has caused it.
-func (r *request) checkIfMatch(key, text string, isOnlyKey bool) (client.Condition, error) {
+// It leaves a different MD5 to a shard that can tell whether an earlier copy of the request has caused it.
+func (r *request) checkIfMatch(key, text string) (client.Condition, error) {
 	if text == "*" || strings.Contains(text, ",") {
 		return client.Condition{}, newNotImplemented("If-Match on a write, other than one ETag,")
 	}
@@ -88,8 +98,7 @@ func (r *request) checkIfMatch(key, text string, isOnlyKey bool) (client.Conditi
 		return client.Condition{}, errPreconditionFailed
 	}
 	info, err := r.server.store.Head(r.connection.ctx, r.bucket, key)
-	_, _, isOld := router.GetSignature(r.connection.ctx)
-	if err == nil && !matchesETag(text, &info) && (!isOnlyKey || !isOld || info.MD5 == digest) {
+	if err == nil && !matchesETag(text, &info) && (info.MD5 == digest || !router.IsCopyDetectable(r.connection.ctx)) {
 		err = errPreconditionFailed
 	}
 	return client.Condition{IfMD5: &digest}, err

@@ -18,6 +18,7 @@ const (
 
 // deleteTile serves DeleteObject.
 func (r *request) deleteTile() error {
+	r.noteSingleChanges()
 	condition, err := r.parseWriteCondition()
 	if err != nil {
 		return err
@@ -69,6 +70,9 @@ func (r *request) deleteTiles() error {
 		Deleted []deleteOutcome
 		Errors  []deleteOutcome `xml:"Error"`
 	}
+	if hasDistinctKeys(document.Entries) {
+		r.noteSingleChanges()
+	}
 	failures := r.deleteEntries(document.Entries)
 	r.audit.hasRecordedTiles = true
 	r.recordTiles(audit.ActionDelete, len(failures), func(index int) (string, error) { return document.Entries[index].Key, failures[index] })
@@ -85,6 +89,14 @@ func (r *request) deleteTiles() error {
 		}
 	}
 	return writeXML(r.exchange, response)
+}
+
+func hasDistinctKeys(entries []deleteEntry) bool {
+	keys := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		keys[entry.Key] = true
+	}
+	return len(keys) == len(entries)
 }
 
 // deleteEntries returns the error of each entry. The unconditional entries form one batch.
@@ -122,5 +134,5 @@ func (r *request) checkDeleteEntry(entry deleteEntry) (client.Condition, error) 
 	if entry.ETag == nil {
 		return client.Condition{}, nil
 	}
-	return r.checkIfMatch(entry.Key, *entry.ETag, false)
+	return r.checkIfMatch(entry.Key, *entry.ETag)
 }

@@ -79,7 +79,7 @@ func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, m
 	if err != nil {
 		return nil, w.qualifyRefusal(request.Mutations, precondition, err)
 	}
-	if slices.ContainsFunc(result.Outcomes, isConditionFailure) && w.isLateCopy(request.Mutations, precondition) {
+	if slices.ContainsFunc(result.Outcomes, isConditionFailure) && w.isDetectedCopy(request.Mutations, precondition) {
 		return nil, sequencer.ErrPossibleCopy
 	}
 	result.Outcomes = w.checkUnchangedPuts(request, result.Outcomes)
@@ -98,7 +98,7 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 	if err := w.running.BeginAttempt(precondition, w.term.Sequencer); err != nil {
 		return state.WriteResult{}, err
 	}
-	if err := w.checkTicketCopy(request.Mutations, precondition); err != nil {
+	if err := w.checkCallCopy(request.Mutations, precondition); err != nil {
 		return state.WriteResult{}, err
 	}
 	for _, key := range precondition.Keys {
@@ -132,6 +132,9 @@ func (w *tileWriter) commitRequest(sender caller, request *protocol.WriteRequest
 		if err := w.checkTicketFence(precondition); err != nil {
 			return state.WriteResult{}, err
 		}
+	}
+	if err := w.checkModificationLimit(precondition); err != nil {
+		return state.WriteResult{}, err
 	}
 	precondition.PutLocalities, err = w.catalog.PinLocalities(putKeys)
 	defer w.catalog.Unpin(precondition.PutLocalities)

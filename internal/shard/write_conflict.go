@@ -46,7 +46,28 @@ func (w *tileWriter) resolveConflict(sender caller, mutation *protocol.Mutation,
 	err := w.term.ReadInRange(sender.keys, func() error {
 		return w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) { current.Entry, current.Exists = reader.FindEntry(refused.Keys[0]) })
 	})
-	outcome = state.CheckCondition(mutation, &current)
+	if outcome = state.CheckCondition(mutation, &current); exceedsModificationLimit(&current, refused) {
+		outcome = protocol.OutcomeConditionFailed
+	}
 	// An unchanged put succeeds, so it needs a log entry that stops earlier, abandoned deletes.
 	return outcome, err == nil && outcome != protocol.OutcomeOK && outcome != protocol.OutcomeUnchanged && refused.AgreesWith(w.term.Sequencer.GetLegalHolds())
+}
+
+func exceedsModificationLimit(current *tileindex.Record, write *sequencer.WritePrecondition) bool {
+	return write.Timing.ModificationLimit != 0 && current.Exists && current.Entry.Info.ModifiedAt > write.Timing.ModificationLimit
+}
+
+// checkModificationLimit leaves a write whose limit is exceeded to resolveConflict, by returning ErrStaleFence. The log has
+// no such condition, so this covers the writes that are accepted by now, and the write's fence covers the later ones.
+func (w *tileWriter) checkModificationLimit(precondition *sequencer.WritePrecondition) error {
+	if precondition.Timing.ModificationLimit == 0 || len(precondition.Keys) != 1 {
+		return nil
+	}
+	w.waitForChangeLog(precondition)
+	var current tileindex.Record
+	err := w.term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) { current = tileindex.ReadRecord(reader, precondition.Keys[0]) })
+	if err == nil && exceedsModificationLimit(&current, precondition) {
+		return sequencer.ErrStaleFence
+	}
+	return err
 }

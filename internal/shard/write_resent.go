@@ -10,9 +10,9 @@ import (
 	"stripeseal/internal/tile"
 )
 
-// checkTicketCopy returns ErrPossibleCopy if the write's call has changed one of its keys, with any ticket and in any write.
-func (w *tileWriter) checkTicketCopy(mutations []protocol.Mutation, precondition *sequencer.WritePrecondition) error {
-	if !precondition.Timing.HasTicket {
+// checkCallCopy returns ErrPossibleCopy if a call with a ticket or a nonce has changed one of the write's keys, in any write.
+func (w *tileWriter) checkCallCopy(mutations []protocol.Mutation, precondition *sequencer.WritePrecondition) error {
+	if !precondition.Timing.HasTicket && (!precondition.Timing.HasNonce || tile.IsInternalBucket(precondition.Bucket)) {
 		return nil
 	}
 	w.term.Sequencer.WaitForWrites(func(earlier *sequencer.WritePrecondition) bool {
@@ -28,11 +28,11 @@ func isConditionFailure(outcome protocol.Outcome) bool {
 	return outcome == protocol.OutcomeConditionFailed || outcome == protocol.OutcomeNotFound
 }
 
-// isLateCopy reports whether a write of one key has an old signature, with which an earlier write has made the same change.
-// With a fresh signature it may be a second call. One request can repeat a change in an internal bucket.
-func (w *tileWriter) isLateCopy(mutations []protocol.Mutation, write *sequencer.WritePrecondition) bool {
+// isDetectedCopy reports whether a write of one key has a nonce or an old signature, with which an earlier write has made the
+// same change. With neither it may be a second call. One request can repeat a change in an internal bucket.
+func (w *tileWriter) isDetectedCopy(mutations []protocol.Mutation, write *sequencer.WritePrecondition) bool {
 	timing := write.Timing
-	return len(write.Keys) == 1 && !tile.IsInternalBucket(write.Bucket) && !timing.HasTicket && timing.SignedAt != 0 && timing.HasOldSignature() &&
+	return len(write.Keys) == 1 && !tile.IsInternalBucket(write.Bucket) && !timing.HasTicket && timing.SignedAt != 0 && (timing.HasNonce || timing.HasOldSignature()) &&
 		w.changeLog.HasCopy(write, mutations)
 }
 
