@@ -148,6 +148,39 @@ func TestMergesBoundTheChain(t *testing.T) {
 	}
 }
 
+func TestPacerSpendsSavedCreditOnlyWithEnoughTraffic(t *testing.T) {
+	const tick = 500 * time.Millisecond
+	for _, test := range []struct {
+		interval           time.Duration
+		changeBytes        int64
+		minCount, maxCount int
+	}{
+		{time.Second, 2000, 0, 0},
+		{3 * time.Second, 12_000, maxDebt, maxDebt + 1},
+		{time.Second, minPaidBytes / 4, 15, 20},
+	} {
+		var pacer Pacer
+		pacer.Observe(Observation{})
+		observation := Observation{TrafficBytes: maxCredit * bytesPerCredit}
+		pacer.Observe(observation)
+		pacer.RecordRun()
+		runCount := 0
+		for ; observation.Now < 100*time.Second; observation.Now += tick {
+			if observation.Now%test.interval == 0 {
+				observation.ChangeIndex, observation.TrafficBytes = observation.ChangeIndex+1, observation.TrafficBytes+test.changeBytes
+				observation.UrgentIndex = observation.ChangeIndex
+			}
+			if pacer.Observe(observation) {
+				runCount, observation.CoveredIndex = runCount+1, observation.ChangeIndex
+				pacer.RecordRun()
+			}
+		}
+		if runCount < test.minCount || runCount > test.maxCount {
+			t.Errorf("%d bytes every %v: %d runs, expected %d to %d", test.changeBytes, test.interval, runCount, test.minCount, test.maxCount)
+		}
+	}
+}
+
 func TestPacerBoundsDelayAndCost(t *testing.T) {
 	const tick, duration = 500 * time.Millisecond, time.Hour
 	for _, test := range []struct {

@@ -19,6 +19,9 @@ const (
 	bytesPerCredit = 100 * SmallestRunSize
 	// minStagedBytes of puts are worth a run that lists them, although none is sealed.
 	minStagedBytes = 8 * SmallestRunSize
+	// Below minPaidBytes of traffic, the overhead of a run and of its early seal can exceed the write budget, so
+	// saved credit does not pay for that run.
+	minPaidBytes = 32 * SmallestRunSize
 	// A shard saves up to maxCredit runs. It may owe maxDebt, for the last changes before it falls idle.
 	maxCredit, maxDebt  = 32, 4
 	debtForgivenessTime = 10 * time.Minute
@@ -96,12 +99,20 @@ func (p *Pacer) Observe(o Observation) bool {
 		return o.ChangeIndex > o.CoveredIndex && p.recentBytes >= minStagedBytes && p.credit >= 0 && o.Now-p.changedAt >= QuietDelay
 	}
 	waited := o.Now - p.waitingSince
-	return waited >= BusyDelay && p.credit >= 1 || o.Now-p.urgentAt >= QuietDelay && p.credit >= 1-maxDebt || waited >= MaxDelay ||
+	return waited >= BusyDelay && p.credit >= 1 && !p.hasLowTraffic() || o.Now-p.urgentAt >= QuietDelay && p.credit >= 1-maxDebt || waited >= MaxDelay ||
 		o.VacatedIndex > o.CoveredIndex && waited >= o.FreeDelay || o.KeyLogSize >= MaxKeyLogSize/4
 }
 
-// RecordRun charges a run that has been written.
-func (p *Pacer) RecordRun() { p.credit, p.recentBytes = max(p.credit-1, -maxDebt), 0 }
+// hasLowTraffic is false without any traffic, because the moves of compaction earn no credit of their own.
+func (p *Pacer) hasLowTraffic() bool { return p.recentBytes > 0 && p.recentBytes < minPaidBytes }
+
+// RecordRun charges a run that has been written. After low traffic it uses up all saved credit.
+func (p *Pacer) RecordRun() {
+	if p.hasLowTraffic() {
+		p.credit = min(p.credit, 1)
+	}
+	p.credit, p.recentBytes = max(p.credit-1, -maxDebt), 0
+}
 
 // GetLag returns for how long an urgent change has been waiting, or the map if that is over QuietDelay.
 func (p *Pacer) GetLag() (lag time.Duration) {

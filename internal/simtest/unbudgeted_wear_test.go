@@ -5,11 +5,30 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/simcluster"
 )
 
-// Credit from earlier traffic pays for a checkpoint run every checkpoint.BusyDelay.
-func TestKnownBugSlowOverwritesSpendSavedCheckpointCredit(t *testing.T) {
+// Credit from earlier traffic must not pay for a checkpoint run every checkpoint.BusyDelay. The overwritten tiles
+// leave no segment due for compaction, and the earlier tiles leave none staged.
+func TestSlowOverwritesSpendNoSavedCheckpointCredit(t *testing.T) {
+	t.Parallel()
+	const tileCount, tileSize, stride = 300, 1000, 10
+	getKey := func(index int) string { return fmt.Sprint("overwritten/", index) }
+	checkAmplification(t, simcluster.Options{Settings: clustermap.Settings{ReclaimTime: time.Hour}}, func(r *trial) {
+		putTilesNamed(r.Cluster, r.observer.client, tileCount*stride, tileSize, getKey)
+		r.putRandomKeys("earlier", 1600, 10_000, 8)
+		r.deleteSlideDirectory("earlier")
+	}, func(r *trial) {
+		for index := range tileCount {
+			putTilesNamed(r.Cluster, r.observer.client, 1, tileSize, func(int) string { return getKey(index * stride) })
+			r.Sleep(time.Second)
+		}
+	})
+}
+
+// One run and its early seal take 96 KiB for these 40 KB.
+func TestKnownBugFewOverwritesExceedTheAmplificationLimit(t *testing.T) {
 	const tileCount, tileSize = 40, 1000
 	getKey := func(index int) string { return fmt.Sprint("overwritten/", index) }
 	expectExcessAmplification(t, simcluster.Options{}, func(r *trial) {
