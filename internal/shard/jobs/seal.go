@@ -44,6 +44,8 @@ type Sealer struct {
 	retryBytes int
 	// extraStagingBytes raises maxStagedBytes; see updateStagingLimit.
 	extraStagingBytes int
+	// sealedBytesAtAuditSeal is the shard's LogicalSealed when this term last planned a stripe of audit records.
+	sealedBytesAtAuditSeal int64
 
 	selections sealSelections
 	urgent     urgentSeals
@@ -223,7 +225,7 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 	if !s.isUnderPressure {
 		s.threshold = s.window.getSize(limits, s.term.Now())
 	}
-	threshold := s.threshold
+	threshold, isUnderPressure := s.threshold, s.isUnderPressure
 	s.runner.unlock()
 	if !isSealDue(sumSizes(tiles), len(tiles), threshold, limits.getCapacity()) {
 		return nil
@@ -232,7 +234,14 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 		limits = getPressureLimits(limits)
 	}
 	target := min(threshold, max(threshold*3/4, limits.getCapacity()))
-	return packOlderSlides(tiles, limits, func(restBytes, restCount int) bool { return !isSealDue(restBytes, restCount, target, target) })
+	isEnough := func(restBytes, restCount int) bool { return !isSealDue(restBytes, restCount, target, target) }
+	// Audit records that stay staged would pin journal space.
+	if !isUnderPressure {
+		if stripes := s.packAuditSeparately(tiles, limits, isEnough); len(stripes) > 0 {
+			return stripes
+		}
+	}
+	return packOlderSlides(tiles, limits, isEnough)
 }
 
 func (s *Sealer) sealTiles(tiles []*liveTile, limits stripeLimits) error {
