@@ -21,8 +21,8 @@ const (
 	// maxCachedChangeCount is the size of a change above which its staged tiles are not added. The
 	// apply then limits the shard's rate, and they would be replaced before they are read.
 	maxCachedChangeCount = 1024
-	// entryWayCount makes an entrySet fill one cache line.
-	entryWayCount = 4
+	// entryWayCount keeps 99% of the entries in a table that is two thirds full. The tags of a set have the size of a cache line.
+	entryWayCount = 16
 	// referencedBit is set in the tag of an entry that was found since the set's hand passed it.
 	referencedBit = 1
 )

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/tile"
 )
 
@@ -96,16 +95,8 @@ func TestEntryCacheKeepsReferencedEntry(t *testing.T) {
 	}
 }
 
-func TestEntryCacheHoldsAThirdOfItsCapacityAndRemovesDeletedKeys(t *testing.T) {
-	checkCachedEntries(t, DefaultEntryCacheSize/typicalEntrySize/3)
-}
-
-// Entries are evicted before the cache is two thirds full.
-func TestKnownBugEntryCacheEvictsEarly(t *testing.T) {
-	knownbug.ExpectFailure(t, "entries are cached, expected 98", func(t *testing.T) { checkCachedEntries(t, 2*DefaultEntryCacheSize/typicalEntrySize/3) })
-}
-
-func checkCachedEntries(t *testing.T, keyCount int) {
+func TestEntryCacheHoldsTwoThirdsOfItsCapacityAndRemovesDeletedKeys(t *testing.T) {
+	const keyCount = 2 * DefaultEntryCacheSize / typicalEntrySize / 3
 	cache := NewEntryTable(DefaultEntryCacheSize).NewCache()
 	deletes := make([]Record, keyCount)
 	countCached := func() (count int) {
