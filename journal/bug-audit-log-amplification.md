@@ -19,3 +19,5 @@ A complete audit log comes before the wear bound. `TestTinyWritesDoNotHideTheSli
 a log that names each slide stores at least the entropy of the names, and beside 200 bytes at 3+2, over 40 bytes of it exceed 2.0x.
 
 Audit bytes also earn credit in the shard's ledger, which is replicated state and needs a level 3 to change.
+
+**Stripes of their own** for the records ([a fix for dead space](bug-audit-records-keep-dead-space.md)) change nothing here: 2.156x before, and 2.164x after.

@@ -7,6 +7,7 @@
 - **Test:** `TestSlowOverwritesSpendNoSavedCheckpointCredit`, five minutes at 1 KB/s: 3.54x without the fix, and 1.87x with it. `TestPacerSpendsSavedCreditOnlyWithEnoughTraffic`.
 - **Cost:** below about 100 KB/s, changes wait for up to the documented 2 minutes from the start of a slow load, and not only after its first minutes.
 
+On five processes, four minutes at 2 KB/s wrote 2.94x without the fix, and 1.77x with it.
 Without earlier credit, four turnovers of random overwrites at 1, 2, 6 and 30 KB/s each wrote 1.42 to 1.79x, with a reclaim time of 10 minutes or 24 hours.
 
 ## What stays open
