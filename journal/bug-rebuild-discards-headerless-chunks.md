@@ -11,5 +11,8 @@
   and on a raw device those whose header has neither the chunk's ID nor the disk's: they look like the residue on an old copy, which a purge must erase.
   Such data is now retained, up to 1/16 of the disk, until the cluster has full redundancy, a purge runs, or a repair needs the space (`TestRebuildKeepsTheDataOfAChunkWithADestroyedHeader`).
   No read can find it; `inspect disk --verify` gives its offsets in a file.
-- **Still open:** on a raw device, a chunk next to a large free area is one run with it, which exceeds that limit (`TestRebuildOfARawDeviceKeepsAHeaderlessChunkNextToFreeSpace`). Retaining it all would leave the disk no space.
+- **Third fix:** on a raw device, a chunk next to a large free area was one run with it, which exceeded that limit. One largest slot at each end of such a run is now retained
+  (`TestRebuildOfARawDeviceKeepsAHeaderlessChunkNextToFreeSpace`). It costs two slots for each such run until the retention ends.
+- **Still open:** a chunk with more than a slot of free space on both sides (`TestKnownBugRebuildOfARawDeviceDiscardsAHeaderlessChunkInsideFreeSpace`). A freed slot loses only its header there, so the two look alike,
+  and retaining it all would leave the disk no space.
   Correcting two bytes by the CRC was rejected: its 130 million candidates compute to a wrong match in 3% of cases.

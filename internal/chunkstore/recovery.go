@@ -231,7 +231,9 @@ func (d *capacityDisk) rebuildTable(previous *table) (rebuilt *table, headerless
 	for _, chunk := range chunks {
 		rebuilt.addFreedRuns(partRuns[chunk.ID]...)
 	}
-	rebuilt.addFreedRuns(slices.Collect(unknown.iterateRuns())...)
+	for run := range unknown.iterateRuns() {
+		rebuilt.addFreedRuns(rebuilt.splitOffEnds(run)...)
+	}
 	rebuilt.resetAllocator()
 	d.log.marker.cover(rebuilt)
 	d.markRetention(rebuilt)

@@ -32,6 +32,16 @@ func (t *table) retainFreed() {
 	})
 }
 
+// splitOffEnds makes one largest slot at each end of a run without headers a run of its own, if run exceeds the limit.
+// On a block device, a chunk is otherwise one run with the free space next to it.
+func (t *table) splitOffEnds(run blockRun) []blockRun {
+	count := t.countSlotBlocks(int64(t.maxChunkSize))
+	if !t.isBlockDevice || run.count <= max(t.label.getBlockCount()/retentionDivisor, 2*count) {
+		return []blockRun{run}
+	}
+	return []blockRun{{first: run.first, count: count}, {first: run.getEnd() - count, count: count}, {first: run.first + count, count: run.count - 2*count}}
+}
+
 func (t *table) releaseRetained() {
 	t.addFreed(t.retained...)
 	t.retained = nil

@@ -35,6 +35,13 @@ func TestRebuildKeepsTheDataOfAChunkWithADestroyedHeader(t *testing.T) {
 	})
 }
 
+func TestRebuildOfARawDeviceKeepsAHeaderlessChunkNextToFreeSpace(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.useBlockDevices()
+		n.rebuildWithoutHeader(2, new(bool))
+	})
+}
+
 func TestEraseReachesTheDataThatARebuildHasKept(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.useBlockDevices()
