@@ -138,8 +138,9 @@ func (c *Config) checkDisplaced(seed string) error {
 		return err
 	case len(names) == 0:
 		return errors.New("return them to that node, or erase them")
-	case !status.Collect(context.Background(), c.Scheduler, c.Transport, []string{seed}).IsFullyRedundant:
-		return errors.New("this machine joins under a new ID once the cluster has full redundancy")
+	case !status.Collect(context.Background(), c.Scheduler, c.Transport, []string{seed}).IsFullyRedundant &&
+		!status.LacksOnlyANode(context.Background(), c.Scheduler, c.Transport, seed):
+		return errors.New("this machine joins under a new ID once the cluster has full redundancy, or all that four nodes can have")
 	}
 	states := make([]device.Disk, len(names))
 	for index, name := range names {

@@ -77,7 +77,6 @@ func (n *round) destroyDrainedMachines() {
 }
 
 // eraseDisplacedMachines does what an operator must do for a machine that cannot join, because another has the ID of its disks.
-// See TestKnownBugDisplacedNodeCannotRejoinAsTheFifth.
 func (n *round) eraseDisplacedMachines(current *status.Status) {
 	for _, machine := range n.Machines {
 		if !machine.IsRunning() || machine.Node != nil || !n.getState(machine).hasNewAddress {

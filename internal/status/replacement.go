@@ -21,7 +21,7 @@ func CheckReplaceable(ctx context.Context, scheduler sched.Scheduler, transport 
 		return errNotReplaceable
 	}
 	observed := c.collectView(ctx, source)
-	if observed.isReadableWithoutSilentNodes() {
+	if observed.isReadableWithoutSilentNodes(0) {
 		return nil
 	}
 	if !observed.hasUnreadableData() {
@@ -37,8 +37,22 @@ func CheckReplaceable(ctx context.Context, scheduler sched.Scheduler, transport 
 	return control.ErrNodeNeeded
 }
 
-// isReadableWithoutSilentNodes reports whether every shard serves, and has verified enough chunks on the nodes that answer.
-func (v *view) isReadableWithoutSilentNodes() bool {
+// LacksOnlyANode reports whether too few nodes are up for full redundancy in the cluster of the node at seed, while
+// every shard has verified one spare chunk of each segment on them.
+func LacksOnlyANode(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, seed string) bool {
+	c := newCollector(scheduler, transport)
+	source := c.findMap(ctx, []string{seed})
+	if source == nil {
+		return false
+	}
+	observed := c.collectView(ctx, source)
+	upNodes := slices.DeleteFunc(slices.Clone(observed.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State != clustermap.NodeUp })
+	return len(upNodes) < clustermap.VoterCount && observed.findVerifiedMargin() > 0 && observed.isReadableWithoutSilentNodes(1)
+}
+
+// isReadableWithoutSilentNodes reports whether every shard serves, and has verified enough chunks on the nodes that
+// answer, and spareCount more.
+func (v *view) isReadableWithoutSilentNodes(spareCount int) bool {
 	// The shards still count the chunks of a silent node that is up in the map.
 	countedSilentCount := 0
 	for index, node := range v.clusterMap.Nodes {
@@ -55,7 +69,7 @@ func (v *view) isReadableWithoutSilentNodes() bool {
 		if report.VerifiedChunkMargin != nil {
 			margin = *report.VerifiedChunkMargin
 		}
-		if margin < countedSilentCount {
+		if margin < countedSilentCount+spareCount {
 			return false
 		}
 	}
