@@ -14,7 +14,6 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/control"
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
@@ -61,12 +60,8 @@ func (r *trial) corruptLostMarkers() {
 }
 
 // The cluster is over 85% full, and the unreadable segments are the best victims.
-func TestKnownBugUnreadableSharedSegmentsStopTheCompactionOfOthers(t *testing.T) {
+func TestUnreadableSharedSegmentsDoNotStopTheCompactionOfOthers(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "expected the compaction of the intact segments", checkCompactionBesideUnreadableSharedSegments)
-}
-
-func checkCompactionBesideUnreadableSharedSegments(t *testing.T) {
 	const lostCount, tileCount = 400, 3800
 	var splitTileCount int64
 	configure := func(config *node.Config) { config.CacheSize, config.SplitTileCount = 1, splitTileCount }

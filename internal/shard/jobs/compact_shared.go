@@ -181,7 +181,13 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 		if !request.isEvacuation && isFreeWaiting && s.Checkpointer.shortage.blocksFree(holder) {
 			counts[index] = holder.Layout.TileBytes
 		}
-		if request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) && s.chunks.getBackoff(id) == 0 {
+		// An unreadable segment is neither awaited nor chosen.
+		switch isUnreadable := holder.LiveBytes > 0 && s.chunks.isUnreadable(id); {
+		case isUnreadable && request.isEvacuation:
+			counts[index] = 0
+		case isUnreadable:
+			counts[index] = holder.Layout.TileBytes
+		case request.isEvacuation && holder.LiveBytes > 0 && s.locks.isIdle(holder) && s.chunks.getBackoff(id) == 0:
 			evacuated = append(evacuated, holder)
 		}
 		for _, reference := range holder.References {

@@ -55,7 +55,7 @@ func (r *relocator) rewriteTiles(sources []segmentTiles, cause device.Cause) err
 	var readErr error
 	for index, read := range reads {
 		if read.Err != nil {
-			r.chunks.recordFailure(read.Layout.ID)
+			r.chunks.recordReadFailure(read.Layout.ID)
 			readErr = fmt.Errorf("read segment %v: %w", read.Layout.ID, read.Err)
 		}
 		survivors[index].data = read.Data
@@ -75,7 +75,7 @@ func (r *relocator) rewriteTiles(sources []segmentTiles, cause device.Cause) err
 func (r *relocator) listSealedTiles(layout *segment.Layout, cause device.Cause) ([]*liveTile, error) {
 	directory, err := r.term.Stripes.ReadDirectory(layout, cause)
 	if err != nil {
-		r.chunks.recordFailure(layout.ID)
+		r.chunks.recordReadFailure(layout.ID)
 		return nil, fmt.Errorf("read directory of segment %v: %w", layout.ID, err)
 	}
 	var tiles []*liveTile
