@@ -8,4 +8,5 @@
 - **Tests:** `TestPayloadWithoutRoomDoesNotBlockTheGroupWhileTwoVotersAreDown`, and `TestPayloadOverflowIsBounded` for the limits.
 - **Cost:** A journal can exceed `journal_size` by one append.
 - **Not covered:** A file system without that room, followers of an earlier release, and a journal that is over 15/16 full already
-  (`TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit`). The blocked entry was not reproduced on processes.
+  (`TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit`; `TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFileSystemsLackRoom`).
+  A payload above that limit would take the journal past its capacity, where the log records of every shard wait. The blocked entry was not reproduced on processes.

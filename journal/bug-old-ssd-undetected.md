@@ -27,6 +27,8 @@ Two cheaper parts were (`TestRecentCopyOfAnSSDIsDetectedUnlessItsNodeCrashesAtOn
 
 - An idle node keeps writing (`TestKnownBugIdleNodeWritesItsCapacityDiskWhileTwoVotersAreDown`). Otherwise a copy of any age would pass after one put and a crash, unless that put waited for the disk.
 - A boot of an earlier release is in no journal. Once the history is lost, it looks like a boot that an old copy has missed (`TestKnownBugBootOfAnEarlierReleaseIsRejectedAfterTheLossOfTheHistory`). Accepting it would undo the second fix.
+  Three ways to tell them apart were examined by reading, and none built. Epochs: an old copy can have missed several boots, as a rollback can have several. A tag in this release's boot IDs: an old copy can have missed a boot of an earlier
+  release too. A marker in the journal: version 2 copies the node's own positions unchanged, and rejects other kinds of record. The first two would accept an old copy, and the present rule costs one node's replicas.
 
 ## No fix exists for a copy of the whole machine
 

@@ -13,18 +13,23 @@ import (
 // an entry. After the longer partition, its log wins every election in which it takes part.
 func TestUncommittedPayloadWithoutRoomDoesNotBlockTheGroup(t *testing.T) {
 	for _, partitionTime := range []time.Duration{0, 2 * time.Second} {
-		checkPayloadWithoutRoom(t, partitionTime, 0, 0)
+		checkPayloadWithoutRoom(t, partitionTime, 0, 0, 0)
 	}
 }
 
 // Every quorum then includes the entry's holder, which cannot know that it was never acknowledged.
 func TestPayloadWithoutRoomDoesNotBlockTheGroupWhileTwoVotersAreDown(t *testing.T) {
-	checkPayloadWithoutRoom(t, 0, 2, 0)
+	checkPayloadWithoutRoom(t, 0, 2, 0, 0)
 }
 
 // A journal above logLimit refuses the payload even after overflowTicks.
 func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, logLimit) })
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, logLimit, 0) })
+}
+
+// The free space takes log records, but not the payload.
+func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFileSystemsLackRoom(t *testing.T) {
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, 0, 768<<10) })
 }
 
 // fillJournal appends uncommitted payloads of group 1 until the live payloads exceed limit sixteenths of the capacity.
@@ -42,7 +47,8 @@ func (c *testCluster) fillJournal(n *testNode, limit int64) {
 }
 
 // checkPayloadWithoutRoom fills the followers' journals with puts, and then up to fillLimit sixteenths of their capacity.
-func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int, fillLimit int64) {
+// Their file systems then have freeSize bytes free, unless it is 0.
+func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int, fillLimit, freeSize int64) {
 	const capacity, fillerSize = 4 << 20, 64 << 10
 	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 5, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
 		leader := c.nodes[0]
@@ -62,7 +68,9 @@ func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCoun
 			}
 		}
 		for _, n := range c.nodes[1:] {
-			c.fillJournal(n, fillLimit)
+			if c.fillJournal(n, fillLimit); freeSize > 0 {
+				n.disk.SetCapacity(n.disk.GetAllocatedSize() + freeSize)
+			}
 		}
 		c.sleepFor(partitionTime)
 		for _, n := range c.nodes[len(c.nodes)-downCount:] {
