@@ -10,10 +10,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/device"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
 )
 
 // A run that the write budget has delayed can exceed the free space of a full cluster. The frees that would make
@@ -35,8 +32,14 @@ type spaceShortage struct {
 	// reclaimsUntil is maxReleaseInterval after the last release of a segment.
 	reclaimsUntil time.Duration
 	// needed is the segments in which the last checkpoint has a tile that existed at tileCount tiles, or nil if unknown.
-	needed    map[chunkstore.SegmentID]struct{}
+	needed    segmentSet
 	tileCount int64
+	// With canRelocate, a relocation run can release the needed segments after their compaction, except for
+	// those in immovable, such as one with the last checkpointed content of an overwritten tile.
+	canRelocate bool
+	immovable   segmentSet
+	// hasSentHead means that a recovery may use a failed relocation run. needed has its segments too.
+	hasSentHead bool
 }
 
 func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
@@ -73,6 +76,21 @@ func (s *spaceShortage) blocksFree(candidate *state.Segment) bool {
 	return isNeeded || checkpoint.IsPart(candidate.Layout.ID)
 }
 
+// isRelocatable reports that candidate is needed, but only until its compaction and a relocation run. s may be nil.
+func (s *spaceShortage) isRelocatable(candidate *state.Segment) bool {
+	if s == nil || !s.canRelocate {
+		return false
+	}
+	_, isNeeded := s.needed[candidate.Layout.ID]
+	_, isImmovable := s.immovable[candidate.Layout.ID]
+	return isNeeded && !isImmovable
+}
+
+// awaitsRelocation reports that a relocation run is due for candidate. s may be nil.
+func (s *spaceShortage) awaitsRelocation(candidate *state.Segment) bool {
+	return candidate.LiveBytes == 0 && s.isRelocatable(candidate)
+}
+
 // updateShortage takes the result of the run, and returns it.
 func (r *checkpointRun) updateShortage(err error) error {
 	if r.isOnlyForMap || errors.Is(err, errOverAllowance) {
@@ -94,10 +112,15 @@ func (r *checkpointRun) updateShortage(err error) error {
 			next.storedBytes += int64(part.Layout.GetStoredBytes())
 		}
 	}
-	if !r.confirmRecoverySource(next.needed == nil || r.hasSentHead) {
+	isConfirmed := r.confirmRecoverySource(next.needed == nil || next.hasSentHead || r.hasSentHead)
+	if next.hasSentHead = false; !isConfirmed {
 		next.needed = nil
-	} else if next.needed == nil || r.tileCount < next.tileCount {
-		next.needed = r.findNeededSegments()
+	} else if next.needed == nil || r.tileCount < next.tileCount || len(r.selectSegmentRecords(next.awaitsRelocation)) > 0 {
+		next.needed = nil
+		if comparison := r.compareWithIndex(); comparison != nil {
+			next.needed, next.immovable, next.canRelocate = comparison.needed, comparison.immovable, r.canRelocate()
+			r.relocateTiles(&next, comparison)
+		}
 	}
 	next.tileCount, r.shortage = r.tileCount, &next
 	return err
@@ -119,36 +142,6 @@ func (r *checkpointRun) confirmRecoverySource(mayHaveUncommittedHead bool) bool 
 		r.previous, err = r.excludeUncommittedHeads()
 	}
 	return err == nil
-}
-
-// findNeededSegments returns spaceShortage.needed. A tile that is deleted needs no segment, but one that is overwritten does.
-func (r *checkpointRun) findNeededSegments() map[chunkstore.SegmentID]struct{} {
-	needed := map[chunkstore.SegmentID]struct{}{}
-	if !r.previous.HasRecords() {
-		return needed // An ancestor keeps the segments of its checkpoint even after their release.
-	}
-	var visitErr error
-	err := r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
-		visitErr = r.visitRuns(r.previous.Runs, r.cause, func(storedKey, value []byte) error {
-			key := tile.RoutingKey(storedKey[1:])
-			if storedKey[0] != codec.IndexRecordKind || value == nil || key.IsCatalog() {
-				return nil
-			}
-			entry, err := tileindex.DecodeEntry(value)
-			if _, isNeeded := needed[entry.Location.Segment]; err != nil || isNeeded || !entry.Location.IsSealed() {
-				return err
-			}
-			// A key outside the range belongs to a child, for which this checkpoint may still stand in.
-			if _, isFound := index.FindEntry(key); isFound || !r.rangeState.Keys.Contains(key) {
-				needed[entry.Location.Segment] = struct{}{}
-			}
-			return nil
-		})
-	})
-	if err != nil || visitErr != nil || r.state.GetRangeState() != r.rangeState {
-		return nil
-	}
-	return needed
 }
 
 // releaseUnneededSegments lets the dead segments be freed that the last checkpoint does not need. A running
