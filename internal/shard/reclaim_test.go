@@ -32,13 +32,21 @@ func TestInterleavedSlidesExpireWithoutRewrite(t *testing.T) {
 }
 
 func TestManyInterleavedSlidesKeepTheirSegments(t *testing.T) {
-	t.Run("named", func(t *testing.T) { checkInterleavedSlides(t, "slide-") })
-	t.Run("numbered", func(t *testing.T) { checkInterleavedSlides(t, "slides/") })
+	t.Run("named", func(t *testing.T) { checkInterleavedSlides(t, "slide-", 0, 10) })
+	t.Run("numbered", func(t *testing.T) { checkInterleavedSlides(t, "slides/", 0, 10) })
 }
 
-func checkInterleavedSlides(t *testing.T, prefix string) {
+// The shard becomes idle with 11 MB staged. If it cuts the slides into parts, the last ones share a stripe of up to 1 MiB.
+func TestIdleShardSealsInterleavedSlidesWhole(t *testing.T) {
+	for seed := uint64(1); seed <= 3; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { checkInterleavedSlides(t, "slides/", seed, 15) })
+	}
+}
+
+// checkInterleavedSlides expires half of the slides, and allows one dead byte for minLiveRatio live bytes.
+func checkInterleavedSlides(t *testing.T, prefix string, seed uint64, minLiveRatio int64) {
 	const slideCount, tileCount, chunkSize = 16, 200, 128 << 10
-	runModel(t, simcluster.Options{NodeCount: 12, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: chunkSize}}, func(m *model) {
+	runModel(t, simcluster.Options{Seed: seed, NodeCount: 12, ShardCount: 1, Settings: clustermap.Settings{ChunkSize: chunkSize}}, func(m *model) {
 		var slides [][]client.Tile
 		for index := range slideCount {
 			slides = append(slides, m.newSlide(fmt.Sprint(prefix, index), tileCount))
@@ -57,7 +65,7 @@ func checkInterleavedSlides(t *testing.T, prefix string) {
 			m.deletePrefix(fmt.Sprint(prefix, index, "/"))
 		}
 		m.Sleep(time.Second)
-		if current := m.verify(); current.DeadBytes > current.LiveBytes/10 {
+		if current := m.verify(); current.DeadBytes > current.LiveBytes/minLiveRatio {
 			m.Fatalf("expiry left %d dead bytes beside %d live bytes", current.DeadBytes, current.LiveBytes)
 		}
 	})

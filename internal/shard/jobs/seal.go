@@ -33,7 +33,9 @@ const (
 type Sealer struct {
 	*environment
 	// threshold is 0 until the first map has arrived.
-	threshold       int
+	threshold int
+	// activeThreshold is sealWindow.getActiveSize. A plan of an idle shard must cover that window, or it would cut each slide into parts that share stripes.
+	activeThreshold int
 	window          sealWindow
 	stripeCapacity  int
 	minStripeBytes  int
@@ -67,6 +69,7 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 	s.minStripeBytes, s.stripeCapacity, s.isUnderPressure = limits.getMinBytes(), limits.getCapacity(), isUnderPressure
 	s.window.recordActivity(s.state.GetTotals().LogicalWritten, isUnderPressure, s.term.Now())
 	threshold := s.window.getSize(limits, s.term.Now())
+	s.activeThreshold = s.window.getActiveSize(limits, s.term.Now())
 	if isUnderPressure && s.threshold > 0 {
 		threshold = max(s.threshold/pressureDivisor, getPressureLimits(limits).getMinBytes())
 	}
@@ -121,7 +124,7 @@ func (s *Sealer) scheduleSeal() {
 			payloadIndexes = append(payloadIndexes, payload.Ref.Index)
 			windowBytes, windowCount = windowBytes+freeBytes, windowCount+payload.LiveCount
 		}
-		if windowBytes >= planWindowStripes*s.threshold || (windowCount >= planWindowStripes*sealTileCount && windowBytes >= s.minStripeBytes) {
+		if windowBytes >= planWindowStripes*max(s.threshold, s.activeThreshold) || (windowCount >= planWindowStripes*sealTileCount && windowBytes >= s.minStripeBytes) {
 			break
 		}
 	}
@@ -222,6 +225,7 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 	interleavedCount := countInterleavedSlides(tiles)
 	s.runner.lock()
 	s.window.interleavedCount = interleavedCount
+	activeThreshold := s.activeThreshold
 	if !s.isUnderPressure {
 		s.threshold = s.window.getSize(limits, s.term.Now())
 	}
@@ -234,6 +238,9 @@ func (s *Sealer) packDueStripes(tiles []*liveTile, limits stripeLimits) [][]*liv
 		limits = getPressureLimits(limits)
 	}
 	target := min(threshold, max(threshold*3/4, limits.getCapacity()))
+	if activeThreshold > threshold {
+		target = max(target, sumSizes(tiles)-planWindowStripes*threshold) // The next plan takes the others.
+	}
 	isEnough := func(restBytes, restCount int) bool { return !isSealDue(restBytes, restCount, target, target) }
 	// Audit records that stay staged would pin journal space.
 	if !isUnderPressure {

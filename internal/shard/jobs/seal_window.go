@@ -41,12 +41,20 @@ func (w *sealWindow) recordActivity(logicalWritten int64, isUnderPressure bool, 
 
 // getSize returns the staged bytes from which the shard seals: at least one largest stripe.
 func (w *sealWindow) getSize(limits stripeLimits, now time.Duration) int {
-	if now >= w.idleAt || now < w.narrowUntil {
+	if now >= w.idleAt {
 		return limits.getCapacity()
+	}
+	return max(limits.getCapacity(), w.getActiveSize(limits, now))
+}
+
+// getActiveSize returns the bytes that the interleaved slides need while puts arrive, or 0 after journal pressure.
+func (w *sealWindow) getActiveSize(limits stripeLimits, now time.Duration) int {
+	if now < w.narrowUntil {
+		return 0
 	}
 	// The oldest slide is sealed first, and holds almost twice the mean.
 	slideBytes := segment.GetStripeCapacity(limits.geometry, min(limits.maxChunkSize, targetChunkSize))
-	return max(limits.getCapacity(), min(w.interleavedCount*slideBytes*2/3, maxWindowBytes))
+	return min(w.interleavedCount*slideBytes*2/3, maxWindowBytes)
 }
 
 // findOlderSlides returns the slides that have a tile in the older half of tiles, which is in
