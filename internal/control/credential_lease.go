@@ -20,7 +20,7 @@ import (
 //
 // The lease also stops the members that a forced recovery has fenced behind a partition. They may be a quorum of the
 // control group, so a leader renews leases only while it hears from half of the nodes that are not lost. Silent nodes that
-// are draining do not count, because an operator may stop any number of them.
+// are draining do not count, because an operator may stop any number of them. Nor do those that have never started.
 
 const (
 	credentialLeaseTime = 10 * time.Second
@@ -48,10 +48,16 @@ func selectsHalf(nodes []clustermap.Node, isIgnored func(clustermap.Node) bool, 
 	return balance >= 0
 }
 
+// hasNeverStarted reports whether node has joined, and was declared down before the map had one of its heartbeats.
+// A later incarnation keeps CapacityBytes.
+func hasNeverStarted(node clustermap.Node) bool {
+	return node.State == clustermap.NodeDown && node.StorageEpoch == 0 && node.CapacityBytes == 0
+}
+
 // canLeaderRenewLease reports whether a control leader that hears from the selected nodes renews leases.
 func canLeaderRenewLease(nodes []clustermap.Node, isSelected func(clustermap.NodeID) bool) bool {
 	isIgnored := func(node clustermap.Node) bool {
-		return isRemoved(node) || node.State == clustermap.NodeLost || node.IsDraining && !isSelected(node.ID)
+		return isRemoved(node) || node.State == clustermap.NodeLost || (node.IsDraining || hasNeverStarted(node)) && !isSelected(node.ID)
 	}
 	return selectsHalf(nodes, isIgnored, isSelected)
 }
