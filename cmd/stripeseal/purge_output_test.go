@@ -53,6 +53,18 @@ func TestPurgeTellsAMistypedDirectoryFromAPurgedOne(t *testing.T) {
 	runOnPrefix(purgeNoMatchExitCode, "purge", "stduy/")
 }
 
+// Without deletes in the audit log, a mistyped directory and one that was deleted before a restart meet the same state.
+func TestKnownBugMistypedPurgeExitsWithZeroWithoutAuditedDeletes(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a purge of a mistyped directory exited with 0", func(t *testing.T) {
+		cluster := startAuditedCluster(t, localcluster.Options{})
+		requireSuccess(t, "settings", "--dir", cluster.Options.Directory, "--audit", "admin")
+		if output, err := executeProgram(t, "purge", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy/"); err == nil {
+			t.Errorf("a purge of a mistyped directory exited with 0:\n%s", output)
+		}
+	})
+}
+
 // A name without a final slash may be a single key, of whose deletion no record has the name.
 func TestKnownBugMistypedPurgeExitsWithZero(t *testing.T) {
 	t.Parallel()
