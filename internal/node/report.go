@@ -35,6 +35,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		ClusterID:    n.Identity.ClusterID, StorageEpoch: n.Chunks.GetStatus().StorageEpoch, MapVersion: publicMap.Version, NodesVersion: nodesVersion,
 		DeviceInfos:      n.config.drives.getInfos(),
 		AuditFailure:     n.getAuditFailure(),
+		IsLeaseExpired:   !n.Agent.HasCurrentCredentials(),
 		IsStopping:       n.Host.IsStopping(),
 		SetAside:         n.setAside.getNames(),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,

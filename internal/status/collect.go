@@ -59,6 +59,8 @@ type NodeReport struct {
 	FollowedLeaders map[clustermap.ShardID]clustermap.NodeID `json:"followed_leaders,omitempty"`
 	// IsStopping means that the node is about to exit.
 	IsStopping bool `json:"is_stopping,omitempty"`
+	// IsLeaseExpired is the inverse of control.Agent.HasCurrentCredentials. An earlier release omits it.
+	IsLeaseExpired bool `json:"is_lease_expired,omitempty"`
 	// Refusal is shard.Service.GetRefusal.
 	Refusal string `json:"refusal,omitempty"`
 	// AuditFailure is described at Node.

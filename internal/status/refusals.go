@@ -1,5 +1,7 @@
 package status
 
+import "stripeseal/internal/clustermap"
+
 // checkRefusals lowers the health while writes are refused. It comes after the checks of redundancy.
 func (s *Status) checkRefusals() {
 	if s.FullShardCount > 0 {
@@ -10,4 +12,15 @@ func (s *Status) checkRefusals() {
 			s.lowerHealth(HealthDegraded, "node %d (%s) refuses writes: %s", node.ID, node.Address, node.Refusal)
 		}
 	}
+}
+
+// checkLeases lowers the health while a node in service refuses all clients for lack of a credential lease.
+func (s *Status) checkLeases(v *view) {
+	problems := make([]string, len(s.Nodes))
+	for index := range s.Nodes {
+		if v.isLeaseExpired(s.Nodes[index].ID) {
+			problems[index] = "refuses clients: " + clustermap.StaleCredentialsMessage
+		}
+	}
+	s.reportNodes(problems)
 }

@@ -17,9 +17,9 @@ const (
 	// node keeps refusing writes.
 	HealthOK Health = "ok"
 	// HealthDegraded means that every shard serves, but redundancy is reduced or not yet verified, or
-	// writes are refused.
+	// writes are refused, or a node refuses clients.
 	HealthDegraded Health = "degraded"
-	// HealthUnavailable means that a shard has no leader with a quorum, or has unreadable data.
+	// HealthUnavailable means that a shard has no leader with a quorum and a credential lease, or has unreadable data.
 	HealthUnavailable Health = "unavailable"
 )
 

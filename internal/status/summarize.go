@@ -42,6 +42,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary.checkNodes(v)
 	summary.IsFullyRedundant = summary.Health == HealthOK
 	summary.checkRefusals()
+	summary.checkLeases(v)
 	summary.SurvivesRackLoss = summary.IsFullyRedundant && v.survivesRackLoss()
 	summary.addWarnings()
 	summary.KnownTotals = v.findKnownTotals(records)
@@ -80,7 +81,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 }
 
 func (s *Status) addShards(v *view) {
-	var leaderless, unreported, unreadable, degraded []clustermap.ShardID
+	var leaderless, leaseExpired, unreported, unreadable, degraded []clustermap.ShardID
 	s.SurvivableFailures = spareVoterCount
 	if v.control != nil {
 		s.countReplicas(v.clusterMap.Control.Nodes, v.control.Voters)
@@ -102,9 +103,13 @@ func (s *Status) addShards(v *view) {
 		s.SurvivableFailures = max(-1, min(s.SurvivableFailures, report.SurvivableFailures, reachableCount-clustermap.QuorumSize))
 		// The leader counts the payloads of a failed voter until its liveness timeout.
 		s.SurvivableFailures = min(s.SurvivableFailures, max(report.SurvivableFailures-(report.HealthyVoterCount-reachableCount), 0))
-		if reachableCount < clustermap.QuorumSize {
+		// A leader commits nothing without a quorum of voters that are caught up. Its negative margin is then no evidence of unreadable data.
+		if min(reachableCount, report.HealthyVoterCount) < clustermap.QuorumSize {
 			leaderless = append(leaderless, group.ID)
 			continue
+		}
+		if v.isLeaseExpired(report.leader) {
+			leaseExpired = append(leaseExpired, group.ID)
 		}
 		s.ServingShardCount++
 		switch {
@@ -118,6 +123,7 @@ func (s *Status) addShards(v *view) {
 	}
 	s.reportShards(HealthUnavailable, leaderless, "no leader with a quorum")
 	s.reportShards(HealthUnavailable, unreadable, "unreadable data")
+	s.reportShards(HealthUnavailable, leaseExpired, "a leader that refuses clients, because it cannot check for revoked credentials")
 	s.reportShards(HealthDegraded, unreported, "a leader with a quorum that has not answered, and unknown redundancy")
 	s.reportShards(HealthDegraded, degraded, "reduced or unverified redundancy")
 }

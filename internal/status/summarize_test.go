@@ -36,28 +36,39 @@ func buildHealthyCluster() (*clustermap.Map, []*NodeReport) {
 	return current, reports
 }
 
+func TestLaggingVotersAreNotUnreadableData(t *testing.T) {
+	current, reports := buildHealthyCluster()
+	reports[1].Shards[0].HealthyVoterCount, reports[1].Shards[0].SurvivableFailures = 2, -1
+	problems := strings.Join(newView(current, testMapVersion, reports).summarize(nil, time.Time{}).Problems, "; ")
+	if strings.Contains(problems, "unreadable") || !strings.Contains(problems, "no leader with a quorum") {
+		t.Errorf("the problems are %q, expected a missing quorum and no unreadable data", problems)
+	}
+}
+
 func TestHealth(t *testing.T) {
 	type reports = []*NodeReport
 	for name, test := range map[string]struct {
 		change   func(*clustermap.Map, reports)
 		expected Health
 	}{
-		"healthy":               {func(*clustermap.Map, reports) {}, HealthOK},
-		"silent node":           {func(_ *clustermap.Map, r reports) { r[5] = nil }, HealthDegraded},
-		"lost node replaced":    {func(m *clustermap.Map, r reports) { r[5], m.Nodes[5].State = nil, clustermap.NodeLost }, HealthOK},
-		"lost voter":            {func(m *clustermap.Map, r reports) { r[4], m.Nodes[4].State = nil, clustermap.NodeLost }, HealthDegraded},
-		"lost node returned":    {func(m *clustermap.Map, _ reports) { m.Nodes[5].State = clustermap.NodeLost }, HealthDegraded},
-		"new storage epoch":     {func(_ *clustermap.Map, r reports) { r[5].StorageEpoch++ }, HealthDegraded},
-		"new incarnation":       {func(_ *clustermap.Map, r reports) { r[5].Incarnation++ }, HealthDegraded},
-		"report of an old map":  {func(_ *clustermap.Map, r reports) { r[1].Shards[0].MapVersion-- }, HealthDegraded},
-		"missing chunk":         {func(_ *clustermap.Map, r reports) { r[1].Shards[0].IsFullyRedundant = false }, HealthDegraded},
-		"no control leader":     {func(_ *clustermap.Map, r reports) { r[0].Control = nil }, HealthDegraded},
-		"control voter behind":  {func(_ *clustermap.Map, r reports) { r[0].Control.HealthyVoterCount-- }, HealthDegraded},
-		"no shard leader":       {func(_ *clustermap.Map, r reports) { r[1].Shards = nil }, HealthUnavailable},
-		"leader without quorum": {func(_ *clustermap.Map, r reports) { r[2], r[3], r[4] = nil, nil, nil }, HealthUnavailable},
-		"unreadable segment":    {func(_ *clustermap.Map, r reports) { r[1].Shards[0].SurvivableFailures = -1 }, HealthUnavailable},
-		"refused writes":        {func(_ *clustermap.Map, r reports) { r[1].Refusal = "no room" }, HealthDegraded},
-		"hung SSD":              {func(_ *clustermap.Map, r reports) { r[5].DeviceInfos[0].Failure = "hung" }, HealthDegraded},
+		"healthy":                {func(*clustermap.Map, reports) {}, HealthOK},
+		"silent node":            {func(_ *clustermap.Map, r reports) { r[5] = nil }, HealthDegraded},
+		"lost node replaced":     {func(m *clustermap.Map, r reports) { r[5], m.Nodes[5].State = nil, clustermap.NodeLost }, HealthOK},
+		"lost voter":             {func(m *clustermap.Map, r reports) { r[4], m.Nodes[4].State = nil, clustermap.NodeLost }, HealthDegraded},
+		"lost node returned":     {func(m *clustermap.Map, _ reports) { m.Nodes[5].State = clustermap.NodeLost }, HealthDegraded},
+		"new storage epoch":      {func(_ *clustermap.Map, r reports) { r[5].StorageEpoch++ }, HealthDegraded},
+		"new incarnation":        {func(_ *clustermap.Map, r reports) { r[5].Incarnation++ }, HealthDegraded},
+		"report of an old map":   {func(_ *clustermap.Map, r reports) { r[1].Shards[0].MapVersion-- }, HealthDegraded},
+		"missing chunk":          {func(_ *clustermap.Map, r reports) { r[1].Shards[0].IsFullyRedundant = false }, HealthDegraded},
+		"no control leader":      {func(_ *clustermap.Map, r reports) { r[0].Control = nil }, HealthDegraded},
+		"control voter behind":   {func(_ *clustermap.Map, r reports) { r[0].Control.HealthyVoterCount-- }, HealthDegraded},
+		"no shard leader":        {func(_ *clustermap.Map, r reports) { r[1].Shards = nil }, HealthUnavailable},
+		"leader without quorum":  {func(_ *clustermap.Map, r reports) { r[2], r[3], r[4] = nil, nil, nil }, HealthUnavailable},
+		"unreadable segment":     {func(_ *clustermap.Map, r reports) { r[1].Shards[0].SurvivableFailures = -1 }, HealthUnavailable},
+		"refused writes":         {func(_ *clustermap.Map, r reports) { r[1].Refusal = "no room" }, HealthDegraded},
+		"node without a lease":   {func(_ *clustermap.Map, r reports) { r[5].IsLeaseExpired = true }, HealthDegraded},
+		"leader without a lease": {func(_ *clustermap.Map, r reports) { r[1].IsLeaseExpired = true }, HealthUnavailable},
+		"hung SSD":               {func(_ *clustermap.Map, r reports) { r[5].DeviceInfos[0].Failure = "hung" }, HealthDegraded},
 		"hung SSD replaced": {func(m *clustermap.Map, r reports) {
 			r[5].DeviceInfos[0].Failure, m.Nodes[5].State = "hung", clustermap.NodeLost
 		}, HealthOK},

@@ -67,11 +67,22 @@ func (v *view) findNewerMap() *clustermap.Node {
 	return newest
 }
 
-// isSettling reports whether a group that has a reachable quorum is between two leaders.
+// isLeaseExpired reports whether the node with id is in service, but has no credential lease.
+func (v *view) isLeaseExpired(id clustermap.NodeID) bool {
+	return v.nodes[id-1].isInService() && v.nodes[id-1].IsLeaseExpired
+}
+
+// hasServingLeader reports whether the shard has a leader with a credential lease and a quorum of voters that are caught up.
+func (v *view) hasServingLeader(id clustermap.ShardID) bool {
+	report := v.shards[id]
+	return report.Report != nil && report.HealthyVoterCount >= clustermap.QuorumSize && !v.isLeaseExpired(report.leader)
+}
+
+// isSettling reports whether a group that has a reachable quorum is between two leaders, or its leader does not serve yet.
 func (v *view) isSettling() bool {
 	hasQuorum := func(group *clustermap.Shard) bool { return v.countReachable(group.Nodes) >= clustermap.QuorumSize }
 	for index := range v.clusterMap.Shards {
-		if group := &v.clusterMap.Shards[index]; v.shards[group.ID].Report == nil && hasQuorum(group) {
+		if group := &v.clusterMap.Shards[index]; !v.hasServingLeader(group.ID) && hasQuorum(group) {
 			return true
 		}
 	}
