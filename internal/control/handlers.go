@@ -37,6 +37,18 @@ func (a *Agent) AuthorizeAdmin(accessKey, bucket string) error {
 	return nil
 }
 
+// UpdateCredentials returns nil once the map has every revocation that is older than the lease time. It must precede the
+// authorization of a request that the node passes on under its own identity. It asks the leader, who may renew no lease.
+func (a *Agent) UpdateCredentials(accessKey string) error {
+	if accessKey == "" || a.HasCurrentCredentials() {
+		return nil
+	}
+	if _, failure := a.callLeader(leaderRequest{}, changeTimeout); failure != nil {
+		return protocol.NewError(protocol.StatusUnavailable, "%s: %s", clustermap.StaleCredentialsMessage, failure.Message)
+	}
+	return nil
+}
+
 func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResponse, error) {
 	if err := checkFormat(request.Format); err != nil {
 		return leaderResponse{}, err
@@ -118,7 +130,9 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 	for index := range request.LegalHolds {
 		request.LegalHolds[index].SetBy = accessKey
 	}
-	if err := a.AuthorizeAdmin(accessKey, request.Name); err != nil {
+	if err := a.UpdateCredentials(accessKey); err != nil {
+		response.Status, response.Message = protocol.StatusUnavailable, err.Error()
+	} else if err := a.AuthorizeAdmin(accessKey, request.Name); err != nil {
 		response.Status, response.Message = protocol.StatusDenied, err.Error()
 	} else if result, failure := a.callLeader(leaderRequest{Bucket: &request}, changeTimeout); failure != nil {
 		response.Status, response.Message = failure.Status, failure.Message
@@ -134,6 +148,9 @@ func (a *Agent) handleBucketRequest(accessKey string, request protocol.BucketReq
 }
 
 func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (AdminResponse, error) {
+	if err := a.UpdateCredentials(accessKey); err != nil {
+		return AdminResponse{}, err
+	}
 	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
 		return AdminResponse{}, err
 	}

@@ -68,6 +68,9 @@ func (s *Service) listOpenUploads(keys []tile.RoutingKey) []upload {
 }
 
 func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response page, err error) {
+	if err := s.Agent.UpdateCredentials(accessKey); err != nil {
+		return response, err
+	}
 	var listed jobs.UnreadablePage
 	switch credential := s.Agent.GetMap().Credentials[accessKey]; {
 	case s.Agent.AuthorizeAdmin(accessKey, "") == nil:

@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/knownbug"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/recovery"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/status"
@@ -53,6 +54,56 @@ func TestRevokedAdministratorCannotFenceTheMajority(t *testing.T) {
 		}
 		command.Transport = c.Network.Attach(c.Main, "operator:1", "")
 		c.Require(command.Recover(background, false))
+	})
+}
+
+// The request waits for the control leader on a node that has missed the revocation, and the partition ends meanwhile.
+func TestRevokedAdministratorChangesNothingWhenAPartitionEnds(t *testing.T) {
+	t.Parallel()
+	created := control.AdminRequest{
+		Action: control.CreateCredential, AccessKey: "SUCCESSOR",
+		Credential: clustermap.Credential{SecretKey: "secret-of-the-successor", Verbs: []clustermap.Verb{clustermap.VerbAdmin}},
+	}
+	for name, sendRequest := range map[string]func(c revocationCase, former rpc.Transport) bool{
+		"credential": func(c revocationCase, former rpc.Transport) bool {
+			// With a fence, Administer does not read the map first.
+			created.Fence = c.Machines[0].Node.Agent.GetMap().Version
+			_, err := control.Administer(background, c.Main, former, c.island[:1], created)
+			return err == nil
+		},
+		"bucket": func(c revocationCase, former rpc.Transport) bool {
+			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: "successor"}
+			response, err := rpc.CallJSON[protocol.MapResponse](background, former, c.island[0], protocol.MethodChangeBucket, time.Minute, request)
+			return err == nil && response.Status == protocol.StatusOK
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRevocationCase(t, func(c revocationCase) {
+				c.dialWithVerbs("FORMER", clustermap.VerbAdmin)
+				c.Network.Partition(c.island, c.listOthers(c.island))
+				c.Require(getError(control.Administer(background, c.Main, c.Admin, c.members, control.AdminRequest{Action: control.RevokeCredential, AccessKey: "FORMER"})))
+				c.Sleep(20 * time.Second)
+				c.Main.Go(func() {
+					c.Sleep(10 * time.Millisecond)
+					c.Network.Heal()
+				})
+				if sendRequest(c, c.Network.Attach(c.Main, "former:2", "FORMER")) {
+					c.Fatalf("the request of a credential that was revoked 20 s earlier has succeeded")
+				}
+			})
+		})
+	}
+}
+
+func TestCutOffNodeListsNoUnreadableKeys(t *testing.T) {
+	runRevocationCase(t, func(c revocationCase) {
+		c.dialWithVerbs("FORMER", clustermap.VerbAdmin)
+		c.Network.Partition(c.island, c.listOthers(c.island))
+		c.Sleep(20 * time.Second)
+		command := &recovery.Command{Scheduler: c.Main, Transport: c.Network.Attach(c.Main, "former:2", "FORMER"), Addresses: c.island, Output: io.Discard}
+		if err := command.PrintUnreadable(background, true); err == nil || !strings.Contains(err.Error(), clustermap.StaleCredentialsMessage) {
+			c.Fatalf("the listing returned %v, expected a refusal that names the credential check", err)
+		}
 	})
 }
 
