@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/device"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
 )
@@ -53,6 +54,15 @@ func ImportMap(content []byte, locations map[clustermap.NodeID]Location) (*Impor
 	}
 	current, err := new(state).apply(&exported)
 	return &ImportedMap{current: current}, err
+}
+
+// ExportCachedMap is ExportMap for the map in the files of disk, which is a set-aside state. It returns ErrCorrupt if they are damaged.
+func ExportCachedMap(disk device.Disk) (content []byte, err error) {
+	cached, err := (&mapCache{disk: disk}).load()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(cached.getDelta(0))
 }
 
 // InstallMap installs an imported map, unless this node has that version already.

@@ -129,6 +129,7 @@ func Start(config Config) (*Node, error) {
 	config.drives.setCapacityDisks(config.CapacityDisks)
 	clientServer := &rpc.DeferredServer{}
 	sources := serveChunkSources(&config)
+	recovery.ServeSetAsideMaps(config.Server, config.Logger, config.SetAsideStates)
 	agentConfig := control.AgentConfig{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,

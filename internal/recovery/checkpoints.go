@@ -241,12 +241,16 @@ func (s *survey) isAbandoned(id clustermap.NodeID) bool {
 	return slices.Contains(s.options.AbandonedNodes, id)
 }
 
+// countMembers counts the nodes that are not removed.
+func countMembers(current *clustermap.Map) int {
+	return len(slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved }))
+}
+
 // describeUnsearchedNodes returns a problem if the unlisted nodes can hide all surviving chunks of a checkpoint, and either are most
 // nodes or the source mayBeOutdated.
 func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, blankCount int, mayBeOutdated bool) (problem string) {
-	nodes := slices.DeleteFunc(slices.Clone(s.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State == clustermap.NodeRemoved })
 	unsearched := slices.DeleteFunc(slices.Clone(unlisted), s.isAbandoned)
-	if len(unlisted)+blankCount <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= len(nodes) {
+	if len(unlisted)+blankCount <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= countMembers(s.clusterMap) {
 		return ""
 	}
 	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, "+

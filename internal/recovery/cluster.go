@@ -12,7 +12,7 @@ import (
 )
 
 // After the loss of every SSD no node has a map, so none can authenticate an admin credential or coordinate.
-// The command then reads the map from a checkpoint itself, and admits the empty nodes with it. From there on
+// The command then reads the map from a checkpoint or a set-aside state itself, and admits the empty nodes with it. From there on
 // it is a recovery of shards like any other.
 
 const mapSearchNotice = "No node that answers belongs to a cluster. Searching their capacity disks, which reads every chunk header.\n"
@@ -36,8 +36,9 @@ func (c *Command) probeEmptyNodes() []control.NodeProbe {
 	}
 }
 
-// readCheckpointedMap returns the newest map on the disks of probes, with the addresses of those nodes.
-func (c *Command) readCheckpointedMap(finder checkpoint.Finder, probes []control.NodeProbe) (*control.ImportedMap, *checkpoint.Inventory, error) {
+// readStoredMap returns the newest map on the disks of probes, with the addresses of those nodes. Its Time is that
+// of the newest checkpoint, or zero if there is none.
+func (c *Command) readStoredMap(finder checkpoint.Finder, probes []control.NodeProbe) (*control.ImportedMap, *checkpoint.Inventory, error) {
 	inventory, err := finder.ListChunks(checkpoint.MapShard)
 	if err != nil {
 		return nil, nil, err
@@ -54,17 +55,26 @@ func (c *Command) readCheckpointedMap(finder checkpoint.Finder, probes []control
 			locations[listing.NodeID], clusterID = probes[index].Location, listing.ClusterID
 		}
 	}
-	content, exportedAt, err := inventory.ReadMap(c.NodeSecrets)
+	setAside, holderCount, err := findSetAsideMap(finder, clusterID, locations)
 	if err != nil {
 		return nil, nil, err
-	} else if content == nil {
+	}
+	content, exportedAt, err := inventory.ReadMap(c.NodeSecrets)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case content == nil && setAside != nil && 2*holderCount > max(countMembers(setAside.GetMap()), len(probes)):
+		return setAside, inventory, nil // Every running node receives each version. A minority may have been stopped for long.
+	case content == nil:
 		return nil, nil, fmt.Errorf("the capacity disks of the %d nodes that answer have no readable checkpoint of the cluster map; start all nodes, and list all of them in --nodes", len(probes))
 	}
 	imported, err := control.ImportMap(content, locations)
-	if err == nil {
-		imported.Time = exportedAt
+	if err != nil {
+		return nil, nil, err
 	}
-	return imported, inventory, err
+	imported = selectNewerMap(imported, setAside)
+	imported.Time = exportedAt
+	return imported, inventory, nil
 }
 
 // recoverCluster is Recover for a cluster whose nodes are all empty.
@@ -76,7 +86,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 	for _, probe := range probes {
 		finder.Addresses = append(finder.Addresses, probe.Address)
 	}
-	imported, inventory, err := c.readCheckpointedMap(finder, probes)
+	imported, inventory, err := c.readStoredMap(finder, probes)
 	if err != nil {
 		return nil, err
 	}
@@ -102,9 +112,11 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 	}
 	plan := answers.buildPlan(selectAll)
 	controlGroup := &plan.Groups[0]
-	controlGroup.Checkpoint = &CheckpointSource{Shard: checkpoint.MapShard, Time: imported.Time}
+	if !imported.Time.IsZero() {
+		controlGroup.Checkpoint = &CheckpointSource{Shard: checkpoint.MapShard, Time: imported.Time}
+	}
 	controlGroup.Recovery = clustermap.Recovery{
-		Generation: max(controlGroup.Recovery.Generation, inventory.GetGeneration()+1), IntactUntil: imported.Time, IsFromCheckpoint: true,
+		Generation: max(controlGroup.Recovery.Generation, inventory.GetGeneration()+1), IntactUntil: imported.Time, IsFromCheckpoint: !imported.Time.IsZero(),
 	}
 	// A node that is not admitted must not return on an SSD that is newer than this map.
 	plan.Fenced = slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool {

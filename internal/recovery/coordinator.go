@@ -235,7 +235,7 @@ func (s *Service) searchDisks(answers *survey, plan *Plan, shards []clustermap.S
 		}
 	}
 	if isControl(plan.Groups[0].Shard) {
-		if isMapReplaced, err = s.fetchCheckpointedMap(answers, finder); err != nil {
+		if isMapReplaced, err = s.fetchStoredMap(answers, finder); err != nil {
 			return false, fmt.Errorf("read the checkpoint of the cluster map: %w", err)
 		} else if isMapReplaced {
 			return true, nil

@@ -10,10 +10,14 @@ import (
 	"stripeseal/internal/control"
 )
 
-// fetchCheckpointedMap installs the map of the newest checkpoint, since the surviving nodes may have been
+// fetchStoredMap installs the newest map of a checkpoint or a set-aside state, since the surviving nodes may have been
 // stopped for long. It reports whether that map is newer than theirs.
-func (s *Service) fetchCheckpointedMap(answers *survey, finder checkpoint.Finder) (isNewer bool, err error) {
+func (s *Service) fetchStoredMap(answers *survey, finder checkpoint.Finder) (isNewer bool, err error) {
 	inventory, err := finder.ListChunks(checkpoint.MapShard)
+	if err != nil {
+		return false, err
+	}
+	newest, _, err := findSetAsideMap(finder, s.Identity.ClusterID, nil)
 	if err != nil {
 		return false, err
 	}
@@ -25,9 +29,11 @@ func (s *Service) fetchCheckpointedMap(answers *survey, finder checkpoint.Finder
 		imported, err := control.ImportMap(content, nil)
 		if err != nil {
 			return false, err
-		} else if imported.GetMap().Version > answers.clusterMap.Version {
-			return true, s.Agent.InstallMap(imported)
 		}
+		newest = selectNewerMap(imported, newest)
+	}
+	if newest != nil && newest.GetMap().Version > answers.clusterMap.Version {
+		return true, s.Agent.InstallMap(newest)
 	}
 	// Every running node receives each version, so a majority of the nodes outweighs an unreadable checkpoint.
 	nodes := answers.clusterMap.Nodes

@@ -23,10 +23,10 @@ const (
   - All staged tiles but those that an outdated member still has. Reading one that the checkpoint has gives an error
     until it is overwritten or deleted.
 `
-	mapLosses = `The cluster map continues from its checkpoint. Changes of buckets, legal holds, credentials and nodes after the time shown are
-undone, so check the holds, and that revoked credentials are gone. The wear counters are lost.
+	mapLosses = `The cluster map continues from its checkpoint, or from a newer set-aside state. Changes of buckets, legal holds, credentials and nodes
+after the time shown may be undone, so check the holds, and that revoked credentials are gone. The wear counters are lost.
 `
-	controlLosses = `The control group continues from the newest map that a running node has. It may lack the last changes of
+	controlLosses = `The control group continues from the newest map that a running node has, also in set-aside state. It may lack the last changes of
 credentials and buckets, so check that revoked credentials are gone. The wear counters of replaced SSDs are lost.
 `
 )
