@@ -27,6 +27,12 @@ func (c *Collector) IsObjectLost(bucket, key string) (bool, error) {
 	return piece != "", err
 }
 
+// IsTileLost reports whether the shard of a tile of the audit log knows that it cannot be decoded, even after the nodes that are down have returned.
+func (c *Collector) IsTileLost(ctx context.Context, bucket, key string) (bool, error) {
+	items, err := c.client.listItems(ctx, bucket, ListOptions{Prefix: key, Limit: 1}, true)
+	return len(items) > 0 && items[0].Key == key && items[0].IsLost(), err
+}
+
 func (c *Collector) checkObject(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error) {
 	bucket, key := object.Split()
 	info, err := c.client.Head(ctx, bucket, key)

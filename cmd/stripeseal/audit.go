@@ -79,7 +79,7 @@ func (c *auditCommand) Run(ctx context.Context) error {
 	}
 	defer endpoint.Close()
 	if c.IsDiscarding {
-		count, err := auditlog.DiscardUnreadable(ctx, connection, endpoint, addresses, filter, func(visit func(bucket, key string)) error {
+		count, err := auditlog.DiscardUnreadable(ctx, sched.Real{}, connection, endpoint, addresses, filter, func(visit func(bucket, key string)) error {
 			return c.runRecoveryCommand(func(command *recovery.Command) error { return command.VisitUnreadable(ctx, visit) })
 		})
 		fmt.Printf("discarded %d unreadable batches\n", count)

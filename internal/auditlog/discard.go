@@ -1,76 +1,96 @@
 package auditlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"stripeseal/client"
 	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/tile"
 )
 
 // A stripe that has lost too many chunks keeps the health unavailable while it has a live tile. No credential
-// can delete a batch, so a node replaces one with a gap, if it cannot read it either. A cache can still
-// serve a batch on a missing chunk, which repair cannot move. A node writes that batch again.
+// can delete a batch, so a node replaces one with a gap, if it cannot read it either and its chunks cannot return.
+// A cache can still serve a batch on a missing chunk, which repair cannot move. A node writes that batch again.
 
 const (
-	// methodRewrite and methodDiscard take the key of a batch, and have no response.
-	methodRewrite  = 118 | rpc.Public
+	// methodReplace takes the key of a batch, and returns a replacement. methodDiscard is its number for the command
+	// of version 2, whose nodes write a gap after any failed read.
+	methodReplace  = 118 | rpc.Public
 	methodDiscard  = 119 | rpc.Public
-	discardTimeout = 30 * time.Second
+	replaceTimeout = 30 * time.Second
+	// replaceConcurrency is the number of batches that are replaced at a time. A failed read takes the client's whole timeout.
+	replaceConcurrency = 64
 )
 
-// authorizeDiscard returns the event of a successful discard by sender. It records a denial.
-func (w *Writer) authorizeDiscard(sender rpc.Sender) (audit.Event, error) {
+type replacement struct {
+	// IsGap is false if the batch was written again with its content.
+	IsGap bool `json:"is_gap"`
+}
+
+// replaceBatch changes nothing if a purge or an expiry has changed the batch since its read.
+func (w *Writer) replaceBatch(sender rpc.Sender, key string) (replacement, error) {
 	event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionDiscardRecords, Outcome: audit.OutcomeOK}
 	if credential := w.GetMap().Credentials[sender.AccessKey]; sender.AccessKey != "" && !credential.Allows(clustermap.VerbAdmin, "", "") {
 		event.Outcome = audit.OutcomeDenied
 		w.Recorder.AddAct(event, nil)
-		return event, errors.New("access denied: discarding audit records needs the verb admin, without a bucket or prefix")
-	}
-	return event, nil
-}
-
-// rewriteBatch stores the content of a batch again, unless a purge or an expiry has changed it since the read.
-func (w *Writer) rewriteBatch(sender rpc.Sender, key string) (struct{}, error) {
-	if _, err := w.authorizeDiscard(sender); err != nil {
-		return struct{}{}, err
-	}
-	ctx := context.Background()
-	data, info, err := w.Client.Get(ctx, tile.AuditBucket, key)
-	if err == nil {
-		_, err = w.Client.Put(ctx, tile.AuditBucket, client.Tile{Key: key, Data: data, Condition: client.Condition{IfMD5: &info.MD5}})
-	}
-	return struct{}{}, err
-}
-
-func (w *Writer) discardBatch(sender rpc.Sender, key string) (struct{}, error) {
-	event, err := w.authorizeDiscard(sender)
-	if err != nil {
-		return struct{}{}, err
+		return replacement{}, errors.New("access denied: discarding audit records needs the verb admin, without a bucket or prefix")
 	}
 	ctx := context.Background()
 	info, err := w.Client.Head(ctx, tile.AuditBucket, key)
 	if err != nil {
-		return struct{}{}, err
+		return replacement{}, err
 	}
-	if _, _, err := w.Client.Get(ctx, tile.AuditBucket, key); !errors.Is(err, client.ErrUnavailable) {
-		return struct{}{}, errors.Join(errors.New("the batch is not unreadable"), err)
+	putBatch := func(data []byte) error {
+		_, err := w.Client.Put(ctx, tile.AuditBucket, client.Tile{Key: key, Data: data, Condition: client.Condition{IfMD5: &info.MD5}})
+		return err
+	}
+	// The read follows the check, so it succeeds if the check has missed the return of a node.
+	lossErr := w.checkLoss(ctx, key)
+	switch data, _, err := w.Client.Get(ctx, tile.AuditBucket, key); {
+	case err == nil:
+		return replacement{}, putBatch(data)
+	case !errors.Is(err, client.ErrUnavailable):
+		return replacement{}, err
+	case lossErr != nil:
+		return replacement{}, lossErr
 	}
 	gap, err := newBatchGap(key, "an administrator has discarded an unreadable batch of the node's records")
 	if err != nil {
-		return struct{}{}, err
+		return replacement{}, err
 	}
-	_, err = w.Client.Put(ctx, tile.AuditBucket, client.Tile{Key: key, Data: audit.EncodeRecord(gap), Condition: client.Condition{IfMD5: &info.MD5}})
-	if err != nil {
+	if err = putBatch(audit.EncodeRecord(gap)); err != nil {
 		event.Outcome = audit.OutcomeUnknown
 	}
 	w.Recorder.AddAct(event, map[string]any{"batch": key})
-	return struct{}{}, err
+	return replacement{IsGap: true}, err
+}
+
+// checkLoss returns nil only if too many chunks of a batch are on removed nodes, or missing on running ones.
+func (w *Writer) checkLoss(ctx context.Context, key string) error {
+	isLost, err := w.IsTileLost(ctx, tile.AuditBucket, key)
+	if err != nil {
+		return err
+	}
+	// A shard also counts the chunks of these nodes as lost.
+	for _, node := range w.GetMap().Nodes {
+		if node.State == clustermap.NodeLost {
+			return fmt.Errorf("node %d may have its chunks; start that node, or run `stripeseal node remove --force %d` if its disks are destroyed", node.ID, node.ID)
+		} else if node.State == clustermap.NodeUp && node.IsRebuilding {
+			return fmt.Errorf("node %d may have its chunks; wait until it has rebuilt its slot tables", node.ID)
+		}
+	}
+	if !isLost {
+		return errors.New("its chunks are not known to be lost; start the nodes that are down, or remove those whose disks are destroyed")
+	}
+	return nil
 }
 
 // newBatchGap returns the record that stands for the batch with key.
@@ -81,9 +101,9 @@ func newBatchGap(key, reason string) (audit.Record, error) {
 	return gap, err
 }
 
-// DiscardUnreadable replaces each batch of the period of filter that cannot be read with a gap, and returns their count.
+// DiscardUnreadable replaces each batch of the period of filter whose chunks are lost with a gap, and returns their count.
 // It rewrites the readable batches among the tiles on missing chunks, which visitUnreadable visits.
-func DiscardUnreadable(ctx context.Context, connection *client.Client, transport rpc.Transport, addresses []string, filter Filter,
+func DiscardUnreadable(ctx context.Context, scheduler sched.Scheduler, connection *client.Client, transport rpc.Transport, addresses []string, filter Filter,
 	visitUnreadable func(visit func(bucket, key string)) error,
 ) (count int, err error) {
 	isOnMissingChunk := map[string]bool{}
@@ -98,17 +118,17 @@ func DiscardUnreadable(ctx context.Context, connection *client.Client, transport
 		return filter.needsBatch(parsed), err
 	}
 	err = readChunks(ctx, connection, client.ListOptions{StartAfter: formatKeyTime(filter.Since)}, needsBatch, func(batches []client.Result) error {
-		for _, batch := range batches {
-			switch key := batch.Info.Key; {
-			case batch.Err == nil && isOnMissingChunk[key]:
-				if err := callBatchMethod(ctx, transport, addresses, methodRewrite, key); err != nil {
-					return fmt.Errorf("rewrite the batch %s, which only a cache has: %w", key, err)
-				}
-			case batch.Err != nil && !errors.Is(batch.Err, client.ErrLost):
-				if err := callBatchMethod(ctx, transport, addresses, methodDiscard, key); err != nil {
-					return fmt.Errorf("discard the batch %s: %w", key, err)
-				}
-				count++
+		batches = slices.DeleteFunc(batches, func(batch client.Result) bool {
+			return errors.Is(batch.Err, client.ErrLost) || batch.Err == nil && !isOnMissingChunk[batch.Info.Key]
+		})
+		for group := range slices.Chunk(batches, replaceConcurrency) {
+			results, failures := make([]replacement, len(group)), make([]error, len(group))
+			sched.RunParallel(scheduler, len(group), func(index int) {
+				results[index], failures[index] = callReplace(ctx, transport, addresses, group[index].Info.Key)
+			})
+			count += len(slices.DeleteFunc(results, func(result replacement) bool { return !result.IsGap }))
+			if err := cmp.Or(failures...); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -116,11 +136,14 @@ func DiscardUnreadable(ctx context.Context, connection *client.Client, transport
 	return count, errors.Join(err, listError)
 }
 
-func callBatchMethod(ctx context.Context, transport rpc.Transport, addresses []string, method rpc.Method, key string) (err error) {
+func callReplace(ctx context.Context, transport rpc.Transport, addresses []string, key string) (result replacement, err error) {
 	for _, address := range addresses {
-		if _, err = rpc.CallJSON[struct{}](ctx, transport, address, method, discardTimeout, key); !errors.Is(err, rpc.ErrNotSent) {
+		if result, err = rpc.CallJSON[replacement](ctx, transport, address, methodReplace, replaceTimeout, key); !errors.Is(err, rpc.ErrNotSent) {
 			break
 		}
 	}
-	return err
+	if err != nil {
+		return result, fmt.Errorf("replace the batch %s: %w", key, err)
+	}
+	return result, nil
 }

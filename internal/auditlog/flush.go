@@ -30,8 +30,8 @@ var ErrNotAuditor = errors.New("access denied: the audit log needs the verb audi
 
 // Serve adds the methods of the audit log.
 func (w *Writer) Serve(server rpc.Server) {
-	rpc.HandleJSONFrom(server, methodDiscard, w.discardBatch)
-	rpc.HandleJSONFrom(server, methodRewrite, w.rewriteBatch)
+	rpc.HandleJSONFrom(server, methodDiscard, w.replaceBatch)
+	rpc.HandleJSONFrom(server, methodReplace, w.replaceBatch)
 	rpc.HandleJSON(server, methodFlushForPurge, w.serveFlushForPurge)
 	rpc.HandleJSONFrom(server, protocol.MethodLogPurge, w.logPurge)
 	rpc.HandleJSONFrom(server, methodFlush, func(sender rpc.Sender, request flushRequest) (struct{}, error) {

@@ -47,6 +47,8 @@ type WriterConfig struct {
 	SSD       device.Disk
 	// GetTime returns the cluster time.
 	GetTime func() time.Time
+	// IsTileLost is described at client.Collector.
+	IsTileLost func(ctx context.Context, bucket, key string) (bool, error)
 }
 
 // Writer stores the records of one node. It implements audit.Sink.

@@ -19,7 +19,7 @@ func (n *Node) prepareAuditLog() shard.AuditLog {
 	}
 	n.AuditLog = auditlog.NewWriter(auditlog.WriterConfig{
 		Scheduler: n.config.Scheduler, Logger: n.config.Logger, NodeID: n.Identity.NodeID, Source: n.Agent,
-		Recorder: n.config.Audit, Client: n.Client, Transport: n.config.Transport, SSD: n.config.SSD, GetTime: n.getTime,
+		Recorder: n.config.Audit, Client: n.Client, Transport: n.config.Transport, SSD: n.config.SSD, GetTime: n.getTime, IsTileLost: n.collector.IsTileLost,
 	})
 	return n.AuditLog
 }

@@ -86,7 +86,7 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	if err == nil {
 		r.cleanEmptyLocalities(request, response)
 	}
-	if request.HasLocations && tile.IsInternalBucket(request.Bucket) {
+	if request.HasLocations && (tile.IsInternalBucket(request.Bucket) || request.Bucket == tile.AuditBucket) {
 		for _, page := range response.Pages {
 			r.jobs.MarkLostItems(page.Items)
 		}

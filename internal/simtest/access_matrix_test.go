@@ -80,7 +80,7 @@ func listMethodRules() []methodRule {
 		{100 | rpc.Public, control.AdminRequest{Action: control.ListCredentials}, "admin", clusterScope}, // methodAdminister
 		{101 | rpc.Public, nil, "admin", clusterScope},                                                   // methodRecordCounters
 		{112 | rpc.Public, nil, "admin", clusterScope},                                                   // MethodGetReport
-		{118 | rpc.Public, nil, "admin", clusterScope},                                                   // methodRewrite
+		{118 | rpc.Public, nil, "admin", clusterScope},                                                   // methodReplace
 		{119 | rpc.Public, nil, "admin", clusterScope},                                                   // methodDiscard
 		{120 | rpc.Public, nil, "admin audit", clusterScope},                                             // methodFlush
 		{122 | rpc.Public, nil, "admin", clusterScope},                                                   // methodSumUsage

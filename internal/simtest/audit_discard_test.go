@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/audit"
 	"stripeseal/internal/auditlog"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/recovery"
 	"stripeseal/internal/simcluster"
@@ -48,7 +51,7 @@ func TestAuditDiscardRewritesCachedBatches(t *testing.T) {
 		}
 		expected := readListed()
 
-		count, err := auditlog.DiscardUnreadable(background, r.observer.client, r.Admin, r.GetAddresses(), auditlog.Filter{}, r.visitUnreadable)
+		count, err := r.discardUnreadable()
 		if count != 0 || err != nil {
 			r.Fatalf("DiscardUnreadable returned %d and %v, expected no gap and no error", count, err)
 		}
@@ -64,5 +67,61 @@ func TestAuditDiscardRewritesCachedBatches(t *testing.T) {
 		if !slices.Equal(readListed(), expected) {
 			r.Fatalf("the content of a rewritten batch has changed")
 		}
+	})
+}
+
+func (r *trial) discardUnreadable() (int, error) {
+	return auditlog.DiscardUnreadable(background, r.Main, r.observer.client, r.Admin, r.GetAddresses(), auditlog.Filter{}, r.visitUnreadable)
+}
+
+// stopChunkHolders seals audit records, and stops three of the four machines that are members of no group.
+func (r *trial) stopChunkHolders() (stopped []*simcluster.Machine) {
+	r.sealAuditRecords("slide.dzi")
+	current := r.Machines[0].Node.Agent.GetMap()
+	for index, machine := range r.Machines {
+		if id := current.Nodes[index].ID; len(stopped) < 3 && !slices.Contains(current.Shards[0].Nodes, id) && !slices.Contains(current.Control.Nodes, id) {
+			stopped = append(stopped, machine)
+		}
+	}
+	r.killAll()
+	startIfStopped(slices.DeleteFunc(slices.Clone(r.Machines), func(machine *simcluster.Machine) bool { return slices.Contains(stopped, machine) })...)
+	r.Sleep(20 * time.Second)
+	return stopped
+}
+
+var auditOutageOptions = simcluster.Options{NodeCount: 9, ShardCount: 1, Configure: enableAudit, Settings: clustermap.Settings{ChunkSize: 16 << 10, RepairDelay: 5 * time.Minute}}
+
+func TestAuditDiscardKeepsBatchesOnStoppedNodes(t *testing.T) {
+	t.Parallel()
+	runTrial(t, auditOutageOptions, func(r *trial) {
+		stopped := r.stopChunkHolders()
+		// The nodes are down at first, and then lost.
+		for range 2 {
+			if count, err := r.discardUnreadable(); count != 0 || err == nil {
+				r.Fatalf("DiscardUnreadable returned %d and %v, expected no gap and an error", count, err)
+			}
+			r.Sleep(auditOutageOptions.Settings.RepairDelay)
+		}
+		startIfStopped(stopped...)
+		r.WaitUntilHealthy()
+		if count, _ := r.countAudited(auditlog.Filter{Actions: []audit.Action{audit.ActionDiscardRecords}}); count != 0 {
+			r.Fatalf("the log has %d discards, expected none", count)
+		}
+	})
+}
+
+// The failed read of each batch takes the client's timeout.
+func TestAuditDiscardReplacesBatchesOfRemovedNodesConcurrently(t *testing.T) {
+	t.Parallel()
+	runTrial(t, auditOutageOptions, func(r *trial) {
+		for _, machine := range r.stopChunkHolders() {
+			r.Require(getError(r.Administer(control.AdminRequest{Action: control.RemoveNode, Node: clustermap.NodeID(slices.Index(r.Machines, machine) + 1)})))
+		}
+		startedAt := r.Main.Now()
+		count, err := r.discardUnreadable()
+		if elapsed := r.Main.Now() - startedAt; count < 6 || err != nil || elapsed > 30*time.Second {
+			r.Fatalf("DiscardUnreadable returned %d and %v after %v, expected at least 6 gaps within 30s", count, err, elapsed)
+		}
+		r.countAudited(auditlog.Filter{})
 	})
 }

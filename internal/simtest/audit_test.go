@@ -70,7 +70,7 @@ func TestOnlyUnreadableAuditRecordsCanBeDiscarded(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: enableAudit}, func(r *trial) {
 		discard := func() int {
-			count, err := auditlog.DiscardUnreadable(background, r.observer.client, r.Admin, r.GetAddresses(), auditlog.Filter{}, r.visitUnreadable)
+			count, err := r.discardUnreadable()
 			r.Require(err)
 			return count
 		}
