@@ -28,4 +28,13 @@ and clients have read the deleted tile before the nodes return. So the rechecker
 - **Fix:** blank machines count towards those two. They alone still block nothing.
 - **Test:** `TestRecoveryWaitsForStoppedNodesBesideBlankMachines`.
 - **Cost:** such a recovery needs the stopped nodes, or `--abandon-node`.
-- **Not covered:** a replaced disk, or a blank machine that has been admitted and labeled already.
+
+## Stopped nodes beside replaced disks
+
+- **Found by:** the same rechecker, as the limit of that fix. In the simulation, two stopped nodes and two with new disks hid a head, and a delete was undone.
+- **Cause:** a disk counted as searched once it had a label, which a blank machine also gets from the first `recover --yes`.
+- **Fix:** a label has the time of its format, unless the disk has founded the cluster. A node with a disk that is newer than the checkpoint found counts like a blank machine.
+  The field has its own checksum, like the trailer, so a damaged label is still recognized without it.
+- **Test:** `TestRecoveryWaitsForStoppedNodesBesideReplacedDisks`.
+- **Cost:** an added disk cannot be told from a replacement. After growth, an idle shard needs the stopped nodes or `--abandon-node`, even if they are only one or two.
+- **Not covered:** a disk that was taken out without a replacement, or whose label is from an earlier release or a repair, or from a clock that was behind the checkpoint.

@@ -167,6 +167,9 @@ func (o *diskOpening) planFormat() error {
 	}
 	d.label = d.planLabel(o.formatSize)
 	d.label.DiskID = config.Scheduler.Random()
+	if config.IsFounding == nil || !config.IsFounding() {
+		d.label.FormatTime = config.Scheduler.WallTime().UnixMilli()
+	}
 	if d.label.UnitCount*d.label.UnitSize < 2*roundUpTo(config.MaxChunkSize, d.label.UnitSize) {
 		return newSizeError(!d.needsNewFile(), fmt.Errorf("its size of %d bytes cannot hold two chunks of %d bytes", o.formatSize, config.MaxChunkSize))
 	}

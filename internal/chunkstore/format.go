@@ -26,6 +26,8 @@ const (
 	maxUnitCount = 1 << 31
 	// headerDiskIDOffset is the position of the disk ID in a chunk header.
 	headerDiskIDOffset = 40
+	// formatTimeOffset is the position of Label.FormatTime, which has its own checksum.
+	formatTimeOffset = trailerOffset - 8 - checksumSize
 )
 
 var (
@@ -46,6 +48,9 @@ type Label struct {
 	UnitCount int
 	// Generation is that of the control group when an SSD last started a slot table for the disk. Earlier releases ignore it.
 	Generation clustermap.Generation
+	// FormatTime is when the disk was formatted, in Unix milliseconds. It is 0 for the disks with which a cluster was
+	// founded, and after an earlier release or a repair has written the label.
+	FormatTime int64
 }
 
 func getBlockOffset(block int) int64 { return labelSize + int64(block)*device.BlockSize }
@@ -83,6 +88,8 @@ func encodeLabel(label Label) []byte {
 	fields = wire.AppendUvarint(wire.AppendUvarint(fields, label.UnitSize), label.UnitCount)
 	block := device.AllocateBuffer(labelSize)
 	copy(block, wire.AppendUvarint(wire.AppendBytes(fields, label.ClusterID), label.Generation))
+	// The repair of a damaged label compares its checksum without knowing FormatTime.
+	appendNeutralChecksum(wire.AppendUint64(block[formatTimeOffset:formatTimeOffset], uint64(label.FormatTime)))
 	appendChecksum(block)
 	return block
 }
@@ -100,7 +107,7 @@ func decodeLabel(block []byte) (Label, error) {
 	label := Label{
 		Version: version, DiskID: reader.Uint64(), NodeID: clustermap.NodeID(reader.Uvarint()),
 		UnitSize: reader.Int(chunkSizeLimit), UnitCount: reader.Int(maxUnitCount), ClusterID: reader.Text(),
-		Generation: clustermap.Generation(reader.Uvarint()),
+		Generation: clustermap.Generation(reader.Uvarint()), FormatTime: int64(wire.NewReader(block[formatTimeOffset:]).Uint64()),
 	}
 	if reader.Err() != nil || version == 0 || label.UnitSize == 0 || label.UnitSize%device.BlockSize != 0 {
 		return Label{}, ErrNoLabel

@@ -29,6 +29,11 @@ type labelTrailer struct {
 func (t labelTrailer) encode(block []byte) {
 	fields := block[trailerOffset:][:trailerSize-checksumSize]
 	wire.AppendBytes(wire.AppendUint64(fields[:0], t.eraseNumber), t.witnessRecord)
+	appendNeutralChecksum(fields)
+}
+
+// appendNeutralChecksum writes after fields, within its block, a checksum with which the block has the same CRC as with zeros for both.
+func appendNeutralChecksum(fields []byte) {
 	wire.AppendUint32(fields, wire.Checksum(fields)^wire.Checksum(make([]byte, len(fields))))
 }
 

@@ -23,6 +23,8 @@ type Listing struct {
 	HasFailedDisk bool `json:"has_failed_disk,omitempty"`
 	// Generation is the highest that has written any chunk, of any shard.
 	Generation clustermap.Generation `json:"generation"`
+	// FormatTime is the latest Label.FormatTime of the disks.
+	FormatTime int64 `json:"format_time,omitempty"`
 	// EncodedIDs is the concatenated results of ChunkID.Append.
 	EncodedIDs []byte `json:"ids"`
 }
@@ -40,6 +42,9 @@ func (s *Store) ListShard(shard clustermap.ShardID) Listing {
 	listing := Listing{
 		ClusterID: s.config.ClusterID, NodeID: s.config.NodeID, IsScanning: status.IsRebuilding,
 		HasFailedDisk: slices.ContainsFunc(status.Disks, DiskStatus.IsOutOfService),
+	}
+	for _, disk := range status.Disks {
+		listing.FormatTime = max(listing.FormatTime, disk.formatTime)
 	}
 	s.orphans.visitPages(func(ids []ChunkID) {
 		for _, id := range ids {
@@ -174,6 +179,7 @@ func (s *Scanner) ListShard(shard clustermap.ShardID) Listing {
 			listing.HasFailedDisk = true // A missing file may be on a file system that is not mounted.
 			continue
 		}
+		listing.FormatTime = max(listing.FormatTime, disk.label.FormatTime)
 		for index := range disk.chunks {
 			if chunk := &disk.chunks[index]; chunk.isComplete {
 				listing.addChunk(chunk.ID, shard)

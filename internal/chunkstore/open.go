@@ -44,6 +44,8 @@ type Config struct {
 	GetLevel func() clustermap.Level
 	// Generation is that of the control group in the node's map.
 	Generation clustermap.Generation
+	// IsFounding, if not nil, reports whether the node is still founding its cluster. See Label.FormatTime.
+	IsFounding func() bool
 
 	Server      rpc.Server
 	FindOrphans OrphanFinder

@@ -157,7 +157,7 @@ func Start(config Config) (*Node, error) {
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, node.Clock, config.governor, config.CacheSize/hotTileDivisor)
 	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)
-	if err := node.openStorage(sources); err != nil {
+	if err := node.openStorage(sources, membership); err != nil {
 		return nil, err
 	}
 	if err := node.watchSSD(); err != nil {
@@ -213,7 +213,7 @@ func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskT
 	return traffic
 }
 
-func (n *Node) openStorage(sources *chunkSources) (err error) {
+func (n *Node) openStorage(sources *chunkSources, membership *control.Membership) (err error) {
 	config, id := &n.config, n.Identity.NodeID
 	chunks := chunkstore.NewNodeClient(config.Transport, n.Identity.Incarnation)
 	chunkstore.ServeRelay(config.Server, config.Transport)
@@ -240,6 +240,7 @@ func (n *Node) openStorage(sources *chunkSources) (err error) {
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
 		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, IsClusterRedundant: n.setAside.isClusterRedundant, FormerNodeID: n.Identity.FormerNodeID, Generation: n.Agent.GetMap().Control.Recovery.Generation,
+		IsFounding:     func() bool { return membership.GetIdentity().NeedsBootstrap },
 		GetLevel:       func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
 		GetScrubPeriod: func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
 		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,

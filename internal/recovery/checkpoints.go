@@ -41,9 +41,9 @@ type checkpointSearch struct {
 	source CheckpointSource
 	// unlisted is the nodes that may have more chunks.
 	unlisted []clustermap.NodeID
-	// blankCount is the result of countBlankMachines.
-	blankCount int
-	generation clustermap.Generation
+	// replacedCount is the sum of countBlankMachines and countNewerDisks.
+	replacedCount int
+	generation    clustermap.Generation
 	// own is the manifest of source if the shard itself has written it.
 	own *checkpoint.Manifest
 	// incomplete is a later checkpoint of the shard that lacks chunks, or nil.
@@ -105,7 +105,6 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 	hasSegments := inventory.GetLastSegmentTerm() > 0 || record.SplitFrom == 0 && len(record.Founders) > 0
 	search := checkpointSearch{
 		source: CheckpointSource{Shard: record.ID, HasChunks: hasSegments}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
-		blankCount: countBlankMachines(inventory),
 	}
 	hasIncomplete := false
 	for candidate := record; ; candidate = s.clusterMap.GetShard(candidate.SplitFrom) {
@@ -117,6 +116,7 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 		if hasIncomplete = hasIncomplete || incomplete != nil; candidate == record {
 			search.incomplete = incomplete
 		}
+		search.replacedCount = countBlankMachines(inventory) + countNewerDisks(inventory, manifest)
 		if manifest.HasRecords() {
 			search.isConclusive = !hasIncomplete && s.listsEveryLaterHead(inventory, manifest)
 			search.source = CheckpointSource{Shard: candidate.ID, Head: manifest.GetHead(), Time: time.UnixMilli(manifest.Time).UTC().Truncate(time.Second)}
@@ -176,6 +176,18 @@ func countBlankMachines(inventory *checkpoint.Inventory) (count int) {
 	return count
 }
 
+// countNewerDisks counts the listed nodes with a disk that was formatted after newest, which may be nil. The disk that
+// it replaces may have had a chunk of a later head.
+func countNewerDisks(inventory *checkpoint.Inventory, newest *checkpoint.Manifest) (count int) {
+	newest = cmp.Or(newest, &checkpoint.Manifest{})
+	for _, listing := range inventory.Listings {
+		if listing.FormatTime > max(newest.Time, newest.MapTime) && !listing.HasFailedDisk {
+			count++
+		}
+	}
+	return count
+}
+
 // listsEveryLaterHead reports whether inventory has a chunk of each head after that of newest, which may be nil. A head is
 // narrower than checkpoint.MinPartWidth, and wholly on unlisted nodes, only if at most one listed node took chunks.
 func (s *survey) listsEveryLaterHead(inventory *checkpoint.Inventory, newest *checkpoint.Manifest) bool {
@@ -191,7 +203,7 @@ func (s *survey) listsEveryLaterHead(inventory *checkpoint.Inventory, newest *ch
 			writableCount++
 		}
 	}
-	return inventory.HasWideHead(newest) && len(s.listUnlisted(inventory)) < checkpoint.MinPartWidth && writableCount >= minWritableCount
+	return inventory.HasWideHead(newest) && len(s.listUnlisted(inventory))+countNewerDisks(inventory, newest) < checkpoint.MinPartWidth && writableCount >= minWritableCount
 }
 
 // planFromCheckpoint gives group its source, or returns why it has none.
@@ -231,7 +243,7 @@ func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
 		return ""
 	}
 	mayBeOutdated := group.Checkpoint != nil || !slices.ContainsFunc(group.Copies, hasRunWithLeader) || group.Copies[0].isBehind(search.incomplete)
-	return s.describeUnsearchedNodes(search.unlisted, search.blankCount, mayBeOutdated && !search.isConclusive)
+	return s.describeUnsearchedNodes(search.unlisted, search.replacedCount, mayBeOutdated && !search.isConclusive)
 }
 
 // hasRunWithLeader is false for a copy that may have been stopped for any time.
@@ -248,9 +260,9 @@ func countMembers(current *clustermap.Map) int {
 
 // describeUnsearchedNodes returns a problem if the unlisted nodes can hide all surviving chunks of a checkpoint, and either are most
 // nodes or the source mayBeOutdated.
-func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, blankCount int, mayBeOutdated bool) (problem string) {
+func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, replacedCount int, mayBeOutdated bool) (problem string) {
 	unsearched := slices.DeleteFunc(slices.Clone(unlisted), s.isAbandoned)
-	if len(unlisted)+blankCount <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= countMembers(s.clusterMap) {
+	if len(unlisted)+replacedCount <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= countMembers(s.clusterMap) {
 		return ""
 	}
 	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, "+

@@ -52,6 +52,6 @@ func (s *survey) checkHiddenMap(inventory *checkpoint.Inventory, blankCount int)
 	hasRunningNode := slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(copies))...), hasRunWithLeader)
 	unlisted := s.listUnlisted(inventory)
 	isConclusive := incomplete == nil && len(unlisted)+blankCount < checkpoint.MinPartWidth && s.listsEveryLaterHead(inventory, newest)
-	s.mapProblem = s.describeUnsearchedNodes(unlisted, blankCount, hasEvidence || !hasRunningNode && !isConclusive)
+	s.mapProblem = s.describeUnsearchedNodes(unlisted, blankCount+countNewerDisks(inventory, newest), hasEvidence || !hasRunningNode && !isConclusive)
 	return err
 }
