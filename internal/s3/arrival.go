@@ -69,7 +69,7 @@ func (s *callerSocket) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// noteArrival precedes every read of the body, so the last read has returned the end of the head.
+// noteArrival follows the read of a request's first byte. The HTTP server also waits for a byte of the body before it calls a handler.
 func (r *request) noteArrival() {
 	socket, current := &r.connection.socket, r.connection.socket.lastArrival
 	// The first request waits at its sender while a pause delays the TLS handshake.

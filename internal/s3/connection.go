@@ -171,6 +171,9 @@ func handleStateChange(accepted net.Conn, state fasthttp.ConnState) {
 	current.waitForDeferred()
 	current.hasStreamed = false
 	current.releaseMemory()
+	if state == fasthttp.StateActive {
+		current.request.noteArrival()
+	}
 	if state == fasthttp.StateClosed {
 		current.releaseConnection()
 		current.request.server.openConnections.Delete(current)

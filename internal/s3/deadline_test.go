@@ -62,6 +62,19 @@ func TestBodyDoesNotExtendDeadline(t *testing.T) {
 	checkEqual(t, "outcome", gateway.readResponse(socket, "PUT").outcome, "200")
 }
 
+// Without "Expect: 100-continue", the HTTP server waits for a byte of the body before it calls the handler.
+func TestFirstByteOfBodyDoesNotExtendDeadline(t *testing.T) {
+	gateway, socket, timings := serveTimedPuts(t, func(string) {})
+	for range 2 {
+		sendTimed(t, socket, gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 4"))
+		time.Sleep(2 * time.Second) // The gateway must have read the head, also on a saturated machine.
+		bodySentAt := sched.Real{}.Now()
+		sendTimed(t, socket, "body")
+		checkDeadline(t, <-timings, bodySentAt)
+		checkEqual(t, "outcome", gateway.readResponse(socket, "PUT").outcome, "200")
+	}
+}
+
 func TestLaterPauseDoesNotExtendDeadline(t *testing.T) {
 	t.Cleanup(func() { processPauses.latest.Store(nil) })
 	gateway, socket, timings := serveTimedPuts(t, func(string) {

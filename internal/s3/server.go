@@ -260,7 +260,8 @@ func (r *request) runStep(exchange *fasthttp.RequestCtx, step func(*request) err
 
 // prepare does everything that needs only the headers, and sets r.operation.
 func (r *request) prepare() error {
-	r.noteArrival()
+	// The first byte may be a line break that an earlier call has left, so only the last read shows that the call has begun.
+	r.connection.arrival.readAt = r.connection.socket.lastArrival.readAt
 	r.connection.hasUnreadBody.Store(hasBody(&r.exchange.Request.Header))
 	r.exchange.Response.Header.DisableNormalizing()
 	if err := r.parse(); err != nil {
