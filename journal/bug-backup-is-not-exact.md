@@ -20,6 +20,8 @@
 - **Fix:** before it deletes, a partition lists the whole source, and copies each changed object that has the size of a tile to delete.
 - **Test:** `TestImportBucket/rename-partitions`.
 - **Cost:** that listing, even with `--partition-depth`. Two processes may read the same object.
+- **After an overwrite,** found by the operator tester, a model: the size differed, so the backup had neither name. The partition now also copies each object that the destination lacks, at the cost of
+  a lookup for every key of the source (`TestImportBucket/resize-partitions`).
 
 ## No fix exists
 

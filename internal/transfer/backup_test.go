@@ -99,10 +99,18 @@ func testDamagedLargeFiles(r *importTrial) {
 
 // Every tile is renamed after the first partition has finished.
 func testRenameAcrossPartitions(r *importTrial) {
+	checkRenameAcrossPartitions(r, func(object sourceObject) sourceObject { return object })
+}
+
+func testOverwriteAndRenameAcrossPartitions(r *importTrial) {
+	checkRenameAcrossPartitions(r, func(sourceObject) sourceObject { return sourceObject{content: make([]byte, 777)} })
+}
+
+func checkRenameAcrossPartitions(r *importTrial, changeObject func(sourceObject) sourceObject) {
 	r.requireSummary(Summary{CopiedCount: 7})
 	original := r.listCopies()
 	for key := range original {
-		r.putObject("renamed-"+key, r.objects[key])
+		r.putObject("renamed-"+key, changeObject(r.objects[key]))
 		r.runLocked(func() { delete(r.objects, key) })
 	}
 	r.job.Deletes, r.job.Partition = true, Partition{Index: 1, Count: 2}

@@ -97,31 +97,48 @@ func (i *bucketImporter) copyChanges(ctx context.Context, absentKeys []string) e
 	return err
 }
 
+// headDestination returns the result of each of relativeKeys in the destination.
+func (i *bucketImporter) headDestination(ctx context.Context, relativeKeys []string) []client.Result {
+	keys := make([]string, len(relativeKeys))
+	for index, key := range relativeKeys {
+		keys[index] = i.Destination.Prefix + key
+	}
+	results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, i.Destination.Bucket, keys) })
+	return results
+}
+
 // readSizes returns the set of the sizes that relativeKeys have in the destination.
 func (i *bucketImporter) readSizes(ctx context.Context, relativeKeys []string) (map[int]bool, error) {
 	sizes := map[int]bool{}
 	for batch := range slices.Chunk(relativeKeys, s3source.MaxBatchKeyCount) {
-		keys := make([]string, len(batch))
-		for index, key := range batch {
-			keys[index] = i.Destination.Prefix + key
-		}
-		results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, i.Destination.Bucket, keys) })
-		for index, result := range results {
+		for index, result := range i.headDestination(ctx, batch) {
 			if result.Err == nil {
 				sizes[result.Info.Size] = true
 			} else if !errors.Is(result.Err, client.ErrNotFound) {
-				return nil, fmt.Errorf("look up %q in the destination: %w", keys[index], result.Err)
+				return nil, fmt.Errorf("look up %q in the destination: %w", i.Destination.Prefix+batch[index], result.Err)
 			}
 		}
 	}
 	return sizes, nil
 }
 
-// listRenameCandidates yields the source's objects with one of sizes, also those of other partitions, whose processes may have finished.
+// listRenameCandidates yields the source's objects that have one of sizes or are not known to be in the destination, also
+// those of other partitions, whose processes may have finished. An overwrite before a rename changes the size.
 func (i *bucketImporter) listRenameCandidates(ctx context.Context, sizes map[int]bool) iter.Seq2[[]s3source.Entry, error] {
 	return func(yield func([]s3source.Entry, error) bool) {
 		for entries, err := range i.Source.ListPages(ctx, i.SourceLocation.Prefix, "") {
-			if !yield(slices.DeleteFunc(entries, func(entry s3source.Entry) bool { return entry.IsCommonPrefix || !sizes[entry.Size] }), err) {
+			entries = slices.DeleteFunc(entries, func(entry s3source.Entry) bool { return entry.IsCommonPrefix })
+			keys := make([]string, len(entries))
+			for index, entry := range entries {
+				keys[index] = entry.Key[len(i.SourceLocation.Prefix):]
+			}
+			var candidates []s3source.Entry
+			for index, result := range i.headDestination(ctx, keys) {
+				if result.Err != nil || sizes[entries[index].Size] {
+					candidates = append(candidates, entries[index])
+				}
+			}
+			if !yield(candidates, err) {
 				return
 			}
 		}

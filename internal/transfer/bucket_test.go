@@ -41,8 +41,9 @@ func TestImportBucket(t *testing.T) {
 		"repeated-part": testRepeatedPart, "unsorted": testUnsortedLookup, "composite": testCompositeChecksumWithoutPartCount,
 		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes, "held-again": testHeldCopyOfARepeatedPut, "empty-part": testEmptyLastPart,
 		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles, "rename-partitions": testRenameAcrossPartitions,
-		"known-bug-rename": testKnownBugRepeatedRenames,
-		"overlap":          func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
+		"resize-partitions": testOverwriteAndRenameAcrossPartitions,
+		"known-bug-rename":  testKnownBugRepeatedRenames,
+		"overlap":           func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
