@@ -183,3 +183,33 @@ def test_lost_upload_of_large_members_is_sent_again(tmp_path: Path) -> None:
         direct = cluster.create_bucket()
         cluster.connect(direct.bucket, endpoints=endpoint).upload(tiles)
         assert {tile.key: tile.data for tile in direct.scan("")} == tiles
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_held_set_does_not_outlive_delete_dir(plain_cluster: Cluster, is_cancelled: bool) -> None:
+    direct = plain_cluster.create_bucket()
+    direct.put("a/c/other", b"1")
+    writes: list[Exchange] = []
+    held = threading.Event()
+
+    def respond(exchange: Exchange) -> bytes:
+        if not exchange.is_write:
+            return b"" if writes else exchange.forward_request(direct.endpoints[0])
+        writes.append(exchange)
+        held.set()
+        return exchange.caller.recv(1) if is_cancelled else b""
+
+    async def fail_set_and_delete(store: StripesealStore) -> None:
+        task = asyncio.create_task(store.set("a/c/0", Buffer.from_bytes(b"1")))
+        await asyncio.to_thread(held.wait, 60)
+        if is_cancelled:
+            task.cancel()
+        with pytest.raises(asyncio.CancelledError if is_cancelled else UnknownOutcomeError):
+            await task
+        await StripesealStore(direct).delete_dir("a")
+
+    with run_proxy(respond) as endpoint:
+        client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=2)
+        asyncio.run(fail_set_and_delete(StripesealStore(client)))
+    deliver_with_new_signature(plain_cluster, direct.bucket, writes[0])
+    assert list(direct.list_keys()) == []

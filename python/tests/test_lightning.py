@@ -1,7 +1,7 @@
 """A resumed Lightning run gets the batches of an uninterrupted one. The package must be installed."""
 
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -9,9 +9,9 @@ from typing import Any
 import pytest
 import torch
 from pytorch_lightning import LightningModule, Trainer
-from pytorch_lightning.callbacks import ModelCheckpoint
+from pytorch_lightning.callbacks import ModelCheckpoint, OnExceptionCheckpoint
 from test_torch import get_keys, upload_slides
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from stripeseal import Client, StorageIndex
 from stripeseal.torch import ShuffledTiles, TileLoader
@@ -76,6 +76,42 @@ def test_resumed_run_gets_remaining_batches(
             loader.set_epoch(1)
             expected.append(list(loader)[len(expected)])
         assert resumed.batches == expected, f"{step=}"
+
+
+class UnsizedDataset(IterableDataset[int]):
+    def __iter__(self) -> Iterator[int]:
+        return iter(range(12))
+
+
+class FailingModule(RecordingModule):
+    """Its step raises after `step_count` batches. An unsized loader makes Lightning fetch one batch ahead."""
+
+    def __init__(self, dataset: ShuffledTiles, has_unsized_loader: bool, step_count: int | None = None) -> None:
+        super().__init__(partial(TileLoader, dataset))
+        self.has_unsized_loader, self.step_count = has_unsized_loader, step_count
+
+    def train_dataloader(self) -> Any:
+        return [self.create_loader(), *([DataLoader(UnsizedDataset())] if self.has_unsized_loader else [])]
+
+    def training_step(self, batch: Any) -> torch.Tensor:
+        if len(self.batches) == self.step_count:
+            raise InterruptedError
+        return super().training_step(batch[0])
+
+
+@pytest.mark.parametrize("step", [3, 4, 5, 7])
+@pytest.mark.parametrize(("is_saved_on_exception", "has_unsized_loader"), [(True, False), (False, True), (True, True)])
+def test_resumed_run_gets_fetched_but_untrained_batches(
+    dataset: ShuffledTiles, tmp_path: Path, step: int, is_saved_on_exception: bool, has_unsized_loader: bool
+) -> None:
+    trainer: Any = create_trainer(tmp_path, 1)
+    trainer.callbacks.append(OnExceptionCheckpoint(tmp_path, "exception"))
+    with pytest.raises(InterruptedError):
+        trainer.fit(FailingModule(dataset, has_unsized_loader, step))
+    path = tmp_path / ("exception.ckpt" if is_saved_on_exception else f"step={step}.ckpt")
+    resumed, loader = FailingModule(dataset, has_unsized_loader), TileLoader(dataset)
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=path)
+    assert resumed.batches[: 10 - step] == [*loader, *loader][step:]
 
 
 def test_other_parameters_within_epoch_need_set_epoch(dataset: ShuffledTiles, tmp_path: Path) -> None:

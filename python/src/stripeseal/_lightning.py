@@ -8,6 +8,12 @@ from stripeseal.torch import TileLoader
 
 # These distinguish the state of a TileLoader from those of other loaders.
 _STATE_KEYS = {"index", "epoch", "batch_index", "buffer_size"}
+_MAX_UNTRAINED_COUNT = 2
+
+
+def _list_states(checkpoint: dict[str, Any]) -> list[dict[str, Any]]:
+    states = checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {}).get("combined_loader", [])
+    return [state for state in states if isinstance(state, dict) and state.keys() >= _STATE_KEYS]
 
 
 class _TileLoaderRestorer:
@@ -22,9 +28,22 @@ class _TileLoaderRestorer:
 
     def on_load_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
         if trainer.state.fn == "fit":
-            loop_state = checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {})
-            states = loop_state.get("combined_loader", [])
-            self._states = [state for state in states if isinstance(state, dict) and state.keys() >= _STATE_KEYS]
+            self._states = _list_states(checkpoint)
+
+    def on_save_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
+        """Move each state back by the batches that were fetched, but not trained: a prefetched one and a failed one."""
+        states, loop = _list_states(checkpoint), trainer.fit_loop
+        if not states or loop._data_fetcher is None:
+            return
+        untrained_count = loop._data_fetcher.fetched - loop.epoch_loop.batch_progress.current.processed
+        # At the start of an epoch, one of the counters is still that of the previous one.
+        if not 0 < untrained_count <= _MAX_UNTRAINED_COUNT:
+            return
+        for loader, state in zip(self._list_loaders(trainer), states, strict=False):
+            # In the mode max_size, a loader that has ended takes no part in later batches.
+            if loop._combined_loader._mode != "max_size" or loop._data_fetcher.fetched <= len(loader):
+                position = max(state["epoch"] * len(loader) + state["batch_index"] - untrained_count, 0)
+                state["epoch"], state["batch_index"] = divmod(position, max(len(loader), 1))
 
     def on_train_start(self, trainer: Any, _module: Any) -> None:
         if self._states:
@@ -52,7 +71,8 @@ class _TileLoaderRestorer:
             return
         is_reloading = trainer.reload_dataloaders_every_n_epochs > 0
         for loader, state in zip(self._list_loaders(trainer), states, strict=False):
-            if is_reloading and loader._has_position:
+            # After Lightning has loaded a state, it may have prefetched a batch.
+            if (is_reloading and loader._has_position) or loader._loaded_state is state:
                 continue
             try:
                 loader.load_state_dict(state)

@@ -201,6 +201,7 @@ class TileLoader(DataLoader[Any]):
         self.batch_index = 0
         self._position = Position()
         self._has_position = False
+        self._loaded_state: Mapping[str, Any] | None = None
         vars(self)["sampler"] = _EpochSampler()  # DataLoader rejects a sampler for an IterableDataset.
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
@@ -232,7 +233,7 @@ class TileLoader(DataLoader[Any]):
                 raise ValueError(
                     f"the state was saved within an epoch with {name}={state[name]}, but it is now {value}"
                 )
-        self._has_position = True
+        self._has_position, self._loaded_state = True, state
         self._move_to_batch(state["epoch"], state["batch_index"], len(self.dataset))
 
     def _move_to_batch(self, epoch: int, batch_index: int, batch_count: int) -> None:

@@ -2,16 +2,18 @@
 
 import asyncio
 import builtins
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 from typing import Any, NamedTuple, Self
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from stripeseal._batcher import Batcher
+from stripeseal._cancellation import Cancellation
 from stripeseal._client import Client
 from stripeseal._concurrency import map_ordered
 from stripeseal._errors import NotFoundError, RequestError, UnavailableError
@@ -28,6 +30,9 @@ _LIST_PAGE_LENGTH = 1000
 
 # The ETag by path of the tile whose range this task, or the task that started it, has read last.
 _range_versions: ContextVar[dict[str, str | None]] = ContextVar("range_versions")
+
+# The bucket and the key of each set of this process that is in flight, or that ended without a known outcome.
+_unsettled_sets: dict[Cancellation, tuple[str, str]] = {}
 
 
 class _Batchers(NamedTuple):
@@ -108,24 +113,35 @@ class StripesealStore(Store):
 
     async def set(self, key: str, value: Buffer) -> None:
         self._check_writable()
-        await self._submit_mutation(self._get_batchers().sets, key, _convert_buffer(value))
+        with self._track_set(key, value) as mutation:
+            await self._get_batchers().sets.submit(mutation)
 
     async def set_if_not_exists(self, key: str, value: Buffer) -> None:
         self._check_writable()
-        with cancel_with_call() as cancellation:
-            mutation = Mutation(self._root + key, _convert_buffer(value), cancellation)
+        with self._track_set(key, value) as mutation:
             write = plan_put(self._client.bucket, mutation, {}, if_absent=True)
             await asyncio.to_thread(send_single_write, self._client._transport, write)
 
     async def delete(self, key: str) -> None:
         self._check_writable()
-        await self._submit_mutation(self._get_batchers().deletes, key, b"")
+        check_key(self._root + key)
+        with cancel_with_call() as cancellation:
+            await self._get_batchers().deletes.submit(Mutation(self._root + key, b"", cancellation))
 
     async def delete_dir(self, prefix: str) -> None:
         self._check_writable()
-        keys = self._client.list_keys(self._root + _convert_directory(prefix))
+        directory = self._root + _convert_directory(prefix)
+        # A listing lacks the key of a set that is applied later. Only a delete of that key stops it.
+        unsettled = {
+            owner: key
+            for owner, (bucket, key) in _unsettled_sets.copy().items()
+            if bucket == self._client.bucket and key.startswith(directory) and owner.is_cancelled
+        }
+        keys = chain(unsettled.values(), self._client.list_keys(directory))
         with cancel_with_call() as cancellation:
             await asyncio.to_thread(self._client._delete_keys, keys, cancellation)
+        for owner in unsettled:
+            _unsettled_sets.pop(owner, None)
 
     def list(self) -> AsyncIterator[str]:
         return self.list_prefix("")
@@ -162,10 +178,18 @@ class StripesealStore(Store):
             )
         return self._batchers[loop]
 
-    async def _submit_mutation(self, batcher: Batcher[Mutation, None], key: str, data: bytes) -> None:
+    @contextmanager
+    def _track_set(self, key: str, value: Buffer) -> Iterator[Mutation]:
+        data = _convert_buffer(value)
         check_key(self._root + key)
         with cancel_with_call() as cancellation:
-            await batcher.submit(Mutation(self._root + key, data, cancellation))
+            _unsettled_sets[cancellation] = self._client.bucket, self._root + key
+            try:
+                yield Mutation(self._root + key, data, cancellation)
+            except (RequestError, UnavailableError):
+                _unsettled_sets.pop(cancellation, None)
+                raise
+            _unsettled_sets.pop(cancellation, None)
 
     def _get_many_tiles(self, keys: builtins.list[str]) -> builtins.list[bytes | Exception | None]:
         try:
