@@ -27,7 +27,8 @@ so a paused peer does not delay it.
 
 - A right local clock is used as it is. The upper bound is ahead by up to a round trip, so a `DeletePrefix` up to "now" would miss the last put.
   Rules subtract the 500 ms that this allows.
-- A leader uses only rounds that began in its term. The monotonic clock of a suspended machine stands still, and such a machine has lost its leaderships.
+- A leader uses only rounds that began in its term. The monotonic clock of a suspended machine stands still, and such a machine has lost its leaderships,
+  [unless all were suspended](bug-suspension-dates-tiles-early.md).
 - Keeping the previous estimate when it lies within new, wide bounds looked more accurate, but is wrong after a suspension.
 - With three answers, one fast clock makes stored times late. Those tiles expire late, which is the safe side.
 

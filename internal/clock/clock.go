@@ -50,6 +50,8 @@ type estimate struct {
 	bounds
 	// startedAt is the monotonic time at which the round began.
 	startedAt time.Duration
+	// localOffset is the offset from the monotonic clock to the local wall clock at startedAt.
+	localOffset time.Duration
 }
 
 // Reading is the cluster time at one moment. Its bounds hold while at most two clocks are wrong.
@@ -78,22 +80,27 @@ func (c *Clock) Read() (Reading, bool) {
 	if current == nil {
 		return Reading{Timestamp: c.config.Scheduler.WallTime()}, false
 	}
-	return c.readEstimate(current), true
+	reading, isOutdated := c.readEstimate(current)
+	if isOutdated {
+		c.RequestRound()
+	}
+	return reading, true
 }
 
-// ReadSince returns the cluster time by a round that began at the monotonic time since or later. It
-// waits up to timeout for one. A machine that was suspended needs this, because its monotonic clock stood still.
+// ReadSince returns the cluster time by a round that began at the monotonic time since or later, and that no jump of
+// the local wall clock has outdated. It waits up to timeout for one. A machine that was suspended needs this, because
+// its monotonic clock stood still.
 func (c *Clock) ReadSince(since, timeout time.Duration) (Reading, error) {
-	if current := c.current.Load(); current != nil && current.startedAt >= since {
-		return c.readEstimate(current), nil
+	if reading, isValid := c.readValidEstimate(c.current.Load(), since); isValid {
+		return reading, nil
 	}
 	scheduler := c.config.Scheduler
 	for deadline := scheduler.Now() + timeout; ; {
 		c.mutex.Lock()
 		current, next := c.current.Load(), c.nextEstimate
 		c.mutex.Unlock()
-		if current != nil && current.startedAt >= since {
-			return c.readEstimate(current), nil
+		if reading, isValid := c.readValidEstimate(current, since); isValid {
+			return reading, nil
 		}
 		if scheduler.Now() >= deadline {
 			return Reading{}, ErrNoAgreement
@@ -106,10 +113,20 @@ func (c *Clock) ReadSince(since, timeout time.Duration) (Reading, error) {
 // RequestRound makes the next round start without a pause. It never blocks.
 func (c *Clock) RequestRound() { c.roundSignal.Notify() }
 
-func (c *Clock) readEstimate(current *estimate) Reading {
+func (c *Clock) readValidEstimate(current *estimate, since time.Duration) (reading Reading, isValid bool) {
+	if current == nil || current.startedAt < since {
+		return Reading{}, false
+	}
+	reading, isOutdated := c.readEstimate(current)
+	return reading, !isOutdated
+}
+
+// readEstimate extrapolates current. It is outdated if the local wall clock has gained more than Tolerance on the
+// monotonic one since the round began: only peers can tell whether the first has jumped or the second has stood still.
+func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated bool) {
 	local, now := c.config.Scheduler.WallTime(), c.config.Scheduler.Now()
 	earliest, latest := convertToTime(current.earliest, now), convertToTime(current.latest, now)
-	reading := Reading{Timestamp: latest, Elapsed: earliest.Add(-Tolerance)}
+	reading = Reading{Timestamp: latest, Elapsed: earliest.Add(-Tolerance)}
 	switch {
 	case local.Sub(latest).Abs() <= Tolerance:
 		reading.Timestamp = local
@@ -118,15 +135,16 @@ func (c *Clock) readEstimate(current *estimate) Reading {
 	case local.Before(reading.Elapsed):
 		reading.LocalError = local.Sub(earliest)
 	}
-	return reading
+	return reading, local.Sub(convertToTime(current.localOffset, now)) > Tolerance
 }
 
 func (c *Clock) runRounds() {
 	scheduler := c.config.Scheduler
 	for {
 		startedAt := scheduler.Now()
+		localOffset := time.Duration(scheduler.WallTime().UnixNano()) - scheduler.Now()
 		if samples := collectSamples(c.config, c.gains); samples != nil {
-			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt})
+			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset})
 		} else {
 			sched.Sleep(scheduler, retryInterval)
 		}

@@ -193,3 +193,22 @@ func TestNodeAmongOldPeersAcceptsPuts(t *testing.T) {
 		r.verifyCluster()
 	})
 }
+
+// The leaders keep their terms, because no election timer runs while all machines are suspended.
+func TestTilesAreNotDatedBeforeASuspensionOfAllNodes(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		for index := range 3 {
+			r.putTimedTile(fmt.Sprint("slide/before-", index))
+			for _, machine := range r.Machines {
+				machine.Process.PauseWithClock()
+			}
+			r.Sleep(35 * time.Second)
+			for _, machine := range r.Machines {
+				machine.Process.Resume()
+			}
+			r.putTimedTile(fmt.Sprint("slide/after-", index))
+		}
+		r.verifyCluster()
+	})
+}
