@@ -63,7 +63,8 @@ func (l *listener) Accept() (net.Conn, error) {
 	result.request = request{server: l.server, connection: result}
 	result.handleResult = result.finishRead
 	l.server.openConnections.Store(result, nil)
-	result.queueEntry = l.server.admissionQueue.add(result, getSourceNetwork(accepted.RemoteAddr()), l.server.getConnectionLimit())
+	result.source = getSourceNetwork(accepted.RemoteAddr())
+	result.queueEntry = l.server.admissionQueue.add(result, result.source, l.server.getConnectionLimit())
 	return result, nil
 }
 

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"container/list"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 
 // connectionUsage is what a connection holds of the server's pools, and whether it waits for its caller.
 type connectionUsage struct {
+	// source is a result of getSourceNetwork.
+	source     netip.Prefix
 	queueEntry *list.Element
 	// isAdmitted means that the connection counts against Config.MaxConnections.
 	isAdmitted   bool
@@ -42,7 +45,9 @@ func (c *connection) getStallTime(now time.Duration) time.Duration {
 	return now - progressAt
 }
 
-func (c *connection) getAccessKey() string { return c.readOrigin.AccessKey }
+func (c *connection) getAccount() poolAccount {
+	return poolAccount{c.readOrigin.AccessKey, c.source}
+}
 
 func (c *connection) evict() {
 	// Close waits for the socket's reader and writer, and the caller holds a mutex.

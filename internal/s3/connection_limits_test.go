@@ -139,7 +139,7 @@ type fakeHolder struct {
 }
 
 func (h *fakeHolder) getStallTime(time.Duration) time.Duration { return h.stallTime }
-func (h *fakeHolder) getAccessKey() string                     { return h.accessKey }
+func (h *fakeHolder) getAccount() poolAccount                  { return poolAccount{accessKey: h.accessKey} }
 func (h *fakeHolder) evict()                                   { h.isEvicted = true }
 
 func TestPoolEvictsOnlyStalledHoldersAndOnlyAsNeeded(t *testing.T) {
@@ -173,6 +173,7 @@ func TestFullPoolHasRoomForOtherCredentials(t *testing.T) {
 		pool.release(owner, 1)
 	}
 	checkEqual(t, "credentials after all releases", len(pool.credentialSizes), 0)
+	checkEqual(t, "accounts after all releases", len(pool.accountSizes), 0)
 }
 
 func TestUnusedConnectionEndsWithoutAResponse(t *testing.T) {

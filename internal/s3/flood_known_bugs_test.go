@@ -15,7 +15,7 @@ func (*movingHolder) getStallTime(time.Duration) time.Duration { return 0 }
 
 func (h *movingHolder) evict() { h.isEvicted = true }
 
-func (*movingHolder) getAccessKey() string { return adminKey }
+func (*movingHolder) getAccount() poolAccount { return poolAccount{accessKey: adminKey} }
 
 // Behind a TCP proxy, all callers have one address.
 func TestKnownBugFloodClosesConnectionsOfItsOwnAddress(t *testing.T) {
@@ -34,6 +34,7 @@ func TestKnownBugFloodClosesConnectionsOfItsOwnAddress(t *testing.T) {
 	})
 }
 
+// Both callers also have the same address.
 func TestKnownBugBodiesExcludeCallersOfTheSameCredential(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "gets no memory", func(t *testing.T) {

@@ -3,6 +3,7 @@ package s3
 import (
 	"cmp"
 	"container/list"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -23,8 +24,14 @@ type holder interface {
 	getStallTime(now time.Duration) time.Duration
 	// evict closes the connection without blocking.
 	evict()
-	// getAccessKey returns the credential of the current request. Only that request calls it.
-	getAccessKey() string
+	// getAccount returns what the current request is charged to. Only that request calls it.
+	getAccount() poolAccount
+}
+
+// poolAccount is the callers that a pool cannot tell apart. source is a result of getSourceNetwork.
+type poolAccount struct {
+	accessKey string
+	source    netip.Prefix
 }
 
 // resourcePool accounts for a resource that connections hold: memory, or their own number.
@@ -32,27 +39,31 @@ type resourcePool struct {
 	mutex    sync.Mutex
 	usedSize int64
 	holders  map[holder]holding
-	// credentialSizes has the sum of the holdings of each access key.
+	// credentialSizes has the sum of the holdings of each access key, and accountSizes that of each account.
 	credentialSizes map[string]int64
+	accountSizes    map[poolAccount]int64
 	// nextScanAt limits the cost of searches that find no stalled holder.
 	nextScanAt time.Duration
 	// waiters has a *poolWaiter for each waiting call of acquire, oldest first.
 	waiters list.List
 }
 
-// holding is charged to the credential with which its holder began it.
+// holding is charged to the account with which its holder began it.
 type holding struct {
-	size      int64
-	accessKey string
+	size    int64
+	account poolAccount
 	// evictableAt gives a waiter that has been served the time to resume.
 	evictableAt time.Duration
 }
 
 // hasRoom allows a total of limit. Beyond that is a reserve of half as much, for the credentials that
-// hold less than what remains of it. One credential therefore cannot exclude another.
-func (p *resourcePool) hasRoom(accessKey string, size, limit int64) bool {
+// hold less than what remains of it. One credential therefore cannot exclude another. Its first part
+// likewise serves the other sources of the same credential. That part is below the steps between the limits of reserveMemory.
+func (p *resourcePool) hasRoom(account poolAccount, size, limit int64) bool {
+	const sourceReserveDivisor = 16
 	total := p.usedSize + size
-	return total <= limit || p.credentialSizes[accessKey]+size <= limit+limit/2-total
+	return total <= limit || p.credentialSizes[account.accessKey]+size <= limit+limit/2-total ||
+		p.accountSizes[account]+size <= limit+limit/sourceReserveDivisor-total
 }
 
 func (p *resourcePool) getUsedSize() int64 {
@@ -64,24 +75,29 @@ func (p *resourcePool) getUsedSize() int64 {
 // changeHolding adds difference to what owner holds.
 func (p *resourcePool) changeHolding(owner holder, held holding, difference int64) {
 	if p.holders == nil {
-		p.holders, p.credentialSizes = map[holder]holding{}, map[string]int64{}
+		p.holders, p.credentialSizes, p.accountSizes = map[holder]holding{}, map[string]int64{}, map[poolAccount]int64{}
 	}
 	held.size += difference
 	p.usedSize += difference
 	p.holders[owner] = held
-	p.credentialSizes[held.accessKey] += difference
+	addToSum(p.credentialSizes, held.account.accessKey, difference)
+	addToSum(p.accountSizes, held.account, difference)
 	if held.size == 0 {
 		delete(p.holders, owner)
 	}
-	if p.credentialSizes[held.accessKey] == 0 {
-		delete(p.credentialSizes, held.accessKey)
+}
+
+// addToSum keeps no entry for a sum of 0.
+func addToSum[K comparable](sums map[K]int64, key K, difference int64) {
+	if sums[key] += difference; sums[key] == 0 {
+		delete(sums, key)
 	}
 }
 
 // poolWaiter is a call of acquire that has found no room.
 type poolWaiter struct {
 	owner       holder
-	accessKey   string
+	account     poolAccount
 	size, limit int64
 	// granted is closed once owner holds size.
 	granted chan struct{}
@@ -94,10 +110,10 @@ func (p *resourcePool) acquire(owner holder, size, limit int64, timeout time.Dur
 	if isGranted := p.tryAcquire(owner, size, limit, now); isGranted || timeout <= 0 {
 		return isGranted
 	}
-	waiter := &poolWaiter{owner, owner.getAccessKey(), size, limit, make(chan struct{})}
+	waiter := &poolWaiter{owner, owner.getAccount(), size, limit, make(chan struct{})}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.tryGrant(owner, waiter.accessKey, size, limit) { // A release may have followed tryAcquire.
+	if p.tryGrant(owner, waiter.account, size, limit) { // A release may have followed tryAcquire.
 		return true
 	}
 	defer p.waiters.Remove(p.waiters.PushBack(waiter))
@@ -131,15 +147,15 @@ func (p *resourcePool) tryAcquire(owner holder, size, limit int64, now time.Dura
 	if p.usedSize+size > limit && now >= p.nextScanAt {
 		p.evictStalled(owner, limit-size, now)
 	}
-	return p.tryGrant(owner, owner.getAccessKey(), size, limit)
+	return p.tryGrant(owner, owner.getAccount(), size, limit)
 }
 
-func (p *resourcePool) tryGrant(owner holder, accessKey string, size, limit int64) bool {
+func (p *resourcePool) tryGrant(owner holder, account poolAccount, size, limit int64) bool {
 	held, isHolder := p.holders[owner]
 	if !isHolder {
-		held.accessKey = accessKey
+		held.account = account
 	}
-	if !p.hasRoom(held.accessKey, size, limit) {
+	if !p.hasRoom(held.account, size, limit) {
 		return false
 	}
 	p.changeHolding(owner, held, size)
@@ -150,7 +166,7 @@ func (p *resourcePool) tryGrant(owner holder, accessKey string, size, limit int6
 func (p *resourcePool) grantWaiters() {
 	for entry := p.waiters.Front(); entry != nil; {
 		waiter, next := entry.Value.(*poolWaiter), entry.Next()
-		if p.tryGrant(waiter.owner, waiter.accessKey, waiter.size, waiter.limit) {
+		if p.tryGrant(waiter.owner, waiter.account, waiter.size, waiter.limit) {
 			held := p.holders[waiter.owner]
 			held.evictableAt = sched.Real{}.Now() + stallTimeout
 			p.holders[waiter.owner] = held
