@@ -91,7 +91,7 @@ func Serve(config Config) {
 	rpc.HandleJSON(config.Server, methodSalvage, s.handleSalvage)
 	rpc.HandleJSON(config.Server, methodForce, s.handleForce)
 	rpc.HandleJSONFrom(config.ClientServer, methodListUnreadable, control.AuditDenials(s.Audit, audit.ActionReadStatus, s.handlePage))
-	handleAdmin(s, methodPlan, func(request planRequest) (*Plan, error) {
+	handleAdmin(s, methodPlan, func(_ string, request planRequest) (*Plan, error) {
 		_, plan, err := s.planRecovery(request, selectAll)
 		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {
 			return &Plan{Redirect: brokenLink.witness.Address}, nil
@@ -100,12 +100,12 @@ func Serve(config Config) {
 	})
 	handleAdmin(s, methodExecute, s.executeRecovery)
 	handleAdmin(s, methodMarkReported, s.markReported)
-	handleAdmin(s, methodProbeCoordinator, func(struct{}) (struct{}, error) { return struct{}{}, nil })
+	handleAdmin(s, methodProbeCoordinator, func(string, struct{}) (struct{}, error) { return struct{}{}, nil })
 }
 
 func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }
 
-func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(In) (Out, error)) {
+func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(accessKey string, request In) (Out, error)) {
 	rpc.HandleJSONFrom(s.ClientServer, method, func(sender rpc.Sender, request In) (response Out, err error) {
 		defer func() {
 			if method == methodExecute || errors.Is(err, control.ErrNotAdmin) {
@@ -126,7 +126,7 @@ func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(In) (O
 		}
 		acquireLock(s.executionLock)
 		defer s.executionLock.Release(1)
-		return handler(request)
+		return handler(sender.AccessKey, request)
 	})
 }
 
@@ -255,7 +255,7 @@ func (p *Plan) listShards() (ids []clustermap.ShardID) {
 
 // executeRecovery returns the groups that it has recovered or could not. It plans again, first for the control
 // group and then for the shards, since the nodes that only a control group admits may have set-aside state.
-func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
+func (s *Service) executeRecovery(accessKey string, request executeRequest) (*Plan, error) {
 	done := &Plan{}
 	if request.WaitsForControl {
 		if err := s.waitForLeaders(&Plan{Groups: []Group{{Shard: clustermap.ControlShard}}}); err != nil {
@@ -270,6 +270,10 @@ func (s *Service) executeRecovery(request executeRequest) (*Plan, error) {
 		answers, plan, err := s.planRecovery(request.planRequest, func(id clustermap.ShardID) bool {
 			return isControl(id) == isControlStep && (slices.Contains(request.Groups, id) || slices.Contains(request.RefusedShards, id))
 		})
+		if err == nil && isControlStep {
+			// The survey has installed the newest map, which may have a revocation that this node had missed.
+			err = s.Agent.AuthorizeAdmin(accessKey, "")
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -372,7 +376,7 @@ func (s *Service) waitForLeaders(plan *Plan) error {
 	return fmt.Errorf("group %d has no leader after %v", pending[0].Shard, electionTimeout)
 }
 
-func (s *Service) markReported(groups []clustermap.Shard) (struct{}, error) {
+func (s *Service) markReported(_ string, groups []clustermap.Shard) (struct{}, error) {
 	if len(groups) > 0 {
 		auditlog.AddRecoveryGap(s.Audit, s.Agent.GetMap(), groups)
 	}

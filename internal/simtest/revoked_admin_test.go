@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -71,6 +72,12 @@ func TestRevokedAdministratorChangesNothingWhenAPartitionEnds(t *testing.T) {
 			_, err := control.Administer(background, c.Main, former, c.island[:1], created)
 			return err == nil
 		},
+		"recovery": func(c revocationCase, former rpc.Transport) bool {
+			// With three fenced nodes, the coordinator waits before its survey.
+			const methodExecute = 174 | rpc.Public
+			_, err := rpc.CallJSON[*recovery.Plan](background, former, c.island[0], methodExecute, time.Minute, map[string][]int{"fenced": {1, 2, 3}})
+			return !errors.Is(err, rpc.RemoteError(control.ErrNotAdmin.Error()))
+		},
 		"bucket": func(c revocationCase, former rpc.Transport) bool {
 			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: "successor"}
 			response, err := rpc.CallJSON[protocol.MapResponse](background, former, c.island[0], protocol.MethodChangeBucket, time.Minute, request)
@@ -88,7 +95,7 @@ func TestRevokedAdministratorChangesNothingWhenAPartitionEnds(t *testing.T) {
 					c.Network.Heal()
 				})
 				if sendRequest(c, c.Network.Attach(c.Main, "former:2", "FORMER")) {
-					c.Fatalf("the request of a credential that was revoked 20 s earlier has succeeded")
+					c.Fatalf("the request of a credential that was revoked 20 s earlier was not refused")
 				}
 			})
 		})
