@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/sched"
 )
 
 func runWithConfig(t *testing.T, config Config, test func(*testing.T, *testGateway)) {
@@ -113,21 +114,44 @@ func TestStalledPutsYieldTheirMemory(t *testing.T) {
 	})
 }
 
+func hasStalledHolder(pool *resourcePool, minStallTime time.Duration) bool {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	for owner := range pool.holders {
+		if owner.getStallTime(sched.Real{}.Now()) >= minStallTime {
+			return true
+		}
+	}
+	return false
+}
+
 func TestSlowReadersYieldTheirMemory(t *testing.T) {
 	runWithConfig(t, Config{MemoryLimit: fakeMaxTileSize}, func(t *testing.T, gateway *testGateway) {
 		large := strings.Repeat("a", fakeMaxTileSize)
 		gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", large)
-		for name, stall := range map[string]func(){
-			"pipelined": func() {
-				writeText(t, gateway.dial(), strings.Repeat(gateway.formatHead(adminKey, "GET", "/tiles/large"), 32))
+		isStalled := func() bool { return hasStalledHolder(&gateway.server.memory, stallTimeout/4) }
+		for name, stall := range map[string]func() net.Conn{
+			"pipelined": func() net.Conn {
+				socket := gateway.dial()
+				writeText(t, socket, strings.Repeat(gateway.formatHead(adminKey, "GET", "/tiles/large"), 32))
+				return socket
 			},
-			"asynchronous": func() { gateway.stallAsyncGet(t, gateway.dialReused()) },
+			"asynchronous": func() net.Conn {
+				socket := gateway.dialReused()
+				for !isStalled() {
+					gateway.stallAsyncGet(t, socket)
+					waitUntil(t, "the response has stalled or ended", func() bool { return isStalled() || gateway.server.memory.getUsedSize() == 0 })
+				}
+				return socket
+			},
 		} {
 			waitUntil(t, "the memory is free", func() bool { return gateway.server.memory.getUsedSize() == 0 })
-			stall()
-			waitUntil(t, "the "+name+" reader has memory", func() bool { return gateway.server.memory.getUsedSize() > 0 })
+			socket := stall()
+			// The first responses fit into the socket buffers, and hold memory only briefly.
+			waitUntil(t, "the "+name+" reader has stalled with memory", isStalled)
 			gateway.checkRequest("200", adminKey, "PUT", "/tiles/ordinary", large[:100_000])
 			gateway.checkRequest("200", adminKey, "PUT", "/tiles/large", large)
+			_ = socket.Close() // The gateway has usually closed its end.
 		}
 	})
 }

@@ -1,0 +1,6 @@
+# `TestSlowReadersYieldTheirMemory` failed now and then
+
+- **Found by:** the fixer of the status bugs, a model, in a repetition of CI's run with `-race`: "timeout waiting until the memory is free".
+- **Cause:** the test took any held memory for a stalled reader. The first pipelined responses fit into the socket buffers, so both puts could pass before the reader stalled.
+  Nothing then needed its memory, and it rightly kept it. With a check after each reader, that showed in 9 of 384 runs.
+- **Fix:** the test waits until the reader has stalled for 250 ms, and closes it after the puts. It still fails if the pool evicts no holder.
