@@ -287,12 +287,19 @@ func (c *Client) repeatInternalWrite(ctx context.Context, bucket string, method 
 // retryTiles returns the ErrUnknownOutcome of any attempt before the last, and the error of the last.
 func (c *Client) retryTiles(ctx context.Context, bucket string, method rpc.Method, failed []Tile, err error) (unknownOutcome, lastError error) {
 	deadline := c.scheduler.Now() + internalRetryTimeout
-	for IsTransient(err) && ctx.Err() == nil && c.scheduler.Now() < deadline {
+	// A first attempt that ends with ErrUnavailable has waited for its timeout, so the last one may end that much earlier.
+	var maxMargin, margin time.Duration
+	if errors.Is(err, ErrUnavailable) {
+		maxMargin = min(c.timeout, router.DefaultTimeout)
+	}
+	for IsTransient(err) && ctx.Err() == nil && c.scheduler.Now()+margin < deadline {
 		if errors.Is(err, ErrUnknownOutcome) {
 			unknownOutcome = err
 		}
 		c.sleep(ctx, retryInterval)
+		startedAt := c.scheduler.Now()
 		failed, err = c.tryInternalWrite(ctx, bucket, method, failed)
+		margin = min(c.scheduler.Now()-startedAt, maxMargin)
 	}
 	return unknownOutcome, err
 }
