@@ -7,5 +7,14 @@
   A node takes such a chunk only if as much stays free, for the checkpoint.
 - **Test:** `TestCompactionResumesAfterItsReserveIsSpent`.
 - **Cost:** for 30 s after such a refusal, a shard's compactions are serial, and their stripes smaller.
-- **Still open:** disks without room for twice the survivors of one segment. Version 2 can leave its own disks so, and so can the checkpoint of very many deletes of long keys
-  (`TestKnownBugCheckpointOfDeletesLeavesNoRoomForCompaction`). Only staging has room then, where sealed tiles would not survive the loss of the SSDs.
+- **Still open:** disks without room for twice the survivors of one segment, as version 2 can leave its own (`TestKnownBugDisksWithoutAnyRoomAreNotCompacted`).
+  Only staging has room then, where sealed tiles would not survive the loss of the SSDs.
+
+## A checkpoint took the last room
+
+- **Found by** a developer, a model, in the simulation: after very many deletes of long keys, their checkpoint just fitted, and nothing was compacted.
+- **Fix:** from 95% full, while a segment is due for compaction, a run of over 256 KiB and over half of its shard's share of the free space counts as refused (`anticipateShortage`).
+  The compaction goes first, as in bug-full-cluster-waits-for-checkpoint.md.
+- **Test:** `TestCheckpointOfDeletesLeavesRoomForCompaction`.
+- **Cost:** such a run waits for 20 s, and up to 5 minutes more while segments are being freed. Each run in that state is encoded twice.
+- **Not covered:** the runs around a split, and many runs of under 256 KiB.

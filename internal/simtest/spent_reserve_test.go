@@ -40,13 +40,18 @@ func TestCompactionResumesAfterItsReserveIsSpent(t *testing.T) {
 
 // spendCompactionReserve writes chunks until every node refuses those of compaction.
 func (r *trial) spendCompactionReserve() (freeFiller func()) {
+	return r.fillCapacityDisks(device.CausePressure)
+}
+
+// fillCapacityDisks writes chunks until every node refuses those of cause.
+func (r *trial) fillCapacityDisks(cause device.Cause) (freeFiller func()) {
 	chunks, data := chunkstore.NewClient(r.Main, r.Network.Attach(r.Main, "filler:1", "")), make([]byte, 32<<10)
 	var fillerIDs []chunkstore.ChunkID
 	for _, machine := range r.Machines {
 		for {
 			write := chunkstore.WriteID{Term: math.MaxInt32, Sequence: uint64(len(fillerIDs) + 1)}
 			id := chunkstore.ChunkID{Segment: chunkstore.SegmentID{Shard: 1, WriteID: write}, Write: write}
-			_, err := chunks.Write(machine.Address, id, [][]byte{data}, wire.Checksum(data), device.CausePressure)
+			_, err := chunks.Write(machine.Address, id, [][]byte{data}, wire.Checksum(data), cause)
 			if errors.Is(err, chunkstore.ErrFull) {
 				break
 			}

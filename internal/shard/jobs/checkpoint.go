@@ -259,6 +259,9 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 		c.isRequested, c.needsBase = false, false
 	}
 	run := &checkpointRun{environment: c.environment, checkpointPlan: plan, lastNumber: &c.lastNumber, shortage: c.shortage, freeBytes: sumFreeBytes(c.term.Maps.GetMap())}
+	if run.shortage == nil {
+		run.shortage = c.anticipateShortage(run)
+	}
 	credentials := c.term.Maps.GetMap().Credentials
 	c.runner.start(task{kind: jobCheckpoint, run: func() error { return run.updateShortage(run.writeCheckpoint()) }, finish: func(err error) {
 		c.shortage = run.shortage

@@ -21,6 +21,8 @@ const (
 	maxProbeDelay = 5 * time.Minute
 	// maxReleaseInterval exceeds the pauses of a compaction that waits for another shard or for its reserve.
 	maxReleaseInterval = checkpointWaitTimeout + minRefusedTime
+	// maxUndelayedRunSize is needed because the map rounds the free space to whole percents, which can be 0.
+	maxUndelayedRunSize = 16 * checkpoint.SmallestRunSize
 )
 
 // spaceShortage describes a run that was refused for lack of space. It is immutable.
@@ -49,6 +51,24 @@ func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
 		}
 	}
 	return total
+}
+
+// anticipateShortage returns a shortage that delays run if it would take the last room of full disks from the compaction
+// that is due: if it exceeds maxUndelayedRunSize and half of the shard's share of the free space. The caller holds the runner's lock.
+func (c *Checkpointer) anticipateShortage(run *checkpointRun) *spaceShortage {
+	clusterMap := c.term.Maps.GetMap()
+	if run.isOnlyForMap || run.cause != device.CauseCheckpoint || c.mayHaveCheckpoint() && !run.canRelocate() ||
+		c.compactor.getFillPercent(clusterMap) < chunkstore.FullPercent {
+		return nil
+	}
+	if len(c.state.SelectSegments(func(candidate *state.Segment) bool {
+		return candidate.LiveBytes > 0 && compaction.IsDue(candidate.AttributedBytes, candidate.LiveBytes)
+	})) == 0 {
+		return nil
+	}
+	availableBytes := max(run.freeBytes/int64(len(clusterMap.Shards)), 2*maxUndelayedRunSize)
+	deadline := c.term.Now() + maxReleaseInterval
+	return &spaceShortage{storedBytes: availableBytes, freeBytes: run.freeBytes, probeAt: deadline, reclaimsUntil: deadline}
 }
 
 // getSpaceLimit returns the size of the largest run that may fit now. s may be nil.
