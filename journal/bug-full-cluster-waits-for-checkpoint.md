@@ -22,4 +22,5 @@
 - **Tests:** `TestFullClusterReclaimsTheSegmentsThatItsCheckpointNeeds`. `TestRecoveryFromRelocationRuns` and `TestRecoveryFromTheRunAfterRelocationRuns` then lose every SSD. The first fails if the run has wrong locations or live bytes.
 - **Failed attempts:** Forgetting the needed segments after a refused relocation run released none at all. Without a second try 5 s later, the refusal of the ordinary run kept it from every node.
 - **Cost:** While runs are refused, each wave of compactions reads the last checkpoint once, with an index lookup for each tile. A recovery in that state undoes the deletes since the checkpoint, and lists those tiles as unreadable.
-- **Not covered:** A segment with the checkpointed content of an overwritten tile, a checkpoint from before a split, and a chain of 1,024 runs.
+- **Not covered:** A segment with the checkpointed content of an overwritten tile (`TestKnownBugSegmentsOfOverwrittenTilesWaitForARefusedRun`), a checkpoint from before a split
+  (`TestKnownBugSegmentsFromBeforeASplitWaitForARefusedRun`), and a chain of 1,024 runs.

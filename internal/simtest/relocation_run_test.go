@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/status"
 )
 
 // largePartRefuser is a partRefuser that passes the chunks of small runs.
@@ -24,6 +26,56 @@ func (r largePartRefuser) Call(ctx context.Context, address string, method rpc.M
 	return r.partRefuser.Call(ctx, address, method, timeout, body...)
 }
 
+// newRefusingOptions returns those of one shard whose large runs are refused while isFailing is set.
+func newRefusingOptions(isFailing *bool, splitTileCount int64) simcluster.Options {
+	options := simcluster.Options{ShardCount: 1, Configure: func(config *node.Config) {
+		config.Transport, config.SplitTileCount = largePartRefuser{partRefuser{partRejector{config.Transport, isFailing}}}, splitTileCount
+	}}
+	options.Settings.ReclaimTime = 4 * time.Second
+	return options
+}
+
+// newTilesWithLongKeys returns enough for a run that largePartRefuser refuses.
+func newTilesWithLongKeys() (tiles []client.Tile) {
+	for index := range 300 {
+		tiles = append(tiles, client.Tile{Key: fmt.Sprint("later/", getRandomName(index, 900)), Data: make([]byte, 4000)})
+	}
+	return tiles
+}
+
+func TestKnownBugSegmentsOfOverwrittenTilesWaitForARefusedRun(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected half of the deleted bytes reclaimed", func(t *testing.T) { checkReclaimWithRefusedRuns(t, true, 0) })
+}
+
+func TestKnownBugSegmentsFromBeforeASplitWaitForARefusedRun(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected half of the deleted bytes reclaimed", func(t *testing.T) { checkReclaimWithRefusedRuns(t, false, 800) })
+}
+
+func TestSegmentsDoNotWaitForARefusedRun(t *testing.T) { checkReclaimWithRefusedRuns(t, false, 0) }
+
+// checkReclaimWithRefusedRuns deletes three quarters of the checkpointed tiles, and with hasOverwrites overwrites some of each segment.
+func checkReclaimWithRefusedRuns(t *testing.T, hasOverwrites bool, splitTileCount int64) {
+	isFailing := false
+	runRecoveryScenario(t, newRefusingOptions(&isFailing, splitTileCount), func(s *recoveryScenario) {
+		checkpointed, keys := s.waitForCheckpoints(), slices.Sorted(maps.Keys(s.allowed))
+		isFailing = true
+		s.putTiles(newTilesWithLongKeys())
+		s.WaitForStatus("the split", time.Minute, func(current *status.Status) bool { return splitTileCount == 0 || current.ShardCount > 1 })
+		for index, key := range keys {
+			if index%4 != 0 {
+				s.deleteTile(key)
+			} else if hasOverwrites && index%8 == 0 {
+				s.putTiles([]client.Tile{{Key: key, Data: []byte("overwritten")}})
+			}
+		}
+		s.Sleep(time.Minute)
+		// A child's dead bytes vanish with its compaction, but the parent keeps the segments.
+		if storedBytes := s.GetStatus().StoredBytes; storedBytes > checkpointed.StoredBytes {
+			s.Fatalf("%d bytes are stored and %d were before, expected half of the deleted bytes reclaimed", storedBytes, checkpointed.StoredBytes)
+		}
+	})
+}
+
 func TestRecoveryFromRelocationRuns(t *testing.T) { checkRecoveryAfterRelocationRuns(t, false) }
 
 func TestRecoveryFromTheRunAfterRelocationRuns(t *testing.T) {
@@ -33,19 +85,11 @@ func TestRecoveryFromTheRunAfterRelocationRuns(t *testing.T) {
 // Long keys keep the next ordinary run from fitting, until the loss of the SSDs or, with hasOrdinaryRun, until before it.
 func checkRecoveryAfterRelocationRuns(t *testing.T, hasOrdinaryRun bool) {
 	isFailing := false
-	options := simcluster.Options{ShardCount: 1, Configure: func(config *node.Config) {
-		config.Transport = largePartRefuser{partRefuser{partRejector{config.Transport, &isFailing}}}
-	}}
-	options.Settings.ReclaimTime = 4 * time.Second
-	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+	runRecoveryScenario(t, newRefusingOptions(&isFailing, 0), func(s *recoveryScenario) {
 		checkpointed, undo := s.waitForCheckpoints(), s.allowUndo()
 		keys := slices.Sorted(maps.Keys(s.allowed))
 		isFailing = true
-		later := []client.Tile{{Key: keys[0], Data: []byte("overwritten")}}
-		for index := range 300 {
-			later = append(later, client.Tile{Key: fmt.Sprint("later/", getRandomName(index, 900)), Data: make([]byte, 4000)})
-		}
-		s.putTiles(later)
+		s.putTiles(append([]client.Tile{{Key: keys[0], Data: []byte("overwritten")}}, newTilesWithLongKeys()...))
 		// The second wave empties the segments that the first relocation run names.
 		for _, keptStride := range []int{4, 16} {
 			for index, key := range keys {
