@@ -14,12 +14,13 @@
 
 ## The last checkpoint needed every segment
 
-- **Found by** a developer, a model, in the simulation. It was not tried on processes.
+- **Found by** a developer, a model, in the simulation.
 - **How it showed:** The checkpoint was current, and the run for 40% of deleted long keys exceeded the free space. Nothing was reclaimed.
 - **Cause:** A compacted segment was freed only after a run with *all* changes.
 - **Fix:** A *relocation run* (`jobs/checkpoint_relocation.go`) gives the last checkpoint only the new locations of compacted tiles, and the live bytes of their segments. It keeps the manifest's index and time, and needs no new format.
   The next ordinary run replaces its records. It is written only if it is smaller than the dead part of the segments that it releases.
 - **Tests:** `TestFullClusterReclaimsTheSegmentsThatItsCheckpointNeeds`. `TestRecoveryFromRelocationRuns` and `TestRecoveryFromTheRunAfterRelocationRuns` then lose every SSD. The first fails if the run has wrong locations or live bytes.
+- **On processes** (five disks of 32 MiB, one run each): before, 25.6 MiB stayed dead for 90 s. After, 18.0 MiB were dead at 60 s, and puts were still refused. Every SSD was then erased, and all 2,520 sampled tiles were recovered.
 - **Failed attempts:** Forgetting the needed segments after a refused relocation run released none at all. Without a second try 5 s later, the refusal of the ordinary run kept it from every node.
 - **Cost:** While runs are refused, each wave of compactions reads the last checkpoint once, with an index lookup for each tile. A recovery in that state undoes the deletes since the checkpoint, and lists those tiles as unreadable.
 - **Not covered:** A segment with the checkpointed content of an overwritten tile (`TestKnownBugSegmentsOfOverwrittenTilesWaitForARefusedRun`), a checkpoint from before a split
