@@ -16,7 +16,7 @@ func TestDiskOfTheSuccessorIsNotRelabeled(t *testing.T) {
 		n.crash()
 		formerState := n.ssd.Attach(n.main)
 		n.ssd = device.NewMemoryDisk()
-		n.requireError(RecordFormerDisks(n.ssd.Attach(n.main), []device.Disk{formerState}), nil)
+		n.requireError(RecordFormerDisks(n.ssd.Attach(n.main), []device.Disk{formerState}, nil), nil)
 		n.config.FormerNodeID, n.config.NodeID = n.config.NodeID, n.config.NodeID+1
 		n.start()
 		n.crash()

@@ -25,6 +25,8 @@ type Listing struct {
 	Generation clustermap.Generation `json:"generation"`
 	// FormatTime is the latest Label.FormatTime of the disks.
 	FormatTime int64 `json:"format_time,omitempty"`
+	// DiskIDs is empty from a Scanner, and from an earlier release.
+	DiskIDs []uint64 `json:"disk_ids,omitempty"`
 	// EncodedIDs is the concatenated results of ChunkID.Append.
 	EncodedIDs []byte `json:"ids"`
 }
@@ -44,7 +46,7 @@ func (s *Store) ListShard(shard clustermap.ShardID) Listing {
 		HasFailedDisk: slices.ContainsFunc(status.Disks, DiskStatus.IsOutOfService),
 	}
 	for _, disk := range status.Disks {
-		listing.FormatTime = max(listing.FormatTime, disk.formatTime)
+		listing.FormatTime, listing.DiskIDs = max(listing.FormatTime, disk.label.FormatTime), append(listing.DiskIDs, disk.label.DiskID)
 	}
 	s.orphans.visitPages(func(ids []ChunkID) {
 		for _, id := range ids {

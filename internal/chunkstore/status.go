@@ -38,8 +38,8 @@ type DiskStatus struct {
 	ChunkCount        int
 	CorruptChunkCount int64
 	ScrubbedBytes     int64
-	// formatTime is Label.FormatTime.
-	formatTime int64
+	// label is zero unless the disk is serving.
+	label Label
 }
 
 // IsDrained reports whether the disk holds no chunk and takes none.
@@ -117,7 +117,7 @@ func (d *capacityDisk) getStatus() DiskStatus {
 	if d.isServing() {
 		status.CapacityBytes = int64(d.label.getBlockCount()) * device.BlockSize
 		status.AvailableBytes = int64(d.table.countAvailableBlocks()) * device.BlockSize
-		status.TakesSeals, status.formatTime = d.table.admits(device.CauseSeal), d.label.FormatTime
+		status.TakesSeals, status.label = d.table.admits(device.CauseSeal), d.label
 		status.StoredBytes, status.ChunkCount = d.table.storedBytes, d.table.index.count
 	}
 	return status

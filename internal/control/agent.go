@@ -43,7 +43,8 @@ type AgentConfig struct {
 	// ErrNodeNeeded if it is not and other machines have all their addresses, and otherwise another error.
 	CheckReplaceable func(seed string) error
 	// CheckDisplaced returns nil if the node has set its state aside, and the seed's cluster has full redundancy without it.
-	CheckDisplaced func(seed string) error
+	// successor is the address of the node that has taken its ID.
+	CheckDisplaced func(seed, successor string) error
 	Transport      rpc.Transport
 	// Audit may be nil.
 	Audit *audit.Recorder

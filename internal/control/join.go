@@ -107,7 +107,7 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 		return nil, fmt.Errorf("the capacity disks belong to node %d of cluster %s, but the seed to cluster %s", id, clusterID, known.ClusterID)
 	}
 	if successor := known.GetNode(id); successor != nil && successor.State == clustermap.NodeUp && successor.Address != m.config.Location.Address {
-		if err := m.releaseNodeID(id, seed); err != nil {
+		if err := m.releaseNodeID(successor, seed); err != nil {
 			return nil, fmt.Errorf("the capacity disks belong to node %d, which is up at %s: %w", id, successor.Address, err)
 		}
 		// No record has this incarnation, so a leader of an earlier release changes nothing.
@@ -135,15 +135,15 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 	return request, nil
 }
 
-// releaseNodeID durably allows the capacity disks that have id to get the ID under which this node joins.
-func (m *Membership) releaseNodeID(id clustermap.NodeID, seed string) error {
-	if err := m.config.CheckDisplaced(seed); err != nil {
+// releaseNodeID durably allows the capacity disks that have the ID of successor to get the ID under which this node joins.
+func (m *Membership) releaseNodeID(successor *clustermap.Node, seed string) error {
+	if err := m.config.CheckDisplaced(seed, successor.Address); err != nil {
 		return err
 	}
 	m.acquireLock()
 	defer m.lock.Release(1)
 	identity := m.identity
-	identity.FormerNodeID = id
+	identity.FormerNodeID = successor.ID
 	return m.saveIdentity(identity)
 }
 

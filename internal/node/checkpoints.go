@@ -28,7 +28,14 @@ func serveChunkSources(config *Config) *chunkSources {
 func (n *Node) exportMap() jobs.MapExport {
 	secret, confirmedAt := n.config.GetNodeSecret(), n.Agent.GetMapConfirmationTime()
 	version, content, stableContent := n.Agent.ExportMap()
-	return jobs.MapExport{Version: version, ConfirmedAt: confirmedAt, Digest: checkpoint.GetMapDigest(secret, stableContent), Encrypted: checkpoint.EncryptMap(secret, content)}
+	return jobs.MapExport{
+		Version: version, ConfirmedAt: confirmedAt, Digest: checkpoint.GetMapDigest(secret, stableContent), Encrypted: checkpoint.EncryptMap(secret, content),
+		SecretDigest: checkpoint.GetMapDigest(secret, nil),
+	}
+}
+
+func (n *Node) getSecretDigest() uint64 {
+	return checkpoint.GetMapDigest(n.config.GetNodeSecret(), nil)
 }
 
 func (n *Node) listNodeSecrets() []string {

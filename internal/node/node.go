@@ -135,7 +135,7 @@ func Start(config Config) (*Node, error) {
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
 		ClientServer: clientServer, Audit: config.Audit, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
 		FindDiskOwner:  sources.scanner.FindOwner,
-		CheckDisplaced: config.checkDisplaced,
+		CheckDisplaced: func(seed, successor string) error { return config.checkDisplaced(sources.scanner, seed, successor) },
 		CheckReplaceable: func(seed string) error {
 			return status.CheckReplaceable(context.Background(), config.Scheduler, config.Transport, seed)
 		},
@@ -229,8 +229,8 @@ func (n *Node) openStorage(sources *chunkSources, membership *control.Membership
 		Governor:       config.governor,
 		Memory:         memory,
 		GetDiskTraffic: func() compaction.DiskTraffic { return n.getDiskTraffic(sources.store.Load()) },
-		ExportMap:      n.exportMap,
-		Chunks:         chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
+		ExportMap:      n.exportMap, GetSecretDigest: n.getSecretDigest,
+		Chunks: chunks, Splits: n.Agent, PayloadCacheSize: config.PayloadCacheSize, EntryCacheSize: config.EntryCacheSize,
 		SplitTileCount: config.SplitTileCount, SplitLoad: config.SplitLoad, OnManifestsRemoved: n.collector.NoteRemovals,
 		FenceCommits: n.collector.FenceCommits, IsObjectLost: n.collector.IsObjectLost,
 		ArePiecesUnused: n.collector.ArePiecesUnused, HasCurrentCredentials: n.Agent.HasCurrentCredentials,

@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/device"
 	"stripeseal/internal/journal"
@@ -131,7 +133,7 @@ func checkFounder(states SetAsideStates) error {
 
 // checkDisplaced implements control.AgentConfig.CheckDisplaced, and records the disks that may be relabeled.
 // Without set-aside state, they may be those of a running node.
-func (c *Config) checkDisplaced(seed string) error {
+func (c *Config) checkDisplaced(scanner *chunkstore.Scanner, seed, successor string) error {
 	names, err := c.SetAsideStates.List()
 	switch {
 	case err != nil:
@@ -148,5 +150,8 @@ func (c *Config) checkDisplaced(seed string) error {
 			return err
 		}
 	}
-	return chunkstore.RecordFormerDisks(c.SSD, states)
+	finder := checkpoint.Finder{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: []string{successor}}
+	// The control group has no chunks. After an error, as from version 1, the listing is empty and adds no disk.
+	inventory, _ := finder.ListChunks(clustermap.ControlShard)
+	return chunkstore.RecordFormerDisks(c.SSD, states, scanner.ListDisksNotIn(&inventory.Listings[0]))
 }

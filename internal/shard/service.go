@@ -70,6 +70,8 @@ type Config struct {
 	GetDiskTraffic func() compaction.DiskTraffic
 	// ExportMap returns the cluster map for a checkpoint.
 	ExportMap func() jobs.MapExport
+	// GetSecretDigest returns the SecretDigest that ExportMap would return now.
+	GetSecretDigest func() uint64
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
 	Memory   *admission.Memory
@@ -131,7 +133,7 @@ func NewService(config Config) *Service {
 		refusals:      refusalMonitor{logger: config.Logger},
 		replicas:      map[clustermap.ShardID]*shardReplica{},
 	}
-	s.jobs.ExportMap = config.ExportMap
+	s.jobs.ExportMap, s.jobs.GetSecretDigest = config.ExportMap, config.GetSecretDigest
 	s.payloadCacheFreeBytes.Store(cmp.Or(config.PayloadCacheSize, DefaultPayloadCacheSize))
 	s.readRates = ratelimit.New(ratelimit.Config{Scheduler: config.Scheduler, NodeID: config.NodeID, Maps: config.Maps, Server: config.Server, Transport: config.Transport})
 	s.addHandlers()

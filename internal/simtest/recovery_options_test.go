@@ -112,3 +112,20 @@ func TestRestoreKeepsTheStagedTilesOfOutdatedMembers(t *testing.T) {
 		})
 	}
 }
+
+// The rotation follows a comparison of the map with its checkpoint, and the old secret is no longer accepted.
+func TestRotatedNodeSecretReachesTheCheckpointOfTheMap(t *testing.T) {
+	var secret string
+	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) {
+		config.GetNodeSecret = func() string { return simcluster.NodeSecret + secret }
+	}}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.Require(s.client.CreateBucket(background, "second"))
+		s.Sleep(1500 * time.Millisecond)
+		secret += ", rotated"
+		s.Sleep(2 * time.Second)
+		loseSSDs(s.Machines)
+		s.Require(getError(s.recoverAsNode(true, simcluster.NodeSecret+secret)))
+	})
+}

@@ -28,8 +28,8 @@ const (
 	minUrgentFreeBytes = 16 * checkpoint.SmallestRunSize
 	// freeDelayDivisor gives the share of the reclaim time for which a free may wait for the next run.
 	freeDelayDivisor = 16
-	// The map is compared with the checkpoint's after a change, and after mapCheckInterval for a new node secret.
-	// It is written at up to mapBytesPerSecond, unless a credential is created or revoked.
+	// The map is compared with the checkpoint's after a change, and after mapCheckInterval. It is written
+	// at up to mapBytesPerSecond, unless a credential is created or revoked, or the node secret changes.
 	mapCheckInterval  = 10 * time.Second
 	mapBytesPerSecond = 16 << 10
 )
@@ -42,6 +42,8 @@ type MapExport struct {
 	// Digest changes with all that a recovery needs of the map, and not with the health of nodes.
 	Digest    uint64
 	Encrypted []byte
+	// SecretDigest identifies the node secret of Encrypted.
+	SecretDigest uint64
 }
 
 // Checkpointer decides when the shard writes a checkpoint. The runner's lock guards its fields.
@@ -63,6 +65,8 @@ type Checkpointer struct {
 	// mapVersion is the last one known to be in the checkpoint. The next comparison is from mapCheckAt on.
 	mapVersion uint64
 	mapCheckAt time.Duration
+	// mapSecretDigest is the MapExport.SecretDigest of mapVersion.
+	mapSecretDigest uint64
 	// mapWriteTime is the size of the last run for the map at mapBytesPerSecond. mapCredentials is those at the start of the last run.
 	mapWriteTime   time.Duration
 	mapCredentials map[string]clustermap.Credential
@@ -212,12 +216,13 @@ func (c *Checkpointer) observeMap(clusterMap *clustermap.Map) bool {
 		return false
 	}
 	now := c.term.Now()
-	if clusterMap.Version <= c.mapVersion {
+	hasSameSecret := c.node.GetSecretDigest() == c.mapSecretDigest
+	if clusterMap.Version <= c.mapVersion && hasSameSecret {
 		return now >= c.mapCheckAt+c.mapWriteTime+mapCheckInterval
 	}
 	c.mapWaitingSince = cmp.Or(c.mapWaitingSince, now)
 	hasSameKeys := maps.EqualFunc(clusterMap.Credentials, c.mapCredentials, func(_, _ clustermap.Credential) bool { return true })
-	return now >= c.mapCheckAt+c.mapWriteTime || now >= c.mapCheckAt && !hasSameKeys
+	return now >= c.mapCheckAt+c.mapWriteTime || now >= c.mapCheckAt && (!hasSameKeys || !hasSameSecret)
 }
 
 func (c *Checkpointer) planRun(status state.CheckpointStatus, cause device.Cause) checkpointPlan {
@@ -290,7 +295,7 @@ func (c *Checkpointer) startRun(plan checkpointPlan, finish func(err error)) {
 }
 
 func (c *Checkpointer) recordSuccess(run *checkpointRun) {
-	c.mapVersion, c.mapCheckAt = run.export.Version, c.term.Now()+time.Second
+	c.mapVersion, c.mapSecretDigest, c.mapCheckAt = run.export.Version, run.export.SecretDigest, c.term.Now()+time.Second
 	c.mapWriteTime, c.mapWaitingSince = 0, 0
 	if run.manifest == nil {
 		return

@@ -24,6 +24,8 @@ type Node struct {
 	Budget                    Budget
 	// ExportMap returns the cluster map for a checkpoint.
 	ExportMap func() MapExport
+	// GetSecretDigest returns the MapExport.SecretDigest that an export would have now.
+	GetSecretDigest func() uint64
 
 	failures jobFailureLog
 	// repairLock is held during a paced rebuild, and guards repairIdleAt.
