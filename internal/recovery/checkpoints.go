@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/kv"
 	"stripeseal/internal/sched"
-	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/state"
 )
 
@@ -307,35 +305,4 @@ func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) 
 		restorer.Put = put
 		return restorer.Restore(inventory.ReadPart)
 	})
-}
-
-// reconcileShards makes all shards agree on their shared segments, the catalog and large objects, if any has an
-// unreported recovery. Until the report, those free no segment.
-func (s *Service) reconcileShards(unreported []clustermap.Shard) error {
-	if !slices.ContainsFunc(unreported, func(record clustermap.Shard) bool { return !isControl(record.ID) }) {
-		return nil
-	}
-	for _, step := range shard.ReconcileSteps {
-		shards := s.Agent.GetMap().Shards
-		if err := s.callInParallel(len(shards), func(index int) error { return s.reconcileShard(shards[index].ID, step) }); err != nil {
-			return err
-		}
-	}
-	// Pieces that have returned without their object would be listed as unreadable.
-	s.SweepUploads(s.Scheduler.Now())
-	return nil
-}
-
-// reconcileShard waits for as long as the shard is dropping entries, and otherwise for an election.
-func (s *Service) reconcileShard(id clustermap.ShardID, step shard.ReconcileStep) error {
-	for deadline := s.Scheduler.Now() + electionTimeout; ; sched.Sleep(s.Scheduler, pollInterval) {
-		err := shard.Reconcile(s.router, id, step)
-		switch {
-		case err == nil:
-			return nil
-		case errors.Is(err, shard.ErrStillSplitting) && s.Scheduler.Now() < deadline+copyTimeout:
-		case s.Scheduler.Now() >= deadline:
-			return fmt.Errorf("reconcile shard %d with the restored ones: %w", id, err)
-		}
-	}
 }

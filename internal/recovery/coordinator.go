@@ -65,6 +65,8 @@ type Config struct {
 	FindMissingPieces func(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error)
 	// IsOpenUpload is described at client.Collector.
 	IsOpenUpload func(ctx context.Context, bucket, key, uploadID string) bool
+	// CreateBucket is that of a client with all permissions.
+	CreateBucket func(ctx context.Context, name string) error
 	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.
 	SweepUploads func(startedAt time.Duration)
 	// ListNodeSecrets returns the secrets that may have encrypted the map in checkpoints.
@@ -301,7 +303,9 @@ func (s *Service) executeRecovery(accessKey string, request executeRequest) (*Pl
 	if slices.ContainsFunc(done.Groups, hasProblem) {
 		return done, nil
 	}
-	return done, s.reconcileShards(done.Unreported)
+	var err error
+	done.CreatedBuckets, err = s.reconcileShards(done.Unreported)
+	return done, err
 }
 
 func (s *Service) recoverShards(answers *survey, plan *Plan) error {

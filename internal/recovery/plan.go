@@ -105,6 +105,8 @@ type Plan struct {
 	// Unreported is the groups whose last recovery has not been reported, because it was interrupted.
 	Unreported  []clustermap.Shard `json:"unreported"`
 	RaisesLevel bool               `json:"raises_level"`
+	// CreatedBuckets is the buckets that an execution has created, because they have tiles but the map lacked them.
+	CreatedBuckets []string `json:"created_buckets,omitempty"`
 	// Redirect, unless empty, replaces the plan. It is the address of a node that reaches one which the coordinator does not.
 	Redirect string `json:"redirect,omitempty"`
 }

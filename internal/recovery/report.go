@@ -155,6 +155,10 @@ func formatResult(done *Plan, recovered []clustermap.Shard) string {
 		text.WriteString("\n")
 	}
 	writeLosses(&text, recovered)
+	if len(done.CreatedBuckets) > 0 {
+		fmt.Fprintf(&text, "\nBuckets that have tiles but were not in the cluster map, and are created again: %s\n", strings.Join(done.CreatedBuckets, ", "))
+		text.WriteString("Empty and delete each that was deleted. Set the rules and the legal holds of any other again.\n")
+	}
 	text.WriteString("\nSlides with tiles that are unreadable now. Tiles in stripes return with their capacity disks, so run\n`stripeseal unreadable` again once all nodes are up and have rebuilt their slot tables.\n")
 	return text.String()
 }

@@ -49,8 +49,8 @@ type rawResponse []byte
 // Encode returns the response's slices.
 func (r rawResponse) Encode() [][]byte { return [][]byte{r} }
 
-// serveReconcile serves codec.MethodReconcile. The response is whether the shard was ready, and then the start of
-// the next request, or nothing.
+// serveReconcile serves codec.MethodReconcile. The response is whether the shard was ready, the start of the next
+// request or nothing, and the buckets that stepRegisterLocalities has visited, which version 2 does not send.
 func (l *leader) serveReconcile(sender caller, request *reconcileRequest) (codec.Encodable, error) {
 	current := l.term.State.GetRangeState()
 	if current.Phase != state.PhaseActive {
@@ -62,6 +62,7 @@ func (l *leader) serveReconcile(sender caller, request *reconcileRequest) (codec
 		return rawResponse{0}, l.term.Sequencer.Commit(&state.SplitOperation{Step: state.StepHandOff, Target: current})
 	}
 	var next tile.RoutingKey
+	var buckets []string
 	err := l.term.ReadConfirmed(func() (err error) {
 		switch request.step {
 		case stepAssertReferences:
@@ -69,10 +70,14 @@ func (l *leader) serveReconcile(sender caller, request *reconcileRequest) (codec
 		case stepDropStaleReferences:
 			return l.jobs.Reclaimer.DropStaleReferences()
 		}
-		next, err = l.catalog.RegisterExisting(request.start)
+		next, buckets, err = l.catalog.RegisterExisting(request.start)
 		return err
 	})
-	return rawResponse(wire.AppendBytes([]byte{1}, next)), err
+	response := wire.AppendBytes([]byte{1}, next)
+	for _, bucket := range buckets {
+		response = wire.AppendBytes(response, bucket)
+	}
+	return rawResponse(response), err
 }
 
 // findSegments serves codec.MethodFindSegments. The response tells for each ID the shard that holds the segment
@@ -99,8 +104,8 @@ func (l *leader) requireCheckpoint(_ caller, request *jobs.CheckpointRequest) (c
 	return l.jobs.Checkpointer.RequireCheckpoint(request)
 }
 
-// Reconcile runs a step on one shard. The caller must be a node.
-func Reconcile(shards *router.Router, shard clustermap.ShardID, step ReconcileStep) error {
+// Reconcile runs a step on one shard. One of the steps calls visitBucket for each bucket that has tiles there. The caller must be a node.
+func Reconcile(shards *router.Router, shard clustermap.ShardID, step ReconcileStep, visitBucket func(bucket string)) error {
 	for start := ""; ; {
 		reader, err := shards.Call(context.Background(), shard, codec.MethodReconcile, reconcileCallTimeout, wire.AppendBytes([]byte{byte(step)}, start))
 		if err != nil {
@@ -109,7 +114,12 @@ func Reconcile(shards *router.Router, shard clustermap.ShardID, step ReconcileSt
 		if !reader.Bool() {
 			return ErrStillSplitting
 		}
-		if start = reader.Text(); start == "" {
+		for start = reader.Text(); reader.Len() > 0 && reader.Err() == nil; {
+			if bucket := reader.Text(); reader.Err() == nil {
+				visitBucket(bucket)
+			}
+		}
+		if start == "" {
 			return reader.Err()
 		}
 	}

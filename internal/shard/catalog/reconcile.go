@@ -10,8 +10,9 @@ import (
 )
 
 // RegisterExisting adds the catalog records of the next localities from start on, because a catalog that
-// is restored from a checkpoint may lack them. next is empty after the shard's last locality.
-func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey, err error) {
+// is restored from a checkpoint may lack them. next is empty after the shard's last locality. buckets is those
+// of the localities, sorted.
+func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey, buckets []string, err error) {
 	var localities []tile.RoutingKey
 	if start == "" {
 		localities = r.forgetRegistrations()
@@ -27,13 +28,13 @@ func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey
 			if bucket, _ := key.Split(); key.IsCatalog() {
 				next = tile.GetPrefixEnd(tile.NewCatalogKey(bucket, ""))
 			} else {
-				localities = append(localities, key.GetLocality())
+				localities, buckets = append(localities, key.GetLocality()), append(buckets, bucket)
 				next = tile.GetPrefixEnd(key.GetLocality())
 			}
 		}
 	})
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	var pinned []*registration
 	var toUnpin []*tileindex.WrittenLocality
@@ -45,7 +46,8 @@ func (r *Registry) RegisterExisting(start tile.RoutingKey) (next tile.RoutingKey
 	generation := r.takeGeneration()
 	r.mutex.Unlock()
 	defer r.Unpin(toUnpin)
-	return next, r.sendCatalogChange(pinned, state.CatalogOperation{Generation: generation})
+	slices.Sort(buckets)
+	return next, slices.Compact(buckets), r.sendCatalogChange(pinned, state.CatalogOperation{Generation: generation})
 }
 
 // forgetRegistrations makes the next put to each empty locality add its record again. It returns the pinned
