@@ -61,6 +61,16 @@ func (c *Collector) IsOpenUpload(ctx context.Context, bucket, key, uploadID stri
 	return err == nil && object == nil
 }
 
+// IsUnusedUpload reports whether an upload is closed, and its key does not refer to it. It is false after an error.
+func (c *Collector) IsUnusedUpload(ctx context.Context, bucket, key, uploadID string) bool {
+	upload := uploadRef{bucket, key, uploadID}
+	if _, err := c.client.readUpload(ctx, upload); !errors.Is(err, ErrNoSuchUpload) {
+		return false
+	}
+	object, err := c.client.findObject(ctx, upload)
+	return err == nil && object == nil
+}
+
 func ignoreNotFound(err error) error {
 	if errors.Is(err, ErrNotFound) {
 		return nil

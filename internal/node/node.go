@@ -168,7 +168,8 @@ func Start(config Config) (*Node, error) {
 	}
 	recovery.Serve(recovery.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
-		ListNodeSecrets: node.listNodeSecrets, FindMissingPieces: node.collector.FindMissingPieces, IsOpenUpload: node.collector.IsOpenUpload, SweepUploads: node.sweepUploads, CreateBucket: node.Client.CreateBucket,
+		ListNodeSecrets: node.listNodeSecrets, FindMissingPieces: node.collector.FindMissingPieces, IsOpenUpload: node.collector.IsOpenUpload, IsUnusedUpload: node.collector.IsUnusedUpload,
+		SweepUploads: node.sweepUploads, CreateBucket: node.Client.CreateBucket,
 		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer, Audit: config.Audit,
 	})
 	if err := node.Agent.ConfirmMap(); err != nil {

@@ -52,7 +52,8 @@ func parseUpload(routingKey tile.RoutingKey) upload {
 	return upload{Bucket: bucket, Key: name}
 }
 
-func (s *Service) listOpenUploads(keys []tile.RoutingKey) []upload {
+// selectUploads returns the uploads of the pieces in keys that isSelected accepts.
+func (s *Service) selectUploads(keys []tile.RoutingKey, isSelected func(ctx context.Context, bucket, key, uploadID string) bool) []upload {
 	var uploads []upload
 	for _, key := range keys {
 		if parsed := parseUpload(key); parsed.ID != "" && !slices.Contains(uploads, parsed) {
@@ -60,7 +61,7 @@ func (s *Service) listOpenUploads(keys []tile.RoutingKey) []upload {
 		}
 	}
 	sched.RunLimited(s.Scheduler, len(uploads), callConcurrency, func(index int) {
-		if candidate := &uploads[index]; !s.IsOpenUpload(context.Background(), candidate.Bucket, candidate.Key, candidate.ID) {
+		if candidate := &uploads[index]; !isSelected(context.Background(), candidate.Bucket, candidate.Key, candidate.ID) {
 			candidate.ID = ""
 		}
 	})
@@ -83,13 +84,16 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 	if err != nil {
 		return response, err
 	}
+	// The pieces of replaced content wait for a checkpoint, and their key may be readable.
+	unused := s.selectUploads(listed.Tiles, s.IsUnusedUpload)
+	listed.Tiles = slices.DeleteFunc(listed.Tiles, func(key tile.RoutingKey) bool { return slices.Contains(unused, parseUpload(key)) })
 	pieces := make([]tile.RoutingKey, len(listed.Objects))
 	err = s.callInParallel(len(pieces), func(index int) (err error) {
 		pieces[index], err = s.FindMissingPieces(context.Background(), listed.Objects[index])
 		return err
 	})
 	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
-	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.listOpenUploads(listed.Tiles)}, err
+	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.selectUploads(listed.Tiles, s.IsOpenUpload)}, err
 }
 
 // listInScope is shard.ListUnreadable for the administrator of a bucket or a prefix. Its Next reveals no

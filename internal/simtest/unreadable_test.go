@@ -113,3 +113,19 @@ func TestEqualPutOverAnUnreadableHeldLargeObjectIsNotAcknowledged(t *testing.T) 
 		}
 	})
 }
+
+// The unreadable pieces of the first content stay until a checkpoint has the overwrite.
+func TestLargeObjectThatIsPutAgainIsNotListed(t *testing.T) {
+	runRecoveryScenario(t, uncachedOptions, func(s *recoveryScenario) {
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("first"))))
+		s.breakStripes()
+		if !slices.Contains(s.listUnreadable(), largeObjectKey) {
+			s.Fatalf("the unreadable object %s is not listed", largeObjectKey)
+		}
+		s.Require(getError(s.client.PutObject(background, simcluster.Bucket, newLargeObject("later"))))
+		if slices.Contains(s.listUnreadable(), largeObjectKey) {
+			s.Fatalf("the readable object %s is listed", largeObjectKey)
+		}
+		s.requireLargeObject()
+	})
+}
