@@ -14,4 +14,5 @@ A purge stays pending until a failed disk is back or out of the configuration. O
 
 **Not covered:** a prefix without a final slash may be a single key, of whose deletion no record has the name, so it still only warns (`TestKnownBugMistypedPurgeExitsWithZero`).
 So does a directory if the audit log has no deletes (`TestKnownBugMistypedPurgeExitsWithZeroWithoutAuditedDeletes`): exit code 4 [failed correct purges](bug-correct-purge-exits-with-4.md).
-Nothing records a disk that was taken out of the configuration. The boundary [is still not erased](bug-purge-reports-wrong-outcome.md#still-open).
+Nothing records a disk that was replaced or taken out of the configuration, so a printed receipt excludes all such disks without naming them (`TestPrintedReceiptExcludesFormerDisks`).
+A node knows its former paths, but not a replacement at the same path, so a list of those would be incomplete. The boundary [is still not erased](bug-purge-reports-wrong-outcome.md#still-open).

@@ -115,5 +115,6 @@ func (c *purgeCommand) printReceipt(receipt client.PurgeReceipt) error {
 	fmt.Fprintf(table, "Target\tprefix %q in the bucket %q\n", receipt.Prefix, receipt.Bucket)
 	fmt.Fprintf(table, "Erased\t%d segments and %d staged payloads, and the journals and indexes of %d shards\n", receipt.SegmentCount, receipt.PayloadCount, receipt.ShardCount)
 	fmt.Fprintf(table, "Confirmed nodes\t%v\nPending nodes\t%v\n", receipt.ConfirmedNodes, receipt.PendingNodes)
+	fmt.Fprintln(table, "Not covered\tdisks that were replaced or taken out of a node's configuration; destroy or erase those")
 	return table.Flush()
 }

@@ -31,6 +31,12 @@ func TestJSONPurgeWarnsOfAMistypedPrefix(t *testing.T) {
 	requireSubstring(t, requireSuccess(t, "purge", "--json", "--missing-ok", "--dir", cluster.Options.Directory, "--bucket", "slides", "--prefix", "stduy/"), "check the spelling")
 }
 
+func TestPrintedReceiptExcludesFormerDisks(t *testing.T) {
+	t.Parallel()
+	cluster := startAuditedCluster(t, localcluster.Options{})
+	requireSubstring(t, cluster.runCommand("purge", "--missing-ok", "--bucket", "slides", "--prefix", "study/"), "taken out of a node's configuration")
+}
+
 func TestPurgeTellsAMistypedDirectoryFromAPurgedOne(t *testing.T) {
 	t.Parallel()
 	cluster := startAuditedCluster(t, localcluster.Options{})
