@@ -13,8 +13,8 @@ import (
 
 func TestLargePutIsRefusedAfterItsRetryPeriod(t *testing.T) {
 	t.Parallel()
-	// The limit is the retry period and one timeout.
-	const retryPeriod, limit = 20 * time.Second, 28 * time.Second
+	// The limit is the retry period, one timeout of 8.4 s, and the elections after the kills.
+	const retryPeriod, limit = 20 * time.Second, 31 * time.Second
 	options := simcluster.Options{NodeCount: 5, ShardCount: 5, CapacitySize: 1 << 30, Configure: func(config *node.Config) { config.JournalCapacity = 32 << 20 }}
 	runTrial(t, options, func(r *trial) {
 		r.Machines[3].Kill()
