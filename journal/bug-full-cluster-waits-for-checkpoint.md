@@ -9,19 +9,16 @@
 - **Tests:** `TestFullClusterReclaimsAlthoughItsCheckpointCannotFit`. `TestRefusedCheckpointFreesOnlyTheSegmentsThatTheLastOneDoesNotNeed` then loses every SSD, and fails if a needed segment is freed.
 - **Failed attempt:** Forgetting that list after a run over the allowance. The next free then forced a checkpoint that filled the disks again, and 5 of 16 new slides were accepted. Now all are.
 - **Cost:** While runs are refused, the leader scans its changed records every 2 s, and reads the last checkpoint again after deletes.
-- **Not covered:** See bug-full-cluster-waits-for-child-checkpoint.md and bug-uncommitted-checkpoint-names-freed-segments.md.
+- **Not covered:** Partly dead segments that the last checkpoint needs wait until a run fits. That can be never
+  (`TestKnownBugFullClusterKeepsTheSegmentsThatItsCheckpointNeeds`). See also bug-full-cluster-waits-for-child-checkpoint.md and bug-uncommitted-checkpoint-names-freed-segments.md.
   Seals reserve no room for the delayed checkpoint.
 
-## The last checkpoint needed every segment
+## Failed attempt: relocation runs
 
-- **Found by** a developer, a model, in the simulation.
-- **How it showed:** The checkpoint was current, and the run for 40% of deleted long keys exceeded the free space. Nothing was reclaimed.
-- **Cause:** A compacted segment was freed only after a run with *all* changes.
-- **Fix:** A *relocation run* (`jobs/checkpoint_relocation.go`) gives the last checkpoint only the new locations of compacted tiles, and the live bytes of their segments. It keeps the manifest's index and time, and needs no new format.
-  The next ordinary run replaces its records. It is written only if it is smaller than the dead part of the segments that it releases.
-- **Tests:** `TestFullClusterReclaimsTheSegmentsThatItsCheckpointNeeds`. `TestRecoveryFromRelocationRuns` and `TestRecoveryFromTheRunAfterRelocationRuns` then lose every SSD. The first fails if the run has wrong locations or live bytes.
-- **On processes** (five disks of 32 MiB, one run each): before, 25.6 MiB stayed dead for 90 s. After, 18.0 MiB were dead at 60 s, and puts were still refused. Every SSD was then erased, and all 2,520 sampled tiles were recovered.
-- **Failed attempts:** Forgetting the needed segments after a refused relocation run released none at all. Without a second try 5 s later, the refusal of the ordinary run kept it from every node.
-- **Cost:** While runs are refused, each wave of compactions reads the last checkpoint once, with an index lookup for each tile. A recovery in that state undoes the deletes since the checkpoint, and lists those tiles as unreadable.
-- **Not covered:** A segment with the checkpointed content of an overwritten tile (`TestKnownBugSegmentsOfOverwrittenTilesWaitForARefusedRun`), a checkpoint from before a split
-  (`TestKnownBugSegmentsFromBeforeASplitWaitForARefusedRun`), and a chain of 1,024 runs.
+- **Idea:** A small run gave the last checkpoint only the new locations of compacted tiles, and the live bytes of their segments. It kept the manifest's index and time, so it needed no new format.
+- **It reclaimed:** The test above passed. On processes (five disks of 32 MiB, one run each), 25.6 MiB stayed dead for 90 s without it, and 18.0 MiB were dead after 60 s with it.
+  Every SSD was then erased, and all 2,520 sampled tiles were recovered.
+- **It lost data,** as the tester of the change, a model, showed on processes. A forced recovery prefers a surviving replica unless the checkpoint's index is later. A replica that had stopped before the
+  compactions was thus preferred, and located 681 of 15,300 checkpointed tiles in freed segments. In one of three runs, a relocation run that did not fit was also rewritten without end, at 23 MiB a minute.
+- **Why it was reverted:** Writing such a run only while all nodes are up and all voters healthy would leave set-aside states and lagging voters. Preferring the checkpoint would discard the survivor's later writes.
+  A fix must give such a survivor the new locations during the recovery.

@@ -13,8 +13,8 @@
 ## A checkpoint took the last room
 
 - **Found by** a developer, a model, in the simulation: after very many deletes of long keys, their checkpoint just fitted, and nothing was compacted.
-- **Fix:** from 95% full, while a segment is due for compaction, a run of over 256 KiB and over half of its shard's share of the free space counts as refused (`anticipateShortage`).
+- **Fix:** from 95% full, while a segment is due for compaction, a shard's first checkpoint of over 256 KiB and over half of its share of the free space counts as refused (`anticipateShortage`).
   The compaction goes first, as in bug-full-cluster-waits-for-checkpoint.md.
 - **Test:** `TestCheckpointOfDeletesLeavesRoomForCompaction`.
 - **Cost:** such a run waits for 20 s, and up to 5 minutes more while segments are being freed. Each run in that state is encoded twice.
-- **Not covered:** the runs around a split, and many runs of under 256 KiB.
+- **Not covered:** a shard that has a checkpoint, or an ancestor. Its frees may wait for the run, so a delay gains nothing.

@@ -65,41 +65,6 @@ func checkReclaimWithoutCheckpoint(t *testing.T, splitTileCount int64) {
 	})
 }
 
-// Overwrites keep the checkpoint current, so it needs nearly every segment. The run for the deletes exceeds the free space.
-func TestFullClusterReclaimsTheSegmentsThatItsCheckpointNeeds(t *testing.T) {
-	t.Parallel()
-	const reclaimTime, tileSize, nameLength, batchSize = 4 * time.Second, 2500, 900, 250
-	options := simcluster.Options{NodeCount: 5, ShardCount: 1, CapacitySize: 8 << 20, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}
-	runTrial(t, options, func(r *trial) {
-		store := r.observer.client
-		putTilesNamed(r.Cluster, store, 300, 6000, func(index int) string { return fmt.Sprint("first/", index) })
-		overwritten := make([]client.Tile, 60)
-		for index := range overwritten {
-			overwritten[index] = client.Tile{Key: fmt.Sprint("overwritten/", index), Data: make([]byte, 10_000)}
-		}
-		var deletedKeys []string
-		for isAccepted := true; isAccepted; {
-			r.Sleep(6 * time.Second)
-			tiles := make([]client.Tile, batchSize)
-			for index := range tiles {
-				tiles[index] = client.Tile{Key: "tiles/" + getRandomName(r.random.Int(), nameLength), Data: make([]byte, tileSize)}
-				if index%5 < 2 {
-					deletedKeys = append(deletedKeys, tiles[index].Key)
-				}
-			}
-			isAccepted = store.PutBatch(background, simcluster.Bucket, append(tiles, overwritten...))[0].Err == nil
-		}
-		for _, result := range store.DeleteBatch(background, simcluster.Bucket, deletedKeys) {
-			r.Require(result.Err)
-		}
-		r.Sleep(time.Second)
-		r.WaitForStatus("a quarter of the deleted bytes reclaimed", time.Minute, func(current *status.Status) bool {
-			return current.DeadBytes <= int64(len(deletedKeys)*tileSize)*3/4
-		})
-		r.waitUntil(func() error { return store.PutBatch(background, simcluster.Bucket, overwritten)[0].Err })
-	})
-}
-
 // partRefuser reports the failures of a partRejector as full disks.
 type partRefuser struct{ partRejector }
 

@@ -10,7 +10,10 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/compaction"
 	"stripeseal/internal/device"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/tile"
 )
 
 // A run that the write budget has delayed can exceed the free space of a full cluster. The frees that would make
@@ -34,14 +37,8 @@ type spaceShortage struct {
 	// reclaimsUntil is maxReleaseInterval after the last release of a segment.
 	reclaimsUntil time.Duration
 	// needed is the segments in which the last checkpoint has a tile that existed at tileCount tiles, or nil if unknown.
-	needed    segmentSet
+	needed    map[chunkstore.SegmentID]struct{}
 	tileCount int64
-	// With canRelocate, a relocation run can release the needed segments after their compaction, except for
-	// those in immovable, such as one with the last checkpointed content of an overwritten tile.
-	canRelocate bool
-	immovable   segmentSet
-	// hasSentHead means that a recovery may use a failed relocation run. needed has its segments too.
-	hasSentHead bool
 }
 
 func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
@@ -54,11 +51,11 @@ func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
 }
 
 // anticipateShortage returns a shortage that delays run if it would take the last room of full disks from the compaction
-// that is due: if it exceeds maxUndelayedRunSize and half of the shard's share of the free space. The caller holds the runner's lock.
+// that is due: if it exceeds maxUndelayedRunSize and half of the shard's share of the free space. Only a shard's first
+// checkpoint is delayed, because the frees may wait for a later one. The caller holds the runner's lock.
 func (c *Checkpointer) anticipateShortage(run *checkpointRun) *spaceShortage {
 	clusterMap := c.term.Maps.GetMap()
-	if run.isOnlyForMap || run.cause != device.CauseCheckpoint || c.mayHaveCheckpoint() && !run.canRelocate() ||
-		c.compactor.getFillPercent(clusterMap) < chunkstore.FullPercent {
+	if run.isOnlyForMap || run.cause != device.CauseCheckpoint || c.mayHaveCheckpoint() || c.compactor.getFillPercent(clusterMap) < chunkstore.FullPercent {
 		return nil
 	}
 	if len(c.state.SelectSegments(func(candidate *state.Segment) bool {
@@ -96,21 +93,6 @@ func (s *spaceShortage) blocksFree(candidate *state.Segment) bool {
 	return isNeeded || checkpoint.IsPart(candidate.Layout.ID)
 }
 
-// isRelocatable reports that candidate is needed, but only until its compaction and a relocation run. s may be nil.
-func (s *spaceShortage) isRelocatable(candidate *state.Segment) bool {
-	if s == nil || !s.canRelocate {
-		return false
-	}
-	_, isNeeded := s.needed[candidate.Layout.ID]
-	_, isImmovable := s.immovable[candidate.Layout.ID]
-	return isNeeded && !isImmovable
-}
-
-// awaitsRelocation reports that a relocation run is due for candidate. s may be nil.
-func (s *spaceShortage) awaitsRelocation(candidate *state.Segment) bool {
-	return candidate.LiveBytes == 0 && s.isRelocatable(candidate)
-}
-
 // updateShortage takes the result of the run, and returns it.
 func (r *checkpointRun) updateShortage(err error) error {
 	if r.isOnlyForMap || errors.Is(err, errOverAllowance) {
@@ -132,15 +114,10 @@ func (r *checkpointRun) updateShortage(err error) error {
 			next.storedBytes += int64(part.Layout.GetStoredBytes())
 		}
 	}
-	isConfirmed := r.confirmRecoverySource(next.needed == nil || next.hasSentHead || r.hasSentHead)
-	if next.hasSentHead = false; !isConfirmed {
+	if !r.confirmRecoverySource(next.needed == nil || r.hasSentHead) {
 		next.needed = nil
-	} else if next.needed == nil || r.tileCount < next.tileCount || len(r.selectSegmentRecords(next.awaitsRelocation)) > 0 {
-		next.needed = nil
-		if comparison := r.compareWithIndex(); comparison != nil {
-			next.needed, next.immovable, next.canRelocate = comparison.needed, comparison.immovable, r.canRelocate()
-			r.relocateTiles(&next, comparison)
-		}
+	} else if next.needed == nil || r.tileCount < next.tileCount {
+		next.needed = r.findNeededSegments()
 	}
 	next.tileCount, r.shortage = r.tileCount, &next
 	return err
@@ -162,6 +139,36 @@ func (r *checkpointRun) confirmRecoverySource(mayHaveUncommittedHead bool) bool 
 		r.previous, err = r.excludeUncommittedHeads()
 	}
 	return err == nil
+}
+
+// findNeededSegments returns spaceShortage.needed. A tile that is deleted needs no segment, but one that is overwritten does.
+func (r *checkpointRun) findNeededSegments() map[chunkstore.SegmentID]struct{} {
+	needed := map[chunkstore.SegmentID]struct{}{}
+	if !r.previous.HasRecords() {
+		return needed // An ancestor keeps the segments of its checkpoint even after their release.
+	}
+	var visitErr error
+	err := r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		visitErr = r.visitRuns(r.previous.Runs, r.cause, func(storedKey, value []byte) error {
+			key := tile.RoutingKey(storedKey[1:])
+			if storedKey[0] != codec.IndexRecordKind || value == nil || key.IsCatalog() {
+				return nil
+			}
+			entry, err := tileindex.DecodeEntry(value)
+			if _, isNeeded := needed[entry.Location.Segment]; err != nil || isNeeded || !entry.Location.IsSealed() {
+				return err
+			}
+			// A key outside the range belongs to a child, for which this checkpoint may still stand in.
+			if _, isFound := index.FindEntry(key); isFound || !r.rangeState.Keys.Contains(key) {
+				needed[entry.Location.Segment] = struct{}{}
+			}
+			return nil
+		})
+	})
+	if err != nil || visitErr != nil || r.state.GetRangeState() != r.rangeState {
+		return nil
+	}
+	return needed
 }
 
 // releaseUnneededSegments lets the dead segments be freed that the last checkpoint does not need. A running

@@ -29,11 +29,9 @@ func (r *checkpointRun) excludeUncommittedHeads() (*checkpoint.Manifest, error) 
 
 // writeEmptyRun gives the checkpoint a head that supersedes all others. It replaces a last run of its own kind.
 func (r *checkpointRun) writeEmptyRun() (*checkpoint.Manifest, error) {
-	manifest := r.copyManifest(isEmptyRun)
+	manifest := r.copyManifest(func(last checkpoint.Run) bool { return last.RecordCount == 0 && !last.HasMap })
 	return r.newWriter(nil, r.storePart).Finish(manifest, checkpoint.Run{})
 }
-
-func isEmptyRun(run checkpoint.Run) bool { return run.RecordCount == 0 && !run.HasMap }
 
 // checkNoLaterHead fails unless all capacity disks are searched, and none has a head after that of r.previous.
 func (r *checkpointRun) checkNoLaterHead() error {

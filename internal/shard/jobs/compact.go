@@ -38,13 +38,10 @@ func (c *compactor) scheduleCompaction(clusterMap *clustermap.Map) {
 			return
 		}
 		shortage := c.Checkpointer.shortage
-		victims, cause := c.chooseVictims(clusterMap, func(candidate *state.Segment) bool { return !shortage.blocksFree(candidate) })
-		if len(victims) == 0 && shortage != nil && len(c.state.SelectSegments(shortage.awaitsRelocation)) == 0 {
-			victims, cause = c.chooseVictims(clusterMap, shortage.isRelocatable)
-		}
+		victims, cause := c.chooseVictims(clusterMap, shortage)
 		// One job whose free waits makes the next run due, which shows whether a checkpoint fits by now.
 		if len(victims) == 0 && shortage != nil && !c.Checkpointer.isFreeWaiting(c.state.GetCheckpointStatus()) {
-			victims, cause = c.chooseVictims(clusterMap, func(*state.Segment) bool { return true })
+			victims, cause = c.chooseVictims(clusterMap, nil)
 		}
 		if len(victims) == 0 {
 			return
@@ -80,11 +77,11 @@ func (c *compactor) startCompaction(victims []*state.Segment, cause device.Cause
 	return cost
 }
 
-// chooseVictims considers only the segments for which isEligible is true.
-func (c *compactor) chooseVictims(clusterMap *clustermap.Map, isEligible func(*state.Segment) bool) ([]*state.Segment, device.Cause) {
+// chooseVictims omits the segments whose free shortage blocks.
+func (c *compactor) chooseVictims(clusterMap *clustermap.Map, shortage *spaceShortage) ([]*state.Segment, device.Cause) {
 	segments := c.state.SelectSegments(func(candidate *state.Segment) bool {
 		return candidate.LiveBytes > 0 && candidate.LiveBytes < candidate.AttributedBytes && c.locks.isIdle(candidate) && c.chunks.getBackoff(candidate.Layout.ID) == 0 &&
-			isEligible(candidate)
+			!shortage.blocksFree(candidate)
 	})
 	if len(segments) == 0 {
 		return nil, 0
