@@ -37,8 +37,10 @@ Cost: a signer with a slow clock that makes one conditional put twice in a secon
 - **Found by** the lead, a model: the proof below needs requests without a nonce, but the SDKs send `amz-sdk-invocation-id`.
 - **Fix.** That header and `amz-sdk-request`, which numbers the attempts, go into the hash of a put, a copy or a delete. A leader that has logged the hash answers 500, as for a ticket.
 - **Tests.** `TestImmediateCopyWithANonceIsDetected`, `TestConcurrentCopiesWithANonceDoNotFailTheirCondition`, `TestOnlyCopiesOfOneAttemptHaveTheSameHash`.
-- **Cost.** Such a copy gets 500 where it got 200, and the SDK retries. Each write of an SDK scans the shard's unfinished writes, and its failed `If-Match` goes to the leader.
+- **Cost.** Such a copy gets 500 where it got 200, and the SDK retries. Each write of an SDK scans the shard's unfinished writes and keeps the leader's log indexed, and its failed `If-Match` goes to the leader.
 - **Rejected.** The same for the SDK's own retry. With 500, a lost response would fail the whole call. With 200, a collision of 32 bits would acknowledge a write without effect.
+- **Two gaps,** found by the history tester, a model: a `CopyObject` whose source had changed, and a split between the copies. Replicas now also log the hash without the MD5, in 8 more bytes. A leader
+  whose log lacks the last 1.1 s asks its peers and its parent, and answers 500 if the key has changed in that time, even by another call. Tests: `TestCopyWithANonceIsDetectedWithOtherContent`, `TestCopyWithANonceIsDetectedAfterASplit`.
 - **Not covered.** Presigned requests, tar uploads, bucket changes, and a `DeleteObjects` that repeats a key.
 
 ## No fix exists within 1.1 s without a nonce
@@ -53,5 +55,5 @@ A gateway that is overloaded or reaches no leader has the same input for a secon
 
 - A late copy gets 412 if the leader's log has lost the first, as after a restart. The alternative is 500 for the failed conditions of every slow signer on a busy shard.
 - A resent abort gets 404 `NoSuchUpload` and has no effect (from reading).
-- A second `CopyObject` gets 412 for its source if its target has changed again, and so does an SDK's large put within 1.1 s: the gateway lacks the first one's MD5.
+- Without a nonce, a second `CopyObject` gets 412 for its source if its target has changed again: the gateway lacks the first one's MD5.
 - A late copy of a creation or a deletion gets 409 or 404, which describes the present state.

@@ -21,7 +21,16 @@ func (w *tileWriter) checkCallCopy(mutations []protocol.Mutation, precondition *
 	if w.changeLog.HasCopy(precondition, mutations) {
 		return sequencer.ErrPossibleCopy
 	}
-	return nil
+	// Just after a split or a restart, only other replicas know whether the keys have changed. checkDelayedWrite asks them for an old signature.
+	since := precondition.GetStartedAt() - protocol.MaxFreshSignatureAge
+	if timing := precondition.Timing; timing.HasTicket || timing.HasOldSignature() || w.changeLog.StartsBefore(since) {
+		return nil
+	}
+	err := w.checkUnchanged(mutations, sequencer.HistoryQuery{Keys: precondition.Keys, Since: since})
+	if errors.Is(err, sequencer.ErrDelayed) {
+		return sequencer.ErrPossibleCopy
+	}
+	return err
 }
 
 func isConditionFailure(outcome protocol.Outcome) bool {

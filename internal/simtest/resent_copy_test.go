@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/node"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
 	"stripeseal/internal/simcluster"
@@ -109,6 +110,38 @@ func TestOnlyOneRacingAttributeChangePassesItsModificationLimit(t *testing.T) {
 			if results[0] != nil && results[1] != nil || !errors.Is(errors.Join(results...), client.ErrConditionFailed) {
 				r.Fatalf("the changes of round %d returned %v, expected one success and one ErrConditionFailed", round, results)
 			}
+		}
+	})
+}
+
+// The source of a CopyObject can change between two copies of the request.
+func TestCopyWithANonceIsDetectedWithOtherContent(t *testing.T) {
+	runResendTrial(t, func(r *trial, gateway *client.Client, _ func() context.Context) {
+		r.Require(errors.Join(putZeroObject(r.newNonceCall(1), gateway, 100, client.Condition{}), r.observer.deleteTiles(background, "slide/0")))
+		r.requireErrorIs("the second copy", putZeroObject(r.newNonceCall(1), gateway, 200, client.Condition{}), client.ErrUnknownOutcome)
+	})
+}
+
+func TestCopyWithANonceIsDetectedAfterASplit(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) { config.SplitTileCount = 60 }}
+	runTrial(t, options, func(r *trial) {
+		const keyCount = 12
+		gateway, nonce := r.Dial(r.Main, "gateway:1"), uint32(0)
+		putTile := func(prefix string, index int) error {
+			return getError(gateway.Put(r.newNonceCall(nonce+uint32(index)), simcluster.Bucket, client.Tile{Key: fmt.Sprintf("%s-%d/%d", prefix, index, nonce)}))
+		}
+		r.Sleep(2 * time.Second)
+		// Each round's copies arrive 500 ms after its first ones, until a split has ended in between.
+		for isSplit := false; !isSplit; nonce += keyCount {
+			sched.RunParallel(r.Main, keyCount, func(index int) {
+				r.Require(errors.Join(putTile("deleted", index), r.observer.deleteTiles(background, fmt.Sprintf("deleted-%d/%d", index, nonce))))
+			})
+			r.Sleep(500 * time.Millisecond)
+			isSplit = len(r.Machines[0].Node.Agent.GetMap().Shards) > 1
+			sched.RunParallel(r.Main, keyCount, func(index int) {
+				r.requireErrorIs("the second copy", putTile("deleted", index), client.ErrUnknownOutcome)
+				r.Require(putTile("new", index))
+			})
 		}
 	})
 }

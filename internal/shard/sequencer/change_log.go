@@ -146,7 +146,7 @@ func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Ou
 		}
 		change := loggedChange{key: newLoggedKey(changed.Key), origin: origin, deletedAt: Never, position: entryPosition}
 		if len(outcomes) == 0 || outcomes[position] == protocol.OutcomeOK {
-			change.copyHash = hashCopy(write.ID, &write.Mutations[position])
+			change.copyHash, change.callHash = hashCopy(write.ID, &write.Mutations[position]), write.ID.GetCallHash()
 		}
 		if len(write.Records) == 1 {
 			change.requestHash = state.HashRequestID(write.ID)

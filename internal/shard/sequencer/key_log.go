@@ -42,8 +42,8 @@ type loggedChange struct {
 	position protocol.Fence
 	// requestHash is 0, unless a WriteStart may still lower origin.
 	requestHash uint64
-	// copyHash is the result of hashCopy, or 0 if the change has had no effect.
-	copyHash uint32
+	// copyHash is the result of hashCopy, or 0 if the change has had no effect. callHash is protocol.RequestID.GetCallHash.
+	copyHash, callHash uint32
 	// previousNumber is one more than the index of the key's previous change in the generation, or 0. find sets it.
 	previousNumber int32
 }

@@ -26,19 +26,28 @@ func (c *ChangeLog) HasCopy(write *WritePrecondition, mutations []protocol.Mutat
 	defer c.mutex.Unlock()
 	for index, key := range write.Keys {
 		keyHash, copyHash := newLoggedKey(key).hash, hashCopy(write.ID, &mutations[index])
-		if c.writes.current.hasCopy(keyHash, copyHash) || c.writes.previous.hasCopy(keyHash, copyHash) {
+		// A nonce identifies its call whatever the content, which a CopyObject reads again.
+		isCopy := func(change *loggedChange) bool {
+			return change.copyHash == copyHash || write.Timing.HasNonce && change.copyHash != 0 && change.callHash == write.ID.GetCallHash()
+		}
+		if c.writes.current.hasChange(keyHash, isCopy) || c.writes.previous.hasChange(keyHash, isCopy) {
 			return true
 		}
 	}
 	return false
 }
 
-func (g *changeGeneration) hasCopy(keyHash uint64, copyHash uint32) bool {
+func (g *changeGeneration) hasChange(keyHash uint64, matches func(*loggedChange) bool) bool {
 	change, _ := g.find(keyHash)
-	for change != nil && change.copyHash != copyHash && change.previousNumber != 0 {
+	for change != nil && !matches(change) && change.previousNumber != 0 {
 		change = &g.changes[change.previousNumber-1]
 	}
-	return change != nil && change.copyHash == copyHash
+	return change != nil && matches(change)
+}
+
+// StartsBefore reports whether this replica has applied all changes that started after since, as writes.
+func (c *ChangeLog) StartsBefore(since time.Duration) bool {
+	return !c.MayLackChangeSince(nil, since)
 }
 
 // MayLackChangeSince reports whether HasCopy may miss a change of keys that started after since.
