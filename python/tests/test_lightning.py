@@ -114,6 +114,19 @@ def test_resumed_run_gets_fetched_but_untrained_batches(
     assert resumed.batches[: 10 - step] == [*loader, *loader][step:]
 
 
+class PairModule(RecordingModule):
+    def training_step(self, dataloader_iter: Any) -> torch.Tensor:
+        super().training_step(next(dataloader_iter)[0])
+        return super().training_step(next(dataloader_iter)[0])
+
+
+def test_resumed_run_repeats_no_batch_of_dataloader_iter(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    create_trainer(tmp_path, 1).fit(PairModule(partial(TileLoader, dataset)))
+    resumed = PairModule(partial(TileLoader, dataset))
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=1.ckpt")
+    assert resumed.batches[:2] == list(TileLoader(dataset))[2:4]
+
+
 def test_other_parameters_within_epoch_need_set_epoch(dataset: ShuffledTiles, tmp_path: Path) -> None:
     create_trainer(tmp_path, limit_train_batches=3).fit(RecordingModule(partial(TileLoader, dataset)))
     loader = TileLoader(ShuffledTiles(dataset._client, dataset._index, batch_size=5, collate=get_keys))

@@ -33,7 +33,8 @@ class _TileLoaderRestorer:
     def on_save_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
         """Move each state back by the batches that were fetched, but not trained: a prefetched one and a failed one."""
         states, loop = _list_states(checkpoint), trainer.fit_loop
-        if not states or loop._data_fetcher is None:
+        # A step that takes dataloader_iter has another fetcher, and may take any number of batches.
+        if not states or not hasattr(loop._data_fetcher, "prefetch_batches"):
             return
         untrained_count = loop._data_fetcher.fetched - loop.epoch_loop.batch_progress.current.processed
         # At the start of an epoch, one of the counters is still that of the previous one.
