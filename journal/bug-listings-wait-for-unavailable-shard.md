@@ -6,5 +6,6 @@
 - **Fix:** beyond three quarters of that memory, a listing of any kind, or the lookup of a batch read, first asks for one key without a reservation. Then 0 of 73 healthy listings took over 0.5 s.
 - **Test:** `TestRequestsToAnUnavailableShardLeaveMemoryForOthers`. The store of `TestListingsAndLookupsReserveMemoryFirst` now lets a call pass that needs no reservation.
 - **Cost:** from the 13th concurrent full listing of a gateway on, or about the 9th prefix archive, one more round trip.
-- **Not covered:** a request that reaches the unavailable shard only after its first keys. With 48 batch reads whose last key was unavailable, a healthy listing got 503 after 5 s,
-  and then took up to 1.4 s: `TestKnownBugLaterKeysOfAnUnavailableShardLeaveMemoryForOthers`. No fix was tried.
+- **Later keys of a batch read.** With 48 batch reads whose last key was unavailable, a healthy listing still got 503 after 5 s. The lookup now first asks for one key of each shard, for up to 128 shards,
+  and holds 32 KiB for each (`TestLaterKeysOfABatchReadInAnUnavailableShardLeaveMemoryForOthers`).
+- **Not covered:** a listing that reaches the unavailable shard only after its first key (`TestKnownBugLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers`). Its shards are not known in advance. No fix was tried.

@@ -175,9 +175,8 @@ func parseKeyList(body []byte) ([]string, error) {
 func (r *request) lookUpSizes(keys []string, skipsMissing bool) ([]client.TileSize, error) {
 	size := min(len(keys), lookupCount) * infoMemory
 	if r.server.workMemory.needsShardProbe(size, workMemoryLimit) {
-		if err := r.server.store.HeadBatch(r.connection.ctx, r.bucket, keys[:1])[0].Err; errors.Is(err, client.ErrUnavailable) {
-			r.audit.failedKey = keys[0]
-			return nil, describeKeyError(keys[0], err)
+		if err := r.probeShards(keys); err != nil {
+			return nil, err
 		}
 	}
 	if err := r.connection.reserveWorkMemory(size, reserveTimeout); err != nil {

@@ -46,6 +46,7 @@ func newFakeStore() *fakeStore {
 	store := &fakeStore{tiles: make(map[[2]string]client.Result)}
 	store.clusterMap.Store(&clustermap.Map{
 		Buckets: map[string]clustermap.Bucket{testBucket: {}},
+		Shards:  []clustermap.Shard{{ID: 1}},
 		Credentials: map[string]clustermap.Credential{
 			adminKey:  {SecretKey: secretKey, Verbs: slices.Concat(verbs, []clustermap.Verb{clustermap.VerbAdmin})},
 			scopedKey: {SecretKey: secretKey, Verbs: verbs, Bucket: testBucket, Prefix: "own/"},

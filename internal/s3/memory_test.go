@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/knownbug"
+	"stripeseal/internal/tile"
 )
 
 // heldLookupStore blocks listings and lookups until gate is closed, and closes it at maxCount of them.
@@ -89,6 +91,9 @@ func (s *unavailableShardStore) waitForShard(name string) {
 
 func (s *unavailableShardStore) List(_ context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
 	s.waitForShard(options.Prefix)
+	if options.Prefix == "partly-available" && options.Limit > 1 {
+		s.waitForGate()
+	}
 	return client.ListPage{}, nil
 }
 
@@ -134,20 +139,29 @@ func TestRequestsToAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
 	}
 }
 
-func TestKnownBugLaterKeysOfAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
+// checkListingBesideStalledRequests lists a healthy prefix while enough requests to fill the work memory wait for their later keys.
+func checkListingBesideStalledRequests(t *testing.T, method, target, body string) {
+	const requestCount = workMemoryLimit / (lookupCount * infoMemory)
+	store := &unavailableShardStore{heldLookupStore{fakeStore: newFakeStore(), gate: t.Context()}}
+	boundary := tile.NewRoutingKey(testBucket, "unavailable")
+	store.GetMap().Shards = []clustermap.Shard{{ID: 1, Range: tile.Range{End: boundary}}, {ID: 2, Range: tile.Range{Start: boundary}}}
+	gateway := startGateway(t, Config{Client: store, Maps: store})
+	for index := range int64(requestCount) {
+		writeText(t, gateway.dial(), gateway.formatHead(adminKey, method, target, fmt.Sprint("content-length: ", len(body)))+body)
+		waitUntil(t, "the request has reached the store", func() bool { return store.count.Load() > index })
+	}
+	gateway.checkRequest("200", adminKey, "GET", "/tiles?prefix=healthy", "")
+}
+
+func TestLaterKeysOfABatchReadInAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
+	t.Parallel()
+	checkListingBesideStalledRequests(t, "POST", "/tiles?archive=tar&missing=skip", "["+strings.Repeat(`"k",`, lookupCount-1)+`"unavailable"]`)
+}
+
+func TestKnownBugLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, `prefix=healthy .* = 503 SlowDown`, func(t *testing.T) {
-		const requestCount = workMemoryLimit / (lookupCount * infoMemory)
-		allWaiting, signalAllWaiting := context.WithTimeout(t.Context(), time.Minute)
-		defer signalAllWaiting()
-		store := &unavailableShardStore{heldLookupStore{fakeStore: newFakeStore(), gate: t.Context(), openGate: signalAllWaiting, maxCount: requestCount}}
-		gateway := startGateway(t, Config{Client: store, Maps: store})
-		body := "[" + strings.Repeat(`"k",`, lookupCount-1) + `"unavailable"]`
-		for range requestCount {
-			writeText(t, gateway.dial(), gateway.formatHead(adminKey, "POST", "/tiles?archive=tar&missing=skip", fmt.Sprint("content-length: ", len(body)))+body)
-		}
-		<-allWaiting.Done()
-		gateway.checkRequest("200", adminKey, "GET", "/tiles?prefix=healthy", "")
+		checkListingBesideStalledRequests(t, "GET", "/tiles?prefix=partly-available", "")
 	})
 }
 

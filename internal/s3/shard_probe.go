@@ -1,9 +1,12 @@
 package s3
 
 import (
+	"errors"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/tile"
 )
 
 // needsShardProbe reports whether so little of limit is left that a request must ask for one key before it reserves
@@ -20,6 +23,28 @@ func (r *request) probeListing(pool *resourcePool, size int, limit int64, bucket
 	options.Limit = 1
 	_, err := r.server.store.List(r.connection.ctx, bucket, options)
 	return err
+}
+
+// probeShards looks up one of keys in each of their shards, as far as a small reservation allows.
+func (r *request) probeShards(keys []string) error {
+	clusterMap, isProbed := r.server.credentials.maps.GetMap(), map[clustermap.ShardID]bool{}
+	var probes []string
+	for _, key := range keys {
+		if shard := clusterMap.FindShard(tile.NewRoutingKey(r.bucket, key)).ID; !isProbed[shard] && len(probes) < maxSmallWorkSize/infoMemory {
+			isProbed[shard], probes = true, append(probes, key)
+		}
+	}
+	if err := r.connection.reserveWorkMemory(len(probes)*infoMemory, reserveTimeout); err != nil {
+		return err
+	}
+	defer r.connection.releaseWorkMemory()
+	for index, result := range r.server.store.HeadBatch(r.connection.ctx, r.bucket, probes) {
+		if errors.Is(result.Err, client.ErrUnavailable) {
+			r.audit.failedKey = probes[index]
+			return describeKeyError(probes[index], result.Err)
+		}
+	}
+	return nil
 }
 
 // reserveListingMemory is reserveWorkMemory for the listing of bucket with options.
