@@ -5,4 +5,4 @@
 - **Fix.** The deadline counts from the read of the request's first byte, which the server reports as a change of the connection's state.
 - **Test.** `TestFirstByteOfBodyDoesNotExtendDeadline`.
 - **Cost.** A request whose head or first body byte takes over 60 ms is late, and gets 503 if its key changes meanwhile.
-- **Not covered.** A TLS record that arrives in parts counts from its last, as a head that the network has delayed does.
+- **With TLS,** the same tester held the rest of the first record: 6 of 6 tiles returned. The socket now follows the record framing, and dates a record by its first byte (`TestRestOfATLSRecordDoesNotExtendDeadline`).

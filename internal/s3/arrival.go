@@ -65,6 +65,9 @@ func (s *callerSocket) Read(buffer []byte) (int, error) {
 		earliest = max(earliest, getEarliestArrival(receivedAt, processPauses.getLatestPause(readAt)))
 		s.inputAfter.Store(int64(earliest))
 	}
+	if s.records != nil && size > 0 {
+		earliest = s.records.addInput(buffer[:size], earliest)
+	}
 	s.lastArrival = arrival{earliest: earliest, readAt: readAt}
 	return size, err
 }

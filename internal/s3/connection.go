@@ -55,7 +55,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	result := &connection{}
 	result.Conn, result.socket.Conn = &result.socket, socket
 	if l.server.config.TLS != nil {
-		result.Conn = tls.Server(&result.socket, l.server.config.TLS)
+		result.Conn, result.socket.records = tls.Server(&result.socket, l.server.config.TLS), &recordTracker{}
 	}
 	withOrigin := protocol.WithReadOrigin(context.Background(), &result.readOrigin)
 	withTicket := router.WithTicketRequest(withOrigin, result.request.getTicket)

@@ -2,8 +2,11 @@ package s3
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -156,4 +159,52 @@ func TestFirstRequestIncludesPauseDuringHandshake(t *testing.T) {
 	receiveByte()
 	accepted.request.noteArrival()
 	checkDeadline(t, accepted.GetTiming(), pausedAt+minCallerTimeout)
+}
+
+// splittingConn sends the first byte of a write, and the rest after hold has returned.
+type splittingConn struct {
+	net.Conn
+	hold func()
+}
+
+func (c *splittingConn) Write(buffer []byte) (int, error) {
+	if _, err := c.Conn.Write(buffer[:1]); err != nil {
+		return 0, err
+	}
+	c.hold()
+	size, err := c.Conn.Write(buffer[1:])
+	return 1 + size, err
+}
+
+func TestRestOfATLSRecordDoesNotExtendDeadline(t *testing.T) {
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	store, timings := &stallingStore{fakeStore: newFakeStore()}, make(chan router.CallerTiming, 1)
+	socket, accepted := connectCaller(t, Config{Client: store, Maps: store, TLS: certificateSource.TLS})
+	store.onPut = func(string) { timings <- accepted.GetTiming() }
+	go func() { _ = accepted.request.server.http.ServeConn(accepted) }()
+	gateway, splitting := &testGateway{t: t, address: socket.RemoteAddr().String()}, &splittingConn{socket, func() {}}
+	roots := certificateSource.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
+	session := tls.Client(splitting, &tls.Config{RootCAs: roots, ServerName: "example.com"})
+	requireNoError(t, session.Handshake())
+	var restSentAt time.Duration
+	splitting.hold = func() {
+		time.Sleep(2 * time.Second) // The gateway must have read the first byte, also on a saturated machine.
+		restSentAt = sched.Real{}.Now()
+	}
+	for range 2 {
+		sendTimed(t, session, gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 1")+"a")
+		checkDeadline(t, <-timings, restSentAt)
+		checkEqual(t, "outcome", gateway.readResponse(session, "PUT").outcome, "200")
+	}
+}
+
+func TestOnlyAnIncompleteTLSRecordKeepsItsArrival(t *testing.T) {
+	var records recordTracker
+	for index, input := range []struct {
+		text     string
+		expected time.Duration
+	}{{"\x17\x03\x03\x00\x02ab", 0}, {"\x17\x03\x03\x01", 1}, {"\x00" + strings.Repeat("a", 255), 1}, {"a\x17", 1}, {"\x03\x03\x00\x00", 3}, {"\x17", 5}} {
+		checkEqual(t, "earliest arrival", records.addInput([]byte(input.text), time.Duration(index)), input.expected)
+	}
 }

@@ -25,6 +25,8 @@ type callerSocket struct {
 	// All unread input has arrived after inputAfter. lastArrival describes the input of the last Read.
 	inputAfter  atomic.Int64
 	lastArrival arrival
+	// records is nil without TLS.
+	records *recordTracker
 	// callID is router.CallerTiming.CallID of all requests of the connection, which are served in the order of their arrival.
 	callID uint64
 	// establishedAt is when the kernel completed the TCP handshake. The first Read sets it.

@@ -120,3 +120,19 @@ func TestOldSignatureDoesNotUndoDeleteBySlowClock(t *testing.T) {
 		r.requireRefusedPut(gateway, release(), "slide/0")
 	})
 }
+
+// Both signatures are from one second, and have the same age when they are read. But the put has waited in its gateway's machine.
+func TestOldSignatureDoesNotUndoPutAtAPausedGateway(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		const pauseTime = 2500 * time.Millisecond
+		r.Sleep(2 * time.Second)
+		gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+		r.Sleep(200*time.Millisecond + pauseTime)
+		paused := r.newSignedCaller(200*time.Millisecond + pauseTime)
+		paused.timing.Deadline -= pauseTime
+		r.Require(r.observer.putTiles(router.WithCaller(background, paused), r.newTile("slide/0", 100)))
+		r.Sleep(300 * time.Millisecond)
+		r.requireErrorIs("the abandoned delete", gateway.Delete(router.WithCaller(background, release()), simcluster.Bucket, "slide/0"), client.ErrRefused)
+		r.Require(r.observer.headTile(background, "slide/0"))
+	})
+}

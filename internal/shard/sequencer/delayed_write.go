@@ -79,6 +79,10 @@ func (g *WritePrecondition) canSupersede() bool {
 // change, so its overwrite stands for it in the ChangeLog, with the last time at which its own caller waited.
 func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) ChangeOrigin {
 	origin := g.describeOrigin()
+	// The signature may have aged while the request waited unread in its gateway's machine, so it shows no slow clock.
+	if g.Timing.IsLate && origin.StartedAt-g.Timing.Deadline > maxSignedExtension {
+		origin.signatureAge = 0
+	}
 	if !g.canSupersede() || g.precedesBatch {
 		return origin
 	}
