@@ -38,3 +38,12 @@ and clients have read the deleted tile before the nodes return. So the rechecker
 - **Test:** `TestRecoveryWaitsForStoppedNodesBesideReplacedDisks`.
 - **Cost:** an added disk cannot be told from a replacement. After growth, an idle shard needs the stopped nodes or `--abandon-node`, even if they are only one or two.
 - **Not covered:** a disk that was taken out without a replacement, or whose label is from an earlier release or a repair, or from a clock that was behind the checkpoint.
+  `TestRecoveryWaitsForStoppedNodesBesideRemovedDisks` is expected to fail.
+
+## Four nodes off beside a running survivor
+
+- **Found by:** a later fixer, a model, as the part of the first limit that wide heads do not cover. In the simulation, a delete was undone beside a survivor that had been cut off.
+- **Fix:** at level 2, four or more unsearched nodes block every shard, whatever its survivor. Three cannot hide a wide head, so they still need no flag.
+- **Test:** `TestRecoveryWaitsForFourStoppedNodesBesideACutOffSurvivor`.
+- **Cost:** a recovery with four or more dead machines needs `--abandon-node` for each, or their replacements.
+- **Not covered:** three nodes with a narrow head, as in both expected-to-fail tests above, or fewer nodes beside replaced disks if a survivor has kept running.

@@ -241,6 +241,8 @@ func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
 		return ""
 	}
 	mayBeOutdated := group.Checkpoint != nil || !slices.ContainsFunc(group.Copies, hasRunWithLeader) || group.Copies[0].isBehind(search.incomplete)
+	// A running survivor may have been paused or cut off, and this many nodes can have a whole head of this release.
+	mayBeOutdated = mayBeOutdated || len(search.unlisted) >= checkpoint.MinPartWidth && s.clusterMap.HasLevel(clustermap.Level2)
 	return s.describeUnsearchedNodes(search.unlisted, search.replacedCount, mayBeOutdated && !search.isConclusive)
 }
 

@@ -2,9 +2,11 @@ package simtest
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/simcluster"
 )
 
@@ -59,6 +61,36 @@ func TestRecoveryWaitsForStoppedNodesBesideReplacedDisks(t *testing.T) {
 		s.requireRecovery(true)
 		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); !errors.Is(err, client.ErrNotFound) {
 			s.Fatalf("a head of the deleted tile returned %v, expected ErrNotFound; the first recoveries returned %v", err, failures)
+		}
+	})
+}
+
+// The only surviving member was cut off before a delete. The four machines with the chunks of its run are off.
+func TestRecoveryWaitsForFourStoppedNodesBesideACutOffSurvivor(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 14
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.Network.Partition(s.GetAddresses()[:1], s.GetAddresses()[1:])
+		s.Sleep(2 * failoverTime)
+		earlier := map[*simcluster.Machine]int{}
+		for _, machine := range s.Machines {
+			earlier[machine] = len(s.listChunkIDs(machine))
+		}
+		s.deleteTile("old-0/002")
+		s.Sleep(checkpoint.MaxDelay + checkpointTime)
+		holders := slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return len(s.listChunkIDs(machine)) <= earlier[machine] })
+		loseSSDs(s.Machines[1:5])
+		for _, machine := range holders {
+			machine.Kill()
+		}
+		s.Network.Heal()
+		_, firstErr := s.recoverAsNode(true, simcluster.NodeSecret)
+		startIfStopped(holders...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); !errors.Is(err, client.ErrNotFound) {
+			s.Fatalf("a head of the deleted tile returned %v, expected ErrNotFound; with %d nodes off, the first recovery returned %v", err, len(holders), firstErr)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/checkpoint"
+	"stripeseal/internal/device"
 	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
@@ -89,6 +90,39 @@ func TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes(t *testing.T) {
 		s.Sleep(failoverTime)
 		s.requireRecovery(true)
 		if _, err := s.client.Head(background, simcluster.Bucket, "new/002"); err == nil {
+			s.Fatalf("the checkpointed delete is undone")
+		}
+	})
+}
+
+// Two of the machines with the chunks of the newest run are off. The others start without the disk that has theirs.
+func TestRecoveryWaitsForStoppedNodesBesideRemovedDisks(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount, options.CapacityDiskCount = 14, 2
+	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		earlierBytes := map[*device.MemoryDisk]int64{}
+		for _, machine := range s.Machines {
+			for _, disk := range machine.CapacityDisks {
+				earlierBytes[disk] = disk.GetCounters().Written[device.CauseCheckpoint]
+			}
+		}
+		holders := s.deleteAndCheckpoint("old-0/002")
+		for _, machine := range holders[2:] {
+			machine.Kill()
+			machine.CapacityDisks = slices.DeleteFunc(machine.CapacityDisks, func(disk *device.MemoryDisk) bool {
+				return disk.GetCounters().Written[device.CauseCheckpoint] > earlierBytes[disk]
+			})
+		}
+		loseSSDs(s.Machines)
+		for _, machine := range holders[:2] {
+			machine.Kill()
+		}
+		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+		startIfStopped(holders...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); err == nil {
 			s.Fatalf("the checkpointed delete is undone")
 		}
 	})
