@@ -7,4 +7,5 @@
   The command sends 64 batches at a time, and only to nodes of this release. Discard and rewrite are one request.
 - **Tests:** `TestAuditDiscardKeepsBatchesOnStoppedNodes`, `TestAuditDiscardReplacesBatchesOfRemovedNodesConcurrently`.
 - **Cost:** destroyed nodes must be replaced or removed first. A shard whose leader runs version 2 gives no evidence, so its batches are refused.
-- **Not covered:** chunks on a failed, hung or unmounted disk of a running node count as missing. The command of version 2 can still reach a node of version 2.
+- **Second fix:** the tester of the first, a model, lost 455 of 3,168 records on the offline disks of running nodes. The command now refuses while any disk is out of service (`TestAuditDiscardKeepsBatchesOnOfflineDisks`).
+- **Not covered:** the command of version 2 checks no disk, and can reach a node of version 2.

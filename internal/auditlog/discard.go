@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
+	"stripeseal/internal/status"
 	"stripeseal/internal/tile"
 )
 
@@ -122,6 +123,11 @@ func DiscardUnreadable(ctx context.Context, scheduler sched.Scheduler, connectio
 			return errors.Is(batch.Err, client.ErrLost) || batch.Err == nil && !isOnMissingChunk[batch.Info.Key]
 		})
 		for group := range slices.Chunk(batches, replaceConcurrency) {
+			if slices.ContainsFunc(group, func(batch client.Result) bool { return batch.Err != nil }) {
+				if err := checkDisks(status.Collect(ctx, scheduler, transport, addresses)); err != nil {
+					return err
+				}
+			}
 			results, failures := make([]replacement, len(group)), make([]error, len(group))
 			sched.RunParallel(scheduler, len(group), func(index int) {
 				results[index], failures[index] = callReplace(ctx, transport, addresses, group[index].Info.Key)
@@ -134,6 +140,25 @@ func DiscardUnreadable(ctx context.Context, scheduler sched.Scheduler, connectio
 		return nil
 	})
 	return count, errors.Join(err, listError)
+}
+
+// checkDisks returns an error unless every disk of the nodes that are up is in service. A shard counts the chunks of any other as lost.
+func checkDisks(current *status.Status) error {
+	if len(current.Nodes) == 0 {
+		return errors.New("no node has answered the request for the status of the disks")
+	}
+	for _, node := range current.Nodes {
+		if node.State == clustermap.NodeUp && !node.IsReachable {
+			return fmt.Errorf("node %d does not report its disks, which may have unreadable batches; run the command again", node.ID)
+		}
+		for _, disk := range node.Devices {
+			if disk.Failure != "" {
+				return fmt.Errorf("disk %s of node %d is out of service, and may have unreadable batches; bring it back, "+
+					"or take it out of the configuration if it is destroyed", disk.Path, node.ID)
+			}
+		}
+	}
+	return nil
 }
 
 func callReplace(ctx context.Context, transport rpc.Transport, addresses []string, key string) (result replacement, err error) {

@@ -110,6 +110,29 @@ func TestAuditDiscardKeepsBatchesOnStoppedNodes(t *testing.T) {
 	})
 }
 
+func TestAuditDiscardKeepsBatchesOnOfflineDisks(t *testing.T) {
+	t.Parallel()
+	isOffline, options := false, auditOutageOptions
+	options.Configure = func(config *node.Config) {
+		enableAudit(config)
+		config.CapacityDisks[0].IsOffline = isOffline
+	}
+	runTrial(t, options, func(r *trial) {
+		stopped := r.stopChunkHolders()
+		isOffline = true
+		startIfStopped(stopped...)
+		r.Sleep(20 * time.Second)
+		if count, err := r.discardUnreadable(); count != 0 || err == nil {
+			r.Fatalf("DiscardUnreadable returned %d and %v, expected no gap and an error", count, err)
+		}
+		r.killAll()
+		isOffline = false
+		startIfStopped(r.Machines...)
+		r.WaitUntilHealthy()
+		r.countAudited(auditlog.Filter{})
+	})
+}
+
 // The failed read of each batch takes the client's timeout.
 func TestAuditDiscardReplacesBatchesOfRemovedNodesConcurrently(t *testing.T) {
 	t.Parallel()

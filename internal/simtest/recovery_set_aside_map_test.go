@@ -37,11 +37,16 @@ func TestRecoveryReadsTheMapInSetAsideState(t *testing.T) {
 				s.Require(s.client.CreateBucket(background, "second"))
 				s.Require(getError(s.client.Put(background, "second", client.Tile{Key: "study/0", Data: []byte("content")})))
 				s.Sleep(time.Second)
+				expected := s.findNewestMap().Buckets["second"].CreatedAt
 				corruptJournals(s.Machines[stoppedCount:])
 				isFailing = false
 				startIfStopped(s.Machines...)
 				s.Sleep(time.Second)
 				s.requireRecovery(true, "Recovered groups")
+				// A recovery also creates a missing bucket that has tiles.
+				if createdAt := s.findNewestMap().Buckets["second"].CreatedAt; !createdAt.Equal(expected) {
+					s.Fatalf("the second bucket was created at %v, expected %v", createdAt, expected)
+				}
 				if data, _, err := s.client.Get(background, "second", "study/0"); string(data) != "content" {
 					s.Fatalf("the tile in the second bucket has %q and error %v, expected its content", data, err)
 				}
