@@ -10,6 +10,14 @@
 On five processes, four minutes at 2 KB/s wrote 2.94x without the fix, and 1.77x with it.
 Without earlier credit, four turnovers of random overwrites at 1, 2, 6 and 30 KB/s each wrote 1.42 to 1.79x, with a reclaim time of 10 minutes or 24 hours.
 
+## A regression of the fix
+
+The tester of the fix, a model, found that after eight lone deletes a load of 400 KB/s waited 20 s for its checkpoint, not 5 s: the deletes had left a debt, which was repaid first.
+A run that its own traffic pays for now ignores the debt, and the wait is 4.6 s. `TestPacerInDebtStartsARunThatItsTrafficPaysFor` fails without that.
+
+`TestRecoverFromCheckpoints` waits 60 s for a lag of 0, although a shard in debt may take 2 minutes. With up to 60 ms added to each delete, it timed out in 1 of 85 runs before the fix and
+in none of 87 after it, and without that delay in none of 133. The test is unchanged.
+
 ## What stays open
 
 The first test of this bug measures only 40 overwrites of 1 KB. One run and its seal take 96 KiB, 2.46x, and omitting them would leave those tiles out of the checkpoint.

@@ -181,6 +181,20 @@ func TestPacerSpendsSavedCreditOnlyWithEnoughTraffic(t *testing.T) {
 	}
 }
 
+func TestPacerInDebtStartsARunThatItsTrafficPaysFor(t *testing.T) {
+	var pacer Pacer
+	for range maxDebt {
+		pacer.RecordRun()
+	}
+	for now := time.Duration(0); now <= BusyDelay; now += time.Second {
+		index := uint64(now/time.Second) + 1
+		observation := Observation{Now: now, Activity: Activity{ChangeIndex: index, UrgentIndex: index}, TrafficBytes: int64(index) * 400_000}
+		if isDue := pacer.Observe(observation); isDue != (now == BusyDelay) {
+			t.Fatalf("Observe returned %v at %v, expected true only at %v", isDue, now, BusyDelay)
+		}
+	}
+}
+
 func TestPacerBoundsDelayAndCost(t *testing.T) {
 	const tick, duration = 500 * time.Millisecond, time.Hour
 	for _, test := range []struct {

@@ -99,7 +99,9 @@ func (p *Pacer) Observe(o Observation) bool {
 		return o.ChangeIndex > o.CoveredIndex && p.recentBytes >= minStagedBytes && p.credit >= 0 && o.Now-p.changedAt >= QuietDelay
 	}
 	waited := o.Now - p.waitingSince
-	return waited >= BusyDelay && p.credit >= 1 && !p.hasLowTraffic() || o.Now-p.urgentAt >= QuietDelay && p.credit >= 1-maxDebt || waited >= MaxDelay ||
+	// A run that its own traffic pays for does not wait for an earlier debt.
+	isPaid := p.recentBytes >= bytesPerCredit || p.credit >= 1 && !p.hasLowTraffic()
+	return waited >= BusyDelay && isPaid || o.Now-p.urgentAt >= QuietDelay && p.credit >= 1-maxDebt || waited >= MaxDelay ||
 		o.VacatedIndex > o.CoveredIndex && waited >= o.FreeDelay || o.KeyLogSize >= MaxKeyLogSize/4
 }
 
