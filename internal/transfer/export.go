@@ -29,6 +29,8 @@ type exporter struct {
 	root        *os.Root
 	fileSystems fileSystemSet
 	manifests   manifestWriter
+	// wasEmpty means that root had no file of an earlier export.
+	wasEmpty bool
 }
 
 // Export copies the tiles below source to outputDirectory, which it creates if needed, and replaces
@@ -70,6 +72,7 @@ func exportAndSync(ctx context.Context, store Store, source Location, outputDire
 	if err := e.fileSystems.addDirectory(e.root); err != nil {
 		return Summary{}, fmt.Errorf("open the output directory %q: %w", outputDirectory, errors.Unwrap(err))
 	}
+	e.wasEmpty = isEmptyDirectory(e.root)
 
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(batchConcurrency)
@@ -161,12 +164,15 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 				fileMD5 = md5.Sum(result.Data)
 			}
 		}
+		if err == nil {
+			records = append(records, newManifestRecord(batch.files[index], &result.Info, fileMD5))
+			err = e.checkDuplicateFiles(key, batch.files[index])
+		}
 		if err != nil {
 			e.addFailure(key, err)
 			continue
 		}
 		writtenKeys = append(writtenKeys, key)
-		records = append(records, newManifestRecord(batch.files[index], &result.Info, fileMD5))
 		writtenBytes += int64(result.Info.Size)
 	}
 	if len(records) == 0 {
@@ -180,6 +186,27 @@ func (e *exporter) writeFiles(ctx context.Context, batch download, results []cli
 	}
 	e.addProgress(0, len(writtenKeys), writtenBytes)
 	return storeError
+}
+
+// checkDuplicateFiles returns an error if an earlier export has left another file for key than written.
+func (e *exporter) checkDuplicateFiles(key string, written exportedFile) error {
+	if e.wasEmpty {
+		return nil
+	}
+	if paths := findDuplicateFiles(e.root.Name(), strings.TrimPrefix(key, e.source.Prefix), written.directory+written.name); len(paths) > 0 {
+		return fmt.Errorf("an earlier export has left another file for this key, so an import would refuse both; remove %s", strings.Join(paths, " and "))
+	}
+	return nil
+}
+
+func isEmptyDirectory(root *os.Root) bool {
+	directory, err := root.Open(".")
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	_, err = directory.Readdirnames(1)
+	return errors.Is(err, io.EOF)
 }
 
 // isOverloaded selects the reads that are repeated. An unreadable tile would delay each of its batches in vain.

@@ -54,6 +54,8 @@ type importer struct {
 	batches batcher[sourceFile]
 	// buffers holds *[]byte. The page faults of a new buffer cost more than reading the files.
 	buffers sync.Pool
+	// duplicates has, for the path of each file whose key has several, the path of another one.
+	duplicates map[string]string
 }
 
 // Import copies the regular files below inputDirectory to destination, whose bucket it creates if
@@ -69,7 +71,7 @@ func Import(ctx context.Context, store Store, inputDirectory string, destination
 	}
 	uploads, uploadContext := errgroup.WithContext(ctx)
 	uploads.SetLimit(batchConcurrency)
-	i := &importer{tracker: tracker{observer: observer}, store: store, destination: destination, uploads: uploads}
+	i := &importer{tracker: tracker{observer: observer}, store: store, destination: destination, uploads: uploads, duplicates: map[string]string{}}
 	i.batches.startBatch = func(batch []sourceFile, byteCount int) { i.startUpload(uploadContext, batch, byteCount) }
 	i.addEntries(uploadContext, inputDirectory, destination.Prefix, entries)
 	i.batches.flush()
@@ -86,6 +88,7 @@ func (i *importer) addEntries(ctx context.Context, directory, prefix string, ent
 		entries = slices.Delete(entries, index, index+1)
 		records, manifestError = readManifest(filepath.Join(directory, manifestName))
 	}
+	i.addDuplicates(directory, entries, records)
 	for chunk := range slices.Chunk(entries, maxBatchFileCount) {
 		infos, errs := make([]fs.FileInfo, len(chunk)), make([]error, len(chunk))
 		runConcurrently(len(chunk), func(index int) { infos[index], errs[index] = chunk[index].Info() })
@@ -108,6 +111,18 @@ func (i *importer) addEntries(ctx context.Context, directory, prefix string, ent
 	}
 }
 
+// addDuplicates finds the other files of the keys of the escaped files in entries. All are in directory or below it.
+func (i *importer) addDuplicates(directory string, entries []fs.DirEntry, records map[string]*manifestRecord) {
+	for _, entry := range entries {
+		if record := records[entry.Name()]; record != nil && record.Key != nil {
+			escapedPath := filepath.Join(directory, entry.Name())
+			for _, otherPath := range findDuplicateFiles(directory, *record.Key, entry.Name()) {
+				i.duplicates[escapedPath], i.duplicates[otherPath] = otherPath, escapedPath
+			}
+		}
+	}
+}
+
 func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info fs.FileInfo, record *manifestRecord) error {
 	key := prefix + info.Name()
 	switch {
@@ -121,6 +136,8 @@ func (i *importer) addEntry(ctx context.Context, entryPath, prefix string, info 
 		return fmt.Errorf("not a regular file (mode %v)", info.Mode())
 	case info.Size() > int64(i.store.GetMaxObjectSize()):
 		return fmt.Errorf("%w: %d bytes exceed the limit of %d", client.ErrTooLarge, info.Size(), i.store.GetMaxObjectSize())
+	case i.duplicates[entryPath] != "":
+		return fmt.Errorf("%s has the same key, from another export to this directory; remove the older file", i.duplicates[entryPath])
 	case record != nil && record.Key != nil:
 		key = prefix + *record.Key
 	case strings.HasPrefix(info.Name(), escapedPrefix):

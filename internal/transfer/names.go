@@ -3,6 +3,8 @@ package transfer
 import (
 	"crypto/sha256"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,6 +34,37 @@ func isUsableName(name string) bool {
 		!strings.Contains(name, "\x00") && !strings.HasPrefix(name, reservedPrefix)
 }
 
+func formatEscapedName(relativeKey string) string {
+	digest := sha256.Sum256([]byte(relativeKey))
+	return fmt.Sprintf("%s%x", escapedPrefix, digest[:16])
+}
+
+// findDuplicateFiles returns the files below directory, other than ownPath, that an export may have written for relativeKey.
+// Where a key is escaped depends on the other keys, so two exports to one directory can give it two files.
+func findDuplicateFiles(directory, relativeKey, ownPath string) (paths []string) {
+	addIfPresent := func(relativePath string) {
+		if relativePath == ownPath {
+			return
+		}
+		candidate := filepath.Join(directory, relativePath)
+		if info, err := os.Lstat(candidate); err == nil && info.Mode().IsRegular() {
+			paths = append(paths, candidate)
+		}
+	}
+	for start := 0; ; {
+		addIfPresent(relativeKey[:start] + formatEscapedName(relativeKey[start:]))
+		name, _, isDirectory := strings.Cut(relativeKey[start:], "/")
+		if !isUsableName(name) {
+			return paths
+		}
+		if !isDirectory {
+			addIfPresent(relativeKey)
+			return paths
+		}
+		start += len(name) + 1
+	}
+}
+
 // fileNamer assigns files to the keys of a listing in byte order.
 type fileNamer struct {
 	// files is the keys that became files under their own names, and are prefixes of the latest key.
@@ -45,8 +78,7 @@ func (n *fileNamer) assignFile(key string) exportedFile {
 		name, _, isDirectory := strings.Cut(key[start:], "/")
 		end := start + len(name)
 		if !isUsableName(name) || slices.Contains(n.files, key[:end]) {
-			digest := sha256.Sum256([]byte(key[start:]))
-			return exportedFile{directory: key[:start], name: fmt.Sprintf("%s%x", escapedPrefix, digest[:16]), relativeKey: new(key[start:])}
+			return exportedFile{directory: key[:start], name: formatEscapedName(key[start:]), relativeKey: new(key[start:])}
 		}
 		if !isDirectory {
 			n.files = append(n.files, key)
