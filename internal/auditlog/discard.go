@@ -63,7 +63,7 @@ func (w *Writer) replaceBatch(sender rpc.Sender, key string) (replacement, error
 	case lossErr != nil:
 		return replacement{}, lossErr
 	}
-	gap, err := newBatchGap(key, "an administrator has discarded an unreadable batch of the node's records")
+	gap, err := newBatchGap(key, discardedBatchReason)
 	if err != nil {
 		return replacement{}, err
 	}

@@ -10,6 +10,12 @@ import (
 	"stripeseal/internal/clustermap"
 )
 
+// The reasons of a gap that replaces a batch. Stored gaps are recognized by discardedBatchReason, so it must not change.
+const (
+	lostBatchReason      = "a forced recovery could not restore a batch of the node's records"
+	discardedBatchReason = "an administrator has discarded an unreadable batch of the node's records"
+)
+
 // AddRecoveryGap records that a forced recovery of groups may have lost records of any node, stored ones too.
 func AddRecoveryGap(recorder *audit.Recorder, current *clustermap.Map, groups []clustermap.Shard) {
 	earliest := slices.MinFunc(groups, func(a, b clustermap.Shard) int { return a.Recovery.IntactUntil.Compare(b.Recovery.IntactUntil) })
@@ -64,8 +70,9 @@ func (d *gapDater) extendGaps(key string, records []audit.Record) {
 	for index := range records {
 		gap := &records[index]
 		var detail struct {
-			Node  clustermap.NodeID
-			Since time.Time
+			Node   clustermap.NodeID
+			Since  time.Time
+			Reason string
 		}
 		if cuts == nil || gap.Action != audit.ActionGap || json.Unmarshal([]byte(gap.Detail), &detail) != nil {
 			continue
@@ -73,7 +80,8 @@ func (d *gapDater) extendGaps(key string, records []audit.Record) {
 		start, isFound := cuts[detail.Node]
 		if !detail.Since.IsZero() {
 			start = detail.Since
-		} else if !isFound {
+		} else if !isFound || detail.Reason == lostBatchReason || detail.Reason == discardedBatchReason {
+			// A replaced batch of acts may have had the gap of any node or recovery.
 			start = d.start
 		}
 		if start.Before(gap.FirstAt) {

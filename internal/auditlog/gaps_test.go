@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/audit"
 	"stripeseal/internal/clustermap"
 )
@@ -30,6 +31,43 @@ func TestGapStartsAtTheLastStoredBatchOfItsNode(t *testing.T) {
 	for index, expected := range []time.Time{getTime(10), getTime(5)} {
 		if !records[index].FirstAt.Equal(expected) {
 			t.Errorf("the gap %s starts at %v, expected %v", records[index].Detail, records[index].FirstAt, expected)
+		}
+	}
+}
+
+// Node 1 may have recorded in its batch of acts that node 2 has crashed with the records after second 10.
+func TestGapForALostBatchOfActsCoversTheGapsInIt(t *testing.T) {
+	getTime := func(second int64) time.Time { return time.Unix(second, 0).UTC() }
+	actsKey := formatKey(getTime(100), getTime(99), kindActs, 1, 0)
+	accessesKey := formatKey(getTime(90), getTime(80), kindAccesses, 1, 0)
+	discardGap, err := newBatchGap(actsKey, discardedBatchReason)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		batch    client.Result
+		expected bool
+	}{
+		"lost acts":      {client.Result{Info: client.Info{Key: actsKey}, Err: client.ErrLost}, true},
+		"discarded acts": {client.Result{Info: client.Info{Key: actsKey}, Data: audit.EncodeRecord(discardGap)}, true},
+		"lost accesses":  {client.Result{Info: client.Info{Key: accessesKey}, Err: client.ErrLost}, false},
+	} {
+		filter := Filter{Since: getTime(5), Until: getTime(20)}
+		dater := newGapDater(filter.Since)
+		for _, key := range []string{formatKey(getTime(10), getTime(9), kindAccesses, 2, 0), accessesKey, actsKey} {
+			parsed, err := parseKey(key)
+			if err != nil {
+				t.Fatal(err)
+			}
+			dater.addKey(key, parsed)
+		}
+		records, err := decodeResult(test.batch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		dater.extendGaps(test.batch.Info.Key, records)
+		if filter.Matches(&records[0]) != test.expected {
+			t.Errorf("%s: the gap starts at %v, expected %t for a match of the period until %v", name, records[0].FirstAt, test.expected, filter.Until)
 		}
 	}
 }

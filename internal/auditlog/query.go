@@ -111,7 +111,7 @@ func decodeResult(batch client.Result) ([]audit.Record, error) {
 	if !errors.Is(batch.Err, client.ErrLost) {
 		return nil, batch.Err
 	}
-	gap, err := newBatchGap(batch.Info.Key, "a forced recovery could not restore a batch of the node's records")
+	gap, err := newBatchGap(batch.Info.Key, lostBatchReason)
 	return []audit.Record{gap}, err
 }
 
