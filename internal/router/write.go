@@ -219,11 +219,11 @@ func (w *writeState) run() (*wire.Reader, error) {
 		case result.Status == protocol.StatusPossibleCopy:
 			w.isAmbiguous, w.isPossibleCopy = true, true
 			return nil, result.getError()
-		case result.Status == protocol.StatusOverloaded:
-			w.delay += time.Duration(w.write.Size) * resendTimePerByte
-		case result.Status == protocol.StatusUnavailable && result.IsFinalRefusal(w.fence.Fence):
+		case (result.Status == protocol.StatusUnavailable || result.IsCatalogOverload()) && result.IsFinalRefusal(w.fence.Fence):
 			// The leader lacks something that other writes may not need, such as the catalog, so they go first.
 			w.leaveWindow()
+			w.delay += time.Duration(w.write.Size) * resendTimePerByte
+		case result.Status == protocol.StatusOverloaded:
 			w.delay += time.Duration(w.write.Size) * resendTimePerByte
 		case isFenceRejection(result.Status):
 			if err := w.handleFenceRejection(result.Header); err != nil {

@@ -1,7 +1,9 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +40,22 @@ func checkUploadDuringIndexOverload(t *testing.T, duration time.Duration) {
 			if result.Err != nil {
 				r.Fatalf("the upload was refused after an overload of %v: %v", duration, result.Err)
 			}
+		}
+	})
+}
+
+func TestPutToANewLocalityNamesAnOverloadedCatalog(t *testing.T) {
+	t.Parallel()
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		for _, machine := range r.Machines {
+			machine.Store.SetOverloaded(true)
+		}
+		_, err := r.observer.client.Put(background, simcluster.Bucket, client.Tile{Key: "new/tile", Data: []byte("x")})
+		for _, machine := range r.Machines {
+			machine.Store.SetOverloaded(false)
+		}
+		if !errors.Is(err, client.ErrOverloaded) || !strings.Contains(err.Error(), "catalog") {
+			r.Fatalf("the put returned %v, expected ErrOverloaded of the catalog", err)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -67,7 +68,7 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 			start, err = tile.RoutingKey(reader.Text()), reader.Err()
 		}
 		if err != nil {
-			return 0, protocol.NewError(protocol.StatusUnavailable, "read the prefix deletes of catalog shard %d: %v", holder, err)
+			return 0, protocol.NewCatalogError(fmt.Sprint("read the prefix deletes of catalog shard ", holder), err)
 		}
 	}
 	return startedBy, nil

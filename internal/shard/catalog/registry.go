@@ -221,8 +221,7 @@ func (r *Registry) sendCatalogChange(registrations []*registration, change state
 			return err
 		}
 		if err != nil {
-			// The status of the catalog's shard must not be taken for the status of the caller's write.
-			return protocol.NewError(protocol.StatusUnavailable, "update the catalog in shard %d: %v", holder.ID, err)
+			return protocol.NewCatalogError(fmt.Sprint("update the catalog in shard ", holder.ID), err)
 		}
 	}
 	return nil
