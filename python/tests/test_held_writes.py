@@ -185,8 +185,17 @@ def test_lost_upload_of_large_members_is_sent_again(tmp_path: Path) -> None:
         assert {tile.key: tile.data for tile in direct.scan("")} == tiles
 
 
-@pytest.mark.parametrize("is_cancelled", [False, True])
-def test_held_set_does_not_outlive_delete_dir(plain_cluster: Cluster, is_cancelled: bool) -> None:
+@pytest.mark.parametrize(
+    ("is_cancelled", "is_other_process"),
+    [
+        (False, False),
+        (True, False),
+        pytest.param(True, True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")),
+    ],
+)
+def test_held_set_does_not_outlive_delete_dir(
+    plain_cluster: Cluster, is_cancelled: bool, is_other_process: bool
+) -> None:
     direct = plain_cluster.create_bucket()
     direct.put("a/c/other", b"1")
     writes: list[Exchange] = []
@@ -206,7 +215,8 @@ def test_held_set_does_not_outlive_delete_dir(plain_cluster: Cluster, is_cancell
             task.cancel()
         with pytest.raises(asyncio.CancelledError if is_cancelled else UnknownOutcomeError):
             await task
-        await StripesealStore(direct).delete_dir("a")
+        with mock.patch("stripeseal.zarr._unsettled_sets", {}) if is_other_process else nullcontext():
+            await StripesealStore(direct).delete_dir("a")
 
     with run_proxy(respond) as endpoint:
         client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=2)

@@ -114,6 +114,13 @@ def test_resumed_run_gets_fetched_but_untrained_batches(
     assert resumed.batches[: 10 - step] == [*loader, *loader][step:]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+def test_run_beside_unsized_loader_drops_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    module, loader = FailingModule(dataset, has_unsized_loader=True), TileLoader(dataset)
+    create_trainer(tmp_path).fit(module)
+    assert module.batches[:15] == [*loader, *loader, *loader]
+
+
 class PairModule(RecordingModule):
     def training_step(self, dataloader_iter: Any) -> torch.Tensor:
         super().training_step(next(dataloader_iter)[0])
