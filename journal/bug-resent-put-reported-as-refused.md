@@ -41,6 +41,7 @@ Cost: a signer with a slow clock that makes one conditional put twice in a secon
 - **Rejected.** The same for the SDK's own retry. With 500, a lost response would fail the whole call. With 200, a collision of 32 bits would acknowledge a write without effect.
 - **Two gaps,** found by the history tester, a model: a `CopyObject` whose source had changed, and a split between the copies. Replicas now also log the hash without the MD5, in 8 more bytes. A leader
   whose log lacks the last 1.1 s asks its peers and its parent, and answers 500 if the key has changed in that time, even by another call. Tests: `TestCopyWithANonceIsDetectedWithOtherContent`, `TestCopyWithANonceIsDetectedAfterASplit`.
+- **A regression,** found by the tester of that fix, a model: the child also counted its own writes, so 233 of 522 `DeleteObjects` failed around splits. It has compared their hashes, and now ignores them: 6 of 491.
 - **Not covered.** Presigned requests, tar uploads, bucket changes, and a `DeleteObjects` that repeats a key.
 
 ## No fix exists within 1.1 s without a nonce

@@ -26,7 +26,9 @@ func (w *tileWriter) checkCallCopy(mutations []protocol.Mutation, precondition *
 	if timing := precondition.Timing; timing.HasTicket || timing.HasOldSignature() || w.changeLog.StartsBefore(since) {
 		return nil
 	}
-	err := w.checkUnchanged(mutations, sequencer.HistoryQuery{Keys: precondition.Keys, Since: since})
+	// HasCopy has compared the call hash of each write in this replica's log.
+	isCompared := func(sequencer.ChangeOrigin) bool { return true }
+	err := w.checkUnchanged(mutations, sequencer.HistoryQuery{Keys: precondition.Keys, Since: since, IsEarlier: isCompared})
 	if errors.Is(err, sequencer.ErrDelayed) {
 		return sequencer.ErrPossibleCopy
 	}

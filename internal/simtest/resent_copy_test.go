@@ -140,7 +140,8 @@ func TestCopyWithANonceIsDetectedAfterASplit(t *testing.T) {
 			isSplit = len(r.Machines[0].Node.Agent.GetMap().Shards) > 1
 			sched.RunParallel(r.Main, keyCount, func(index int) {
 				r.requireErrorIs("the second copy", putTile("deleted", index), client.ErrUnknownOutcome)
-				r.Require(putTile("new", index))
+				r.Require(errors.Join(putTile("new", index), putTile("temporary", index)))
+				r.Require(gateway.Delete(r.newNonceCall(^nonce), simcluster.Bucket, fmt.Sprintf("temporary-%d/%d", index, nonce)))
 			})
 		}
 	})
