@@ -61,14 +61,23 @@ func (c *Collector) IsOpenUpload(ctx context.Context, bucket, key, uploadID stri
 	return err == nil && object == nil
 }
 
-// IsUnusedUpload reports whether an upload is closed, and its key does not refer to it. It is false after an error.
-func (c *Collector) IsUnusedUpload(ctx context.Context, bucket, key, uploadID string) bool {
+// CollectIfUnused reports whether an upload is closed, and its key does not refer to it. It is false after an error.
+// Such an upload is queued to be freed as by a sweep, since the Collector that had it may have crashed.
+func (c *Collector) CollectIfUnused(ctx context.Context, bucket, key, uploadID string) bool {
 	upload := uploadRef{bucket, key, uploadID}
 	if _, err := c.client.readUpload(ctx, upload); !errors.Is(err, ErrNoSuchUpload) {
 		return false
 	}
-	object, err := c.client.findObject(ctx, upload)
-	return err == nil && object == nil
+	if object, err := c.client.findObject(ctx, upload); err != nil || object != nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.queue) < maxQueuedRemovalCount {
+		c.queue = append(c.queue, removal{upload, false})
+		c.signal.Notify()
+	}
+	return true
 }
 
 func ignoreNotFound(err error) error {

@@ -168,7 +168,7 @@ func Start(config Config) (*Node, error) {
 	}
 	recovery.Serve(recovery.Config{
 		Scheduler: config.Scheduler, Logger: config.Logger, Identity: node.Identity, Agent: node.Agent, Host: node.Host,
-		ListNodeSecrets: node.listNodeSecrets, FindMissingPieces: node.collector.FindMissingPieces, IsOpenUpload: node.collector.IsOpenUpload, IsUnusedUpload: node.collector.IsUnusedUpload,
+		ListNodeSecrets: node.listNodeSecrets, FindMissingPieces: node.collector.FindMissingPieces, IsOpenUpload: node.collector.IsOpenUpload, CollectIfUnused: node.collector.CollectIfUnused,
 		SweepUploads: node.sweepUploads, CreateBucket: node.Client.CreateBucket,
 		SetAsideStates: config.SetAsideStates, Transport: config.Transport, Server: config.Server, ClientServer: clientServer, Audit: config.Audit,
 	})

@@ -63,8 +63,8 @@ type Config struct {
 	Transport      rpc.Transport
 	// FindMissingPieces is described at client.Collector.
 	FindMissingPieces func(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error)
-	// IsOpenUpload and IsUnusedUpload are described at client.Collector.
-	IsOpenUpload, IsUnusedUpload func(ctx context.Context, bucket, key, uploadID string) bool
+	// IsOpenUpload and CollectIfUnused are described at client.Collector.
+	IsOpenUpload, CollectIfUnused func(ctx context.Context, bucket, key, uploadID string) bool
 	// CreateBucket is that of a client with all permissions.
 	CreateBucket func(ctx context.Context, name string) error
 	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.

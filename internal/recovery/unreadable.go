@@ -85,7 +85,7 @@ func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response 
 		return response, err
 	}
 	// The pieces of replaced content wait for a checkpoint, and their key may be readable.
-	unused := s.selectUploads(listed.Tiles, s.IsUnusedUpload)
+	unused := s.selectUploads(listed.Tiles, s.CollectIfUnused)
 	listed.Tiles = slices.DeleteFunc(listed.Tiles, func(key tile.RoutingKey) bool { return slices.Contains(unused, parseUpload(key)) })
 	pieces := make([]tile.RoutingKey, len(listed.Objects))
 	err = s.callInParallel(len(pieces), func(index int) (err error) {

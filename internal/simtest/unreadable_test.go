@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/node"
+	"stripeseal/internal/shard"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/tile"
 )
 
 var uncachedOptions = simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.CacheSize, config.PayloadCacheSize = 1, -1 }}
@@ -127,5 +130,41 @@ func TestLargeObjectThatIsPutAgainIsNotListed(t *testing.T) {
 			s.Fatalf("the readable object %s is listed", largeObjectKey)
 		}
 		s.requireLargeObject()
+	})
+}
+
+// The leader that would free the first content crashes, and the control leader's next sweep is 24 minutes away.
+func TestListingFreesUnreadablePiecesThatNoObjectUses(t *testing.T) {
+	options := uncachedOptions
+	options.ShardCount, options.Settings.ReclaimTime = 5, 24*time.Hour
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		putObject := func(number int, pattern string) {
+			object := newLargeObject(pattern)
+			object.Key = fmt.Sprintf("scans-%d/1.tiff", number)
+			s.Require(getError(s.client.PutObject(background, simcluster.Bucket, object)))
+		}
+		const objectCount = 4
+		for number := range objectCount {
+			putObject(number, "first")
+		}
+		s.breakStripes()
+		for number := range objectCount {
+			putObject(number, "later")
+			key := tile.NewRoutingKey(simcluster.Bucket, fmt.Sprintf("scans-%d/1.tiff", number))
+			for _, machine := range s.Machines {
+				isKeyLeader := slices.ContainsFunc(machine.Node.Shards.GetReports(), func(report shard.Report) bool { return report.Shard == s.findNewestMap().FindShard(key).ID })
+				if isKeyLeader && machine.Node.Agent.GetControlReport() == nil {
+					machine.Kill()
+					machine.Start()
+					break
+				}
+			}
+			s.Sleep(failoverTime)
+		}
+		for _, key := range s.listUnreadable() {
+			s.deleteTile(key)
+		}
+		s.Sleep(checkpoint.MaxDelay)
+		s.WaitUntilHealthy()
 	})
 }
