@@ -81,7 +81,7 @@ func TestUnfinishedLoadLeavesNoFile(t *testing.T) {
 func TestFlushesDuringALongCompactionHoldLoadsButNoWrites(t *testing.T) {
 	store := openTestPebble(t, openTestDirectory(t, device.Options{}), PebbleOptions{})
 	defer store.Close()
-	store.isOpen.Store(false) // No compaction starts.
+	suspendCompactions(store)
 	for store.sublevelCount.Load() < 2*maxLoadSublevelCount {
 		requireNoError(t, setTiles(store, 0, 1), store.Flush())
 	}

@@ -11,12 +11,22 @@ import (
 	"stripeseal/internal/device"
 )
 
+// suspendCompactions makes the scheduler of an empty store act as it does during Open. It waits for the end
+// of the monitor's round, which may hold a grant: returning that would start a waiting compaction.
+func suspendCompactions(store *Pebble) {
+	store.isOpen.Store(false)
+	store.tableSize.Store(-1)
+	store.monitorSignal.Notify()
+	for store.tableSize.Load() < 0 {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func TestCompactionBacklogIsClearedAfterOpen(t *testing.T) {
 	const flushCount = 16
 	directory := openTestDirectory(t, device.Options{})
 	store := openTestPebble(t, directory, PebbleOptions{})
-	// The scheduler acts as it does during Open.
-	store.isOpen.Store(false)
+	suspendCompactions(store)
 	for range flushCount {
 		requireNoError(t, setTiles(store, 0, 100), store.Flush())
 	}
@@ -44,9 +54,9 @@ func TestCompactEndsWhileItsCompactionWaitsForTheScheduler(t *testing.T) {
 		for _, isGranted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, granted=%t", name, isGranted), func(t *testing.T) {
 				store := openTestPebble(t, openTestDirectory(t, device.Options{}), PebbleOptions{})
-				requireNoError(t, setTiles(store, 0, 100), store.Flush())
 				// The scheduler grants nothing, as if other compactions were running.
-				store.isOpen.Store(false)
+				suspendCompactions(store)
+				requireNoError(t, setTiles(store, 0, 100), store.Flush())
 				result := make(chan error, 1)
 				go func() { result <- store.compactSpan(testSpan) }()
 				for isWaiting := false; !isWaiting; time.Sleep(time.Millisecond) {
