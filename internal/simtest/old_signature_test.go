@@ -121,6 +121,20 @@ func TestOldSignatureDoesNotUndoDeleteBySlowClock(t *testing.T) {
 	})
 }
 
+// Pipelined requests wait unread behind each other, so their signatures age.
+func TestPipelinedWritesWithOldSignaturesSucceed(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		r.Sleep(5 * time.Second)
+		signedAt := r.Main.Now() - 2*time.Second
+		for range 5 {
+			age := r.Main.Now() - signedAt
+			pipelined := r.newSignedCaller(age)
+			pipelined.timing.Deadline, pipelined.timing.CallID = pipelined.timing.Deadline-age, 1
+			r.Require(r.observer.putTiles(router.WithCaller(background, pipelined), r.newTile("slide/0", 100)))
+		}
+	})
+}
+
 // Both signatures are from one second, and have the same age when they are read. But the put has waited in its gateway's machine.
 func TestOldSignatureDoesNotUndoPutAtAPausedGateway(t *testing.T) {
 	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {

@@ -31,6 +31,8 @@ type ChangeOrigin struct {
 	callID       uint64
 	// isExact means that this replica has accepted the change, so that no other knows an earlier StartedAt.
 	isExact bool
+	// mayHaveWaited means that the signature may have aged while the request waited unread in its gateway's machine.
+	mayHaveWaited bool
 }
 
 // NewUnknownOrigin describes a change of which only a bound of its start is known.

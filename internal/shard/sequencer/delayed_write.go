@@ -51,7 +51,9 @@ func (g *WritePrecondition) GetStartedAt() time.Duration {
 }
 
 func (g *WritePrecondition) describeOrigin() ChangeOrigin {
-	return ChangeOrigin{StartedAt: g.GetStartedAt(), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID, isExact: true}
+	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID, isExact: true}
+	origin.mayHaveWaited = g.Timing.IsLate && origin.StartedAt-g.Timing.Deadline > maxSignedExtension
+	return origin
 }
 
 // ListHistoryQueries returns a query for each reason why the write may be abandoned.
@@ -79,10 +81,6 @@ func (g *WritePrecondition) canSupersede() bool {
 // change, so its overwrite stands for it in the ChangeLog, with the last time at which its own caller waited.
 func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) ChangeOrigin {
 	origin := g.describeOrigin()
-	// The signature may have aged while the request waited unread in its gateway's machine, so it shows no slow clock.
-	if g.Timing.IsLate && origin.StartedAt-g.Timing.Deadline > maxSignedExtension {
-		origin.signatureAge = 0
-	}
 	if !g.canSupersede() || g.precedesBatch {
 		return origin
 	}
@@ -100,6 +98,8 @@ func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) Change
 // IsSignedBefore reports whether the call of other may have started after that of delayed was given
 // up. The writes of one slow clock have ascending dates, and ages that differ only by the rounding of those.
 func IsSignedBefore(delayed, other ChangeOrigin) bool {
-	isSameClock := other.signatureAge != 0 && (other.signatureAge-delayed.signatureAge).Abs() <= protocol.MaxFreshSignatureAge
+	// An age that includes a wait shows no slow clock, but pipelined requests of one connection share their wait.
+	isComparable := !other.mayHaveWaited || delayed.mayHaveWaited && delayed.IsSameCall(other)
+	isSameClock := isComparable && other.signatureAge != 0 && (other.signatureAge-delayed.signatureAge).Abs() <= protocol.MaxFreshSignatureAge
 	return other.StartedAt > delayed.GetSignedAt() && (!isSameClock || other.GetSignedAt()-delayed.GetSignedAt() > signatureResolution/2)
 }
