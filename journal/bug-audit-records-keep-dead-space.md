@@ -7,6 +7,7 @@
 - **Test:** `TestAuditRecordsKeepNoReclaimBacklogAfterAllTilesAreDeleted`: 1,642,500 bytes without the fix, and 0 with it. `TestFewAuditRecordsAreSealedAfterEightStripesOfTiles` bounds the wait.
 - **Cost:** a record can stay staged for eight stripes in place of one, so the loss of three SSDs can take more of the log: under one smallest stripe of it in a shard. One padded stripe for every eight largest ones.
 - **Left:** they still share a stripe while a journal is short of room, and when a redaction or an expiry has them compacted beside other tiles. Existing segments stay as they are.
+  `TestKnownBugAuditRecordsSealedUnderJournalPressureKeepABacklog` shows the first: 330,000 bytes stay, and none without the audit log.
 - **Rejected on paper:** compacting such segments over the budget, which would trade 2.0x for the space.
 
 On five processes, two loads of small tiles with long names did not reproduce the backlog: the budget paid for 0.4 and 0.5 MiB of compaction. With the fix they needed none.

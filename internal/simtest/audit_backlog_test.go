@@ -8,17 +8,44 @@ import (
 	"stripeseal/internal/audit"
 	"stripeseal/internal/auditlog"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 )
 
 // The write budget would not pay for moving these audit records out of the segments of the tiles.
 func TestAuditRecordsKeepNoReclaimBacklogAfterAllTilesAreDeleted(t *testing.T) {
 	t.Parallel()
+	checkBacklogAfterAllDeletes(t, false, enableAudit)
+}
+
+// While one of five nodes is stopped, nothing is sealed, and the journals fill by more than half.
+func TestKnownBugAuditRecordsSealedUnderJournalPressureKeepABacklog(t *testing.T) {
+	t.Parallel()
+	limitJournal := func(config *node.Config) { config.JournalCapacity, config.JournalExtentSize = 8<<20, 32<<10 }
+	knownbug.ExpectFailure(t, "the reclaim backlog of 0 tiles is", func(t *testing.T) {
+		checkBacklogAfterAllDeletes(t, true, func(config *node.Config) {
+			enableAudit(config)
+			limitJournal(config)
+		})
+	})
+	checkBacklogAfterAllDeletes(t, true, limitJournal)
+}
+
+func checkBacklogAfterAllDeletes(t *testing.T, isNodeStopped bool, configure func(*node.Config)) {
 	const reclaimTime = 20 * time.Second
-	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: enableAudit, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}, func(r *trial) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: configure, Settings: clustermap.Settings{ReclaimTime: reclaimTime}}, func(r *trial) {
+		if isNodeStopped {
+			r.Machines[4].Kill()
+			r.Sleep(failoverTime)
+		}
 		for range 100 {
 			putTilesNamed(r.Cluster, r.observer.client, 40, 1500, func(int) string { return fmt.Sprint(getRandomName(r.random.Int(), 400), "/frame") })
 			r.Require(getError(auditlog.FlushCluster(background, r.Main, r.Admin, r.GetAddresses())))
+		}
+		if isNodeStopped {
+			r.Machines[4].Start()
+			r.Sleep(reclaimTime)
 		}
 		r.Require(getError(r.observer.client.DeletePrefix(background, simcluster.Bucket, "", time.Time{})))
 		r.Sleep(2 * reclaimTime)
