@@ -176,7 +176,7 @@ func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, node clustermap.NodeID,
 
 // mayFreeOrphan reports that no recovery needs an unreferenced chunk. It needs the runner's lock.
 func (r *Reclaimer) mayFreeOrphan(id chunkstore.ChunkID, clusterMap *clustermap.Map) bool {
-	return clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id)
+	return clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id) && !r.isKeptForAdoption(id, clusterMap)
 }
 
 // QueryOrphans asks the leader of shard which of a node's chunks are orphans.

@@ -56,6 +56,7 @@ type environment struct {
 	locks          *segmentLocks
 	chunks         *chunkTracker
 	relocator      *relocator
+	adoption       *adoptionState
 	Checkpointer   *Checkpointer
 }
 
@@ -75,7 +76,7 @@ type Set struct {
 
 // NewSet starts no task.
 func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set {
-	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks()}
+	e := &environment{node: node, term: term, state: term.State, catalog: registry, locks: newSegmentLocks(), adoption: &adoptionState{}}
 	e.catalogSweeper = catalog.NewSweeper(registry, term.Now())
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
 	e.chunks = newChunkTracker(e)
@@ -106,6 +107,7 @@ func (j *Set) Schedule() {
 	j.Checkpointer.scheduleCheckpoint(clusterMap)
 	j.Reclaimer.scheduleFree(clusterMap)
 	j.Reclaimer.scheduleReferenceGrowth()
+	j.scheduleAdoption(clusterMap)
 	j.repairer.scheduleRepair(clusterMap)
 	j.compactor.scheduleCompaction(clusterMap)
 	j.sharedCompactor.scheduleSharedCompaction(clusterMap)

@@ -90,6 +90,15 @@ func (s *brokenSegment) hasLost(entry *tileindex.Entry) bool {
 func (j *Set) findBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.SegmentID]*brokenSegment, error) {
 	j.runner.lockShared()
 	defer j.runner.unlockShared()
+	broken, err := j.collectBrokenSegments(clusterMap)
+	if len(broken) > 0 && j.isAdoptionPending(clusterMap) {
+		return nil, protocol.NewError(protocol.StatusUnavailable, "shard %d is still searching for the tiles that were moved before its recovery", j.term.ID)
+	}
+	return broken, err
+}
+
+// collectBrokenSegments is findBrokenSegments without the wait for an adoption. The caller holds the runner's lock.
+func (j *Set) collectBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.SegmentID]*brokenSegment, error) {
 	broken := map[chunkstore.SegmentID]*brokenSegment{}
 	for visited := range j.state.VisitSegments {
 		switch found, isKnown := j.checkSegment(visited, clusterMap, chunkOffline); {

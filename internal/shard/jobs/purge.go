@@ -116,6 +116,10 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	if !p.term.Maps.GetMap().IsRecoveryReported(p.term.ID, p.term.Number) {
 		return nil, errors.New("its unreferenced chunks are kept until `stripeseal recover --yes` succeeds")
 	}
+	// An orphan with purged bytes is kept until then, and may become a segment.
+	if err := p.runner.waitUntil(func() bool { return !p.isAdoptionPending(p.term.Maps.GetMap()) }); err != nil {
+		return nil, err
+	}
 	// A planning job hands its tiles to seal jobs, which the second wait covers.
 	if err := errors.Join(p.runner.waitForEarlierJobs(), p.runner.waitForEarlierJobs()); err != nil {
 		return nil, err

@@ -238,13 +238,19 @@ func (r *relocator) finishStripe(written *WrittenStripe, mayBeReferenced bool) {
 
 // commitStripe relocates the stripe's tiles into it, and finishes it.
 func (r *relocator) commitStripe(written *WrittenStripe, cause device.Cause) error {
+	mayBeReferenced, err := r.commitMoves(written, cause)
+	r.finishStripe(written, mayBeReferenced)
+	return err
+}
+
+// commitMoves adds the stripe's record to the state, and relocates its tiles into it.
+func (r *relocator) commitMoves(written *WrittenStripe, cause device.Cause) (mayBeReferenced bool, err error) {
 	// Key order compresses best, and is the order of the index.
 	slices.SortFunc(written.tiles, func(a, b *liveTile) int { return strings.Compare(string(a.key), string(b.key)) })
 	added := []state.SegmentRecord{written.record}
-	var err error
 	for rest, count := written.tiles, relocateSliceCount; len(rest) > 0; {
 		tiles, putCount := rest[:min(count, len(rest))], r.term.Sequencer.GetStagedPutCount()
-		relocation := &state.RelocateOperation{Cause: cause, Target: written.Layout.ID, Added: added, Moves: make([]state.Move, len(tiles))}
+		relocation := &state.RelocateOperation{Cause: cause, Target: written.record.Layout.ID, Added: added, Moves: make([]state.Move, len(tiles))}
 		for index, moved := range tiles {
 			relocation.Moves[index] = state.Move{Key: moved.key, Source: moved.source, Offset: moved.targetOffset}
 		}
@@ -257,8 +263,7 @@ func (r *relocator) commitStripe(written *WrittenStripe, cause device.Cause) err
 			count = min(max(int(r.term.Sequencer.GetStagedPutCount()-putCount), relocateSliceCount), maxRelocateSliceCount)
 		}
 	}
-	r.finishStripe(written, added == nil || errors.Is(err, sequencer.ErrInterrupted))
-	return err
+	return added == nil || errors.Is(err, sequencer.ErrInterrupted), err
 }
 
 // restageTiles relocates tiles into new payloads.

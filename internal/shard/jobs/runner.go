@@ -36,6 +36,7 @@ const (
 	jobCheckpoint
 	jobRebalance
 	jobSharedCompaction
+	jobAdoption
 	jobKindCount
 )
 
@@ -68,6 +69,7 @@ var jobRules = [jobKindCount]struct {
 	jobCheckpoint:   {"checkpoint", 1, nil},
 
 	jobSharedCompaction: {"shared compaction", 1, nil},
+	jobAdoption:         {"adoption", 1, nil},
 }
 
 // task is the I/O that a job has planned.
