@@ -9,3 +9,4 @@
 - **Later keys of a batch read.** With 48 batch reads whose last key was unavailable, a healthy listing still got 503 after 5 s. The lookup now first asks for one key of each shard, for up to 128 shards,
   and holds 32 KiB for each (`TestLaterKeysOfABatchReadInAnUnavailableShardLeaveMemoryForOthers`).
 - **Not covered:** a listing that reaches the unavailable shard only after its first key (`TestKnownBugLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers`). Its shards are not known in advance. No fix was tried.
+- **Not covered either:** a batch read whose unavailable shard comes after 128 others (`TestKnownBugBatchReadsOfManyShardsLeaveMemoryForOthers`, expected to fail). No fix was tried.

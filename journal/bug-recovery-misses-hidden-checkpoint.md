@@ -46,4 +46,5 @@ and clients have read the deleted tile before the nodes return. So the rechecker
 - **Fix:** at level 2, four or more unsearched nodes block every shard, whatever its survivor. Three cannot hide a wide head, so they still need no flag.
 - **Test:** `TestRecoveryWaitsForFourStoppedNodesBesideACutOffSurvivor`.
 - **Cost:** a recovery with four or more dead machines needs `--abandon-node` for each, or their replacements.
-- **Not covered:** three nodes with a narrow head, as in both expected-to-fail tests above, or fewer nodes beside replaced disks if a survivor has kept running.
+- **Not covered:** three nodes with a narrow head, as in both expected-to-fail tests above, or fewer nodes beside replaced disks if a survivor has kept running
+  (`TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor`, expected to fail).

@@ -140,11 +140,17 @@ func TestRequestsToAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
 }
 
 // checkListingBesideStalledRequests lists a healthy prefix while enough requests to fill the work memory wait for their later keys.
-func checkListingBesideStalledRequests(t *testing.T, method, target, body string) {
+// Each of boundaryKeys starts a shard before the unavailable one.
+func checkListingBesideStalledRequests(t *testing.T, method, target, body string, boundaryKeys ...string) {
 	const requestCount = workMemoryLimit / (lookupCount * infoMemory)
 	store := &unavailableShardStore{heldLookupStore{fakeStore: newFakeStore(), gate: t.Context()}}
-	boundary := tile.NewRoutingKey(testBucket, "unavailable")
-	store.GetMap().Shards = []clustermap.Shard{{ID: 1, Range: tile.Range{End: boundary}}, {ID: 2, Range: tile.Range{Start: boundary}}}
+	shards := []clustermap.Shard{{ID: 1}}
+	for index, key := range append(boundaryKeys, "unavailable") {
+		boundary := tile.NewRoutingKey(testBucket, key)
+		shards[index].Range.End = boundary
+		shards = append(shards, clustermap.Shard{ID: shards[index].ID + 1, Range: tile.Range{Start: boundary}})
+	}
+	store.GetMap().Shards = shards
 	gateway := startGateway(t, Config{Client: store, Maps: store})
 	for index := range int64(requestCount) {
 		writeText(t, gateway.dial(), gateway.formatHead(adminKey, method, target, fmt.Sprint("content-length: ", len(body)))+body)
@@ -156,6 +162,19 @@ func checkListingBesideStalledRequests(t *testing.T, method, target, body string
 func TestLaterKeysOfABatchReadInAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {
 	t.Parallel()
 	checkListingBesideStalledRequests(t, "POST", "/tiles?archive=tar&missing=skip", "["+strings.Repeat(`"k",`, lookupCount-1)+`"unavailable"]`)
+}
+
+func TestKnownBugBatchReadsOfManyShardsLeaveMemoryForOthers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, `prefix=healthy .* = 503 SlowDown`, func(t *testing.T) {
+		// The healthy shards use up the probes of probeShards.
+		keys := make([]string, maxSmallWorkSize/infoMemory)
+		for index := range keys {
+			keys[index] = fmt.Sprintf("k%03d", index)
+		}
+		body := `["` + strings.Join(keys, `","`) + `",` + strings.Repeat(`"k000",`, lookupCount-len(keys)-1) + `"unavailable"]`
+		checkListingBesideStalledRequests(t, "POST", "/tiles?archive=tar&missing=skip", body, keys...)
+	})
 }
 
 func TestKnownBugLaterKeysOfAListingInAnUnavailableShardLeaveMemoryForOthers(t *testing.T) {

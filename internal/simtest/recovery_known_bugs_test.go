@@ -127,3 +127,41 @@ func TestRecoveryWaitsForStoppedNodesBesideRemovedDisks(t *testing.T) {
 		}
 	})
 }
+
+// The only surviving member was cut off before a delete. Two machines with chunks of its run are off, and the others have new disks.
+func TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 14
+	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.Network.Partition(s.GetAddresses()[:1], s.GetAddresses()[1:])
+		s.Sleep(2 * failoverTime)
+		earlier := map[*simcluster.Machine]int{}
+		for _, machine := range s.Machines {
+			earlier[machine] = len(s.listChunkIDs(machine))
+		}
+		s.deleteTile("old-0/002")
+		s.Sleep(checkpoint.MaxDelay + checkpointTime)
+		holders := slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return len(s.listChunkIDs(machine)) <= earlier[machine] })
+		for _, machine := range s.Machines[1:] {
+			machine.Kill()
+		}
+		for _, machine := range holders[2:] {
+			machine.WipeCapacityDisks()
+		}
+		loseSSDs(s.Machines[1:5])
+		startIfStopped(s.Machines...)
+		s.Sleep(failoverTime)
+		for _, machine := range holders[:2] {
+			machine.Kill()
+		}
+		s.Network.Heal()
+		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+		startIfStopped(holders...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); err == nil {
+			s.Fatalf("the checkpointed delete is undone")
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
@@ -144,5 +145,24 @@ func TestCopyWithANonceIsDetectedAfterASplit(t *testing.T) {
 				r.Require(gateway.Delete(r.newNonceCall(^nonce), simcluster.Bucket, fmt.Sprintf("temporary-%d/%d", index, nonce)))
 			})
 		}
+	})
+}
+
+// The change log keeps two generations, each of at least one minute and 1,024 changes.
+func TestKnownBugCopyOfAForgottenConditionalPutFailsItsCondition(t *testing.T) {
+	knownbug.ExpectFailure(t, "the second copy returned .*condition.*, expected", func(t *testing.T) {
+		runResendTrial(t, func(r *trial, gateway *client.Client, newCopy func() context.Context) {
+			ifAbsent := client.Condition{IfAbsent: true}
+			r.Require(putZeroObject(newCopy(), gateway, 100, ifAbsent))
+			for generation := range 3 {
+				tiles := make([]client.Tile, 1024)
+				for index := range tiles {
+					tiles[index] = r.newTile(fmt.Sprintf("other/%d-%d", generation, index), 100)
+				}
+				r.Require(r.observer.putTiles(background, tiles...))
+				r.Sleep(time.Minute)
+			}
+			r.requireErrorIs("the second copy", putZeroObject(newCopy(), gateway, 100, ifAbsent), client.ErrUnknownOutcome)
+		})
 	})
 }
