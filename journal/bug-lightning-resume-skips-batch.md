@@ -6,5 +6,5 @@
 - **Test.** `test_resumed_run_gets_fetched_but_untrained_batches`.
 - **A regression,** found by the same tester: a step that takes two batches from `dataloader_iter` repeated some. Such a run's state is left alone (`test_resumed_run_repeats_no_batch_of_dataloader_iter`).
 - **Cost.** The callback reads private attributes of Lightning's fit loop, in runs with a `TileLoader`.
-- **Not covered.** Beside a loader without a length, Lightning drops one batch at the end of each of its epochs, also without a checkpoint. From reading, its prefetch also precedes the callback
-  where Lightning does not load the state itself.
+- **Not covered.** Beside a loader without a length, Lightning's prefetch precedes the callback where Lightning does not load the state itself.
+  See [the dropped batch](bug-lightning-drops-batch.md).

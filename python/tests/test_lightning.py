@@ -10,6 +10,7 @@ import pytest
 import torch
 from pytorch_lightning import LightningModule, Trainer
 from pytorch_lightning.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from pytorch_lightning.utilities import CombinedLoader
 from test_torch import get_keys, upload_slides
 from torch.utils.data import DataLoader, IterableDataset
 
@@ -79,8 +80,11 @@ def test_resumed_run_gets_remaining_batches(
 
 
 class UnsizedDataset(IterableDataset[int]):
+    def __init__(self, item_count: int = 12) -> None:
+        self.item_count = item_count
+
     def __iter__(self) -> Iterator[int]:
-        return iter(range(12))
+        return iter(range(self.item_count))
 
 
 class FailingModule(RecordingModule):
@@ -114,11 +118,55 @@ def test_resumed_run_gets_fetched_but_untrained_batches(
     assert resumed.batches[: 10 - step] == [*loader, *loader][step:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
 def test_run_beside_unsized_loader_drops_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
     module, loader = FailingModule(dataset, has_unsized_loader=True), TileLoader(dataset)
     create_trainer(tmp_path).fit(module)
     assert module.batches[:15] == [*loader, *loader, *loader]
+
+
+class CombinedModule(RecordingModule):
+    def training_step(self, batch: Any) -> torch.Tensor:
+        tile_batches = [part for part in batch if isinstance(part, list)]
+        self.batches.extend(tile_batches)
+        return self.weight.sum()
+
+
+@pytest.mark.parametrize(
+    ("mode", "unsized_count", "is_tile_loader_first", "options"),
+    [
+        *[("max_size_cycle", count, True, {}) for count in (3, 7, 10)],
+        ("max_size_cycle", 7, False, {}),
+        ("max_size_cycle", 7, True, {"limit_train_batches": 20}),
+        *[("min_size", count, True, {}) for count in (1, 3)],
+        ("max_size", 7, True, {}),
+        # The reloaded loader is prefetched before the callback can restore its position.
+        pytest.param(
+            "max_size_cycle",
+            7,
+            False,
+            {"reload_dataloaders_every_n_epochs": 1},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"),
+        ),
+    ],
+)
+def test_combined_loader_yields_consecutive_batches(
+    dataset: ShuffledTiles,
+    tmp_path: Path,
+    mode: Any,
+    unsized_count: int,
+    is_tile_loader_first: bool,
+    options: dict[str, Any],
+) -> None:
+    def combine_loaders() -> Any:
+        loaders = [TileLoader(dataset), DataLoader(UnsizedDataset(unsized_count))]
+        return CombinedLoader(loaders if is_tile_loader_first else loaders[::-1], mode)
+
+    loader = TileLoader(dataset)
+    expected = [batch for _ in range(12) for batch in loader]
+    module = CombinedModule(combine_loaders)
+    create_trainer(tmp_path, **options).fit(module)
+    assert len(module.batches) >= 3
+    assert module.batches == expected[: len(module.batches)]
 
 
 class PairModule(RecordingModule):

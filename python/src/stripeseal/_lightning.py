@@ -22,6 +22,8 @@ class _TileLoaderRestorer:
     def __init__(self, package: str) -> None:
         self._package = package
         self._states: list[dict[str, Any]] = []
+        # Each loader's _yield_count minus the fetcher's count for this epoch. Only a discarded batch increases it.
+        self._count_offsets: dict[TileLoader, int] = {}
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _create_callback, (self._package,)
@@ -50,17 +52,41 @@ class _TileLoaderRestorer:
         if self._states:
             trainer.fit_loop.setup_data()  # A reload that is due would otherwise follow this hook.
         self._restore_states(trainer)
+        self._count_offsets = {}
+        self._track_new_loaders(trainer)
 
     def on_train_epoch_start(self, trainer: Any, _module: Any) -> None:
         self._restore_states(trainer)
+        self._track_new_loaders(trainer)
+
+    def on_train_batch_start(self, trainer: Any, *_arguments: Any) -> None:
+        self._rewind_discarded_batches(trainer)
 
     def on_train_epoch_end(self, trainer: Any, _module: Any) -> None:
+        self._rewind_discarded_batches(trainer)
+        self._count_offsets = {loader: loader._yield_count for loader in self._count_offsets}
         # A resumed run cannot tell a reloaded loader from a kept one, so both must continue from this position.
         if trainer.reload_dataloaders_every_n_epochs:
             self._states = [loader.state_dict() for loader in self._list_loaders(trainer)]
 
     def on_fit_end(self, _trainer: Any, _module: Any) -> None:
-        self._states = []
+        self._states, self._count_offsets = [], {}
+
+    def _track_new_loaders(self, trainer: Any) -> None:
+        is_combined = not isinstance(trainer.train_dataloader, TileLoader)
+        loaders = self._list_loaders(trainer) if is_combined else []
+        if loaders and hasattr(fetcher := trainer.fit_loop._data_fetcher, "prefetch_batches"):
+            self._count_offsets = {
+                loader: self._count_offsets.get(loader, loader._yield_count - fetcher.fetched) for loader in loaders
+            }
+
+    def _rewind_discarded_batches(self, trainer: Any) -> None:
+        """The fetch that finds the end of one combined loader discards the batches of the loaders before it."""
+        for loader, offset in self._count_offsets.items():
+            fetcher = trainer.fit_loop._data_fetcher
+            if fetcher.done and loader._yield_count - fetcher.fetched == offset + 1:
+                loader._undo_last_yield()
+            self._count_offsets[loader] = loader._yield_count - fetcher.fetched
 
     def _list_loaders(self, trainer: Any) -> list[TileLoader]:
         combined = import_module(f"{self._package}.utilities").CombinedLoader(trainer.train_dataloader)

@@ -202,6 +202,8 @@ class TileLoader(DataLoader[Any]):
         self._position = Position()
         self._has_position = False
         self._loaded_state: Mapping[str, Any] | None = None
+        self._yield_count = 0
+        self._last_yielded_batch = 0, 0  # Its epoch and its index.
         vars(self)["sampler"] = _EpochSampler()  # DataLoader rejects a sampler for an IterableDataset.
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
@@ -212,6 +214,7 @@ class TileLoader(DataLoader[Any]):
         for batch_index, batch in enumerate(self._start_iterator(), start_index + 1):
             # A caller that takes exactly len(self) batches never resumes the generator after the last one.
             self._move_to_batch(epoch, batch_index, batch_count)
+            self._yield_count, self._last_yielded_batch = self._yield_count + 1, (epoch, batch_index - 1)
             yield batch
         if start_index == batch_count:
             self.set_epoch(epoch + 1)
@@ -235,6 +238,11 @@ class TileLoader(DataLoader[Any]):
                 )
         self._has_position, self._loaded_state = True, state
         self._move_to_batch(state["epoch"], state["batch_index"], len(self.dataset))
+
+    def _undo_last_yield(self) -> None:
+        """Start the next iteration with the last yielded batch. The current iteration must not continue."""
+        self._yield_count -= 1
+        self.epoch, self.batch_index = self._last_yielded_batch
 
     def _move_to_batch(self, epoch: int, batch_index: int, batch_count: int) -> None:
         self.epoch, self.batch_index = (epoch + 1, 0) if 0 < batch_index == batch_count else (epoch, batch_index)
