@@ -5,4 +5,5 @@
 - **Fix.** The process remembers each set that has ended without a known outcome, and `delete_dir` deletes those keys too.
 - **Test.** `test_held_set_does_not_outlive_delete_dir`.
 - **Cost.** One dictionary entry for each such set, until a `delete_dir` covers it.
-- **Not covered.** The sets of another process. That needs a prefix delete, which S3 lacks.
+- **Not covered.** The sets of another process. That needs a prefix delete, which S3 lacks. The last case of the test is expected to fail.
+- **Rejected.** Deleting every key of the old array's chunk grid. 250,000 absent keys took 3.0 s on five local nodes, so replacing a sparse array with a grid of 10^9 chunks would take over 3 hours.

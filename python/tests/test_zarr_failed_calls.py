@@ -3,9 +3,13 @@
 import asyncio
 import inspect
 import signal
+import sys
 import threading
 from collections.abc import Callable, Generator, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from contextvars import copy_context
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -20,6 +24,7 @@ from zarr.core.sync import sync
 
 from stripeseal import Client, UnavailableError
 from stripeseal._cancellation import Cancellation
+from stripeseal._zarr_calls import wrap_dask_scheduler
 from stripeseal.zarr import StripesealStore
 
 
@@ -116,6 +121,35 @@ def test_interrupted_assignment_does_not_undo_later_write(client: Client) -> Non
         array[:] = 1
     other[:] = 2
     sync(store.finish_writes())
+    np.testing.assert_array_equal(other[:], 2)
+
+
+@pytest.mark.parametrize(
+    "is_dask_scheduler",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"))],
+)
+def test_thread_of_interrupted_scheduler_does_not_undo_later_write(
+    client: Client, monkeypatch: pytest.MonkeyPatch, is_dask_scheduler: bool
+) -> None:
+    other, store = create_array(client), FailingStore(client)
+    array = zarr.open_array(store)
+
+    def run_task() -> None:
+        """As dask.threaded.get_async does, wait for a thread that has a copy of the caller's context."""
+        wait([pool.submit(copy_context().run, array.set_basic_selection, slice(None), 1)])
+
+    scheduler = SimpleNamespace(get_async=run_task)
+    if is_dask_scheduler:
+        monkeypatch.setitem(sys.modules, "dask.threaded", scheduler)
+        wrap_dask_scheduler()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(int).result()  # The pool does not join a thread whose start is interrupted.
+        try:
+            with expect_interrupt() as store.fail:
+                scheduler.get_async()
+            other[:] = 2
+        finally:
+            sync(store.finish_writes())
     np.testing.assert_array_equal(other[:], 2)
 
 

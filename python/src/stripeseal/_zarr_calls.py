@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import aclosing, contextmanager, suppress
 from contextvars import ContextVar
 from functools import wraps
+from importlib import import_module
 from typing import Any
 
 import zarr.api.asynchronous
@@ -55,6 +56,14 @@ def wrap_entry_points() -> None:
     # save_group and create_hierarchy start tasks themselves, also if a program holds them unwrapped.
     for module in (zarr.api.asynchronous, zarr.core.group):
         vars(module)["asyncio"] = _TrackedAsyncio()
+    wrap_dask_scheduler()
+
+
+def wrap_dask_scheduler() -> None:
+    """Make a computation on dask's threads one call, if dask is installed. Its pool copies the caller's context."""
+    with suppress(ImportError, AttributeError):
+        module = import_module("dask.threaded")
+        vars(module)["get_async"] = _wrap_function(module.get_async)
 
 
 class _TrackedAsyncio:
