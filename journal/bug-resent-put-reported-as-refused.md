@@ -57,5 +57,5 @@ A gateway that is overloaded or reaches no leader has the same input for a secon
 - A late copy gets 412 if the leader's log has lost the first, as after a restart. The alternative is 500 for the failed conditions of every slow signer on a busy shard.
   `TestKnownBugCopyOfAForgottenConditionalPutFailsItsCondition` is expected to fail: 3,072 writes in 3 minutes replace the log. A restart alone did not show it in the simulation.
 - A resent abort gets 404 `NoSuchUpload` and has no effect (from reading).
-- Without a nonce, a second `CopyObject` gets 412 for its source if its target has changed again: the gateway lacks the first one's MD5.
+- Without a nonce, a second `CopyObject` gets 412 for its source if its target has changed again: the gateway lacks the first one's MD5. That case of `test_late_copy_of_copy_object_is_not_refused_after_its_key_has_changed` is expected to fail.
 - A late copy of a creation or a deletion gets 409 or 404, which describes the present state.

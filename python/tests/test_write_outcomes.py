@@ -1,9 +1,11 @@
 """Each call is applied at most once and never after its caller has given up, and its error matches its effect."""
 
 import asyncio
+import hashlib
 import os
 import signal
 import threading
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -13,6 +15,7 @@ from proxy import Exchange, encode_response, run_proxy
 from zarr.core.buffer.cpu import Buffer
 
 from stripeseal import Client, RequestError, UnavailableError, UnknownOutcomeError
+from stripeseal._transport import Request
 from stripeseal.zarr import StripesealStore
 
 LARGE_CONTENT = bytes(5 << 20)
@@ -208,3 +211,28 @@ def test_invalid_tile_does_not_hide_unknown_outcome(plain_cluster: Cluster) -> N
         client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=0)
         with pytest.raises(UnknownOutcomeError):
             client.upload([("repeated", LARGE_CONTENT), ("repeated", b"1")])
+
+
+@pytest.mark.parametrize(
+    "is_changed",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"))],
+)
+def test_late_copy_of_copy_object_is_not_refused_after_its_key_has_changed(
+    plain_cluster: Cluster, is_changed: bool
+) -> None:
+    """The request has neither a ticket nor a nonce. Its first copy is applied, and then its source changes."""
+    direct = plain_cluster.create_bucket()
+    direct.put("source", b"first")
+    exchanges: list[Exchange] = []
+
+    def respond(exchange: Exchange) -> bytes:
+        exchanges.append(exchange)
+        return exchange.forward_request(direct.endpoints[0])
+
+    etag = hashlib.md5(b"first").hexdigest()
+    headers = {"x-amz-copy-source": f"{direct.bucket}/source", "x-amz-copy-source-if-match": f'"{etag}"'}
+    with run_proxy(respond) as endpoint, plain_cluster.connect(direct.bucket, endpoints=endpoint) as client:
+        client._transport.send_request(Request("PUT", f"/{direct.bucket}/target", headers=headers), lambda _: None)
+    direct.upload({"source": b"second", **({"target": b"second"} if is_changed else {})})
+    time.sleep(2)  # A signature that is over 1.1 s old identifies a copy.
+    assert not exchanges[-1].forward_request(direct.endpoints[0]).startswith(b"HTTP/1.1 412 ")
