@@ -5,4 +5,4 @@
 - **Cause.** A read error counts against a chunk only on a disk that works, and only a read of the label showed that.
 - **Fix.** The chunk's own header or one of three others shows it too.
 - **Test.** `TestBadSectorInvalidatesItsChunkAlthoughTheLabelIsUnreadable`.
-- **Not covered.** At its next start the whole disk is out of service, which `status` shows.
+- **The label itself** is [rewritten by the probe](bug-bad-label-sector-is-not-repaired.md).

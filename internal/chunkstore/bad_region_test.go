@@ -1,6 +1,7 @@
 package chunkstore
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -51,6 +52,66 @@ func TestProbeOfABadLabelSectorAfterReadsOfABadSectorDoesNotFailTheDisk(t *testi
 		n.requireError(disk.runProbe(func() error { return syscall.EIO }), ErrMissing)
 		if status := n.store.GetStatus().Disks[0]; status.State != DiskOK {
 			t.Fatalf("the disk is %s, expected it in service", status)
+		}
+	})
+}
+
+func (n *testNode) addBadSectors(offset, size int64) {
+	for end := offset + size; offset < end; offset += device.BlockSize {
+		n.capacityDisks[0].AddBadSector(device.Location{Name: testFileName, Offset: offset})
+	}
+}
+
+func TestBadRegionInFreeSpaceOfABlockDeviceDoesNotFailTheDiskAtItsStart(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		const freedCount, chunkCount = 4, 8
+		n.useBlockDevices()
+		n.start()
+		n.writeRange(0, chunkCount)
+		offset := n.findOffset(0)
+		n.requireError(n.client.Free(testAddress, makeIDs(0, freedCount)), nil)
+		n.sleep(2 * discardDelay)
+		// This write commits the record of the discard, and leaves most of the freed space clean.
+		n.requireError(n.write(chunkCount, 1, device.CauseSeal), nil)
+		n.crash()
+		n.addBadSectors(offset+device.BlockSize, 3*testChunkSize)
+		n.start()
+		n.sleep(time.Second)
+		for number := freedCount; number < chunkCount; number++ {
+			n.requireChunk(number, fullLength)
+		}
+	})
+}
+
+func TestProbeRewritesABadLabelSector(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 3)
+		n.requireError(n.store.SaveFinalWitnessRecord([]byte("record")), nil)
+		// Separate failures do not add up to maxFailedProbeCount.
+		for range 2 * maxReadErrorCount {
+			n.addBadSectors(0, labelSize)
+			n.sleep(device.MaxHangDetectionTime)
+		}
+		n.requireMissingCount(makeIDs(0, 3), 0)
+		n.restart()
+		n.requireMissingCount(makeIDs(0, 3), 0)
+		if records := n.store.ListWitnessRecords(); len(records) != 1 || string(records[0]) != "record" {
+			t.Fatalf("the witness records are %q, expected the saved one", records)
+		}
+	})
+}
+
+func TestLabelSectorThatStaysUnreadableFailsTheDisk(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.writeRange(0, 3)
+		for range 60 {
+			n.addBadSectors(0, labelSize)
+			n.sleep(time.Second)
+		}
+		if status := n.store.GetStatus().Disks[0]; status.State != DiskFailed || !strings.Contains(status.Error, "label") {
+			t.Fatalf("the disk is %s, expected it to have failed because of its label", status)
 		}
 	})
 }

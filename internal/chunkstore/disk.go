@@ -34,6 +34,8 @@ type capacityDisk struct {
 	discardSignal, drainSignal sched.Signal
 	stopped, closed            sched.Event
 	readErrorCount             atomic.Int32
+	// failedProbeCount counts the calls of repairLabel since the last successful probe.
+	failedProbeCount atomic.Int32
 
 	mutex   sync.Mutex
 	state   DiskState

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"stripeseal/internal/device"
@@ -10,6 +11,9 @@ import (
 
 // probeRetryInterval makes maxReadErrorCount errors fit into device.MaxHangDetectionTime.
 const probeRetryInterval = 1500 * time.Millisecond
+
+// maxFailedProbeCount is the number of consecutive failed probes that fail a disk whose other blocks are readable.
+const maxFailedProbeCount = 8
 
 // A hung disk keeps its files and its slot table, so it returns without a recovery. Meanwhile its
 // chunks count as missing and it takes none, but frees still reach its table.
@@ -30,6 +34,9 @@ func (d *capacityDisk) runProbe(probe func() error) error {
 	count := 0
 	confirmFailure := func() bool { return count == maxReadErrorCount-1 }
 	probeErr := d.checkReadError(0, d.useFiles(probe), confirmFailure)
+	if probeErr == nil {
+		d.failedProbeCount.Store(0)
+	}
 	for err := probeErr; err != nil && count < maxReadErrorCount-1; {
 		count++
 		if d.stopped.Wait(context.Background(), d.store.config.Scheduler, probeRetryInterval) {
@@ -37,8 +44,25 @@ func (d *capacityDisk) runProbe(probe func() error) error {
 		}
 		offset := d.findProbeOffset(count)
 		err = d.checkReadError(offset, d.useFiles(func() error { return d.file.ReadAt(make([]byte, device.BlockSize), offset, device.CauseScrub) }), confirmFailure)
+		if err == nil {
+			d.repairLabel()
+		}
 	}
 	return probeErr
+}
+
+// repairLabel rewrites the label, which the probe could not read, so that the device remaps its sector.
+// It fails the disk if that does not help, because the next start would.
+func (d *capacityDisk) repairLabel() {
+	if d.failedProbeCount.Add(1) >= maxFailedProbeCount {
+		d.fail(fmt.Errorf("its label is unreadable after %d attempts to rewrite it", maxFailedProbeCount-1))
+		return
+	}
+	logger := d.store.config.Logger
+	logger.Warn("rewriting an unreadable label", "file", d.config.Path)
+	if err := d.updateLabel(func(*storedLabel) {}); err != nil {
+		logger.Warn("cannot rewrite the label", "file", d.config.Path, "error", err)
+	}
 }
 
 // findProbeOffset returns the offset of the last of the first slotCount stored slots, or 0 without any.

@@ -156,11 +156,17 @@ func (d *capacityDisk) checkCleanBlocks(loaded *table) error {
 	if err != nil {
 		return err
 	}
-	isSparse, header := lastDataBlock == d.label.getBlockCount(), make([]byte, HeaderSize)
+	isSparse := lastDataBlock == d.label.getBlockCount()
 	for _, block := range blocks {
-		err = d.file.ReadAt(header, getBlockOffset(block), device.CauseMetadata)
-		if _, isValid := d.label.decodeHeader(header, block); isValid || err != nil || isSparse && !bytes.Equal(header, make([]byte, HeaderSize)) {
+		// A freed chunk of a block device keeps its bad sectors, which are no evidence of a mismatch.
+		reader := blockReader{file: d.file}
+		header, err := reader.readStartOrZeros(block, block+1)
+		if err != nil {
 			return errors.Join(errTableMismatch, err)
+		}
+		hasData := len(reader.badOffsets) > 0 || !bytes.Equal(header, make([]byte, HeaderSize))
+		if _, isValid := d.label.decodeHeader(header, block); isValid || isSparse && hasData {
+			return errTableMismatch
 		}
 	}
 	return nil
