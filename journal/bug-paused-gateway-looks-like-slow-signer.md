@@ -7,3 +7,4 @@
 - **Cost.** After such a wait, a slow signer's next write of the key gets one 503.
 - **A regression.** The first fix had no exception. Its tester, a model, found that pipelined writes of one key then all failed once their signatures were 1.1 s old: 513 of 3,000 succeeded.
   `TestPipelinedWritesWithOldSignaturesSucceed` fails without the exception, which is that tester's patch.
+- **Open.** The exception admits a held request that a proxy pipelines behind the later one: `TestKnownBugPipelinedOldSignatureUndoesPutAtAPausedGateway`, which is expected to fail. It was not tried on processes.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
 	"stripeseal/internal/router"
 	"stripeseal/internal/sched"
@@ -135,8 +136,18 @@ func TestPipelinedWritesWithOldSignaturesSucceed(t *testing.T) {
 	})
 }
 
-// Both signatures are from one second, and have the same age when they are read. But the put has waited in its gateway's machine.
 func TestOldSignatureDoesNotUndoPutAtAPausedGateway(t *testing.T) {
+	checkHeldDeleteAtAPausedGateway(t, false)
+}
+
+// The requests look like those of TestPipelinedWritesWithOldSignaturesSucceed.
+func TestKnownBugPipelinedOldSignatureUndoesPutAtAPausedGateway(t *testing.T) {
+	knownbug.ExpectFailure(t, "the abandoned delete", func(t *testing.T) { checkHeldDeleteAtAPausedGateway(t, true) })
+}
+
+// Both signatures are from one second, and have the same age when they are read. But the put has waited in its gateway's machine.
+// With isPipelined, the delete has waited behind it on the same connection.
+func checkHeldDeleteAtAPausedGateway(t *testing.T, isPipelined bool) {
 	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
 		const pauseTime = 2500 * time.Millisecond
 		r.Sleep(2 * time.Second)
@@ -144,9 +155,16 @@ func TestOldSignatureDoesNotUndoPutAtAPausedGateway(t *testing.T) {
 		r.Sleep(200*time.Millisecond + pauseTime)
 		paused := r.newSignedCaller(200*time.Millisecond + pauseTime)
 		paused.timing.Deadline -= pauseTime
+		if isPipelined {
+			paused.timing.CallID = 1
+		}
 		r.Require(r.observer.putTiles(router.WithCaller(background, paused), r.newTile("slide/0", 100)))
 		r.Sleep(300 * time.Millisecond)
-		r.requireErrorIs("the abandoned delete", gateway.Delete(router.WithCaller(background, release()), simcluster.Bucket, "slide/0"), client.ErrRefused)
+		held := release()
+		if isPipelined {
+			held.timing.Deadline, held.timing.CallID = held.timing.Deadline-pauseTime, 1
+		}
+		r.requireErrorIs("the abandoned delete", gateway.Delete(router.WithCaller(background, held), simcluster.Bucket, "slide/0"), client.ErrRefused)
 		r.Require(r.observer.headTile(background, "slide/0"))
 	})
 }
