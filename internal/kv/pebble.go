@@ -103,6 +103,9 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 	p.cache = pebble.NewCache(options.CacheSize + chargedMemTableCount*options.MemTableSize)
 	defer p.cache.Unref() // An open database has its own reference.
 	p.engineOptions = p.buildEngineOptions()
+	var openDone sched.Event
+	defer openDone.Set()
+	go p.logSpaceWait(&openDone)
 	if err := p.runUntilFailure(p.openDatabase); err != nil {
 		return nil, fmt.Errorf("open index %s: %w", p.path, err)
 	}
@@ -113,6 +116,16 @@ func OpenPebble(directory *device.Directory, name string, options PebbleOptions)
 		go p.runMonitor()
 	}
 	return p, nil
+}
+
+// logSpaceWait logs once if a write waits for space before openDone is set.
+func (p *Pebble) logSpaceWait(openDone *sched.Event) {
+	for !openDone.Wait(context.Background(), sched.Real{}, time.Second) {
+		if p.fileSystem.IsOutOfSpace() {
+			p.options.Logger.Error("the index cannot be opened while its file system is full; free space there", "path", p.path)
+			return
+		}
+	}
 }
 
 func (p *Pebble) openDatabase() (err error) {
