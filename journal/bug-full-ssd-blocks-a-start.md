@@ -1,7 +1,13 @@
-# A full SSD is not reported under reads alone, and blocks the node's next start
+# A full SSD was not reported while only reads ran, and its node then hung at its start without a message
 
 - **Found by** the storage tester, a model.
-- **Symptom.** Another program filled one SSD. `status` showed 2 survivable failures and `check-stop` approved two other nodes. After a cold start without those two, the node neither served nor logged, and 4 of 8 tiles were unreadable until space was freed.
-- **Cause.** Opening the index creates files, which waits for space. `status` learns of a full SSD only from writes that stall.
-- **Open.** The start now logs why it waits (`TestOpenLogsItsWaitForSpace`), which is no fix. None was tried: it needs space reserved for the start, or a report of the SSD's free space that lowers the survivable failures.
-- **Test.** `TestKnownBugFullFileSystemBlocksOpen`, expected to fail.
+- **Showed** after another program had filled one SSD of 12: `status` had `ok`, 2 survivable failures and no warning, and `check-stop` approved two other nodes.
+  After a crash of all nodes, of which those two stayed down, 4 of 8 sampled tiles were unreadable until space was freed. The node logged nothing.
+- **Cause:** only the journal queried the free space, an idle journal does not, and the node's report had no such field. The open of the index waited for space silently.
+- **Fix:** each report queries the file system. A nearly full SSD gives a warning. One with under two journal extents or 16 inodes is full: it also lowers the
+  survivable failures, `check-stop` refuses its node, and counts it as failed for the others. The health is unchanged. The open of the index logs its wait.
+- **Tests:** `TestFullSSDCountsAsAFailure`, `TestSSDFillFollowsTheFileSystemWhileTheJournalIsIdle`, `TestMinFreeSizePredictsANearlyFullDisk`, `TestOpenLogsItsWaitForSpace`.
+  The simulation's nodes do not make the query, so only the tester's script, which mounts a small file system, covers the whole path.
+- **Cost:** one `statfs` for each report. The limit is cautious: a node with little in its journal started with 200 KiB free.
+- **Still open:** a node does not start on an SSD without any space (`TestKnownBugFullFileSystemBlocksOpen`, expected to fail), because Pebble writes a manifest at each open.
+  A reserve file was not tried: it needs room on every SSD, and the program that filled the disk can take what it releases.

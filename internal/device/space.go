@@ -9,11 +9,16 @@ import (
 // statBlockSize is the unit of st_blocks.
 const statBlockSize = 512
 
+// minFreeInodeCount covers the files that a node creates at its start.
+const minFreeInodeCount = 16
+
 // Space is the size of a file system and the part of it that can still be allocated, in bytes.
 type Space struct {
 	Total, Free int64
 	// FileAllocatedSize is what the file of GetFileSystemSpace has allocated.
 	FileAllocatedSize int64
+	// IsOutOfInodes means that fewer than minFreeInodeCount files can be created.
+	IsOutOfInodes bool
 }
 
 // querySpace gives no limit for a file system that does not support statfs, or reports no size.
@@ -25,8 +30,14 @@ func querySpace(statfs func(*unix.Statfs_t) error) (Space, error) {
 	if stats.Blocks == 0 {
 		return Space{Total: unlimitedSpace, Free: unlimitedSpace}, nil
 	}
-	return Space{Total: int64(stats.Blocks * uint64(stats.Bsize)), Free: int64(stats.Bavail * uint64(stats.Bsize))}, nil
+	return Space{
+		Total: int64(stats.Blocks * uint64(stats.Bsize)), Free: int64(stats.Bavail * uint64(stats.Bsize)),
+		IsOutOfInodes: stats.Files > 0 && stats.Ffree < minFreeInodeCount,
+	}, nil
 }
+
+// GetSpace returns the present space of the directory's file system.
+func (d *Directory) GetSpace() (Space, error) { return d.getSpace() }
 
 func (f *meteredFile) GetFileSystemSpace() (Space, error) { return f.backend.getFileSystemSpace() }
 

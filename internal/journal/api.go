@@ -99,6 +99,8 @@ type Usage struct {
 	ExtentSize int64
 	// IsDiskNearlyFull means that the file system has little room beyond the smallest journal.
 	IsDiskNearlyFull bool
+	// MinFreeSize is the free space of the file system below which IsDiskNearlyFull becomes true. An idle journal does not query that space.
+	MinFreeSize int64
 }
 
 // Journal is safe for concurrent use. Only ReadPayload, VerifyPayload, Confirm and Erase block.

@@ -272,7 +272,8 @@ func (j *extentJournal) updateCapacity() error {
 		}
 		j.fileSystemCapacity = available - j.config.Capacity/indexSpaceDivisor
 		j.capacity = min(j.config.Capacity, max(j.fileSystemCapacity, minExtentCount*j.config.ExtentSize))
-		j.isDiskNearlyFull = available-unflushedSize < j.getDiskReserveSize(space)
+		j.minFreeSize = j.getDiskReserveSize(space) + unflushedSize - (available - space.Free)
+		j.isDiskNearlyFull = space.Free < j.minFreeSize
 	})
 	return nil
 }

@@ -114,6 +114,7 @@ type extentJournal struct {
 	// capacity is Config.Capacity, lowered to what the file system can hold.
 	capacity            int64
 	fileSystemCapacity  int64
+	minFreeSize         int64
 	isDiskNearlyFull    bool
 	isWriterOutOfSpace  bool
 	isCleanerOutOfSpace bool
@@ -148,7 +149,7 @@ func (j *extentJournal) GetUsage() Usage {
 	usage := Usage{
 		Capacity: j.capacity, Used: j.usedSize + j.queuedSize, LivePayloads: j.livePayloadSize,
 		Queued: j.queuedSize, SinceLogRelease: j.logPinnedSize, ExtentSize: j.config.ExtentSize,
-		IsDiskNearlyFull: j.isDiskNearlyFull, FileSystemCapacity: j.fileSystemCapacity,
+		IsDiskNearlyFull: j.isDiskNearlyFull, MinFreeSize: j.minFreeSize, FileSystemCapacity: j.fileSystemCapacity,
 	}
 	if j.isWriterOutOfSpace {
 		usage.Capacity = min(j.capacity, max(j.usedSize, j.config.ExtentSize))

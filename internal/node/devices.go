@@ -37,7 +37,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 		return err
 	}
 	go p.scrubIndex(store)
-	config.SSD, config.Store = ssd, store
+	config.SSD, config.Store, config.getSSDSpace = ssd, store, ssd.GetSpace
 	config.drives = newDriveList(ssd, status.DeviceInfo{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)})
 	for index, path := range saved.Paths {
 		config.drives.setDrive(status.DeviceInfo{Path: path}, unopenedDisk{counters: saved.Devices[1+index]})

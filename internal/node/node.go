@@ -84,7 +84,8 @@ type Config struct {
 	governor *admission.Governor
 	// drives, if not nil, has the drives of earlier starts.
 	drives *driveList
-	// listCertificates is nil in the simulation.
+	// getSSDSpace and listCertificates are nil in the simulation.
+	getSSDSpace      func() (device.Space, error)
 	listCertificates func() []status.Certificate
 }
 

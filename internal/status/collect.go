@@ -63,6 +63,8 @@ type NodeReport struct {
 	IsLeaseExpired bool `json:"is_lease_expired,omitempty"`
 	// Refusal is shard.Service.GetRefusal.
 	Refusal string `json:"refusal,omitempty"`
+	// SSDFill is described at Node.
+	SSDFill SSDFill `json:"ssd_fill,omitempty"`
 	// AuditFailure is described at Node.
 	AuditFailure string `json:"audit_failure,omitempty"`
 	// UnresponsiveDevices names the devices in service that have failed the probe of a CheckStop.

@@ -110,6 +110,10 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 	// This bound holds for any placement.
 	worstMargin := summary.SurvivableFailures - len(holders)
 	margin, reason := v.findPlacementMargin(summary, stopped, holders)
+	fullIDs := summary.listNodeIDs((*Node).hasDataAndFullSSD)
+	if count := len(fullIDs) - clustermap.CountCommonNodes(fullIDs, stopped); margin >= 0 && count > 0 {
+		margin, reason = margin-count, fmt.Sprintf("the SSD is full on %s, which counts as a failure", formatNodeIDs(fullIDs))
+	}
 	if margin = max(margin, worstMargin); margin < 0 {
 		return 0, errors.New(reason)
 	}
@@ -117,6 +121,9 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 		return v.clusterMap.GetNode(id).State == clustermap.NodeUp && !slices.Contains(stopped, id)
 	}) {
 		return 0, errors.New("without them, under half of the nodes run, and those serve no client")
+	}
+	if index := slices.IndexFunc(fullIDs, func(id clustermap.NodeID) bool { return slices.Contains(stopped, id) }); index >= 0 {
+		return 0, fmt.Errorf("every tile stays readable without them, but the SSD of node %d is too full for its next start; free space on it first", fullIDs[index])
 	}
 	if count := clustermap.CountStorageNodes(v.clusterMap.Nodes, stopped...); count < clustermap.VoterCount {
 		return margin, fmt.Errorf("without them, %d nodes can store chunks, but a seal needs %d, so %w", count, clustermap.VoterCount, ErrCannotSeal)

@@ -40,10 +40,11 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	}
 	summary.checkPendingShards(v)
 	summary.checkNodes(v)
+	summary.checkFullSSDs(v)
 	summary.IsFullyRedundant = summary.Health == HealthOK
 	summary.checkRefusals()
 	summary.checkLeases(v)
-	summary.SurvivesRackLoss = summary.IsFullyRedundant && v.survivesRackLoss()
+	summary.SurvivesRackLoss = summary.IsFullyRedundant && len(summary.listNodeIDs((*Node).hasDataAndFullSSD)) == 0 && v.survivesRackLoss()
 	summary.addWarnings()
 	summary.KnownTotals = v.findKnownTotals(records)
 	summary.computeAmplification()
@@ -57,7 +58,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		record, infos = record.Merge(report.NodeCounters, now), report.DeviceInfos
 		node.JournalUsedBytes, node.JournalCapacityBytes = report.JournalUsedBytes, report.JournalCapacityBytes
 		node.ClockErrorSeconds = report.ClockError.Seconds()
-		node.SetAside, node.AuditFailure = report.SetAside, report.AuditFailure
+		node.SetAside, node.AuditFailure, node.SSDFill = report.SetAside, report.AuditFailure, report.SSDFill
 		node.Certificates = report.Certificates
 		node.Program, node.Refusal = report.getProgram(), report.Refusal
 	}
