@@ -166,6 +166,8 @@ async def check_batch_delete_by_fetch(other: Any, route: str, endpoint: str) -> 
     request = awsrequest.AWSRequest("POST", f"{endpoint}/{BUCKET}?delete", headers, body.encode())
     secret = credentials.Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
     await asyncio.gather(*(other.put_object(Bucket=BUCKET, Key=key, Body=b"tile") for key in keys))
+    # X-Amz-Date has whole seconds. One from before the puts would make the request a late write while Node.js starts.
+    await asyncio.sleep(1)
     auth.S3SigV4Auth(secret, "s3", "us-east-1").add_auth(request)
     arguments = json.dumps([request.url, {"method": "POST", "headers": dict(request.headers), "body": body}])
     environment = {**os.environ, "NODE_EXTRA_CA_CERTS": os.environ.get("AWS_CA_BUNDLE", "")}
