@@ -5,5 +5,5 @@
 - **Cause:** a shared segment is freed only once every shard has rewritten its part, and each shard chose other segments.
 - **Fix:** from 85% full, the shard that sealed a segment asks the others for their live bytes (`MethodCompactShared`), chooses one stripe of survivors for all, and waits until each has rewritten its part.
 - **Test:** `TestFullClusterReclaimsSegmentsThatShardsShare`, which stays 98% full without the fix.
-- **Not covered:** if file systems fill up below a reported 85%, each shard still chooses alone. In `TestFullFileSystemsReclaimSegmentsThatShardsShare`, puts stall for 17 s, and then resume.
+- **Full file systems** needed [another fix](bug-full-file-system-stops-only-some-shards.md).
 - **Cost:** from 85% full, shared segments wait while one of their shards has no leader, or a leader of an earlier release.

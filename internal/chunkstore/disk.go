@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"stripeseal/internal/device"
 	"stripeseal/internal/sched"
@@ -47,7 +48,9 @@ type capacityDisk struct {
 	// rebuildWatchdog, unless nil, applies while state is DiskRebuilding.
 	rebuildWatchdog *device.Watchdog
 	isHung          bool
-	isDraining      bool
+	// fileSystemFullUntil is fileSystemFullTime after the last chunk that the file system had no room for.
+	fileSystemFullUntil time.Duration
+	isDraining          bool
 	// drainError is the reason why the drain is paused, or nil.
 	drainError error
 	// table is set before state becomes DiskOK.

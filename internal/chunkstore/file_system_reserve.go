@@ -1,6 +1,10 @@
 package chunkstore
 
-import "stripeseal/internal/device"
+import (
+	"time"
+
+	"stripeseal/internal/device"
+)
 
 // Capacity files are sparse, so their file system can fill before their slots do. Seals leave a tenth
 // of it free, up to maxFileSystemReserveSize, and each higher ReserveLevel half as much as the previous.
@@ -10,6 +14,8 @@ const (
 	maxFileSystemReserveSize = 256 << 20
 	// allocationOverheadDivisor bounds the file system's metadata in a file's allocated size.
 	allocationOverheadDivisor = 64
+	// A file system counts as full for fileSystemFullTime after it has refused a chunk. Refused seals are retried sooner.
+	fileSystemFullTime = 30 * time.Second
 )
 
 // checkFileSystemSpace returns device.ErrNoSpace if a write of size bytes would leave less than the reserve for cause.
@@ -25,6 +31,9 @@ func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesRe
 	space, err := d.file.GetFileSystemSpace()
 	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize) >> level
 	if err == nil && space.Free+d.getPreallocatedSize(space.FileAllocatedSize)-int64(size) < reserveSize {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.fileSystemFullUntil = d.store.config.Scheduler.Now() + fileSystemFullTime
 		return device.ErrNoSpace
 	}
 	return err

@@ -26,3 +26,22 @@ func TestFullFileSystemKeepsRoomForCompactionAndTheJournal(t *testing.T) {
 		}
 	})
 }
+
+func TestFileSystemCountsAsFullAfterARefusal(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.capacityDisks[0].SetCapacity(2 << 20)
+		n.start()
+		for number := 0; n.write(number, fullLength, device.CauseSeal) == nil; number++ {
+			if n.store.GetStatus().IsFileSystemFull {
+				t.Fatal("IsFileSystemFull is true before any refusal")
+			}
+		}
+		if !n.store.GetStatus().IsFileSystemFull {
+			t.Fatal("IsFileSystemFull is false after a refusal")
+		}
+		n.sleep(fileSystemFullTime)
+		if n.store.GetStatus().IsFileSystemFull {
+			t.Fatalf("IsFileSystemFull is true after %v without a refusal", fileSystemFullTime)
+		}
+	})
+}

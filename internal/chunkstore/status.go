@@ -39,7 +39,8 @@ type DiskStatus struct {
 	CorruptChunkCount int64
 	ScrubbedBytes     int64
 	// label is zero unless the disk is serving.
-	label Label
+	label            Label
+	isFileSystemFull bool
 }
 
 // IsDrained reports whether the disk holds no chunk and takes none.
@@ -67,6 +68,8 @@ type Status struct {
 	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none. It
 	// is at least FullPercent exactly if no disk takes a seal.
 	FillPercent int
+	// IsFileSystemFull means that disks have free slots, but the file system of each has lately refused a chunk.
+	IsFileSystemFull bool
 	// CapacityBytes is the size of those disks.
 	CapacityBytes int64
 	// IsRebuilding means that a disk is in the state DiskRebuilding.
@@ -79,13 +82,14 @@ type Status struct {
 func (s *Store) GetStatus() Status {
 	status := Status{StorageEpoch: s.epoch.Load(), FillPercent: 100}
 	var availableBytes int64
-	takesSeals := false
+	takesSeals, hasFileSystemSpace := false, false
 	for _, disk := range s.getDisks() {
 		diskStatus := disk.getStatus()
 		status.Disks = append(status.Disks, diskStatus)
 		status.IsRebuilding = status.IsRebuilding || diskStatus.State == DiskRebuilding
 		if !diskStatus.IsDraining {
 			takesSeals = takesSeals || diskStatus.TakesSeals
+			hasFileSystemSpace = hasFileSystemSpace || diskStatus.TakesSeals && !diskStatus.isFileSystemFull
 			status.CapacityBytes += diskStatus.CapacityBytes
 			availableBytes += diskStatus.AvailableBytes
 		}
@@ -93,6 +97,7 @@ func (s *Store) GetStatus() Status {
 	if status.CapacityBytes > 0 {
 		status.FillPercent = int(100 * (status.CapacityBytes - availableBytes) / status.CapacityBytes)
 	}
+	status.IsFileSystemFull = takesSeals && !hasFileSystemSpace
 	if takesSeals {
 		status.FillPercent = min(status.FillPercent, FullPercent-1)
 	} else {
@@ -118,6 +123,7 @@ func (d *capacityDisk) getStatus() DiskStatus {
 		status.CapacityBytes = int64(d.label.getBlockCount()) * device.BlockSize
 		status.AvailableBytes = int64(d.table.countAvailableBlocks()) * device.BlockSize
 		status.TakesSeals, status.label = d.table.admits(device.CauseSeal), d.label
+		status.isFileSystemFull = d.store.config.Scheduler.Now() < d.fileSystemFullUntil
 		status.StoredBytes, status.ChunkCount = d.table.storedBytes, d.table.index.count
 	}
 	return status

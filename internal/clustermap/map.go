@@ -60,6 +60,8 @@ type Node struct {
 	// FillPercent is the allocated share of the node's capacity disks, in coarse steps. It is 100
 	// if the node has no working capacity disk.
 	FillPercent int `json:"fill_percent,omitempty"`
+	// IsFileSystemFull marks a node whose file systems refuse chunks, whatever FillPercent is. Earlier releases ignore it.
+	IsFileSystemFull bool `json:"is_file_system_full,omitempty"`
 	// CapacityBytes is the size of the capacity disks that take chunks. A node of feature level 1 reports none.
 	CapacityBytes int64 `json:"capacity_bytes,omitempty"`
 	// IsRebuilding marks a node that is rebuilding a slot table. It may have more space afterwards.

@@ -57,7 +57,7 @@ func planNodeState(node clustermap.Node, last *heartbeat, silence time.Duration,
 	case last != nil && last.Incarnation == node.Incarnation:
 		last.copyTo(&node)
 		node.State, node.StorageEpoch, node.IsRebuilding = clustermap.NodeUp, last.StorageEpoch, last.IsRebuilding
-		node.CapacityBytes = last.CapacityBytes
+		node.CapacityBytes, node.IsFileSystemFull = last.CapacityBytes, last.IsFileSystemFull
 		if max(last.FillPercent-node.FillPercent, node.FillPercent-last.FillPercent) >= fillStep || max(last.FillPercent, node.FillPercent) >= exactFillPercent {
 			node.FillPercent = last.FillPercent
 		}

@@ -39,11 +39,12 @@ const (
 
 // NodeReport is what a node sends in each heartbeat.
 type NodeReport struct {
-	StorageEpoch  uint64        `json:"storage_epoch"`
-	FillPercent   int           `json:"fill_percent"`
-	CapacityBytes int64         `json:"capacity_bytes,omitempty"`
-	IsRebuilding  bool          `json:"is_rebuilding,omitempty"`
-	Groups        []GroupReport `json:"groups,omitempty"`
+	StorageEpoch     uint64        `json:"storage_epoch"`
+	FillPercent      int           `json:"fill_percent"`
+	IsFileSystemFull bool          `json:"is_file_system_full,omitempty"`
+	CapacityBytes    int64         `json:"capacity_bytes,omitempty"`
+	IsRebuilding     bool          `json:"is_rebuilding,omitempty"`
+	Groups           []GroupReport `json:"groups,omitempty"`
 }
 
 type heartbeat struct {

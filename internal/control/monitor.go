@@ -161,10 +161,11 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 		if node.State != record.State {
 			l.config.Logger.Info("node state changed", "id", node.ID, "address", node.Address, "from", record.State, "to", node.State)
 		}
-		isFillChanged, isHoldChanged := node.FillPercent != record.FillPercent, node.HoldTime != record.HoldTime
+		isFillChanged := node.FillPercent != record.FillPercent || node.IsFileSystemFull != record.IsFileSystemFull
+		isHoldChanged := node.HoldTime != record.HoldTime
 		silence := planSilence(record.Silence, node.State, now-observed.silentSince, current.Settings)
 		isSilenceChanged := silence != record.Silence
-		record.FillPercent, record.HoldTime, record.Silence = node.FillPercent, node.HoldTime, silence
+		record.FillPercent, record.IsFileSystemFull, record.HoldTime, record.Silence = node.FillPercent, node.IsFileSystemFull, node.HoldTime, silence
 		if node != record.Node {
 			record.Node = node
 			changes.setNode(record)

@@ -19,7 +19,10 @@ func (n *Node) NotifyMapChanged() {
 // GetNodeReport implements control.Source.
 func (n *Node) GetNodeReport() control.NodeReport {
 	storage := n.Chunks.GetStatus()
-	return control.NodeReport{StorageEpoch: storage.StorageEpoch, FillPercent: storage.FillPercent, CapacityBytes: storage.CapacityBytes, IsRebuilding: storage.IsRebuilding, Groups: n.application.getGroupReports()}
+	return control.NodeReport{
+		StorageEpoch: storage.StorageEpoch, FillPercent: storage.FillPercent, IsFileSystemFull: storage.IsFileSystemFull,
+		CapacityBytes: storage.CapacityBytes, IsRebuilding: storage.IsRebuilding, Groups: n.application.getGroupReports(),
+	}
 }
 
 func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (*status.NodeReport, error) {

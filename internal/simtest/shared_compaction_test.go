@@ -18,7 +18,7 @@ import (
 // Every segment of a flat directory is shared by all the shards that it splits into.
 func TestFullClusterReclaimsSegmentsThatShardsShare(t *testing.T) { checkSharedReclaim(t, 32<<20, 0) }
 
-// The map shows a fill level of about 25%, so the shards do not coordinate their victims.
+// The capacity files are only about 25% full, so only the refusals of their file systems make the shards coordinate their victims.
 func TestFullFileSystemsReclaimSegmentsThatShardsShare(t *testing.T) {
 	checkSharedReclaim(t, 128<<20, 33<<20)
 }

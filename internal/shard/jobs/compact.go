@@ -152,8 +152,29 @@ func (c *compactor) getFillPercent(clusterMap *clustermap.Map) int {
 	return c.getReportedFillPercent(clusterMap)
 }
 
+// getReportedFillPercent depends only on the map. File systems that stop all seals put every shard under pressure,
+// also one without puts: it may hold the dead bytes, or a part of each shared segment.
 func (c *compactor) getReportedFillPercent(clusterMap *clustermap.Map) int {
-	return int(math.Round(float64(clustermap.GetFillPercent(clusterMap.Nodes)) / c.term.Stripes.GetGroups().GetUsableShare()))
+	fillPercent := int(math.Round(float64(clustermap.GetFillPercent(clusterMap.Nodes)) / c.term.Stripes.GetGroups().GetUsableShare()))
+	if areSealsBlockedByFileSystems(clusterMap.Nodes) {
+		return max(fillPercent, compaction.PressureFillPercent)
+	}
+	return fillPercent
+}
+
+// areSealsBlockedByFileSystems reports whether some file systems are full, and too few other nodes have room for a stripe.
+func areSealsBlockedByFileSystems(nodes []clustermap.Node) bool {
+	hasFullFileSystem, usableCount := false, 0
+	for index := range nodes {
+		switch node := &nodes[index]; {
+		case !isChunkDestination(node):
+		case node.IsFileSystemFull:
+			hasFullFileSystem = true
+		case node.FillPercent < chunkstore.FullPercent:
+			usableCount++
+		}
+	}
+	return hasFullFileSystem && usableCount < clustermap.VoterCount
 }
 
 // maxFutureTime is how far a stored time may be ahead of the cluster time before it counts as unknown.
