@@ -3,6 +3,7 @@ import json
 import os
 import sqlite3
 import tempfile
+import threading
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing
@@ -21,6 +22,13 @@ CREATE TABLE summary (
     fingerprint TEXT NOT NULL, total_size INTEGER NOT NULL, tile_counts TEXT NOT NULL, range_sizes TEXT NOT NULL
 );
 """
+
+# A fork waits for the threads that read an index, because its child would inherit their locked SQLite mutexes.
+_read_lock = threading.RLock()
+if hasattr(os, "register_at_fork"):  # Windows has no fork.
+    os.register_at_fork(
+        before=_read_lock.acquire, after_in_parent=_read_lock.release, after_in_child=_read_lock.release
+    )
 
 
 def _remove_nested(prefixes: Iterable[str]) -> list[str]:
@@ -99,12 +107,13 @@ class StorageIndex:
 
     def read_keys(self, range_indexes: Iterable[int]) -> Iterator[str]:
         """Yield the keys of each range, in storage order."""
-        with closing(self._connect()) as database:
+        with _read_lock, closing(self._connect()) as database:
             if database.execute("SELECT fingerprint FROM summary").fetchone()[0] != self.fingerprint:
                 raise ValueError(f"{self.path} was replaced by a different index after it was opened")
-            for range_index in range_indexes:
-                (keys,) = database.execute("SELECT keys FROM ranges WHERE range_index = ?", (range_index,)).fetchone()
-                yield from json.loads(zlib.decompress(keys))
+            query = "SELECT keys FROM ranges WHERE range_index = ?"
+            rows = [database.execute(query, (range_index,)).fetchone() for range_index in range_indexes]
+        for (keys,) in rows:
+            yield from json.loads(zlib.decompress(keys))
 
     def _connect(self) -> sqlite3.Connection:
         database = sqlite3.connect(f"{self.path.as_uri()}?immutable=1", uri=True)
