@@ -61,7 +61,8 @@ def wrap_entry_points() -> None:
 
 def wrap_dask_scheduler() -> None:
     """Make a computation on dask's threads one call, if dask is installed. Its pool copies the caller's context."""
-    with suppress(ImportError, AttributeError):
+    # The import also fails for a malformed configuration of dask, which must not stop a program that uses no dask.
+    with suppress(Exception):
         module = import_module("dask.threaded")
         vars(module)["get_async"] = _wrap_function(module.get_async)
 
