@@ -25,3 +25,17 @@ d40f0dd against 5cb2377, by the same method.
 | SSD amplification of the S3 puts | 2.22; 1.99; 1.94 | 2.08; 2.10; 2.23 | +6% |
 
 A saturated journal has large frames, so these runs understate what [its confirmations](bug-damaged-last-frame.md) cost at ordinary rates.
+
+## With all fixes of the release
+
+d40f0dd against 747b1c2, by the same method. The host was contended during the first pair of runs.
+
+| | d40f0dd | 747b1c2 | Medians |
+|---|---|---|---|
+| `put --s3`, tiles a second | 19,405; 38,187; 44,679 | 26,667; 41,483; 43,372 | +9%; the ranges overlap |
+| `get --s3 --size 256MiB`, tiles a second | 65,932; 115,197; 124,978 | 64,638; 117,552; 116,554 | +1% |
+| `put --mode upload`, tiles a second | 148,156; 234,095; 283,498 | 171,434; 258,981; 263,576 | +11%; the ranges overlap |
+| The uploads' p99, ms | 850; 763; 675 | 1,108; 909; 927 | +22%; not traced |
+| Capacity amplification of the S3 puts, in another series | 1.689; 1.699; 1.717 | 1.705; 1.691; 1.694 | 0% |
+
+The spread between runs exceeds every difference of the rates. The load generator sends no `amz-sdk-invocation-id`, so the check for an SDK's resent writes is not in these figures.
