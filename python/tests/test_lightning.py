@@ -169,6 +169,22 @@ def test_combined_loader_yields_consecutive_batches(
     assert module.batches == expected[: len(module.batches)]
 
 
+@pytest.mark.parametrize(
+    "is_sized",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"))],
+)
+def test_combined_loader_resumes_at_end_of_epoch(dataset: ShuffledTiles, tmp_path: Path, is_sized: bool) -> None:
+    def combine_loaders() -> Any:
+        other: Any = range(7) if is_sized else UnsizedDataset(7)
+        return CombinedLoader([TileLoader(dataset), DataLoader(other)], "max_size_cycle")
+
+    original, resumed = CombinedModule(combine_loaders), CombinedModule(combine_loaders)
+    create_trainer(tmp_path).fit(original)
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=14.ckpt")
+    assert len(resumed.batches) == 7
+    assert resumed.batches == original.batches[14:]
+
+
 class PairModule(RecordingModule):
     def training_step(self, dataloader_iter: Any) -> torch.Tensor:
         super().training_step(next(dataloader_iter)[0])

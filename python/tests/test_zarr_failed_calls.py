@@ -3,12 +3,14 @@
 import asyncio
 import inspect
 import signal
+import subprocess
 import sys
 import threading
 from collections.abc import Callable, Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from contextvars import copy_context
+from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
@@ -151,6 +153,16 @@ def test_thread_of_interrupted_scheduler_does_not_undo_later_write(
         finally:
             sync(store.finish_writes())
     np.testing.assert_array_equal(other[:], 2)
+
+
+def test_import_succeeds_if_import_of_dask_raises(tmp_path: Path) -> None:
+    (tmp_path / "dask").mkdir()
+    (tmp_path / "dask/__init__.py").write_text("print('importing dask')\nraise ValueError('malformed configuration')\n")
+    # With -c, the working directory is first in sys.path.
+    command = [sys.executable, "-c", "import stripeseal.zarr"]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+    assert result.returncode == 0, result.stderr
+    assert "importing dask" in result.stdout
 
 
 def test_timed_out_deletion_does_not_undo_later_write(client: Client) -> None:
