@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/device"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/sched"
 )
 
@@ -113,5 +114,54 @@ func TestLabelSectorThatStaysUnreadableFailsTheDisk(t *testing.T) {
 		if status := n.store.GetStatus().Disks[0]; status.State != DiskFailed || !strings.Contains(status.Error, "label") {
 			t.Fatalf("the disk is %s, expected it to have failed because of its label", status)
 		}
+	})
+}
+
+func (n *testNode) requireDiskInService() {
+	n.t.Helper()
+	if status := n.store.GetStatus().Disks[0]; status.State != DiskOK {
+		n.t.Fatalf("the disk is out of service: %s", status)
+	}
+}
+
+func TestKnownBugUnreadableLabelFailsTheDiskAtItsStart(t *testing.T) {
+	knownbug.ExpectFailure(t, "the disk is out of service: .*input/output error", func(t *testing.T) {
+		runSimulation(t, 1, 1, func(n *testNode) {
+			n.start()
+			n.writeRange(0, 3)
+			n.crash()
+			n.addBadSectors(0, labelSize)
+			n.start()
+			n.sleep(time.Minute)
+			n.requireDiskInService()
+			n.requireMissingCount(makeIDs(0, 3), 0)
+		})
+	})
+}
+
+// checkRebuildWithBadSectors rebuilds a slot table with count bad sectors from the start of the first chunk.
+func checkRebuildWithBadSectors(t *testing.T, count int64) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		const chunkCount = maxBadSectorCount + 2
+		n.start()
+		n.writeRange(0, chunkCount)
+		offset := n.findOffset(0)
+		n.crash()
+		n.addBadSectors(offset, count*device.BlockSize)
+		n.ssd = device.NewMemoryDisk()
+		n.start()
+		n.sleep(time.Second)
+		n.requireDiskInService()
+		n.requireChunk(chunkCount-1, fullLength)
+	})
+}
+
+func TestRebuildSkipsABadRegion(t *testing.T) {
+	checkRebuildWithBadSectors(t, maxBadSectorCount)
+}
+
+func TestKnownBugRebuildFailsTheDiskAfterTooManyBadSectors(t *testing.T) {
+	knownbug.ExpectFailure(t, "the disk is out of service: .*input/output error", func(t *testing.T) {
+		checkRebuildWithBadSectors(t, maxBadSectorCount+1)
 	})
 }
