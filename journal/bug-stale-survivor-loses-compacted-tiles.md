@@ -14,3 +14,17 @@
 - **Not covered:** The index has no MD5 of the content of a multipart object, or of a large object's pieces (`TestKnownBugRecoveryFromAStaleSurvivorLosesCompactedMultipartObjects`).
   The CRC32C alone is no evidence, because all content that ends with its own CRC32C has the same one. Nor does the search find a stripe with too few readable chunks on the nodes that are up,
   or a tile that the compaction has staged. The plan of `recover` warns of the first two.
+  The unreadable stripe has `TestKnownBugRecoveryFromAStaleSurvivorLosesTilesOfUnreadableStripes`.
+
+## Three faults during the search
+
+The tester of the fix, a model, found these on processes, with 25,032 kept tiles, and wrote their fixes. None was a regression.
+
+| Fault | Lost tiles | Cause | Fix | Test |
+|---|---|---|---|---|
+| A node is killed | 3,900 to 8,610 in 4 of 5 runs, then none in 3 | The five attempts, 400 ms apart, ended before the map had the node as down (3 s). | Attempts are 5 s apart. | `TestAdoptionContinuesAfterANodeStops` |
+| The leader is killed between two slices of one stripe's moves | 156 to 374 in 4 of 12 runs, then none in 8 | The next search skips a segment that the state has. | A stripe's moves are one log entry of up to 2 MiB. | `TestAdoptionContinuesAfterALeaderChange` |
+| A split ends before the search | 4,840 to 5,754 in 3 of 3 runs, then none in 3 | A child lists only its own orphans. | The copy of a split waits for the search. | `TestSplitWaitsForAdoption` |
+
+- **Cost:** After a recovery from a log, a split waits in each term until the chunks are verified and searched. Failed searches keep the orphans for 20 s more.
+- **Not covered:** Moves of one stripe that exceed 2 MiB still take several entries, and five failed attempts still end the search.

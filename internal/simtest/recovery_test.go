@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,11 +33,12 @@ type recoveryScenario struct {
 	allowed map[string][][]byte
 }
 
+// runRecoveryScenario runs the seeds 1 and 2, or only options.Seed if that is set. STRIPESEAL_SEEDS overrides both.
 func runRecoveryScenario(t *testing.T, options simcluster.Options, scenario func(s *recoveryScenario)) {
 	t.Parallel()
 	first, last := getSeedRange(t)
 	if os.Getenv("STRIPESEAL_SEEDS") == "" {
-		first, last = 1, 2
+		first, last = cmp.Or(options.Seed, 1), cmp.Or(options.Seed, 2)
 	}
 	for options.Seed = first; options.Seed <= last; options.Seed++ {
 		simcluster.Run(t, options, func(c *simcluster.Cluster) {

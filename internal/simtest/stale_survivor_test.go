@@ -2,6 +2,7 @@ package simtest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,9 +18,10 @@ import (
 // runWithStaleSurvivor stops a replica of a full cluster, lets the others compact while no checkpoint fits, and erases their SSDs. The
 // survivor is thus not behind the last checkpoint, although its index names freed segments. s.allowed has only the compacted tiles,
 // or if isMultipart, only the multipart objects among them.
-func runWithStaleSurvivor(t *testing.T, isMultipart bool, scenario func(s *recoveryScenario, others []*simcluster.Machine)) {
+func runWithStaleSurvivor(t *testing.T, options simcluster.Options, isMultipart bool, scenario func(s *recoveryScenario, others []*simcluster.Machine)) {
 	const tileSize, nameLength, batchSize, stagedBatchCount = 1500, 900, 100, 20
-	options := simcluster.Options{NodeCount: 7, ShardCount: 1, CapacitySize: 6 << 20, Settings: clustermap.Settings{ReclaimTime: 20 * time.Second, ChunkSize: 32 << 10}}
+	options.NodeCount, options.ShardCount, options.CapacitySize = 7, 1, cmp.Or(options.CapacitySize, 6<<20)
+	options.Settings = clustermap.Settings{ReclaimTime: 20 * time.Second, ChunkSize: cmp.Or(options.Settings.ChunkSize, 32<<10)}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.waitForCheckpoints()
 		clear(s.allowed)
@@ -79,7 +81,7 @@ func (s *recoveryScenario) requireAllReadable() {
 }
 
 func TestRecoveryFromAStaleSurvivorFindsCompactedTiles(t *testing.T) {
-	runWithStaleSurvivor(t, false, func(s *recoveryScenario, others []*simcluster.Machine) {
+	runWithStaleSurvivor(t, simcluster.Options{}, false, func(s *recoveryScenario, others []*simcluster.Machine) {
 		// The compaction's stripes lack a chunk from now on.
 		others[0].Destroy()
 		s.requireRecovery(false, "compaction has moved")
@@ -97,7 +99,7 @@ func TestRecoveryFromAStaleSurvivorFindsCompactedTiles(t *testing.T) {
 func TestKnownBugRecoveryFromAStaleSurvivorLosesCompactedMultipartObjects(t *testing.T) {
 	t.Parallel()
 	checkRecovery := func(t *testing.T) {
-		runWithStaleSurvivor(t, true, func(s *recoveryScenario, _ []*simcluster.Machine) {
+		runWithStaleSurvivor(t, simcluster.Options{}, true, func(s *recoveryScenario, _ []*simcluster.Machine) {
 			s.requireRecovery(true, "it continues from node")
 			s.requireAllReadable()
 		})

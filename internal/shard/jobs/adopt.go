@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"slices"
 	"strings"
+	"time"
 
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/chunkstore"
@@ -20,8 +21,15 @@ import (
 // A forced recovery can continue from a log that ends before a compaction. Its index then locates tiles in freed segments,
 // and the compaction's stripes are orphans. The leader adopts each orphan that has the key and the MD5 of such a tile.
 
-// maxAdoptionFailureCount bounds the attempts of one term, because orphans are kept meanwhile.
-const maxAdoptionFailureCount = 5
+const (
+	// maxAdoptionFailureCount bounds the attempts of one term, because orphans are kept meanwhile.
+	maxAdoptionFailureCount = 5
+	// adoptionRetryDelay exceeds the time until the map has a stopped node as down, so that node fails at most two attempts.
+	adoptionRetryDelay = 5 * time.Second
+	// maxAdoptionEntrySize is below replication.MaxCommandSize. maxMoveOverhead bounds the encoding of a move without its key.
+	maxAdoptionEntrySize = 2 << 20
+	maxMoveOverhead      = 64
+)
 
 // adoptionState is guarded by the runner's lock.
 type adoptionState struct {
@@ -66,6 +74,7 @@ func (j *Set) scheduleAdoption(clusterMap *clustermap.Map) {
 	j.runner.start(task{kind: jobAdoption, run: func() error { return j.adoptOrphans(broken, clusterMap) }, finish: func(err error) {
 		if err != nil {
 			j.adoption.failureCount++
+			j.runner.postpone(jobAdoption, adoptionRetryDelay)
 		}
 		j.adoption.isFinished = err == nil || j.adoption.failureCount >= maxAdoptionFailureCount
 	}})
@@ -160,7 +169,9 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 	j.locks.openWrites[id.WriteID] = clusterMap
 	j.runner.unlock()
 	defer j.runner.closeWrite(id.WriteID)
-	_, err = j.relocator.commitMoves(adopted, device.CauseRepair)
+	// A later search skips a segment that the state has, so the moves are in one entry if they fit.
+	longest := slices.MaxFunc(adopted.tiles, func(a, b *liveTile) int { return len(a.key) - len(b.key) })
+	_, err = j.relocator.commitMoves(adopted, device.CauseRepair, maxAdoptionEntrySize/(len(longest.key)+maxMoveOverhead))
 	return err
 }
 

@@ -238,17 +238,17 @@ func (r *relocator) finishStripe(written *WrittenStripe, mayBeReferenced bool) {
 
 // commitStripe relocates the stripe's tiles into it, and finishes it.
 func (r *relocator) commitStripe(written *WrittenStripe, cause device.Cause) error {
-	mayBeReferenced, err := r.commitMoves(written, cause)
+	mayBeReferenced, err := r.commitMoves(written, cause, relocateSliceCount)
 	r.finishStripe(written, mayBeReferenced)
 	return err
 }
 
-// commitMoves adds the stripe's record to the state, and relocates its tiles into it.
-func (r *relocator) commitMoves(written *WrittenStripe, cause device.Cause) (mayBeReferenced bool, err error) {
+// commitMoves adds the stripe's record to the state, and relocates its tiles into it, at first sliceCount in each log entry.
+func (r *relocator) commitMoves(written *WrittenStripe, cause device.Cause, sliceCount int) (mayBeReferenced bool, err error) {
 	// Key order compresses best, and is the order of the index.
 	slices.SortFunc(written.tiles, func(a, b *liveTile) int { return strings.Compare(string(a.key), string(b.key)) })
 	added := []state.SegmentRecord{written.record}
-	for rest, count := written.tiles, relocateSliceCount; len(rest) > 0; {
+	for rest, count := written.tiles, sliceCount; len(rest) > 0; {
 		tiles, putCount := rest[:min(count, len(rest))], r.term.Sequencer.GetStagedPutCount()
 		relocation := &state.RelocateOperation{Cause: cause, Target: written.record.Layout.ID, Added: added, Moves: make([]state.Move, len(tiles))}
 		for index, moved := range tiles {

@@ -126,6 +126,9 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	case s.state.GetRangeState().Phase == state.PhaseHandingOff:
 		work = s.resumeSplit
 	case slices.ContainsFunc(clusterMap.PendingShards, s.isOwnChild):
+		if s.isAdoptionPending(clusterMap) {
+			return // A child does not search the orphans of its parent.
+		}
 		s.copy = s.newSplitCopy(s.listChildren(clusterMap))
 		work = s.copy.run
 	case len(s.listChildren(clusterMap)) > 0:
