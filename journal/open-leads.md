@@ -153,7 +153,7 @@ Possible loss or wrong answer:
 - Seen: `live_bytes` was 1.5 to 21 MB above the listing at the end of fault runs with open uploads. It became exact in the three runs that waited.
 
 Hangs and refusals:
-- Seen once, at a load average of over 100 and with a contended disk: the final `GetBatch` of `TestPurgeErasesSharedSegments` timed out after 5 s, in a run that took 82 s instead of 27. In 15 repetitions, 12 of them at a load average
+- Seen once, in a CI run beside other work: the final `GetBatch` of `TestPurgeErasesSharedSegments` timed out after 5 s, in a run that took 82 s instead of 27. In 15 repetitions, 12 of them at a load average
   of up to 184, that read took at most 2 s. The cause is unknown.
 - Seen: after a recovery from a stopped survivor, a full cluster stays `unavailable`, even after the deletes are repeated, until disks are added.
 - Seen once: after a rollback to version 2 with `journal_size` lowered below the staged bytes, the health stayed `degraded` for 60 s.
