@@ -11,6 +11,7 @@ import (
 )
 
 func TestColdStartWithoutAnyTwoMachines(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 7
 	options := simcluster.Options{NodeCount: nodeCount, ShardCount: 3, Settings: clustermap.Settings{RepairDelay: 2 * time.Second}}
 	for first := range nodeCount {

@@ -40,6 +40,7 @@ func TestFullClusterRecoversFromLostDisks(t *testing.T) { runFullCluster(t, 0, "
 
 // runFullCluster adds smallNodeCount nodes with an eighth to a half of the others' capacity.
 func runFullCluster(t *testing.T, smallNodeCount int, addedFaultNames ...string) {
+	t.Parallel()
 	faultNames := append([]string{"crash", "power loss", "pause", "partition", "lossy network", "slow disk", "crash loop", "starvation"}, addedFaultNames...)
 	faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool {
 		return !slices.Contains(faultNames, candidate.name)

@@ -67,6 +67,7 @@ func TestLongPutDependsOnlyOnItsOwnKey(t *testing.T) {
 
 // The key moves to the child of a split, whose parent receives no further renewal of the pin.
 func TestLongPutDependsOnlyOnItsOwnKeyAfterASplit(t *testing.T) {
+	t.Parallel()
 	const key = "slide/image.svs"
 	for name, test := range map[string]struct{ burstCount, minuteCount int }{
 		"long after it": {minuteCount: 9}, "with a burst before the next renewal": {burstCount: 250},

@@ -34,6 +34,7 @@ func (s *recoveryScenario) requireReadable(keys []string) {
 }
 
 func TestEveryStagedOverwriteOutlivesEverySSD(t *testing.T) {
+	t.Parallel()
 	smallDiskOptions := singleShardOptions
 	smallDiskOptions.CapacitySize = 16 << 20
 	for name, test := range map[string]struct {
