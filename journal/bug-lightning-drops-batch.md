@@ -7,3 +7,4 @@
 - **Cost.** The callback has a hook for each batch, which does nothing unless a `TileLoader` is combined with other loaders.
 - **Not covered.** With `reload_dataloaders_every_n_epochs` beside a loader without a length, Lightning prefetches from a new loader before the callback can restore its position, so the loader does not continue the previous one.
   The last case of the second test is expected to fail. No fix was tried. From reading, a step that takes `dataloader_iter` still drops the batch, and an epoch that is stopped early drops the prefetched one.
+  All three were reproduced and [fixed later](bug-lightning-resume-beside-unsized-loader.md).

@@ -3,8 +3,10 @@
 import pickle
 from collections.abc import Callable, Iterator
 from functools import partial
+from itertools import chain, islice, repeat
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -139,14 +141,8 @@ class CombinedModule(RecordingModule):
         ("max_size_cycle", 7, True, {"limit_train_batches": 20}),
         *[("min_size", count, True, {}) for count in (1, 3)],
         ("max_size", 7, True, {}),
-        # The reloaded loader is prefetched before the callback can restore its position.
-        pytest.param(
-            "max_size_cycle",
-            7,
-            False,
-            {"reload_dataloaders_every_n_epochs": 1},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"),
-        ),
+        ("max_size_cycle", 7, False, {"reload_dataloaders_every_n_epochs": 1}),
+        ("max_size", 3, True, {"reload_dataloaders_every_n_epochs": 2}),
     ],
 )
 def test_combined_loader_yields_consecutive_batches(
@@ -169,10 +165,7 @@ def test_combined_loader_yields_consecutive_batches(
     assert module.batches == expected[: len(module.batches)]
 
 
-@pytest.mark.parametrize(
-    "is_sized",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug"))],
-)
+@pytest.mark.parametrize("is_sized", [True, False])
 def test_combined_loader_resumes_at_end_of_epoch(dataset: ShuffledTiles, tmp_path: Path, is_sized: bool) -> None:
     def combine_loaders() -> Any:
         other: Any = range(7) if is_sized else UnsizedDataset(7)
@@ -183,6 +176,79 @@ def test_combined_loader_resumes_at_end_of_epoch(dataset: ShuffledTiles, tmp_pat
     create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=14.ckpt")
     assert len(resumed.batches) == 7
     assert resumed.batches == original.batches[14:]
+
+
+def combine_with_unsized_loader(dataset: ShuffledTiles, mode: Any = "max_size_cycle") -> Any:
+    return CombinedLoader([TileLoader(dataset), DataLoader(UnsizedDataset(7))], mode)
+
+
+def list_consecutive_batches(dataset: ShuffledTiles, batch_count: int) -> list[list[str]]:
+    return list(islice(chain.from_iterable(repeat(TileLoader(dataset))), batch_count))
+
+
+class ValidatingModule(CombinedModule):
+    failing_epoch: int | None = None
+
+    def val_dataloader(self) -> Any:
+        return range(2)
+
+    def validation_step(self, batch: int) -> None:
+        if (self.current_epoch, batch) == (self.failing_epoch, 1):
+            raise InterruptedError
+
+
+def test_run_beside_unsized_loader_resumes_in_validation(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    failed, resumed = (ValidatingModule(partial(combine_with_unsized_loader, dataset)) for _ in range(2))
+    failed.failing_epoch = 1
+    trainer: Any = create_trainer(tmp_path)
+    trainer.callbacks.append(OnExceptionCheckpoint(tmp_path, "exception"))
+    with pytest.raises(InterruptedError):
+        trainer.fit(failed)
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "exception.ckpt")
+    assert failed.batches + resumed.batches == list_consecutive_batches(dataset, 21)
+
+
+def test_resumed_run_keeps_prefetched_item_of_other_loader(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    def combine_with_iterator() -> Any:
+        return CombinedLoader([TileLoader(dataset), ([str(index)] for index in range(3))], "max_size")
+
+    create_trainer(tmp_path).fit(CombinedModule(partial(combine_with_unsized_loader, dataset)))
+    resumed = CombinedModule(combine_with_iterator)
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=14.ckpt")
+    assert resumed.batches == [list_consecutive_batches(dataset, 15)[14], ["0"], ["1"], ["2"]]
+
+
+class EarlyStoppingModule(CombinedModule):
+    def on_train_batch_start(self, batch: Any, batch_index: int) -> int | None:
+        if batch_index < 2:
+            return None
+        self.batches.append(batch[0])
+        return -1
+
+
+class IteratingModule(CombinedModule):
+    def training_step(self, dataloader_iter: Any) -> torch.Tensor:
+        return super().training_step(next(dataloader_iter)[0])
+
+
+@pytest.mark.parametrize(("module_type", "batch_count"), [(EarlyStoppingModule, 9), (IteratingModule, 21)])
+def test_next_epoch_gets_batch_that_module_has_not_received(
+    dataset: ShuffledTiles, tmp_path: Path, module_type: type[CombinedModule], batch_count: int
+) -> None:
+    module = module_type(partial(combine_with_unsized_loader, dataset))
+    create_trainer(tmp_path).fit(module)
+    assert module.batches == list_consecutive_batches(dataset, batch_count)
+
+
+def test_checkpoint_of_run_that_fails_before_training_keeps_position(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    original, resumed = RecordingModule(partial(TileLoader, dataset)), RecordingModule(partial(TileLoader, dataset))
+    create_trainer(tmp_path, 1).fit(original)
+    trainer: Any = create_trainer(tmp_path / "failed")
+    trainer.callbacks.append(OnExceptionCheckpoint(tmp_path, "exception"))
+    with pytest.raises(InterruptedError):
+        trainer.fit(RecordingModule(Mock(side_effect=InterruptedError)), ckpt_path=tmp_path / "step=7.ckpt")
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "exception.ckpt")
+    assert resumed.batches == original.batches[7:]
 
 
 class PairModule(RecordingModule):

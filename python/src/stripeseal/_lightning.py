@@ -8,98 +8,151 @@ from stripeseal.torch import TileLoader
 
 # These distinguish the state of a TileLoader from those of other loaders.
 _STATE_KEYS = {"index", "epoch", "batch_index", "buffer_size"}
-_MAX_UNTRAINED_COUNT = 2
 
 
-def _list_states(checkpoint: dict[str, Any]) -> list[dict[str, Any]]:
-    states = checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {}).get("combined_loader", [])
+def _get_loop_state(checkpoint: dict[str, Any]) -> Any:
+    return checkpoint.get("loops", {}).get("fit_loop", {}).get("state_dict", {})
+
+
+def _filter_states(states: list[Any]) -> list[dict[str, Any]]:
     return [state for state in states if isinstance(state, dict) and state.keys() >= _STATE_KEYS]
 
 
+def _takes_dataloader_iter(trainer: Any) -> bool:
+    """Such a training step has another fetcher, and may take any number of batches."""
+    return not hasattr(trainer.fit_loop._data_fetcher, "prefetch_batches")
+
+
+def _get_prefetched_batches(trainer: Any) -> Any:
+    """Lightning fetches one batch ahead if the combined loader has no length, starting in setup_data."""
+    return getattr(trainer.fit_loop._data_fetcher, "batches", [])
+
+
 class _TileLoaderRestorer:
-    """Loads the states that Lightning saves, but ignores between epochs and after estimated_stepping_batches."""
+    """Makes each TileLoader continue after its last trained batch, in a new epoch, after a reload and after a resume.
+
+    Lightning discards the batches that it has fetched but not trained. It also ignores the states in a checkpoint
+    between epochs and after estimated_stepping_batches.
+    """
 
     def __init__(self, package: str) -> None:
         self._package = package
-        self._states: list[dict[str, Any]] = []
-        # Each loader's _yield_count minus the fetcher's count for this epoch. Only a discarded batch increases it.
-        self._count_offsets: dict[TileLoader, int] = {}
+        # The loader states of a checkpoint, or of the loaders before a reload, until they are restored.
+        self._states: list[Any] = []
+        # The counters of the loaders and of Lightning when no loader was ahead of the training.
+        self._yield_counts: dict[TileLoader, int] = {}
+        self._epoch_count = self._step_count = self._fetch_count = 0
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _create_callback, (self._package,)
 
+    def setup(self, *_arguments: Any, **_options: Any) -> None:
+        self._yield_counts = {}
+
     def on_load_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
         if trainer.state.fn == "fit":
-            self._states = _list_states(checkpoint)
+            states = _get_loop_state(checkpoint).get("combined_loader", [])
+            self._states = states if _filter_states(states) else []
 
     def on_save_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
-        """Move each state back by the batches that were fetched, but not trained: a prefetched one and a failed one."""
-        states, loop = _list_states(checkpoint), trainer.fit_loop
-        # A step that takes dataloader_iter has another fetcher, and may take any number of batches.
-        if not states or not hasattr(loop._data_fetcher, "prefetch_batches"):
+        loop_state = _get_loop_state(checkpoint)
+        states, unrestored_states = _filter_states(loop_state.get("combined_loader", [])), _filter_states(self._states)
+        if not states:
+            if self._states:  # A resumed run has no loaders yet.
+                loop_state.setdefault("combined_loader", self._states)
             return
-        untrained_count = loop._data_fetcher.fetched - loop.epoch_loop.batch_progress.current.processed
-        # At the start of an epoch, one of the counters is still that of the previous one.
-        if not 0 < untrained_count <= _MAX_UNTRAINED_COUNT:
-            return
-        for loader, state in zip(self._list_loaders(trainer), states, strict=False):
-            # In the mode max_size, a loader that has ended takes no part in later batches.
-            if loop._combined_loader._mode != "max_size" or loop._data_fetcher.fetched <= len(loader):
-                position = max(state["epoch"] * len(loader) + state["batch_index"] - untrained_count, 0)
-                state["epoch"], state["batch_index"] = divmod(position, max(len(loader), 1))
+        for index, (loader, state) in enumerate(zip(self._list_loaders(trainer), states, strict=False)):
+            if loader not in self._yield_counts and index < len(unrestored_states):
+                state.update(unrestored_states[index])
+            else:
+                untrained_count = self._count_untrained_batches(trainer, loader)
+                state["epoch"], state["batch_index"] = loader._get_earlier_position(untrained_count)
 
     def on_train_start(self, trainer: Any, _module: Any) -> None:
+        self._rewind_loaders(trainer)
         if self._states:
             trainer.fit_loop.setup_data()  # A reload that is due would otherwise follow this hook.
-        self._restore_states(trainer)
-        self._count_offsets = {}
-        self._track_new_loaders(trainer)
+            self._rewind_loaders(trainer)
+            self._restore_states(trainer, is_resuming=True)
+            self._replace_prefetched_batches(trainer)
 
     def on_train_epoch_start(self, trainer: Any, _module: Any) -> None:
+        self._rewind_loaders(trainer)
         self._restore_states(trainer)
-        self._track_new_loaders(trainer)
 
     def on_train_batch_start(self, trainer: Any, *_arguments: Any) -> None:
-        self._rewind_discarded_batches(trainer)
+        if self._yield_counts and _takes_dataloader_iter(trainer):
+            self._record_counters(trainer)
 
     def on_train_epoch_end(self, trainer: Any, _module: Any) -> None:
-        self._rewind_discarded_batches(trainer)
-        self._count_offsets = {loader: loader._yield_count for loader in self._count_offsets}
+        self._rewind_loaders(trainer)
         # A resumed run cannot tell a reloaded loader from a kept one, so both must continue from this position.
         if trainer.reload_dataloaders_every_n_epochs:
             self._states = [loader.state_dict() for loader in self._list_loaders(trainer)]
 
+    def on_exception(self, trainer: Any, *_arguments: Any) -> None:
+        if self._yield_counts:
+            self._rewind_loaders(trainer)
+
     def on_fit_end(self, _trainer: Any, _module: Any) -> None:
-        self._states, self._count_offsets = [], {}
+        self._states, self._yield_counts = [], {}
 
-    def _track_new_loaders(self, trainer: Any) -> None:
-        is_combined = not isinstance(trainer.train_dataloader, TileLoader)
-        loaders = self._list_loaders(trainer) if is_combined else []
-        if loaders and hasattr(fetcher := trainer.fit_loop._data_fetcher, "prefetch_batches"):
-            self._count_offsets = {
-                loader: self._count_offsets.get(loader, loader._yield_count - fetcher.fetched) for loader in loaders
-            }
+    def _count_untrained_batches(self, trainer: Any, loader: TileLoader) -> int:
+        """Count a prefetched batch, those of an unfinished step, and one that the end of another loader discarded."""
+        loop = trainer.fit_loop
+        if loop._data_fetcher is None or len(loader) == 0:
+            return 0
+        if loader not in self._yield_counts:
+            return min(len(_get_prefetched_batches(trainer)), loader._yield_count)
+        yield_count = loader._yield_count - self._yield_counts[loader]
+        step_count: int = loop.epoch_loop.batch_progress.total.processed - self._step_count
+        if _takes_dataloader_iter(trainer):
+            # Its StopIteration ends the epoch within a step, which Lightning neither counts nor repeats.
+            has_step_ended = step_count > 0 or loop.epoch_progress.total.processed > self._epoch_count
+            fetch_count: int = max(loop._data_fetcher.fetched - self._fetch_count, 0)
+            return max(yield_count - fetch_count, 0) if has_step_ended else yield_count
+        # In the mode max_size, a loader that has ended takes no part in later steps.
+        return max(yield_count - step_count, 0)
 
-    def _rewind_discarded_batches(self, trainer: Any) -> None:
-        """The fetch that finds the end of one combined loader discards the batches of the loaders before it."""
-        for loader, offset in self._count_offsets.items():
-            fetcher = trainer.fit_loop._data_fetcher
-            if fetcher.done and loader._yield_count - fetcher.fetched == offset + 1:
-                loader._undo_last_yield()
-            self._count_offsets[loader] = loader._yield_count - fetcher.fetched
+    def _rewind_loaders(self, trainer: Any) -> None:
+        for loader in self._list_loaders(trainer):
+            loader._rewind_position(self._count_untrained_batches(trainer, loader))
+        self._record_counters(trainer)
+
+    def _record_counters(self, trainer: Any) -> None:
+        self._yield_counts = {loader: loader._yield_count for loader in self._list_loaders(trainer)}
+        if self._yield_counts:
+            self._epoch_count = trainer.fit_loop.epoch_progress.total.processed
+            self._step_count = trainer.fit_loop.epoch_loop.batch_progress.total.processed
+            self._fetch_count = trainer.fit_loop._data_fetcher.fetched
+
+    def _replace_prefetched_batches(self, trainer: Any) -> None:
+        """A resumed run keeps the iterators that it started before the restore. Those of other loaders must stay."""
+        batches, combined = _get_prefetched_batches(trainer), trainer.fit_loop._combined_loader
+        if not batches:
+            return
+        ((batch, *indexes),), iterators = batches, combined._iterator.iterators
+        parts = combined._spec.flatten_up_to(batch)
+        for index, loader in enumerate(combined.flattened):
+            if isinstance(loader, TileLoader):
+                loader.sampler.set_epoch(trainer.fit_loop.epoch_progress.current.processed)
+                iterators[index] = iter(loader)
+                parts[index] = next(iterators[index], None)
+        batches[0] = (combined._spec.unflatten(parts), *indexes)
 
     def _list_loaders(self, trainer: Any) -> list[TileLoader]:
         combined = import_module(f"{self._package}.utilities").CombinedLoader(trainer.train_dataloader)
         return [loader for loader in combined.flattened if isinstance(loader, TileLoader)]
 
-    def _restore_states(self, trainer: Any) -> None:
-        states, self._states = self._states, []
+    def _restore_states(self, trainer: Any, is_resuming: bool = False) -> None:
+        states, self._states = _filter_states(self._states), []
         if not states:
             return
         is_reloading = trainer.reload_dataloaders_every_n_epochs > 0
         for loader, state in zip(self._list_loaders(trainer), states, strict=False):
-            # After Lightning has loaded a state, it may have prefetched a batch.
-            if (is_reloading and loader._has_position) or loader._loaded_state is state:
+            # Before a resume, Lightning may have prefetched from one loader several times.
+            has_position = loader._explicit_position is not None if is_resuming else loader._has_position
+            if is_reloading and has_position:
                 continue
             try:
                 loader.load_state_dict(state)

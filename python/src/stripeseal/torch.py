@@ -200,28 +200,30 @@ class TileLoader(DataLoader[Any]):
         self.epoch = 0
         self.batch_index = 0
         self._position = Position()
-        self._has_position = False
-        self._loaded_state: Mapping[str, Any] | None = None
+        # The epoch and the batch index that set_epoch or load_state_dict was given last.
+        self._explicit_position: tuple[int, int] | None = None
         self._yield_count = 0
-        self._last_yielded_batch = 0, 0  # Its epoch and its index.
         vars(self)["sampler"] = _EpochSampler()  # DataLoader rejects a sampler for an IterableDataset.
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
         # A trainer's later epochs need not be this loader's, because it may end them early.
-        if not self._has_position:
-            self.set_epoch(self.epoch or self.sampler.epoch)
+        if not self._has_position and self.epoch == 0 and self.sampler.epoch > 0:
+            self.set_epoch(self.sampler.epoch)
         epoch, start_index, batch_count = self.epoch, self.batch_index, len(self.dataset)
         for batch_index, batch in enumerate(self._start_iterator(), start_index + 1):
             # A caller that takes exactly len(self) batches never resumes the generator after the last one.
             self._move_to_batch(epoch, batch_index, batch_count)
-            self._yield_count, self._last_yielded_batch = self._yield_count + 1, (epoch, batch_index - 1)
+            self._yield_count = yield_count = self._yield_count + 1
             yield batch
+            if self._yield_count < yield_count:  # The caller has kept the batch after _rewind_position.
+                self._move_to_batch(epoch, batch_index, batch_count)
+                self._yield_count = yield_count
         if start_index == batch_count:
             self.set_epoch(epoch + 1)
 
     def set_epoch(self, epoch: int) -> None:
         """Go to the start of `epoch`, unless it is the current one."""
-        self._has_position = True
+        self._explicit_position = epoch, 0
         if epoch != self.epoch:
             self.epoch, self.batch_index = epoch, 0
 
@@ -236,13 +238,25 @@ class TileLoader(DataLoader[Any]):
                 raise ValueError(
                     f"the state was saved within an epoch with {name}={state[name]}, but it is now {value}"
                 )
-        self._has_position, self._loaded_state = True, state
+        self._explicit_position = state["epoch"], state["batch_index"]
         self._move_to_batch(state["epoch"], state["batch_index"], len(self.dataset))
 
-    def _undo_last_yield(self) -> None:
-        """Start the next iteration with the last yielded batch. The current iteration must not continue."""
-        self._yield_count -= 1
-        self.epoch, self.batch_index = self._last_yielded_batch
+    @property
+    def _has_position(self) -> bool:
+        return self._explicit_position is not None or self._yield_count > 0
+
+    def _get_earlier_position(self, batch_count: int) -> tuple[int, int]:
+        """Return the epoch and the batch index before the last `batch_count` yields, but none before an explicit one."""
+        current = self.epoch, self.batch_index
+        if batch_count == 0:
+            return current
+        earlier = divmod(self.epoch * len(self.dataset) + self.batch_index - batch_count, len(self.dataset))
+        return max(earlier, min(self._explicit_position or (0, 0), current))
+
+    def _rewind_position(self, batch_count: int) -> None:
+        """Start the next iteration with the last `batch_count` yielded batches, unless the current one continues."""
+        self.epoch, self.batch_index = self._get_earlier_position(batch_count)
+        self._yield_count -= batch_count
 
     def _move_to_batch(self, epoch: int, batch_index: int, batch_count: int) -> None:
         self.epoch, self.batch_index = (epoch + 1, 0) if 0 < batch_index == batch_count else (epoch, batch_index)
