@@ -11,6 +11,7 @@ from urllib3 import BaseHTTPResponse
 from stripeseal._cancellation import Cancellation
 from stripeseal._errors import (
     CancelledWriteError,
+    NotFoundError,
     RefusedError,
     RequestError,
     RetryableError,
@@ -164,6 +165,8 @@ class _WriteCall:
                 errors = _fail_all(mutations, RetryableError(error))
             elif ticket and is_unsupported(error):
                 errors = _fail_all(mutations, RefusedError(error))
+            elif ticket and _is_failed_condition(error):
+                return self._verify_failed_condition(endpoint, request, ticket, mutations, error)
             elif self._isolate_rejections and len(mutations) > 1:
                 return self._send_halves(mutations)
             else:
@@ -185,6 +188,22 @@ class _WriteCall:
         middle = len(mutations) // 2
         return self._send_mutations(mutations[:middle]) | self._send_mutations(mutations[middle:])
 
+    def _verify_failed_condition(
+        self, endpoint: str, request: Request, ticket: str, mutations: Sequence[Mutation], failure: RequestError
+    ) -> Failures:
+        """Ask whether the condition has failed for a second copy of `request`, which a proxy has resent."""
+        while True:
+            try:
+                return self._send_resolution(endpoint, request, ticket, mutations, mutations)
+            except (RequestError, RetryableError) as error:
+                if _is_not_applied(error) or _is_failed_condition(error):
+                    return _fail_all(mutations, failure)
+                is_final = isinstance(error, RequestError) and not is_unsupported(error)
+                if is_final or not self._retries.wait_after_failure():
+                    message = f"the write may have been applied before {failure}; its resolution failed: {error}"
+                    return _fail_all(mutations, UnknownOutcomeError(message))
+            endpoint = self._retries.choose_endpoint()
+
     def _resolve_outcomes(self, request: Request, ticket: str, mutations: Sequence[Mutation], errors: Failures) -> None:
         """Remove each ambiguous error of an applied mutation, and make that of any other a RefusedError."""
         while True:
@@ -195,7 +214,7 @@ class _WriteCall:
                 return
             endpoint = self._retries.choose_endpoint()
             try:
-                answers = self._send_request(endpoint, request, {"resolve-ticket": ticket}, mutations, unknown)
+                answers = self._send_resolution(endpoint, request, ticket, mutations, unknown)
             except RetryableError:
                 continue
             except RequestError as error:
@@ -209,6 +228,14 @@ class _WriteCall:
                     errors[key] = RefusedError(errors[key])
                 elif isinstance(answers[key], RequestError):
                     errors[key] = UnknownOutcomeError(f"the write may have been applied before {answers[key]}")
+
+    def _send_resolution(
+        self, endpoint: str, request: Request, ticket: str, mutations: Sequence[Mutation], awaited: Sequence[Mutation]
+    ) -> Failures:
+        if any(name.lower() in ("if-match", "if-none-match") for name in request.headers):
+            # The gateway would check the condition itself. The request ID of a put has neither it nor the content.
+            request = replace(request, headers={}, body=b"")
+        return self._send_request(endpoint, request, {"resolve-ticket": ticket}, mutations, awaited)
 
     def _send_request(
         self,
@@ -245,6 +272,10 @@ def _is_ambiguous(error: StripesealError | None) -> bool:
 
 def _is_outdated(error: StripesealError) -> bool:
     return "since the write ticket was issued" in str(error)
+
+
+def _is_failed_condition(error: StripesealError) -> bool:
+    return isinstance(error, NotFoundError) or str(error).startswith("412 ")
 
 
 def _is_not_applied(error: StripesealError) -> bool:
