@@ -12,7 +12,7 @@ from conftest import Cluster, run_cluster
 from proxy import Exchange, encode_response, run_proxy
 from zarr.core.buffer.cpu import Buffer
 
-from stripeseal import StripesealError, UnknownOutcomeError
+from stripeseal import RequestError, StripesealError, UnknownOutcomeError
 from stripeseal._ticket import fetch_ticket
 from stripeseal._transport import Request
 from stripeseal.zarr import StripesealStore
@@ -223,3 +223,20 @@ def test_held_set_does_not_outlive_delete_dir(
         asyncio.run(fail_set_and_delete(StripesealStore(client)))
     deliver_with_new_signature(plain_cluster, direct.bucket, writes[0])
     assert list(direct.list_keys()) == []
+
+
+def test_denied_delete_dir_names_set_that_it_cannot_stop(plain_cluster: Cluster) -> None:
+    direct = plain_cluster.create_bucket()
+    variables = plain_cluster.run_command("credential", "create", "--verbs", "read,list,write").split()
+    keys = dict(zip(["access_key", "secret_key"], [each.partition("=")[2] for each in variables], strict=True))
+    store = StripesealStore(plain_cluster.connect(direct.bucket, **keys))
+
+    def respond(exchange: Exchange) -> bytes:
+        return b"" if exchange.method == "PUT" else exchange.forward_request(direct.endpoints[0])
+
+    asyncio.run(store.delete_dir("a"))
+    with run_proxy(respond) as endpoint, pytest.raises(UnknownOutcomeError):
+        client = plain_cluster.connect(direct.bucket, endpoints=endpoint, retry_timeout=0, **keys)
+        asyncio.run(StripesealStore(client).set("a/zarr.json", Buffer.from_bytes(b"1")))
+    with pytest.raises(RequestError, match=r"(?s)AccessDenied.*failed set of 'a/zarr.json'"):
+        asyncio.run(store.delete_dir("a"))

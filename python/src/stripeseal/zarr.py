@@ -139,7 +139,13 @@ class StripesealStore(Store):
         }
         keys = chain(unsettled.values(), self._client.list_keys(directory))
         with cancel_with_call() as cancellation:
-            await asyncio.to_thread(self._client._delete_keys, keys, cancellation)
+            try:
+                await asyncio.to_thread(self._client._delete_keys, keys, cancellation)
+            except RequestError as error:
+                if unsettled:
+                    key = next(iter(unsettled.values()))
+                    error.add_note(f"A failed set of {key!r} may still be applied, and only a delete of it stops that.")
+                raise
         for owner in unsettled:
             _unsettled_sets.pop(owner, None)
 
