@@ -23,6 +23,7 @@ from zarr.core.common import concurrent_map
 from zarr.core.sync import sync
 
 from stripeseal._cancellation import Cancellation, cancel_on_exit
+from stripeseal._dask_task import watch_dask_task
 from stripeseal._errors import CancelledWriteError
 
 _call_cancellation: ContextVar[Cancellation] = ContextVar("call_cancellation")
@@ -89,7 +90,8 @@ def _list_async_functions(owner: object) -> dict[str, Callable[..., Any]]:
 def _wrap_function(function: Callable[..., Any]) -> Callable[..., Any]:
     @wraps(function)
     def call_function(*args: Any, **kwargs: Any) -> Any:
-        with _track_call(Cancellation()):
+        cancellation = Cancellation()
+        with _track_call(cancellation), watch_dask_task(cancellation):
             return function(*args, **kwargs)
 
     @wraps(function)
