@@ -251,6 +251,32 @@ def test_checkpoint_of_run_that_fails_before_training_keeps_position(dataset: Sh
     assert resumed.batches == original.batches[7:]
 
 
+def test_checkpoint_of_resumed_finished_run_keeps_position(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    module = RecordingModule(partial(TileLoader, dataset))
+    create_trainer(tmp_path, limit_train_batches=3).fit(module)
+    trainer = create_trainer(tmp_path / "finished", limit_train_batches=3)
+    trainer.fit(module, ckpt_path=tmp_path / "step=8.ckpt")
+    trainer.save_checkpoint(tmp_path / "final.ckpt")
+    extended = create_trainer(tmp_path / "extended", limit_train_batches=3)
+    extended.fit_loop.max_epochs = 4
+    extended.fit(module, ckpt_path=tmp_path / "final.ckpt")
+    assert module.batches == list_consecutive_batches(dataset, 10)
+
+
+class EpochSettingModule(CombinedModule):
+    def on_train_epoch_start(self) -> None:
+        loaders: Any = self.trainer.train_dataloader
+        loaders[0].set_epoch(10 * self.current_epoch)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+def test_set_epoch_in_hook_applies_to_resumed_run_beside_unsized_loader(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    original, resumed = (EpochSettingModule(partial(combine_with_unsized_loader, dataset)) for _ in range(2))
+    create_trainer(tmp_path).fit(original)
+    create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "step=14.ckpt")
+    assert resumed.batches == original.batches[14:]
+
+
 class PairModule(RecordingModule):
     def training_step(self, dataloader_iter: Any) -> torch.Tensor:
         super().training_step(next(dataloader_iter)[0])

@@ -46,8 +46,9 @@ class _TileLoaderRestorer:
     def __reduce__(self) -> tuple[Any, ...]:
         return _create_callback, (self._package,)
 
-    def setup(self, *_arguments: Any, **_options: Any) -> None:
-        self._yield_counts = {}
+    def setup(self, _trainer: Any, _module: Any, stage: str) -> None:
+        if stage == "fit":
+            self._states, self._yield_counts = [], {}
 
     def on_load_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
         if trainer.state.fn == "fit":
@@ -91,11 +92,8 @@ class _TileLoaderRestorer:
             self._states = [loader.state_dict() for loader in self._list_loaders(trainer)]
 
     def on_exception(self, trainer: Any, *_arguments: Any) -> None:
-        if self._yield_counts:
+        if self._yield_counts and trainer.fit_loop._data_fetcher is not None:
             self._rewind_loaders(trainer)
-
-    def on_fit_end(self, _trainer: Any, _module: Any) -> None:
-        self._states, self._yield_counts = [], {}
 
     def _count_untrained_batches(self, trainer: Any, loader: TileLoader) -> int:
         """Count a prefetched batch, those of an unfinished step, and one that the end of another loader discarded."""
