@@ -38,6 +38,9 @@ type fakeNode struct {
 
 // fakeCluster is an in-memory chunkstore.Client and clustermap.Source.
 type fakeCluster struct {
+	// probeDelay is the latency of FindMissing on every node.
+	probeDelay time.Duration
+
 	chunkstore.Client
 	scheduler    sched.Scheduler
 	clusterMap   clustermap.Map
@@ -133,6 +136,9 @@ func (c *fakeCluster) ReadVerified(address string, id chunkstore.ChunkID, _ chun
 // FindMissing serves probes, which wait for no disk.
 func (c *fakeCluster) FindMissing(address string, _ []chunkstore.ChunkID) ([]int, uint64, error) {
 	index, _ := strconv.Atoi(address)
+	if c.probeDelay > 0 {
+		sched.Sleep(c.scheduler, c.probeDelay)
+	}
 	if err := c.nodes[index].err; !errors.Is(err, chunkstore.ErrBusy) {
 		return nil, 7, err
 	}

@@ -53,7 +53,7 @@ func (f *fetch) readTargets() (needsSources bool) {
 		// If all disks are saturated, the delay grows meanwhile, so that no decode adds to their queues.
 		elapsed := f.store.Scheduler.Now() - startedAt
 		delay = f.getHedgeDelay()
-		if !isBusy && f.countSilent(f.targets) > 0 || elapsed >= forcedHedgeRound*delay ||
+		if !isBusy && f.countSilentFor(f.targets, f.getMinSilence(delay)) > 0 || elapsed >= forcedHedgeRound*delay ||
 			(isBusy || elapsed >= delay) && f.store.health.readHedges[f.priority].takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt) {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
@@ -76,14 +76,25 @@ func (f *fetch) waitForTargets(timeout time.Duration) bool {
 	}
 }
 
+// getMinSilence returns the time without an answer to a probe from which a hedge needs no credit. On saturated
+// processors all probes are as slow as the reads, and the decodes of a bulk call would multiply that load.
+func (f *fetch) getMinSilence(hedgeDelay time.Duration) time.Duration {
+	if f.priority == chunkstore.PriorityBulk {
+		return max(hedgeDelay, probeHedgeDelay)
+	}
+	return probeHedgeDelay
+}
+
 // countSilent counts the positions whose read is pending on a node that ignores probes. Such a
 // read will fail, so its hedge needs no credit.
-func (f *fetch) countSilent(positions []int) (count int) {
+func (f *fetch) countSilent(positions []int) int { return f.countSilentFor(positions, probeHedgeDelay) }
+
+func (f *fetch) countSilentFor(positions []int, minSilence time.Duration) (count int) {
 	for _, position := range positions {
 		f.mutex.Lock()
 		isPending := f.isStarted[position] && f.ranges[position] == nil && f.failures[position] == nil && !f.isRelayed(position)
 		f.mutex.Unlock()
-		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.getUnresponsiveDuration(node) >= probeHedgeDelay {
+		if node := f.clusterMap.GetNode(f.layout.Chunks[position].Node); isPending && node != nil && f.store.getUnresponsiveDuration(node) >= minSilence {
 			count++
 		}
 	}

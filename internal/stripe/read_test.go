@@ -331,6 +331,32 @@ func TestSaturatedDisksGetFewExtraReads(t *testing.T) {
 	})
 }
 
+func TestSaturatedProcessorsGetFewExtraReads(t *testing.T) {
+	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
+		const roundCount, roundSize, latency = 10, 48, 300 * time.Millisecond
+		var reads []TileRead
+		for seed := range uint64(roundCount * roundSize) {
+			reads = append(reads, cluster.writeSegment(t, store, newTiles(seed, 1, 100)).newReads(0, 1)...)
+		}
+		cluster.probeDelay, cluster.readCount = latency, 0
+		for index := range cluster.nodes {
+			cluster.nodes[index].delay = latency
+		}
+		store = cluster.newStore(1)
+		for round := range roundCount {
+			readForClient(store, NewReader("", clustermap.ReadClassBulk), reads[round*roundSize:][:roundSize])
+		}
+		for index, read := range reads {
+			if read.Err != nil {
+				t.Fatalf("read %d has error %v", index, read.Err)
+			}
+		}
+		if cluster.readCount > 3*len(reads) {
+			t.Fatalf("%d tiles caused %d chunk reads, expected at most %d", len(reads), cluster.readCount, 3*len(reads))
+		}
+	})
+}
+
 func TestReadOfFreedSegmentDoesNotWaitForASlowDisk(t *testing.T) {
 	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
 		written := cluster.writeSegment(t, store, newTiles(1, 1, 100))
