@@ -8,4 +8,4 @@
 - **Tests:** that test, unchanged, fails without the fix. With it, 19 of 20 seeds pass, against 14. `TestFileSystemCountsAsFullAfterARefusal` checks the report.
 - **Failed attempt:** raising the node's own fill level. Leveling then chased it, and a full cluster never stopped writing (`TestSealThatCannotBePlacedWritesNoChunk`).
 - **Cost:** compaction ignores its budget in that time, as on any cluster that is 85% full.
-- **Open:** in the remaining seed, compactions and checkpoints are refused too. That is the known issue of disks without room for a compaction.
+- **The remaining seed** needed [another fix](bug-shared-parts-spend-file-system-reserve.md).

@@ -48,8 +48,10 @@ type capacityDisk struct {
 	// rebuildWatchdog, unless nil, applies while state is DiskRebuilding.
 	rebuildWatchdog *device.Watchdog
 	isHung          bool
-	// fileSystemFullUntil is fileSystemFullTime after the last chunk that the file system had no room for.
+	// fileSystemFullUntil is fileSystemFullTime after the last chunk that needed the file system's reserve.
 	fileSystemFullUntil time.Duration
+	// compactionResumesAt is the time from which device.CauseCompaction may use that reserve.
+	compactionResumesAt time.Duration
 	isDraining          bool
 	// drainError is the reason why the drain is paused, or nil.
 	drainError error

@@ -14,8 +14,10 @@ const (
 	maxFileSystemReserveSize = 256 << 20
 	// allocationOverheadDivisor bounds the file system's metadata in a file's allocated size.
 	allocationOverheadDivisor = 64
-	// A file system counts as full for fileSystemFullTime after it has refused a chunk. Refused seals are retried sooner.
+	// A file system counts as full for fileSystemFullTime after a chunk has needed its reserve. Refused seals are retried sooner.
 	fileSystemFullTime = 30 * time.Second
+	// fileSystemReportDelay is the time that a full file system may take to show in the map.
+	fileSystemReportDelay = 4 * time.Second
 )
 
 // checkFileSystemSpace returns device.ErrNoSpace if a write of size bytes would leave less than the reserve for cause.
@@ -29,14 +31,29 @@ func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesRe
 		level, size = ReserveAll, reservedWriteFactor*size
 	}
 	space, err := d.file.GetFileSystemSpace()
-	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize) >> level
-	if err == nil && space.Free+d.getPreallocatedSize(space.FileAllocatedSize)-int64(size) < reserveSize {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.fileSystemFullUntil = d.store.config.Scheduler.Now() + fileSystemFullTime
+	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize)
+	remainingSize := space.Free + d.getPreallocatedSize(space.FileAllocatedSize) - int64(size)
+	if err != nil || remainingSize >= reserveSize {
+		return err
+	}
+	if isDelayed := d.markFileSystemFull(cause); isDelayed && level < ReserveAll || remainingSize < reserveSize>>level {
 		return device.ErrNoSpace
 	}
-	return err
+	return nil
+}
+
+// markFileSystemFull reports whether a write for cause must wait until the map has the mark. Until then, shards
+// compact different shared segments, which would spend the reserve and free nothing. A mark that a
+// refused seal has begun delays no compaction, because puts wait for it.
+func (d *capacityDisk) markFileSystemFull(cause device.Cause) (isDelayed bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	now := d.store.config.Scheduler.Now()
+	if now >= d.fileSystemFullUntil && cause != device.CauseSeal {
+		d.compactionResumesAt = now + fileSystemReportDelay
+	}
+	d.fileSystemFullUntil = now + fileSystemFullTime
+	return cause == device.CauseCompaction && now < d.compactionResumesAt
 }
 
 // getPreallocatedSize returns the part of allocatedSize that no slot has, as after fallocate.

@@ -45,3 +45,25 @@ func TestFileSystemCountsAsFullAfterARefusal(t *testing.T) {
 		}
 	})
 }
+
+// Shards choose shared segments together only once the map shows the full file system.
+func TestCompactionReportsAFullFileSystemBeforeItUsesTheReserve(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.capacityDisks[0].SetCapacity(8 << 20)
+		n.start()
+		number := 0
+		for n.write(number, fullLength, device.CauseCompaction) == nil {
+			number++
+		}
+		if !n.store.GetStatus().IsFileSystemFull {
+			t.Fatal("IsFileSystemFull is false after a refusal")
+		}
+		if err := n.write(number, fullLength, device.CausePressure); err != nil {
+			t.Fatalf("compaction has left no room for a shared compaction: %v", err)
+		}
+		n.sleep(fileSystemReportDelay)
+		if err := n.write(number+1, fullLength, device.CauseCompaction); err != nil {
+			t.Fatalf("compaction cannot use the reserve after %v: %v", fileSystemReportDelay, err)
+		}
+	})
+}

@@ -68,7 +68,7 @@ type Status struct {
 	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none. It
 	// is at least FullPercent exactly if no disk takes a seal.
 	FillPercent int
-	// IsFileSystemFull means that disks have free slots, but the file system of each has lately refused a chunk.
+	// IsFileSystemFull means that disks have free slots, but the file system of each has lately had no room for a seal.
 	IsFileSystemFull bool
 	// CapacityBytes is the size of those disks.
 	CapacityBytes int64
