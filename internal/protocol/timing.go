@@ -11,6 +11,8 @@ const (
 	// MaxFreshSignatureAge is the greatest Timing.SignatureAge of a request that has not waited, and
 	// whose signer's clock is right. X-Amz-Date is rounded down to a second.
 	MaxFreshSignatureAge = 1100 * time.Millisecond
+	// MaxReadDelay is the greatest time from a request's deadline to its read by a gateway that does not count as a wait.
+	MaxReadDelay = 50 * time.Millisecond
 
 	timingVersion = 1
 	// Version 2 rejects a request with ticketFenceTag. Version 1 ignores it, so it needs feature level 2.
@@ -43,6 +45,10 @@ type Timing struct {
 	HasNonce bool
 	// ModificationLimit, unless 0, fails the condition of a write of one key whose tile was modified after it, in Unix milliseconds.
 	ModificationLimit int64
+	// SignedAfter, unless 0, is a lower bound of the start of the call minus SignatureAge, on the clock of StartedAt.
+	SignedAfter time.Duration
+	// MayHaveWaited means that the request exceeds MaxReadDelay, so that SignatureAge says nothing about its signer's clock.
+	MayHaveWaited bool
 }
 
 // GetCallHash returns the part of the ID that is equal for all copies of a request with Timing.SignedAt or Timing.HasTicket.
@@ -77,13 +83,17 @@ func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
 	buffer = wire.AppendUvarint(buffer, t.CallID)
-	hasLastFields := t.HasNonce || t.ModificationLimit != 0
+	hasDelayFields := t.SignedAfter != 0 || t.MayHaveWaited
+	hasLastFields := t.HasNonce || t.ModificationLimit != 0 || hasDelayFields
 	if t.SignedAt != 0 || t.FenceAge != 0 || t.HasTicket || t.PrecedesTerm || hasLastFields {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.SignedAt)), uint64(t.FenceAge))
 		buffer = wire.AppendBool(wire.AppendBool(buffer, t.HasTicket), t.PrecedesTerm)
 	}
 	if hasLastFields {
 		buffer = wire.AppendUvarint(wire.AppendBool(buffer, t.HasNonce), uint64(t.ModificationLimit))
+	}
+	if hasDelayFields {
+		buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(t.SignedAfter)), t.MayHaveWaited)
 	}
 	return buffer
 }
@@ -113,6 +123,9 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 	}
 	if reader.Len() > 0 {
 		timing.HasNonce, timing.ModificationLimit = reader.Bool(), int64(reader.Uvarint())
+	}
+	if reader.Len() > 0 {
+		timing.SignedAfter, timing.MayHaveWaited = time.Duration(reader.Uvarint()), reader.Bool()
 	}
 	return ticketFence, timing
 }

@@ -291,6 +291,7 @@ func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waiting
 	if w.caller != nil {
 		known := w.caller.GetTiming()
 		timing = protocol.Timing{SignatureAge: known.SignatureAge, SignedAt: known.SignedAt, CallID: known.CallID, HasNonce: known.HasNonce, IsLate: waitingAt <= fence.receivedAt}
+		timing.MayHaveWaited = known.StartedAt-known.Deadline > protocol.MaxReadDelay
 	}
 	timing.ModificationLimit = GetModificationLimit(w.ctx)
 	clock, err := w.readLeaderClock(node, fence.Term, timing.MayBeAbandoned())
@@ -302,6 +303,10 @@ func (w *writeState) setTiming(node *clustermap.Node, fence fenceSample, waiting
 	}
 	_, timing.StartedAt = clock.convertTime(w.calledAt)
 	timing.Deadline, _ = clock.convertTime(waitingAt)
+	if timing.HasOldSignature() {
+		earliestStart, _ := clock.convertTime(w.calledAt)
+		timing.SignedAfter = earliestStart - timing.SignatureAge
+	}
 	if timing.IsLate {
 		w.router.mutex.Lock()
 		timing.Deadline = w.shard.clockGains.convertDeadline(clock, waitingAt)

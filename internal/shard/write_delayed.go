@@ -35,6 +35,7 @@ func (w *tileWriter) correctSignatureAge(arrived *sequencer.WritePrecondition) {
 	// sentAt is when the gateway would have sent a write whose signature had no age.
 	sentAt := time.Unix(timing.SignedAt, 0).Add(timing.Age)
 	if now, isKnown := w.term.Clock.Read(); isKnown && now.Elapsed.Sub(sentAt) > max(timing.SignatureAge, protocol.MaxFreshSignatureAge) {
+		arrived.AgeCorrection = now.Timestamp.Sub(sentAt) - timing.SignatureAge
 		timing.SignatureAge, timing.StartedAt = now.Timestamp.Sub(sentAt), arrived.ReceivedAt
 	}
 }
@@ -107,7 +108,8 @@ func (w *tileWriter) listHistoryQueries(precondition *sequencer.WritePreconditio
 	timing := &extended.Timing
 	timing.Deadline -= (w.term.Now() - timing.Deadline) / clock.MaxGainDivisor
 	if timing.HasOldSignature() {
-		timing.SignatureAge += (timing.SignatureAge + timing.Age) / clock.MaxGainDivisor
+		maxGain := (timing.SignatureAge + timing.Age) / clock.MaxGainDivisor
+		timing.SignatureAge, timing.SignedAfter = timing.SignatureAge+maxGain, precondition.GetSignedAfter()-maxGain
 	}
 	return extended.ListHistoryQueries()
 }

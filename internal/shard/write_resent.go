@@ -57,7 +57,7 @@ func (w *tileWriter) qualifyRefusal(mutations []protocol.Mutation, refused *sequ
 		isPossibleCopy = w.changeLog.HasCopy(refused, mutations) || w.mayLackChange(refused)
 	case !timing.HasTicket && timing.SignedAt != 0 && refusal.Status == protocol.StatusDelayed:
 		isPossibleCopy = w.changeLog.HasCopy(refused, mutations) ||
-			timing.HasOldSignature() && w.changeLog.MayLackChangeSince(refused.Keys, refused.GetStartedAt()-timing.SignatureAge)
+			timing.HasOldSignature() && w.changeLog.MayLackChangeSince(refused.Keys, refused.GetSignedAfter())
 	}
 	if isPossibleCopy {
 		return sequencer.ErrPossibleCopy

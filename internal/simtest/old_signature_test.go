@@ -104,6 +104,50 @@ func TestEquallyDelayedRetryDoesNotUndoDelete(t *testing.T) {
 	})
 }
 
+// The gateway's messages need longer to reach the leader than the caller has waited before its delete.
+func TestTransitToTheLeaderDoesNotHideDeleteFromOldSignature(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			const address = "gateway:1"
+			gateway := r.Dial(r.Main, address)
+			r.Sleep(3*time.Second - time.Duration(r.Main.WallTime().Nanosecond()))
+			release, signedAt := r.abandonBehindProxy(true), r.Main.WallTime().Unix()
+			r.Sleep(minCallerTimeout)
+			r.Require(r.observer.deleteTiles(background, "slide/0"))
+			if hasFailover {
+				r.findShard()[0].Kill()
+			}
+			r.Sleep(6 * time.Second)
+			r.Network.SetExtraLatency(address, 2*minCallerTimeout)
+			held := release()
+			held.timing.SignedAt = signedAt
+			r.requireRefusedPut(gateway, held, "slide/0")
+			r.Require(getError(gateway.Put(router.WithCaller(background, release()), simcluster.Bucket, r.newTile("slide/unchanged", 100))))
+		})
+	}
+}
+
+// A held delete of an absent key is accepted, and its signature resembles that of the put that was held with it.
+func TestHeldWriteWithoutEffectDoesNotHideDelete(t *testing.T) {
+	for _, isInProxy := range []bool{false, true} {
+		t.Run(fmt.Sprint("in proxy ", isInProxy), func(t *testing.T) {
+			runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				r.Sleep(2 * time.Second)
+				gateway, release := r.Dial(r.Main, "gateway:1"), r.abandonBehindProxy(isInProxy)
+				r.Sleep(2 * time.Second)
+				r.Require(r.observer.deleteTiles(background, "slide/0"))
+				r.Sleep(3 * time.Second)
+				heldDelete, heldPut := release(), release()
+				if !isInProxy {
+					heldPut.timing.CallID = heldDelete.timing.CallID
+				}
+				r.Require(gateway.Delete(router.WithCaller(background, heldDelete), simcluster.Bucket, "slide/0"))
+				r.requireRefusedPut(gateway, heldPut, "slide/0")
+			})
+		})
+	}
+}
+
 // newSignedCaller is newRemoteCaller for a request whose X-Amz-Date is signatureAge old.
 func (r *trial) newSignedCaller(signatureAge time.Duration) *remoteCaller {
 	remote := newRemoteCaller(r.Main, time.Millisecond)
@@ -167,4 +211,36 @@ func checkHeldDeleteAtAPausedGateway(t *testing.T, isPipelined bool) {
 		r.requireErrorIs("the abandoned delete", gateway.Delete(router.WithCaller(background, held), simcluster.Bucket, "slide/0"), client.ErrRefused)
 		r.Require(r.observer.headTile(background, "slide/0"))
 	})
+}
+
+// The signature of the put has aged in the cluster, but the put is not late: its fence is from before its wait.
+func TestOldSignatureDoesNotUndoPutThatWaitedWithACachedFence(t *testing.T) {
+	const pauseTime = 2500 * time.Millisecond
+	for _, isClockStopped := range []bool{false, true} {
+		t.Run(fmt.Sprint("stopped clock ", isClockStopped), func(t *testing.T) {
+			runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				gateway := r.newCaller("gateway:1")
+				r.Sleep(5 * time.Second)
+				r.Require(gateway.putTiles(background, r.newTile("slide/0", 100)))
+				r.Sleep(time.Second - time.Duration(r.Main.WallTime().Nanosecond()))
+				release, signedAt := r.abandonBehindProxy(true), r.Main.WallTime().Unix()
+				r.Sleep(minCallerTimeout)
+				paused := newRemoteCaller(gateway.process, time.Millisecond)
+				paused.timing.SignatureAge, paused.timing.SignedAt = minCallerTimeout, signedAt
+				if isClockStopped {
+					gateway.process.PauseWithClock()
+				} else {
+					gateway.process.Pause()
+					paused.timing.StartedAt += pauseTime
+					paused.timing.SignatureAge += pauseTime
+				}
+				r.Sleep(pauseTime)
+				gateway.process.Resume()
+				r.Require(gateway.putTiles(router.WithCaller(background, paused), r.newTile("slide/0", 100)))
+				r.Sleep(300 * time.Millisecond)
+				r.requireErrorIs("the abandoned delete", r.Dial(r.Main, "writer:1").Delete(router.WithCaller(background, release()), simcluster.Bucket, "slide/0"), client.ErrRefused)
+				r.Require(r.observer.headTile(background, "slide/0"))
+			})
+		})
+	}
 }

@@ -28,7 +28,9 @@ type ChangeOrigin struct {
 	StartedAt time.Duration
 	// signatureAge is protocol.Timing.SignatureAge, or 0 if that is unknown.
 	signatureAge time.Duration
-	callID       uint64
+	// ageCorrection is WritePrecondition.AgeCorrection.
+	ageCorrection time.Duration
+	callID        uint64
 	// isExact means that this replica has accepted the change, so that no other knows an earlier StartedAt.
 	isExact bool
 	// mayHaveWaited means that the signature may have aged while the request waited unread in its gateway's machine.
@@ -149,12 +151,14 @@ func (c *ChangeLog) addWrite(write *state.WriteOperation, outcomes []protocol.Ou
 		change := loggedChange{key: newLoggedKey(changed.Key), origin: origin, deletedAt: Never, position: entryPosition}
 		if len(outcomes) == 0 || outcomes[position] == protocol.OutcomeOK {
 			change.copyHash, change.callHash = hashCopy(write.ID, &write.Mutations[position]), write.ID.GetCallHash()
+		} else {
+			change.keepsRecord = true
 		}
 		if len(write.Records) == 1 {
 			change.requestHash = state.HashRequestID(write.ID)
 		}
 		if write.Mutations[position].Kind == protocol.MutationDelete {
-			change.deletedAt = now
+			change.deletedAt, change.keepsRecord = now, !write.GetReplaced(position).Exists
 		}
 		c.writes.add(change, now)
 	}

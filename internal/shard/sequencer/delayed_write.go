@@ -36,7 +36,7 @@ func NewPrecondition(request *protocol.WriteRequest, current *Sequencer) *WriteP
 		ReceivedAt: current.Scheduler.Now(), arrivalSequence: current.GetFence().Index,
 	}
 	if request.Fence.Term != current.Term && request.Timing != (protocol.Timing{}) {
-		arrived.Timing.StartedAt = arrived.ReceivedAt // It was on another leader's clock.
+		arrived.Timing.StartedAt, arrived.Timing.SignedAfter = arrived.ReceivedAt, 0 // They were on another leader's clock.
 	}
 	return arrived
 }
@@ -50,9 +50,20 @@ func (g *WritePrecondition) GetStartedAt() time.Duration {
 	return g.ReceivedAt - g.Timing.Age
 }
 
+// GetSignedAfter returns the earliest time at which a call with an old signature may have been signed. GetStartedAt
+// alone gives a time that is too late by the write's transit to this node.
+func (g *WritePrecondition) GetSignedAfter() time.Duration {
+	signedAfter := g.GetStartedAt() - g.Timing.SignatureAge
+	if g.Timing.SignedAfter != 0 {
+		return min(signedAfter, g.Timing.SignedAfter)
+	}
+	return signedAfter
+}
+
 func (g *WritePrecondition) describeOrigin() ChangeOrigin {
-	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), signatureAge: g.Timing.SignatureAge, callID: g.Timing.CallID, isExact: true}
-	origin.mayHaveWaited = g.Timing.IsLate && origin.StartedAt-g.Timing.Deadline > maxSignedExtension
+	origin := ChangeOrigin{StartedAt: g.GetStartedAt(), signatureAge: g.Timing.SignatureAge, ageCorrection: g.AgeCorrection, callID: g.Timing.CallID, isExact: true}
+	// A gateway of version 2 does not send MayHaveWaited.
+	origin.mayHaveWaited = g.Timing.MayHaveWaited || g.Timing.IsLate && origin.StartedAt-g.Timing.Deadline > protocol.MaxReadDelay
 	return origin
 }
 
@@ -63,11 +74,13 @@ func (g *WritePrecondition) ListHistoryQueries() (queries []HistoryQuery) {
 		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: g.Timing.Deadline, IsEarlier: own.IsSameCall})
 	}
 	if g.Timing.HasOldSignature() {
+		signed := own
+		signed.StartedAt = g.GetSignedAfter() + own.signatureAge
 		isEarlier := func(other ChangeOrigin) bool {
 			// A proxy can send a request that it has held after a later one, on the same connection.
-			return own.IsSameCall(other) && own.signatureAge == other.signatureAge || !IsSignedBefore(own, other)
+			return own.IsSameCall(other) && own.signatureAge == other.signatureAge || !IsSignedBefore(signed, other)
 		}
-		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: own.GetSignedAt(), IsEarlier: isEarlier})
+		queries = append(queries, HistoryQuery{Keys: g.Keys, Since: signed.GetSignedAt(), IsEarlier: isEarlier})
 	}
 	return queries
 }
@@ -100,6 +113,9 @@ func (g *WritePrecondition) describeLoggedOrigin(termStart time.Duration) Change
 func IsSignedBefore(delayed, other ChangeOrigin) bool {
 	// An age that includes a wait shows no slow clock, but pipelined requests of one connection share their wait.
 	isComparable := !other.mayHaveWaited || delayed.mayHaveWaited && delayed.IsSameCall(other)
-	isSameClock := isComparable && other.signatureAge != 0 && (other.signatureAge-delayed.signatureAge).Abs() <= protocol.MaxFreshSignatureAge
+	// A leader's correction may be a wait too, so the ages must also agree as the gateways have measured them.
+	difference := other.signatureAge - delayed.signatureAge
+	difference = max(difference.Abs(), (difference - other.ageCorrection + delayed.ageCorrection).Abs())
+	isSameClock := isComparable && other.signatureAge != 0 && difference <= protocol.MaxFreshSignatureAge
 	return other.StartedAt > delayed.GetSignedAt() && (!isSameClock || other.GetSignedAt()-delayed.GetSignedAt() > signatureResolution/2)
 }

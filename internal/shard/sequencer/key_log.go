@@ -46,6 +46,8 @@ type loggedChange struct {
 	copyHash, callHash uint32
 	// previousNumber is one more than the index of the key's previous change in the generation, or 0. find sets it.
 	previousNumber int32
+	// keepsRecord marks the delete of an absent key, or a put that has kept an equal tile.
+	keepsRecord bool
 }
 
 // keyPositions is two changes of one key: the last, and that with the greatest StartedAt.
@@ -91,6 +93,17 @@ func (g *changeGeneration) find(keyHash uint64) (last, latestStarted *loggedChan
 		return nil, nil
 	}
 	return &g.changes[positions.last], &g.changes[positions.latestStarted]
+}
+
+// excludesLastChanges reports whether query excludes last, and the key's earlier changes back to one that has replaced its record.
+// That one was compared with its predecessors. A delayed write that keeps the record is accepted without that comparison.
+func (g *changeGeneration) excludesLastChanges(query *HistoryQuery, last *loggedChange) bool {
+	isExcluded := query.excludes(last.origin)
+	for change := last; isExcluded && change.keepsRecord && change.previousNumber != 0; {
+		change = &g.changes[change.previousNumber-1]
+		isExcluded = change.origin.StartedAt <= query.Since || query.excludes(change.origin)
+	}
+	return isExcluded
 }
 
 // changeSummary bounds the changes of some localities in the generations that a keyLog has dropped. It
@@ -184,7 +197,7 @@ func (l *keyLog) describe(query *HistoryQuery, index int) keyReport {
 			report.startedBy, deletedAt = max(report.startedBy, maxTime), max(deletedAt, maxTime)
 		} else if last, latestStarted := generation.find(key.hash); last != nil {
 			report.last, deletedAt = *last, max(deletedAt, last.deletedAt)
-			if origin := latestStarted.origin; !query.excludes(last.origin) || !query.excludes(origin) {
+			if origin := latestStarted.origin; !query.excludes(origin) || !generation.excludesLastChanges(query, last) {
 				report.startedBy = max(report.startedBy, origin.StartedAt)
 				report.isChanged = report.isChanged || origin.isExact && origin.StartedAt > query.Since
 			}

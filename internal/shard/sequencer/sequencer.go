@@ -77,6 +77,8 @@ type WritePrecondition struct {
 	// Timing is that of a gateway's write, which reached the leader at ReceivedAt. See delayed_write.go.
 	Timing     protocol.Timing
 	ReceivedAt time.Duration
+	// AgeCorrection is the part of Timing.SignatureAge that the leader has added.
+	AgeCorrection time.Duration
 	// arrivalSequence is the index of the current fence at ReceivedAt.
 	arrivalSequence uint64
 	// precedesBatch means that a running batch has one of the keys, and can follow only if the write keeps its own start.

@@ -1,0 +1,10 @@
+# A held DELETE of an absent key let a held PUT undo a later DELETE
+
+- **Found by** a fixer, a model, by reading.
+- **Showed as** deleted tiles that returned when a proxy released a DELETE and a PUT that it had held for 5 s: 10 of 10 on processes of e5ba713 and of 05024d1, and none with the fix.
+- **Cause.** A delayed write was compared only with the last change of its key, and the one that started last. If those came from the same clock or connection, they had passed the same check.
+  But a write without effect skips the check, and is still logged.
+- **Fix.** The comparison continues back to the last change that has replaced the record.
+- **Test.** `TestHeldWriteWithoutEffectDoesNotHideDelete`.
+- **Cost.** A delayed write reads the logged changes of its key that had no effect.
+- **Not covered,** by reading: once two generations of the key log have passed, a summary keeps only the last change of one connection. That needs both DELETEs on one connection, and has no test.
