@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"cmp"
+	"context"
 	"crypto/md5"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/device"
+	"stripeseal/internal/protocol"
 	"stripeseal/internal/segment"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -20,6 +22,7 @@ import (
 
 // A forced recovery can continue from a log that ends before a compaction. Its index then locates tiles in freed segments,
 // and the compaction's stripes are orphans. The leader adopts each orphan that has the key and the MD5 of such a tile.
+// A child of a later split reports the stripes that it shares. The state then has them without a live tile, and they are searched too.
 
 const (
 	// maxAdoptionFailureCount bounds the attempts of one term, because orphans are kept meanwhile.
@@ -44,9 +47,9 @@ func (e *environment) isAdoptionPending(clusterMap *clustermap.Map) bool {
 	return generation > 0 && !e.adoption.isFinished && (record == nil || record.Recovery.Generation < generation || !record.Recovery.IsFromCheckpoint)
 }
 
-// isKeptForAdoption reports whether an unreferenced chunk may still be adopted. It needs the runner's lock.
-func (e *environment) isKeptForAdoption(id chunkstore.ChunkID, clusterMap *clustermap.Map) bool {
-	return e.isOfEarlierGeneration(id.Segment) && !checkpoint.IsPart(id.Segment) && e.isAdoptionPending(clusterMap)
+// isKeptForAdoption reports whether a segment without a live tile may still be adopted. It needs the runner's lock.
+func (e *environment) isKeptForAdoption(id chunkstore.SegmentID, clusterMap *clustermap.Map) bool {
+	return id.Shard == e.term.ID && e.isOfEarlierGeneration(id) && !checkpoint.IsPart(id) && e.isAdoptionPending(clusterMap)
 }
 
 func (e *environment) isOfEarlierGeneration(id chunkstore.SegmentID) bool {
@@ -94,18 +97,25 @@ func (j *Set) adoptOrphans(broken map[chunkstore.SegmentID]*brokenSegment, clust
 	if err != nil {
 		return err
 	}
-	ids := inventory.ListSegments()
+	ids, known := inventory.ListSegments(), map[chunkstore.SegmentID]state.SegmentRecord{}
 	j.runner.lockShared()
 	ids = slices.DeleteFunc(ids, func(id chunkstore.SegmentID) bool {
-		return !j.isOfEarlierGeneration(id) || j.state.FindSegment(id) != nil
+		holder := j.state.FindSegment(id)
+		if holder != nil {
+			known[id] = holder.SegmentRecord
+		}
+		return !j.isOfEarlierGeneration(id) || holder != nil && holder.LiveBytes > 0
 	})
 	j.runner.unlockShared()
 	if len(ids) == 0 {
 		return nil
 	}
 	candidates, err := j.listBrokenTiles(broken)
+	firstKey, lastKey := candidates.getKeyBounds()
 	for ; err == nil && len(ids) > 0 && len(candidates) > 0; ids = ids[1:] {
-		err = j.adoptSegment(inventory, ids[0], candidates, clusterMap)
+		if record, isKnown := known[ids[0]]; !isKnown || record.FirstKey <= lastKey && firstKey <= record.LastKey {
+			err = j.adoptSegment(inventory, ids[0], candidates, clusterMap)
+		}
 	}
 	return err
 }
@@ -122,6 +132,13 @@ func (j *Set) listBrokenTiles(broken map[chunkstore.SegmentID]*brokenSegment) (t
 		}
 	})
 	return tiles, err
+}
+
+func (t tilesByMD5) getKeyBounds() (first, last tile.RoutingKey) {
+	for _, tiles := range t {
+		first, last = min(cmp.Or(first, tiles[0].key), tiles[0].key), max(last, tiles[len(tiles)-1].key)
+	}
+	return first, last
 }
 
 // takeMatch removes and returns a tile that has the key and the content of member, or nil.
@@ -144,7 +161,7 @@ func (t tilesByMD5) takeMatch(member *segment.Tile) *liveTile {
 	return match
 }
 
-// adoptSegment relocates the candidates that the orphan id has into it.
+// adoptSegment relocates the candidates that the segment id has into it.
 func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.SegmentID, candidates tilesByMD5, clusterMap *clustermap.Map) error {
 	if err := j.term.Replica.ConfirmLeadership(j.term.Number).Wait(); err != nil {
 		return err
@@ -169,10 +186,25 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 	j.locks.openWrites[id.WriteID] = clusterMap
 	j.runner.unlock()
 	defer j.runner.closeWrite(id.WriteID)
-	// A later search skips a segment that the state has, so the moves are in one entry if they fit.
+	// A later search skips a segment with a live tile, so the moves are in one entry if they fit.
 	longest := slices.MaxFunc(adopted.tiles, func(a, b *liveTile) int { return len(a.key) - len(b.key) })
-	_, err = j.relocator.commitMoves(adopted, device.CauseRepair, maxAdoptionEntrySize/(len(longest.key)+maxMoveOverhead))
-	return err
+	return j.RunWithAdoptionLock(func() error {
+		j.runner.lockShared()
+		adopted.isRecorded = j.state.FindSegment(id) != nil
+		j.runner.unlockShared()
+		_, err := j.relocator.commitMoves(adopted, device.CauseRepair, maxAdoptionEntrySize/(len(longest.key)+maxMoveOverhead))
+		return err
+	})
+}
+
+// RunWithAdoptionLock serializes the commits that can add an existing stripe to the state. A relocation that added it
+// again would drop the references of other shards.
+func (j *Set) RunWithAdoptionLock(commit func() error) error {
+	if !j.adoptionLock.Acquire(context.Background(), 1, splitCallTimeout) {
+		return protocol.NewError(protocol.StatusUnavailable, "shard %d is still committing the adoption of another segment", j.term.ID)
+	}
+	defer j.adoptionLock.Release(1)
+	return commit()
 }
 
 // setKeyBounds sets the keys by which a purge finds the segment from the whole keys of members, of which there is at least one.

@@ -45,7 +45,7 @@ func (r *Reclaimer) scheduleFree(clusterMap *clustermap.Map) {
 	}
 	now := r.term.Now()
 	dead := r.state.SelectSegments(func(candidate *state.Segment) bool {
-		if !r.locks.isFreeable(candidate) || !r.locks.isIdle(candidate) {
+		if !r.locks.isFreeable(candidate) || !r.locks.isIdle(candidate) || r.isKeptForAdoption(candidate.Layout.ID, clusterMap) {
 			return false
 		}
 		freedAt, isFreed := r.freedAt[candidate.Layout.ID]
@@ -176,7 +176,7 @@ func (r *Reclaimer) classifyChunk(id chunkstore.ChunkID, node clustermap.NodeID,
 
 // mayFreeOrphan reports that no recovery needs an unreferenced chunk. It needs the runner's lock.
 func (r *Reclaimer) mayFreeOrphan(id chunkstore.ChunkID, clusterMap *clustermap.Map) bool {
-	return clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id) && !r.isKeptForAdoption(id, clusterMap)
+	return clusterMap.MayFreeOrphan(r.term.ID, id.Write.Term, r.term.Number) && !r.Checkpointer.isOrphanKept(id) && !r.isKeptForAdoption(id.Segment, clusterMap)
 }
 
 // QueryOrphans asks the leader of shard which of a node's chunks are orphans.

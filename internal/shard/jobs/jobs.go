@@ -72,6 +72,7 @@ type Set struct {
 	repairer   *repairer
 
 	sharedCompactor *sharedCompactor
+	adoptionLock    *sched.Semaphore
 }
 
 // NewSet starts no task.
@@ -81,7 +82,7 @@ func NewSet(node *Node, term *leadership.Term, registry *catalog.Registry) *Set 
 	e.runner = &runner{term: term, locks: e.locks, failures: &node.failures, running: map[uint64]jobKind{}}
 	e.chunks = newChunkTracker(e)
 	e.relocator, e.Checkpointer = &relocator{environment: e}, &Checkpointer{environment: e}
-	j := &Set{environment: e, repairer: &repairer{e}}
+	j := &Set{environment: e, repairer: &repairer{e}, adoptionLock: sched.NewSemaphore(term.Scheduler, 1)}
 	j.Sealer = &Sealer{environment: e, progress: &sched.Event{}}
 	j.Rebalancer = &Rebalancer{environment: e, repairer: j.repairer, sealer: j.Sealer}
 	j.Reclaimer = &Reclaimer{environment: e, freedAt: map[chunkstore.SegmentID]time.Duration{}}
@@ -106,7 +107,7 @@ func (j *Set) Schedule() {
 	j.Sealer.scheduleSeal()
 	j.Checkpointer.scheduleCheckpoint(clusterMap)
 	j.Reclaimer.scheduleFree(clusterMap)
-	j.Reclaimer.scheduleReferenceGrowth()
+	j.Reclaimer.scheduleReferenceGrowth(clusterMap)
 	j.scheduleAdoption(clusterMap)
 	j.repairer.scheduleRepair(clusterMap)
 	j.compactor.scheduleCompaction(clusterMap)

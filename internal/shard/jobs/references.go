@@ -106,12 +106,13 @@ func (r *repairer) refreshFromOwner(owner clustermap.ShardID, records []state.Se
 // scheduleReferenceGrowth passes on the share of each referenced segment in which this shard has no live tile.
 // It always goes to the first referencing shard, which may have it from an earlier attempt. The caller holds
 // the runner's lock.
-func (r *Reclaimer) scheduleReferenceGrowth() {
+func (r *Reclaimer) scheduleReferenceGrowth(clusterMap *clustermap.Map) {
 	if r.state.GetRangeState().Phase != state.PhaseActive || !r.runner.canStart(jobReferenceGrowth) {
 		return
 	}
 	emptied := r.state.SelectSegments(func(candidate *state.Segment) bool {
-		return len(candidate.References) > 0 && candidate.LiveBytes == 0 && candidate.AttributedBytes > 0 && !r.locks.isFilling(candidate)
+		return len(candidate.References) > 0 && candidate.LiveBytes == 0 && candidate.AttributedBytes > 0 && !r.locks.isFilling(candidate) &&
+			!r.isKeptForAdoption(candidate.Layout.ID, clusterMap)
 	})
 	if len(emptied) == 0 {
 		return

@@ -175,6 +175,8 @@ type WrittenStripe struct {
 	stripe.Written
 	record state.SegmentRecord
 	tiles  []*liveTile
+	// isRecorded is true for an adopted stripe whose record the state has already.
+	isRecorded bool
 }
 
 func (r *relocator) writeStripe(tiles []*liveTile, geometry segment.Geometry, cause device.Cause, urgency stripe.Urgency) (*WrittenStripe, error) {
@@ -247,7 +249,10 @@ func (r *relocator) commitStripe(written *WrittenStripe, cause device.Cause) err
 func (r *relocator) commitMoves(written *WrittenStripe, cause device.Cause, sliceCount int) (mayBeReferenced bool, err error) {
 	// Key order compresses best, and is the order of the index.
 	slices.SortFunc(written.tiles, func(a, b *liveTile) int { return strings.Compare(string(a.key), string(b.key)) })
-	added := []state.SegmentRecord{written.record}
+	var added []state.SegmentRecord
+	if !written.isRecorded {
+		added = append(added, written.record)
+	}
 	for rest, count := written.tiles, sliceCount; len(rest) > 0; {
 		tiles, putCount := rest[:min(count, len(rest))], r.term.Sequencer.GetStagedPutCount()
 		relocation := &state.RelocateOperation{Cause: cause, Target: written.record.Layout.ID, Added: added, Moves: make([]state.Move, len(tiles))}
