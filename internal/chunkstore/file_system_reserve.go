@@ -16,6 +16,8 @@ const (
 	allocationOverheadDivisor = 64
 	// A file system counts as full for fileSystemFullTime after a chunk has needed its reserve. Refused seals are retried sooner.
 	fileSystemFullTime = 30 * time.Second
+	// A chunk that leaves fileSystemResumeFactor times the reserve ends that time.
+	fileSystemResumeFactor = 2
 	// fileSystemReportDelay is the time that a full file system may take to show in the map.
 	fileSystemReportDelay = 4 * time.Second
 )
@@ -33,6 +35,11 @@ func (d *capacityDisk) checkFileSystemSpace(size int, cause device.Cause, usesRe
 	space, err := d.file.GetFileSystemSpace()
 	reserveSize := min(space.Total/fileSystemReserveDivisor, maxFileSystemReserveSize)
 	remainingSize := space.Free + d.getPreallocatedSize(space.FileAllocatedSize) - int64(size)
+	if err == nil && remainingSize >= fileSystemResumeFactor*reserveSize {
+		d.mutex.Lock()
+		d.fileSystemFullUntil = 0
+		d.mutex.Unlock()
+	}
 	if err != nil || remainingSize >= reserveSize {
 		return err
 	}

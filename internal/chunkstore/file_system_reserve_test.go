@@ -67,3 +67,17 @@ func TestCompactionReportsAFullFileSystemBeforeItUsesTheReserve(t *testing.T) {
 		}
 	})
 }
+
+func TestFileSystemIsNotFullOnceAWriteFindsRoom(t *testing.T) {
+	runSimulation(t, 1, 1, func(n *testNode) {
+		n.start()
+		n.capacityDisks[0].SetCapacity(n.capacityDisks[0].GetAllocatedSize())
+		if n.write(0, fullLength, device.CauseSeal) == nil || !n.store.GetStatus().IsFileSystemFull {
+			t.Fatal("expected a refusal and IsFileSystemFull")
+		}
+		n.capacityDisks[0].SetCapacity(8 << 20)
+		if err := n.write(0, fullLength, device.CauseSeal); err != nil || n.store.GetStatus().IsFileSystemFull {
+			t.Fatalf("the write returned %v, expected success and the end of IsFileSystemFull", err)
+		}
+	})
+}
