@@ -160,9 +160,11 @@ func (r *repairer) isWiderThanCluster(layout *segment.Layout) bool {
 	nodes := r.term.Maps.GetMap().Nodes
 	var fullSpares []clustermap.NodeID
 	if clustermap.GetFillPercent(nodes) < compaction.PressureFillPercent {
+		hasFileSystemSpace := !areSealsBlockedByFileSystems(nodes)
 		for index := range nodes {
 			node := &nodes[index]
-			if node.FillPercent >= chunkstore.FullPercent && !slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID }) {
+			isFull := node.FillPercent >= chunkstore.FullPercent || node.IsFileSystemFull && hasFileSystemSpace
+			if isFull && !slices.ContainsFunc(layout.Chunks, func(chunk segment.Chunk) bool { return chunk.Node == node.ID }) {
 				fullSpares = append(fullSpares, node.ID)
 			}
 		}
