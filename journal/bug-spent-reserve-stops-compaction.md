@@ -18,3 +18,5 @@
 - **Test:** `TestCheckpointOfDeletesLeavesRoomForCompaction`.
 - **Cost:** such a run waits for 20 s, and up to 5 minutes more while segments are being freed. Each run in that state is encoded twice.
 - **Not covered:** a shard that has a checkpoint, or an ancestor. Its frees may wait for the run, so a delay gains nothing.
+- **The test depends on its seed.** Its shard has a checkpoint, so since b288af1 it is not covered either. With 5 of 17 other seeds it fails. In the one that a fixer, a model, traced,
+  the checkpoints of the deletes left the disks 99.8% full, and every compaction was refused. That is the open bug above. The only fix that was tried is the one that b288af1 reverts.

@@ -55,7 +55,11 @@ func runWithStaleSurvivor(t *testing.T, options simcluster.Options, isMultipart 
 		for _, result := range s.client.DeleteBatch(background, simcluster.Bucket, deletedKeys) {
 			s.Require(result.Err)
 		}
-		s.WaitForStatus("a compaction", 2*time.Minute, func(current *status.Status) bool { return current.CapacityBytesWritten["compaction"] > 0 })
+		// A cluster that stays 85% full compacts only with the cause "pressure".
+		pressureDeadline := s.World.Now() + 110*time.Second
+		s.WaitForStatus("a compaction", 2*time.Minute, func(current *status.Status) bool {
+			return current.CapacityBytesWritten["compaction"] > 0 || current.CapacityBytesWritten["pressure"] > 0 && s.World.Now() > pressureDeadline
+		})
 		s.Sleep(15 * time.Second)
 		others := slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return machine == survivor })
 		loseSSDs(others)
