@@ -74,12 +74,12 @@ func (r *trial) discardUnreadable() (int, error) {
 	return auditlog.DiscardUnreadable(background, r.Main, r.observer.client, r.Admin, r.GetAddresses(), auditlog.Filter{}, r.visitUnreadable)
 }
 
-// stopChunkHolders seals audit records, and stops three of the four machines that are members of no group.
+// stopChunkHolders seals audit records, and stops the four machines that are members of no group. A stripe may omit any one of them.
 func (r *trial) stopChunkHolders() (stopped []*simcluster.Machine) {
 	r.sealAuditRecords("slide.dzi")
 	current := r.Machines[0].Node.Agent.GetMap()
 	for index, machine := range r.Machines {
-		if id := current.Nodes[index].ID; len(stopped) < 3 && !slices.Contains(current.Shards[0].Nodes, id) && !slices.Contains(current.Control.Nodes, id) {
+		if id := current.Nodes[index].ID; !slices.Contains(current.Shards[0].Nodes, id) && !slices.Contains(current.Control.Nodes, id) {
 			stopped = append(stopped, machine)
 		}
 	}

@@ -182,14 +182,14 @@ func TestSplitWaitsForAdoption(t *testing.T) {
 	})
 }
 
-// Three nodes cannot read the orphans for a time, and the search takes its result as final.
+// Five of the seven nodes, so at least three of every stripe, cannot read the orphans for a time, and the search takes its result as final.
 func TestKnownBugRecoveryFromAStaleSurvivorLosesTilesOfUnreadableStripes(t *testing.T) {
 	t.Parallel()
 	checkRecovery := func(t *testing.T) {
 		var interceptor callInterceptor
 		runWithStaleSurvivor(t, simcluster.Options{Seed: 1, Configure: interceptor.configureNode}, false, func(s *recoveryScenario, _ []*simcluster.Machine) {
 			interceptor.intercept = func(call interceptedCall) error {
-				if call.isOrphanRead() && slices.Contains(s.GetAddresses()[:3], call.target) {
+				if call.isOrphanRead() && slices.Contains(s.GetAddresses()[:5], call.target) {
 					return rpc.RemoteError("input/output error")
 				}
 				return nil
