@@ -49,6 +49,8 @@ type Timing struct {
 	SignedAfter time.Duration
 	// MayHaveWaited means that the request exceeds MaxReadDelay, so that SignatureAge says nothing about its signer's clock.
 	MayHaveWaited bool
+	// IsBarrier delays the answer to an empty write until each write that the leader has accepted has its result.
+	IsBarrier bool
 }
 
 // GetCallHash returns the part of the ID that is equal for all copies of a request with Timing.SignedAt or Timing.HasTicket.
@@ -83,7 +85,7 @@ func (t Timing) Append(buffer []byte) []byte {
 	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, timingVersion), uint64(t.Age)), uint64(t.SignatureAge))
 	buffer = wire.AppendBool(wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.StartedAt)), uint64(t.Deadline)), t.IsLate)
 	buffer = wire.AppendUvarint(buffer, t.CallID)
-	hasDelayFields := t.SignedAfter != 0 || t.MayHaveWaited
+	hasDelayFields := t.SignedAfter != 0 || t.MayHaveWaited || t.IsBarrier
 	hasLastFields := t.HasNonce || t.ModificationLimit != 0 || hasDelayFields
 	if t.SignedAt != 0 || t.FenceAge != 0 || t.HasTicket || t.PrecedesTerm || hasLastFields {
 		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, uint64(t.SignedAt)), uint64(t.FenceAge))
@@ -94,6 +96,7 @@ func (t Timing) Append(buffer []byte) []byte {
 	}
 	if hasDelayFields {
 		buffer = wire.AppendBool(wire.AppendUvarint(buffer, uint64(t.SignedAfter)), t.MayHaveWaited)
+		buffer = wire.AppendBool(buffer, t.IsBarrier)
 	}
 	return buffer
 }
@@ -125,7 +128,7 @@ func readTrailer(reader *wire.Reader) (ticketFence Fence, timing Timing) {
 		timing.HasNonce, timing.ModificationLimit = reader.Bool(), int64(reader.Uvarint())
 	}
 	if reader.Len() > 0 {
-		timing.SignedAfter, timing.MayHaveWaited = time.Duration(reader.Uvarint()), reader.Bool()
+		timing.SignedAfter, timing.MayHaveWaited, timing.IsBarrier = time.Duration(reader.Uvarint()), reader.Bool(), reader.Bool()
 	}
 	return ticketFence, timing
 }

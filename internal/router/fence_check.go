@@ -1,8 +1,17 @@
 package router
 
-import "context"
+import (
+	"context"
 
-type fenceCheckKey struct{}
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/tile"
+)
+
+type (
+	fenceCheckKey struct{}
+	barrierKey    struct{}
+)
 
 // WithFenceCheck returns a context whose writes call check after they have received a fence, and before
 // they send it. An error of check ends the write without effect. Whoever invalidates what check
@@ -15,6 +24,25 @@ func WithFenceCheck(ctx context.Context, check func() error) context.Context {
 		}
 		return check()
 	})
+}
+
+// WithTargetCheck is WithFenceCheck for a check that reads the keys of the write. A fence does not guard against the writes
+// that were accepted before it, so check runs only once those are applied. A leader of version 2 does not wait for them.
+func WithTargetCheck(ctx context.Context, check func() error) context.Context {
+	return WithFenceCheck(context.WithValue(ctx, barrierKey{}, true), check)
+}
+
+// waitForBarrier follows the receipt of a fence of term. It returns false if the write needs a barrier, and node does not lead in term.
+func (w *writeState) waitForBarrier(node *clustermap.Node, term uint64) (bool, error) {
+	// The pieces of a large object are not its target.
+	if w.ctx.Value(barrierKey{}) == nil || tile.IsInternalBucket(w.write.Bucket) {
+		return true, nil
+	}
+	clock, err := w.fetchFence(node, [][]byte{protocol.Timing{IsBarrier: true}.Append(nil)})
+	if clock.term != 0 && clock.term != term {
+		w.increaseBackoff()
+	}
+	return clock.term == term, err
 }
 
 func runFenceCheck(ctx context.Context) error {

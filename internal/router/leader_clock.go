@@ -93,7 +93,7 @@ func (w *writeState) readLeaderClock(node *clustermap.Node, term uint64, mayBeAb
 		return cached, nil
 	}
 	for range maxClockReadCount {
-		clock, err := w.fetchFence(node)
+		clock, err := w.fetchFence(node, nil)
 		if err != nil || clock.term != term {
 			return clock, err
 		}

@@ -164,7 +164,7 @@ func (w *writeState) run() (*wire.Reader, error) {
 		needsFence := !w.isAmbiguous && (latest.Fence == (protocol.Fence{}) || (now-latest.requestedAt > maxFenceAge && !hasJustFetched))
 		isFresh := isLeader && now-latest.receivedAt < maxLargeWriteFenceAge
 		if needsFence || (w.write.Size >= largeWriteSize && !isFresh && !hasJustFetched) {
-			clock, err := w.fetchFence(node)
+			clock, err := w.fetchFence(node, nil)
 			if err != nil {
 				return nil, err
 			}
@@ -173,6 +173,11 @@ func (w *writeState) run() (*wire.Reader, error) {
 		}
 		hasJustFetched = false
 		if chosen := w.chooseFence(&fences); !w.isAmbiguous && (chosen.Fence != w.fence.Fence || w.write.hasTicket && w.rejectionCount > 0) {
+			if isReadable, err := w.waitForBarrier(node, chosen.Term); err != nil {
+				return nil, err
+			} else if !isReadable {
+				continue
+			}
 			if err := runFenceCheck(w.ctx); err != nil {
 				return nil, err
 			}
@@ -328,10 +333,10 @@ func (w *writeState) appendTiming(body [][]byte) [][]byte {
 	return append(slices.Clip(body), w.timing.Append(make([]byte, 0, 56)))
 }
 
-// fetchFence sends an empty write. The term of the result is 0, unless node has answered as the leader.
-func (w *writeState) fetchFence(node *clustermap.Node) (leaderClock, error) {
-	requestedAt := w.router.scheduler.Now()
-	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, encodeFenceRequest(w.write.Bucket)))
+// fetchFence sends an empty write, with trailer unless that is nil. The term of the result is 0, unless node has answered as the leader.
+func (w *writeState) fetchFence(node *clustermap.Node, trailer [][]byte) (leaderClock, error) {
+	requestedAt, body := w.router.scheduler.Now(), append(encodeFenceRequest(w.write.Bucket), trailer...)
+	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, body))
 	switch {
 	case err != nil, isRetryable(result.Status):
 		return leaderClock{}, err

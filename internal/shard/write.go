@@ -48,6 +48,9 @@ type committer func(*state.WriteOperation, *sequencer.WritePrecondition) (state.
 
 func (w *tileWriter) serveWrite(sender caller, request *protocol.WriteRequest, maxBytes int, commit committer) (codec.Encodable, error) {
 	if len(request.Mutations) == 0 {
+		if request.Timing.IsBarrier {
+			w.term.Sequencer.WaitForWrites(func(*sequencer.WritePrecondition) bool { return true })
+		}
 		return &protocol.WriteResponse{ModifiedAt: int64(w.term.Now())}, nil
 	}
 	precondition := sequencer.NewPrecondition(request, w.term.Sequencer)

@@ -23,7 +23,7 @@ func (i *bucketImporter) writeIfUnchanged(ctx context.Context, copies []*objectC
 		return write(ctx)
 	}
 	var changedKeys sync.Map
-	results := write(router.WithFenceCheck(ctx, func() (err error) {
+	results := write(router.WithTargetCheck(ctx, func() (err error) {
 		for index, current := range i.store.HeadBatch(ctx, i.Destination.Bucket, keys) {
 			switch planned, modifiedAt := replacements[index], current.Info.ModifiedAt; {
 			case errors.Is(current.Err, client.ErrNotFound):
