@@ -23,4 +23,6 @@ It recorded when the proxy forwarded each part of a request, and had eight viola
 - In seven, the overloaded proxy forwarded the start of the request late, and the later write began under 100 ms after that. This is a [documented limit](bug-hidden-close.md), however long the body is held.
   A checker that counts the 100 ms from the caller's send reports it, so it may also explain the original histories.
 
+With the fixes, none of 60,539 had a violation outside that limit. 389 were within it, in a run whose proxy often forwarded 100 to 300 ms late.
+
 Reading the same code showed [a third cause](bug-held-write-without-effect-hides-delete.md).

@@ -17,6 +17,6 @@
 - **Fix:** If that delete, or the start of the catalog's history, seems under a minute before the deadline, the leader samples its peers' clocks as above.
 - **Test:** `TestLeaderClockThatStopsBeforeACatalogQueryDoesNotHidePrefixDelete`.
 - **Cost:** That round trip, for the late puts of the minute after a prefix delete of their keys or a restart of the catalog's replicas.
-- **Not covered:** a pause of over a minute in which no other leader is elected. Without the limit, a clock that is slewed back would refuse every late put after a restart.
+- **The limit of a minute** keeps a clock that is slewed back from refusing every late put after a restart. A longer pause has [its own check](bug-long-clock-stop-hides-prefix-delete.md).
 
 A parent's replica that asks its own parent needs no such check. It converts ages to times and back on one clock and keeps none, so a pause only makes the changes seem later.

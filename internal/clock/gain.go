@@ -16,6 +16,8 @@ const (
 	gainRoundTimeout = 20 * time.Millisecond
 	// HasLostTime ignores up to minLostTime.
 	minLostTime = time.Millisecond
+	// HasStopped ignores up to minStopTime between two samples, which is far more than a slewed clock loses.
+	minStopTime = 2 * roundInterval
 )
 
 // peerOffset is the bounds of a peer's offset at the monotonic time sampledAt.
@@ -30,10 +32,12 @@ type gainDetector struct {
 	offsets map[string]peerOffset
 	// outrunAt and laggedAt are when the local clock was last found to have gained and lost time.
 	outrunAt, laggedAt map[string]time.Duration
+	// stoppedAt is laggedAt for a loss above minStopTime.
+	stoppedAt map[string]time.Duration
 }
 
 func newGainDetector() *gainDetector {
-	return &gainDetector{offsets: map[string]peerOffset{}, outrunAt: map[string]time.Duration{}, laggedAt: map[string]time.Duration{}}
+	return &gainDetector{offsets: map[string]peerOffset{}, outrunAt: map[string]time.Duration{}, laggedAt: map[string]time.Duration{}, stoppedAt: map[string]time.Duration{}}
 }
 
 // addSample keeps the tightest bound, so that the small gains between frequent samples add up.
@@ -48,6 +52,9 @@ func (d *gainDetector) addSample(address string, sample bounds, now time.Duratio
 		}
 		if latest := known.latest + (now-known.sampledAt)/maxDriftDivisor; sample.earliest > latest+minLostTime {
 			d.laggedAt[address] = now
+			if sample.earliest > latest+minStopTime {
+				d.stoppedAt[address] = now
+			}
 		} else {
 			sample.latest = min(sample.latest, latest)
 		}
@@ -78,4 +85,9 @@ func (c *Clock) HasRunFast(since time.Duration) bool {
 func (c *Clock) HasLostTime(since time.Duration) bool {
 	_, _ = c.ReadSince(c.config.Scheduler.Now(), gainRoundTimeout) // After a timeout, the samples so far decide.
 	return c.gains.countPeers(c.gains.laggedAt, since) >= minOutrunPeerCount
+}
+
+// HasStopped is HasLostTime for a single loss above minStopTime.
+func (c *Clock) HasStopped(since time.Duration) bool {
+	return c.HasLostTime(since) && c.gains.countPeers(c.gains.stoppedAt, since) >= minOutrunPeerCount
 }

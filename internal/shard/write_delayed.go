@@ -21,7 +21,7 @@ const (
 	// A refused write waits for an overwrite until its key has been idle for supersedeIdleTime, or its call times out.
 	supersedeIdleTime     = time.Second
 	supersedePollInterval = 10 * time.Millisecond
-	// A leader whose clock stands still for over maxUndeposedPause is replaced, and commits nothing afterwards.
+	// A leader whose clock stands still for over maxUndeposedPause is replaced, unless the other replicas lack a quorum.
 	maxUndeposedPause = time.Minute
 )
 
@@ -81,9 +81,10 @@ func (w *tileWriter) checkDelayedWrite(sender caller, write *state.WriteOperatio
 func (w *tileWriter) checkPrefixDeletes(clusterMap *clustermap.Map, putKeys []tile.RoutingKey, precondition *sequencer.WritePrecondition, since time.Duration) error {
 	var done sched.Event
 	var prefixesDeletedBy time.Duration
+	var isLogged bool
 	var err error
 	w.term.Scheduler.Go(func() {
-		prefixesDeletedBy, err = w.catalog.FindPrefixDelete(clusterMap, precondition.Bucket, putKeys, since)
+		prefixesDeletedBy, isLogged, err = w.catalog.FindPrefixDelete(clusterMap, precondition.Bucket, putKeys, since)
 		done.Set()
 	})
 	for !done.Wait(context.Background(), w.term.Scheduler, supersedePollInterval) {
@@ -92,7 +93,8 @@ func (w *tileWriter) checkPrefixDeletes(clusterMap *clustermap.Map, putKeys []ti
 		}
 	}
 	// The gateway may have converted since by a reading from before a stop of this clock, which makes prefixesDeletedBy too early.
-	if err == nil && (prefixesDeletedBy > since || prefixesDeletedBy > since-maxUndeposedPause && w.term.Clock.HasLostTime(since)) {
+	isRecent := prefixesDeletedBy > since-maxUndeposedPause
+	if err == nil && (prefixesDeletedBy > since || isRecent && w.term.Clock.HasLostTime(since) || !isRecent && isLogged && w.term.Clock.HasStopped(since)) {
 		return sequencer.ErrDelayed
 	}
 	return err

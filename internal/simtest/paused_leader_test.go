@@ -1,12 +1,17 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"stripeseal/client"
+	"stripeseal/internal/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/tile"
 )
 
 // The leader has only followed the later delete, so it asks the other replicas for its age. Its clock stops
@@ -61,6 +66,39 @@ func TestLeaderClockThatStopsBeforeACatalogQueryDoesNotHidePrefixDelete(t *testi
 			if r.requireRefusedPut(gateway.client, abandoned, directory+"0"); r.onStep != nil {
 				r.Fatalf("the leader has sent no catalog query")
 			}
+		}
+	})
+}
+
+// Without two of its followers, no other leader is elected during the pause.
+func TestLongStopOfALeaderClockDoesNotHidePrefixDelete(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 8, ShardCount: 8}, func(r *trial) {
+		gateway := r.newCaller("gateway:1")
+		r.Sleep(6 * time.Second)
+		directory, abandoned := "slide-0/", newRemoteCaller(gateway.process, time.Millisecond)
+		r.Sleep(time.Second)
+		r.Require(r.observer.deletePrefix(background, directory))
+		r.Require(r.observer.putTiles(background, r.newTile(directory+"1", 100)))
+		r.onStep = func(step simcluster.Step) {
+			if step.Method != codec.MethodFindPrefixDelete {
+				return
+			}
+			r.onStep = nil
+			current, paused := step.Machine.Node.Agent.GetMap(), []*simcluster.Machine{step.Machine}
+			for _, id := range current.FindShard(tile.NewRoutingKey(simcluster.Bucket, directory+"0")).Nodes[3:] {
+				paused = append(paused, r.Machines[slices.Index(r.GetAddresses(), current.GetNode(id).Address)])
+			}
+			step.Machine.Process.PauseWithClock()
+			for _, machine := range paused {
+				machine.Process.Pause()
+				r.World.After(70*time.Second, machine.Process.Resume)
+			}
+			r.Sleep(time.Microsecond)
+		}
+		_, putError := gateway.client.Put(router.WithCaller(background, abandoned), simcluster.Bucket, r.newTile(directory+"0", 100))
+		r.Sleep(80 * time.Second)
+		if err := r.observer.headTile(background, directory+"0"); !errors.Is(err, client.ErrNotFound) || r.onStep != nil {
+			r.Fatalf("the abandoned put returned %v and Head returned %v, expected ErrNotFound after a catalog query", putError, err)
 		}
 	})
 }

@@ -33,7 +33,7 @@ func (q *PrefixQuery) Decode(reader *wire.Reader) {
 
 // PrefixReport is the results of FindPrefixDelete in one shard as ages, and the end of its range.
 type PrefixReport struct {
-	// Only version 2 reads DeleteAge, which ignores the deletes that the log has lost.
+	// DeleteAge ignores the deletes that the log has lost. If it has none, that is the age of sequencer.Never.
 	DeleteAge, BoundAge time.Duration
 	End                 tile.RoutingKey
 }
@@ -45,11 +45,11 @@ func (r *PrefixReport) Encode() [][]byte {
 
 // FindPrefixDelete returns a time by which all prefix deletes that cover one of putKeys
 // have started, which it may overstate up to since. It asks all catalog shards that a delete of one of
-// their prefixes reads: those from the key's locality to the key.
-func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (time.Duration, error) {
-	startedBy := sequencer.Never
+// their prefixes reads: those from the key's locality to the key. isLogged means that one of them has such a delete in its log.
+func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (startedBy time.Duration, isLogged bool, _ error) {
+	startedBy = sequencer.Never
 	if len(putKeys) == 0 || mayHaveVersion1Node(clusterMap) {
-		return startedBy, nil
+		return startedBy, false, nil
 	}
 	var keys, localities []tile.RoutingKey
 	for _, putKey := range putKeys {
@@ -63,15 +63,16 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 		body = wire.AppendUvarint(body, uint64(sequencer.GetMinAge(since, r.term.Now())))
 		reader, err := r.routes.callShard(holder, codec.MethodFindPrefixDelete, body)
 		if err == nil {
-			_, boundAge := reader.Uvarint(), time.Duration(reader.Uvarint())
+			deleteAge, boundAge := time.Duration(reader.Uvarint()), time.Duration(reader.Uvarint())
+			isLogged = isLogged || deleteAge < -sequencer.Never
 			startedBy = max(startedBy, sequencer.ConvertAge(boundAge, r.term.Now()))
 			start, err = tile.RoutingKey(reader.Text()), reader.Err()
 		}
 		if err != nil {
-			return 0, protocol.NewCatalogError(fmt.Sprint("read the prefix deletes of catalog shard ", holder), err)
+			return 0, false, protocol.NewCatalogError(fmt.Sprint("read the prefix deletes of catalog shard ", holder), err)
 		}
 	}
-	return startedBy, nil
+	return startedBy, isLogged, nil
 }
 
 // mayHaveVersion1Node reports whether a catalog shard's leader may lack MethodFindPrefixDelete.
