@@ -222,10 +222,29 @@ func planPlacement(current *state, reports map[clustermap.ShardID]GroupReport) *
 // CountPlannedVoters returns the most voters that a group can get on the nodes ids, by the moves and
 // splits that may follow while no node changes.
 func (a *Agent) CountPlannedVoters(ids []clustermap.NodeID) int {
-	return countPlannedVoters(a.state.Load(), ids)
+	return countPlannedVoters(a.state.Load(), a.getGroupReports(), ids)
 }
 
-func countPlannedVoters(current *state, ids []clustermap.NodeID) (maxCount int) {
+func countPlannedVoters(current *state, reports map[clustermap.ShardID]GroupReport, ids []clustermap.NodeID) int {
+	return findPlannedMaximum(current, reports, func(voters []clustermap.NodeID) int { return clustermap.CountCommonNodes(voters, ids) })
+}
+
+// CountPlannedRackVoters returns the largest CountPlannedVoters of any rack.
+func (a *Agent) CountPlannedRackVoters() int {
+	current := a.state.Load()
+	return findPlannedMaximum(current, a.getGroupReports(), current.CountLargestRack)
+}
+
+// getGroupReports returns nil unless this node leads the control group.
+func (a *Agent) getGroupReports() map[clustermap.ShardID]GroupReport {
+	if current := a.getLeader(); current != nil {
+		return current.getRecentReports()
+	}
+	return nil
+}
+
+// findPlannedMaximum returns the maximum of countVoters over the sets of nodes from which a group can get its voters.
+func findPlannedMaximum(current *state, reports map[clustermap.ShardID]GroupReport, countVoters func(voters []clustermap.NodeID) int) (maxCount int) {
 	records := slices.Clone(current.nodeRecords)
 	for _, moved := range new(rackSeparator).planPositions(current).Nodes {
 		records[moved.ID-1] = moved
@@ -234,12 +253,13 @@ func countPlannedVoters(current *state, ids []clustermap.NodeID) (maxCount int) 
 	ringIndexes := nodes.listIndexes()
 	// A split can give its child any home.
 	for index := range nodes {
-		maxCount = max(maxCount, clustermap.CountCommonNodes(nodes.findTarget(index, nil), ids))
+		maxCount = max(maxCount, countVoters(nodes.findTarget(index, nil)))
 	}
-	// A move passes through mixtures of the placement and the target.
+	// A move passes through mixtures of the reported voters, the placement and the target.
 	for id, home := range balanceHomes(current) {
 		placement := current.shardRecords[id].Nodes
-		maxCount = max(maxCount, clustermap.CountCommonNodes(clustermap.UniteNodes(placement, nodes.findTarget(ringIndexes[home], placement)), ids))
+		target := nodes.findTarget(ringIndexes[home], placement)
+		maxCount = max(maxCount, countVoters(clustermap.UniteNodes(reports[clustermap.ShardID(id)].Voters, placement, target)))
 	}
 	return maxCount
 }
@@ -280,13 +300,21 @@ func stepPlacement(current *clustermap.Map, placement, target []clustermap.NodeI
 	}
 	placement = sortByRank(placement)
 	last := len(placement) - 1
-	for _, candidate := range target {
-		if slices.Contains(placement, candidate) {
-			continue
-		}
+	replaceLast := func(candidate clustermap.NodeID) []clustermap.NodeID {
+		return slices.Concat(placement[:last], []clustermap.NodeID{candidate})
+	}
+	keepsRackLimit := func(candidate clustermap.NodeID) bool {
+		return current.CountLargestRack(replaceLast(candidate)) <= maxRackVoterCount
+	}
+	candidates := slices.DeleteFunc(slices.Clone(target), func(id clustermap.NodeID) bool { return slices.Contains(placement, id) })
+	for len(candidates) > 0 {
+		// If both placement and target are within the rack limit, one of the candidates keeps it.
+		index := max(slices.IndexFunc(candidates, keepsRackLimit), 0)
+		candidate := candidates[index]
+		candidates = slices.Delete(candidates, index, index+1)
 		isSettled := report.HealthyVoterCount >= clustermap.VoterCount && clustermap.CountCommonNodes(placement, report.Voters) == clustermap.VoterCount
 		mayReplace := isFailed(current.GetNode(placement[last])) || (isSettled && incomingCounts[candidate] < maxIncomingReplicas)
-		replaced := slices.Concat(placement[:last], []clustermap.NodeID{candidate})
+		replaced := replaceLast(candidate)
 		if mayReplace && clustermap.CountCommonNodes(replaced, report.Voters) >= clustermap.QuorumSize {
 			placement = sortByRank(replaced)
 			incomingCounts[candidate]++

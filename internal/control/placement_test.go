@@ -223,7 +223,7 @@ func TestPlannedVotersBoundAllLaterPlacements(t *testing.T) {
 		for _, index := range random.Perm(len(current.Nodes))[:4] {
 			ids = append(ids, clustermap.NodeID(index+1))
 		}
-		bound := countPlannedVoters(current, ids)
+		bound := countPlannedVoters(current, nil, ids)
 		for step := range 60 {
 			if parent := current.Shards[random.IntN(len(current.Shards))]; step >= 40 {
 				current = mustApply(t, current)(planSplit(current, &splitRequest{Shard: parent.ID, Ranges: []tile.Range{{Start: parent.Range.Start + "x", End: parent.Range.End}}}))
@@ -243,6 +243,17 @@ func TestPlannedVotersBoundAllLaterPlacements(t *testing.T) {
 	}
 }
 
+// The map of a status can be older than the step that replaces a voter.
+func TestPlannedVotersIncludeAVoterThatIsBeingReplaced(t *testing.T) {
+	current := newTestState(t, 12, 4, 12)
+	reports, rack := reportSettled(current), []clustermap.NodeID{1, 2, 3}
+	settledCount := countPlannedVoters(current, reports, rack)
+	reports[1] = GroupReport{Shard: 1, Voters: []clustermap.NodeID{3, 4, 7, 10, 11}}
+	if count := countPlannedVoters(current, reports, rack); settledCount != 2 || count != 3 {
+		t.Errorf("the rack can get %d voters, and %d during the replacement, expected 2 and 3", settledCount, count)
+	}
+}
+
 func BenchmarkPlanPlacement600Nodes(b *testing.B) {
 	current := newTestState(b, 600, 20, 4800)
 	reports := reportSettled(current)
@@ -258,7 +269,7 @@ func BenchmarkCountPlannedVoters600Nodes(b *testing.B) {
 		rack = append(rack, id+1)
 	}
 	for b.Loop() {
-		if count := countPlannedVoters(current, rack); count != 1 {
+		if count := countPlannedVoters(current, nil, rack); count != 1 {
 			b.Fatalf("a rack can get %d voters of one shard, expected 1", count)
 		}
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"stripeseal/internal/clustermap"
@@ -81,33 +82,51 @@ func (r ring) separateRacks() (isSeparated bool) {
 	return isSeparated
 }
 
+// assignSeparatedPositions gives records, whose racks are separable, ring positions without excess voters.
+//
+// Consecutive nodes of a rack are VoterCount indexes apart, so a window has one of them for each pass around the
+// ring, and a separable rack needs at most maxRackVoterCount passes. If VoterCount, a prime, divides the length, each pass
+// starts one index later. A rack of the largest separable size must then start with a pass, so the racks are sorted by size.
+func assignSeparatedPositions(records []nodeRecord) {
+	sizes := map[string]int{}
+	for _, record := range records {
+		sizes[record.Rack]++
+	}
+	slices.SortStableFunc(records, func(a, b nodeRecord) int { return cmp.Or(sizes[b.Rack]-sizes[a.Rack], cmp.Compare(a.Rack, b.Rack)) })
+	for index := range records {
+		offset := index * clustermap.VoterCount
+		if len(records)%clustermap.VoterCount == 0 {
+			offset += offset / len(records)
+		}
+		records[index].RingPosition = divideEvenly(offset%len(records), len(records))
+	}
+}
+
 func listMembers(current *state) []nodeRecord {
 	return slices.DeleteFunc(slices.Clone(current.nodeRecords), func(record nodeRecord) bool { return !record.IsMember() })
 }
 
 // rackSeparator keeps each rack from holding a quorum of any group, whichever joins, removals and labels have led to the ring.
 type rackSeparator struct {
-	// settled is the last order that needed no change, or for which none was found.
+	// settled is the last order that needed no change.
 	settled rackOrder
 }
 
-// planPositions interleaves the whole ring, which moves most replicas, only if swaps are not enough. It changes
-// nothing unless that separates all racks.
+// planPositions reorders the whole ring, which moves most replicas, only if swaps are not enough. It changes
+// nothing unless the racks are separable.
 func (s *rackSeparator) planPositions(current *state) *delta {
 	changes, members := current.newDelta(), buildRing(listMembers(current))
 	racks := members.listRacks()
 	if slices.Equal(racks, s.settled) || !racks.isSeparable() {
 		return changes
 	}
-	isSeparated := members.separateRacks()
-	if !isSeparated {
-		records := listMembers(current)
-		interleaveRacks(records)
-		members = buildRing(records)
-		isSeparated = members.separateRacks()
+	// buildRing orders nodes with equal positions by rack, which can undo a swap.
+	if !members.separateRacks() || !slices.Equal(buildRing(members).listRacks(), members.listRacks()) {
+		members = listMembers(current)
+		assignSeparatedPositions(members)
 	}
 	for _, record := range members {
-		if isSeparated && record.RingPosition != current.nodeRecords[record.ID-1].RingPosition {
+		if record.RingPosition != current.nodeRecords[record.ID-1].RingPosition {
 			changes.setNode(record)
 		}
 	}

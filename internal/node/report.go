@@ -61,6 +61,9 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 			info.DrainingChunkCount, info.DrainError = &disk.ChunkCount, disk.DrainError
 		}
 	}
+	if report.Control != nil {
+		report.PlannedRackVoterCount = new(n.Agent.CountPlannedRackVoters())
+	}
 	if report.Control != nil && len(request.Stopped) > 0 {
 		report.PlannedVoterCount = new(n.Agent.CountPlannedVoters(request.Stopped))
 	}

@@ -1,10 +1,13 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"stripeseal/internal/clustermap"
+	"stripeseal/internal/control"
 	"stripeseal/internal/node"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/status"
@@ -54,6 +57,29 @@ func TestRebalanceGivesCheckpointsTheParityOfNewStripes(t *testing.T) {
 		r.addMachines(1)
 		r.startRebalance(false)
 		r.waitForRebalance()
+		r.waitForRackRedundancy()
+	})
+}
+
+// The removal of a lost node gives its shards new homes, so their replicas move while the health is ok.
+func TestStatusClaimsRackRedundancyOnlyIfCheckStopAgrees(t *testing.T) {
+	t.Parallel()
+	const rackCount = 4
+	racks := listRacks(3, 3, 2, 3)
+	setRack := func(config *node.Config) { config.Location.Rack = racks[config.Location.Address] }
+	runTrial(t, simcluster.Options{NodeCount: len(racks), ShardCount: 22, Configure: setRack}, func(r *trial) {
+		r.Machines[len(racks)-1].Destroy()
+		r.WaitUntilHealthy()
+		changeNodes(r.Cluster, control.RemoveNode, clustermap.NodeID(len(racks)))
+		for range 30 {
+			isClaimed := r.WaitUntilHealthy().SurvivesRackLoss
+			for rack := 0; isClaimed && rack < rackCount; rack++ {
+				if _, err := r.checkStop(nil, fmt.Sprint("rack-", rack)); err != nil && !errors.Is(err, status.ErrNotHealthy) {
+					r.Fatalf("SurvivesRackLoss was set, but check-stop refuses rack-%d: %v", rack, err)
+				}
+			}
+			r.Sleep(100 * time.Millisecond)
+		}
 		r.waitForRackRedundancy()
 	})
 }

@@ -53,6 +53,8 @@ type NodeReport struct {
 	Shards  []shard.Report       `json:"shards,omitempty"`
 	// PlannedVoterCount is control.Agent.CountPlannedVoters of the request's Stopped, if it has any and Control is set.
 	PlannedVoterCount *int `json:"planned_voter_count,omitempty"`
+	// PlannedRackVoterCount is control.Agent.CountPlannedRackVoters, if Control is set. An earlier release omits it.
+	PlannedRackVoterCount *int `json:"planned_rack_voter_count,omitempty"`
 	// Groups is the membership of every group that the node leads, the children of unfinished splits included.
 	Groups []control.GroupReport `json:"groups,omitempty"`
 	// FollowedLeaders is replication.Host.ListFollowedLeaders. An earlier release omits it.

@@ -72,7 +72,7 @@ type Status struct {
 	SurvivableFailures int `json:"survivable_failures"`
 	// IsFullyRedundant means that the health is HealthOK, or is lowered only by refused writes.
 	IsFullyRedundant bool `json:"is_fully_redundant"`
-	// SurvivesRackLoss means IsFullyRedundant, and that all data can instead lose any one rack.
+	// SurvivesRackLoss means IsFullyRedundant, and that all data can instead lose any one rack, also during later writes, splits and moves.
 	SurvivesRackLoss bool `json:"survives_rack_loss"`
 
 	KnownTotals

@@ -104,9 +104,7 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 			return 0, fmt.Errorf("%w: %s of node %d does not respond", ErrNotHealthy, report.UnresponsiveDevices[0], report.Node)
 		}
 	}
-	holders := slices.DeleteFunc(slices.Clone(stopped), func(id clustermap.NodeID) bool {
-		return v.countReachable([]clustermap.NodeID{id}) == 0 || summary.getNode(id).IsDrained
-	})
+	holders := slices.DeleteFunc(slices.Clone(stopped), func(id clustermap.NodeID) bool { return !v.isHolder(summary, id) })
 	// This bound holds for any placement.
 	worstMargin := summary.SurvivableFailures - len(holders)
 	margin, reason := v.findPlacementMargin(summary, stopped, holders)
@@ -152,7 +150,7 @@ func (v *view) findPlacementMargin(summary *Status, stopped, holders []clusterma
 		}
 	}
 	for _, node := range summary.Nodes {
-		if node.IsDraining && node.State != clustermap.NodeRemoved && !node.IsDrained {
+		if node.hasUnfinishedDrain() {
 			limitMargin(-1, "the drain of node %d may move replicas and chunks to them", node.ID)
 		}
 	}
@@ -213,16 +211,34 @@ func (v *view) survivesRackLoss() bool {
 		isRackChecked[failed.Rack] = true
 	}
 	for _, voters := range v.listVoters() {
-		counts := map[string]int{}
-		for _, id := range voters {
-			node := v.clusterMap.GetNode(id)
-			if node == nil {
-				return false
-			}
-			if counts[node.Rack]++; counts[node.Rack] > spareVoterCount {
-				return false
-			}
+		if v.clusterMap.CountLargestRack(voters) > spareVoterCount {
+			return false
 		}
 	}
 	return true
+}
+
+// survivesFutureRackLoss reports whether the limits of findPlacementMargin for future data hold for every rack. It requires survivesRackLoss.
+func (v *view) survivesFutureRackLoss(summary *Status) bool {
+	holders := summary.listNodeIDs(func(node *Node) bool { return v.isHolder(summary, node.ID) })
+	if v.clusterMap.CountLargestRack(holders) <= summary.SurvivableFailures {
+		return true // This bound holds for any placement.
+	}
+	for _, group := range v.clusterMap.Shards {
+		if margin := v.shards[group.ID].Placement.FutureRackMargin; margin == nil || *margin < 0 {
+			return false
+		}
+	}
+	plannedCount := v.nodes[v.controlLeader-1].PlannedRackVoterCount
+	return plannedCount != nil && *plannedCount <= spareVoterCount &&
+		len(summary.listNodeIDs((*Node).hasUnfinishedDrain)) == 0 && stripe.PredictRackMargin(v.clusterMap.Nodes) >= 0
+}
+
+// isHolder reports whether the node with id may have data that a fully redundant cluster counts on.
+func (v *view) isHolder(summary *Status, id clustermap.NodeID) bool {
+	return v.countReachable([]clustermap.NodeID{id}) > 0 && !summary.getNode(id).IsDrained
+}
+
+func (n *Node) hasUnfinishedDrain() bool {
+	return n.IsDraining && n.State != clustermap.NodeRemoved && !n.IsDrained
 }

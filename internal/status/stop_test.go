@@ -23,7 +23,8 @@ func buildRackCluster() (*clustermap.Map, []*NodeReport) {
 	for index := range current.Nodes {
 		current.Nodes[index].Rack = fmt.Sprint(index % 7)
 	}
-	reports[0].PlannedVoterCount, reports[1].Shards[0].Placement = new(1), &shard.PlacementReport{FutureStopMargin: new(0)}
+	reports[0].PlannedVoterCount, reports[1].Shards[0].Placement = new(1), &shard.PlacementReport{FutureStopMargin: new(0), FutureRackMargin: new(0)}
+	reports[0].PlannedRackVoterCount = new(1)
 	return current, reports
 }
 
@@ -71,10 +72,18 @@ func TestCheckStop(t *testing.T) {
 
 func TestRackLossIsSurvivedOnlyByAllData(t *testing.T) {
 	for name, change := range map[string]func(*clustermap.Map, []*NodeReport){
-		"none":        func(*clustermap.Map, []*NodeReport) {},
-		"segment":     func(_ *clustermap.Map, r []*NodeReport) { r[1].Shards[0].Placement.RackMargin = -1 },
-		"voters":      func(m *clustermap.Map, _ []*NodeReport) { m.Nodes[1].Rack, m.Nodes[2].Rack = "0", "0" },
-		"silent node": func(_ *clustermap.Map, r []*NodeReport) { r[20] = nil },
+		"none":              func(*clustermap.Map, []*NodeReport) {},
+		"segment":           func(_ *clustermap.Map, r []*NodeReport) { r[1].Shards[0].Placement.RackMargin = -1 },
+		"voters":            func(m *clustermap.Map, _ []*NodeReport) { m.Nodes[1].Rack, m.Nodes[2].Rack = "0", "0" },
+		"silent node":       func(_ *clustermap.Map, r []*NodeReport) { r[20] = nil },
+		"planned voters":    func(_ *clustermap.Map, r []*NodeReport) { r[0].PlannedRackVoterCount = new(3) },
+		"unreported plan":   func(_ *clustermap.Map, r []*NodeReport) { r[0].PlannedRackVoterCount = nil },
+		"open write":        func(_ *clustermap.Map, r []*NodeReport) { r[1].Shards[0].Placement.FutureRackMargin = new(-1) },
+		"unreported writes": func(_ *clustermap.Map, r []*NodeReport) { r[1].Shards[0].Placement.FutureRackMargin = nil },
+		"drain":             func(m *clustermap.Map, _ []*NodeReport) { m.Nodes[2].IsDraining = true },
+		"next stripe": func(m *clustermap.Map, _ []*NodeReport) {
+			m.Nodes[5].FillPercent, m.Nodes[12].FillPercent, m.Nodes[19].FillPercent, m.Nodes[26].FillPercent = 90, 90, 90, 90
+		},
 	} {
 		current, reports := buildRackCluster()
 		change(current, reports)

@@ -44,7 +44,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 	summary.IsFullyRedundant = summary.Health == HealthOK
 	summary.checkRefusals()
 	summary.checkLeases(v)
-	summary.SurvivesRackLoss = summary.IsFullyRedundant && len(summary.listNodeIDs((*Node).hasDataAndFullSSD)) == 0 && v.survivesRackLoss()
+	summary.SurvivesRackLoss = summary.IsFullyRedundant && len(summary.listNodeIDs((*Node).hasDataAndFullSSD)) == 0 && v.survivesRackLoss() && v.survivesFutureRackLoss(summary)
 	summary.addWarnings()
 	summary.KnownTotals = v.findKnownTotals(records)
 	summary.computeAmplification()

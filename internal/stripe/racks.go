@@ -128,3 +128,26 @@ func PredictMargin(nodes []clustermap.Node, isStopped func(node *clustermap.Node
 	geometry := newFreeSpace(nodes, hasCapacity).narrowGeometry(memberCount, widest)
 	return geometry.ParityCount - countDestinations(nodes, getRackLimit(nodes, nearlyFullPercent), isStopped)
 }
+
+// PredictRackMargin returns the least PredictMargin of the members of any rack.
+func PredictRackMargin(nodes []clustermap.Node) int {
+	return PredictMargin(nodes, selectLargestRack(nodes))
+}
+
+// PredictRackMoveMargin returns the least PredictMoveMargin of the members of any rack.
+func PredictRackMoveMargin(nodes []clustermap.Node, geometry segment.Geometry) int {
+	return PredictMoveMargin(nodes, geometry, selectLargestRack(nodes))
+}
+
+// selectLargestRack returns a predicate for the members of the rack that has the most.
+func selectLargestRack(nodes []clustermap.Node) func(node *clustermap.Node) bool {
+	sizes, largest := map[string]int{}, ""
+	for index := range nodes {
+		if node := &nodes[index]; node.IsMember() {
+			if sizes[node.Rack]++; sizes[node.Rack] > sizes[largest] {
+				largest = node.Rack
+			}
+		}
+	}
+	return func(node *clustermap.Node) bool { return node.IsMember() && node.Rack == largest }
+}

@@ -89,7 +89,7 @@ func (j *Set) BuildReport(clusterMap *clustermap.Map, analyzer *PlacementAnalyze
 		IsFullyRedundant:      status.HealthyVoterCount >= clustermap.VoterCount,
 		SurvivableFailures:    min(status.HealthyVoterCount, clustermap.VoterCount) - clustermap.QuorumSize,
 		VerifiedChunkMargin:   new(math.MaxInt8),
-		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8, FutureStopMargin: new(math.MaxInt8)},
+		Placement:             &PlacementReport{RackMargin: math.MaxInt8, StopMargin: math.MaxInt8, FutureStopMargin: new(math.MaxInt8), FutureRackMargin: new(math.MaxInt8)},
 		Range:                 new(j.state.GetRange()),
 		IsHandingOff:          j.state.GetRangeState().Phase == state.PhaseHandingOff,
 		IsFull:                j.Sealer.isFull(),

@@ -34,8 +34,14 @@ func TestOpenWriteWithoutARackLimitLowersTheStopMargin(t *testing.T) {
 	jobs := NewSet(NewNode(fake, nil, 0, 0), term, catalog.NewRegistry(term, nil))
 	for expected, writeNodes := range map[int][]clustermap.Node{0: nodes, -1: earlierNodes} {
 		jobs.locks.openWrites[chunkstore.WriteID{Term: 2}] = &clustermap.Map{Version: 1, Nodes: writeNodes}
-		if report := jobs.BuildReport(&fake.clusterMap, analyzer).Placement; *report.FutureStopMargin != expected {
-			t.Errorf("FutureStopMargin is %d, expected %d", *report.FutureStopMargin, expected)
+		if report := jobs.BuildReport(&fake.clusterMap, analyzer).Placement; *report.FutureStopMargin != expected || *report.FutureRackMargin != expected {
+			t.Errorf("FutureStopMargin is %d and FutureRackMargin %d, expected %d", *report.FutureStopMargin, *report.FutureRackMargin, expected)
 		}
+	}
+	relabeledNodes := slices.Clone(nodes)
+	relabeledNodes[0].Rack, relabeledNodes[4].Rack = nodes[4].Rack, nodes[0].Rack
+	jobs.locks.openWrites[chunkstore.WriteID{Term: 2}] = &clustermap.Map{Version: 1, Nodes: relabeledNodes}
+	if margin := *jobs.BuildReport(&fake.clusterMap, analyzer).Placement.FutureRackMargin; margin != -1 {
+		t.Errorf("FutureRackMargin is %d for a write under earlier rack labels, expected -1", margin)
 	}
 }

@@ -18,6 +18,14 @@ type PlacementReport struct {
 	StopMargin int `json:"stop_margin"`
 	// FutureStopMargin is the least StopMargin that moves and open writes can cause. It is nil in the report of an earlier release.
 	FutureStopMargin *int `json:"future_stop_margin,omitempty"`
+	// FutureRackMargin is the same for RackMargin.
+	FutureRackMargin *int `json:"future_rack_margin,omitempty"`
+}
+
+// moveMargin is stripe.PredictMoveMargin and stripe.PredictRackMoveMargin of geometry.
+type moveMargin struct {
+	geometry               segment.Geometry
+	stopMargin, rackMargin int
 }
 
 // PlacementAnalyzer has tables by node ID, so that a segment costs no hashing.
@@ -27,16 +35,13 @@ type PlacementAnalyzer struct {
 	rackIndexes []int
 	// rackCounts is all zeros between calls.
 	rackCounts []int
-	// moveMargins caches stripe.PredictMoveMargin. It is nil if no node is stopped.
-	moveMargins map[segment.Geometry]int
+	// moveMargins has each geometry that addMoves has seen.
+	moveMargins []moveMargin
 }
 
 // NewPlacementAnalyzer returns an analyzer that counts the nodes in stopped as failed.
 func NewPlacementAnalyzer(nodes []clustermap.Node, stopped []clustermap.NodeID) *PlacementAnalyzer {
 	a := &PlacementAnalyzer{nodes: nodes, isStopped: make([]bool, 1+len(nodes)), rackIndexes: make([]int, 1+len(nodes)), rackCounts: make([]int, 1+len(nodes))}
-	if len(stopped) > 0 {
-		a.moveMargins = map[segment.Geometry]int{}
-	}
 	indexes := map[string]int{}
 	for index := range nodes {
 		node := &nodes[index]
@@ -54,22 +59,27 @@ func (a *PlacementAnalyzer) isStoppedMember(node *clustermap.Node) bool {
 
 // addOpenWrite accounts for a stripe that was placed under writeMap, and is not committed yet.
 func (a *PlacementAnalyzer) addOpenWrite(report *PlacementReport, writeMap *clustermap.Map) {
-	if a.moveMargins != nil {
-		*report.FutureStopMargin = min(*report.FutureStopMargin, stripe.PredictMargin(writeMap.Nodes, a.isStoppedMember))
+	*report.FutureStopMargin = min(*report.FutureStopMargin, stripe.PredictMargin(writeMap.Nodes, a.isStoppedMember))
+	rackMargin := stripe.PredictRackMargin(writeMap.Nodes)
+	for index := range min(len(writeMap.Nodes), len(a.nodes)) {
+		if writeMap.Nodes[index].Rack != a.nodes[index].Rack {
+			rackMargin = -1 // The rack limit of the write applies to the earlier labels.
+		}
 	}
+	*report.FutureRackMargin = min(*report.FutureRackMargin, rackMargin)
 }
 
 // addMoves accounts for a rebalance or leveling of a segment with geometry.
 func (a *PlacementAnalyzer) addMoves(report *PlacementReport, geometry segment.Geometry) {
-	if a.moveMargins == nil {
-		return
+	index := slices.IndexFunc(a.moveMargins, func(margin moveMargin) bool { return margin.geometry == geometry })
+	if index < 0 {
+		index = len(a.moveMargins)
+		a.moveMargins = append(a.moveMargins, moveMargin{
+			geometry: geometry, stopMargin: stripe.PredictMoveMargin(a.nodes, geometry, a.isStoppedMember), rackMargin: stripe.PredictRackMoveMargin(a.nodes, geometry),
+		})
 	}
-	margin, isKnown := a.moveMargins[geometry]
-	if !isKnown {
-		margin = stripe.PredictMoveMargin(a.nodes, geometry, a.isStoppedMember)
-		a.moveMargins[geometry] = margin
-	}
-	*report.FutureStopMargin = min(*report.FutureStopMargin, margin)
+	*report.FutureStopMargin = min(*report.FutureStopMargin, a.moveMargins[index].stopMargin)
+	*report.FutureRackMargin = min(*report.FutureRackMargin, a.moveMargins[index].rackMargin)
 }
 
 func (a *PlacementAnalyzer) addSegment(report *PlacementReport, layout *segment.Layout) {
