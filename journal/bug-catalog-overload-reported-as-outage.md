@@ -6,4 +6,5 @@
 - **Fix:** `protocol.NewCatalogError` keeps `StatusOverloaded`. The router still lets other writes pass such a put.
 - **Cost:** A client of an earlier release keeps the put in its window, as for any overload.
 - **Test:** `TestPutToANewLocalityNamesAnOverloadedCatalog`.
-- **Left:** `checkPieceDelete` and `answerUploadQuery` still give every failure of their inner calls `StatusUnavailable`. Their messages have the cause.
+- **The same mistake elsewhere:** `checkPieceDelete` and `answerUploadQuery` gave every failure of their inner calls `StatusUnavailable`. `convertNestedError` now keeps an overload
+  (`TestUploadChecksKeepTheOverloadOfTheirFence`). The inner call fails only after 5 s, so a caller with that timeout sees neither status. It was not run on processes.

@@ -27,7 +27,7 @@ func (s *Service) checkPieceDelete(sender caller, bucket, prefix string) error {
 	}
 	switch areUnused, err := s.ArePiecesUnused(bucket, prefix); {
 	case err != nil:
-		return protocol.NewError(protocol.StatusUnavailable, "check whether the pieces are in use: %v", err)
+		return err
 	case !areUnused:
 		return protocol.NewError(protocol.StatusDenied, "a client may delete only the unused pieces of one closed upload")
 	}

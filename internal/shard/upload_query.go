@@ -68,7 +68,7 @@ func (r *tileReader) answerUploadQuery(sender caller, bucket string, query proto
 	}
 	if query.Kind == protocol.QueryCommit {
 		if err := r.service.FenceCommits(bucket, query.Key); err != nil {
-			return nil, protocol.NewError(protocol.StatusUnavailable, "fence the commits of the upload: %v", err)
+			return nil, err
 		}
 	}
 	var record tileindex.Record
