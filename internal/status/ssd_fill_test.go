@@ -35,3 +35,14 @@ func TestFullSSDCountsAsAFailure(t *testing.T) {
 		}
 	}
 }
+
+func TestFullShardNamesAFullSSD(t *testing.T) {
+	for fill, expected := range map[SSDFill]string{SSDNearlyFull: "the capacity disks", SSDFull: "the SSD is full on node 3"} {
+		current, reports := buildRackCluster()
+		reports[2].SSDFill, reports[1].Shards[0].IsFull, reports[1].Shards[0].IsFullyRedundant = fill, true, false
+		observed := newView(current, testMapVersion, reports)
+		if _, err := observed.checkStop(observed.summarize(nil, time.Time{}), []clustermap.NodeID{4}); !strings.Contains(fmt.Sprint(err), expected) {
+			t.Errorf("with the SSD fill %s, checkStop returned %v, expected %q", fill, err, expected)
+		}
+	}
+}
