@@ -10,3 +10,4 @@
 - **Not covered:** A file system without that room, followers of an earlier release, and a journal that is over 15/16 full already
   (`TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit`; `TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFileSystemsLackRoom`).
   A payload above that limit would take the journal past its capacity, where the log records of every shard wait. The blocked entry was not reproduced on processes.
+  A follower of an earlier release drops the append, which this release cannot change. `TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFollowersRunAnEarlierRelease` gives the followers that rule.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -32,6 +33,19 @@ func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFileSystemsLackRoo
 	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, 0, 768<<10) })
 }
 
+// A follower of an earlier release refuses a payload above hardLimit however long the commit index stands still.
+func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFollowersRunAnEarlierRelease(t *testing.T) {
+	disableOverflow := func(c *testCluster) {
+		refusal, leader := payloadRefusal{overflowTick: math.MaxInt64}, c.nodes[0].getControlReplica()
+		leader.runLocked(func() { refusal.commit = leader.commit })
+		for _, n := range c.nodes[1:] {
+			r := n.getControlReplica()
+			r.runLocked(func() { r.refusal = refusal })
+		}
+	}
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, 0, 0, disableOverflow) })
+}
+
 // fillJournal appends uncommitted payloads of group 1 until the live payloads exceed limit sixteenths of the capacity.
 func (c *testCluster) fillJournal(n *testNode, limit int64) {
 	usage := n.host.GetJournalUsage()
@@ -47,8 +61,8 @@ func (c *testCluster) fillJournal(n *testNode, limit int64) {
 }
 
 // checkPayloadWithoutRoom fills the followers' journals with puts, and then up to fillLimit sixteenths of their capacity.
-// Their file systems then have freeSize bytes free, unless it is 0.
-func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int, fillLimit, freeSize int64) {
+// Their file systems then have freeSize bytes free, unless it is 0. hooks run before the voters crash.
+func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int, fillLimit, freeSize int64, hooks ...func(c *testCluster)) {
 	const capacity, fillerSize = 4 << 20, 64 << 10
 	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 5, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
 		leader := c.nodes[0]
@@ -71,6 +85,9 @@ func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCoun
 			if c.fillJournal(n, fillLimit); freeSize > 0 {
 				n.disk.SetCapacity(n.disk.GetAllocatedSize() + freeSize)
 			}
+		}
+		for _, runHook := range hooks {
+			runHook(c)
 		}
 		c.sleepFor(partitionTime)
 		for _, n := range c.nodes[len(c.nodes)-downCount:] {
