@@ -48,3 +48,14 @@ and clients have read the deleted tile before the nodes return. So the rechecker
 - **Cost:** a recovery with four or more dead machines needs `--abandon-node` for each, or their replacements.
 - **Not covered:** three nodes with a narrow head, as in both expected-to-fail tests above, or fewer nodes beside replaced disks if a survivor has kept running
   (`TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor`, expected to fail).
+
+## Disks that an earlier release has replaced
+
+- **Found by:** a later fixer, a model, who reproduced that limit on processes. Twelve nodes of version 2 checkpointed a delete. Two holders of that run were off, and the other had a new disk.
+  After the upgrade and the loss of all SSDs, `recover --yes` succeeded, and the deleted tile was back.
+- **Cause:** a label without a format time was taken for an old one.
+- **Fix:** if the newest head that was found is not wide, an earlier release may have written it, so every searched disk may be newer. The script's first `recover` is now refused, and the tile stays deleted.
+- **Test:** `TestDisksMayBeNewerThanACheckpointOfAnEarlierRelease`.
+- **Cost:** a recovery from such a checkpoint, or from a stopped survivor beside it, needs every node or `--abandon-node`. That ends with the group's next checkpoint.
+- **Not covered:** a node of an earlier release that formats a disk after this release has written the checkpoint
+  (`TestKnownBugRecoveryIgnoresStoppedNodesBesideDisksThatAnEarlierReleaseHasReplaced`). Counting every undated disk would cover it, but every existing cluster would have that cost for good.

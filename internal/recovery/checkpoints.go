@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"stripeseal/internal/checkpoint"
@@ -174,12 +175,15 @@ func countBlankMachines(inventory *checkpoint.Inventory) (count int) {
 	return count
 }
 
-// countNewerDisks counts the listed nodes with a disk that was formatted after newest, which may be nil. The disk that
+// countNewerDisks counts the listed nodes with a disk that may have been formatted after newest, which may be nil. The disk that
 // it replaces may have had a chunk of a later head.
 func countNewerDisks(inventory *checkpoint.Inventory, newest *checkpoint.Manifest) (count int) {
+	// An earlier release marks no head as wide, and its labels have no FormatTime.
+	mayBeOfEarlierRelease := newest.HasRuns() && !inventory.HasWideHead(newest)
 	newest = cmp.Or(newest, &checkpoint.Manifest{})
 	for _, listing := range inventory.Listings {
-		if listing.FormatTime > max(newest.Time, newest.MapTime) && !listing.HasFailedDisk {
+		mayBeNewer := listing.FormatTime > max(newest.Time, newest.MapTime) || mayBeOfEarlierRelease && listing.NodeID != 0
+		if mayBeNewer && !listing.HasFailedDisk {
 			count++
 		}
 	}
@@ -216,7 +220,7 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 		return fmt.Sprintf("no node that serves has its index, and it has no readable checkpoint; start one of the nodes %v with its SSD, "+
 			"or add --abandon-shard %d to discard all of its tiles", record.Nodes, record.ID)
 	case search.source.isEmpty() && len(search.unlisted) > maxUnlistedCount:
-		return fmt.Sprintf("no node that serves has its index or a readable checkpoint; start the nodes %v with their capacity disks", search.unlisted)
+		return "no node that serves has its index or a readable checkpoint; " + s.describeSearchRemedy(search.unlisted)
 	case slices.Contains(s.options.RefusedShards, record.ID):
 		return "the approved plan has no source for it; run the command again"
 	}
@@ -265,8 +269,28 @@ func (s *survey) describeUnsearchedNodes(unlisted []clustermap.NodeID, replacedC
 	if len(unlisted)+replacedCount <= maxUnlistedCount || len(unsearched) == 0 || !mayBeOutdated && 2*len(unlisted) <= countMembers(s.clusterMap) {
 		return ""
 	}
-	return fmt.Sprintf("it may have a newer checkpoint than the readable state; start the nodes %v with their capacity disks, "+
-		"or add --abandon-node ID for each whose missing disks are destroyed", unsearched)
+	return fmt.Sprintf("it may have a newer checkpoint than the readable state; %s, "+
+		"or add --abandon-node ID for each whose missing disks are destroyed", s.describeSearchRemedy(unsearched))
+}
+
+// describeSearchRemedy returns the steps after which all capacity disks of the unlisted nodes can be searched.
+func (s *survey) describeSearchRemedy(unlisted []clustermap.NodeID) string {
+	var stopped, running []clustermap.NodeID
+	for _, id := range unlisted {
+		if s.nodes[id-1].Incarnation == 0 {
+			stopped = append(stopped, id)
+		} else {
+			running = append(running, id)
+		}
+	}
+	var steps []string
+	if len(stopped) > 0 {
+		steps = append(steps, fmt.Sprintf("start the nodes %v with their capacity disks", stopped))
+	}
+	if len(running) > 0 {
+		steps = append(steps, fmt.Sprintf("return the offline, failed or rebuilding capacity disks of the running nodes %v to service", running))
+	}
+	return strings.Join(steps, " and ")
 }
 
 // keepsPayloads reports whether the best copy is the source, or an earlier state of the same log.

@@ -124,7 +124,7 @@ func formatPlan(plan *Plan, isApproved bool) string {
 		text.WriteString("The set-aside state of empty nodes is searched once it runs, and may give the shards newer copies.\n")
 	}
 	if len(plan.Unlisted) > 0 {
-		fmt.Fprintf(&text, "\nThe capacity disks of the nodes %v could not be searched. Start those first if you can: a newer checkpoint may need them.\n", plan.Unlisted)
+		fmt.Fprintf(&text, "\nThe capacity disks of the nodes %v could not be searched. If you can, first run those with all disks in service: a newer checkpoint may need them.\n", plan.Unlisted)
 	}
 	if len(plan.Fenced) > 0 {
 		text.WriteString("\nThese members do not answer, and are fenced for good. Each returns only as an empty node, with its capacity disks.\n")
