@@ -197,5 +197,8 @@ func (j *Set) addSegmentToReport(report *Report, counted *state.Segment, cluster
 	if margin < layout.ParityCount {
 		report.DegradedSegmentCount++
 	}
+	if !counted.IsReferenced() {
+		margin = max(margin, 0) // Only the last checkpoint needs the segment, so its loss makes no tile unreadable.
+	}
 	report.SurvivableFailures = min(report.SurvivableFailures, margin)
 }

@@ -13,6 +13,18 @@ import (
 	"stripeseal/internal/shard/state"
 )
 
+// newReportingSet returns the jobs of an empty shard, under a map with version 2.
+func newReportingSet(t *testing.T, nodes []clustermap.Node) (*Set, *planningEnvironment) {
+	fake := &planningEnvironment{clusterMap: clustermap.Map{Version: 2, Nodes: nodes}}
+	machine := state.NewMachine(fake, kv.NewMemory().Attach(fake), clustermap.Shard{ID: 1})
+	if _, err := machine.Load(0); err != nil {
+		t.Fatal(err)
+	}
+	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
+	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView()}
+	return NewSet(NewNode(fake, nil, 0, 0), term, catalog.NewRegistry(term, nil)), fake
+}
+
 func TestOpenWriteWithoutARackLimitLowersTheStopMargin(t *testing.T) {
 	nodes := newRackNodes(28, 4)
 	for index := range nodes {
@@ -24,14 +36,7 @@ func TestOpenWriteWithoutARackLimitLowersTheStopMargin(t *testing.T) {
 		earlierNodes[index].State = clustermap.NodeLost
 	}
 	analyzer := NewPlacementAnalyzer(nodes, []clustermap.NodeID{1, 2, 3, 4})
-	fake := &planningEnvironment{clusterMap: clustermap.Map{Version: 2, Nodes: nodes}}
-	machine := state.NewMachine(fake, kv.NewMemory().Attach(fake), clustermap.Shard{ID: 1})
-	if _, err := machine.Load(0); err != nil {
-		t.Fatal(err)
-	}
-	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
-	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView()}
-	jobs := NewSet(NewNode(fake, nil, 0, 0), term, catalog.NewRegistry(term, nil))
+	jobs, fake := newReportingSet(t, nodes)
 	for expected, writeNodes := range map[int][]clustermap.Node{0: nodes, -1: earlierNodes} {
 		jobs.locks.openWrites[chunkstore.WriteID{Term: 2}] = &clustermap.Map{Version: 1, Nodes: writeNodes}
 		if report := jobs.BuildReport(&fake.clusterMap, analyzer).Placement; *report.FutureStopMargin != expected || *report.FutureRackMargin != expected {
