@@ -5,10 +5,11 @@ import "stripeseal/internal/clustermap"
 // checkRefusals lowers the health while writes are refused. It comes after the checks of redundancy.
 func (s *Status) checkRefusals() {
 	// A node also refuses chunks with chunkstore.ErrFull if its SSD has no room for the slot tables.
-	if ids := s.listNodeIDs((*Node).hasDataAndFullSSD); s.FullShardCount > 0 && len(ids) > 0 {
-		s.lowerHealth(HealthDegraded, "%d of %d shards refuse writes, because too few nodes have room for chunks; the SSD is full on %s, so free space there first",
-			s.FullShardCount, s.ShardCount, formatNodeIDs(ids))
-	} else if s.FullShardCount > 0 {
+	isRefusing := s.FullShardCount > 0 || len(s.listNodeIDs(func(node *Node) bool { return node.Refusal != "" })) > 0
+	if ids := s.listNodeIDs((*Node).hasDataAndFullSSD); isRefusing && len(ids) > 0 {
+		s.lowerHealth(HealthDegraded, "the SSD is full on %s, so free space there first: it can make capacity disks with room count as full", formatNodeIDs(ids))
+	}
+	if s.FullShardCount > 0 {
 		s.lowerHealth(HealthDegraded, "%d of %d shards refuse writes, because the capacity disks or their file systems are full; add capacity or delete tiles", s.FullShardCount, s.ShardCount)
 	}
 	for index := range s.Nodes {

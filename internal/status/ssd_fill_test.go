@@ -36,13 +36,17 @@ func TestFullSSDCountsAsAFailure(t *testing.T) {
 	}
 }
 
-func TestFullShardNamesAFullSSD(t *testing.T) {
-	for fill, expected := range map[SSDFill]string{SSDNearlyFull: "the capacity disks", SSDFull: "the SSD is full on node 3"} {
-		current, reports := buildRackCluster()
-		reports[2].SSDFill, reports[1].Shards[0].IsFull, reports[1].Shards[0].IsFullyRedundant = fill, true, false
-		observed := newView(current, testMapVersion, reports)
-		if _, err := observed.checkStop(observed.summarize(nil, time.Time{}), []clustermap.NodeID{4}); !strings.Contains(fmt.Sprint(err), expected) {
-			t.Errorf("with the SSD fill %s, checkStop returned %v, expected %q", fill, err, expected)
+func TestRefusalOfWritesNamesAFullSSD(t *testing.T) {
+	for _, refusal := range []string{"", "capacity disks are full"} {
+		for _, fill := range []SSDFill{SSDNearlyFull, SSDFull} {
+			current, reports := buildRackCluster()
+			reports[2].SSDFill, reports[1].Refusal = fill, refusal
+			reports[1].Shards[0].IsFull, reports[1].Shards[0].IsFullyRedundant = refusal == "", false
+			observed := newView(current, testMapVersion, reports)
+			_, err := observed.checkStop(observed.summarize(nil, time.Time{}), []clustermap.NodeID{4})
+			if err == nil || strings.Contains(err.Error(), "the SSD is full on node 3") != (fill == SSDFull) {
+				t.Errorf("with the SSD fill %s and the refusal %q, checkStop returned %v", fill, refusal, err)
+			}
 		}
 	}
 }
