@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/codec"
@@ -22,7 +24,10 @@ func (w *tileWriter) deleteLocalities(sender caller, request *protocol.DeleteLoc
 	response, err := w.deleteBatch(sender, request, precondition)
 	if err != nil {
 		result, err := w.term.Sequencer.Refuse(precondition, err)
-		return &protocol.DeleteLocalitiesResponse{DeletedCount: result.DeletedCount}, err
+		if err != nil {
+			return nil, err
+		}
+		return w.describeEarlierBatch(sender, request, result)
 	}
 	w.paceDeletes(response.DeletedCount)
 	return response, nil
@@ -82,8 +87,7 @@ func (w *tileWriter) deleteBatch(sender caller, request *protocol.DeleteLocaliti
 	w.catalog.NoteShrunk(empty, w.term.Now())
 	result, isDuplicate, err := w.commitDeletes(request.Bucket, &slice, precondition)
 	if isDuplicate {
-		// The localities of the earlier attempt are not known.
-		return &protocol.DeleteLocalitiesResponse{DeletedCount: result.DeletedCount}, err
+		return nil, cmp.Or[error](err, errUnknownSliceEnd) // Sequencer.Refuse returns the result.
 	}
 	w.service.recordDeletes(sender, request.Bucket, &slice, err)
 	response.DeletedCount, response.OldestKeptAt = result.DeletedCount, slice.oldestKeptAt

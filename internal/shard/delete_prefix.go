@@ -1,13 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
-	"stripeseal/internal/shard/state"
 	"stripeseal/internal/tile"
 )
 
@@ -26,12 +26,10 @@ func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixR
 	} else {
 		w.term.Sequencer.Reservations.Release(precondition)
 	}
-	return describeEarlierDelete(request, result), err
-}
-
-// describeEarlierDelete repeats the cursor, because the slice of an earlier attempt is not known.
-func describeEarlierDelete(request *protocol.DeletePrefixRequest, result state.WriteResult) *protocol.DeletePrefixResponse {
-	return &protocol.DeletePrefixResponse{DeletedCount: result.DeletedCount, Cursor: protocol.Cursor{HasMore: true, From: request.From}}
+	if err != nil {
+		return nil, err
+	}
+	return w.describeEarlierDelete(sender, request, result)
 }
 
 func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePrefixRequest, precondition *sequencer.WritePrecondition) (*protocol.DeletePrefixResponse, error) {
@@ -75,7 +73,7 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 	}
 	result, isDuplicate, err := w.commitDeletes(request.Bucket, &slice, precondition)
 	if isDuplicate {
-		return describeEarlierDelete(request, result), err
+		return nil, cmp.Or[error](err, errUnknownSliceEnd) // Sequencer.Refuse returns the result.
 	}
 	w.service.recordDeletes(sender, request.Bucket, &slice, err)
 	return &protocol.DeletePrefixResponse{DeletedCount: result.DeletedCount, Cursor: cursor, OldestKeptAt: slice.oldestKeptAt}, err

@@ -29,6 +29,8 @@ type deleteSlice struct {
 	keyBytes, visitCount int
 	// oldestKeptAt is the least ModifiedAt of the examined tiles that stay.
 	oldestKeptAt int64
+	// firstModifiedAt is the ModifiedAt of the first of keys.
+	firstModifiedAt int64
 }
 
 func newDeleteSlice(bucket string, modifiedBefore int64, holds *clustermap.LegalHolds) deleteSlice {
@@ -56,6 +58,9 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 				slice.oldestKeptAt = min(slice.oldestKeptAt, modifiedAt)
 				return "", false
 			}
+		}
+		if len(slice.keys) == 0 {
+			slice.firstModifiedAt = index.GetEntry().Info.ModifiedAt
 		}
 		slice.keys = append(slice.keys, scan.base+tile.RoutingKey(key))
 		slice.keyBytes += len(key)

@@ -1,0 +1,89 @@
+package simtest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/protocol"
+	"stripeseal/internal/rpc"
+	"stripeseal/internal/sched"
+	"stripeseal/internal/simcluster"
+	"stripeseal/internal/wire"
+)
+
+// sliceResponseDropper loses the first successful response to a slice of a prefix delete, after it has called onApplied.
+type sliceResponseDropper struct {
+	rpc.Transport
+	onApplied func()
+}
+
+func (d *sliceResponseDropper) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	response, err := d.Transport.Call(ctx, address, method, timeout, body...)
+	isSlice := method == protocol.MethodDeletePrefix || method == protocol.MethodDeleteLocalities
+	if onApplied := d.onApplied; isSlice && err == nil && onApplied != nil && protocol.ReadHeader(wire.NewReader(response)).Status == protocol.StatusOK {
+		d.onApplied = nil
+		onApplied()
+		return nil, rpc.ErrTimeout
+	}
+	return response, err
+}
+
+func TestPrefixDeleteWithALostResponseDeletesEachKeyOnce(t *testing.T) {
+	t.Parallel()
+	for name, layout := range map[string]struct {
+		keyFormat string
+		tileCount int
+	}{"one directory": {"gone/%04d", 1500}, "many directories": {"gone/%04d/tile", 20}} {
+		for _, event := range []string{"nothing", "put", "failover", "put and failover"} {
+			t.Run(name+"/"+event, func(t *testing.T) {
+				runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+					tiles := make([]client.Tile, layout.tileCount)
+					for index := range tiles {
+						tiles[index] = client.Tile{Key: fmt.Sprintf(layout.keyFormat, index), Data: []byte("old")}
+					}
+					checkLostSliceResponse(r, tiles, event == "put" || event == "put and failover", event == "failover" || event == "put and failover")
+				})
+			})
+		}
+	}
+}
+
+func checkLostSliceResponse(r *trial, tiles []client.Tile, putsAgain, killsLeader bool) {
+	writer, key := r.observer.client, tiles[0].Key
+	for _, result := range writer.PutBatch(background, simcluster.Bucket, tiles) {
+		r.Require(result.Err)
+	}
+	r.Sleep(time.Second)
+	dropper := &sliceResponseDropper{Transport: r.Network.Attach(r.Main, "deleter:1", simcluster.AccessKey), onApplied: func() {
+		if putsAgain {
+			if _, _, err := writer.Get(background, simcluster.Bucket, key); !errors.Is(err, client.ErrNotFound) {
+				r.Fatalf("the get after the first slice returned %v, expected ErrNotFound", err)
+			}
+			r.Require(writer.PutBatch(background, simcluster.Bucket, tiles[:1])[0].Err)
+		}
+		if killsLeader {
+			leader := r.findShard()[0]
+			leader.Kill()
+			sched.Sleep(r.Main, time.Second)
+			leader.Start()
+		}
+	}}
+	deleter, err := client.DialTransport(background, r.Main, dropper, client.Config{Addresses: r.GetAddresses()})
+	r.Require(err)
+	deletedCount, err := deleter.DeletePrefix(background, simcluster.Bucket, "gone/", time.Time{})
+	_, _, getErr := writer.Get(background, simcluster.Bucket, key)
+	switch {
+	case dropper.onApplied != nil:
+		r.Fatalf("no response was lost")
+	case putsAgain && (getErr != nil || !errors.Is(err, client.ErrUnknownOutcome)):
+		r.Fatalf("the delete returned %v and the get of the new tile %v, expected ErrUnknownOutcome and the tile", err, getErr)
+	case putsAgain:
+		r.Require(getError(deleter.DeletePrefix(background, simcluster.Bucket, "gone/", time.Time{})))
+	case err != nil || deletedCount != len(tiles):
+		r.Fatalf("the delete returned %d and %v, expected %d", deletedCount, err, len(tiles))
+	}
+}
