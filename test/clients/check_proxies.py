@@ -33,8 +33,9 @@ BUCKET = "proxies"
 SLIDE_COUNT = 30
 # fetch fails on an interim response that it has not requested.
 FETCH_SCRIPT = """
-const [url, options] = JSON.parse(process.argv[1]);
-fetch(url, options).then((response) => response.text()).then(console.log);
+console.log(await (await fetch("data:,ready")).text());
+const [url, options] = await (await import("node:stream/consumers")).json(process.stdin);
+console.log(await (await fetch(url, options)).text());
 """
 
 Write = Callable[[Any, str], Awaitable[object]]
@@ -165,14 +166,19 @@ async def check_batch_delete_by_fetch(other: Any, route: str, endpoint: str) -> 
     headers = {"Content-MD5": base64.b64encode(hashlib.md5(body.encode()).digest()).decode()}
     request = awsrequest.AWSRequest("POST", f"{endpoint}/{BUCKET}?delete", headers, body.encode())
     secret = credentials.Credentials(os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"])
+    environment = {**os.environ, "NODE_EXTRA_CA_CERTS": os.environ.get("AWS_CA_BUNDLE", "")}
+    command = ["node", "--input-type=module", "--eval", FETCH_SCRIPT]
+    node = await asyncio.create_subprocess_exec(
+        *command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    )
+    assert node.stdout is not None
+    # A request that is signed before Node.js has started would be a late write.
+    assert await asyncio.wait_for(node.stdout.readline(), 30) == b"ready\n"
     await asyncio.gather(*(other.put_object(Bucket=BUCKET, Key=key, Body=b"tile") for key in keys))
-    # X-Amz-Date has whole seconds. One from before the puts would make the request a late write while Node.js starts.
-    await asyncio.sleep(1)
     auth.S3SigV4Auth(secret, "s3", "us-east-1").add_auth(request)
     arguments = json.dumps([request.url, {"method": "POST", "headers": dict(request.headers), "body": body}])
-    environment = {**os.environ, "NODE_EXTRA_CA_CERTS": os.environ.get("AWS_CA_BUNDLE", "")}
-    command = ["node", "--eval", FETCH_SCRIPT, arguments]
-    output = await asyncio.to_thread(subprocess.check_output, command, env=environment, timeout=30)
+    output, _ = await asyncio.wait_for(node.communicate(arguments.encode()), 30)
+    assert node.returncode == 0, (route, output)
     assert output.count(b"<Deleted>") == SLIDE_COUNT, (route, output)
 
 
