@@ -46,7 +46,9 @@ var expectedEvents = []string{
 
 // TestMain trades memory for fewer collections, which otherwise take half of the CPU time.
 func TestMain(m *testing.M) {
+	const memoryLimitPerCore = 1536 << 20
 	debug.SetGCPercent(400)
+	debug.SetMemoryLimit(int64(max(runtime.GOMAXPROCS(0), 8)) * memoryLimitPerCore)
 	os.Exit(m.Run())
 }
 
