@@ -131,6 +131,9 @@ func (s *Service) findLeader(shard clustermap.ShardID, origin rpc.Sender, method
 		return nil, sender, protocol.Header{Status: protocol.StatusUnavailable, Message: clustermap.StaleCredentialsMessage}
 	}
 	sender.keys = hosted.state.GetRange()
+	if err := current.jobs.Splitter.CheckRange(sender.clusterMap, sender.keys); err != nil {
+		return nil, sender, describeError(hosted.raft, err)
+	}
 	return current, sender, protocol.Header{}
 }
 

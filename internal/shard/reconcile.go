@@ -51,15 +51,9 @@ func (r rawResponse) Encode() [][]byte { return [][]byte{r} }
 
 // serveReconcile serves codec.MethodReconcile. The response is whether the shard was ready, the start of the next
 // request or nothing, and the buckets that stepRegisterLocalities has visited, which version 2 does not send.
-func (l *leader) serveReconcile(sender caller, request *reconcileRequest) (codec.Encodable, error) {
-	current := l.term.State.GetRangeState()
-	if current.Phase != state.PhaseActive {
+func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Encodable, error) {
+	if l.term.State.GetRangeState().Phase != state.PhaseActive {
 		return rawResponse{0}, nil
-	}
-	// A shard that continues from a copy which had missed a split drops the entries of its published children.
-	if record := sender.clusterMap.GetShard(l.term.ID); record != nil && record.Range.End != "" && current.Keys.Contains(record.Range.End) {
-		current.Keys, current.Phase, current.Peer = record.Range, state.PhaseHandingOff, l.term.ID
-		return rawResponse{0}, l.term.Sequencer.Commit(&state.SplitOperation{Step: state.StepHandOff, Target: current})
 	}
 	var next tile.RoutingKey
 	var buckets []string

@@ -1,13 +1,18 @@
 package simtest
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/clustermap"
 	"stripeseal/internal/node"
+	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/simcluster"
+	"stripeseal/internal/tile"
 )
 
 // splittingOptions puts shard 1 on the nodes 1 to 5, and its first child on the nodes 2 to 6.
@@ -65,13 +70,50 @@ func TestRecoveryIgnoresReplicasThatASplitHasNotFilled(t *testing.T) {
 func TestRecoveryNarrowsAParentThatHasMissedItsSplit(t *testing.T) {
 	runRecoveryScenario(t, splittingOptions, func(s *recoveryScenario) {
 		stagedBytes := s.waitForCheckpoints().StagedBytes
-		s.Machines[0].Kill()
-		s.Machines[1].Kill()
-		s.Sleep(2 * failoverTime)
-		s.splitShard()
-		s.Sleep(300 * time.Millisecond)
-		loseSSDs(s.Machines[2:5])
-		startIfStopped(s.Machines...)
+		s.loseParentAfterSplit()
+		s.requireRecovery(true, "Recovered groups")
+		s.verifyAfterUndo(stagedBytes)
+	})
+}
+
+// loseParentAfterSplit leaves shard 1 only the replicas that were stopped before its split.
+func (s *recoveryScenario) loseParentAfterSplit() {
+	s.Machines[0].Kill()
+	s.Machines[1].Kill()
+	s.Sleep(2 * failoverTime)
+	s.splitShard()
+	s.Sleep(300 * time.Millisecond)
+	loseSSDs(s.Machines[2:5])
+	startIfStopped(s.Machines...)
+}
+
+// The recovery is interrupted before its reconciliation, and each idle client has the map from before the split.
+func TestRecoveredParentServesNoKeyOfItsChild(t *testing.T) {
+	isRejecting, options := false, splittingOptions
+	options.Configure = func(config *node.Config) {
+		splittingOptions.Configure(config)
+		config.Transport = methodRejector{config.Transport, codec.MethodReconcile, &isRejecting}
+	}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		idleReader, idleDeleter := s.Dial(s.Main, "reader:1"), s.Dial(s.Main, "deleter:1")
+		s.loseParentAfterSplit()
+		isRejecting = true
+		s.requireRefusal("reconcile shard")
+		isRejecting = false
+		keys := map[clustermap.ShardID]string{}
+		for number := range 5 {
+			key := fmt.Sprintf("old-%d/002", number)
+			keys[s.findNewestMap().FindShard(tile.NewRoutingKey(simcluster.Bucket, key)).ID] = key
+		}
+		s.putTiles([]client.Tile{{Key: keys[2], Data: []byte("overwritten")}})
+		for _, key := range []string{keys[2], keys[1]} {
+			if data, _, err := idleReader.Get(background, simcluster.Bucket, key); err != nil || !bytes.Equal(data, s.allowed[key][0]) {
+				s.Fatalf("the read of %q returned %.30q and %v, expected %.30q", key, data, err, s.allowed[key][0])
+			}
+		}
+		s.Require(idleDeleter.Delete(background, simcluster.Bucket, keys[2]))
+		s.allowed[keys[2]] = [][]byte{nil}
 		s.requireRecovery(true, "Recovered groups")
 		s.verifyAfterUndo(stagedBytes)
 	})

@@ -68,6 +68,8 @@ type Splitter struct {
 	// handoff is the event that ends the latest step 3, once the children are published or it has failed.
 	handoff atomic.Pointer[sched.Event]
 	pacer   splitPacer
+	// refreshedMapVersion is that of the map which confirmRange has fetched, or 0.
+	refreshedMapVersion atomic.Uint64
 }
 
 // splitCopy is one attempt to fill the children.
@@ -123,6 +125,8 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 	}
 	var work func() error
 	switch {
+	case s.CheckRange(clusterMap, s.state.GetRange()) != nil:
+		work = s.confirmRange
 	case s.state.GetRangeState().Phase == state.PhaseHandingOff:
 		work = s.resumeSplit
 	case slices.ContainsFunc(clusterMap.PendingShards, s.isOwnChild):
