@@ -56,6 +56,8 @@ type membershipResponse struct {
 	Initial    *delta `json:"initial,omitempty"`
 	// MaxLevel is the highest feature level of the node; see getSupportedLevel.
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
+	// ContinuesStaleLogs is described at NodeProbe.
+	ContinuesStaleLogs bool `json:"continues_stale_logs,omitempty"`
 	// Contacts is described at NodeProbe. A joining node gets none.
 	Contacts []string `json:"contacts,omitempty"`
 	// FounderRefusal is the error of AgentConfig.CheckFounder, or empty. It is nil from an earlier release.
@@ -190,7 +192,7 @@ func (d *delta) hasIncarnation(incarnation uint64) bool {
 }
 
 func (m *Membership) handleGetMembership(_ string, request membershipRequest) (membershipResponse, error) {
-	response := membershipResponse{Identity: m.GetIdentity(), Location: m.config.Location, MaxLevel: clustermap.LatestLevel}
+	response := membershipResponse{Identity: m.GetIdentity(), Location: m.config.Location, MaxLevel: clustermap.LatestLevel, ContinuesStaleLogs: true}
 	if now := m.config.Scheduler.Now(); request.JoinerAddress != "" {
 		m.joiners.addAddress(request.JoinerAddress, now)
 	} else {

@@ -179,6 +179,9 @@ type NodeProbe struct {
 	Identity
 	Location
 	MaxLevel clustermap.Level
+	// ContinuesStaleLogs is false for version 2. As the leader of a shard that is recovered from a log which ends before a
+	// compaction or a split, it frees the only copy of the moved tiles, or serves the keys of the children.
+	ContinuesStaleLogs bool
 	// Contacts is the addresses of the node's seeds, and of the empty nodes that wait to join through it.
 	Contacts []string
 }
@@ -186,5 +189,8 @@ type NodeProbe struct {
 // ProbeNode asks the node at address for its identity.
 func ProbeNode(transport rpc.Transport, address string) (NodeProbe, error) {
 	response, err := rpc.CallJSON[membershipResponse](context.Background(), transport, address, methodGetMembership, refreshTimeout, membershipRequest{})
-	return NodeProbe{Identity: response.Identity, Location: response.Location, MaxLevel: getSupportedLevel(response.MaxLevel), Contacts: response.Contacts}, err
+	return NodeProbe{
+		Identity: response.Identity, Location: response.Location, MaxLevel: getSupportedLevel(response.MaxLevel),
+		ContinuesStaleLogs: response.ContinuesStaleLogs, Contacts: response.Contacts,
+	}, err
 }

@@ -172,7 +172,7 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	case probe.MaxLevel < clustermap.Level2:
 		return nodeSurvey{}, fmt.Errorf("node %d (%s) runs a release without forced recovery; restart it with this one", node.ID, node.Address)
 	case probe.NodeID == 0:
-		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true}, nil
+		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true, isEarlierRelease: !probe.ContinuesStaleLogs}, nil
 	case probe.ClusterID != s.Identity.ClusterID || probe.NodeID != node.ID:
 		return nodeSurvey{isDisplaced: true}, nil
 	}
@@ -184,6 +184,7 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	if _, isAnswer := errors.AsType[rpc.RemoteError](err); isAnswer {
 		return nodeSurvey{}, fmt.Errorf("survey node %d (%s): %w", node.ID, node.Address, err)
 	}
+	answer.isEarlierRelease = !probe.ContinuesStaleLogs
 	return answer, nil
 }
 

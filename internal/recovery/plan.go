@@ -32,6 +32,8 @@ type nodeSurvey struct {
 	ReachedAddresses []string `json:"reached_addresses,omitempty"`
 	// isEmpty means that the node waits to join, and isDisplaced that another node answers at its address.
 	isEmpty, isDisplaced bool
+	// isEarlierRelease means that the node lacks control.NodeProbe.ContinuesStaleLogs.
+	isEarlierRelease bool
 }
 
 // survey is the answers of the nodes of clusterMap, by index.
@@ -239,7 +241,7 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Problem = s.planFromCheckpoint(&group, record)
 	}
 	if group.Problem == "" {
-		group.Problem = cmp.Or(s.findHiddenCheckpoint(&group), s.findServingQuorum(record))
+		group.Problem = cmp.Or(s.findHiddenCheckpoint(&group), s.findServingQuorum(record), s.findEarlierRelease(&group))
 	}
 	if isUnreported(record) {
 		if group.Checkpoint == nil {
@@ -255,6 +257,21 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Problem = fmt.Sprintf("it has reached the limit of %d recoveries", clustermap.MaxGeneration)
 	}
 	return group
+}
+
+// findEarlierRelease returns a problem if a shard would continue from a copy while a node runs an earlier release. Any copy
+// may be stale, and the placement may make any node the leader.
+func (s *survey) findEarlierRelease(group *Group) (problem string) {
+	var ids []clustermap.NodeID
+	for index, answer := range s.nodes {
+		if answer.isEarlierRelease {
+			ids = append(ids, s.clusterMap.Nodes[index].ID)
+		}
+	}
+	if len(ids) == 0 || isControl(group.Shard) || group.Checkpoint != nil {
+		return ""
+	}
+	return fmt.Sprintf("a leader of an earlier release could destroy tiles that its surviving log does not locate; restart the nodes %v with this release", ids)
 }
 
 // chooseMembers prefers the nodes with a copy, whose journals may have payloads, and then the placement. A

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 )
 
 const (
+	methodProbeNode        rpc.Method = 98
 	methodSurveyReplicas   rpc.Method = 170
 	methodPlanRecovery                = 173 | rpc.Public
 	methodExecuteRecovery             = 174 | rpc.Public
@@ -104,6 +106,42 @@ func TestRecoveryKeepsAChildWhoseSurvivorsRunAnEarlierRelease(t *testing.T) {
 		}
 		isEarlier = false
 		s.requireRecovery(true, "Recovered groups")
+		s.verifyAfterUndo(stagedBytes)
+	})
+}
+
+// earlierReleaseProbe gives the probe of each of addresses the form of version 2.
+type earlierReleaseProbe struct {
+	rpc.Transport
+	addresses *[]string
+}
+
+func (p earlierReleaseProbe) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	response, err := p.Transport.Call(ctx, address, method, timeout, body...)
+	if method == methodProbeNode && slices.Contains(*p.addresses, address) {
+		response = bytes.ReplaceAll(response, []byte(`"continues_stale_logs":`), []byte(`"unknown":`))
+	}
+	return response, err
+}
+
+// Node 2 has a copy, and node 5 is empty.
+func TestShardContinuesFromNoCopyWhileNodesRunAnEarlierRelease(t *testing.T) {
+	var earlierAddresses []string
+	options := simcluster.Options{Seed: 1, NodeCount: 5, ShardCount: 1, Configure: func(config *node.Config) {
+		config.Transport = earlierReleaseProbe{config.Transport, &earlierAddresses}
+	}}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		const expectedText = "restart the nodes [2 5] with this release"
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		earlierAddresses = []string{s.Machines[1].Address, s.Machines[4].Address}
+		loseSSDs(s.Machines[2:])
+		s.requireRecovery(false, expectedText)
+		s.requireRefusal(expectedText)
+		if generation := s.findNewestMap().GetShard(1).Recovery.Generation; generation != 0 {
+			s.Fatalf("shard 1 has generation %d after the refusal, expected 0", generation)
+		}
+		earlierAddresses = nil
+		s.requireRecovery(true, "it continues from node")
 		s.verifyAfterUndo(stagedBytes)
 	})
 }
