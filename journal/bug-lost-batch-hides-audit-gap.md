@@ -6,4 +6,4 @@
 - **Fix:** A query extends the replacement of a batch of acts to its own start. That includes the replacements which earlier releases have stored.
 - **Cost:** Every query of an earlier time shows that gap until it expires.
 - **Test:** `TestGapForALostBatchOfActsCoversTheGapsInIt`.
-- **Left:** If a recovery undoes the put of such a batch, no key remains. The recovery's own gap then starts two intervals before the printed time, which can be after the start of the lost gap. This was not reproduced.
+- **Left:** If a recovery undoes the put of such a batch, no key remains. The recovery's own gap then starts two intervals before the printed time, which can be after the start of the lost gap. This is [fixed now](bug-second-recovery-hides-audit-gap.md).

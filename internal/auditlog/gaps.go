@@ -16,10 +16,13 @@ const (
 	discardedBatchReason = "an administrator has discarded an unreadable batch of the node's records"
 )
 
+// recoveryReason identifies the stored gap of a forced recovery, so it must not change.
+const recoveryReason = "a forced recovery may have lost records of any node"
+
 // AddRecoveryGap records that a forced recovery of groups may have lost records of any node, stored ones too.
 func AddRecoveryGap(recorder *audit.Recorder, current *clustermap.Map, groups []clustermap.Shard) {
 	earliest := slices.MinFunc(groups, func(a, b clustermap.Shard) int { return a.Recovery.IntactUntil.Compare(b.Recovery.IntactUntil) })
-	detail := map[string]any{"reason": "a forced recovery may have lost records of any node"}
+	detail := map[string]any{"reason": recoveryReason}
 	if intactUntil := earliest.Recovery.IntactUntil; !intactUntil.IsZero() {
 		// A batch has the records of one interval, and is stored after its end.
 		detail["since"] = intactUntil.Add(-2 * audit.GetInterval(current)).UTC()
@@ -78,10 +81,10 @@ func (d *gapDater) extendGaps(key string, records []audit.Record) {
 			continue
 		}
 		start, isFound := cuts[detail.Node]
-		if !detail.Since.IsZero() {
+		if !detail.Since.IsZero() && detail.Reason != recoveryReason {
 			start = detail.Since
 		} else if !isFound || detail.Reason == lostBatchReason || detail.Reason == discardedBatchReason {
-			// A replaced batch of acts may have had the gap of any node or recovery.
+			// A batch of acts that is replaced, or whose put a recovery has undone, may have had the gap of any node or recovery.
 			start = d.start
 		}
 		if start.Before(gap.FirstAt) {

@@ -71,3 +71,16 @@ func TestGapForALostBatchOfActsCoversTheGapsInIt(t *testing.T) {
 		}
 	}
 }
+
+// The recovery may have undone the put of an earlier recovery's gap, which had started before second 20.
+func TestGapOfARecoveryCoversTheGapsThatItHasUndone(t *testing.T) {
+	filter := Filter{Since: time.Unix(5, 0), Until: time.Unix(20, 0)}
+	recoveredAt, dater := time.Unix(100, 0), newGapDater(filter.Since)
+	dater.addKey("gaps", batchKey{cutAt: recoveredAt, firstAt: recoveredAt, kind: kindActs, node: 1})
+	records := []audit.Record{{FirstAt: recoveredAt, LastAt: recoveredAt, Event: gapEvent}}
+	records[0].Detail = `{"reason":"a forced recovery may have lost records of any node","since":"1970-01-01T00:01:00Z"}`
+	dater.extendGaps("gaps", records)
+	if !filter.Matches(&records[0]) {
+		t.Errorf("the gap starts at %v, expected a match of the period until %v", records[0].FirstAt, filter.Until)
+	}
+}
