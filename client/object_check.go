@@ -51,14 +51,19 @@ func (c *Collector) checkObject(ctx context.Context, object tile.RoutingKey) (ti
 	return tile.NewRoutingKey(upload.getPieceBucket(), upload.getDirectory()), nil
 }
 
-// IsOpenUpload reports whether a multipart upload is open, and its key does not refer to it. It is false after an error.
+// IsOpenUpload reports whether a multipart upload or a PutObject is open, and its key does not refer to it. It is false after an error.
 func (c *Collector) IsOpenUpload(ctx context.Context, bucket, key, uploadID string) bool {
-	upload, _, err := c.client.findMultipart(ctx, bucket, key, uploadID)
-	if err != nil {
+	upload := uploadRef{bucket, key, uploadID}
+	if _, err := c.client.readUpload(ctx, upload); err != nil {
 		return false
 	}
 	object, err := c.client.findObject(ctx, upload)
 	return err == nil && object == nil
+}
+
+// IsMultipartUploadID is false for the upload of a PutObject, which no other caller can abort.
+func IsMultipartUploadID(id string) bool {
+	return len(id) == tile.UploadIDLength && getUploadKind(id) == uploadKindMultipart
 }
 
 // CollectIfUnused reports whether an upload is closed, and its key does not refer to it. It is false after an error.

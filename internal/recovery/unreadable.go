@@ -13,6 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"stripeseal/client"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
 	"stripeseal/internal/protocol"
@@ -33,7 +34,7 @@ const (
 type page struct {
 	Keys []tile.RoutingKey `json:"keys"`
 	Next tile.RoutingKey   `json:"next"`
-	// OpenUploads is the multipart uploads of the pieces in Keys that no object refers to.
+	// OpenUploads is the open uploads of the pieces in Keys that no object refers to.
 	OpenUploads []upload `json:"open_uploads,omitempty"`
 }
 
@@ -188,7 +189,7 @@ func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q\n", bucket, key)
 		}
 	}, func(open upload) {
-		uploadLines = append(uploadLines, fmt.Sprintf("Abort the multipart upload %s to %q in bucket %s.\n", open.ID, open.Key, open.Bucket))
+		uploadLines = append(uploadLines, formatOpenUpload(open))
 	})
 	table := tabwriter.NewWriter(c.Output, 0, 0, 2, ' ', 0)
 	switch {
@@ -208,4 +209,11 @@ func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
 	slices.Sort(uploadLines)
 	_, uploadErr := io.WriteString(c.Output, strings.Join(uploadLines, ""))
 	return errors.Join(listErr, writeErr, flushErr, uploadErr)
+}
+
+func formatOpenUpload(open upload) string {
+	if client.IsMultipartUploadID(open.ID) {
+		return fmt.Sprintf("Abort the multipart upload %s to %q in bucket %s.\n", open.ID, open.Key, open.Bucket)
+	}
+	return fmt.Sprintf("Stop and repeat the unfinished put to %q in bucket %s. The key's current content is not affected.\n", open.Key, open.Bucket)
 }

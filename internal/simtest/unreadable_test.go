@@ -13,6 +13,7 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/checkpoint"
 	"stripeseal/internal/node"
+	"stripeseal/internal/sched"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/simcluster"
 	"stripeseal/internal/tile"
@@ -166,5 +167,38 @@ func TestListingFreesUnreadablePiecesThatNoObjectUses(t *testing.T) {
 		}
 		s.Sleep(checkpoint.MaxDelay)
 		s.WaitUntilHealthy()
+	})
+}
+
+// blockedContent fails a read once release is set.
+type blockedContent struct {
+	scheduler sched.Scheduler
+	release   *sched.Event
+}
+
+func (c blockedContent) Read([]byte) (int, error) {
+	c.release.Wait(background, c.scheduler, sched.Forever)
+	return 0, io.ErrClosedPipe
+}
+
+func TestUnfinishedPutWithUnreadablePiecesDoesNotListItsKey(t *testing.T) {
+	options := uncachedOptions
+	options.Seed = 1
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		var release sched.Event
+		defer release.Set()
+		object := client.Object{Key: largeObjectKey, Content: io.MultiReader(bytes.NewReader(make([]byte, 20<<20)), blockedContent{s.Main, &release})}
+		s.Main.Go(func() { _, _ = s.client.PutObject(background, simcluster.Bucket, object) })
+		s.Sleep(20 * time.Second)
+		s.breakStripes()
+		s.putTiles([]client.Tile{{Key: largeObjectKey, Data: []byte("scanned again")}})
+		if slices.Contains(s.listUnreadable(), largeObjectKey) {
+			s.Fatalf("the readable tile %s is listed", largeObjectKey)
+		}
+		var output strings.Builder
+		s.Require(s.newCommand(&output).PrintUnreadable(background, false))
+		if expected := fmt.Sprintf("the unfinished put to %q", largeObjectKey); !strings.Contains(output.String(), expected) {
+			s.Fatalf("the output is %q, expected %q in it", &output, expected)
+		}
 	})
 }
