@@ -25,7 +25,7 @@ type purgeCommand struct {
 type pendingNodesError []int
 
 func (e pendingNodesError) Error() string {
-	return fmt.Sprintf("purge is pending on the nodes with IDs %v, which are offline, are still erasing or have a failed disk; run it again later", []int(e))
+	return fmt.Sprintf("purge is pending on the nodes with IDs %v, which are offline, are still erasing, have a failed disk, or cannot store their audit records, as in a full cluster; run it again later", []int(e))
 }
 
 // ExitCode implements kong.ExitCoder.
