@@ -23,6 +23,8 @@ type Listing struct {
 	HasFailedDisk bool `json:"has_failed_disk,omitempty"`
 	// Generation is the highest that has written any chunk, of any shard.
 	Generation clustermap.Generation `json:"generation"`
+	// MaxShards has, for each generation, the highest shard that has created a segment in it. An earlier release omits it.
+	MaxShards []clustermap.ShardID `json:"max_shards,omitempty"`
 	// FormatTime is the latest Label.FormatTime of the disks.
 	FormatTime int64 `json:"format_time,omitempty"`
 	// DiskIDs is empty from a Scanner, and from an earlier release.
@@ -33,6 +35,11 @@ type Listing struct {
 
 func (l *Listing) addChunk(id ChunkID, shard clustermap.ShardID) {
 	l.Generation = max(l.Generation, clustermap.GetGeneration(id.Write.Term))
+	generation := int(min(clustermap.GetGeneration(id.Segment.Term), clustermap.MaxGeneration))
+	for len(l.MaxShards) <= generation {
+		l.MaxShards = append(l.MaxShards, 0)
+	}
+	l.MaxShards[generation] = max(l.MaxShards[generation], id.Segment.Shard)
 	if id.Segment.Shard == shard {
 		l.EncodedIDs = id.Append(l.EncodedIDs)
 	}

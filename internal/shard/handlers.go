@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
@@ -76,6 +77,7 @@ func (s *Service) addHandlers() {
 	handle(s, codec.MethodRequireCheckpoint, getLeader, (*leader).requireCheckpoint)
 	handle(s, codec.MethodReconcile, getLeader, (*leader).serveReconcile)
 	handle(s, codec.MethodFindSegments, getLeader, (*leader).findSegments)
+	handle(s, codec.MethodCheckSearch, getLeader, (*leader).checkSearch)
 	s.addRelayHandlers()
 }
 
@@ -221,7 +223,27 @@ func (l *leader) serveOrphanQuery(_ caller, query *jobs.OrphanQuery) (codec.Enco
 	return l.jobs.Reclaimer.FindOrphans(query)
 }
 
+// emptyRequest is a request without fields.
+type emptyRequest struct{}
+
+// Decode reads nothing.
+func (*emptyRequest) Decode(*wire.Reader) {}
+
+// checkSearch serves MethodCheckSearch.
+func (l *leader) checkSearch(sender caller, _ *emptyRequest) (codec.Encodable, error) {
+	isFinished := !l.jobs.IsSearchingOrphans(sender.clusterMap)
+	return rawResponse(wire.AppendBool(nil, isFinished)), l.term.ReadConfirmed(func() error { return nil })
+}
+
 // FindOrphans is a chunkstore.OrphanFinder.
 func (s *Service) FindOrphans(shard clustermap.ShardID, node clustermap.NodeID, ids []chunkstore.ChunkID) (orphans, undecided []int, err error) {
-	return jobs.QueryOrphans(s.Router, shard, node, ids)
+	orphans, undecided, err = jobs.QueryOrphans(s.Router, shard, node, ids)
+	clusterMap := s.Maps.GetMap()
+	mayBeUndone := func(index int) bool {
+		return clusterMap.MayBeUndoneShard(shard, clustermap.GetGeneration(ids[index].Segment.Term))
+	}
+	if slices.ContainsFunc(orphans, mayBeUndone) && !jobs.AreSearchesFinished(s.Router) {
+		return nil, append(undecided, orphans...), err
+	}
+	return orphans, undecided, err
 }

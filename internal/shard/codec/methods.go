@@ -14,6 +14,8 @@ const (
 	MethodGetLayouts    rpc.Method = 132
 	MethodUnregister    rpc.Method = 133
 	MethodAttribution   rpc.Method = 134
+	// MethodCheckSearch asks whether a shard has ended its search for moved tiles. Version 2 lacks it.
+	MethodCheckSearch rpc.Method = 135
 	// MethodReadHistory is served by any replica. A node of feature level 1 does not know it.
 	MethodReadHistory rpc.Method = 140
 	// MethodFindPrefixDelete needs feature level 2.

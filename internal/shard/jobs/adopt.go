@@ -74,7 +74,13 @@ func (j *Set) scheduleAdoption(clusterMap *clustermap.Map) {
 		slices.ContainsFunc(clusterMap.Nodes, func(node clustermap.Node) bool { return node.State == clustermap.NodeUp && node.IsRebuilding }) {
 		return
 	}
-	j.runner.start(task{kind: jobAdoption, run: func() error { return j.adoptOrphans(broken, clusterMap) }, finish: func(err error) {
+	search := func() error {
+		if err := j.adoptOrphans(broken, clusterMap); err != nil {
+			return err
+		}
+		return j.copyFromUndoneShards(broken, clusterMap)
+	}
+	j.runner.start(task{kind: jobAdoption, run: search, finish: func(err error) {
 		if err != nil {
 			j.adoption.failureCount++
 			j.runner.postpone(jobAdoption, adoptionRetryDelay)
@@ -83,16 +89,21 @@ func (j *Set) scheduleAdoption(clusterMap *clustermap.Map) {
 	}})
 }
 
+func (e *environment) newChunkFinder(clusterMap *clustermap.Map) checkpoint.Finder {
+	finder := checkpoint.Finder{Scheduler: e.term.Scheduler, Transport: e.term.Transport}
+	for _, node := range clusterMap.Nodes {
+		if node.State == clustermap.NodeUp && !node.IsRebuilding {
+			finder.Addresses = append(finder.Addresses, node.Address)
+		}
+	}
+	return finder
+}
+
 // tilesByMD5 is the tiles in broken segments that no adopted segment has yet.
 type tilesByMD5 map[[md5.Size]byte][]*liveTile
 
 func (j *Set) adoptOrphans(broken map[chunkstore.SegmentID]*brokenSegment, clusterMap *clustermap.Map) error {
-	finder := checkpoint.Finder{Scheduler: j.term.Scheduler, Transport: j.term.Transport}
-	for _, node := range clusterMap.Nodes {
-		if node.State == clustermap.NodeUp {
-			finder.Addresses = append(finder.Addresses, node.Address)
-		}
-	}
+	finder := j.newChunkFinder(clusterMap)
 	inventory, err := finder.ListChunks(j.term.ID)
 	if err != nil {
 		return err

@@ -142,6 +142,10 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 	if err != nil {
 		return nil, fmt.Errorf("purge the checkpoint: %w", err)
 	}
+	undoneShards, err := p.listErasableUndoneShards()
+	if err != nil {
+		return nil, err
+	}
 	// Every node is asked, since segments that are already removed may have left chunks anywhere.
 	chunks := chunksByNode{}
 	for _, node := range p.term.Maps.GetMap().Nodes {
@@ -150,7 +154,11 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 		}
 	}
 	pending = append(pending, p.chunks.callNodes(chunks, func(node *clustermap.Node, _ []chunkstore.ChunkID) error {
-		return p.term.Chunks.BindNode(node).Erase(node.Address, p.term.ID)
+		err := p.term.Chunks.BindNode(node).Erase(node.Address, p.term.ID)
+		for rest := undoneShards; err == nil && len(rest) > 0; rest = rest[1:] {
+			err = p.term.Chunks.BindNode(node).Erase(node.Address, rest[0])
+		}
+		return err
 	})...)
 	p.state.RLock()
 	appliedIndex := p.state.GetTotals().AppliedIndex

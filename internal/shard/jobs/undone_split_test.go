@@ -1,0 +1,23 @@
+package jobs
+
+import (
+	"slices"
+	"testing"
+
+	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/clustermap"
+)
+
+// Shard 2 has survived, 3 is pending again, 4 has reused its ID after the recovery, and the map lacks 5.
+func TestUndoneShardsIncludePendingAndReusedIDs(t *testing.T) {
+	recovery, founders := clustermap.Recovery{Generation: 1}, []clustermap.Founder{{Node: 1}}
+	clusterMap := &clustermap.Map{
+		Control:       clustermap.Shard{Recovery: recovery},
+		Shards:        []clustermap.Shard{{ID: 1, Recovery: recovery}, {ID: 2, Founders: founders}, {ID: 4, Founders: founders, Recovery: recovery}},
+		PendingShards: []clustermap.Shard{{ID: 3, Parent: 1, Recovery: recovery}},
+	}
+	listings := []chunkstore.Listing{{MaxShards: []clustermap.ShardID{5, 4}}, {MaxShards: []clustermap.ShardID{2}}, {}}
+	if shards, expected := listUndoneShards(listings, clusterMap), []clustermap.ShardID{3, 4, 5}; !slices.Equal(shards, expected) {
+		t.Errorf("listUndoneShards returned %v, expected %v", shards, expected)
+	}
+}
