@@ -6,7 +6,7 @@ import tempfile
 import threading
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Self
 
@@ -23,12 +23,33 @@ CREATE TABLE summary (
 );
 """
 
-# A fork waits for the threads that read an index, because its child would inherit their locked SQLite mutexes.
-_read_lock = threading.RLock()
+# Each SQLite call holds this lock. A fork waits for it, because its child would inherit locked SQLite mutexes.
+_sqlite_lock = threading.RLock()
 if hasattr(os, "register_at_fork"):  # Windows has no fork.
     os.register_at_fork(
-        before=_read_lock.acquire, after_in_parent=_read_lock.release, after_in_child=_read_lock.release
+        before=_sqlite_lock.acquire, after_in_parent=_sqlite_lock.release, after_in_child=_sqlite_lock.release
     )
+
+
+@contextmanager
+def _create_database(path: Path) -> Iterator[Callable[[str, tuple[object, ...]], None]]:
+    """Yield a function that executes a statement, and commit at the end. A fork can proceed between statements."""
+
+    def execute_statement(statement: str, parameters: tuple[object, ...]) -> None:
+        with _sqlite_lock:
+            database.execute(statement, parameters)
+
+    with _sqlite_lock:
+        database = sqlite3.connect(path)
+    try:
+        with _sqlite_lock:
+            database.executescript(_SCHEMA)
+        yield execute_statement
+        with _sqlite_lock:
+            database.commit()
+    finally:
+        with _sqlite_lock:
+            database.close()
 
 
 def _remove_nested(prefixes: Iterable[str]) -> list[str]:
@@ -47,7 +68,7 @@ class StorageIndex:
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path).resolve(strict=True)
-        with closing(self._connect()) as database:
+        with _sqlite_lock, closing(self._connect()) as database:
             fingerprint, total_size, tile_counts, *range_sizes = database.execute("SELECT * FROM summary").fetchone()
         self.fingerprint: str = fingerprint
         self.total_size: int = total_size
@@ -87,18 +108,17 @@ class StorageIndex:
         disjoint_prefixes = _remove_nested([prefixes] if isinstance(prefixes, str) else prefixes)
         with tempfile.TemporaryDirectory(dir=Path(path).parent) as directory:
             temporary_path = Path(directory, "index")
-            with closing(sqlite3.connect(temporary_path)) as database, database:
-                database.executescript(_SCHEMA)
+            with _create_database(temporary_path) as execute_statement:
                 for ranges in map_ordered(list_ranges, disjoint_prefixes, client.concurrency):
                     for keys, tile_count, size in ranges:
-                        database.execute("INSERT INTO ranges VALUES (?, ?)", (len(tile_counts), keys))
+                        execute_statement("INSERT INTO ranges VALUES (?, ?)", (len(tile_counts), keys))
                         digest.update(b"%b%d," % (keys, size))
                         tile_counts.append(tile_count)
                         range_sizes.append(size)
                 if not tile_counts:
                     raise ValueError("prefixes and select match no tile")
                 summary = (digest.hexdigest(), sum(range_sizes), json.dumps(tile_counts), json.dumps(range_sizes))
-                database.execute("INSERT INTO summary VALUES (?, ?, ?, ?)", summary)
+                execute_statement("INSERT INTO summary VALUES (?, ?, ?, ?)", summary)
             temporary_path.replace(path)
         return cls(path)
 
@@ -107,7 +127,7 @@ class StorageIndex:
 
     def read_keys(self, range_indexes: Iterable[int]) -> Iterator[str]:
         """Yield the keys of each range, in storage order."""
-        with _read_lock, closing(self._connect()) as database:
+        with _sqlite_lock, closing(self._connect()) as database:
             if database.execute("SELECT fingerprint FROM summary").fetchone()[0] != self.fingerprint:
                 raise ValueError(f"{self.path} was replaced by a different index after it was opened")
             query = "SELECT keys FROM ranges WHERE range_index = ?"
