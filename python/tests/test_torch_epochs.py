@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import pickle
 import sqlite3
+from collections.abc import Iterator
 from contextlib import closing
 from itertools import islice
 from pathlib import Path
@@ -15,7 +16,7 @@ import pytest
 import torch.distributed
 from test_torch import get_keys, upload_slides
 from torch.multiprocessing.spawn import start_processes
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from stripeseal import Client, StorageIndex
 from stripeseal.torch import ShuffledTiles, TileLoader
@@ -67,6 +68,35 @@ def test_persistent_workers_follow_copied_dataset(dataset: ShuffledTiles, copy_d
     for epoch, batches in enumerate(expected):
         copied.set_epoch(epoch)
         assert list(loader) == batches
+
+
+class EmptyBatches(IterableDataset[list[str]]):
+    def __iter__(self) -> Iterator[list[str]]:
+        return ([] for _ in range(3))
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+@pytest.mark.parametrize("is_persistent", [False, True])
+def test_workers_agree_on_epoch_of_chained_dataset(
+    dataset: ShuffledTiles, start_method: str, is_persistent: bool
+) -> None:
+    expected = read_epochs(TileLoader(dataset, num_workers=2), 2)
+    options: dict[str, Any] = {"persistent_workers": is_persistent, "multiprocessing_context": start_method}
+    loader = DataLoader(EmptyBatches() + dataset, batch_size=None, num_workers=2, **options)
+    dataset.set_epoch(0)
+    batches = iter(loader)
+    assert [next(batches) for _ in range(3)] == [[], [], []]  # Only worker 0 has prefetched from `dataset`.
+    dataset.set_epoch(1)
+    if not is_persistent:
+        assert [batch for batch in batches if batch] == expected[0]
+    assert [batch for batch in loader if batch] == expected[1]
+
+
+def test_tile_loader_does_not_move_plain_loader(dataset: ShuffledTiles) -> None:
+    plain_loader, loader = DataLoader(dataset, batch_size=None), TileLoader(dataset)
+    expected = list(plain_loader)
+    assert [*islice(loader, 4), *loader] == expected
+    assert list(plain_loader) == expected
 
 
 def test_forked_process_has_its_own_position(dataset: ShuffledTiles) -> None:

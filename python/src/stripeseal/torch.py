@@ -124,7 +124,7 @@ class ShuffledTiles(IterableDataset[Any]):
         self._position.set_value(epoch, batch_index)
 
     def __iter__(self) -> Iterator[Any]:
-        return self._generate_batches(*self._position.start_iteration())
+        return self._generate_batches(*self._position.start_iteration(self))
 
     def _record_group_rank(self) -> None:
         if _has_process_group():
@@ -196,7 +196,11 @@ class TileLoader(DataLoader[Any]):
 
     def __init__(self, dataset: ShuffledTiles, **options: Any) -> None:
         """Take the options of DataLoader, other than batch_size, collate_fn and in_order."""
-        super().__init__(dataset, batch_size=None, collate_fn=_keep_batch, in_order=True, **options)
+        # Lightning's predict constructs a new loader from the attributes of this one, which include these.
+        for name, value in {"batch_size": None, "collate_fn": _keep_batch, "in_order": True}.items():
+            if options.setdefault(name, value) is not value:
+                raise TypeError(f"TileLoader does not accept {name}={options[name]!r}: its dataset defines the batches")
+        super().__init__(dataset, **options)
         self.epoch = 0
         self.batch_index = 0
         self._position = Position()
@@ -264,11 +268,12 @@ class TileLoader(DataLoader[Any]):
     def _start_iterator(self) -> Iterator[Any]:
         """Iterate over a shallow copy with this loader's position, which other loaders of the dataset cannot change."""
         dataset = self.dataset
-        dataset.set_epoch(self.epoch, self.batch_index)
-        self._position.set_value(self.epoch, self.batch_index)
+        dataset._compare_ranks()
+        duplicate = copy.copy(dataset)
+        duplicate._position = self._position
+        duplicate.set_epoch(self.epoch, self.batch_index)
         # DataLoader.__setattr__ rejects an assignment to dataset.
-        vars(self)["dataset"] = copy.copy(dataset)
-        self.dataset._position = self._position
+        vars(self)["dataset"] = duplicate
         try:
             return super().__iter__()
         finally:
