@@ -6,6 +6,7 @@
 - **Cause:** Lightning's `setup_data` prefetches a batch before `_restore_states` in `_lightning.py` has restored the loader's position.
 - **Elsewhere,** reproduced by the Python fixer, a model: a reload, a step that takes `dataloader_iter` and an epoch that is stopped early lost the position beside such a loader. With any loader,
   the checkpoint of a resumed run that failed before its training, or had none left, had no position.
+- **Also found by** the clients tester, a model, independently: the checkpoint of a resumed run with no training left. Its script passes with this fix.
 - **Fix:** One rule replaces the special cases. A loader's untrained batches are its yields minus Lightning's steps. The callback moves the loader back by them at the start and the end of an epoch and after
   an exception, and each saved state too. After a restore it replaces the `TileLoader`'s part of the prefetched batch.
 - **Tests:** `test_combined_loader_resumes_at_end_of_epoch` and the reload case of `test_combined_loader_yields_consecutive_batches`, which were expected to fail, `test_run_beside_unsized_loader_resumes_in_validation`,

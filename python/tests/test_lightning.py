@@ -12,6 +12,7 @@ import pytest
 import torch
 from pytorch_lightning import LightningModule, Trainer
 from pytorch_lightning.callbacks import ModelCheckpoint, OnExceptionCheckpoint
+from pytorch_lightning.tuner.tuning import Tuner
 from pytorch_lightning.utilities import CombinedLoader
 from test_torch import get_keys, upload_slides
 from torch.utils.data import DataLoader, IterableDataset
@@ -68,17 +69,11 @@ def test_resumed_run_gets_remaining_batches(
     options = {"limit_train_batches": batch_limit, "reload_dataloaders_every_n_epochs": reload_interval}
     original = RecordingModule(partial(TileLoader, dataset), estimates_steps)
     create_trainer(tmp_path, step_interval, **options).fit(original)
-    # The loader's epoch has 5 batches, and its end also ends the trainer's.
-    for step in range(3, 7) if step_interval else (batch_limit, 5):
+    # The loader's epoch has 5 batches, so with a limit of 3 it ends within the trainer's second epoch.
+    for step in range(3, 7) if step_interval else (batch_limit, 2 * batch_limit):
         resumed = RecordingModule(partial(TileLoader, dataset), estimates_steps)
         create_trainer(tmp_path / "resumed", None, **options).fit(resumed, ckpt_path=tmp_path / f"step={step}.ckpt")
-        expected = original.batches[step:]
-        if (step, batch_limit, step_interval) == (5, 3, 1):
-            # The trainer had not yet seen that end, so it takes the next batch to reach its limit.
-            loader = TileLoader(dataset)
-            loader.set_epoch(1)
-            expected.append(list(loader)[len(expected)])
-        assert resumed.batches == expected, f"{step=}"
+        assert resumed.batches == original.batches[step:], f"{step=}"
 
 
 class UnsizedDataset(IterableDataset[int]):
@@ -255,12 +250,65 @@ def test_checkpoint_of_resumed_finished_run_keeps_position(dataset: ShuffledTile
     module = RecordingModule(partial(TileLoader, dataset))
     create_trainer(tmp_path, limit_train_batches=3).fit(module)
     trainer = create_trainer(tmp_path / "finished", limit_train_batches=3)
-    trainer.fit(module, ckpt_path=tmp_path / "step=8.ckpt")
+    trainer.fit(module, ckpt_path=tmp_path / "step=9.ckpt")
     trainer.save_checkpoint(tmp_path / "final.ckpt")
     extended = create_trainer(tmp_path / "extended", limit_train_batches=3)
     extended.fit_loop.max_epochs = 4
     extended.fit(module, ckpt_path=tmp_path / "final.ckpt")
-    assert module.batches == list_consecutive_batches(dataset, 10)
+    assert module.batches == list_consecutive_batches(dataset, 12)
+
+
+class SchedulingModule(ValidatingModule):
+    """Records the step and the scheduler's epoch at each validation."""
+
+    def __init__(self, create_loader: Callable[[], Any]) -> None:
+        super().__init__(create_loader)
+        self.learning_rate = 0.1
+        self.validations: list[tuple[int, int]] = []
+
+    def configure_optimizers(self) -> Any:
+        optimizer = super().configure_optimizers()
+        self.scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+        return [optimizer], [self.scheduler]
+
+    def on_validation_start(self) -> None:
+        if not self.trainer.sanity_checking:
+            self.validations.append((self.global_step, self.scheduler.last_epoch))
+
+
+@pytest.mark.parametrize("batch_limit", [4, 0.8, None])
+def test_limited_epochs_validate_and_step_scheduler(
+    dataset: ShuffledTiles, tmp_path: Path, batch_limit: float | None
+) -> None:
+    """Without `batch_limit`, a shorter loader limits the epochs."""
+    loader = TileLoader(dataset)
+    module = SchedulingModule(lambda: [loader] if batch_limit else CombinedLoader([loader, range(4)], "min_size"))
+    create_trainer(tmp_path, limit_train_batches=batch_limit).fit(module)
+    assert module.validations == [(4, 1), (8, 2), (12, 3)]
+    assert module.batches + list(loader) == list_consecutive_batches(dataset, 15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+def test_first_epoch_after_lr_find_validates(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    loader = TileLoader(dataset)
+    module, trainer = SchedulingModule(lambda: [loader]), create_trainer(tmp_path, default_root_dir=tmp_path)
+    Tuner(trainer).lr_find(module, num_training=3, early_stop_threshold=None)
+    module.validations.clear()
+    trainer.fit(module)
+    assert len(module.validations) == 3
+
+
+class PredictingModule(LightningModule):
+    def predict_step(self, batch: list[str]) -> list[str]:
+        return batch
+
+
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_predict_gets_each_batch(dataset: ShuffledTiles, tmp_path: Path, worker_count: int) -> None:
+    loader = TileLoader(dataset, num_workers=worker_count)
+    assert create_trainer(tmp_path).predict(PredictingModule(), loader) == list(loader)
+    with pytest.raises(TypeError, match="batch_size=2"):
+        TileLoader(dataset, batch_size=2)
 
 
 class EpochSettingModule(CombinedModule):

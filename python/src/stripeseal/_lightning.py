@@ -2,6 +2,7 @@
 
 from functools import partial
 from importlib import import_module
+from itertools import chain
 from typing import Any
 
 from stripeseal.torch import TileLoader
@@ -26,6 +27,18 @@ def _takes_dataloader_iter(trainer: Any) -> bool:
 def _get_prefetched_batches(trainer: Any) -> Any:
     """Lightning fetches one batch ahead if the combined loader has no length, starting in setup_data."""
     return getattr(trainer.fit_loop._data_fetcher, "batches", [])
+
+
+def _extend_limited_iterators(trainer: Any) -> None:
+    """Continue into a loader's next epoch if Lightning's epochs are shorter, as with limit_train_batches.
+
+    Lightning neither validates nor steps its schedulers after an epoch with fewer than num_training_batches.
+    """
+    combined = trainer.fit_loop._combined_loader
+    for index, loader in enumerate(combined.flattened):
+        if isinstance(loader, TileLoader) and not isinstance(iterator := combined._iterator.iterators[index], chain):
+            next_epoch = loader if trainer.num_training_batches < len(loader) else ()
+            combined._iterator.iterators[index] = chain(iterator, next_epoch)
 
 
 class _TileLoaderRestorer:
@@ -82,6 +95,7 @@ class _TileLoaderRestorer:
         self._restore_states(trainer)
 
     def on_train_batch_start(self, trainer: Any, *_arguments: Any) -> None:
+        _extend_limited_iterators(trainer)
         if self._yield_counts and _takes_dataloader_iter(trainer):
             self._record_counters(trainer)
 
