@@ -1,6 +1,11 @@
 package status
 
-import "stripeseal/internal/clustermap"
+import (
+	"cmp"
+	"math"
+
+	"stripeseal/internal/clustermap"
+)
 
 // SSDFill describes a shortage of space on a node's SSD.
 type SSDFill string
@@ -23,8 +28,22 @@ func (s *Status) checkFullSSDs(v *view) {
 		failedIDs := s.listNodeIDs(func(node *Node) bool {
 			return node.State == clustermap.NodeDown || node.State == clustermap.NodeUp && !v.nodes[node.ID-1].isInService()
 		})
-		s.SurvivableFailures = min(s.SurvivableFailures, max(spareVoterCount-fullCount-len(failedIDs), 0))
+		margin := min(spareVoterCount-len(failedIDs), s.findChunkMargin(v))
+		s.SurvivableFailures = min(s.SurvivableFailures, max(margin-fullCount, 0))
 	}
+}
+
+// findChunkMargin returns the least number of spare chunks. The shards count those of a node with a full SSD as
+// present, and those of a node whose failure the map does not have yet.
+func (s *Status) findChunkMargin(v *view) int {
+	margin := math.MaxInt8
+	for _, report := range v.shards {
+		margin = min(margin, *cmp.Or(report.VerifiedChunkMargin, &report.SurvivableFailures))
+	}
+	return margin - len(s.listNodeIDs(func(node *Node) bool {
+		report := v.nodes[node.ID-1]
+		return node.State == clustermap.NodeUp && !node.hasDataAndFullSSD() && (!report.isInService() || report.StorageEpoch != node.StorageEpoch)
+	}))
 }
 
 func (s *Status) addSSDFillWarnings() {
