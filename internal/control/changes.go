@@ -7,8 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
+	"stripeseal/internal/stripe"
 )
 
 const (
@@ -120,6 +122,11 @@ func planNodeChange(current *state, action AdminAction, id clustermap.NodeID) (*
 		return nil, newInvalidError("without node %d the cluster would have %d nodes that can store chunks, below the minimum of %d; add a node first", id, remainingCount, clustermap.VoterCount)
 	}
 	record := current.nodeRecords[id-1]
+	// Only the drain that ends the seals is refused, so that a failing machine can leave a full cluster.
+	if count := stripe.CountNodesWithSpace(current.Nodes, chunkstore.FullPercent, id); action == DrainNode && current.GetNode(id).State == clustermap.NodeUp &&
+		count < clustermap.VoterCount && stripe.CountNodesWithSpace(current.Nodes, chunkstore.FullPercent) >= clustermap.VoterCount {
+		return nil, newInvalidError("without node %d the cluster would have %d nodes that are not full, but a seal needs %d; add capacity or delete tiles first", id, count, clustermap.VoterCount)
+	}
 	record.IsDraining = action == DrainNode
 	if action == RemoveNode {
 		record.State = clustermap.NodeRemoved

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/compaction"
 	"stripeseal/internal/control"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -126,7 +128,23 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 	if count := clustermap.CountStorageNodes(v.clusterMap.Nodes, stopped...); count < clustermap.VoterCount {
 		return margin, fmt.Errorf("without them, %d nodes can store chunks, but a seal needs %d, so %w", count, clustermap.VoterCount, ErrCannotSeal)
 	}
-	return margin, nil
+	if summary.FullShardCount > 0 {
+		return margin, nil
+	}
+	return margin, checkSealSpace(v.clusterMap.Nodes, stopped)
+}
+
+// checkSealSpace returns ErrCannotSeal if too few nodes have space without stopped. A nearly full node
+// counts only if the seals depend on one before the stop too.
+func checkSealSpace(nodes []clustermap.Node, stopped []clustermap.NodeID) error {
+	fullPercent := compaction.PressureFillPercent
+	if stripe.CountNodesWithSpace(nodes, fullPercent) < clustermap.VoterCount {
+		fullPercent = chunkstore.FullPercent
+	}
+	if count := stripe.CountNodesWithSpace(nodes, fullPercent, stopped...); count < clustermap.VoterCount {
+		return fmt.Errorf("without them, %d nodes are under %d%% full and have space on their file systems, but a seal needs %d, so %w", count, fullPercent, clustermap.VoterCount, ErrCannotSeal)
+	}
+	return nil
 }
 
 // findPlacementMargin returns the least margin of all present and future data, and what has it.

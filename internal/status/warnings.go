@@ -42,6 +42,9 @@ func (s *Status) addWarnings() {
 	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
 		s.addWarning("the capacity disks are %s full; add capacity or delete tiles, because compaction may now exceed 2.0x", FormatPercent(usedBytes, usableBytes))
 	}
+	if ids := s.listNodeIDs(func(node *Node) bool { return node.IsFileSystemFull && node.State == clustermap.NodeUp }); len(ids) > 0 {
+		s.addWarning("the file systems of the capacity disks are full on %s; free space on them", formatNodeIDs(ids))
+	}
 	if s.OverdueReclaimBytes > 0 {
 		s.addWarning("%v of dead tiles have been due for compaction for over the reclaim time of %v; compaction waits for new writes if the write budget is spent, "+
 			"and for a lagging checkpoint", bytesize.Size(s.OverdueReclaimBytes), s.Settings.ReclaimTime)
