@@ -37,6 +37,8 @@ type capacityDisk struct {
 	readErrorCount             atomic.Int32
 	// failedProbeCount counts the calls of repairLabel since the last successful probe.
 	failedProbeCount atomic.Int32
+	// isDisplaced is the last known result of checkDisplacement.
+	isDisplaced atomic.Bool
 
 	mutex   sync.Mutex
 	state   DiskState
@@ -104,11 +106,19 @@ func (d *capacityDisk) writeChanges() error {
 	return nil
 }
 
-// findSlot returns a copy of the entry of a chunk that can be read.
+// findSlot returns a copy of the entry of a chunk on a disk in service.
 func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
+	if d.isDisplaced.Load() {
+		return slot{}, false
+	}
+	return d.findReadableSlot(id)
+}
+
+// findReadableSlot is findSlot for a disk that may be displaced.
+func (d *capacityDisk) findReadableSlot(id ChunkID) (slot, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isServing() {
+	if d.isReadable() {
 		if entry := d.table.findStored(id); entry != nil {
 			return *entry, true
 		}

@@ -2,6 +2,7 @@ package chunkstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,13 +19,16 @@ const maxFailedProbeCount = 8
 // A hung disk keeps its files and its slot table, so it returns without a recovery. Meanwhile its
 // chunks count as missing and it takes none, but frees still reach its table.
 
-// isServing reports whether the disk's chunks can be read. It needs the mutex.
-func (d *capacityDisk) isServing() bool { return d.state == DiskOK && !d.isHung }
+// isReadable reports whether the disk's chunks can be read. It needs the mutex.
+func (d *capacityDisk) isReadable() bool { return d.state == DiskOK && !d.isHung }
+
+// isServing reports whether the disk's chunks count as stored. It needs the mutex.
+func (d *capacityDisk) isServing() bool { return d.isReadable() && !d.isDisplaced.Load() }
 
 func (d *capacityDisk) startWatchdog() *device.Watchdog {
 	return device.StartWatchdog(device.WatchdogConfig{
 		Scheduler: d.store.config.Scheduler, File: d.file, OnChange: d.setHung, Stopped: &d.stopped,
-		RunProbe: d.runProbe,
+		RunProbe: func(probe func() error) error { return errors.Join(d.checkDisplacement(), d.runProbe(probe)) },
 	})
 }
 

@@ -150,7 +150,10 @@ func (s *Store) failDisplacedDisks(configs []DiskConfig, previous []*capacityDis
 			if configs[index].IsOffline || state == DiskHung {
 				continue
 			}
-			if state != DiskFailed {
+			if state == DiskDisplaced {
+				// A copy at its path has the same label.
+				pathErrors[index] = device.ErrDisplaced
+			} else if state != DiskFailed {
 				if pathErrors[index] = disk.checkPath(configs[index]); pathErrors[index] == nil {
 					continue
 				}

@@ -81,7 +81,7 @@ func (d *capacityDisk) readRange(entry slot, extent Extent, class ioClass, cause
 			pieces = append(pieces, piece)
 		}
 	}
-	if !d.hasSlot(entry) {
+	if current, isFound := d.findReadableSlot(entry.getID()); !isFound || current.sequence != entry.sequence {
 		return nil, ErrMissing
 	}
 	if errors.Is(err, ErrMissing) {

@@ -18,13 +18,15 @@ const (
 	DiskFailed DiskState = "failed"
 	// DiskHung is a disk that is out of service until its overdue I/O completes.
 	DiskHung DiskState = "hung"
+	// DiskDisplaced is a disk that only serves reads until its file is at its path again, or SetDisks closes it.
+	DiskDisplaced DiskState = "displaced"
 )
 
 // DiskStatus describes one capacity disk. The counters start at zero in each process.
 type DiskStatus struct {
 	Path  string
 	State DiskState
-	// Error is the reason for DiskFailed or DiskHung.
+	// Error is the reason for IsOutOfService.
 	Error      string
 	IsDraining bool
 	// DrainError is the reason why a drain is paused.
@@ -46,8 +48,10 @@ type DiskStatus struct {
 // IsDrained reports whether the disk holds no chunk and takes none.
 func (s DiskStatus) IsDrained() bool { return s.State == DiskOK && s.IsDraining && s.ChunkCount == 0 }
 
-// IsOutOfService reports whether the disk has failed or is hung.
-func (s DiskStatus) IsOutOfService() bool { return s.State == DiskFailed || s.State == DiskHung }
+// IsOutOfService reports whether the disk has failed, or is hung or displaced.
+func (s DiskStatus) IsOutOfService() bool {
+	return s.State == DiskFailed || s.State == DiskHung || s.State == DiskDisplaced
+}
 
 // String describes the disk to an operator.
 func (s DiskStatus) String() string {
@@ -116,10 +120,13 @@ func (d *capacityDisk) getStatus() DiskStatus {
 	if d.isDraining && d.drainError != nil {
 		status.DrainError = d.drainError.Error()
 	}
+	if d.state == DiskOK && d.isDisplaced.Load() {
+		status.State, status.Error = DiskDisplaced, device.ErrDisplaced.Error()
+	}
 	if d.state == DiskOK && d.isHung || d.state == DiskRebuilding && d.rebuildWatchdog != nil && d.rebuildWatchdog.IsHung() {
 		status.State, status.Error = DiskHung, device.ErrHung.Error()
 	}
-	if d.isServing() {
+	if status.State == DiskOK {
 		status.CapacityBytes = int64(d.label.getBlockCount()) * device.BlockSize
 		status.AvailableBytes = int64(d.table.countAvailableBlocks()) * device.BlockSize
 		status.TakesSeals, status.label = d.table.admits(device.CauseSeal), d.label

@@ -42,6 +42,9 @@ type Store struct {
 	tableOwners map[uint64]*capacityDisk
 }
 
+// ChangeEpoch changes Status.StorageEpoch although no chunk is lost. It does not block.
+func (s *Store) ChangeEpoch() { s.changeEpoch() }
+
 func (s *Store) changeEpoch() {
 	// Epochs are not zero, and are exact in a JSON number.
 	s.epoch.Store(s.config.Scheduler.Random()>>12 + 1)
@@ -196,13 +199,13 @@ func (s *Store) rankDisks(length int) []*capacityDisk {
 
 // readChunk calls read with the slot of a chunk, and again if the chunk has moved meanwhile.
 func (s *Store) readChunk(id ChunkID, read func(disk *capacityDisk, entry slot) ([]byte, error)) ([]byte, error) {
-	for disk, entry := s.findChunk(id); disk != nil; {
+	for disk, entry := s.findReadableChunk(id); disk != nil; {
 		data, err := read(disk, entry)
 		if !errors.Is(err, ErrMissing) {
 			return data, err
 		}
 		source := disk
-		if disk, entry = s.findChunk(id); disk == source {
+		if disk, entry = s.findReadableChunk(id); disk == source {
 			break
 		}
 	}

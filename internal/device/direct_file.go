@@ -10,6 +10,7 @@ import (
 // directFile is a file with one descriptor that uses the page cache and one that bypasses it.
 type directFile struct {
 	cached, direct *os.File
+	directory      *directoryBackend
 	size           int64
 	isDevice       bool
 	// writebackMutex keeps one cached write from consuming the writeback error of another.
@@ -61,4 +62,7 @@ func (f *directFile) getSize() int64 { return f.size }
 
 func (f *directFile) isBlockDevice() bool { return f.isDevice }
 
-func (f *directFile) close() error { return errors.Join(f.cached.Close(), f.direct.Close()) }
+func (f *directFile) close() error {
+	f.directory.openFiles.Delete(f)
+	return errors.Join(f.cached.Close(), f.direct.Close())
+}

@@ -104,6 +104,8 @@ type directoryBackend struct {
 	installMutex sync.Mutex
 	cacheMutex   sync.Mutex
 	writeCaches  map[string]*writeCache
+	// openFiles maps each open *directFile to its name.
+	openFiles sync.Map
 }
 
 func (b *directoryBackend) open(name string) (backendFile, error) {
@@ -112,7 +114,7 @@ func (b *directoryBackend) open(name string) (backendFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &directFile{cached: cached}
+	file := &directFile{cached: cached, directory: b}
 	info, statErr := cached.Stat()
 	file.isDevice = statErr == nil && info.Mode().Type() == fs.ModeDevice
 	flags := os.O_RDWR | directFlag
@@ -126,6 +128,7 @@ func (b *directoryBackend) open(name string) (backendFile, error) {
 		_ = file.close()
 		return nil, err
 	}
+	b.openFiles.Store(file, name)
 	if !b.isVolatile {
 		return file, nil
 	}

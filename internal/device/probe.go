@@ -5,15 +5,20 @@ import "golang.org/x/sys/unix"
 // probeDevice reads the first block past the page cache, and writes zero bytes. It is not counted.
 func (f *meteredFile) probeDevice() error {
 	return f.disk.admit(f.disk.scheduler, request{operation: OperationRead}, func() error {
-		stored := f.backend
-		if volatile, isVolatile := stored.(*volatileFile); isVolatile {
-			stored = volatile.backendFile
-		}
+		stored := f.getStoredFile()
 		if direct, isDirect := stored.(*directFile); isDirect {
 			direct.waitUntilWritable()
 		}
 		return stored.readAt(make([]byte, BlockSize), 0, false)
 	})
+}
+
+// getStoredFile returns the backend below the write cache of Options.IsVolatile.
+func (f *meteredFile) getStoredFile() backendFile {
+	if volatile, isVolatile := f.backend.(*volatileFile); isVolatile {
+		return volatile.backendFile
+	}
+	return f.backend
 }
 
 // waitUntilWritable blocks while the file system is frozen, which still serves reads. A write of zero

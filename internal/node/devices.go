@@ -12,7 +12,13 @@ import (
 	"stripeseal/internal/status"
 )
 
-const indexDirectoryName = "index"
+const (
+	indexDirectoryName = "index"
+	// indexLockName is a file that exists for as long as the index is open.
+	indexLockName = indexDirectoryName + "/LOCK"
+	// journalFilePrefix starts the names of the journal's manifest and extents.
+	journalFilePrefix = "journal"
+)
 
 // openDevices sets the disks and the store of config.
 func (p *process) openDevices(stateDirectory string, config *Config) error {
@@ -38,6 +44,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	}
 	go p.scrubIndex(store)
 	config.SSD, config.Store, config.getSSDSpace = ssd, store, ssd.GetSpace
+	config.checkSSDPaths = func() error { return ssd.CheckPaths(indexLockName, journalFilePrefix) }
 	config.drives = newDriveList(ssd, status.DeviceInfo{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)})
 	for index, path := range saved.Paths {
 		config.drives.setDrive(status.DeviceInfo{Path: path}, unopenedDisk{counters: saved.Devices[1+index]})

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/client"
@@ -84,7 +86,8 @@ type Config struct {
 	governor *admission.Governor
 	// drives, if not nil, has the drives of earlier starts.
 	drives *driveList
-	// getSSDSpace and listCertificates are nil in the simulation.
+	// getSSDSpace, checkSSDPaths and listCertificates are nil in the simulation.
+	checkSSDPaths    func() error
 	getSSDSpace      func() (device.Space, error)
 	listCertificates func() []status.Certificate
 }
@@ -118,6 +121,10 @@ type Node struct {
 	collector   *client.Collector
 	// clientServer has the handlers that need a confirmed map.
 	clientServer *rpc.DeferredServer
+	// ssdDisplacement is nil, or an error that matches device.ErrDisplaced.
+	ssdDisplacement atomic.Pointer[error]
+	// suspensionMutex orders the calls of updateSuspension.
+	suspensionMutex sync.Mutex
 }
 
 // Start returns once the node serves. An empty node blocks until control.Bootstrap includes it or
@@ -196,6 +203,9 @@ func Start(config Config) (*Node, error) {
 	config.Logger.Info("node is serving", "id", node.Identity.NodeID, "address", config.Location.Address)
 	return node, nil
 }
+
+// ChangeStorageEpoch implements control.Source.
+func (n *Node) ChangeStorageEpoch() { n.Chunks.ChangeEpoch() }
 
 // getDiskTraffic returns zeros while store is nil.
 func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskTraffic) {

@@ -4,7 +4,6 @@ import (
 	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/control"
-	"stripeseal/internal/device"
 	"stripeseal/internal/status"
 	"stripeseal/internal/version"
 )
@@ -43,9 +42,9 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		SetAside:         n.setAside.getNames(),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}
-	if n.IsSSDHung() {
+	if failure := n.getSSDFailure(); failure != nil {
 		// The reports of the groups would wait for the SSD.
-		report.DeviceInfos[0].Failure = device.ErrHung.Error()
+		report.DeviceInfos[0].Failure = failure.Error()
 	} else {
 		report.Control, report.Shards, report.Groups = n.Agent.GetControlReport(), n.Shards.GetReports(request.Stopped...), n.application.getGroupReports()
 		report.Refusal, report.FollowedLeaders = n.Shards.GetRefusal(), n.Host.ListFollowedLeaders()

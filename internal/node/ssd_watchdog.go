@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,20 +20,62 @@ func (n *Node) watchSSD() error {
 	if err != nil {
 		return fmt.Errorf("open the SSD for probes: %w", err)
 	}
-	n.ssdWatchdog = device.StartWatchdog(device.WatchdogConfig{Scheduler: n.config.Scheduler, File: file, OnChange: func(isHung bool) {
-		n.Host.SetSuspended(isHung)
-		n.Agent.SetSuspended(isHung)
-		if isHung {
-			n.config.Logger.Error("the SSD is hung, so the node is out of service", "error", device.ErrHung)
-		} else {
-			n.config.Logger.Info("the SSD has resumed")
-		}
-	}})
+	// updateSuspension reads ssdWatchdog.
+	n.suspensionMutex.Lock()
+	defer n.suspensionMutex.Unlock()
+	n.ssdWatchdog = device.StartWatchdog(device.WatchdogConfig{
+		Scheduler: n.config.Scheduler, File: file,
+		RunProbe: func(probe func() error) error { return errors.Join(n.checkSSDDisplacement(), probe()) },
+		OnChange: func(isHung bool) {
+			n.updateSuspension()
+			if isHung {
+				n.config.Logger.Error("the SSD is hung, so the node is out of service", "error", device.ErrHung)
+			} else {
+				n.config.Logger.Info("the SSD has resumed")
+			}
+		},
+	})
 	return nil
 }
 
-// IsSSDHung does not block.
-func (n *Node) IsSSDHung() bool { return n.ssdWatchdog.IsHung() }
+// checkSSDDisplacement suspends the node while its next start would not find what it acknowledges. The node
+// keeps running, because its exit would destroy a deleted file. An unknown result changes nothing.
+func (n *Node) checkSSDDisplacement() error {
+	if n.config.checkSSDPaths == nil {
+		return nil
+	}
+	err := n.config.checkSSDPaths()
+	if errors.Is(err, device.ErrDisplaced) && n.ssdDisplacement.Swap(&err) == nil {
+		n.updateSuspension()
+		n.config.Logger.Error("the SSD state is not at its path, so the node is out of service", "error", err)
+	} else if err == nil && n.ssdDisplacement.Swap(nil) != nil {
+		n.updateSuspension()
+		n.config.Logger.Info("the SSD state is at its path again")
+	}
+	return err
+}
+
+func (n *Node) updateSuspension() {
+	n.suspensionMutex.Lock()
+	defer n.suspensionMutex.Unlock()
+	isSuspended := n.IsSSDHung()
+	n.Host.SetSuspended(isSuspended)
+	n.Agent.SetSuspended(isSuspended)
+}
+
+// getSSDFailure returns the reason why the node is suspended, or nil. It does not block.
+func (n *Node) getSSDFailure() error {
+	if n.ssdWatchdog.IsHung() {
+		return device.ErrHung
+	}
+	if err := n.ssdDisplacement.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// IsSSDHung also reports displaced state, which has the same effects. It does not block.
+func (n *Node) IsSSDHung() bool { return n.getSSDFailure() != nil }
 
 // findUnresponsiveDevices probes all devices in service, and names those that fail or are overdue.
 func (n *Node) findUnresponsiveDevices() (names []string) {
