@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -21,7 +22,7 @@ const (
 
 // DeletePrefix deletes the tiles whose keys start with prefix and that were modified before
 // modifiedBefore, or all of them if it is zero. It is not atomic: after an error at least
-// deletedCount tiles are deleted, and it can be called again.
+// deletedCount tiles are deleted, and it can be called again. The error matches ErrUnknownOutcome if deletedCount is not 0.
 func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifiedBefore time.Time) (deletedCount int, err error) {
 	if err := validatePrefix(bucket, prefix); err != nil {
 		return 0, err
@@ -37,7 +38,14 @@ func (c *Client) DeletePrefix(ctx context.Context, bucket, prefix string, modifi
 			err = deletion.deleteGroups(ctx, groups, c.runRequests)
 		}
 	}
-	return int(deletion.deletedCount.Load()), err
+	deletedCount = int(deletion.deletedCount.Load())
+	if err == nil || deletedCount == 0 || errors.Is(err, ErrUnknownOutcome) {
+		return deletedCount, err
+	}
+	if !errors.Is(err, ctx.Err()) {
+		err = errors.New(err.Error()) // A wrapped refusal or denial would mean that the call had no effect.
+	}
+	return deletedCount, fmt.Errorf("%w: the prefix delete stopped after %d tiles: %w", ErrUnknownOutcome, deletedCount, err)
 }
 
 // isBeforeAllTiles reports whether no tile can have been modified before cutoff. A request cannot express such a time.

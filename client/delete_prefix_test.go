@@ -18,6 +18,8 @@ func TestDeletePrefixRetriesAnOverloadOnlyWhileItProgresses(t *testing.T) {
 		expectSuccess(t, client.PutBatch(t.Context(), testBucket, makeTiles("lab/s%d/t", 40, 4)))
 		cluster.overloadedShard = 1
 		_, err := client.DeletePrefix(t.Context(), testBucket, "", time.Time{})
+		expectError(t, err, ErrUnknownOutcome)
+		_, err = client.DeletePrefix(t.Context(), testBucket, "", time.Time{})
 		expectError(t, err, ErrOverloaded)
 	})
 }
