@@ -190,7 +190,7 @@ def test_each_request_of_a_batch_has_its_own_outcome(plain_cluster: Cluster) -> 
     both_sent = threading.Barrier(2, timeout=60)
 
     def respond(exchange: Exchange) -> bytes:
-        if "/refused" in exchange.target or "/unknown" in exchange.target:
+        if ("/refused" in exchange.target and exchange.is_write) or "/unknown" in exchange.target:
             both_sent.wait()
             return encode_error(503, "SlowDown") if "/refused" in exchange.target else b""
         return exchange.forward_request(direct.endpoints[0])

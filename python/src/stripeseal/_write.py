@@ -103,6 +103,8 @@ class _WriteCall:
         self._retries = Retries(transport)
         # A refusal may be that of a copy which a proxy has resent. The same ticket finds the effect of the first.
         self._open_tickets: dict[str, str] = {}
+        # The requests that a gateway has refused for overload or an outage, by ticket and keys.
+        self._refused_requests: dict[tuple[str, ...], Sequence[Mutation]] = {}
         # A proxy may still deliver an attempt of these keys.
         self._unanswered_keys: set[str] = set()
 
@@ -132,10 +134,32 @@ class _WriteCall:
                 renewal_count += 1
             elif not self._retries.wait_after_failure():
                 errors |= _fail_all(unsent, errors[refused[0].key])
+                failed_keys = self._resolve_refusals({each.key for each in pending})
+                pending = [each for each in pending if each.key in failed_keys]
                 return failures | {each.key: self._convert_refusal(each.key, errors[each.key]) for each in pending}
             elif is_outdated:
                 # A shard orders the writers of a contended key only if that is their request's only key.
                 max_key_count = max(len(refused) // 4, 1)
+
+    def _resolve_refusals(self, keys: set[str]) -> set[str]:
+        """Return `keys` without those that an earlier copy of a refused request has changed.
+
+        An outage that precedes the call gives outdated tickets, which change nothing and need no resolution.
+        """
+        for (ticket, *_), mutations in self._refused_requests.items():
+            awaited = [each for each in mutations if each.key in keys and self._open_tickets.get(each.key) == ticket]
+            if all(each.key in self._unanswered_keys for each in awaited):
+                continue
+            request = self._write.build_request(mutations)
+            try:
+                answers = self._send_resolution(self._retries.choose_endpoint(), request, ticket, mutations, awaited)
+            except (RequestError, RetryableError) as error:
+                answers = _fail_all(mutations, error)
+            keys = keys - {each.key for each in awaited if each.key not in answers}
+            self._unanswered_keys.update(
+                each.key for each in awaited if each.key in answers and not _is_not_applied(answers[each.key])
+            )
+        return keys
 
     def _convert_refusal(self, key: str, error: StripesealError) -> StripesealError:
         error_type = UnknownOutcomeError if key in self._unanswered_keys else UnavailableError
@@ -178,6 +202,8 @@ class _WriteCall:
                     self._open_tickets[key] = ticket
                 else:
                     self._open_tickets.pop(key, None)
+            if any(_may_hide_earlier_copy(failure) for failure in errors.values()):
+                self._refused_requests[(ticket, *keys)] = mutations
             self._resolve_outcomes(request, ticket, mutations, errors)
         return {
             key: UnknownOutcomeError(f"the write may have been applied: {error}") if _is_ambiguous(error) else error
@@ -272,6 +298,11 @@ def _is_ambiguous(error: StripesealError | None) -> bool:
 
 def _is_outdated(error: StripesealError) -> bool:
     return "since the write ticket was issued" in str(error)
+
+
+def _may_hide_earlier_copy(error: StripesealError) -> bool:
+    is_response = isinstance(error, RefusedError) and str(error)[:3].isdigit() and not str(error).startswith("501 ")
+    return is_response and not _is_outdated(error) and "cluster is full" not in str(error)
 
 
 def _is_failed_condition(error: StripesealError) -> bool:
