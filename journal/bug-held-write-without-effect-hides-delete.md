@@ -7,4 +7,5 @@
 - **Fix.** The comparison continues back to the last change that has replaced the record.
 - **Test.** `TestHeldWriteWithoutEffectDoesNotHideDelete`.
 - **Cost.** A delayed write reads the logged changes of its key that had no effect.
-- **Not covered,** by reading: once two generations of the key log have passed, a summary keeps only the last change of one connection. That needs both DELETEs on one connection, and has no test.
+- **The same in a summary.** After two generations of the key log, the last change of a connection stood for its earlier ones, even for another key of the locality. A change that has overtaken it now counts as another call's
+  (`TestSummarizedHeldWriteDoesNotHideDelete`). This was not run on processes.

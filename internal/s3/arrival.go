@@ -86,10 +86,20 @@ func (r *request) noteArrival() {
 // noteSignatureAge follows authenticate.
 func (r *request) noteSignatureAge() error {
 	if signedAt, current := r.authorization.SignedAt, &r.connection.arrival; !r.isRead() && !signedAt.IsZero() {
-		current.signatureAge = time.Since(signedAt) - (sched.Real{}.Now() - current.readAt)
+		current.signatureAge = convertToWallTime(sched.Real{}, current.readAt).Sub(signedAt)
 		current.signedAt, current.signatureHash = signedAt.Unix(), r.authorization.HashSignature()
 	}
 	return nil
+}
+
+// convertToWallTime converts a time of scheduler.Now. It reads both clocks again after a pause between them.
+func convertToWallTime(scheduler sched.Scheduler, monotonicTime time.Duration) time.Time {
+	for {
+		before, wallTime, after := scheduler.Now(), scheduler.WallTime(), scheduler.Now()
+		if after-before <= time.Millisecond {
+			return wallTime.Add(monotonicTime - after)
+		}
+	}
 }
 
 // noteSingleChanges precedes the writes of a request that changes each key at most once. The AWS SDKs send a random ID

@@ -109,7 +109,7 @@ func (g *changeGeneration) excludesLastChanges(query *HistoryQuery, last *logged
 // changeSummary bounds the changes of some localities in the generations that a keyLog has dropped. It
 // lets an upload outlast the log, although the upload itself and the writers of other slides fill it.
 type changeSummary struct {
-	// latest started last. The changes of all other calls started by othersStartedBy.
+	// latest started last. The changes of all other calls, and those that have overtaken it, started by othersStartedBy.
 	latest                     ChangeOrigin
 	othersStartedBy, deletedAt time.Duration
 	// lastPosition is that of the last change, and deletePosition that of the last delete.
@@ -121,7 +121,9 @@ func (s changeSummary) add(change loggedChange) changeSummary {
 	if earlier.StartedAt > s.latest.StartedAt {
 		earlier, s.latest = s.latest, earlier
 	}
-	if !earlier.IsSameCall(s.latest) {
+	// A proxy can send a request that it has held after a later one, on the same connection.
+	isSameRequest := earlier.signatureAge-earlier.ageCorrection == s.latest.signatureAge-s.latest.ageCorrection
+	if !earlier.IsSameCall(s.latest) || !isSameRequest && IsSignedBefore(s.latest, earlier) {
 		s.othersStartedBy = max(s.othersStartedBy, earlier.StartedAt)
 	}
 	s.deletedAt, s.lastPosition = max(s.deletedAt, change.deletedAt), change.position

@@ -61,3 +61,23 @@ func TestKeyLogComparesDroppedChangesWithFences(t *testing.T) {
 		}
 	}
 }
+
+// A proxy sends a delete, and then on the same connection one that it has held for as long as the put.
+func TestSummarizedHeldWriteDoesNotHideDelete(t *testing.T) {
+	const signedAt, deletedAt, releasedAt = time.Second, 3 * time.Second, 6 * time.Second
+	key := tile.NewRoutingKey("bucket", "slide/0")
+	heldPut := WritePrecondition{Keys: []tile.RoutingKey{key}, ReceivedAt: releasedAt, Timing: protocol.Timing{StartedAt: releasedAt, SignatureAge: releasedAt - signedAt, CallID: 2}}
+	for _, heldKey := range []string{"slide/0", "slide/1"} {
+		log := newKeyLog(0, Never)
+		log.add(loggedChange{key: newLoggedKey(key), origin: ChangeOrigin{StartedAt: deletedAt, signatureAge: time.Millisecond, callID: 1}, deletedAt: deletedAt}, deletedAt)
+		held := ChangeOrigin{StartedAt: releasedAt, signatureAge: releasedAt - signedAt, callID: 1}
+		log.add(loggedChange{key: newLoggedKey(tile.NewRoutingKey("bucket", heldKey)), origin: held, deletedAt: releasedAt, keepsRecord: true}, releasedAt)
+		unrelated := loggedChange{key: newLoggedKey(tile.NewRoutingKey("bucket", "other/0")), deletedAt: Never}
+		for range 2 * keyLogCapacity {
+			log.add(unrelated, releasedAt)
+		}
+		if startedBy := log.describe(&heldPut.ListHistoryQueries()[0], 0).startedBy; startedBy < deletedAt {
+			t.Errorf("after a held delete of %q, the changes started by %v, expected at least %v", heldKey, startedBy, deletedAt)
+		}
+	}
+}
