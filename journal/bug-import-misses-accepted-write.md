@@ -5,6 +5,6 @@
 - **Cause.** The import [reads the tile's time after its fence](bug-import-overwrites-concurrent-write.md). A fence counts the accepted writes, and a read sees only the applied ones.
 - **Fix.** Between the two, `WithTargetCheck` sends an empty write that the leader of the fence's term answers once its accepted writes have their results.
 - **Rejected.** `Timing.ModificationLimit`, as for [self-copies](bug-racing-self-copies.md). It has one time, and a batch needs one for each key.
-- **Test.** `TestTargetCheckSeesAWriteThatWasAcceptedBeforeItsFence`. It makes the import's calls itself, because the import does not run in the simulation.
+- **Test.** `TestTargetCheckSeesAWriteThatWasAcceptedBeforeItsFence`. `TestImportKeepsAWriteThatWasAcceptedBeforeItsFence` runs the import's own guard.
 - **Cost.** One round trip and up to one commit, for each request of a batch that replaces a tile.
 - **Not covered.** A leader of version 2 answers without waiting.
