@@ -19,7 +19,11 @@ import (
 // survivor is thus not behind the last checkpoint, although its index names freed segments. s.allowed has only the compacted tiles,
 // or if isMultipart, only the multipart objects among them.
 func runWithStaleSurvivor(t *testing.T, options simcluster.Options, isMultipart bool, scenario func(s *recoveryScenario, others []*simcluster.Machine)) {
-	const tileSize, nameLength, batchSize, stagedBatchCount = 1500, 900, 100, 20
+	runWithStaleSurvivorAndNames(t, options, isMultipart, func(index int) string { return getRandomName(index, 900) }, scenario)
+}
+
+func runWithStaleSurvivorAndNames(t *testing.T, options simcluster.Options, isMultipart bool, getName func(index int) string, scenario func(s *recoveryScenario, others []*simcluster.Machine)) {
+	const tileSize, batchSize, stagedBatchCount = 1500, 100, 20
 	options.NodeCount, options.ShardCount, options.CapacitySize = 7, 1, cmp.Or(options.CapacitySize, 6<<20)
 	options.Settings = clustermap.Settings{ReclaimTime: 20 * time.Second, ChunkSize: cmp.Or(options.Settings.ChunkSize, 32<<10)}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
@@ -30,7 +34,7 @@ func runWithStaleSurvivor(t *testing.T, options simcluster.Options, isMultipart 
 		for {
 			batch := make([]client.Tile, batchSize)
 			for index := range batch {
-				batch[index] = client.Tile{Key: "tiles/" + getRandomName(len(tiles)+index, nameLength), Data: bytes.Repeat([]byte{byte(len(tiles) / batchSize)}, tileSize)}
+				batch[index] = client.Tile{Key: "tiles/" + getName(len(tiles)+index), Data: bytes.Repeat([]byte{byte(len(tiles) / batchSize)}, tileSize)}
 			}
 			if s.client.PutBatch(background, simcluster.Bucket, batch)[0].Err != nil {
 				break
@@ -97,6 +101,20 @@ func TestRecoveryFromAStaleSurvivorFindsCompactedTiles(t *testing.T) {
 		s.Sleep(failoverTime)
 		s.requireAllReadable()
 	})
+}
+
+// The partial key of the first tile of each ten is a prefix of the other nine, whose content is equal.
+func TestKnownBugRecoveryFromAStaleSurvivorLosesTilesWithAmbiguousPartialKeys(t *testing.T) {
+	t.Parallel()
+	getName := func(index int) string { return getRandomName(index/10, 30) + getRandomName(index, 870) }
+	checkRecovery := func(t *testing.T) {
+		runWithStaleSurvivorAndNames(t, simcluster.Options{}, false, getName, func(s *recoveryScenario, _ []*simcluster.Machine) {
+			s.requireRecovery(true, "it continues from node")
+			s.Sleep(time.Minute)
+			s.requireNoneLost()
+		})
+	}
+	knownbug.ExpectFailure(t, "kept tiles are listed as unreadable", func(t *testing.T) { t.Run("recovery", checkRecovery) })
 }
 
 // The index has no MD5 of the content of a multipart object, or of a piece of a large one.

@@ -189,9 +189,10 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 			members[index].Key, members[index].IsKeyPartial = match.key, false
 		}
 	}
-	if len(adopted.tiles) == 0 || !setKeyBounds(&adopted.record, members) || !assignMissingChunks(adopted.record.Layout, clusterMap) {
+	if len(adopted.tiles) == 0 || !assignMissingChunks(adopted.record.Layout, clusterMap) {
 		return nil
 	}
+	setKeyBounds(&adopted.record, members)
 	// An open write keeps the segment from being compacted or freed between two slices of the moves.
 	j.runner.lock()
 	j.locks.openWrites[id.WriteID] = clusterMap
@@ -219,16 +220,19 @@ func (j *Set) RunWithAdoptionLock(commit func() error) error {
 }
 
 // setKeyBounds sets the keys by which a purge finds the segment from the whole keys of members, of which there is at least one.
-// It returns false if they would claim one locality, and a partial key may be of another.
-func setKeyBounds(record *state.SegmentRecord, members []segment.Tile) bool {
+// If they would claim one locality, and a partial key may be of another, LastKey gets the greatest locality hash.
+func setKeyBounds(record *state.SegmentRecord, members []segment.Tile) {
 	for _, member := range members {
 		if !member.IsKeyPartial {
 			record.FirstKey, record.LastKey = min(cmp.Or(record.FirstKey, member.Key), member.Key), max(record.LastKey, member.Key)
 		}
 	}
 	locality := record.FirstKey.GetLocality()
-	return locality != record.LastKey.GetLocality() ||
-		!slices.ContainsFunc(members, func(member segment.Tile) bool { return !strings.HasPrefix(string(member.Key), string(locality)) })
+	if locality == record.LastKey.GetLocality() &&
+		slices.ContainsFunc(members, func(member segment.Tile) bool { return !strings.HasPrefix(string(member.Key), string(locality)) }) {
+		const maxLocalityHash = "\xff\xff\xff\xff\xff\xff\xff\xff"
+		record.LastKey = maxLocalityHash + record.LastKey[len(maxLocalityHash):]
+	}
 }
 
 // assignMissingChunks gives each chunk without a node one that has no other chunk of layout, so that it is repaired like any
