@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -87,6 +88,21 @@ def test_repeated_computation_adopts_cancelled_task(client: Client, dask_client:
     resumed.set()
     future.result(60)
     np.testing.assert_array_equal(array[:], 1)
+
+
+def create_missing_array(path: Path) -> None:
+    group = zarr.open_group(path)
+    started.set()
+    resumed.wait(60)
+    if group.get("array") is None:
+        group.create_array("array", data=np.ones(4))
+
+
+def test_cancelled_task_gets_errors_of_other_store(dask_client: Any, tmp_path: Path) -> None:
+    task = run_failing_computation(dask_client, (create_missing_array, tmp_path))
+    resumed.set()
+    wait_until(lambda: task.state != "cancelled")
+    assert list(zarr.open_group(tmp_path).array_keys()) == ["array"]
 
 
 def write_and_wait(array: "zarr.Array[Any]") -> None:

@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from stripeseal._cancellation import Cancellation
+from stripeseal._errors import StripesealError
 
 _POLL_INTERVAL_SECONDS = 0.005
 # A task is "resumed" if it was cancelled, and another worker has computed it since.
@@ -31,7 +32,8 @@ def watch_dask_task(cancellation: Cancellation) -> Iterator[None]:
         poll_task_state()
         yield
     except Exception as error:
-        if cancellation.is_cancelled:
+        # The caller may expect any other error, as Group.get expects KeyError. Zarr may nest errors in groups.
+        if cancellation.is_cancelled and ExceptionGroup("", [error]).subgroup(StripesealError):
             # A new computation with the same key adopts a cancelled task that is still running, and would get the error.
             raise sys.modules["distributed"].Reschedule from error
         raise
