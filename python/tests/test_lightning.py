@@ -298,6 +298,19 @@ def test_first_epoch_after_lr_find_validates(dataset: ShuffledTiles, tmp_path: P
     assert len(module.validations) == 3
 
 
+class SamplingModule(RecordingModule):
+    def on_train_batch_end(self, _output: Any, _batch: Any, batch_index: int) -> None:
+        if batch_index == 2:
+            loader: Any = self.trainer.train_dataloader
+            next(iter(loader))
+
+
+def test_second_iterator_in_hook_repeats_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    module = SamplingModule(partial(TileLoader, dataset))
+    create_trainer(tmp_path).fit(module)
+    assert module.batches == list_consecutive_batches(dataset, 15)
+
+
 class PredictingModule(LightningModule):
     def predict_step(self, batch: list[str]) -> list[str]:
         return batch

@@ -214,10 +214,11 @@ class TileLoader(DataLoader[Any]):
         if not self._has_position and self.epoch == 0 and self.sampler.epoch > 0:
             self.set_epoch(self.sampler.epoch)
         epoch, start_index, batch_count = self.epoch, self.batch_index, len(self.dataset)
+        yield_count = self._yield_count  # Like the position, it replaces what an interleaved iterator has set.
         for batch_index, batch in enumerate(self._start_iterator(), start_index + 1):
             # A caller that takes exactly len(self) batches never resumes the generator after the last one.
             self._move_to_batch(epoch, batch_index, batch_count)
-            self._yield_count = yield_count = self._yield_count + 1
+            self._yield_count = yield_count = yield_count + 1
             yield batch
             if self._yield_count < yield_count:  # The caller has kept the batch after _rewind_position.
                 self._move_to_batch(epoch, batch_index, batch_count)
