@@ -1,9 +1,11 @@
 package jobs
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/device"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -34,7 +36,12 @@ func (r *repairer) scheduleSalvage(holder *state.Segment, lostPositions []int) {
 		if err != nil || hasLostTile {
 			return err
 		}
-		return r.relocator.rewriteTiles([]segmentTiles{{records[0].Layout, tiles}}, device.CauseRepair)
+		err = r.relocator.rewriteTiles([]segmentTiles{{records[0].Layout, tiles}}, device.CauseRepair)
+		if errors.Is(err, chunkstore.ErrFull) {
+			// The tiles have been read, and have no redundancy in the broken segment.
+			return r.relocator.restageTiles(tiles, device.CauseRepair)
+		}
+		return err
 	}, finish: func(error) {
 		if hasLostTile {
 			r.chunks.unsalvageableBytes[id] = liveBytes
