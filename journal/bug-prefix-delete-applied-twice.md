@@ -9,4 +9,7 @@
 - **Test:** `TestPrefixDeleteWithALostResponseDeletesEachKeyOnce`; its four cases with a put fail without the fix. The tester's script expected an empty prefix even after an error, so it now calls again after its check.
   It then had 18 violations in 18 trials without the fix, and none in 16 with it.
 - **Cost:** Those 16 calls returned the error. After a lost response, the remaining directories of that batch are deleted one by one.
-- **Not covered:** The evidence is the tile's modification time. A new tile that an import has backdated is still deleted again, as is one in the part of the slice that a split has just moved. Neither was reproduced.
+- **Two holes in the first form,** which its tester, a model, showed on processes. A put that was pending during the slice's scan is older than the slice but outlasts it, so the leader now reads the whole next slice
+  (`TestPendingPutIsNotTakenForTheEndOfALostSlice`). An import backdates its tile, so the leader now remembers its last backdated write (`TestBackdatedPutSurvivesALostSlice`).
+- **Open:** A new leader does not know that time (`TestKnownBugBackdatedPutIsDeletedAfterALostSliceAndAFailover`). By reading, a put can also be deleted again if it follows such a pending put and arrives
+  between the repeated request and the next one, or if a split has just moved its part of the slice.

@@ -12,8 +12,8 @@ import (
 )
 
 // The result of a slice of a prefix delete lacks the slice's end. If the response was lost, the delete must continue
-// after that end, or it could delete a key for the second time. A tile that is older than the slice, and that the
-// slice would have deleted, is evidence of the end.
+// after that end, or it could delete a key for the second time. It continues at the first tile that is left, if none
+// of the next slice is newer than the earlier one. The first alone is no evidence, because a pending put outlasts a slice.
 
 // errUnknownSliceEnd makes the outcome of the call unknown to a sender that has lost a response.
 var errUnknownSliceEnd = protocol.NewError(protocol.StatusFenceExpired, "a response of the prefix delete was lost, and its keys have been written or moved since")
@@ -27,7 +27,7 @@ type earlierSlice struct {
 }
 
 // findRemainders returns, for each selection, the cursor at the first tile that earlier has left to delete.
-func (w *tileWriter) findRemainders(sender caller, earlier earlierSlice, maxVisitCount int) (cursors []protocol.Cursor, oldestKeptAt int64, err error) {
+func (earlier earlierSlice) findRemainders(w *tileWriter, sender caller, maxVisitCount int) (cursors []protocol.Cursor, oldestKeptAt int64, err error) {
 	holds, err := w.holds.checkPrefixDelete(sender, earlier.bucket, earlier.prefix, earlier.modifiedBefore)
 	if err != nil {
 		return nil, 0, convertToUndecided(err)
@@ -39,11 +39,12 @@ func (w *tileWriter) findRemainders(sender caller, earlier earlierSlice, maxVisi
 				return err
 			}
 			scan, slice := newTileScan(earlier.bucket, selection), newDeleteSlice(earlier.bucket, earlier.modifiedBefore, holds)
-			if cursors[index], err = w.collectDeletes(sender, scan, &slice, func() bool { return len(slice.keys) > 0 || slice.visitCount >= maxVisitCount }); err != nil {
+			slice.tracksNewest = true
+			if cursors[index], err = w.collectDeletes(sender, scan, &slice, func() bool { return slice.isFull() || slice.visitCount >= maxVisitCount }); err != nil {
 				return err
 			}
 			if len(slice.keys) > 0 {
-				if slice.firstModifiedAt >= earlier.result.ModifiedAt {
+				if max(slice.newestModifiedAt, w.lastBackdatingAt.Load()) >= earlier.result.ModifiedAt {
 					return errUnknownSliceEnd
 				}
 				cursors[index] = protocol.Cursor{HasMore: true, From: string(slice.keys[0][len(scan.base):])}
@@ -69,7 +70,7 @@ func convertToUndecided(err error) error {
 // describeEarlierDelete is the response to a repeated request whose earlier attempt had result.
 func (w *tileWriter) describeEarlierDelete(sender caller, request *protocol.DeletePrefixRequest, result state.WriteResult) (codec.Encodable, error) {
 	earlier := earlierSlice{request.Bucket, request.Prefix, []protocol.Selection{request.Selection}, request.ModifiedBefore, result}
-	cursors, oldestKeptAt, err := w.findRemainders(sender, earlier, deleteSliceVisitCount)
+	cursors, oldestKeptAt, err := earlier.findRemainders(w, sender, deleteSliceVisitCount)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +83,7 @@ func (w *tileWriter) describeEarlierBatch(sender caller, request *protocol.Delet
 	for _, localityPrefix := range request.LocalityPrefixes {
 		earlier.selections = append(earlier.selections, protocol.Selection{LocalityPrefix: localityPrefix, Prefix: request.Prefix})
 	}
-	cursors, oldestKeptAt, err := w.findRemainders(sender, earlier, maxBatchedLocalitySize)
+	cursors, oldestKeptAt, err := earlier.findRemainders(w, sender, maxBatchedLocalitySize)
 	response := &protocol.DeleteLocalitiesResponse{DeletedCount: result.DeletedCount, VisitedCount: len(cursors), OldestKeptAt: oldestKeptAt}
 	for index, cursor := range cursors {
 		if cursor.HasMore {

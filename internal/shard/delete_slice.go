@@ -29,8 +29,9 @@ type deleteSlice struct {
 	keyBytes, visitCount int
 	// oldestKeptAt is the least ModifiedAt of the examined tiles that stay.
 	oldestKeptAt int64
-	// firstModifiedAt is the ModifiedAt of the first of keys.
-	firstModifiedAt int64
+	// newestModifiedAt is the greatest ModifiedAt of keys, if tracksNewest is set.
+	newestModifiedAt int64
+	tracksNewest     bool
 }
 
 func newDeleteSlice(bucket string, modifiedBefore int64, holds *clustermap.LegalHolds) deleteSlice {
@@ -59,8 +60,8 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 				return "", false
 			}
 		}
-		if len(slice.keys) == 0 {
-			slice.firstModifiedAt = index.GetEntry().Info.ModifiedAt
+		if slice.tracksNewest {
+			slice.newestModifiedAt = max(slice.newestModifiedAt, index.GetEntry().Info.ModifiedAt)
 		}
 		slice.keys = append(slice.keys, scan.base+tile.RoutingKey(key))
 		slice.keyBytes += len(key)

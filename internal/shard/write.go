@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"stripeseal/internal/clock"
@@ -30,6 +31,8 @@ type tileWriter struct {
 	uploads   uploadLocks
 	running   sequencer.RunningWrites
 	holds     holdGate
+	// lastBackdatingAt is the ModifiedAt of this term's last write that gave a tile an earlier one.
+	lastBackdatingAt atomic.Int64
 }
 
 // write serves protocol.MethodWrite.
@@ -198,7 +201,9 @@ func validateWrite(sender caller, request *protocol.WriteRequest, maxBytes int) 
 // submitWrite commits a write, and stages the puts that have no placement.
 func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (result state.WriteResult, isDuplicate bool, err error) {
 	var payload [][]byte
+	isBackdated := false
 	for index := range write.Mutations {
+		isBackdated = isBackdated || write.Mutations[index].IsBackdated
 		if data := write.Mutations[index].Data; len(data) > 0 && write.GetPlacement(index).SegmentNumber == 0 {
 			payload = append(payload, data)
 		}
@@ -221,6 +226,9 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 			return state.WriteResult{}, false, err
 		}
 		write.ModifiedAt = now.Timestamp.UnixMilli()
+		if isBackdated {
+			w.lastBackdatingAt.Store(write.ModifiedAt)
+		}
 		result, isDuplicate, err = w.submitInWindow(write, &sequencer.Submission{Payload: payload, Precondition: precondition, Deadline: deadline})
 		if errors.Is(err, sequencer.ErrReserved) {
 			w.term.Sequencer.Reservations.RunWhenFree(w.term.Scheduler, precondition.IsBlockedBy, deadline, func() {})

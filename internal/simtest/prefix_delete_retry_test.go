@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/protocol"
 	"stripeseal/internal/rpc"
 	"stripeseal/internal/sched"
@@ -18,12 +19,16 @@ import (
 // sliceResponseDropper loses the first successful response to a slice of a prefix delete, after it has called onApplied.
 type sliceResponseDropper struct {
 	rpc.Transport
-	onApplied func()
+	beforeFirstSlice, onApplied func()
 }
 
 func (d *sliceResponseDropper) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	response, err := d.Transport.Call(ctx, address, method, timeout, body...)
 	isSlice := method == protocol.MethodDeletePrefix || method == protocol.MethodDeleteLocalities
+	if isSlice && d.beforeFirstSlice != nil {
+		d.beforeFirstSlice()
+		d.beforeFirstSlice = nil
+	}
+	response, err := d.Transport.Call(ctx, address, method, timeout, body...)
 	if onApplied := d.onApplied; isSlice && err == nil && onApplied != nil && protocol.ReadHeader(wire.NewReader(response)).Status == protocol.StatusOK {
 		d.onApplied = nil
 		onApplied()
@@ -50,6 +55,54 @@ func TestPrefixDeleteWithALostResponseDeletesEachKeyOnce(t *testing.T) {
 			})
 		}
 	}
+}
+
+func checkBackdatedPutAfterALostSlice(t *testing.T, killsLeader bool) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		checkLostSliceResponse(r, []client.Tile{{Key: "gone/0", Data: []byte("old"), ModifiedAt: time.Unix(1, 0)}}, true, killsLeader)
+	})
+}
+
+func TestBackdatedPutSurvivesALostSlice(t *testing.T) { checkBackdatedPutAfterALostSlice(t, false) }
+
+// Only the leader that has accepted the put knows when it was written.
+func TestKnownBugBackdatedPutIsDeletedAfterALostSliceAndAFailover(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "the get of the new tile tile not found", func(t *testing.T) {
+		t.Run("delete", func(t *testing.T) { checkBackdatedPutAfterALostSlice(t, true) })
+	})
+}
+
+// A put that is pending during the scan outlasts the slice, although it is older and has the first key.
+func TestPendingPutIsNotTakenForTheEndOfALostSlice(t *testing.T) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+		writer := r.observer.client
+		putTile := func(key string) {
+			r.Require(writer.PutBatch(background, simcluster.Bucket, []client.Tile{{Key: key, Data: []byte("tile")}})[0].Err)
+		}
+		dropper := &sliceResponseDropper{Transport: r.Network.Attach(r.Main, "deleter:1", simcluster.AccessKey), onApplied: func() {
+			_, _, err := writer.Get(background, simcluster.Bucket, "gone/a")
+			r.Require(err)
+			putTile("gone/b")
+		}}
+		dropper.beforeFirstSlice = func() {
+			for _, follower := range r.findShard()[1:] {
+				r.Network.SetExtraLatency(follower.Address, 20*time.Millisecond)
+			}
+			r.Main.Go(func() {
+				r.Sleep(20 * time.Millisecond) // The scan follows a round trip of 40 ms.
+				putTile("gone/a")
+			})
+		}
+		putTile("gone/b")
+		r.Sleep(time.Second)
+		deleter, err := client.DialTransport(background, r.Main, dropper, client.Config{Addresses: r.GetAddresses()})
+		r.Require(err)
+		_, err = deleter.DeletePrefix(background, simcluster.Bucket, "gone/", time.Time{})
+		if _, _, getErr := writer.Get(background, simcluster.Bucket, "gone/b"); getErr != nil || !errors.Is(err, client.ErrUnknownOutcome) {
+			r.Fatalf("the delete returned %v and the get of the new tile %v, expected ErrUnknownOutcome and the tile", err, getErr)
+		}
+	})
 }
 
 func checkLostSliceResponse(r *trial, tiles []client.Tile, putsAgain, killsLeader bool) {
