@@ -51,7 +51,7 @@ func (p *placement) avoidNearlyFullNodes() {
 // CountWideningDestinations returns the most chunks of one stripe that the members which are not nearly full can take.
 func CountWideningDestinations(nodes []clustermap.Node) int {
 	return countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), func(node *clustermap.Node) bool {
-		return node.IsMember() && node.FillPercent < nearlyFullPercent
+		return node.IsMember() && node.FillPercent < nearlyFullPercent && !node.IsFileSystemFull
 	})
 }
 

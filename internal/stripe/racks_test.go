@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
+	"stripeseal/internal/segment"
 )
 
 func TestNewStripesSurviveTheLossOfARack(t *testing.T) {
@@ -37,4 +40,18 @@ func TestNewStripesSurviveTheLossOfARack(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugFullFileSystemsOfOneRackStopAllSeals(t *testing.T) {
+	var nodes []clustermap.Node
+	for index, rack := range "aaabbbcc" {
+		nodes = append(nodes, clustermap.Node{ID: clustermap.NodeID(index + 1), State: clustermap.NodeUp, IsFileSystemFull: rack == 'c'})
+		nodes[index].Rack = string(rack)
+	}
+	knownbug.ExpectFailure(t, "the rack limit leaves 4 destinations", func(t *testing.T) {
+		count := countDestinations(nodes, getRackLimit(nodes, chunkstore.FullPercent), func(node *clustermap.Node) bool { return !node.IsFileSystemFull })
+		if _, isPossible := segment.ChooseGeometry(len(nodes), count); !isPossible {
+			t.Fatalf("the rack limit leaves %d destinations, too few for a stripe", count)
+		}
+	})
 }

@@ -52,12 +52,14 @@ type rebalancePlanner struct {
 	meanFillPercent int
 	// mayWiden means that goal asks for it, and that enough nodes have space for a wide stripe.
 	mayWiden bool
+	// hasRackLimit means that a new stripe survives the loss of any rack.
+	hasRackLimit bool
 }
 
 func newRebalancePlanner(groups *stripe.Groups, clusterMap *clustermap.Map, goal *clustermap.RebalanceGoal) rebalancePlanner {
 	return rebalancePlanner{
 		groups: groups, clusterMap: clusterMap, goal: goal, meanFillPercent: clustermap.GetFillPercent(clusterMap.Nodes),
-		analyzer: NewPlacementAnalyzer(clusterMap.Nodes, nil),
+		analyzer: NewPlacementAnalyzer(clusterMap.Nodes, nil), hasRackLimit: stripe.PredictRackMargin(clusterMap.Nodes) >= 0,
 		mayWiden: goal != nil && !goal.KeepsGeometry && stripe.CountWideningDestinations(clusterMap.Nodes) >= groups.Geometry.GetWidth(),
 	}
 }
@@ -82,7 +84,8 @@ func (p rebalancePlanner) isNew(id clustermap.NodeID) bool {
 func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
 	layout := holder.Layout
 	// The parts of a checkpoint have few data chunks on purpose.
-	if p.mayWiden && p.groups.IsNarrow(layout) && (!checkpoint.IsPart(layout.ID) || layout.ParityCount < p.groups.Geometry.ParityCount) {
+	isNarrow := p.groups.IsNarrow(layout) && (!checkpoint.IsPart(layout.ID) || layout.ParityCount < p.groups.Geometry.ParityCount)
+	if p.mayWiden && (isNarrow || p.isTooWideForRacks(layout)) {
 		if holder.LiveBytes == 0 {
 			return rebalanceStep{}
 		}
@@ -101,6 +104,11 @@ func (p rebalancePlanner) planSegment(holder *state.Segment) rebalanceStep {
 	}
 	size := int64(len(moves) * (layout.ChunkDataSize + chunkstore.HeaderSize))
 	return rebalanceStep{id: layout.ID, moves: moves, estimate: RebalanceEstimate{MovedSegmentCount: 1, ReadBytes: size, WrittenBytes: size, FreedBytes: size}}
+}
+
+// isTooWideForRacks reports whether a stripe from before the cluster shrank lacks the rack redundancy of a new one.
+func (p rebalancePlanner) isTooWideForRacks(layout *segment.Layout) bool {
+	return p.hasRackLimit && layout.GetWidth() > p.groups.Geometry.GetWidth() && !p.survivesRackLoss(layout, nil)
 }
 
 // survivesRackLoss reports whether no rack has over the parity count of a stripe's chunks after moves.
@@ -133,7 +141,7 @@ func (p rebalancePlanner) chooseMoves(layout *segment.Layout) []stripe.ChunkMove
 func (p rebalancePlanner) isWorthwhile(layout *segment.Layout, moves []stripe.ChunkMove) bool {
 	fillDifference := 0
 	for _, move := range moves {
-		if p.getFillPercent(move.Node) >= maxDestinationFillPercent {
+		if p.getFillPercent(move.Node) >= maxDestinationFillPercent || p.clusterMap.GetNode(move.Node).IsFileSystemFull {
 			return false
 		}
 		fillDifference += p.getFillPercent(layout.Chunks[move.Position].Node) - p.getFillPercent(move.Node)

@@ -1,0 +1,8 @@
+# A rebalance never ended if a destination's file system was full
+
+- **Found by** the tester of the rack fixes, a model, on processes. It was no regression.
+- **How it showed:** The remaining bytes stayed constant while the written bytes grew, because partial moves were freed and repeated.
+- **Cause:** The planner knew only a node's fill level, not `IsFileSystemFull`.
+- **Fix:** Such a node is no destination of a move, and does not count for widening.
+- **Test:** `TestRebalanceWritesNothingToAFullFileSystem`, for the moves. The tester's script then ended within 10 s, in one run.
+- **Cost:** The stripes for that node need a second rebalance, as for one that is 90% full.
