@@ -236,6 +236,20 @@ func (r *importTrial) countStoredParts(key string) int {
 	return 0
 }
 
+// truncatingWriter ends a response body after remainingSize bytes.
+type truncatingWriter struct {
+	http.ResponseWriter
+	remainingSize int
+}
+
+func (w *truncatingWriter) Write(data []byte) (int, error) {
+	size, err := w.ResponseWriter.Write(data[:min(len(data), w.remainingSize)])
+	if w.remainingSize -= size; err == nil && size < len(data) {
+		err = io.ErrShortWrite
+	}
+	return size, err
+}
+
 func testFailedReads(r *importTrial) {
 	r.putObject("large", sourceObject{content: generateContent(5 << 20)})
 	var overloadCount, redirectedCount atomic.Int32
@@ -254,11 +268,7 @@ func testFailedReads(r *importTrial) {
 		case "a.txt":
 			http.Redirect(writer, request, other.URL, http.StatusTemporaryRedirect)
 		case "large", "c": // Each response is cut after 2 MiB, or its first byte.
-			recorder := httptest.NewRecorder()
-			r.serveObject(recorder, request, key)
-			maps.Copy(writer.Header(), recorder.Header())
-			writer.WriteHeader(recorder.Code)
-			_, _ = writer.Write(recorder.Body.Next(map[string]int{"large": 2 << 20, "c": 1}[key]))
+			r.serveObject(&truncatingWriter{writer, map[string]int{"large": 2 << 20, "c": 1}[key]}, request, key)
 		default:
 			return false
 		}
