@@ -143,28 +143,20 @@ leases in `health`, nodes that never start, `TestManyInterleavedSlidesKeepTheirS
 New, from reading unless a line says "seen".
 
 Possible loss or wrong answer:
-- `writeIfUnchanged` in `transfer` reads after its fence, and misses a write with the same MD5 that is accepted but not applied.
-- A leader's pause of over a minute without an election misdates a prefix delete.
-- A Python `put` with `If-Match` that a proxy resends may report 412 after it was applied.
-- A Lightning step that takes `dataloader_iter`, or an epoch that is stopped early, can drop a batch. Seen once: a resume of a `CombinedLoader` in `min_size` mode ran two extra batches.
-- The search after a recovery misses tiles that the compaction staged again. A recovery that undoes the put of a gap record can leave the start of that gap uncovered.
 - An idle disk that refuses writes stays `ok` until its next start. A disk with an unrepairable label is failed even while two nodes are down.
 - Seen: after a recovery, `health` is `ok` although staged tiles are lost. `unreadable` lists them.
 - Seen: `live_bytes` was 1.5 to 21 MB above the listing at the end of fault runs with open uploads. It became exact in the three runs that waited.
 
 Hangs and refusals:
-- Seen once, in a CI run beside other work: the final `GetBatch` of `TestPurgeErasesSharedSegments` timed out after 5 s, in a run that took 82 s instead of 27. In 15 repetitions, 12 of them at a load average
-  of up to 184, that read took at most 2 s. The cause is unknown.
-- Seen: after a recovery from a stopped survivor, a full cluster stays `unavailable`, even after the deletes are repeated, until disks are added.
 - Seen once: after a rollback to version 2 with `journal_size` lowered below the staged bytes, the health stayed `degraded` for 60 s.
 - Seen once: the loss of every SSD just after `node remove` needed a second `recover`.
-- Seen: with one of five SSDs full, the reason of `check-stop` names the capacity disks. `checkPieceDelete` and `answerUploadQuery` report any inner failure as unavailable.
-- `recover` tells the operator to start a running node whose disk is offline. At level 1, that refusal comes only with `--yes`.
-- A credential without `delete` may keep failing `delete_dir` after an interrupted Zarr set. An abandoned read could hold an OpenSSL or resolver lock at a fork.
+- Seen: with one of five SSDs full, clients read that the capacity disks are full.
+- At level 1, the refusal of `recover` for an offline disk comes only with `--yes`.
+- An abandoned read could hold an OpenSSL or resolver lock at a fork.
 - `HasCopy` scans all logged changes of a hot key under a mutex for each write of an SDK.
 
 Wear:
 - Seen: concurrent partitions of `import --delete` can copy each other's multipart objects.
 - Seen: in three steady runs, reclaim was overdue under load, and in two also after it. The ledgers were not checked.
 
-Never run: `dask.distributed`, Lightning with several ranks beside a loader without a length, and a real partition during a forced recovery with the newest refusals.
+Never run: a real partition during a forced recovery with the newest refusals.
