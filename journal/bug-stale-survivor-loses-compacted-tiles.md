@@ -27,4 +27,4 @@ The tester of the fix, a model, found these on processes, with 25,032 kept tiles
 | A split ends before the search | 4,840 to 5,754 in 3 of 3 runs, then none in 3 | A child lists only its own orphans. | The copy of a split waits for the search. | `TestSplitWaitsForAdoption` |
 
 - **Cost:** After a recovery from a log, a split waits in each term until the chunks are verified and searched. Failed searches keep the orphans for 20 s more.
-- **Not covered:** Moves of one stripe that exceed 2 MiB still take several entries, and five failed attempts still end the search.
+- **Fixed later:** [Moves in several entries](bug-adoption-skips-partly-committed-stripe.md), and [the end of the search after five failures](bug-adoption-gives-up.md).

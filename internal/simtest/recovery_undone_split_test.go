@@ -14,9 +14,8 @@ import (
 	"stripeseal/internal/simcluster"
 )
 
-// Node 1 stops, the shard splits, both halves compact, and all other SSDs are lost, so the map lacks the split.
-func TestRecoveryThatUndoesASplitFindsTheTilesThatTheChildHasCompacted(t *testing.T) {
-	var interceptor callInterceptor
+// runWithUndoneSplit stops node 1. The shard splits, both halves compact, and all other SSDs are lost, so the map lacks the split.
+func runWithUndoneSplit(t *testing.T, interceptor *callInterceptor, scenario func(s *recoveryScenario, deletedKeys []string)) {
 	options := simcluster.Options{NodeCount: 6, ShardCount: 1, Configure: func(config *node.Config) {
 		splittingOptions.Configure(config)
 		interceptor.configureNode(config)
@@ -39,6 +38,13 @@ func TestRecoveryThatUndoesASplitFindsTheTilesThatTheChildHasCompacted(t *testin
 		s.Sleep(time.Minute)
 		loseSSDs(s.Machines[1:])
 		startIfStopped(s.Machines[0])
+		scenario(s, deletedKeys)
+	})
+}
+
+func TestRecoveryThatUndoesASplitFindsTheTilesThatTheChildHasCompacted(t *testing.T) {
+	var interceptor callInterceptor
+	runWithUndoneSplit(t, &interceptor, func(s *recoveryScenario, deletedKeys []string) {
 		// The search outlasts the command, after whose report the nodes look for orphans.
 		resumeAt, readCount := s.World.Now()+2*time.Minute, 0
 		interceptor.intercept = func(call interceptedCall) error {

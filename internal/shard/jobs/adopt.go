@@ -23,12 +23,14 @@ import (
 // A forced recovery can continue from a log that ends before a compaction. Its index then locates tiles in freed segments,
 // and the compaction's stripes are orphans. The leader adopts each orphan that has the key and the MD5 of such a tile.
 // A child of a later split reports the stripes that it shares. The state then has them without a live tile, and they are searched too.
+// So is a stripe of which the log has only the first moves.
 
 const (
-	// maxAdoptionFailureCount bounds the attempts of one term, because orphans are kept meanwhile.
+	// maxAdoptionFailureCount is the number of failures after which a purge no longer waits, and attempts are slowAdoptionRetryDelay apart.
 	maxAdoptionFailureCount = 5
 	// adoptionRetryDelay exceeds the time until the map has a stopped node as down, so that node fails at most two attempts.
-	adoptionRetryDelay = 5 * time.Second
+	adoptionRetryDelay     = 5 * time.Second
+	slowAdoptionRetryDelay = 20 * time.Second
 	// maxAdoptionEntrySize is below replication.MaxCommandSize. maxMoveOverhead bounds the encoding of a move without its key.
 	maxAdoptionEntrySize = 2 << 20
 	maxMoveOverhead      = 64
@@ -36,8 +38,31 @@ const (
 
 // adoptionState is guarded by the runner's lock.
 type adoptionState struct {
-	isFinished   bool
-	failureCount int
+	// areOrphansSearched means that adoptOrphans has succeeded, and isFinished that copyFromUndoneShards has too.
+	areOrphansSearched, isFinished bool
+	failureCount                   int
+	lastError                      error
+}
+
+// checkAdoptionFinished returns an error, with the cause of the last failure, while isAdoptionPending. It needs the runner's lock.
+func (e *environment) checkAdoptionFinished(clusterMap *clustermap.Map) error {
+	if !e.isAdoptionPending(clusterMap) {
+		return nil
+	}
+	var cause string
+	if e.adoption.lastError != nil {
+		cause = "; its last attempt failed: " + e.adoption.lastError.Error()
+	}
+	return protocol.NewError(protocol.StatusUnavailable, "shard %d is still searching for the tiles that were moved before its recovery%s", e.term.ID, cause)
+}
+
+// waitForAdoption returns an error once the search has failed maxAdoptionFailureCount times.
+func (e *environment) waitForAdoption() (searchErr error) {
+	err := e.runner.waitUntil(func() bool {
+		searchErr = e.checkAdoptionFinished(e.term.Maps.GetMap())
+		return searchErr == nil || e.adoption.failureCount >= maxAdoptionFailureCount
+	})
+	return cmp.Or(err, searchErr)
 }
 
 // isAdoptionPending reports whether the orphans of earlier generations are still to be searched. The segments of a
@@ -49,14 +74,14 @@ func (e *environment) isAdoptionPending(clusterMap *clustermap.Map) bool {
 
 // isKeptForAdoption reports whether a segment without a live tile may still be adopted. It needs the runner's lock.
 func (e *environment) isKeptForAdoption(id chunkstore.SegmentID, clusterMap *clustermap.Map) bool {
-	return id.Shard == e.term.ID && e.isOfEarlierGeneration(id) && !checkpoint.IsPart(id) && e.isAdoptionPending(clusterMap)
+	return id.Shard == e.term.ID && e.isOfEarlierGeneration(id) && !checkpoint.IsPart(id) && !e.adoption.areOrphansSearched && e.isAdoptionPending(clusterMap)
 }
 
 func (e *environment) isOfEarlierGeneration(id chunkstore.SegmentID) bool {
 	return clustermap.GetGeneration(id.Term) < clustermap.GetGeneration(e.term.Number)
 }
 
-// scheduleAdoption searches once in each term, when the broken segments are known. The caller holds the runner's lock.
+// scheduleAdoption searches in each term until it succeeds, once the broken segments are known. The caller holds the runner's lock.
 func (j *Set) scheduleAdoption(clusterMap *clustermap.Map) {
 	if !j.isAdoptionPending(clusterMap) || !j.runner.canStart(jobAdoption) {
 		return
@@ -74,18 +99,27 @@ func (j *Set) scheduleAdoption(clusterMap *clustermap.Map) {
 		slices.ContainsFunc(clusterMap.Nodes, func(node clustermap.Node) bool { return node.State == clustermap.NodeUp && node.IsRebuilding }) {
 		return
 	}
+	areOrphansSearched := j.adoption.areOrphansSearched
 	search := func() error {
-		if err := j.adoptOrphans(broken, clusterMap); err != nil {
-			return err
+		// Searched orphans are being freed, so a later attempt must not adopt one.
+		if !areOrphansSearched {
+			if err := j.adoptOrphans(broken, clusterMap); err != nil {
+				return err
+			}
+			areOrphansSearched = true
 		}
 		return j.copyFromUndoneShards(broken, clusterMap)
 	}
 	j.runner.start(task{kind: jobAdoption, run: search, finish: func(err error) {
-		if err != nil {
-			j.adoption.failureCount++
-			j.runner.postpone(jobAdoption, adoptionRetryDelay)
+		j.adoption.areOrphansSearched, j.adoption.isFinished, j.adoption.lastError = areOrphansSearched, err == nil, err
+		if err == nil {
+			return
 		}
-		j.adoption.isFinished = err == nil || j.adoption.failureCount >= maxAdoptionFailureCount
+		delay := adoptionRetryDelay
+		if j.adoption.failureCount++; j.adoption.failureCount >= maxAdoptionFailureCount {
+			delay = slowAdoptionRetryDelay
+		}
+		j.runner.postpone(jobAdoption, delay)
 	}})
 }
 
@@ -108,27 +142,54 @@ func (j *Set) adoptOrphans(broken map[chunkstore.SegmentID]*brokenSegment, clust
 	if err != nil {
 		return err
 	}
-	ids, known := inventory.ListSegments(), map[chunkstore.SegmentID]state.SegmentRecord{}
+	ids, known := inventory.ListSegments(), map[chunkstore.SegmentID]state.Segment{}
 	j.runner.lockShared()
 	ids = slices.DeleteFunc(ids, func(id chunkstore.SegmentID) bool {
 		holder := j.state.FindSegment(id)
-		if holder != nil {
-			known[id] = holder.SegmentRecord
+		if !j.isOfEarlierGeneration(id) || broken[id] != nil || holder != nil && holder.LiveBytes >= holder.Layout.TileBytes {
+			return true
 		}
-		return !j.isOfEarlierGeneration(id) || holder != nil && holder.LiveBytes > 0
+		if holder != nil {
+			known[id] = *holder
+		}
+		return false
 	})
 	j.runner.unlockShared()
 	if len(ids) == 0 {
 		return nil
 	}
 	candidates, err := j.listBrokenTiles(broken)
-	firstKey, lastKey := candidates.getKeyBounds()
+	candidateKeys := candidates.listKeys()
 	for ; err == nil && len(ids) > 0 && len(candidates) > 0; ids = ids[1:] {
-		if record, isKnown := known[ids[0]]; !isKnown || record.FirstKey <= lastKey && firstKey <= record.LastKey {
-			err = j.adoptSegment(inventory, ids[0], candidates, clusterMap)
+		if holder, isKnown := known[ids[0]]; !isKnown {
+			err = j.adoptSegment(inventory, ids[0], tileindex.AllKeys, candidates, clusterMap)
+		} else if j.mayHaveAnyKey(&holder, candidateKeys) {
+			err = j.adoptSegment(inventory, ids[0], tile.Range{Start: holder.FirstKey, End: holder.LastKey + "\x00"}, candidates, clusterMap)
 		}
 	}
 	return err
+}
+
+// mayHaveAnyKey reports whether a member of holder may have one of the sorted keys. It reads at most the directory.
+func (j *Set) mayHaveAnyKey(holder *state.Segment, keys []tile.RoutingKey) bool {
+	first, _ := slices.BinarySearch(keys, holder.FirstKey)
+	end, _ := slices.BinarySearch(keys, holder.LastKey+"\x00")
+	if first >= end {
+		return false
+	}
+	if holder.LiveBytes == 0 {
+		return true
+	}
+	keys = keys[first:end]
+	directory, err := j.term.Stripes.ReadDirectory(holder.Layout, device.CauseRepair)
+	return err != nil || slices.ContainsFunc(directory, func(member segment.Tile) bool {
+		index, _ := slices.BinarySearch(keys, member.Key)
+		return index < len(keys) && matchesMemberKey(keys[index], &member)
+	})
+}
+
+func matchesMemberKey(key tile.RoutingKey, member *segment.Tile) bool {
+	return key == member.Key || member.IsKeyPartial && strings.HasPrefix(string(key), string(member.Key))
 }
 
 func (j *Set) listBrokenTiles(broken map[chunkstore.SegmentID]*brokenSegment) (tilesByMD5, error) {
@@ -145,23 +206,27 @@ func (j *Set) listBrokenTiles(broken map[chunkstore.SegmentID]*brokenSegment) (t
 	return tiles, err
 }
 
-func (t tilesByMD5) getKeyBounds() (first, last tile.RoutingKey) {
+// listKeys returns the keys in ascending order.
+func (t tilesByMD5) listKeys() (keys []tile.RoutingKey) {
 	for _, tiles := range t {
-		first, last = min(cmp.Or(first, tiles[0].key), tiles[0].key), max(last, tiles[len(tiles)-1].key)
+		for _, candidate := range tiles {
+			keys = append(keys, candidate.key)
+		}
 	}
-	return first, last
+	slices.Sort(keys)
+	return keys
 }
 
-// takeMatch removes and returns a tile that has the key and the content of member, or nil.
-func (t tilesByMD5) takeMatch(member *segment.Tile) *liveTile {
+// takeMatch removes and returns a tile in keys that has the key and the content of member, or nil.
+func (t tilesByMD5) takeMatch(member *segment.Tile, keys tile.Range) *liveTile {
 	digest := md5.Sum(member.Data)
 	tiles := t[digest]
 	// Blank tiles share one digest. The index has listed them in key order.
-	index, _ := slices.BinarySearchFunc(tiles, member.Key, func(candidate *liveTile, key tile.RoutingKey) int {
+	index, _ := slices.BinarySearchFunc(tiles, max(member.Key, keys.Start), func(candidate *liveTile, key tile.RoutingKey) int {
 		return strings.Compare(string(candidate.key), string(key))
 	})
 	if index == len(tiles) || tiles[index].size != member.Size || tiles[index].checksum != wire.Checksum(member.Data) ||
-		tiles[index].key != member.Key && (!member.IsKeyPartial || !strings.HasPrefix(string(tiles[index].key), string(member.Key))) {
+		!matchesMemberKey(tiles[index].key, member) || !keys.Contains(tiles[index].key) {
 		return nil
 	}
 	match := tiles[index]
@@ -172,8 +237,8 @@ func (t tilesByMD5) takeMatch(member *segment.Tile) *liveTile {
 	return match
 }
 
-// adoptSegment relocates the candidates that the segment id has into it.
-func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.SegmentID, candidates tilesByMD5, clusterMap *clustermap.Map) error {
+// adoptSegment relocates the candidates in keys that the segment id has into it.
+func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.SegmentID, keys tile.Range, candidates tilesByMD5, clusterMap *clustermap.Map) error {
 	if err := j.term.Replica.ConfirmLeadership(j.term.Number).Wait(); err != nil {
 		return err
 	}
@@ -182,9 +247,21 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 	if layout == nil {
 		return err
 	}
+	// The partial key of a live member can match another tile with equal content, which must not share its offset.
+	isLiveOffset := map[int]bool{}
+	if err := j.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+		for _, live := range findLiveMembers(index, id, members) {
+			isLiveOffset[live.source.Offset] = true
+		}
+	}); err != nil {
+		return err
+	}
 	adopted := &WrittenStripe{record: state.SegmentRecord{Layout: inventory.LocateChunks(layout)}}
 	for index := range members {
-		if match := candidates.takeMatch(&members[index]); match != nil {
+		if isLiveOffset[members[index].Offset] {
+			continue
+		}
+		if match := candidates.takeMatch(&members[index], keys); match != nil {
 			adopted.tiles = append(adopted.tiles, match)
 			members[index].Key, members[index].IsKeyPartial = match.key, false
 		}
@@ -198,7 +275,7 @@ func (j *Set) adoptSegment(inventory *checkpoint.Inventory, id chunkstore.Segmen
 	j.locks.openWrites[id.WriteID] = clusterMap
 	j.runner.unlock()
 	defer j.runner.closeWrite(id.WriteID)
-	// A later search skips a segment with a live tile, so the moves are in one entry if they fit.
+	// The moves are in one entry if they fit, so that a later term need not read the stripe again.
 	longest := slices.MaxFunc(adopted.tiles, func(a, b *liveTile) int { return len(a.key) - len(b.key) })
 	return j.RunWithAdoptionLock(func() error {
 		j.runner.lockShared()

@@ -91,8 +91,8 @@ func (j *Set) findBrokenSegments(clusterMap *clustermap.Map) (map[chunkstore.Seg
 	j.runner.lockShared()
 	defer j.runner.unlockShared()
 	broken, err := j.collectBrokenSegments(clusterMap)
-	if len(broken) > 0 && j.isAdoptionPending(clusterMap) {
-		return nil, protocol.NewError(protocol.StatusUnavailable, "shard %d is still searching for the tiles that were moved before its recovery", j.term.ID)
+	if len(broken) > 0 {
+		err = j.checkAdoptionFinished(clusterMap)
 	}
 	return broken, err
 }

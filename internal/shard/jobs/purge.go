@@ -117,7 +117,7 @@ func (p *Purger) runPurge(target purgeTarget, counts *protocol.PurgeCounts, pend
 		return nil, errors.New("its unreferenced chunks are kept until `stripeseal recover --yes` succeeds")
 	}
 	// An orphan with purged bytes is kept until then, and may become a segment.
-	if err := p.runner.waitUntil(func() bool { return !p.isAdoptionPending(p.term.Maps.GetMap()) }); err != nil {
+	if err := p.waitForAdoption(); err != nil {
 		return nil, err
 	}
 	// A planning job hands its tiles to seal jobs, which the second wait covers.

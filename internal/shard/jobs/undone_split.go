@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/router"
 	"stripeseal/internal/segment"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
 )
 
 // A forced recovery can undo a split after the child has compacted. The parent's index then locates tiles in freed segments,
@@ -83,7 +84,7 @@ func (j *Set) copyFromShard(finder checkpoint.Finder, shard clustermap.ShardID, 
 		}
 		_, members := segment.RebuildLayout(ids[0], chunks)
 		for index := range members {
-			if match := candidates.takeMatch(&members[index]); match != nil {
+			if match := candidates.takeMatch(&members[index], tileindex.AllKeys); match != nil {
 				match.data, matches = members[index].Data, append(matches, match)
 			}
 		}
@@ -97,11 +98,11 @@ func (j *Set) copyFromShard(finder checkpoint.Finder, shard clustermap.ShardID, 
 	return j.relocator.restageTiles(matches, device.CauseRepair)
 }
 
-// IsSearchingOrphans reports whether the adoption job of this term has not succeeded. After its last failure, the next term searches again.
+// IsSearchingOrphans reports whether the adoption job of this term has not succeeded.
 func (j *Set) IsSearchingOrphans(clusterMap *clustermap.Map) bool {
 	j.runner.lockShared()
 	defer j.runner.unlockShared()
-	return j.isAdoptionPending(clusterMap) || j.adoption.failureCount >= maxAdoptionFailureCount
+	return j.isAdoptionPending(clusterMap)
 }
 
 // AreSearchesFinished reports whether the leader of every shard confirms that it searches no orphans. A shard that still
