@@ -13,7 +13,7 @@
   That reads the orphans once, and holds the keys of the broken segments in memory.
 - **Not covered:** The index has no MD5 of the content of a multipart object, or of a large object's pieces (`TestKnownBugRecoveryFromAStaleSurvivorLosesCompactedMultipartObjects`).
   The CRC32C alone is no evidence, because all content that ends with its own CRC32C has the same one. Nor does the search find a stripe with too few readable chunks on the nodes that are up,
-  or a tile that the compaction has staged. The plan of `recover` warns of the first two.
+  or a tile that the compaction has [staged](bug-compaction-stages-tiles-with-long-keys.md). The plan of `recover` warns of the first two.
   The unreadable stripe has `TestKnownBugRecoveryFromAStaleSurvivorLosesTilesOfUnreadableStripes`.
 
 ## Three faults during the search

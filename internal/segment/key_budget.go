@@ -20,6 +20,8 @@ type Limits struct {
 	MaxChunkSize int
 	// AllowsPartialKeys needs feature level 2.
 	AllowsPartialKeys bool
+	// AllowsSmallStripe makes PackStripe return a stripe whatever its size and padding.
+	AllowsSmallStripe bool
 }
 
 // keyBudget chooses the keys of consecutive directory entries. An entry has its tile's whole key if

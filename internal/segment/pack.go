@@ -45,7 +45,7 @@ func (l Limits) PackStripe(groups [][]Tile) []Tile {
 	}
 	if !packer.hasMinSize() {
 		packer.addGroup(largeGroup)
-		if !packer.hasMinSize() {
+		if !packer.hasMinSize() && (!l.AllowsSmallStripe || len(packer.candidates) == 0) {
 			return nil
 		}
 	}
@@ -63,7 +63,7 @@ func (l Limits) PackStripe(groups [][]Tile) []Tile {
 func (p *packer) packCandidates() []Tile {
 	selected := p.chooseSelection()
 	amplification := (1 + p.limits.getPaddingRatio(selected.contentSize)) * float64(p.limits.GetWidth()) / float64(p.limits.DataCount)
-	if amplification > maxPaddedAmplification && !p.isFull() {
+	if amplification > maxPaddedAmplification && !p.isFull() && !p.limits.AllowsSmallStripe {
 		return nil
 	}
 	return p.collectTiles(selected)

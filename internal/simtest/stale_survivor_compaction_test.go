@@ -68,3 +68,38 @@ func TestAdoptionSearchesAStripeWithPartlyCommittedMoves(t *testing.T) {
 		s.requireNoneLost()
 	})
 }
+
+// The live tiles are below the minimum size of a stripe with partial keys, and exceed its capacity with whole keys.
+func TestRecoveryFromAStaleSurvivorKeepsCompactedTilesWithLongKeys(t *testing.T) {
+	const batchCount, batchSize, sealedBatchCount = 60, 100, 8
+	options := simcluster.Options{NodeCount: 6, ShardCount: 1}
+	options.Settings = clustermap.Settings{ReclaimTime: 10 * time.Second, ChunkSize: 64 << 10}
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		var deletedKeys []string
+		sealed := map[string][][]byte{}
+		for batchIndex := range batchCount {
+			batch := make([]client.Tile, batchSize)
+			for index := range batch {
+				key := "tiles/" + getRandomName(batchIndex*batchSize+index, 900)
+				batch[index] = client.Tile{Key: key, Data: []byte(key[:100])}
+				if index%2 == 0 && batchIndex < sealedBatchCount {
+					sealed[key] = [][]byte{batch[index].Data}
+				} else {
+					deletedKeys = append(deletedKeys, key)
+				}
+			}
+			s.putTiles(batch)
+			s.Sleep(50 * time.Millisecond)
+		}
+		survivor := s.chooseMembers(1, 1)[0]
+		survivor.Kill()
+		s.Sleep(failoverTime)
+		s.deleteTiles(deletedKeys)
+		s.allowed = sealed
+		s.Sleep(time.Minute)
+		loseSSDs(slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return machine == survivor }))
+		startIfStopped(survivor)
+		s.requireRecovery(true)
+		s.requireNoneLost()
+	})
+}

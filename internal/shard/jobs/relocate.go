@@ -80,6 +80,7 @@ type stripeLimits struct {
 	geometry          segment.Geometry
 	maxChunkSize      int
 	allowsPartialKeys bool
+	allowsSmallStripe bool
 }
 
 func newStripeLimits(geometry segment.Geometry, clusterMap *clustermap.Map) stripeLimits {
@@ -117,7 +118,9 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 		groups[groupIndex] = append(groups[groupIndex], segment.Tile{Key: added.key, Size: added.size, Index: index})
 	}
 	for restBytes, restCount := sumSizes(tiles), len(tiles); restCount > 0 && !isEnough(restBytes, restCount); {
-		chosen := segment.Limits{Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsPartialKeys: limits.allowsPartialKeys}.PackStripe(groups)
+		chosen := segment.Limits{
+			Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsPartialKeys: limits.allowsPartialKeys, AllowsSmallStripe: limits.allowsSmallStripe,
+		}.PackStripe(groups)
 		if len(chosen) == 0 {
 			break
 		}
@@ -219,6 +222,11 @@ func (r *relocator) writeStripes(tiles []*liveTile, cause device.Cause, urgency 
 	// In staging, tiles that have long been sealed would not survive the loss of the SSDs.
 	if cause != device.CauseSeal {
 		packed, rest = packRest(packed, rest, limits)
+		// A rest that exceeds a stripe with whole keys needs partial ones.
+		var small [][]*liveTile
+		limits.allowsSmallStripe = true
+		small, rest = packStripes(rest, limits, func(int, int) bool { return false })
+		packed = append(packed, small...)
 	}
 	stripes = make([]*WrittenStripe, len(packed))
 	failures := make([]error, len(packed))
