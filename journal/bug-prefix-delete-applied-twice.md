@@ -8,8 +8,9 @@
 - **Rejected on paper:** Storing the end, which needs a new format. Repeating the range with a time limit, which could skip an earlier tile silently. An error after every lost response, which would show each failover to the caller.
 - **Test:** `TestPrefixDeleteWithALostResponseDeletesEachKeyOnce`; its four cases with a put fail without the fix. The tester's script expected an empty prefix even after an error, so it now calls again after its check.
   It then had 18 violations in 18 trials without the fix, and none in 16 with it.
-- **Cost:** Those 16 calls returned the error. After a lost response, the remaining directories of that batch are deleted one by one.
-- **Two holes in the first form,** which its tester, a model, showed on processes. A put that was pending during the slice's scan is older than the slice but outlasts it, so the leader now reads the whole next slice
+- **Cost:** Those 16 calls returned the error. So does a call without any put, if it loses a response and over 16,384 of the next tiles are under 10 s old. After a lost response, the remaining directories of that batch are deleted one by one.
+- **Two holes in the first form,** which its tester, a model, showed on processes. A put that was pending during the slice's scan is older than the slice but outlasts it, so the leader now reads on to a tile that is 10 s older, and gives up after 16,384.
+  Reading only the next slice failed with a pending batch of 1,100 tiles
   (`TestPendingPutIsNotTakenForTheEndOfALostSlice`). An import backdates its tile, so the leader now remembers its last backdated write (`TestBackdatedPutSurvivesALostSlice`).
 - **Open:** A new leader does not know that time (`TestKnownBugBackdatedPutIsDeletedAfterALostSliceAndAFailover`). By reading, a put can also be deleted again if it follows such a pending put and arrives
   between the repeated request and the next one, or if a split has just moved its part of the slice.

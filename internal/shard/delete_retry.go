@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"math"
+	"time"
 
 	"stripeseal/internal/clustermap"
 	"stripeseal/internal/protocol"
@@ -13,7 +14,10 @@ import (
 
 // The result of a slice of a prefix delete lacks the slice's end. If the response was lost, the delete must continue
 // after that end, or it could delete a key for the second time. It continues at the first tile that is left, if none
-// of the next slice is newer than the earlier one. The first alone is no evidence, because a pending put outlasts a slice.
+// before the end is newer than the slice. A tile that the slice would have deleted is evidence of the end.
+
+// maxPendingTime bounds the age of a put that outlasts a slice, because it was not applied yet during the scan.
+const maxPendingTime = 10 * time.Second
 
 // errUnknownSliceEnd makes the outcome of the call unknown to a sender that has lost a response.
 var errUnknownSliceEnd = protocol.NewError(protocol.StatusFenceExpired, "a response of the prefix delete was lost, and its keys have been written or moved since")
@@ -39,12 +43,21 @@ func (earlier earlierSlice) findRemainders(w *tileWriter, sender caller, maxVisi
 				return err
 			}
 			scan, slice := newTileScan(earlier.bucket, selection), newDeleteSlice(earlier.bucket, earlier.modifiedBefore, holds)
-			slice.tracksNewest = true
-			if cursors[index], err = w.collectDeletes(sender, scan, &slice, func() bool { return slice.isFull() || slice.visitCount >= maxVisitCount }); err != nil {
+			slice.tracksTime = true
+			isUndecided := false
+			if cursors[index], err = w.collectDeletes(sender, scan, &slice, func() bool {
+				if len(slice.keys) == 0 {
+					return slice.visitCount >= maxVisitCount
+				}
+				age := earlier.result.ModifiedAt - slice.lastModifiedAt
+				mayHaveBeenPending := age > 0 && age <= maxPendingTime.Milliseconds()
+				isUndecided = mayHaveBeenPending && slice.visitCount >= deleteSliceVisitCount
+				return !mayHaveBeenPending || isUndecided
+			}); err != nil {
 				return err
 			}
 			if len(slice.keys) > 0 {
-				if max(slice.newestModifiedAt, w.lastBackdatingAt.Load()) >= earlier.result.ModifiedAt {
+				if isUndecided || max(slice.lastModifiedAt, w.lastBackdatingAt.Load()) >= earlier.result.ModifiedAt {
 					return errUnknownSliceEnd
 				}
 				cursors[index] = protocol.Cursor{HasMore: true, From: string(slice.keys[0][len(scan.base):])}

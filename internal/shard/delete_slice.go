@@ -29,9 +29,9 @@ type deleteSlice struct {
 	keyBytes, visitCount int
 	// oldestKeptAt is the least ModifiedAt of the examined tiles that stay.
 	oldestKeptAt int64
-	// newestModifiedAt is the greatest ModifiedAt of keys, if tracksNewest is set.
-	newestModifiedAt int64
-	tracksNewest     bool
+	// lastModifiedAt is the ModifiedAt of the last of keys, if tracksTime is set.
+	lastModifiedAt int64
+	tracksTime     bool
 }
 
 func newDeleteSlice(bucket string, modifiedBefore int64, holds *clustermap.LegalHolds) deleteSlice {
@@ -60,8 +60,8 @@ func (w *tileWriter) collectDeletes(sender caller, scan keyScan, slice *deleteSl
 				return "", false
 			}
 		}
-		if slice.tracksNewest {
-			slice.newestModifiedAt = max(slice.newestModifiedAt, index.GetEntry().Info.ModifiedAt)
+		if slice.tracksTime {
+			slice.lastModifiedAt = index.GetEntry().Info.ModifiedAt
 		}
 		slice.keys = append(slice.keys, scan.base+tile.RoutingKey(key))
 		slice.keyBytes += len(key)

@@ -81,8 +81,10 @@ func TestPendingPutIsNotTakenForTheEndOfALostSlice(t *testing.T) {
 			r.Require(writer.PutBatch(background, simcluster.Bucket, []client.Tile{{Key: key, Data: []byte("tile")}})[0].Err)
 		}
 		dropper := &sliceResponseDropper{Transport: r.Network.Attach(r.Main, "deleter:1", simcluster.AccessKey), onApplied: func() {
-			_, _, err := writer.Get(background, simcluster.Bucket, "gone/a")
-			r.Require(err)
+			for _, key := range []string{"gone/a0000", "gone/a1099"} {
+				_, _, err := writer.Get(background, simcluster.Bucket, key)
+				r.Require(err)
+			}
 			putTile("gone/b")
 		}}
 		dropper.beforeFirstSlice = func() {
@@ -91,7 +93,11 @@ func TestPendingPutIsNotTakenForTheEndOfALostSlice(t *testing.T) {
 			}
 			r.Main.Go(func() {
 				r.Sleep(20 * time.Millisecond) // The scan follows a round trip of 40 ms.
-				putTile("gone/a")
+				pending := make([]client.Tile, 1100) // They exceed one slice.
+				for index := range pending {
+					pending[index] = client.Tile{Key: fmt.Sprintf("gone/a%04d", index), Data: []byte("tile")}
+				}
+				writer.PutBatch(background, simcluster.Bucket, pending)
 			})
 		}
 		putTile("gone/b")
