@@ -92,7 +92,7 @@ func TestPendingPutIsNotTakenForTheEndOfALostSlice(t *testing.T) {
 				r.Network.SetExtraLatency(follower.Address, 20*time.Millisecond)
 			}
 			r.Main.Go(func() {
-				r.Sleep(20 * time.Millisecond) // The scan follows a round trip of 40 ms.
+				r.Sleep(20 * time.Millisecond)       // The scan follows a round trip of 40 ms.
 				pending := make([]client.Tile, 1100) // They exceed one slice.
 				for index := range pending {
 					pending[index] = client.Tile{Key: fmt.Sprintf("gone/a%04d", index), Data: []byte("tile")}
