@@ -49,7 +49,11 @@ func callAnyNode[Out any](ctx context.Context, c *Command, method rpc.Method, ti
 			}
 		}
 	}
-	return response, "", fmt.Errorf("none of the %d nodes serves with this credential and this release; after the loss of every SSD, run `stripeseal recover` with --authority or --config: %w", len(c.Addresses), err)
+	advice := "after the loss of every SSD, run `stripeseal recover` with --authority or --config"
+	if len(c.NodeSecrets) > 0 {
+		advice = "restart the nodes that still have their SSD with this release"
+	}
+	return response, "", fmt.Errorf("none of the %d nodes serves with this credential and this release; %s: %w", len(c.Addresses), advice, err)
 }
 
 // Recover prints the plan. If isApproved, it executes the plan and prints what is lost.

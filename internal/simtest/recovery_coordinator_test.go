@@ -145,3 +145,15 @@ func TestShardContinuesFromNoCopyWhileNodesRunAnEarlierRelease(t *testing.T) {
 		s.verifyAfterUndo(stagedBytes)
 	})
 }
+
+func TestRecoveryWithOnlyEarlierSurvivorsAdvisesAnUpgrade(t *testing.T) {
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 5, Seed: 1}, func(s *recoveryScenario) {
+		loseSSDs(s.Machines[2:])
+		command := s.newCommand(&strings.Builder{})
+		command.NodeSecrets = []string{simcluster.NodeSecret}
+		command.Transport = handlerFilter{s.Network.Attach(s.Main, "operator:1", ""), func(_ string, method rpc.Method) bool { return method != methodProbeCoordinator }}
+		if err := command.Recover(background, true); err == nil || !strings.Contains(err.Error(), "restart the nodes") || strings.Contains(err.Error(), "--config") {
+			s.Fatalf("recover returned %v, expected the advice to restart the nodes", err)
+		}
+	})
+}
