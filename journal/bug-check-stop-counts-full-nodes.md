@@ -7,4 +7,4 @@
 - **Failed attempt:** a limit of 95% alone still approved the stop beside the small disk.
 - **Tests:** `TestCheckStopCountsOnlyNodesWithSpace`, `TestDrainLeavesEnoughNodesWithSpace`. Both stops are refused on real processes; the drain was not run there.
 - **Cost:** such a stop of several nodes needs `--allow-staging-only`.
-- **Remains:** a full file system is known only for 30 s after a write to it. The verdict does not know how much will be written: in 3 of 4 reruns the 4 MiB disk was at 79%, the stop was approved, and the disk filled 500 to 650 puts later.
+- **Remains:** a full file system is known only for 30 s after a write to it. The verdict does not know how much will be written: in 3 of 4 reruns the 4 MiB disk was at 79%, the stop was approved, and the disk filled 500 to 650 puts later (`TestKnownBugCheckStopApprovesAStopThatFillsASmallDisk`). The rule has [changed since](bug-check-stop-refuses-after-adding-nodes.md).

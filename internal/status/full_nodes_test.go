@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"stripeseal/internal/clustermap"
+	"stripeseal/internal/knownbug"
 	"stripeseal/internal/shard"
 )
 
@@ -29,4 +30,34 @@ func TestCheckStopCountsOnlyNodesWithSpace(t *testing.T) {
 			t.Errorf("%+v: the warnings are %q", test, summary.Warnings)
 		}
 	}
+}
+
+func buildFilledNodes(fillPercents ...int) (nodes []clustermap.Node) {
+	for index, fillPercent := range fillPercents {
+		nodes = append(nodes, clustermap.Node{ID: clustermap.NodeID(index + 1), State: clustermap.NodeUp, Incarnation: 1, StorageEpoch: 1, FillPercent: fillPercent})
+	}
+	return nodes
+}
+
+func TestAddedNodeKeepsAStopApproved(t *testing.T) {
+	nodes := buildFilledNodes(87, 87, 87, 87, 87, 87, 87, 0, 0, 0, 0, 0, 0, 0)
+	for nodeCount := 9; nodeCount <= len(nodes); nodeCount++ {
+		if err := checkSealSpace(nodes[:nodeCount], []clustermap.NodeID{8, 9}); err != nil {
+			t.Errorf("with %d nodes, checkSealSpace returned %v", nodeCount, err)
+		}
+	}
+}
+
+func TestKnownBugCheckStopApprovesAStopThatFillsASmallDisk(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "checkStop returned <nil>", func(t *testing.T) {
+		current, reports := buildHealthyCluster()
+		reports[1].Shards[0].Placement = &shard.PlacementReport{FutureStopMargin: new(0)}
+		current.Nodes[2].FillPercent = 79
+		reports[2].DeviceInfos = append(reports[2].DeviceInfos, DeviceInfo{SizeBytes: 4 << 20, UsedBytes: 4 << 20 * 79 / 100})
+		observed := newView(current, testMapVersion, reports)
+		if _, err := observed.checkStop(observed.summarize(nil, time.Time{}), []clustermap.NodeID{4}); !errors.Is(err, ErrCannotSeal) {
+			t.Errorf("checkStop returned %v, but each seal then needs a node with less than 1 MiB free", err)
+		}
+	})
 }

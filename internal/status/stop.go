@@ -135,10 +135,11 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 }
 
 // checkSealSpace returns ErrCannotSeal if too few nodes have space without stopped. A nearly full node
-// counts only if the seals depend on one before the stop too.
+// counts only if more nodes with space remain than a seal needs, or if the seals depend on one before the stop too.
 func checkSealSpace(nodes []clustermap.Node, stopped []clustermap.NodeID) error {
 	fullPercent := compaction.PressureFillPercent
-	if stripe.CountNodesWithSpace(nodes, fullPercent) < clustermap.VoterCount {
+	hasSpareNode := stripe.CountNodesWithSpace(nodes, chunkstore.FullPercent, stopped...) > clustermap.VoterCount
+	if hasSpareNode || stripe.CountNodesWithSpace(nodes, fullPercent) < clustermap.VoterCount {
 		fullPercent = chunkstore.FullPercent
 	}
 	if count := stripe.CountNodesWithSpace(nodes, fullPercent, stopped...); count < clustermap.VoterCount {
