@@ -58,10 +58,15 @@ func (h *Host) runWitness() {
 	}
 }
 
-// advancePosition returns an encoded journal position that no earlier copy of the SSD has.
+// advancePosition returns an encoded journal position that no earlier copy of the SSD has. A suspended node appends no
+// record, because its journal may be a deleted file, of which a copy with all Raft state and payloads must stay valid.
 func (h *Host) advancePosition() ([]byte, error) {
-	h.logSizeSinceCheckpoint.Add(1)
-	err := h.syncThrough(h.journal.Append(journal.Record{Log: emptyRecord, Cause: device.CauseJournal, MaxDelay: lazySyncDelay}))
+	sequence := journal.Sequence(max(h.positionSequence.Load(), h.payloadSequence.Load()))
+	if !h.isSuspended.Load() {
+		h.logSizeSinceCheckpoint.Add(1)
+		sequence = h.journal.Append(journal.Record{Log: emptyRecord, Cause: device.CauseJournal, MaxDelay: lazySyncDelay})
+	}
+	err := h.syncThrough(sequence)
 	return h.getPosition().appendTo(nil), err
 }
 

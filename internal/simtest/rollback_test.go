@@ -130,20 +130,21 @@ func runRecentCopyScenario(t *testing.T, age time.Duration) {
 	})
 }
 
+func (s *damageScenario) saveFinalPosition(target *simcluster.Machine) {
+	var saved sched.Event
+	var err error
+	target.Process.Go(func() {
+		err = target.Node.Host.SaveFinalPosition()
+		saved.Set()
+	})
+	saved.Wait(background, s.Main, sched.Forever)
+	s.Require(err)
+}
+
 func TestRecentCopyOfAnSSDIsDetectedUnlessItsNodeCrashesAtOnce(t *testing.T) {
 	t.Parallel()
-	stopCleanly := func(s *damageScenario, target *simcluster.Machine) {
-		var saved sched.Event
-		var err error
-		target.Process.Go(func() {
-			err = target.Node.Host.SaveFinalPosition()
-			saved.Set()
-		})
-		saved.Wait(background, s.Main, sched.Forever)
-		s.Require(err)
-	}
 	for name, beforeStop := range map[string]func(*damageScenario, *simcluster.Machine){
-		"clean stop":  stopCleanly,
+		"clean stop":  (*damageScenario).saveFinalPosition,
 		"later crash": func(s *damageScenario, _ *simcluster.Machine) { s.Sleep(3 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
