@@ -7,4 +7,4 @@
 - **Rejected:** failing the disk, which closes the file and so destroys its chunks.
 - **Tests:** `TestDisplacedDiskOnlyServesReads`, `TestCheckPaths`, `TestNodeIsOutOfServiceWhileItsJournalIsDisplaced`. On real processes, 0 of 32 tiles are unreadable. With three of eight capacity files deleted, the health was `unavailable` and all 40 sampled tiles stayed readable; copies from `/proc/PID/fd` and a restart gave `ok`.
 - **Cost:** two `stat` calls for each capacity and journal file every 6 s.
-- **Remains:** stripes with more displaced chunks than parity chunks were not rebuilt within 25 s. A reload closes a deleted file, as before. A node whose whole `state/` is deleted exits, as before. Single index tables and the paths of block devices are not checked.
+- **Remains:** stripes with more displaced chunks than parity chunks were not rebuilt within 25 s. A reload closes a deleted file, as before. A node whose whole `state/` is deleted exits, as before. The paths of block devices are not checked. For the index, see [the later fix](bug-deleted-index-file-stays-healthy.md).

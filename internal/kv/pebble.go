@@ -71,6 +71,10 @@ type Pebble struct {
 	flushCount     atomic.Uint64
 	completedFlush uint64
 
+	// directoryInfo and manifestName are set by recordPaths.
+	directoryInfo fs.FileInfo
+	manifestName  atomic.Pointer[string]
+
 	manifestMutex sync.Mutex
 	// manualCompactions maps the context of each compactSpan in progress to its context.CancelCauseFunc.
 	manualCompactions sync.Map
@@ -140,7 +144,7 @@ func (p *Pebble) openDatabase() (err error) {
 		p.database, err = pebble.Open(p.path, p.engineOptions)
 	}
 	if err == nil && !p.options.IsReadOnly {
-		if err = errors.Join(p.verifyFlushCount(), p.removeLoadedTables()); err != nil {
+		if err = errors.Join(p.verifyFlushCount(), p.removeLoadedTables(), p.recordPaths()); err != nil {
 			_ = p.database.Close()
 		}
 	}

@@ -109,9 +109,10 @@ func (p *Pebble) buildEngineOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				p.recordFailure(fmt.Errorf("%w: %s is damaged", ErrCorrupt, info.Path))
 			},
-			FlushBegin:    func(pebble.FlushInfo) { p.monitorSignal.Notify() },
-			FlushEnd:      func(pebble.FlushInfo) { p.monitorSignal.Notify() },
-			CompactionEnd: p.handleCompactionEnd,
+			FlushBegin:      func(pebble.FlushInfo) { p.monitorSignal.Notify() },
+			FlushEnd:        func(pebble.FlushInfo) { p.monitorSignal.Notify() },
+			CompactionEnd:   p.handleCompactionEnd,
+			ManifestCreated: p.handleManifestCreated,
 		},
 	}
 	for level, size := range options.TargetFileSizes {

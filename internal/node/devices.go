@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,8 +15,6 @@ import (
 
 const (
 	indexDirectoryName = "index"
-	// indexLockName is a file that exists for as long as the index is open.
-	indexLockName = indexDirectoryName + "/LOCK"
 	// journalFilePrefix starts the names of the journal's manifest and extents.
 	journalFilePrefix = "journal"
 )
@@ -44,7 +43,7 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	}
 	go p.scrubIndex(store)
 	config.SSD, config.Store, config.getSSDSpace = ssd, store, ssd.GetSpace
-	config.checkSSDPaths = func() error { return ssd.CheckPaths(indexLockName, journalFilePrefix) }
+	config.checkSSDPaths = func() error { return checkSSDPaths(ssd, store) }
 	config.drives = newDriveList(ssd, status.DeviceInfo{Path: p.config.Directory, EnduranceBytes: int64(p.config.SSDEndurance)})
 	for index, path := range saved.Paths {
 		config.drives.setDrive(status.DeviceInfo{Path: path}, unopenedDisk{counters: saved.Devices[1+index]})
@@ -52,6 +51,10 @@ func (p *process) openDevices(stateDirectory string, config *Config) error {
 	config.CapacityDisks = p.openCapacityDisks(config.drives, p.config.CapacityDisks)
 	go runRecentCounterWriter(ssd, p.written, config.drives)
 	return nil
+}
+
+func checkSSDPaths(ssd *device.Directory, store *kv.Pebble) error {
+	return errors.Join(ssd.CheckPaths(indexDirectoryName, journalFilePrefix), store.CheckPaths())
 }
 
 func (p *process) getDeviceOptions(throttle device.Throttle, counters device.Counters) device.Options {

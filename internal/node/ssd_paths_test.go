@@ -1,0 +1,31 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"stripeseal/internal/device"
+	"stripeseal/internal/kv"
+)
+
+func TestSSDProbeRequiresTheManifestButNotTheLock(t *testing.T) {
+	for name, expected := range map[string]error{"LOCK": nil, "MANIFEST-000001": device.ErrDisplaced} {
+		ssd, err := device.OpenDirectory(t.TempDir(), device.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		store, err := kv.OpenPebble(ssd, indexDirectoryName, kv.PebbleOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = store.Close() })
+		if err := os.Remove(filepath.Join(ssd.GetPath(), indexDirectoryName, name)); err != nil {
+			t.Fatal(err)
+		}
+		if err := checkSSDPaths(ssd, store); !errors.Is(err, expected) {
+			t.Errorf("without %s, checkSSDPaths returned %v, expected %v", name, err, expected)
+		}
+	}
+}
