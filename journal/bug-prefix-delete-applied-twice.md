@@ -12,5 +12,7 @@
 - **Two holes in the first form,** which its tester, a model, showed on processes. A put that was pending during the slice's scan is older than the slice but outlasts it, so the leader now reads on to a tile that is 10 s older, and gives up after 16,384.
   Reading only the next slice failed with a pending batch of 1,100 tiles
   (`TestPendingPutIsNotTakenForTheEndOfALostSlice`). An import backdates its tile, so the leader now remembers its last backdated write (`TestBackdatedPutSurvivesALostSlice`).
+- **A regression of that form,** found and patched by a further tester, a model: a pending put that is also backdated passed for an old tile. A backdated write in the 10 s before the slice now gives the error too
+  (`TestPendingBackdatedPutIsNotTakenForTheEndOfALostSlice`).
 - **Open:** A new leader does not know that time (`TestKnownBugBackdatedPutIsDeletedAfterALostSliceAndAFailover`). By reading, a put can also be deleted again if it follows such a pending put and arrives
   between the repeated request and the next one, or if a split has just moved its part of the slice.

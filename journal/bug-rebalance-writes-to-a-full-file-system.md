@@ -6,3 +6,5 @@
 - **Fix:** Such a node is no destination of a move, and does not count for widening.
 - **Test:** `TestRebalanceWritesNothingToAFullFileSystem`, for the moves. The tester's script then ended within 10 s, in one run.
 - **Cost:** The stripes for that node need a second rebalance, as for one that is 90% full.
+- **Regression,** found and patched by the tester of this fix, a model: the automatic rack repair is requested only once, so a briefly full file system ended it without rack redundancy.
+  It retries as before, and so still writes in vain meanwhile (`TestRackRepairWaitsForAFullFileSystem`).

@@ -57,7 +57,7 @@ func (earlier earlierSlice) findRemainders(w *tileWriter, sender caller, maxVisi
 				return err
 			}
 			if len(slice.keys) > 0 {
-				if isUndecided || max(slice.lastModifiedAt, w.lastBackdatingAt.Load()) >= earlier.result.ModifiedAt {
+				if isUndecided || max(slice.lastModifiedAt, w.lastBackdatingAt.Load()+maxPendingTime.Milliseconds()) >= earlier.result.ModifiedAt {
 					return errUnknownSliceEnd
 				}
 				cursors[index] = protocol.Cursor{HasMore: true, From: string(slice.keys[0][len(scan.base):])}

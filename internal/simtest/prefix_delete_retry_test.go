@@ -74,7 +74,13 @@ func TestKnownBugBackdatedPutIsDeletedAfterALostSliceAndAFailover(t *testing.T) 
 }
 
 // A put that is pending during the scan outlasts the slice, although it is older and has the first key.
-func TestPendingPutIsNotTakenForTheEndOfALostSlice(t *testing.T) {
+func TestPendingPutIsNotTakenForTheEndOfALostSlice(t *testing.T) { checkPendingPuts(t, time.Time{}) }
+
+func TestPendingBackdatedPutIsNotTakenForTheEndOfALostSlice(t *testing.T) {
+	checkPendingPuts(t, time.Unix(1, 0))
+}
+
+func checkPendingPuts(t *testing.T, modifiedAt time.Time) {
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		writer := r.observer.client
 		putTile := func(key string) {
@@ -95,7 +101,7 @@ func TestPendingPutIsNotTakenForTheEndOfALostSlice(t *testing.T) {
 				r.Sleep(20 * time.Millisecond)       // The scan follows a round trip of 40 ms.
 				pending := make([]client.Tile, 1100) // They exceed one slice.
 				for index := range pending {
-					pending[index] = client.Tile{Key: fmt.Sprintf("gone/a%04d", index), Data: []byte("tile")}
+					pending[index] = client.Tile{Key: fmt.Sprintf("gone/a%04d", index), Data: []byte("tile"), ModifiedAt: modifiedAt}
 				}
 				writer.PutBatch(background, simcluster.Bucket, pending)
 			})

@@ -139,9 +139,10 @@ func (p rebalancePlanner) chooseMoves(layout *segment.Layout) []stripe.ChunkMove
 }
 
 func (p rebalancePlanner) isWorthwhile(layout *segment.Layout, moves []stripe.ChunkMove) bool {
-	fillDifference := 0
+	// A rack repair is requested only once, so it retries until a file system has space.
+	fillDifference, isRackRepair := 0, p.goal != nil && p.goal.IsRackRepair
 	for _, move := range moves {
-		if p.getFillPercent(move.Node) >= maxDestinationFillPercent || p.clusterMap.GetNode(move.Node).IsFileSystemFull {
+		if p.getFillPercent(move.Node) >= maxDestinationFillPercent || !isRackRepair && p.clusterMap.GetNode(move.Node).IsFileSystemFull {
 			return false
 		}
 		fillDifference += p.getFillPercent(layout.Chunks[move.Position].Node) - p.getFillPercent(move.Node)

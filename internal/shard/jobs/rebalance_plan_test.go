@@ -62,3 +62,12 @@ func TestRebalanceWritesNothingToAFullFileSystem(t *testing.T) {
 		}
 	}
 }
+
+func TestRackRepairWaitsForAFullFileSystem(t *testing.T) {
+	goal := clustermap.RebalanceGoal{KeepsGeometry: true, IsRackRepair: true}
+	for fullNode := range clustermap.NodeID(8) {
+		if step := planFirstNodesStripe("aaabcbc", segment.Geometry{DataCount: 3, ParityCount: 2}, goal, fullNode); len(step.moves) == 0 {
+			t.Errorf("with the full node %d, the repair omits the stripe", fullNode)
+		}
+	}
+}
