@@ -160,3 +160,23 @@ Wear:
 - Seen: in three steady runs, reclaim was overdue under load, and in two also after it. The ledgers were not checked.
 
 Never run: a real partition during a forced recovery with the newest refusals.
+
+## After e5ba713
+
+From reading, unless a line says "seen". None has a test.
+
+Possible loss or wrong answer:
+- A long stop of a leader's clock still hides a prefix delete that the catalog's leader has forgotten. A leader of version 2 does not make an import wait for accepted writes.
+- Behind a resending proxy, Python's `UnavailableError` for a full cluster may hide the first copy's effect.
+- A second recovery, from a checkpoint, skips a search that the first left unfinished. A healthy parent may free a segment between its recovered child's search and the reconciliation; one run lost nothing.
+  Chains of references may be deeper than the two passes of `AssertReferences`. A salvage on a full cluster stages tiles, which a later recovery from a stopped survivor lacks.
+- On a full cluster, the audit gap of a recovery may exist only in memory. A purge of a restored copy of a capacity file with over 4,096 holes was not tested.
+- Seen: with reloaded loaders, a second `fit` of one trainer repeats or skips batches. With `limit_train_batches` too, `set_epoch` in `on_train_epoch_end` makes a resumed run differ.
+- Seen: `live_bytes` was up to 73 MB above the listing after faults, and exact after 5 minutes in the one run that waited.
+
+Hangs and refusals:
+- Seen: `TestCheckpointOfDeletesLeavesRoomForCompaction` fails with 5 of 17 other seeds. That is the known hang on disks without room for a compaction.
+- Seen: on nearly full file systems, a repair after two lost nodes and a drain each were unfinished after 90 s. `full_shard_count` drops to 0 now and then.
+- Seen: after a recovery that had interrupted a large put, the health was `unavailable` for at least 480 s.
+- Seen: a node exits if it must set aside a `state/` in the lower layer of an overlayfs.
+- A change of the control leader to version 2 just after a file system's mark is set can leave it stale on other nodes.
