@@ -71,9 +71,9 @@ type Pebble struct {
 	flushCount     atomic.Uint64
 	completedFlush uint64
 
-	// directoryInfo and manifestName are set by recordPaths.
+	// directoryInfo and manifest are set by recordPaths.
 	directoryInfo fs.FileInfo
-	manifestName  atomic.Pointer[string]
+	manifest      atomic.Pointer[manifestFile]
 
 	manifestMutex sync.Mutex
 	// manualCompactions maps the context of each compactSpan in progress to its context.CancelCauseFunc.

@@ -13,20 +13,36 @@ import (
 	"stripeseal/internal/device"
 )
 
-// recordPaths saves the directory's identity and the current manifest's name for CheckPaths.
+// manifestFile identifies the manifest that Pebble appends to. info is nil if it is unknown.
+type manifestFile struct {
+	path string
+	info fs.FileInfo
+}
+
+func statManifest(path string) *manifestFile {
+	info, _ := os.Stat(path) // Without info, only the name is checked.
+	return &manifestFile{path: path, info: info}
+}
+
+func (m *manifestFile) isReplaced() bool {
+	current := statManifest(m.path)
+	return m.info != nil && current.info != nil && !os.SameFile(m.info, current.info)
+}
+
+// recordPaths saves the identities of the directory and the current manifest for CheckPaths.
 func (p *Pebble) recordPaths() error {
 	description, err := pebble.Peek(p.path, p.fileSystem)
 	if err != nil {
 		return err
 	}
-	p.manifestName.CompareAndSwap(nil, new(filepath.Base(description.ManifestFilename)))
+	p.manifest.CompareAndSwap(nil, statManifest(description.ManifestFilename))
 	p.directoryInfo, err = os.Stat(p.path)
 	return err
 }
 
 func (p *Pebble) handleManifestCreated(info pebble.ManifestCreateInfo) {
 	if info.Err == nil {
-		p.manifestName.Store(new(filepath.Base(info.Path)))
+		p.manifest.Store(statManifest(info.Path))
 	}
 }
 
@@ -35,6 +51,9 @@ func (p *Pebble) handleManifestCreated(info pebble.ManifestCreateInfo) {
 func (p *Pebble) CheckPaths() error {
 	if info, err := os.Stat(p.path); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, p.directoryInfo) {
 		return fmt.Errorf("%w: %s", device.ErrDisplaced, p.path)
+	}
+	if manifest := p.manifest.Load(); manifest.isReplaced() {
+		return fmt.Errorf("%w: %s", device.ErrDisplaced, manifest.path)
 	}
 	// Only a file that is required both before and after the listing must be in it.
 	before, beforeErr := p.listRequiredFiles()
@@ -59,5 +78,5 @@ func (p *Pebble) CheckPaths() error {
 
 func (p *Pebble) listRequiredFiles() ([]string, error) {
 	names, err := p.listLiveTables()
-	return append(names, *p.manifestName.Load()), err
+	return append(names, filepath.Base(p.manifest.Load().path)), err
 }

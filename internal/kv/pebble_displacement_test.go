@@ -13,6 +13,10 @@ func TestCheckPathsDetectsMissingRequiredFiles(t *testing.T) {
 	replaceWithCopy := func(path string) error {
 		return errors.Join(os.Rename(path, path+".renamed"), os.CopyFS(path, os.DirFS(path+".renamed")))
 	}
+	replaceFileWithCopy := func(path string) error {
+		content, err := os.ReadFile(path)
+		return errors.Join(err, os.Rename(path, path+".renamed"), os.WriteFile(path, content, 0o600))
+	}
 	for _, test := range []struct {
 		pattern   string
 		change    func(path string) error
@@ -21,6 +25,7 @@ func TestCheckPathsDetectsMissingRequiredFiles(t *testing.T) {
 	}{
 		{"LOCK", os.Remove, 0, nil}, {"MANIFEST-*", os.Remove, 0, device.ErrDisplaced},
 		{"*.sst", os.Remove, 1000, device.ErrDisplaced}, {".", replaceWithCopy, 0, device.ErrDisplaced},
+		{"MANIFEST-*", replaceFileWithCopy, 0, device.ErrDisplaced},
 	} {
 		directory := openTestDirectory(t, device.Options{})
 		store := openTestPebble(t, directory, PebbleOptions{})
