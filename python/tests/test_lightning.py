@@ -311,6 +311,28 @@ def test_second_iterator_in_hook_repeats_no_batch(dataset: ShuffledTiles, tmp_pa
     assert module.batches == list_consecutive_batches(dataset, 15)
 
 
+class EpochSamplingModule(RecordingModule):
+    def on_train_epoch_start(self) -> None:
+        if self.current_epoch == 0:
+            loader: Any = self.trainer.train_dataloader
+            next(iter(loader))
+
+
+def test_sample_before_epoch_repeats_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    module = EpochSamplingModule(partial(TileLoader, dataset))
+    create_trainer(tmp_path).fit(module)
+    assert module.batches == list_consecutive_batches(dataset, 15)[1:]
+
+
+def test_sample_between_epochs_of_loader_repeats_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    loader = TileLoader(dataset)
+    loader.load_state_dict(loader.state_dict() | {"batch_index": 2})
+    module, expected = SamplingModule(lambda: loader), list_consecutive_batches(dataset, 17)
+    create_trainer(tmp_path, limit_train_batches=4).fit(module)
+    # The hook takes the batches 5, 10 and 15, each the first of one of the loader's epochs.
+    assert module.batches == expected[2:5] + expected[6:10] + expected[11:15] + expected[16:]
+
+
 class PredictingModule(LightningModule):
     def predict_step(self, batch: list[str]) -> list[str]:
         return batch
@@ -322,6 +344,23 @@ def test_predict_gets_each_batch(dataset: ShuffledTiles, tmp_path: Path, worker_
     assert create_trainer(tmp_path).predict(PredictingModule(), loader) == list(loader)
     with pytest.raises(TypeError, match="batch_size=2"):
         TileLoader(dataset, batch_size=2)
+
+
+@pytest.mark.parametrize("is_created_in_hook", [False, True])
+def test_predict_starts_at_position_of_loader(dataset: ShuffledTiles, tmp_path: Path, is_created_in_hook: bool) -> None:
+    def create_loader() -> TileLoader:
+        loader = TileLoader(dataset)
+        loader.set_epoch(7)
+        return loader
+
+    trainer: Any = create_trainer(tmp_path)
+    trainer.fit(RecordingModule(create_loader))
+    loader = trainer.train_dataloader if is_created_in_hook else create_loader()
+    expected = list_consecutive_batches(dataset, 10)
+    loader.load_state_dict(loader.state_dict() | {"epoch": 0, "batch_index": 3})
+    assert trainer.predict(PredictingModule(), loader) == expected[3:5]
+    loader.set_epoch(1)
+    assert trainer.predict(PredictingModule(), loader) == expected[5:]
 
 
 class EpochSettingModule(CombinedModule):

@@ -99,6 +99,12 @@ def test_tile_loader_does_not_move_plain_loader(dataset: ShuffledTiles) -> None:
     assert list(plain_loader) == expected
 
 
+def test_loader_calls_set_epoch_of_original_dataset(dataset: ShuffledTiles) -> None:
+    with mock.patch.object(ShuffledTiles, "set_epoch", autospec=True, side_effect=ShuffledTiles.set_epoch) as set_epoch:
+        read_epochs(TileLoader(dataset), 2)
+    assert set_epoch.call_args_list == [mock.call(dataset, 0, 0), mock.call(dataset, 1, 0)]
+
+
 def test_forked_process_has_its_own_position(dataset: ShuffledTiles) -> None:
     loader = DataLoader(dataset, batch_size=None, num_workers=1, persistent_workers=True)
     expected = list(loader)

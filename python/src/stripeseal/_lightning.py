@@ -98,6 +98,8 @@ class _TileLoaderRestorer:
         _extend_limited_iterators(trainer)
         if self._yield_counts and _takes_dataloader_iter(trainer):
             self._record_counters(trainer)
+        elif self._yield_counts:
+            self._exclude_other_iterators(trainer)
 
     def on_train_epoch_end(self, trainer: Any, _module: Any) -> None:
         self._rewind_loaders(trainer)
@@ -125,6 +127,17 @@ class _TileLoaderRestorer:
             return max(yield_count - fetch_count, 0) if has_step_ended else yield_count
         # In the mode max_size, a loader that has ended takes no part in later steps.
         return max(yield_count - step_count, 0)
+
+    def _exclude_other_iterators(self, trainer: Any) -> None:
+        """At the start of a step, Lightning has fetched only its batch and the prefetch. A hook took any other yields.
+
+        Those precede the step's batch, so a rewind that counted them would repeat trained batches.
+        """
+        fetcher = trainer.fit_loop._data_fetcher
+        step_count = trainer.fit_loop.epoch_loop.batch_progress.total.processed - self._step_count
+        max_fetch_count = step_count + 1 + (fetcher.prefetch_batches if fetcher.length is None else 0)
+        for loader, yield_count in self._yield_counts.items():
+            self._yield_counts[loader] = max(yield_count, loader._yield_count - max_fetch_count)
 
     def _rewind_loaders(self, trainer: Any) -> None:
         for loader in self._list_loaders(trainer):

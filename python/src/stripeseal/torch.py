@@ -3,6 +3,7 @@
 import copy
 import os
 from collections.abc import Callable, Iterator, Mapping
+from contextvars import ContextVar
 from itertools import chain, islice, repeat
 from typing import Any, Self
 
@@ -22,6 +23,12 @@ __all__ = ["ShuffledTiles", "TileLoader"]
 
 # The memory of a buffered tile, apart from its content.
 _TILE_OVERHEAD = 512
+
+# The dataset whose set_epoch a TileLoader is calling in this thread. That call must not move its plain loaders.
+_notified_dataset: ContextVar[object] = ContextVar("notified_dataset", default=None)
+
+# The attribute in which Lightning records the assignments that it replays on a reconstructed loader.
+_ASSIGNMENTS_ATTRIBUTE = "__pl_attrs_record"
 
 
 def _has_process_group() -> bool:
@@ -121,7 +128,8 @@ class ShuffledTiles(IterableDataset[Any]):
         self._compare_ranks()
         if epoch < 0 or not 0 <= batch_index <= len(self):
             raise ValueError(f"{epoch=} is negative, or {batch_index=} is outside 0 to {len(self)}")
-        self._position.set_value(epoch, batch_index)
+        if _notified_dataset.get() is not self:
+            self._position.set_value(epoch, batch_index)
 
     def __iter__(self) -> Iterator[Any]:
         return self._generate_batches(*self._position.start_iteration(self))
@@ -269,10 +277,14 @@ class TileLoader(DataLoader[Any]):
     def _start_iterator(self) -> Iterator[Any]:
         """Iterate over a shallow copy with this loader's position, which other loaders of the dataset cannot change."""
         dataset = self.dataset
-        dataset._compare_ranks()
+        token = _notified_dataset.set(dataset)
+        try:
+            dataset.set_epoch(self.epoch, self.batch_index)  # A subclass may record the epoch for its bound methods.
+        finally:
+            _notified_dataset.reset(token)
+        self._position.set_value(self.epoch, self.batch_index)
         duplicate = copy.copy(dataset)
         duplicate._position = self._position
-        duplicate.set_epoch(self.epoch, self.batch_index)
         # DataLoader.__setattr__ rejects an assignment to dataset.
         vars(self)["dataset"] = duplicate
         try:
@@ -282,3 +294,17 @@ class TileLoader(DataLoader[Any]):
 
     def _get_order_parameters(self) -> dict[str, Any]:
         return {**self.dataset.order_parameters, "num_workers": max(self.num_workers, 1)}
+
+
+def _get_assignments(loader: TileLoader) -> list[Any]:
+    """Append the current position, because Lightning records only the assignments within a *_dataloader hook."""
+    names = "epoch", "batch_index", "_explicit_position", "_yield_count"
+    position = [((name, getattr(loader, name)), setattr) for name in names]
+    return [*vars(loader).get(_ASSIGNMENTS_ATTRIBUTE, []), *position]
+
+
+def _set_assignments(loader: TileLoader, assignments: list[Any]) -> None:
+    vars(loader)[_ASSIGNMENTS_ATTRIBUTE] = assignments
+
+
+setattr(TileLoader, _ASSIGNMENTS_ATTRIBUTE, property(_get_assignments, _set_assignments))
