@@ -313,15 +313,15 @@ def test_second_iterator_in_hook_repeats_no_batch(dataset: ShuffledTiles, tmp_pa
 
 class EpochSamplingModule(RecordingModule):
     def on_train_epoch_start(self) -> None:
-        if self.current_epoch == 0:
+        if self.current_epoch != 1:
             loader: Any = self.trainer.train_dataloader
             next(iter(loader))
 
 
-def test_sample_before_epoch_repeats_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+def test_sample_before_epoch_changes_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
     module = EpochSamplingModule(partial(TileLoader, dataset))
     create_trainer(tmp_path).fit(module)
-    assert module.batches == list_consecutive_batches(dataset, 15)[1:]
+    assert module.batches == list_consecutive_batches(dataset, 15)
 
 
 def test_sample_between_epochs_of_loader_repeats_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:

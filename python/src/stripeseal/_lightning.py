@@ -93,8 +93,12 @@ class _TileLoaderRestorer:
     def on_train_epoch_start(self, trainer: Any, _module: Any) -> None:
         self._rewind_loaders(trainer)
         self._restore_states(trainer)
+        for loader in self._yield_counts:  # The module's hook follows this one, and may read a sample.
+            loader._restart_yield_count = loader._yield_count
 
     def on_train_batch_start(self, trainer: Any, *_arguments: Any) -> None:
+        for loader in self._yield_counts:
+            loader._restart_yield_count = None
         _extend_limited_iterators(trainer)
         if self._yield_counts and _takes_dataloader_iter(trainer):
             self._record_counters(trainer)
@@ -142,6 +146,7 @@ class _TileLoaderRestorer:
     def _rewind_loaders(self, trainer: Any) -> None:
         for loader in self._list_loaders(trainer):
             loader._rewind_position(self._count_untrained_batches(trainer, loader))
+            loader._restart_yield_count = None
         self._record_counters(trainer)
 
     def _record_counters(self, trainer: Any) -> None:

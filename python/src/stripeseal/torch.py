@@ -215,9 +215,13 @@ class TileLoader(DataLoader[Any]):
         # The epoch and the batch index that set_epoch or load_state_dict was given last.
         self._explicit_position: tuple[int, int] | None = None
         self._yield_count = 0
+        # If set, a new iteration first rewinds to this yield count. An iteration that reaches its end clears it.
+        self._restart_yield_count: int | None = None
         vars(self)["sampler"] = _EpochSampler()  # DataLoader rejects a sampler for an IterableDataset.
 
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
+        if self._restart_yield_count is not None:
+            self._rewind_position(max(self._yield_count - self._restart_yield_count, 0))
         # A trainer's later epochs need not be this loader's, because it may end them early.
         if not self._has_position and self.epoch == 0 and self.sampler.epoch > 0:
             self.set_epoch(self.sampler.epoch)
@@ -231,6 +235,7 @@ class TileLoader(DataLoader[Any]):
             if self._yield_count < yield_count:  # The caller has kept the batch after _rewind_position.
                 self._move_to_batch(epoch, batch_index, batch_count)
                 self._yield_count = yield_count
+        self._restart_yield_count = None
         if start_index == batch_count:
             self.set_epoch(epoch + 1)
 
