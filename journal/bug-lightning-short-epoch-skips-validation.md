@@ -7,5 +7,5 @@
 - **Test:** `test_limited_epochs_validate_and_step_scheduler`. The tester's script passes. `test_resumed_run_gets_remaining_batches` and `test_checkpoint_of_resumed_finished_run_keeps_position`
   named the steps at which short epochs ended, and now name those of full ones. The first no longer needs its exception for a longer resumed run.
 - **Cost:** A limited run has more steps for the same `max_epochs`, as many as with a plain loader. A Lightning epoch that spans two of the loader's can have a tile twice.
-- **Not covered:** `Tuner.lr_find` advances a loader that `fit` then uses, so its first epoch is short. `test_first_epoch_after_lr_find_validates` is expected to fail. No fix was tried:
+- **Fixed separately:** [`Tuner.lr_find`](bug-lightning-lr-find-advances-loader.md).
   chaining in unlimited runs too would offset all later epochs, and none would have each tile once.

@@ -288,7 +288,6 @@ def test_limited_epochs_validate_and_step_scheduler(
     assert module.batches + list(loader) == list_consecutive_batches(dataset, 15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
 def test_first_epoch_after_lr_find_validates(dataset: ShuffledTiles, tmp_path: Path) -> None:
     loader = TileLoader(dataset)
     module, trainer = SchedulingModule(lambda: [loader]), create_trainer(tmp_path, default_root_dir=tmp_path)
@@ -296,6 +295,16 @@ def test_first_epoch_after_lr_find_validates(dataset: ShuffledTiles, tmp_path: P
     module.validations.clear()
     trainer.fit(module)
     assert len(module.validations) == 3
+
+
+def test_lr_find_keeps_position_of_used_loader(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    loader = TileLoader(dataset)
+    first_epoch = list(loader)
+    module, trainer = SchedulingModule(lambda: [loader]), create_trainer(tmp_path, default_root_dir=tmp_path)
+    Tuner(trainer).lr_find(module, num_training=7, early_stop_threshold=None)
+    module.batches.clear()
+    trainer.fit(module)
+    assert first_epoch + module.batches == list_consecutive_batches(dataset, 20)
 
 
 class SamplingModule(RecordingModule):

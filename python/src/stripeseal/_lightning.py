@@ -4,8 +4,9 @@ from functools import partial
 from importlib import import_module
 from itertools import chain
 from typing import Any
+from weakref import ref
 
-from stripeseal.torch import TileLoader
+from stripeseal.torch import TileLoader, _started_loaders
 
 # These distinguish the state of a TileLoader from those of other loaders.
 _STATE_KEYS = {"index", "epoch", "batch_index", "buffer_size"}
@@ -55,23 +56,31 @@ class _TileLoaderRestorer:
         # The counters of the loaders and of Lightning when no loader was ahead of the training.
         self._yield_counts: dict[TileLoader, int] = {}
         self._epoch_count = self._step_count = self._fetch_count = 0
+        # A Tuner saves a checkpoint before the trainer has its loaders, trains without callbacks, and then loads it.
+        self._saved_yield_counts: dict[ref[TileLoader], int] | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _create_callback, (self._package,)
 
     def setup(self, _trainer: Any, _module: Any, stage: str) -> None:
         if stage == "fit":
-            self._states, self._yield_counts = [], {}
+            self._states, self._yield_counts, self._saved_yield_counts = [], {}, None
 
     def on_load_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
         if trainer.state.fn == "fit":
             states = _get_loop_state(checkpoint).get("combined_loader", [])
             self._states = states if _filter_states(states) else []
+            if self._saved_yield_counts is not None and not self._states:
+                for loader in self._list_loaders(trainer):
+                    loader._rewind_position(loader._yield_count - self._saved_yield_counts.get(ref(loader), 0))
+                    loader.sampler.set_epoch(checkpoint["epoch"])
 
     def on_save_checkpoint(self, trainer: Any, _module: Any, checkpoint: dict[str, Any]) -> None:
         loop_state = _get_loop_state(checkpoint)
         states, unrestored_states = _filter_states(loop_state.get("combined_loader", [])), _filter_states(self._states)
         if not states:
+            loaders = {key: key() for key in _started_loaders.keyrefs()}
+            self._saved_yield_counts = {key: value._yield_count for key, value in loaders.items() if value is not None}
             if self._states:  # A resumed run has no loaders yet.
                 loop_state.setdefault("combined_loader", self._states)
             return

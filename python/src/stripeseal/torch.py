@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextvars import ContextVar
 from itertools import chain, islice, repeat
 from typing import Any, Self
+from weakref import WeakKeyDictionary
 
 import numpy as np
 import torch
@@ -29,6 +30,9 @@ _notified_dataset: ContextVar[object] = ContextVar("notified_dataset", default=N
 
 # The attribute in which Lightning records the assignments that it replays on a reconstructed loader.
 _ASSIGNMENTS_ATTRIBUTE = "__pl_attrs_record"
+
+# The loaders that have started an iteration. Unlike iterating over a WeakSet, keyrefs is safe during an insertion.
+_started_loaders: "WeakKeyDictionary[TileLoader, None]" = WeakKeyDictionary()
 
 
 def _has_process_group() -> bool:
@@ -222,6 +226,7 @@ class TileLoader(DataLoader[Any]):
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
         if self._restart_yield_count is not None:
             self._rewind_position(max(self._yield_count - self._restart_yield_count, 0))
+        _started_loaders[self] = None
         # A trainer's later epochs need not be this loader's, because it may end them early.
         if not self._has_position and self.epoch == 0 and self.sampler.epoch > 0:
             self.set_epoch(self.sampler.epoch)
