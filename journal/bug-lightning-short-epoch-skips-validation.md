@@ -8,4 +8,4 @@
   named the steps at which short epochs ended, and now name those of full ones. The first no longer needs its exception for a longer resumed run.
 - **Cost:** A limited run has more steps for the same `max_epochs`, as many as with a plain loader. A Lightning epoch that spans two of the loader's can have a tile twice.
 - **Fixed separately:** [`Tuner.lr_find`](bug-lightning-lr-find-advances-loader.md).
-  chaining in unlimited runs too would offset all later epochs, and none would have each tile once.
+  Chaining in unlimited runs too would offset all later epochs, and none would have each tile once.

@@ -342,6 +342,15 @@ def test_sample_between_epochs_of_loader_repeats_no_batch(dataset: ShuffledTiles
     assert module.batches == expected[2:5] + expected[6:10] + expected[11:15] + expected[16:]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug")
+def test_sample_between_epochs_of_loader_omits_no_batch(dataset: ShuffledTiles, tmp_path: Path) -> None:
+    loader = TileLoader(dataset)
+    loader.load_state_dict(loader.state_dict() | {"batch_index": 2})
+    module = SamplingModule(lambda: loader)
+    create_trainer(tmp_path, limit_train_batches=4).fit(module)
+    assert module.batches == list_consecutive_batches(dataset, 14)[2:]
+
+
 class PredictingModule(LightningModule):
     def predict_step(self, batch: list[str]) -> list[str]:
         return batch
