@@ -6,7 +6,7 @@ from functools import partial
 from itertools import chain, islice, repeat
 from pathlib import Path
 from typing import Any
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 import torch
@@ -240,7 +240,9 @@ def test_checkpoint_of_run_that_fails_before_training_keeps_position(dataset: Sh
     create_trainer(tmp_path, 1).fit(original)
     trainer: Any = create_trainer(tmp_path / "failed")
     trainer.callbacks.append(OnExceptionCheckpoint(tmp_path, "exception"))
-    with pytest.raises(InterruptedError):
+    # Lightning would leave DataLoader patched for all later tests, because the hook raises.
+    patcher_name = "pytorch_lightning.trainer.connectors.data_connector._replace_dunder_methods"
+    with patch(patcher_name), pytest.raises(InterruptedError):
         trainer.fit(RecordingModule(Mock(side_effect=InterruptedError)), ckpt_path=tmp_path / "step=7.ckpt")
     create_trainer(tmp_path / "resumed").fit(resumed, ckpt_path=tmp_path / "exception.ckpt")
     assert resumed.batches == original.batches[7:]

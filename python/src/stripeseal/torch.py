@@ -30,6 +30,7 @@ _notified_dataset: ContextVar[object] = ContextVar("notified_dataset", default=N
 
 # The attribute in which Lightning records the assignments that it replays on a reconstructed loader.
 _ASSIGNMENTS_ATTRIBUTE = "__pl_attrs_record"
+_POSITION_ATTRIBUTES = "epoch", "batch_index", "_explicit_position", "_yield_count", "_restart_yield_count"
 
 # The loaders that have started an iteration. Unlike iterating over a WeakSet, keyrefs is safe during an insertion.
 _started_loaders: "WeakKeyDictionary[TileLoader, None]" = WeakKeyDictionary()
@@ -308,13 +309,15 @@ class TileLoader(DataLoader[Any]):
 
 def _get_assignments(loader: TileLoader) -> list[Any]:
     """Append the current position, because Lightning records only the assignments within a *_dataloader hook."""
-    names = "epoch", "batch_index", "_explicit_position", "_yield_count"
-    position = [((name, getattr(loader, name)), setattr) for name in names]
+    position = [((name, getattr(loader, name)), setattr) for name in _POSITION_ATTRIBUTES]
     return [*vars(loader).get(_ASSIGNMENTS_ATTRIBUTE, []), *position]
 
 
 def _set_assignments(loader: TileLoader, assignments: list[Any]) -> None:
-    vars(loader)[_ASSIGNMENTS_ATTRIBUTE] = assignments
+    """Omit the position, or the list grows with each batch: after a hook raises, Lightning never stops recording."""
+    vars(loader)[_ASSIGNMENTS_ATTRIBUTE] = [
+        (arguments, function) for arguments, function in assignments if arguments[0] not in _POSITION_ATTRIBUTES
+    ]
 
 
 setattr(TileLoader, _ASSIGNMENTS_ATTRIBUTE, property(_get_assignments, _set_assignments))
