@@ -26,7 +26,7 @@ d40f0dd against 5cb2377, by the same method.
 
 A saturated journal has large frames, so these runs understate what [its confirmations](bug-damaged-last-frame.md) cost at ordinary rates.
 
-## With all fixes of the release
+## With the fixes through 747b1c2
 
 d40f0dd against 747b1c2, by the same method. The host was contended during the first pair of runs.
 
@@ -39,3 +39,15 @@ d40f0dd against 747b1c2, by the same method. The host was contended during the f
 | Capacity amplification of the S3 puts, in another series | 1.689; 1.699; 1.717 | 1.705; 1.691; 1.694 | 0% |
 
 The spread between runs exceeds every difference of the rates. The load generator sends no `amz-sdk-invocation-id`, so the check for an SDK's resent writes is not in these figures.
+
+## With the fixes through 753bc6b
+
+d40f0dd against 753bc6b, by the same method. The host was contended during the first three runs, two of them of d40f0dd, so only the last pair is comparable.
+
+| | d40f0dd | 753bc6b | Last pair |
+|---|---|---|---|
+| `put --s3`, tiles a second | 26,129; 23,620; 41,227 | 24,895; 39,933; 43,905 | +6% |
+| `get --s3 --size 256MiB`, tiles a second | 52,106; 103,049; 122,513 | 39,243; 104,168; 119,727 | -2% |
+| `put --mode upload`, tiles a second | 139,397; 237,383; 262,979 | 144,946; 246,183; 252,151 | -4% |
+| The uploads' p99, ms | 1,096; 709; 876 | 1,184; 1,054; 916 | +5% |
+| Capacity amplification of the S3 puts | 1.729; 1.691; 1.678 | 1.691; 1.703; 1.695 | +1% |

@@ -172,6 +172,7 @@ Possible loss or wrong answer:
   Chains of references may be deeper than the two passes of `AssertReferences`. A salvage on a full cluster stages tiles, which a later recovery from a stopped survivor lacks.
 - On a full cluster, the audit gap of a recovery may exist only in memory. A purge of a restored copy of a capacity file with over 4,096 holes was not tested.
 - Seen: with reloaded loaders, a second `fit` of one trainer repeats or skips batches. With `limit_train_batches` too, `set_epoch` in `on_train_epoch_end` makes a resumed run differ.
+  So does one `TileLoader` for both training and validation, with `val_check_interval` and `limit_train_batches`.
 - Seen: `live_bytes` was up to 73 MB above the listing after faults, and exact after 5 minutes in the one run that waited.
 
 Hangs and refusals:
