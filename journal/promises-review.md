@@ -8,6 +8,7 @@ documents of this release. That compares texts, and tests nothing. The limits of
 | Row | Now | Why |
 |---|---|---|
 | P16, P18, P20, P21 | Hold for the Go and Python clients. Through S3 they have the exceptions under "Abandoned writes", which now also name resends and stopped clocks. | Version 2 broke them in these cases and more, without saying so. [Proof of the remainder](bug-hidden-close.md) |
+| P15, P23 | A prefix delete whose response was lost can return an unknown outcome, and in three races can delete a key twice. | Version 2 could do that after any lost response. [An open bug](bug-prefix-delete-applied-twice.md) |
 | P22 | Only a write of one key counts as the earlier of two. A batch gets 503. | The shortcut acknowledged writes that it never applied. |
 | P28, P158, P207 | A node that reaches neither the control group nor half of the cluster refuses data after 10 s. | Otherwise it serves revoked credentials for ever. |
 | P31 | An operator formats an empty capacity disk, and acts after four set-aside states. | X12: version 2 did the same. |
