@@ -18,7 +18,7 @@ const (
 	DiskFailed DiskState = "failed"
 	// DiskHung is a disk that is out of service until its overdue I/O completes.
 	DiskHung DiskState = "hung"
-	// DiskDisplaced is a disk that only serves reads until its file is at its path again, or SetDisks closes it.
+	// DiskDisplaced is a disk whose file is deleted. It only serves reads until SetDisks closes it.
 	DiskDisplaced DiskState = "displaced"
 )
 

@@ -13,8 +13,8 @@ import (
 // ErrDisplaced describes an open file that the next start would not find. Its descriptor still works.
 var ErrDisplaced = errors.New("displaced: an open file has been deleted, renamed or replaced")
 
-// CheckPath returns an error that matches ErrDisplaced if the path of file is known to lead to no file
-// or to another one. Any other error means that this is unknown. It blocks while the file system hangs.
+// CheckPath returns an error that matches ErrDisplaced if file is known to be deleted, so that its close destroys it.
+// A renamed or hidden file keeps its data. Any other error means that this is unknown. It blocks while the file system hangs.
 func CheckPath(file File) error {
 	metered := file.(*meteredFile)
 	direct, isDirect := metered.getStoredFile().(*directFile)
@@ -22,7 +22,13 @@ func CheckPath(file File) error {
 		return nil
 	}
 	defer metered.disk.pending.begin().Add(-1)
-	return direct.checkPath()
+	pathErr := direct.checkPath()
+	if errors.Is(pathErr, ErrDisplaced) {
+		if opened, err := direct.direct.Stat(); err != nil || opened.Sys().(*syscall.Stat_t).Nlink > 0 {
+			return err
+		}
+	}
+	return pathErr
 }
 
 // CheckPaths is CheckPath for the file requiredName, which must exist, and for the open files whose names
