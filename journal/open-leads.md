@@ -179,5 +179,7 @@ Hangs and refusals:
 - Seen: `TestCheckpointOfDeletesLeavesRoomForCompaction` fails with 5 of 17 other seeds. That is the known hang on disks without room for a compaction.
 - Seen: on nearly full file systems, a repair after two lost nodes and a drain each were unfinished after 90 s. `full_shard_count` drops to 0 now and then.
 - Seen: after a recovery that had interrupted a large put, the health was `unavailable` for at least 480 s.
+- Seen: a purge of tiny tiles with long keys on full 16 MiB disks failed or waited in 4 of 4 runs, also on e5ba713.
+- Seen: with five nodes at 92% and five empty ones, `check-stop` calls the stop of an empty one safe, and puts are refused 1,200 later. Before 06792c4 it warned.
 - Seen: a node exits if it must set aside a `state/` in the lower layer of an overlayfs.
 - A change of the control leader to version 2 just after a file system's mark is set can leave it stale on other nodes.
