@@ -181,5 +181,6 @@ Hangs and refusals:
 - Seen: after a recovery that had interrupted a large put, the health was `unavailable` for at least 480 s.
 - Seen: a purge of tiny tiles with long keys on full 16 MiB disks failed or waited in 4 of 4 runs, also on e5ba713.
 - Seen: with five nodes at 92% and five empty ones, `check-stop` calls the stop of an empty one safe, and puts are refused 1,200 later. Before 06792c4 it warned.
+- A destination that is briefly 90% full ends the automatic rack repair without rack redundancy.
 - Seen: a node exits if it must set aside a `state/` in the lower layer of an overlayfs.
 - A change of the control leader to version 2 just after a file system's mark is set can leave it stale on other nodes.
