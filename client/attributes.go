@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/wire"
 )
 
 // The stored form of Attributes is a sequence of fields, in the order of the struct and with the

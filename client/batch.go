@@ -6,8 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 )
 
 // batchEntry is one valid key of a batch.

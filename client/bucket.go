@@ -9,10 +9,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 var errPossibleBucketCopy = fmt.Errorf("%w: the bucket was not changed now, but an earlier copy of the request may have changed it", ErrUnknownOutcome)

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/rpc/simnet"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/simnet"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 func expectError(t *testing.T, err error, expected ...error) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A completion frees the parts that it omits. An abandoned one must not free a part that was uploaded after its

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/testing/simnet"
 )
 
 func TestDeletePrefixRetriesAnOverloadOnlyWhileItProgresses(t *testing.T) {

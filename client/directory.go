@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // IsDirectoryKnown reports whether prefix starts the name of a slide's directory that has tiles, or is

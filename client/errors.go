@@ -9,11 +9,11 @@ import (
 	"strings"
 	"sync"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 var (

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/rpc/simnet"
-	"stripeseal/internal/sim"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/testing/sim"
+	"stripeseal/internal/testing/simnet"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const testBucket = "slides"

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 func TestHotTilesStayWithinTheirSize(t *testing.T) {

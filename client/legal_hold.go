@@ -8,8 +8,8 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // LegalHold forbids deleting and overwriting the tiles under a prefix.

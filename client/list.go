@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const defaultListLimit = 1000

@@ -5,8 +5,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // listSample is a number of locality prefixes that a listing has scanned, and the items in them.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/testing/simnet"
+	"stripeseal/internal/transport/protocol"
 )
 
 // The listing passes from one directory for each tile to slides, where the hint is wrong, and back.

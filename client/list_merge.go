@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/testing/simnet"
+	"stripeseal/internal/transport/protocol"
 )
 
 func drawKey(random *rand.Rand, maxPartCount int) string {

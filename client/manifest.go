@@ -4,8 +4,8 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 )
 
 // The tiles of an upload in the pieces bucket are in groups, whose keys are
@@ -13,7 +13,7 @@ import (
 //	upload key, "/", group, "-", index
 //
 // A group is one attempt to write a part, the pages of one part table, or the part records. Only the
-// part records are ever overwritten. See journal/large-objects.md.
+// part records are ever overwritten. See journal/decisions/large-objects.md.
 const (
 	manifestVersion = 1
 	groupIDSize     = 8

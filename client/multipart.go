@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/router"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/router"
 )
 
 // multipartRenewInterval is the longest time between the renewal of an upload's record and the end of a part.

@@ -8,11 +8,11 @@ import (
 	"io"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/protocol"
 )
 
 // The pieces of a large object are sealed before its commit. These checks refuse an object before its first piece,

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // FindMissingPieces returns a key among the pieces of a large object if they are gone, and otherwise an empty one.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A forced recovery can take the shard of a key and that of its pieces back to different checkpoints. An overwritten

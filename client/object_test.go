@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/testing/simnet"
 )
 
 // Only the pieces at the ends of two parts exist, so the read fails if it touches any other.

@@ -5,7 +5,7 @@ import (
 	"crypto/md5"
 	"slices"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/transport/protocol"
 )
 
 // reuseEqualPart returns the extent for the record of a part. If the part that it replaces has the same content, it

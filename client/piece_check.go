@@ -5,8 +5,8 @@ import (
 	"errors"
 	"strings"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // ArePiecesUnused reports whether no object refers, or can come to refer, to a key of pieceBucket under prefix.

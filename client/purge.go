@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

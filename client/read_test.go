@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc/simnet"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/simnet"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestScatteredBatchSurvivesLossDamageAndShardChanges(t *testing.T) {

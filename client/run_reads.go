@@ -4,10 +4,10 @@ import (
 	"context"
 	"sync"
 
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/rpc"
 )
 
 // readResponse is what the router has returned for the read with index.

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A batch that has exceeded its read rate waits for up to maxRateDelay, which is within the rate's burst.

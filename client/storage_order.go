@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 func TestGroupRunsSortsBySlideSegmentAndOffset(t *testing.T) {

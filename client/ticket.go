@@ -5,9 +5,9 @@ import (
 	"crypto/md5"
 	"slices"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/router"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 )
 
 // IssueWriteTicket is for the S3 gateway. It returns the encoded ticket for a request that writes keys, or

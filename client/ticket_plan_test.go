@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc/simnet"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/testing/simnet"
 )
 
 // Gateways with different MIME tables give the members of one archive different content types.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/router"
+	"stripeseal/internal/cluster/router"
 )
 
 // Every error of a Client matches one of these with errors.Is, or is the error of the context.

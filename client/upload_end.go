@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/transport/protocol"
 )
 
 // An abort and a completion of one upload never both succeed, although the object may be replaced at once, and a

@@ -3,8 +3,8 @@ package client
 import (
 	"strings"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 // mutationOverhead bounds the encoded header of a mutation, apart from its key and attributes.

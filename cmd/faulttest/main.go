@@ -16,8 +16,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"stripeseal/client"
-	"stripeseal/internal/faulttest"
-	"stripeseal/internal/localcluster"
+	"stripeseal/internal/testing/faulttest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 type commandLine struct {

@@ -15,10 +15,10 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/audit"
-	"stripeseal/internal/auditlog"
-	"stripeseal/internal/recovery"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/recovery"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/monitoring/auditlog"
 )
 
 const (

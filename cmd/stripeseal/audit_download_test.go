@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestInterruptedDownloadIsAuditedAsPossibleDisclosure(t *testing.T) {

@@ -20,12 +20,12 @@ import (
 	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"stripeseal/client"
-	"stripeseal/internal/audit"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/shard"
-	"stripeseal/internal/status"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 const unsignedPayload = "UNSIGNED-PAYLOAD"

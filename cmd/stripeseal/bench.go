@@ -10,14 +10,14 @@ import (
 	"runtime/pprof"
 
 	"stripeseal/client"
-	"stripeseal/internal/bench"
-	"stripeseal/internal/bench/target"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/heap"
-	"stripeseal/internal/localcluster"
+	"stripeseal/internal/base/heap"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/node"
-	"stripeseal/internal/rawsocket"
+	"stripeseal/internal/tools/bench"
+	"stripeseal/internal/tools/bench/target"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/transport/rawsocket"
 )
 
 // benchHeapHeadroom makes collections rare. Each delays all requests by 10 to 20 ms, which would be

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 )
 
 type nodeCheckStopCommand struct {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"stripeseal/internal/bytesize"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/s3"
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/tools/localcluster"
 )
 
 type clusterCommand struct {

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func executeProgram(t *testing.T, arguments ...string) (string, error) {

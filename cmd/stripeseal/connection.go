@@ -8,12 +8,12 @@ import (
 	"strings"
 
 	"stripeseal/client"
-	"stripeseal/internal/control"
-	"stripeseal/internal/localcluster"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (

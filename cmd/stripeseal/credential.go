@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 )
 
 type credentialCommand struct {

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"stripeseal/client"
-	"stripeseal/internal/bench/target"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/bench/target"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestReadsBeyondTheRateGetSlowDown(t *testing.T) {

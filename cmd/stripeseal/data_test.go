@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/bench"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/bench"
+	"stripeseal/internal/tools/localcluster"
 )
 
 // runDataCommand returns the standard output and then the standard error of a command.

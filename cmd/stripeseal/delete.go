@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"stripeseal/client"
-	"stripeseal/internal/bytesize"
+	"stripeseal/internal/base/bytesize"
 )
 
 type deleteCommand struct {

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestDeleteOfAPartlyHeldNameDeletesNothing(t *testing.T) {

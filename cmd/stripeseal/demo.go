@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/bench"
-	"stripeseal/internal/bench/target"
-	"stripeseal/internal/bytesize"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/status"
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/tools/bench"
+	"stripeseal/internal/tools/bench/target"
+	"stripeseal/internal/tools/localcluster"
 )
 
 // The demo's shards, chunks and journals are smaller than the defaults, so that its data fills

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
 	"stripeseal/internal/node"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func readText(t *testing.T, path string) string {

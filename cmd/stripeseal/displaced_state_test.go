@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestNodeIsOutOfServiceWhileItsJournalIsDisplaced(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"stripeseal/client"
-	"stripeseal/internal/transfer"
+	"stripeseal/internal/tools/transfer"
 )
 
 type exportCommand struct {

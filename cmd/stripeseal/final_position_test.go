@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"testing"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 // readDiskLabel returns the block of a capacity disk that holds the recorded journal position.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/cluster/recovery"
 	"stripeseal/internal/node"
-	"stripeseal/internal/recovery"
-	"stripeseal/internal/s3source"
-	"stripeseal/internal/transfer"
+	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/transfer"
 )
 
 const (

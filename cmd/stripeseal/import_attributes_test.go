@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/s3source"
-	"stripeseal/internal/transfer"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/tools/s3source"
+	"stripeseal/internal/tools/transfer"
 )
 
 func TestBackupKeepsAttributesThatHeadersCannotHold(t *testing.T) {

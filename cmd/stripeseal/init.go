@@ -13,13 +13,13 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/authority"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/transport/authority"
+	"stripeseal/internal/transport/rpc"
 )
 
 type initCommand struct {

@@ -9,8 +9,8 @@ import (
 	"os"
 	"time"
 
-	"stripeseal/internal/bytesize"
-	"stripeseal/internal/control"
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/cluster/control"
 )
 
 // initSettings is the flags of init that describe the new cluster. Zero selects the default.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestRepeatedInitKeepsTheSettingsOfTheFirst(t *testing.T) {

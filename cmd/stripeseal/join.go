@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"stripeseal/internal/authority"
-	"stripeseal/internal/bytesize"
+	"stripeseal/internal/base/bytesize"
 	"stripeseal/internal/node"
+	"stripeseal/internal/transport/authority"
 )
 
 type certificateFlags struct {

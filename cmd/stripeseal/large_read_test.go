@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/s3"
+	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestRevocationEndsALargeRead(t *testing.T) {

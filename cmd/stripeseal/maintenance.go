@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 )
 
 type holdSelection struct {

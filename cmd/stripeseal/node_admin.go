@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 )
 
 type nodeSelection struct {

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 // startClusterWithCustomNode runs node 0 after shellSetup, with standardError, and waits until it serves.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/audit"
-	"stripeseal/internal/auditlog"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/monitoring/auditlog"
 )
 
 // deleteSearchPeriod bounds the part of the audit log that is searched for a delete of the selection.

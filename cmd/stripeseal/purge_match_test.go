@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"stripeseal/internal/localcluster"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func (c auditedCluster) runPurge(prefix string) string {

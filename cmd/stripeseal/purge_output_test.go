@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/knownbug"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestJSONOutputEscapesControlCharacters(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"stripeseal/internal/control"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
 )
 
 type rebalanceCommand struct {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 func TestRebalanceWidensAGrownClusterThroughAPowerFailure(t *testing.T) {

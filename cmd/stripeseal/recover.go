@@ -7,13 +7,13 @@ import (
 	"os"
 	"slices"
 
-	"stripeseal/internal/authority"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/localcluster"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/recovery"
 	"stripeseal/internal/node"
-	"stripeseal/internal/recovery"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/transport/authority"
+	"stripeseal/internal/transport/rpc"
 )
 
 type recoverCommand struct {

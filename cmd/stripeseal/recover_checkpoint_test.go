@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 // change is one request for a key. content is nil for a delete, and acknowledgedAt zero for an unknown outcome.

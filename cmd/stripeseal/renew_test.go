@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/authority"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
 	"stripeseal/internal/node"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/transport/authority"
 )
 
 // fetchS3Certificate returns what the S3 port of the first node presents in a new handshake.

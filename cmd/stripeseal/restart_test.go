@@ -21,13 +21,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"stripeseal/internal/authority"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/gateway/sigv4"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sigv4"
-	"stripeseal/internal/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/transport/authority"
+	"stripeseal/internal/transport/rpc"
 )
 
 func waitUntil(t *testing.T, description string, isMet func() bool) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"stripeseal/client"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 // prefixFlags selects the tiles of a bucket.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
+	"stripeseal/internal/transport/rpc"
 )
 
 func TestNodeWithoutCredentialsRejectsNone(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/s3"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/gateway/s3"
 )
 
 type tokenCommand struct {

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/term"
 
 	"stripeseal/client"
-	"stripeseal/internal/bytesize"
-	"stripeseal/internal/transfer"
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/tools/transfer"
 )
 
 // progressInterval is that of the lines which replace the progress bar without a terminal.

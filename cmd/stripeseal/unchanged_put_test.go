@@ -10,8 +10,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 // A credential that may only create leaves an equal object as it is.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
 )
 
 type upgradeCommand struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"stripeseal/internal/version"
+	"stripeseal/internal/base/version"
 )
 
 type versionCommand struct{}

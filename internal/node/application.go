@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard"
+	"stripeseal/internal/storage/kv"
 )
 
 // application routes each Raft group to the control group or to the shard service. It also tracks

@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"stripeseal/internal/audit"
-	"stripeseal/internal/auditlog"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/monitoring/auditlog"
 	"stripeseal/internal/shard"
+	"stripeseal/internal/transport/rpc"
 )
 
 // prepareAuditLog sets AuditLog, and returns it for the shards. It returns nil if the node keeps none.

@@ -3,9 +3,9 @@ package node
 import (
 	"sync/atomic"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // chunkSources answers a recovery's search from the capacity disks themselves, until the chunk store has them open.

@@ -15,10 +15,10 @@ import (
 
 	"github.com/BurntSushi/toml"
 
-	"stripeseal/internal/bytesize"
-	"stripeseal/internal/control"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/storage/kv"
 )
 
 // FileConfig is a node's TOML configuration file. docs/node.example.toml documents every key.

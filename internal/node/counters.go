@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/storage/device"
 )
 
 const (

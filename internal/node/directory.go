@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"syscall"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
 )
 
 // A node's directory holds the subdirectory stateDirectoryName, which is all of its SSD state, the

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"sync"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 )
 
 // CapacityDisk is one capacity disk of a node.

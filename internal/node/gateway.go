@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"net"
 
-	"stripeseal/internal/operations"
-	"stripeseal/internal/s3"
+	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/monitoring/operations"
 )
 
 // startGateway serves s3_address before the node has started, so that probes get an answer. The

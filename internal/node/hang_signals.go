@@ -5,7 +5,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"stripeseal/internal/device"
+	"stripeseal/internal/storage/device"
 )
 
 // startHangSignals lets a fault test hang a device without privileges. SIGUSR1 hangs the SSD and

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/storage/device"
 )
 
 func TestHungMountDoesNotBlockTheStart(t *testing.T) {

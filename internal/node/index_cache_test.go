@@ -5,8 +5,8 @@ import (
 	"errors"
 	"testing"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
 )
 
 func TestSmallestIndexCacheHoldsAFilter(t *testing.T) {

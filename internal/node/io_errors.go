@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/transport/rpc"
 )
 
 // An I/O error of the SSD may pass, and says nothing against the stored state. So the node starts

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func TestLowerReclaimTimeStartsExpiryAtOnce(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 )
 
 // runMapWatcher does the blocking work that a new map causes.

@@ -13,24 +13,24 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/admission"
-	"stripeseal/internal/audit"
-	"stripeseal/internal/auditlog"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clock"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/control"
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/recovery"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/recovery"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/monitoring/auditlog"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/shard"
-	"stripeseal/internal/status"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/storage/stripe"
+	"stripeseal/internal/transport/rpc"
 )
 
 // The gateway keeps hot tiles in one part in hotTileDivisor of Config.CacheSize.
@@ -66,7 +66,7 @@ type Config struct {
 	// ScrubPeriod is the time in which every chunk and every staged payload is verified once.
 	ScrubPeriod time.Duration
 	// IsPacingDisabled is described at chunkstore.Config. It also turns the governor off: redundancy and
-	// space then return sooner, and puts wait longer. It is for measuring that; see journal/governor.md.
+	// space then return sooner, and puts wait longer. It is for measuring that; see journal/decisions/governor.md.
 	IsPacingDisabled bool
 	StagingCode      replication.StagingCode
 

@@ -10,15 +10,15 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/device"
-	"stripeseal/internal/journal"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/status"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/journal"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // runSimulation runs a cluster with one shard for each node.

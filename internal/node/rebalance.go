@@ -1,8 +1,8 @@
 package node
 
 import (
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/status"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 )
 
 func (n *Node) handleEstimateRebalance(accessKey string, goal clustermap.RebalanceGoal) (*status.NodeEstimate, error) {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/storage/device"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 )
 
 // runRecentCounterWriter puts the counters in the page cache whenever written is notified, so that
-// SIGKILL loses the counts of at most one interval. See journal/devices.md.
+// SIGKILL loses the counts of at most one interval. See journal/decisions/devices.md.
 func runRecentCounterWriter(ssd *device.Directory, written sched.Signal, drives *driveList) {
 	savedBytes, savedAt := int64(0), time.Now()
 	for written.Wait(context.Background(), sched.Forever) {

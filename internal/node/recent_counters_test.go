@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/device"
 )
 
 func TestCountersAreReadableWithoutADurableSave(t *testing.T) {

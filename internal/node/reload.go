@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/audit"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (

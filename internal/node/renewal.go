@@ -11,14 +11,14 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/audit"
-	"stripeseal/internal/authority"
-	"stripeseal/internal/control"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/transport/authority"
+	"stripeseal/internal/transport/rpc"
 )
 
 // The holder of the authority's key calls the nodes. No node can ask for a certificate, and no private
-// key leaves its machine. See journal/certificate-renewal.md.
+// key leaves its machine. See journal/decisions/certificate-renewal.md.
 
 // These JSON methods need a cluster-wide admin credential.
 const (

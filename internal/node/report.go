@@ -1,11 +1,11 @@
 package node
 
 import (
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/status"
-	"stripeseal/internal/version"
+	"stripeseal/internal/base/version"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // NotifyMapChanged implements control.Source.

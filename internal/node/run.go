@@ -15,15 +15,15 @@ import (
 	"syscall"
 	"time"
 
-	"stripeseal/internal/admission"
-	"stripeseal/internal/audit"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/device"
-	"stripeseal/internal/operations"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/s3"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/gateway/s3"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/monitoring/operations"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/rpc"
 )
 
 // ioErrorCountVariable passes process.ioErrorCount to the next start, since the SSD may store nothing.

@@ -6,13 +6,13 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"stripeseal/internal/heap"
-	"stripeseal/internal/rawsocket"
+	"stripeseal/internal/base/heap"
+	"stripeseal/internal/transport/rawsocket"
 )
 
 // MinDefaultCPUCount is the default cpu_count of a small machine. Go's scheduler has no priorities, so
 // a request waits while background jobs hold all threads. The kernel does prefer a thread that wakes.
-// See journal/write-latency.md.
+// See journal/decisions/write-latency.md.
 const MinDefaultCPUCount = 6
 
 // baseMemory covers the buffers and tables outside the caches. Near the memory limit the

@@ -8,17 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/device"
-	"stripeseal/internal/journal"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/recovery"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/recovery"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/journal"
+	"stripeseal/internal/storage/kv"
 )
 
 const (

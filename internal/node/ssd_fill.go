@@ -1,8 +1,8 @@
 package node
 
 import (
-	"stripeseal/internal/journal"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/journal"
 )
 
 // startExtentCount is the free space for a start, in journal extents: one for the journal, and as much for the index and the small files.

@@ -3,9 +3,9 @@ package node
 import (
 	"testing"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/journal"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/journal"
 )
 
 func TestSSDFillFollowsTheFileSystemWhileTheJournalIsIdle(t *testing.T) {

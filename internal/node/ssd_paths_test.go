@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
 )
 
 func TestSSDProbeRequiresTheManifestButNotTheLock(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/journal"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/journal"
 )
 
 // probeTimeout leaves time for the response within the timeout of a status request.

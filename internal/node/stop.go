@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/auditlog"
+	"stripeseal/internal/monitoring/auditlog"
 )
 
 const (

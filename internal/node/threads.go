@@ -7,13 +7,13 @@ import (
 	"syscall"
 	"time"
 
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/transport/rpc"
 )
 
 // With spare threads, the Go scheduler wakes one for nearly every request, which adds half to the
 // cost of a cached read. A node that serves many small requests therefore gives up the threads that it
 // does not need. Writes need some for their syncs and background jobs, and bulk transfers all for their copies.
-// See journal/cached-reads.md and journal/proposal-rounds.md.
+// See journal/decisions/cached-reads.md and journal/decisions/proposal-rounds.md.
 const (
 	threadInterval = 100 * time.Millisecond
 	minThreadCount = 2
@@ -33,7 +33,7 @@ const (
 	minWritingReducedCPU  = 1
 	maxReducedWriteRate   = 80 << 20
 	// maxReducedCopyRate is in bytes a second of large responses. Its threads would wait for each other
-	// well below maxThreadUtilization. See journal/large-objects.md.
+	// well below maxThreadUtilization. See journal/decisions/large-objects.md.
 	maxReducedCopyRate = 100 << 20
 	// Staging moves between nodes from one slide to the next, and chunks reach each node only now and
 	// then, so the write rate is the highest of this many intervals.

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/authority"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/transport/authority"
+	"stripeseal/internal/transport/rpc"
 )
 
 // TLSFiles names PEM files. The zero value disables TLS.

@@ -3,11 +3,11 @@ package shard
 import (
 	"errors"
 
-	"stripeseal/internal/audit"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/monitoring/audit"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A leader records the requests of Go clients, and lifecycle expiry. A gateway records those of its own callers.

@@ -4,13 +4,13 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A bucket is deleted in four steps, so that no acknowledged put is lost. None depends on a clock.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
 )
 
 const (

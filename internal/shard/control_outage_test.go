@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/knownbug"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/node"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // runSplit loads a shard until it starts to split, and calls scenario.

@@ -3,11 +3,11 @@ package shard
 import (
 	"cmp"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func TestWavesArePacedOnlyWhileClientsPut(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"math"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/protocol"
 )
 
 // The result of a slice of a prefix delete lacks the slice's end. If the response was lost, the delete must continue

@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 // emptiedGenerationSize is the number of hashes after which an emptiedDirectories drops its older half.
@@ -14,7 +14,7 @@ const emptiedGenerationSize = 1 << 15
 
 // emptiedDirectories remembers the directories whose catalog records the node's replicas removed lately, and
 // their ancestors, so that a purge can tell a deleted study from a mistyped one. It has only hashes,
-// in memory, because a purge must leave no name behind. See journal/scopes.md.
+// in memory, because a purge must leave no name behind. See journal/decisions/scopes.md.
 type emptiedDirectories struct {
 	mutex        sync.Mutex
 	newer, older map[uint64]bool

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 func TestEmptiedDirectoriesHasWholeNamesAndIsBounded(t *testing.T) {

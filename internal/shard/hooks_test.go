@@ -4,9 +4,9 @@ import (
 	"context"
 	"sync"
 
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
 )
 
 // LeaderHooks gives external tests access to the leader of a shard.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"stripeseal/client"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func TestGatewayServesHotTilesOnlyWhileTheyAreCurrent(t *testing.T) {

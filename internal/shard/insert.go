@@ -3,15 +3,15 @@ package shard
 import (
 	"slices"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // An insert is a write none of whose keys exists at its position in the log, so that no replica
-// needs a lookup to apply it. The leader proves that in two steps (journal/hot-shard.md):
+// needs a lookup to apply it. The leader proves that in two steps (journal/decisions/hot-shard.md):
 //
 //  1. The request's own task finds none of the keys in a keyFilter or the index, in parallel with other requests.
 //  2. The sequencer finds that no write which that lookup may have missed has any of the keys. Outside

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // The other writes keep the client's fence current, so that no fence separates the two puts of a key.

@@ -3,11 +3,11 @@ package shard
 import (
 	"context"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/router"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
 )
 
 // FetchLayout asks the shard that sealed a segment for its layout. The caller must be a node.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/transport/protocol"
 )
 
 // Legal holds are in the cluster map, and take effect in a shard at one position of its log:
@@ -23,7 +23,7 @@ import (
 //  3. Whoever changes holds has every shard of the new map do step 1, and only then reports success.
 //
 // The leader marks the mutations of held keys as protected. Whether such a key exists is decided when the
-// entry is applied, so new keys can be created. See journal/legal-holds.md.
+// entry is applied, so new keys can be created. See journal/decisions/legal-holds.md.
 
 // holdGate decides which holds the writes of one term are checked against.
 type holdGate struct {

@@ -3,11 +3,11 @@ package shard
 import (
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/kv"
 )
 
 // The recovered log may lack the fence of a hold, so its map version proves nothing.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/device"
 	"stripeseal/internal/shard"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // damageMemory calls damage on every node, and returns the sum of its results.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/testing/simcluster"
 )
 
 var background = context.Background()

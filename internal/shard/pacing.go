@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/admission"
+	"stripeseal/internal/base/admission"
 )
 
 const (

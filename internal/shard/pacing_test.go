@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/admission"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/sim"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/sim"
 )
 
 func TestReadsOfDisksKeepBackgroundWorkPaced(t *testing.T) {

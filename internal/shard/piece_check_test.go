@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestUploadChecksKeepTheOverloadOfTheirFence(t *testing.T) {

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // checkPrefixAccess is checkAccess for every key that starts with prefix.

@@ -3,12 +3,12 @@ package shard
 import (
 	"time"
 
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
 )
 
 // A prefix delete leaves no trace in a shard that has no tile under the prefix. So it is committed in

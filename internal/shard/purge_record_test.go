@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // The record of a dead segment is kept while one of its nodes is down.

@@ -7,23 +7,23 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
-	"stripeseal/internal/stripe"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/stripe"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A read is one sequence of steps. It starts in the task that reads the connection, and moves to a task
 // of its own at the first step that would block or take long. Meanwhile a quorum confirms the term.
-// Whichever of the two ends last sends the response. See journal/one-read-path.md.
+// Whichever of the two ends last sends the response. See journal/decisions/one-read-path.md.
 
 // These limit the time for which a read occupies its connection's reader.
 const (

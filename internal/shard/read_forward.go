@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // Between the handoff of a split and its publication, which needs the control group, every map names the parent for

@@ -3,9 +3,9 @@ package shard
 import (
 	"cmp"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/stripe"
+	"stripeseal/internal/transport/protocol"
 )
 
 // readAccount is the credential that is charged for a read.

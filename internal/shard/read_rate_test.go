@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func TestConcurrentLargeBatchesAreSlowedToTheReadRate(t *testing.T) {

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/stripe"
+	"stripeseal/internal/transport/protocol"
 )
 
 // This file has the steps of a read that find entries and contents.

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 )

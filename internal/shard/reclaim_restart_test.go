@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // The wave costs more than the cluster's budget, so its last part waits until it is overdue and the load has stopped.

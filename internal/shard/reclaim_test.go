@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/status"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func TestInterleavedSlidesExpireWithoutRewrite(t *testing.T) {

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/router"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
 )
 
 // ReconcileStep is one way in which shards are made to agree after a restore from checkpoints.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/shard/sequencer"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 // refusalMonitor decides when a node reports that it refuses writes. It has two sources: the states
 // that are known to refuse, which need no client, and the refusals that clients get for any reason.
-// See journal/refused-writes.md.
+// See journal/decisions/refused-writes.md.
 type refusalMonitor struct {
 	logger *slog.Logger
 

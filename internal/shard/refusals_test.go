@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/sim"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/sim"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestRefusalsOfAnUnknownCauseAreReportedWhileTheyRecur(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/sched"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func TestLeaderWithoutPeersReleasesPutToNewLocality(t *testing.T) {

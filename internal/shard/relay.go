@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A sender that cannot reach a shard's leader asks a follower to relay its request. The follower

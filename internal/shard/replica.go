@@ -4,15 +4,15 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/storage/kv"
 )
 
 // shardReplica is one replica of a shard on this node. It implements replication.StateMachine.

@@ -3,11 +3,11 @@ package shard
 import (
 	"testing"
 
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
 )
 
 // FuzzDecodeRequests requires that no request between nodes causes a panic.

@@ -3,9 +3,9 @@ package shard
 import (
 	"context"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

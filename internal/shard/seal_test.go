@@ -11,13 +11,13 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/control"
-	"stripeseal/internal/device"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/status"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestSealedTilesSurviveRestartAndTwoLosses(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/status"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // runAfterSplits seals flat keys in one shard, and then splits it until every segment has many holders.

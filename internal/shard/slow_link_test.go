@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // slowLink shares bytesPerSecond equally between the requests that are being sent.

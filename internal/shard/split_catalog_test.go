@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/status"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func TestCatalogSplitsInTheMiddleBeforeItsSweepHasEnded(t *testing.T) {

@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // GetReadAdmission returns the status with which the node admits or refuses a read of a shard.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
 )
 
 // waitForShardLeader returns the machine that leads a shard.

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/knownbug"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/node"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // With four of five nodes nothing is sealed, so the journals fill up. The split is due at different fill levels.

@@ -1,14 +1,14 @@
 package shard
 
 import (
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/protocol"
 )
 
 // referenceList is the response of MethodSplitStep.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"stripeseal/client"
-	"stripeseal/internal/knownbug"
 	"stripeseal/internal/node"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/testing/simcluster"
 )
 
 // runPurgeAfterSplit passes check the receipt of the purge of "tiles/", inside which a shard has split.

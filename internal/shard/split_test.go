@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/status"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/testing/simcluster"
 )
 
 func (m *model) newFlatTiles(count int) []client.Tile {

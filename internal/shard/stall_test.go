@@ -7,14 +7,14 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/node"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
 	"stripeseal/internal/shard"
-	"stripeseal/internal/simcluster"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // findOnlyLeader returns the leader of a cluster that has one shard.

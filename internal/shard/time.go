@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"stripeseal/internal/clock"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // isUnverifiedExpiry reports whether request may be from a control leader of the first release, which

@@ -5,12 +5,12 @@ import (
 	"context"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/router"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
 )
 
 // unreadableQuery is the request of codec.MethodListUnreadable.

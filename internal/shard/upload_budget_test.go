@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/simcluster"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/testing/simcluster"
 )
 
 const maxAmplification = 2.0

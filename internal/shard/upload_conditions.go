@@ -3,12 +3,12 @@ package shard
 import (
 	"slices"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // dropFailedPuts removes the contents of the puts whose conditions will fail, so that no stripe has

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"stripeseal/internal/sched"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 )
 
 // uploadLocks runs direct writes that share a key one at a time. Only one of them can be accepted

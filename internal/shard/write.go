@@ -7,18 +7,18 @@ import (
 	"sync/atomic"
 	"unicode/utf8"
 
-	"stripeseal/internal/clock"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/transport/protocol"
 )
 
 // tileWriter serves the writes of one term.

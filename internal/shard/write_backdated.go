@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // checkBackdating validates a mutation that brings its own time. That time decides when lifecycle

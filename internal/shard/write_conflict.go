@@ -3,10 +3,10 @@ package shard
 import (
 	"slices"
 
-	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
 )
 
 // isOverwrite reports whether mutations are only puts and deletes without a condition or a protection.

@@ -5,16 +5,16 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/clock"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

@@ -3,13 +3,13 @@ package shard
 import (
 	"errors"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // writeDirect serves protocol.MethodWriteDirect.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // checkCallCopy returns ErrPossibleCopy if a call with a ticket or a nonce has changed one of the write's keys, in any write.

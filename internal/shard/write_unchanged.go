@@ -3,10 +3,10 @@ package shard
 import (
 	"slices"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // checkUnchangedPuts returns outcomes without a success for any protected put that has kept an unreadable tile. Such a

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/s3"
+	"stripeseal/internal/gateway/s3"
 )
 
 // cachePage reads two tiles before and after their token expires. force-cache accepts a stale entry,

@@ -16,9 +16,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"stripeseal/client"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
 	"stripeseal/internal/node"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 // Conditions on the page, in JavaScript.

@@ -16,13 +16,13 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/bytesize"
-	"stripeseal/internal/control"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/status"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/localcluster"
 )
 
 const testBucket = "slides"

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/status"
+	"stripeseal/internal/testing/clustertest"
 )
 
 // restartNode applies a change while the node is stopped, as the runbook describes.

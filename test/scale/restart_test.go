@@ -22,13 +22,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"stripeseal/client"
-	"stripeseal/internal/bench/dataset"
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/localcluster"
-	"stripeseal/internal/localcluster/clustertest"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/node"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/testing/clustertest"
+	"stripeseal/internal/tools/bench/dataset"
+	"stripeseal/internal/tools/localcluster"
 )
 
 var (

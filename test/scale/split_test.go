@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/status"
+	"stripeseal/internal/monitoring/status"
 )
 
 // purgeMarker is in the contents of the tiles that the test purges.

@@ -3,7 +3,7 @@ package catalog
 import (
 	"testing"
 
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/cluster/clustermap"
 )
 
 func TestNodeWithoutCapacityDiskIsNotTakenForVersion1(t *testing.T) {

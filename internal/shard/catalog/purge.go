@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
 )
 
 // Purge removes this shard's catalog records of the empty localities under prefix, because a

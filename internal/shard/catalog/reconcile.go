@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
 )
 
 // RegisterExisting adds the catalog records of the next localities from start on, because a catalog that

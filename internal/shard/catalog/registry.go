@@ -8,17 +8,17 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (

@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // probeInterval is the least time between two probes of a catalog shard.

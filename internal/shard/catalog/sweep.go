@@ -3,8 +3,8 @@ package catalog
 import (
 	"time"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
 )
 
 const (

@@ -1,8 +1,8 @@
 package codec
 
 import (
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/rpc"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // The methods that only nodes call.

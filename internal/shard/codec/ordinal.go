@@ -1,7 +1,7 @@
 package codec
 
 import (
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/transport/protocol"
 )
 
 // Ordinal is a counter within a term. It has the order and the encoding of a protocol.Fence, and Kind

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/kv"
 )
 
 // FormatVersion starts the value of every stored record.

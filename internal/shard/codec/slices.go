@@ -1,8 +1,8 @@
 package codec
 
 import (
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 )
 
 // ReadSlice reads what AppendSlice wrote.

@@ -8,16 +8,16 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A forced recovery can continue from a log that ends before a compaction. Its index then locates tiles in freed segments,

@@ -3,9 +3,9 @@ package jobs
 import (
 	"testing"
 
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/segment"
 )
 
 // The stale index lacks the tile of the partial key, so nothing completes that key.

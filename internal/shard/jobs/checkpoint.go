@@ -7,12 +7,12 @@ import (
 	"math"
 	"time"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 )
 
 // A checkpoint refers to segments, so a segment whose tiles have moved or been overwritten is freed only once a checkpoint has

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/checkpoint"
 )
 
 const (

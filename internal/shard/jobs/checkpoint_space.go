@@ -5,15 +5,15 @@ import (
 	"math"
 	"time"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 )
 
 // A run that the write budget has delayed can exceed the free space of a full cluster. The frees that would make

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/stripe"
 )
 
 // A recovery uses the newest complete head, even if its writer has not committed it. Such a head names other

@@ -1,6 +1,6 @@
 package jobs
 
-import "stripeseal/internal/protocol"
+import "stripeseal/internal/transport/protocol"
 
 // AnswerUploadQuery returns the indexes of a protocol.UploadState.
 func (c *Checkpointer) AnswerUploadQuery(kind protocol.UploadQueryKind) (requiredIndex, coveredIndex uint64) {

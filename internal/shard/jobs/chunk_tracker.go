@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/segment"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 // chunkTracker calls the nodes that hold a shard's chunks, and remembers what they have answered. A new

@@ -6,17 +6,17 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/admission"
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/clock"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/storage/segment"
 )
 
 const (

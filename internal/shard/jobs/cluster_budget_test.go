@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/storage/kv"
 )
 
 func TestClusterBudgetIsLoadedFromTheIndex(t *testing.T) {

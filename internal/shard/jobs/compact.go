@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/admission"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 )
 
 // compactor rewrites partly dead segments.

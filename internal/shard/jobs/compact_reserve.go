@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/chunkstore"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // Repairs, checkpoints and earlier releases can take the space that is reserved for compaction. A shard whose jobs

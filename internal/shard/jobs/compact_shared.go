@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/device"
 )
 
 // A segment that shards share after a split is freed only once each has rewritten its part. Shards that chose

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/stripe"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/stripe"
+	"stripeseal/internal/transport/protocol"
 )
 
 // WriteDirectStripes stores full stripes of the write's puts, and sets its segments and placements.

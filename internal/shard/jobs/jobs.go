@@ -5,14 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/protocol"
 )
 
 // Node is what the jobs of all leaders of a node share.

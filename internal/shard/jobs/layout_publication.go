@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // After a split, other shards read a segment by their own copies of its layout. A chunk that has been

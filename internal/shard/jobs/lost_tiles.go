@@ -4,13 +4,13 @@ import (
 	"errors"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

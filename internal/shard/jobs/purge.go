@@ -8,15 +8,15 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

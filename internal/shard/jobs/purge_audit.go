@@ -1,9 +1,9 @@
 package jobs
 
 import (
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // AuditLog is the part of *auditlog.Writer that a purge uses.

@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/admission"
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 
 // Rebalancer moves old stripes to the present placement groups, and widens them. It does so on an
 // operator's request, after the return of a lost rack, or within the write budget if fill levels are uneven. It stores nothing: a new
-// leader finds the remaining work in the layouts. See journal/rebalance.md.
+// leader finds the remaining work in the layouts. See journal/decisions/rebalance.md.
 type Rebalancer struct {
 	*environment
 	repairer *repairer

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 // maxDestinationFillPercent is the fill level from which no chunk is moved to a node.

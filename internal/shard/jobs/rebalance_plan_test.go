@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 func TestStripeIsNotWidenedOntoNearlyFullNodes(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // Shards that are restored from checkpoints are of different times. This file makes them agree on the

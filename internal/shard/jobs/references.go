@@ -9,14 +9,14 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
 )
 
 // This file is a leader's work on the segments that another shard owns after a split. The shard that

@@ -6,15 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/router"
-	"stripeseal/internal/rpc"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // layoutTransport answers every call with layouts.

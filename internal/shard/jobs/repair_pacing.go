@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/admission"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/replication"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/admission"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/leadership"
-	"stripeseal/internal/sim"
+	"stripeseal/internal/testing/sim"
 )
 
 // deposedReplica gives the governor no measurement, so that its factor stays 1.

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 // New stripes prefer an empty replacement disk, and in a full cluster they can take the space that its lost chunks

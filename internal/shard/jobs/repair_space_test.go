@@ -4,9 +4,9 @@ import (
 	"maps"
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/segment"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 func TestMovesForARepairTryEverySpareNode(t *testing.T) {

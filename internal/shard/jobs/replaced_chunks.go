@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/segment"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 // A chunk of a live segment is freed only if the chunk that the layout has at its position is present, and every

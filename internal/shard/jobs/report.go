@@ -4,11 +4,11 @@ import (
 	"math"
 	"time"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/checkpoint"
 )
 
 // Report is a leader's summary of its shard. Byte counts are of tile contents unless noted.

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clock"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/kv"
 )
 
 // newReportingSet returns the jobs of an empty shard, under a map with version 2.

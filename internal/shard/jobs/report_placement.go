@@ -3,9 +3,9 @@ package jobs
 import (
 	"slices"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/segment"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 // PlacementReport is what the placement of a shard's segments allows, if all their chunks are

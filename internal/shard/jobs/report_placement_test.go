@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/segment"
 )
 
 // newRackNodes returns nodes of which each rackSize consecutive ones share a rack.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
 )
 

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/device"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 // rewriteSegments relocates all live tiles of reserved segments, which leaves them wholly dead.

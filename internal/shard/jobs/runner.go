@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // jobRetryDelay is the pause after a background job has failed.

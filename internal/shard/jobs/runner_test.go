@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/sim"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/testing/sim"
 )
 
 func TestRunnerAppliesExclusionsAndSegmentLocks(t *testing.T) {

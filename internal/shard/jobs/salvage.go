@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 )
 
 // salvageDelay is the time without a delete after which a broken segment's tiles are looked up again.

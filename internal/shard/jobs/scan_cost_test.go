@@ -6,19 +6,19 @@ import (
 	"reflect"
 	"testing"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clock"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 // planningEnvironment lets a leader plan its jobs, and starts none of them.

@@ -5,14 +5,14 @@ import (
 	"errors"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/segment"
-	"stripeseal/internal/stripe"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/storage/stripe"
 )
 
 const (

@@ -4,7 +4,7 @@ import "errors"
 
 // A stripe is wasted if its leader, one of its nodes or its fence fails before it is committed. The
 // write budget therefore limits the stripes in flight. Beyond that limit, uploads are staged, and a
-// shard seals one stripe at a time. See journal/abandoned-stripes.md.
+// shard seals one stripe at a time. See journal/decisions/abandoned-stripes.md.
 
 var errBudgetSpent = errors.New("abandoned stripes have spent the write budget")
 

@@ -5,14 +5,14 @@ import (
 	"strings"
 	"time"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/device"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/device"
 )
 
 // The urgent tiles of state.View.ListUrgentKeys are sealed before each checkpoint, even if they fill no stripe.
-// The pacing of checkpoints thus bounds the padding. See journal/bug-staged-tile-loses-sealed-content.md.
+// The pacing of checkpoints thus bounds the padding. See journal/bugs/space/staged-tile-loses-sealed-content.md.
 
 const (
 	// urgentSealTimeout bounds the delay of a checkpoint.

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/segment"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/storage/segment"
 )
 
-// See journal/packing.md for the measurements behind these values.
+// See journal/decisions/packing.md for the measurements behind these values.
 const (
 	// targetChunkSize is the chunk size from which a viewport costs few seeks.
 	targetChunkSize = 512 << 10

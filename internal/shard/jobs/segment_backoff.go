@@ -3,7 +3,7 @@ package jobs
 import (
 	"time"
 
-	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // Repairs and compactions take the most urgent segments first. A segment on which they keep failing would so

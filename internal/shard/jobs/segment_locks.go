@@ -1,9 +1,9 @@
 package jobs
 
 import (
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // segmentLocks keeps jobs from using or freeing the segments of other jobs. The runner's lock guards it.

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
 )
 
 // findLiveMembers returns those of a directory's members that the index locates in the segment, in

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 // maxNumberedSlideCount is the most directories of one locality that count as interleaved slides.

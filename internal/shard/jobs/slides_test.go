@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"testing"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 func TestIdentifySlides(t *testing.T) {

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // maxHandoffReferenceCount keeps the handoff within one command. A reference has 10 to 20 bytes, so there is room

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 func TestHandoffOfAShardWithManySegmentsFitsOneCommand(t *testing.T) {

@@ -1,10 +1,10 @@
 package jobs
 
 import (
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A forced recovery can continue from a log that ends before a split. The shard's range then includes the keys of published

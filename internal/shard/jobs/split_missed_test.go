@@ -3,9 +3,9 @@ package jobs
 import (
 	"testing"
 
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/leadership"
-	"stripeseal/internal/tile"
 )
 
 func TestRecoveredRangeNeedsACurrentMap(t *testing.T) {

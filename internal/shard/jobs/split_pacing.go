@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/sched"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 )
 
 const (

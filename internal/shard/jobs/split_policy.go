@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 const (
@@ -92,7 +92,7 @@ func (t *loadTracker) record(key tile.RoutingKey, load int64, random func() uint
 // consecutive windows, or nil. Load on one key, or on keys that keep moving, causes no split.
 //
 // Writes to one flat directory are divided into up to nodeCount parts at once, because every split
-// copies them while they arrive. See journal/growth.md.
+// copies them while they arrive. See journal/decisions/growth.md.
 func (t *loadTracker) findSplitKeys(now time.Duration, keys tile.Range, nodeCount int) []tile.RoutingKey {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/sim"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/testing/sim"
 )
 
 func TestSplitKeysFollowTheWrites(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/device"
 )
 
 // listStagedTiles returns the live tiles of payloads, in arrival order and without their data.

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/protocol"
 )
 
 // WaitForStagingCapacity returns nil once the shard may stage more, or a refusal at deadline.

@@ -5,14 +5,14 @@ import (
 	"fmt"
 	"slices"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/router"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
 )
 
 // A forced recovery can undo a split after the child has compacted. The parent's index then locates tiles in freed segments,

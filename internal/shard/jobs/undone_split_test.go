@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // Shard 2 has survived, 3 is pending again, 4 has reused its ID after the recovery, and the map lacks 5.

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A sender whose attempt was interrupted repeats it with the same ID and fence, at the same shard.

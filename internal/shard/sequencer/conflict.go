@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/transport/protocol"
 )
 
 // supersedes reports whether refused may count as applied just before other, where nothing can observe it.

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"time"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A fence protects the changes that are accepted after it was given out. A proxy can hide that the
@@ -15,7 +15,7 @@ import (
 // These times only choose between applying a write and refusing it. No time lets a write succeed without
 // effect: see Sequencer.supersedes.
 //
-// See journal/abandoned-writes.md.
+// See journal/decisions/abandoned-writes.md.
 
 const (
 	// signatureResolution is that of X-Amz-Date.

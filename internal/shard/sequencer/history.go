@@ -3,8 +3,8 @@ package sequencer
 import (
 	"time"
 
-	"stripeseal/internal/protocol"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/router"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/cluster/router"
 )
 
 // HistoryQuery asks whether a change of Keys has started after Since, which is on this node's monotonic clock.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestKeyLogSummarizesDroppedChanges(t *testing.T) {

@@ -3,8 +3,8 @@ package sequencer
 import (
 	"slices"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 )
 
 // EnforceLegalHolds makes holds those that accepted writes must agree with, unless later ones are. It returns the latest.

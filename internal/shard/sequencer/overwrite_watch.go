@@ -3,10 +3,10 @@ package sequencer
 import (
 	"slices"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/protocol"
 )
 
 // OverwriteWatch waits for the next overwrite that supersedes a refused write of one key.

@@ -5,8 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/wire"
 )
 
 // PayloadCache keeps the payloads that a leader has proposed until they are released, so that

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestPeerBoundIsKeptOnlyForTheChangesThatItCovers(t *testing.T) {

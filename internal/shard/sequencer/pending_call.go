@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
 )
 
 // PendingCall is a request of one task, whose result other tasks wait for.

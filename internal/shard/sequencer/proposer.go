@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 type round struct{ entryCount atomic.Int64 }
 
 // Proposer proposes the queued operations of all sequencers of a node, in rounds. The shards of a
-// leader have the same followers, so a round costs one message for each. See journal/proposal-rounds.md.
+// leader have the same followers, so a round costs one message for each. See journal/decisions/proposal-rounds.md.
 type Proposer struct {
 	scheduler sched.Scheduler
 	signal    sched.Signal

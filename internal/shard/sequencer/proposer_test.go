@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/sim"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/testing/sim"
+	"stripeseal/internal/transport/protocol"
 )
 
 // recordingReplica commits nothing. sentCounts has the number of entries in each send.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/latency"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/latency"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/state"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A proxy that loses a response may resend the request, and its caller sees only the answer to that copy. So a

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

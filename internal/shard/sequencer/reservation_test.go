@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/router"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/sim"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/testing/sim"
 )
 
 func TestPrefixDeletesOfOneSlideDoNotWaitForEachOther(t *testing.T) {

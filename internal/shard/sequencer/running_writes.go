@@ -8,9 +8,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 const (

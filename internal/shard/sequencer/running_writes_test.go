@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestOverwriteOvertakesConditionalWriteOnlyToSupersedeALateOne(t *testing.T) {

@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"time"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
 )
 
 // Applied is the effects of one call to Apply.

@@ -3,9 +3,9 @@ package state
 import (
 	"slices"
 
-	"stripeseal/internal/compaction"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/shard/compaction"
 )
 
 // This file keeps the write budget and the reclaim bound across splits. The budget follows the

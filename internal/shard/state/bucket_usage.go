@@ -5,15 +5,15 @@ import (
 	"errors"
 	"strings"
 
-	"stripeseal/internal/kv"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/kv"
 )
 
 // This file keeps the usage of each bucket. It is derived from the index, so no log entry has it: a replica
-// whose records are missing or out of date counts its index again. See journal/bucket-usage.md.
+// whose records are missing or out of date counts its index again. See journal/decisions/bucket-usage.md.
 
 const (
 	// bucketUsageRecordKind is outside GetRecordSpan, as reclaimTimeRecordKind is. The key's suffix is a

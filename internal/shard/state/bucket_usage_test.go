@@ -6,11 +6,11 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/protocol"
 )
 
 // usageModel applies random writes to a shard, and knows the size of each tile.

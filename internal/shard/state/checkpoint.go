@@ -5,15 +5,15 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/protocol"
 )
 
 // This file has what every replica keeps about the shard's checkpoints. The parts of the current one are

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"stripeseal/internal/checkpoint"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/device"
 )
 
 func listCheckpointOperations() []Operation {

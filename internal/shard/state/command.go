@@ -3,9 +3,9 @@ package state
 import (
 	"fmt"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
 )
 
 // A log entry's command is its version, the leader's position, and operations. Each operation is

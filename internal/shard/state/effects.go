@@ -3,11 +3,11 @@ package state
 import (
 	"strings"
 
-	"stripeseal/internal/device"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/protocol"
 )
 
 // This file has the effect of each operation. It must be deterministic.

@@ -14,18 +14,18 @@ import (
 	"testing"
 	"time"
 
-	"stripeseal/internal/bench/dataset"
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/tools/bench/dataset"
+	"stripeseal/internal/transport/protocol"
 )
 
 // The benchmarks in this file share one index, which grows from run to run. See docs/scale.md.

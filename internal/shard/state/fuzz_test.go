@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"testing"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/protocol"
 )
 
 // listSampleOperations returns one operation of each kind.

@@ -6,15 +6,15 @@ import (
 	"slices"
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/golden"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/replication"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/testing/golden"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestGoldenOperations(t *testing.T) {

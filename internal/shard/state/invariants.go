@@ -3,7 +3,7 @@ package state
 import (
 	"fmt"
 
-	"stripeseal/internal/chunkstore"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // A violated invariant is a bug or damaged memory. It ends the process before the batch is committed,

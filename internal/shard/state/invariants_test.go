@@ -5,10 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/protocol"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/protocol"
 )
 
 func TestViolatedInvariantsPanicWithTheirValues(t *testing.T) {

@@ -3,9 +3,9 @@ package state
 import (
 	"slices"
 
-	"stripeseal/internal/kv"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/kv"
 )
 
 // minIsolatedDirectorySize is the directories of about 8,000 tiles. It limits a node with 333

@@ -5,11 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
-	"stripeseal/internal/bench/dataset"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/device"
-	"stripeseal/internal/kv"
-	"stripeseal/internal/sched"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/tools/bench/dataset"
 )
 
 // countTablesAfterFill flushes slideCount slides of one shard together.

@@ -1,8 +1,8 @@
 package state
 
 import (
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/wire"
 )
 
 // LoseOperation gives staged tiles no location, because their payloads can never be decoded. They still

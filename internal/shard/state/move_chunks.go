@@ -1,8 +1,8 @@
 package state
 
 import (
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/segment"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
 )
 
 // moveChunksKind needs feature level 2.

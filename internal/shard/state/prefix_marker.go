@@ -3,8 +3,8 @@ package state
 import (
 	"math"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 )
 
 // prefixMarkerSequence is never the next sequence of an import, so every release applies that import without an effect.

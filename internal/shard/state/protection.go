@@ -3,9 +3,9 @@ package state
 import (
 	"bytes"
 
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/transport/protocol"
 )
 
 // checkProtection returns the outcome of a mutation whose condition holds. Even a put of equal content

@@ -3,11 +3,11 @@ package state
 import (
 	"errors"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/compaction"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/kv"
 )
 
 // This file keeps the times on which the reclaim bound depends across restarts and leader changes.

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/storage/kv"
 )
 
 // recordSet reads and writes the index records of a group of entries, each once and in key order.

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/kv"
 )
 
 // A checkpoint has the index entries of staged tiles, but not the records of their payloads. An outdated copy of the

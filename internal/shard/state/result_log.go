@@ -7,10 +7,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/kv"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/protocol"
 )
 
 // The result log has the results of recent writes, so that a leader can answer for the attempts

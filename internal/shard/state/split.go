@@ -4,13 +4,13 @@ import (
 	"maps"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/protocol"
 )
 
 // This file has the replicated state and the operations of a split. split.go has the protocol.

@@ -4,16 +4,16 @@ import (
 	"cmp"
 	"slices"
 
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
 )
 
 // maxStagedAttributesSize limits the attributes of a tile in stagedEntries.
 const maxStagedAttributesSize = 128
 
 // stagedEntries repeats the index entries of one payload's tiles in memory, at about 50 bytes each,
-// so that a seal needs no lookups (journal/hot-shard.md). Only Apply changes it, with the mutex held.
+// so that a seal needs no lookups (journal/decisions/hot-shard.md). Only Apply changes it, with the mutex held.
 type stagedEntries struct {
 	// tiles is in the order of offsets.
 	tiles []stagedTile

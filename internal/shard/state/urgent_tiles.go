@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
 )
 
 // A checkpoint has no staged content. A staged tile is urgent if a restore would lose sealed content with it: it is

@@ -6,12 +6,12 @@ import (
 	"maps"
 	"slices"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/replication"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 // View is read-only access to a Machine: what it returns is a copy, or immutable. The methods

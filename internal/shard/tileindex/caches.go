@@ -1,6 +1,6 @@
 package tileindex
 
-import "stripeseal/internal/kv"
+import "stripeseal/internal/storage/kv"
 
 // Caches is what a leader keeps of its index in memory. All of it follows the index through commit.
 type Caches struct {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 const (

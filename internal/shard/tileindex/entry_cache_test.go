@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"testing"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/storage/chunkstore"
 )
 
 func addTestEntry(cache *EntryCache, version uint64, key tile.RoutingKey) {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 // MaxGapCount bounds a GapCache.

@@ -3,7 +3,7 @@ package tileindex
 import (
 	"testing"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 func TestGapCacheSkipsOnlyAbsentKeys(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/chunkstore"
-	"stripeseal/internal/clustermap"
-	"stripeseal/internal/kv"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/kv"
 )
 
 // Location is where a tile's content is: in a staged payload, in a segment, or nowhere if the tile

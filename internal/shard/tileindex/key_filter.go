@@ -10,11 +10,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 // A leader keeps a Bloom filter of the keys of each slide that is being written, so that the put of
-// a new key needs no lookup (journal/write-path.md).
+// a new key needs no lookup (journal/decisions/write-path.md).
 const (
 	// keyFilterWordCount gives 0.05% false positives at 30,000 keys, and 4% at 250,000.
 	keyFilterWordCount = 1 << 15

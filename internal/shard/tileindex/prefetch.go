@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
 )
 
 // PrefetchedRecords holds the index records of the writes in flight, which their own tasks have read.

@@ -3,8 +3,8 @@ package tileindex
 import (
 	"sync"
 
-	"stripeseal/internal/segment"
-	"stripeseal/internal/tile"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/storage/segment"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 
 // ReadAhead decides whether a single read that misses the EntryCache also loads the entries after its
 // own. Viewports and scans ask for those next, and a step costs a small part of a seek. It remembers the
-// last miss of a shard, so that random reads load nothing. See journal/one-read-path.md.
+// last miss of a shard, so that random reads load nothing. See journal/decisions/one-read-path.md.
 type ReadAhead struct {
 	mutex    sync.Mutex
 	lastMiss segment.GridKey

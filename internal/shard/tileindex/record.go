@@ -1,10 +1,10 @@
 package tileindex
 
 import (
-	"stripeseal/internal/protocol"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/tile"
-	"stripeseal/internal/wire"
+	"stripeseal/internal/transport/protocol"
 )
 
 // Record is one index record while a group of entries is applied.

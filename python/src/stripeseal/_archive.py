@@ -20,7 +20,7 @@ _HEADER = struct.Struct("100s 24x 11s")
 _HEADER_RECORD_PREFIX = "SCHILY.xattr.user.s3."
 
 # Freeing one large block, here untouched, raises glibc's thresholds for returning memory to the kernel. Otherwise each
-# batch faults its pages in anew. See journal/python-package.md.
+# batch faults its pages in anew. See journal/decisions/python-package.md.
 bytes(30 << 20)
 
 

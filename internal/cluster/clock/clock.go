@@ -1,0 +1,161 @@
+// Package clock keeps the cluster time: the calendar time on which several machines agree, so that
+// no two wrong clocks can expire a tile early. A node samples the wall clocks of its peers, and
+// extrapolates with its monotonic clock. See journal/decisions/cluster-time.md.
+package clock
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/rpc"
+)
+
+const (
+	roundInterval = 5 * time.Second
+	// retryInterval is the pause after a round that has failed, while a caller waits.
+	retryInterval = 50 * time.Millisecond
+)
+
+// ErrNoAgreement means that too few nodes have reported their clocks.
+var ErrNoAgreement = errors.New("fewer than 3 nodes have reported their clocks")
+
+// Config is the dependencies of a Clock.
+type Config struct {
+	Scheduler sched.Scheduler
+	Transport rpc.Transport
+	NodeID    clustermap.NodeID
+	Maps      clustermap.Source
+}
+
+// Clock is one node's estimate of the cluster time. It is safe for concurrent use.
+type Clock struct {
+	config Config
+	// current is nil before the first successful round.
+	current     atomic.Pointer[estimate]
+	roundSignal sched.Signal
+	gains       *gainDetector
+
+	mutex sync.Mutex
+	// nextEstimate is set and replaced when current changes.
+	nextEstimate *sched.Event
+}
+
+// estimate is the result of one round.
+type estimate struct {
+	bounds
+	// startedAt is the monotonic time at which the round began.
+	startedAt time.Duration
+	// localOffset is the offset from the monotonic clock to the local wall clock at startedAt.
+	localOffset time.Duration
+}
+
+// Reading is the cluster time at one moment. Its bounds hold while at most two clocks are wrong.
+type Reading struct {
+	// Timestamp is the time to store. It is at most Tolerance before the true time. It is from the
+	// local clock if that is right, so that it orders like the other times of this machine.
+	Timestamp time.Time
+	// Elapsed is at least Tolerance before the true time. So the difference of a later Elapsed and a
+	// Timestamp never exceeds the time that has passed.
+	Elapsed time.Time
+	// LocalError is how far the local clock is ahead, or behind if negative. It is 0 within Tolerance.
+	LocalError time.Duration
+}
+
+// Start returns a Clock that samples its peers in the background. They must call Serve.
+func Start(config Config) *Clock {
+	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), gains: newGainDetector(), nextEstimate: &sched.Event{}}
+	config.Scheduler.Go(c.runRounds)
+	return c
+}
+
+// Read returns the cluster time without blocking. Before the first successful round it returns false,
+// and only a Timestamp from the local clock.
+func (c *Clock) Read() (Reading, bool) {
+	current := c.current.Load()
+	if current == nil {
+		return Reading{Timestamp: c.config.Scheduler.WallTime()}, false
+	}
+	reading, isOutdated := c.readEstimate(current)
+	if isOutdated {
+		c.RequestRound()
+	}
+	return reading, true
+}
+
+// ReadSince returns the cluster time by a round that began at the monotonic time since or later, and that no jump of
+// the local wall clock has outdated. It waits up to timeout for one. A machine that was suspended needs this, because
+// its monotonic clock stood still.
+func (c *Clock) ReadSince(since, timeout time.Duration) (Reading, error) {
+	if reading, isValid := c.readValidEstimate(c.current.Load(), since); isValid {
+		return reading, nil
+	}
+	scheduler := c.config.Scheduler
+	for deadline := scheduler.Now() + timeout; ; {
+		c.mutex.Lock()
+		current, next := c.current.Load(), c.nextEstimate
+		c.mutex.Unlock()
+		if reading, isValid := c.readValidEstimate(current, since); isValid {
+			return reading, nil
+		}
+		if scheduler.Now() >= deadline {
+			return Reading{}, ErrNoAgreement
+		}
+		c.RequestRound()
+		next.Wait(context.Background(), scheduler, min(retryInterval, deadline-scheduler.Now()))
+	}
+}
+
+// RequestRound makes the next round start without a pause. It never blocks.
+func (c *Clock) RequestRound() { c.roundSignal.Notify() }
+
+func (c *Clock) readValidEstimate(current *estimate, since time.Duration) (reading Reading, isValid bool) {
+	if current == nil || current.startedAt < since {
+		return Reading{}, false
+	}
+	reading, isOutdated := c.readEstimate(current)
+	return reading, !isOutdated
+}
+
+// readEstimate extrapolates current. It is outdated if the local wall clock has gained more than Tolerance on the
+// monotonic one since the round began: only peers can tell whether the first has jumped or the second has stood still.
+func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated bool) {
+	local, now := c.config.Scheduler.WallTime(), c.config.Scheduler.Now()
+	earliest, latest := convertToTime(current.earliest, now), convertToTime(current.latest, now)
+	reading = Reading{Timestamp: latest, Elapsed: earliest.Add(-Tolerance)}
+	switch {
+	case local.Sub(latest).Abs() <= Tolerance:
+		reading.Timestamp = local
+	case local.After(latest):
+		reading.LocalError = local.Sub(latest)
+	case local.Before(reading.Elapsed):
+		reading.LocalError = local.Sub(earliest)
+	}
+	return reading, local.Sub(convertToTime(current.localOffset, now)) > Tolerance
+}
+
+func (c *Clock) runRounds() {
+	scheduler := c.config.Scheduler
+	for {
+		startedAt := scheduler.Now()
+		localOffset := time.Duration(scheduler.WallTime().UnixNano()) - scheduler.Now()
+		if samples := collectSamples(c.config, c.gains); samples != nil {
+			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset})
+		} else {
+			sched.Sleep(scheduler, retryInterval)
+		}
+		c.roundSignal.Wait(context.Background(), roundInterval)
+	}
+}
+
+func (c *Clock) publishEstimate(next *estimate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current.Store(next)
+	c.nextEstimate.Set()
+	c.nextEstimate = &sched.Event{}
+}

@@ -1,0 +1,181 @@
+// Package clustermap defines the cluster map: the nodes, shards, buckets and credentials that the
+// control group replicates and that every node and client caches.
+package clustermap
+
+import (
+	"context"
+	"sort"
+	"time"
+
+	"stripeseal/internal/base/tile"
+)
+
+// NodeID identifies a machine. IDs count from 1, survive the loss of its disks and are never
+// reused. Zero means no node.
+type NodeID uint32
+
+// ShardID identifies a Raft group. Data shards count from 1.
+type ShardID uint32
+
+const (
+	// ControlShard is the ID of the control group.
+	ControlShard ShardID = 0
+	// VoterCount is the number of voters of every Raft group.
+	VoterCount = 5
+	// QuorumSize is the number of voters that a group needs.
+	QuorumSize = VoterCount/2 + 1
+	// PayloadCopyCount is the number of replicas that store each staged payload.
+	PayloadCopyCount = 3
+)
+
+// NodeState is the control group's view of a node.
+type NodeState string
+
+const (
+	// NodeUp is a node that sends heartbeats.
+	NodeUp NodeState = "up"
+	// NodeDown is a silent node. It gets no new chunks, and nothing is rebuilt yet.
+	NodeDown NodeState = "down"
+	// NodeLost is a node that has been silent for Settings.RepairDelay. Its data is rebuilt.
+	NodeLost NodeState = "lost"
+	// NodeRemoved is a node that an operator has removed permanently.
+	NodeRemoved NodeState = "removed"
+)
+
+// Node is one machine.
+type Node struct {
+	ID         NodeID    `json:"id"`
+	Address    string    `json:"address"`
+	S3Endpoint string    `json:"s3_endpoint,omitempty"`
+	Rack       string    `json:"rack,omitempty"`
+	State      NodeState `json:"state"`
+	// IsDraining marks a node whose replicas and chunks are being moved to other nodes.
+	IsDraining bool `json:"is_draining,omitempty"`
+	// HoldTime is what remains of a maintenance hold, during which a node that is down does not become lost.
+	HoldTime time.Duration `json:"hold_time,omitempty"`
+	// Incarnation is chosen at random when the node's SSD is formatted.
+	Incarnation uint64 `json:"incarnation"`
+	// StorageEpoch changes whenever the node may have lost a chunk. See chunkstore.Client.
+	StorageEpoch uint64 `json:"storage_epoch"`
+	// FillPercent is the allocated share of the node's capacity disks, in coarse steps. It is 100
+	// if the node has no working capacity disk.
+	FillPercent int `json:"fill_percent,omitempty"`
+	// IsFileSystemFull marks a node whose file systems refuse chunks, whatever FillPercent is. Earlier releases ignore it.
+	IsFileSystemFull bool `json:"is_file_system_full,omitempty"`
+	// CapacityBytes is the size of the capacity disks that take chunks. A node of feature level 1 reports none.
+	CapacityBytes int64 `json:"capacity_bytes,omitempty"`
+	// IsRebuilding marks a node that is rebuilding a slot table. It may have more space afterwards.
+	IsRebuilding bool `json:"is_rebuilding,omitempty"`
+}
+
+// Shard is one Raft group.
+type Shard struct {
+	ID    ShardID    `json:"id"`
+	Range tile.Range `json:"range"`
+	// Nodes is the intended placement: VoterCount distinct nodes, the preferred leader first. The
+	// group's leader changes the Raft membership to match it.
+	Nodes []NodeID `json:"nodes"`
+	// Parent is the shard that a pending shard is being split from.
+	Parent ShardID `json:"parent,omitempty"`
+	// SplitFrom remains after Parent is cleared. It needs feature level 2.
+	SplitFrom ShardID `json:"split_from,omitempty"`
+	// Founders is the first members of a shard that a split has created, or of a recovered control group.
+	Founders []Founder `json:"founders,omitempty"`
+	// Recovery is zero unless the group has been recovered by force.
+	Recovery Recovery `json:"recovery,omitzero"`
+}
+
+// Founder is one incarnation of a node that creates a replica of a new shard.
+type Founder struct {
+	Node        NodeID `json:"node"`
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// Settings are the cluster-wide parameters.
+type Settings struct {
+	// ChunkSize is the largest chunk on a capacity disk, header included; a multiple of 4 KiB.
+	ChunkSize int `json:"chunk_size"`
+	// RepairDelay is how long a node stays NodeDown before it becomes NodeLost.
+	RepairDelay time.Duration `json:"repair_delay"`
+	// ReclaimTime is the time T of the reclaim bound.
+	ReclaimTime time.Duration `json:"reclaim_time"`
+	// ScrubPeriod is the time in which every chunk is verified once. With 0, it depends on the disk.
+	ScrubPeriod time.Duration `json:"scrub_period,omitempty"`
+	// Audit and AuditRetention need Level2. Their zero values are the defaults.
+	Audit          AuditMode     `json:"audit,omitempty"`
+	AuditRetention time.Duration `json:"audit_retention,omitempty"`
+	// Level is the feature level in force; see GetLevel.
+	Level     Level     `json:"level,omitempty"`
+	Rebalance Rebalance `json:"rebalance,omitzero"`
+}
+
+// GetMaxTileSize returns the limit of a tile's content. It fits the narrowest stripe.
+func (s Settings) GetMaxTileSize() int { return min(tile.MaxSize, 2*s.ChunkSize) }
+
+// Map is one immutable version of the cluster map.
+type Map struct {
+	ClusterID string   `json:"cluster_id"`
+	Version   uint64   `json:"version"`
+	Settings  Settings `json:"settings"`
+	// Nodes has the node with ID n at index n-1.
+	Nodes   []Node `json:"nodes"`
+	Control Shard  `json:"control"`
+	// Shards is ordered by range, and covers all routing keys.
+	Shards []Shard `json:"shards"`
+	// PendingShards is the children of unfinished splits. No client sends requests to them yet.
+	PendingShards []Shard           `json:"pending_shards,omitempty"`
+	Buckets       map[string]Bucket `json:"buckets"`
+	// OnlyBucket, unless nil, is the only name that Buckets can have for the client that gets this map.
+	OnlyBucket *string `json:"only_bucket,omitempty"`
+	// Credentials is keyed by access key. It is empty in a map that is sent to a client.
+	Credentials map[string]Credential `json:"credentials,omitempty"`
+	// LegalHolds is nil in a map that is sent to a client.
+	LegalHolds     *LegalHolds `json:"-"`
+	LegalHoldCount int         `json:"legal_hold_count,omitempty"`
+}
+
+// GetNode returns the node with the given ID, or nil.
+func (m *Map) GetNode(id NodeID) *Node {
+	if id == 0 || int(id) > len(m.Nodes) {
+		return nil
+	}
+	return &m.Nodes[id-1]
+}
+
+// FindShard returns the shard whose range contains key.
+func (m *Map) FindShard(key tile.RoutingKey) *Shard {
+	return &m.Shards[sort.Search(len(m.Shards), func(index int) bool { return m.Shards[index].Range.Start > key })-1]
+}
+
+// FindPendingShard returns the child of an unfinished split whose range has key, or nil.
+func (m *Map) FindPendingShard(key tile.RoutingKey) *Shard {
+	for index := range m.PendingShards {
+		if m.PendingShards[index].Range.Contains(key) {
+			return &m.PendingShards[index]
+		}
+	}
+	return nil
+}
+
+// GetShard returns the shard or the control group with the given ID, or nil.
+func (m *Map) GetShard(id ShardID) *Shard {
+	if id == ControlShard {
+		return &m.Control
+	}
+	for _, shards := range [...][]Shard{m.Shards, m.PendingShards} {
+		for index := range shards {
+			if shards[index].ID == id {
+				return &shards[index]
+			}
+		}
+	}
+	return nil
+}
+
+// Source is a process's cache of the map.
+type Source interface {
+	// GetMap returns the cached map without blocking, or nil before the first one has arrived.
+	GetMap() *Map
+	// RefreshMap returns a map that includes every change committed before the call.
+	RefreshMap(ctx context.Context) (*Map, error)
+}

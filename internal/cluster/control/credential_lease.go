@@ -1,0 +1,172 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/rpc"
+)
+
+// A node serves data to clients only for credentialLeaseTime after evidence that it has missed no revocation:
+// an answer of the control leader, or the answers of half of the witnesses, which are nodes that all nodes choose
+// alike. A revocation succeeds only once more than half of the witnesses have it, so the two sets overlap.
+//
+// The lease also stops the members that a forced recovery has fenced behind a partition. They may be a quorum of the
+// control group, so a leader renews leases only while it hears from half of the nodes that are not lost. Silent nodes that
+// are draining do not count, because an operator may stop any number of them. Nor do those that have never started.
+
+const (
+	credentialLeaseTime = 10 * time.Second
+	// witnessPollDelay is the age of the lease from which a node asks the witnesses.
+	witnessPollDelay = 3 * time.Second
+	maxWitnessCount  = 15
+	// firstLeaseInterval is that of the heartbeats of a node that the leader has not given a lease yet.
+	firstLeaseInterval = heartbeatInterval / 10
+	// LeaseExpiryTime bounds how long nodes serve clients after a partition, unless CanRenewLease is true for them.
+	LeaseExpiryTime = downTimeout + credentialLeaseTime
+)
+
+// selectsHalf reports whether isSelected accepts at least half of the nodes that isIgnored rejects.
+func selectsHalf(nodes []clustermap.Node, isIgnored func(clustermap.Node) bool, isSelected func(clustermap.NodeID) bool) bool {
+	balance := 0
+	for _, node := range nodes {
+		switch {
+		case isIgnored(node):
+		case isSelected(node.ID):
+			balance++
+		default:
+			balance--
+		}
+	}
+	return balance >= 0
+}
+
+// hasNeverStarted reports whether node has joined, and was declared down before the map had one of its heartbeats.
+// A later incarnation keeps CapacityBytes.
+func hasNeverStarted(node clustermap.Node) bool {
+	return node.State == clustermap.NodeDown && node.StorageEpoch == 0 && node.CapacityBytes == 0
+}
+
+// canLeaderRenewLease reports whether a control leader that hears from the selected nodes renews leases.
+func canLeaderRenewLease(nodes []clustermap.Node, isSelected func(clustermap.NodeID) bool) bool {
+	isIgnored := func(node clustermap.Node) bool {
+		return isRemoved(node) || node.State == clustermap.NodeLost || (node.IsDraining || hasNeverStarted(node)) && !isSelected(node.ID)
+	}
+	return selectsHalf(nodes, isIgnored, isSelected)
+}
+
+// CanRenewLease reports whether the selected nodes may keep serving clients without all others.
+func CanRenewLease(clusterMap *clustermap.Map, isSelected func(clustermap.NodeID) bool) bool {
+	return canLeaderRenewLease(clusterMap.Nodes, isSelected) || selectsHalf(listWitnesses(clusterMap), isRemoved, isSelected)
+}
+
+// isInMinority requires l.mutex.
+func (l *leader) isInMinority(current *state) bool {
+	now := l.config.Scheduler.Now()
+	return !canLeaderRenewLease(current.Nodes, func(id clustermap.NodeID) bool {
+		observed := l.getSession(current, id)
+		return observed.last != nil && now-observed.silentSince < downTimeout
+	})
+}
+
+// HasCurrentCredentials reports whether the node's map has every revocation that is older than the lease time.
+func (a *Agent) HasCurrentCredentials() bool { return a.getRemainingLease() > 0 }
+
+func (a *Agent) getRemainingLease() time.Duration {
+	return time.Duration(a.leaseEnd.Load()) - a.config.Scheduler.Now()
+}
+
+// renewLease takes the time at which the requests were sent.
+func (a *Agent) renewLease(sentAt time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.leaseEnd.Store(max(a.leaseEnd.Load(), int64(sentAt+credentialLeaseTime)))
+}
+
+// listWitnesses orders the nodes by a multiplicative hash, which spreads the witnesses over racks of consecutive IDs.
+func listWitnesses(clusterMap *clustermap.Map) []clustermap.Node {
+	const hashMultiplier = 0x9e3779b97f4a7c15
+	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), isRemoved)
+	slices.SortFunc(nodes, func(left, right clustermap.Node) int {
+		return cmp.Compare(uint64(left.ID)*hashMultiplier, uint64(right.ID)*hashMultiplier)
+	})
+	return nodes[:min(len(nodes), maxWitnessCount)]
+}
+
+// runWitnessPolls leaves the first lease to the first heartbeat, so that a start opens no connections to the witnesses.
+func (a *Agent) runWitnessPolls() {
+	for {
+		sched.Sleep(a.config.Scheduler, heartbeatInterval)
+		if a.getRemainingLease() < credentialLeaseTime-witnessPollDelay {
+			a.pollWitnesses()
+		}
+	}
+}
+
+// waitForLease polls the witnesses, and waits until a new leader must have had the heartbeats of all running nodes.
+func (a *Agent) waitForLease() {
+	const checkInterval = 5 * time.Millisecond
+	scheduler := a.config.Scheduler
+	scheduler.Go(a.pollWitnesses)
+	for deadline := scheduler.Now() + heartbeatInterval + 2*firstLeaseInterval; !a.HasCurrentCredentials() && scheduler.Now() < deadline; {
+		sched.Sleep(scheduler, checkInterval)
+	}
+}
+
+// pollWitnesses installs the revocations that the witnesses have.
+func (a *Agent) pollWitnesses() {
+	witnesses, sentAt := listWitnesses(a.GetMap()), a.config.Scheduler.Now()
+	var answerCount atomic.Int64
+	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
+		if a.fetchRevocations(witnesses[index].Address) && 2*int(answerCount.Add(1)) >= len(witnesses) {
+			a.renewLease(sentAt)
+		}
+	})
+}
+
+func (a *Agent) recordWitnessPoll(sender clustermap.NodeID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.witnessedUntil[sender] = a.config.Scheduler.Now() + credentialLeaseTime
+}
+
+// IsLeaseWitness reports whether the node with id may hold a lease by an answer of this node, even if it accepts no connection.
+func (a *Agent) IsLeaseWitness(id clustermap.NodeID) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.config.Scheduler.Now() < a.witnessedUntil[id]
+}
+
+// fetchRevocations reports whether this node then has every revocation that the node at address has.
+func (a *Agent) fetchRevocations(address string) bool {
+	if _, err := a.handleFenceNotice("", address); !errors.Is(err, rpc.ErrNotSent) || a.GetMap().HasLevel(clustermap.Level2) {
+		return err == nil
+	}
+	// A node of the first release does not serve its map, but answers an empty push with the map's version.
+	version, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, address, methodPushDelta, refreshTimeout, (*delta)(nil))
+	return err == nil && version <= a.GetMap().Version
+}
+
+// confirmRevocation sends the map change of version to the witnesses, and returns an error unless most have it.
+func (a *Agent) confirmRevocation(version uint64) error {
+	witnesses, changes := listWitnesses(a.GetMap()), a.state.Load().getDelta(version-1)
+	var informedCount atomic.Int64
+	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
+		known, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, witnesses[index].Address, methodPushDelta, refreshTimeout, changes)
+		if err == nil && known >= version {
+			informedCount.Add(1)
+		}
+	})
+	if 2*int(informedCount.Load()) <= len(witnesses) {
+		return fmt.Errorf("the credential is revoked, but only %d of %d sampled nodes confirm it; the unreachable ones may accept it until they reconnect. "+
+			"A lost node counts until `node remove`, because it may only be cut off", informedCount.Load(), len(witnesses))
+	}
+	return nil
+}

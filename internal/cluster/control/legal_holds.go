@@ -1,0 +1,168 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/protocol"
+)
+
+// Legal holds are stored in the bucket pages, spread by their prefixes, so a change sends only a few of them.
+// No client gets them with its map.
+
+const (
+	maxLegalHoldNameLength   = 128
+	maxLegalHoldReasonLength = 1024
+	// maxLegalHoldsSize limits all encoded holds, and maxChangedLegalHoldsSize those in the pages of one log entry.
+	maxLegalHoldsSize        = 8 << 20
+	maxChangedLegalHoldsSize = 3 << 19
+)
+
+// holdPage is the legal holds of a bucketPage.
+type holdPage struct {
+	// Version is that of their last change, and Size the length of the encoded Holds.
+	Version uint64 `json:"version"`
+	Size    int    `json:"size"`
+	// Holds is sorted by clustermap.CompareLegalHolds.
+	Holds []clustermap.LegalHold `json:"holds,omitempty"`
+}
+
+func validateLegalHold(hold clustermap.LegalHold) error {
+	for _, field := range []struct {
+		name, value          string
+		minLength, maxLength int
+	}{
+		{"name", strings.TrimSpace(hold.Name), 1, maxLegalHoldNameLength},
+		{"reason", strings.TrimSpace(hold.Reason), 1, maxLegalHoldReasonLength},
+		{"prefix", hold.Prefix, 0, tile.MaxKeyLength},
+	} {
+		if len(field.value) < field.minLength || len(field.value) > field.maxLength || !utf8.ValidString(field.value) {
+			return newInvalidError("the %s of a legal hold has %d bytes, expected %d to %d of UTF-8", field.name, len(field.value), field.minLength, field.maxLength)
+		}
+	}
+	return nil
+}
+
+// planLegalHolds sets or releases the holds of request. Setting an existing hold keeps its record.
+func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Time) (*delta, error) {
+	switch count := len(request.LegalHolds); {
+	case !current.HasLevel(clustermap.Level2):
+		return nil, newInvalidError("legal holds need feature level 2; run stripeseal upgrade finalize first")
+	case count == 0 || count > protocol.MaxChangedLegalHoldCount:
+		return nil, newInvalidError("the request has %d legal holds, expected 1 to %d", count, protocol.MaxChangedLegalHoldCount)
+	}
+	changed := map[int][]clustermap.LegalHold{}
+	for _, hold := range request.LegalHolds {
+		if err := validateLegalHold(hold); err != nil {
+			return nil, err
+		}
+		hold.Bucket, hold.SetAt, hold.Version = request.Name, now.UTC().Truncate(time.Second), current.newDelta().Version
+		hold.Name, hold.Reason = strings.TrimSpace(hold.Name), strings.TrimSpace(hold.Reason)
+		index := clustermap.GetBucketPage(hold.Bucket + "/" + hold.Prefix)
+		holds, isCopied := changed[index]
+		if !isCopied {
+			holds = slices.Clone(current.getBucketPage(index).LegalHolds.Holds)
+		}
+		position, exists := slices.BinarySearchFunc(holds, hold, clustermap.CompareLegalHolds)
+		switch isSet := request.Action == protocol.BucketSetLegalHolds; {
+		case isSet && !exists:
+			holds = slices.Insert(holds, position, hold)
+		case isSet:
+			holds[position].Version = hold.Version
+		case !exists:
+			return nil, newInvalidError("there is no legal hold %s", hold.Describe())
+		case holds[position].Version > request.KnownVersion:
+			// The release may be a delayed request whose sender has given up.
+			return nil, newInvalidError("the legal hold %s has been set since the release began", hold.Describe())
+		default:
+			holds = slices.Delete(holds, position, position+1)
+		}
+		changed[index] = holds
+	}
+	return planHoldPages(current, changed)
+}
+
+// planHoldPages replaces the holds of the pages in changed.
+func planHoldPages(current *state, changed map[int][]clustermap.LegalHold) (*delta, error) {
+	// A client takes the buckets of a changed page from that page, so those of feature level 1 must move there.
+	changes, err := planBucketRecords(current, nil)
+	if err != nil {
+		return nil, err
+	}
+	changedSize, growth := 0, 0
+	for _, index := range slices.Sorted(maps.Keys(changed)) {
+		encoded, err := json.Marshal(changed[index])
+		if err != nil {
+			return nil, newInvalidError("encode legal holds: %v", err)
+		}
+		position, isPlanned := slices.BinarySearchFunc(changes.BucketPages, index, func(page bucketPage, index int) int { return page.Index - index })
+		if !isPlanned {
+			changes.BucketPages = slices.Insert(changes.BucketPages, position, current.getBucketPage(index))
+		}
+		page := &changes.BucketPages[position]
+		changedSize, growth = changedSize+len(encoded), growth+len(encoded)-page.LegalHolds.Size
+		page.Index, page.Version, page.LegalHolds = index, changes.Version, holdPage{changes.Version, len(encoded), changed[index]}
+	}
+	size := growth
+	for index := range current.bucketPages {
+		size += current.bucketPages[index].LegalHolds.Size
+	}
+	switch {
+	case growth > 0 && size > maxLegalHoldsSize:
+		return nil, newInvalidError("legal holds would take %d bytes, above the limit of %d", size, maxLegalHoldsSize)
+	case changedSize > maxChangedLegalHoldsSize:
+		return nil, newInvalidError("the change would rewrite %d bytes of legal holds, above the limit of %d; change fewer at once", changedSize, maxChangedLegalHoldsSize)
+	}
+	return changes, nil
+}
+
+// indexLegalHolds follows a change of the bucket pages.
+func (s *state) indexLegalHolds() {
+	var version uint64
+	for index := range s.bucketPages {
+		version = max(version, s.bucketPages[index].LegalHolds.Version)
+	}
+	if version == s.LegalHolds.GetVersion() {
+		return
+	}
+	var holds []clustermap.LegalHold
+	for index := range s.bucketPages {
+		holds = append(holds, s.bucketPages[index].LegalHolds.Holds...)
+	}
+	s.LegalHolds, s.LegalHoldCount = clustermap.NewLegalHolds(version, holds), len(holds)
+}
+
+func (a *Agent) handleLegalHoldListing(accessKey string, request protocol.ListLegalHoldsRequest) (response protocol.MapResponse) {
+	current, err := a.RefreshMap(context.Background())
+	if err != nil {
+		response.Status, response.Message = protocol.StatusUnavailable, err.Error()
+		return response
+	}
+	prefix := string(request.Prefix)
+	credential := current.Credentials[accessKey]
+	mayDelete := request.IsForDelete && credential.Allows(clustermap.VerbDelete, request.Bucket, prefix)
+	if accessKey != "" && !mayDelete && !credential.Allows(clustermap.VerbAdmin, request.Bucket, prefix) {
+		response = protocol.MapResponse{Status: protocol.StatusDenied, Message: ErrNotAdmin.Error()}
+		if request.IsForDelete {
+			response.Message = "the credential may not delete this prefix"
+		}
+		return response
+	}
+	for _, hold := range current.LegalHolds.List() {
+		// A credential for "study-1" must not see the holds on "study-10".
+		if (request.Bucket == "" || hold.Bucket == request.Bucket) && hold.Overlaps(nil, []string{prefix}) && hold.Overlaps(tile.Scope(credential.Prefix).Expand()) {
+			if request.IsForDelete {
+				hold = clustermap.LegalHold{Bucket: hold.Bucket, Prefix: hold.Prefix, IsPartial: hold.IsPartial, Name: hold.Name}
+			}
+			response.LegalHolds = append(response.LegalHolds, hold)
+		}
+	}
+	return response
+}

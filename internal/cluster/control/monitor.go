@@ -1,0 +1,203 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+)
+
+const (
+	monitorInterval = 500 * time.Millisecond
+	// batchDelay is the least time between two rounds of the monitor, so that the changes of nodes
+	// that start together share a version.
+	batchDelay = 100 * time.Millisecond
+	// The counters of a node are committed every counterInterval if they have grown by
+	// minCounterGrowth. The threshold keeps that commit from causing the next one.
+	counterInterval  = 10 * time.Second
+	minCounterGrowth = 1 << 20
+	// The silence of a node that is down is committed in silenceStepCount steps, of at most maxSilenceStep.
+	silenceStepCount = 8
+	maxSilenceStep   = 15 * time.Second
+)
+
+// session is what the leader knows about one node.
+type session struct {
+	// last is the latest heartbeat, or nil.
+	last *heartbeat
+	// silentSince is the time of that heartbeat, or of the start of the leader's observation.
+	silentSince time.Duration
+	mapVersion  uint64
+}
+
+type timedReport struct {
+	GroupReport
+	receivedAt time.Duration
+}
+
+// newSession allows one more heartbeatInterval, in which the node finds the leader.
+func (l *leader) newSession(current *state) session {
+	return session{silentSince: l.config.Scheduler.Now() + heartbeatInterval, mapVersion: current.Version}
+}
+
+// getSession requires l.mutex.
+func (l *leader) getSession(current *state, id clustermap.NodeID) *session {
+	for len(l.sessions) < int(id) {
+		added := l.newSession(current)
+		if index := len(l.sessions); index < len(current.nodeRecords) && current.nodeRecords[index].State == clustermap.NodeDown {
+			added.silentSince -= current.nodeRecords[index].Silence
+		}
+		l.sessions = append(l.sessions, added)
+	}
+	return &l.sessions[id-1]
+}
+
+func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
+	current, now := l.group.getState(), l.config.Scheduler.Now()
+	node := current.GetNode(received.Node)
+	if node == nil || node.Incarnation != received.Incarnation {
+		return
+	}
+	l.mergeCounters(received.NodeCounters)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	*l.getSession(current, node.ID) = session{last: received, silentSince: now, mapVersion: mapVersion}
+	for _, report := range received.Groups {
+		if report.Term >= l.reports[report.Shard].Term {
+			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now}
+		}
+	}
+	if planNodeState(*node, received, 0, current.Settings) != *node {
+		l.monitorSignal.Notify()
+	}
+}
+
+func (l *leader) runMonitor() {
+	scheduler := l.config.Scheduler
+	countersCommittedAt, observedAt := scheduler.Now(), scheduler.Now()
+	holds := holdCountdown{countedAt: scheduler.Now()}
+	planNodes := func(current *state) (command, error) {
+		if current.Version == 0 {
+			return l.planFirstMap()
+		}
+		// Time in which this process did not run is not silence of the other nodes.
+		stall := max(0, scheduler.Now()-observedAt-2*monitorInterval)
+		observedAt = scheduler.Now()
+		return command{Delta: l.planNodeStates(current, stall, holds.takeElapsed(current.Nodes, observedAt))}, nil
+	}
+	var separator rackSeparator
+	planRacks := func(current *state) (command, error) {
+		return command{Delta: separator.planPositions(current)}, nil
+	}
+	planShards := func(current *state) (command, error) {
+		return command{Delta: planPlacement(current, l.getRecentReports())}, nil
+	}
+	planRebalance := func(current *state) (command, error) {
+		return command{Delta: planRebalanceProgress(current, l.getRecentReports())}, nil
+	}
+	planBuckets := func(current *state) (command, error) {
+		changes, err := l.closedBuckets.planReopening(current, scheduler.Now())
+		return command{Delta: changes}, err
+	}
+	for !l.isStopped.Load() {
+		err := l.commit(planNodes)
+		if err == nil {
+			err = l.commit(planBuckets)
+		}
+		if err == nil {
+			err = l.commit(planRacks)
+		}
+		if err == nil {
+			err = l.commit(planShards)
+		}
+		if err == nil {
+			err = l.commit(planRebalance)
+		}
+		if err == nil && scheduler.Now()-countersCommittedAt >= counterInterval {
+			countersCommittedAt, err = scheduler.Now(), l.commitCounters(minCounterGrowth)
+		}
+		if err != nil && !l.isStopped.Load() {
+			l.config.Logger.Warn("cannot update the cluster map", "error", err)
+		}
+		l.notifyFencedNodes()
+		sched.Sleep(scheduler, batchDelay)
+		l.monitorSignal.Wait(context.Background(), monitorInterval-batchDelay)
+	}
+}
+
+// planFirstMap commits the cached map. No later one can exist, so it is the first of its generation.
+func (l *leader) planFirstMap() (command, error) {
+	cached := l.group.agent.state.Load()
+	if clustermap.GetGeneration(cached.Version) != clustermap.GetGeneration(l.term) {
+		l.config.Scheduler.Go(l.group.agent.CheckFence) // It fetches the map of a later generation.
+		return command{}, fmt.Errorf("map version %d is not of the generation of term %d", cached.Version, l.term)
+	}
+	return command{Delta: cached.getDelta(0)}, nil
+}
+
+// planNodeStates first subtracts stall from the silence of every node, and holdElapsed from its hold.
+func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration) *delta {
+	changes, now := current.newDelta(), l.config.Scheduler.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	planned, isNodeLost := make([]clustermap.Node, len(current.Nodes)), false
+	isInMinority := l.isInMinority(current)
+	for index, node := range current.Nodes {
+		observed := l.getSession(current, node.ID)
+		if stall > 0 {
+			observed.last, observed.silentSince = nil, min(observed.silentSince+stall, now)
+		}
+		planned[index] = planNodeState(node, observed.last, now-observed.silentSince, current.Settings)
+		if isInMinority && planned[index].State == clustermap.NodeLost && node.State != clustermap.NodeLost {
+			planned[index].State = clustermap.NodeDown // Otherwise the minority would become a majority.
+		}
+		isNodeLost = isNodeLost || node.State != clustermap.NodeLost && planned[index].State == clustermap.NodeLost
+	}
+	for index, record := range current.nodeRecords {
+		node, observed := planned[index], l.getSession(current, record.ID)
+		node.HoldTime = planHoldTime(node, holdElapsed, isNodeLost)
+		if node.State != record.State {
+			l.config.Logger.Info("node state changed", "id", node.ID, "address", node.Address, "from", record.State, "to", node.State)
+		}
+		isFillChanged := node.FillPercent != record.FillPercent || node.IsFileSystemFull != record.IsFileSystemFull
+		isHoldChanged := node.HoldTime != record.HoldTime
+		silence := planSilence(record.Silence, node.State, now-observed.silentSince, current.Settings)
+		isSilenceChanged := silence != record.Silence
+		record.FillPercent, record.IsFileSystemFull, record.HoldTime, record.Silence = node.FillPercent, node.IsFileSystemFull, node.HoldTime, silence
+		if node != record.Node {
+			record.Node = node
+			changes.setNode(record)
+		} else if isFillChanged || isHoldChanged || isSilenceChanged {
+			record.Version = changes.Version
+			changes.Nodes = append(changes.Nodes, record)
+		}
+	}
+	planRingPositions(current, changes)
+	return changes
+}
+
+// planSilence returns the next nodeRecord.Silence of a node that has been silent for observed.
+func planSilence(recorded time.Duration, state clustermap.NodeState, observed time.Duration, settings clustermap.Settings) time.Duration {
+	if state != clustermap.NodeDown {
+		return 0
+	}
+	if observed-recorded < min(settings.RepairDelay/silenceStepCount, maxSilenceStep) {
+		return recorded
+	}
+	return observed
+}
+
+func (l *leader) getRecentReports() map[clustermap.ShardID]GroupReport {
+	now := l.config.Scheduler.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	recent := make(map[clustermap.ShardID]GroupReport, len(l.reports))
+	for id, report := range l.reports {
+		if now-report.receivedAt < downTimeout {
+			recent[id] = report.GroupReport
+		}
+	}
+	return recent
+}

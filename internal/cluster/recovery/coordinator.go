@@ -1,0 +1,392 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/replication"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/monitoring/auditlog"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
+)
+
+// The JSON methods of this package.
+const (
+	methodSurvey         rpc.Method = 170              // surveyRequest, nodeSurvey
+	methodSalvage        rpc.Method = 171              // shard IDs, no response
+	methodForce          rpc.Method = 172              // forceRequest, no response
+	methodPlan                      = 173 | rpc.Public // planRequest, Plan
+	methodExecute                   = 174 | rpc.Public // executeRequest, Plan
+	methodMarkReported              = 175 | rpc.Public // groups, no response
+	methodListUnreadable            = 176 | rpc.Public // routing key, page
+	// methodProbeCoordinator has no request and no response. Version 2, whose plans can lose sealed tiles, lacks it.
+	methodProbeCoordinator = 179 | rpc.Public
+)
+
+const (
+	// settleTime is how long a group must lack a quorum, so that nodes which are starting count.
+	settleTime   = 4 * time.Second
+	pollInterval = 250 * time.Millisecond
+	// stabilityTimeout bounds the wait for two consecutive surveys in which the same nodes are silent to all others.
+	stabilityTimeout = 20 * time.Second
+	// electionTimeout bounds the wait for the leaders of recovered groups.
+	electionTimeout = 30 * time.Second
+	// surveyTimeout bounds a survey of running replicas, and copyTimeout each call that reads whole indexes.
+	surveyTimeout = 5 * time.Second
+	copyTimeout   = 2 * time.Hour
+	// callConcurrency limits the nodes or groups that the coordinator works on at a time.
+	callConcurrency = 64
+)
+
+// Config is the parts of a node that a recovery uses.
+type Config struct {
+	// Audit may be nil.
+	Audit          *audit.Recorder
+	Scheduler      sched.Scheduler
+	Logger         *slog.Logger
+	Identity       control.Identity
+	Agent          *control.Agent
+	Host           *replication.Host
+	SetAsideStates SetAsideStates
+	Transport      rpc.Transport
+	// FindMissingPieces is described at client.Collector.
+	FindMissingPieces func(ctx context.Context, object tile.RoutingKey) (tile.RoutingKey, error)
+	// IsOpenUpload and CollectIfUnused are described at client.Collector.
+	IsOpenUpload, CollectIfUnused func(ctx context.Context, bucket, key, uploadID string) bool
+	// CreateBucket is that of a client with all permissions.
+	CreateBucket func(ctx context.Context, name string) error
+	// SweepUploads frees the pieces that no object refers to, by clocks that are read after startedAt.
+	SweepUploads func(startedAt time.Duration)
+	// ListNodeSecrets returns the secrets that may have encrypted the map in checkpoints.
+	ListNodeSecrets func() []string
+	// Server takes the handlers for other nodes, and ClientServer those that authorize clients.
+	Server, ClientServer rpc.Server
+}
+
+// Service is one node's part in recoveries: as a participant, and as the coordinator for a command.
+type Service struct {
+	Config
+	router *router.Router
+	// executionLock makes a repeated command wait for the execution of an interrupted one.
+	executionLock, setAsideLock *sched.Semaphore
+}
+
+// Serve adds the handlers.
+func Serve(config Config) {
+	s := &Service{
+		Config: config, router: router.New(config.Scheduler, config.Transport, config.Agent),
+		executionLock: sched.NewSemaphore(config.Scheduler, 1), setAsideLock: sched.NewSemaphore(config.Scheduler, 1),
+	}
+	rpc.HandleJSON(config.Server, methodSurvey, s.handleSurvey)
+	rpc.HandleJSON(config.Server, methodSalvage, s.handleSalvage)
+	rpc.HandleJSON(config.Server, methodForce, s.handleForce)
+	rpc.HandleJSONFrom(config.ClientServer, methodListUnreadable, control.AuditDenials(s.Audit, audit.ActionReadStatus, s.handlePage))
+	handleAdmin(s, methodPlan, func(_ string, request planRequest) (*Plan, error) {
+		_, plan, err := s.planRecovery(request, selectAll)
+		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {
+			return &Plan{Redirect: brokenLink.witness.Address}, nil
+		}
+		return plan, err
+	})
+	handleAdmin(s, methodExecute, s.executeRecovery)
+	handleAdmin(s, methodMarkReported, s.markReported)
+	handleAdmin(s, methodProbeCoordinator, func(string, struct{}) (struct{}, error) { return struct{}{}, nil })
+}
+
+func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }
+
+func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(accessKey string, request In) (Out, error)) {
+	rpc.HandleJSONFrom(s.ClientServer, method, func(sender rpc.Sender, request In) (response Out, err error) {
+		defer func() {
+			if method == methodExecute || errors.Is(err, control.ErrNotAdmin) {
+				event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRecover, Outcome: control.ClassifyAct(err)}
+				s.Audit.AddAct(event, request)
+			}
+		}()
+		if err := s.Agent.AuthorizeAdmin(sender.AccessKey, ""); err != nil {
+			return response, err
+		}
+		// Only a holder of the node secret may have this node dial other addresses with it.
+		if options, isPlanned := any(request).(interface{ hasAddresses() bool }); isPlanned && options.hasAddresses() && sender.AccessKey != "" {
+			return response, errors.New("a recovery with a list of nodes needs the node secret")
+		}
+		// The abandoned nodes may be running behind a partition, and may have revoked the credential.
+		if options, isPlanned := any(request).(interface{ hasAbandonedNodes() bool }); isPlanned && options.hasAbandonedNodes() && sender.AccessKey != "" && !s.Agent.HasCurrentCredentials() {
+			return response, protocol.NewError(protocol.StatusDenied, "--abandon-node needs the node secret, from --config or --authority, because %s", clustermap.StaleCredentialsMessage)
+		}
+		acquireLock(s.executionLock)
+		defer s.executionLock.Release(1)
+		return handler(sender.AccessKey, request)
+	})
+}
+
+// surveyNodes asks every node of the newest map that any of them has.
+func (s *Service) surveyNodes(request surveyRequest) (*survey, error) {
+	for {
+		current := s.Agent.GetMap()
+		result := &survey{clusterMap: current, nodes: make([]nodeSurvey, len(current.Nodes)), time: s.Scheduler.WallTime()}
+		failures := make([]error, len(current.Nodes))
+		sched.RunLimited(s.Scheduler, len(current.Nodes), callConcurrency, func(index int) {
+			if node := &current.Nodes[index]; node.State != clustermap.NodeRemoved {
+				result.nodes[index], failures[index] = s.surveyNode(node, request)
+			}
+		})
+		if err := errors.Join(failures...); err != nil {
+			return nil, err
+		}
+		newestIndex := int(s.Identity.NodeID - 1)
+		for index := range result.nodes {
+			if result.nodes[index].MapVersion > result.nodes[newestIndex].MapVersion {
+				newestIndex = index
+			}
+		}
+		if err := s.Agent.FetchMap(current.Nodes[newestIndex].Address); err != nil {
+			return nil, fmt.Errorf("fetch the map of node %d: %w", newestIndex+1, err)
+		}
+		result.clusterMap = s.Agent.GetMap()
+		isSameNode := func(a, b clustermap.Node) bool { return a.Incarnation == b.Incarnation && a.Address == b.Address }
+		if slices.EqualFunc(current.Nodes, result.clusterMap.Nodes, isSameNode) {
+			return result, nil
+		}
+	}
+}
+
+// surveyNode returns an error for a node that runs, but whose replicas stay unknown.
+func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (nodeSurvey, error) {
+	probe, err := control.ProbeNode(s.Transport, node.Address)
+	switch {
+	case err != nil:
+		return nodeSurvey{}, nil //nolint:nilerr // A node that does not answer is a result of the survey.
+	case probe.MaxLevel < clustermap.Level2:
+		return nodeSurvey{}, fmt.Errorf("node %d (%s) runs a release without forced recovery; restart it with this one", node.ID, node.Address)
+	case probe.NodeID == 0:
+		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true, isEarlierRelease: !probe.ContinuesStaleLogs}, nil
+	case probe.ClusterID != s.Identity.ClusterID || probe.NodeID != node.ID:
+		return nodeSurvey{isDisplaced: true}, nil
+	}
+	timeout := surveyTimeout
+	if len(request.SetAsideShards) > 0 {
+		timeout = copyTimeout
+	}
+	answer, err := rpc.CallJSON[nodeSurvey](context.Background(), s.Transport, node.Address, methodSurvey, timeout, request)
+	if _, isAnswer := errors.AsType[rpc.RemoteError](err); isAnswer {
+		return nodeSurvey{}, fmt.Errorf("survey node %d (%s): %w", node.ID, node.Address, err)
+	}
+	answer.isEarlierRelease = !probe.ContinuesStaleLogs
+	return answer, nil
+}
+
+// planRecovery plans the selected groups that lack a quorum for settleTime, and still lack it after the search for
+// their checkpoints, which may take long.
+func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.ShardID) bool) (*survey, *Plan, error) {
+	var request surveyRequest
+	searched := &survey{}
+	for deadline := s.Scheduler.Now() + settleTime; ; sched.Sleep(s.Scheduler, pollInterval) {
+		answers, err := s.surveyNodes(request)
+		if err != nil {
+			return nil, nil, err
+		}
+		answers.options = options
+		answers.searches, answers.searchedAddresses, answers.mapProblem = searched.searches, searched.searchedAddresses, searched.mapProblem
+		plan := answers.buildPlan(isSelected)
+		needed := surveyRequest{SetAsideShards: answers.listSearchedShards(plan, request.SetAsideShards), ProbedAddresses: answers.listSilent()}
+		switch silenceErr := answers.checkSilentNodes(s.Identity.NodeID); {
+		case len(plan.Groups) == 0:
+			return answers, plan, nil
+		case s.Scheduler.Now() < deadline:
+		case silenceErr != nil || !slices.Equal(request.SetAsideShards, needed.SetAsideShards) || !slices.Equal(request.ProbedAddresses, needed.ProbedAddresses):
+			if request, searched = needed, (&survey{}); s.Scheduler.Now() > deadline+stabilityTimeout {
+				return nil, nil, cmp.Or(silenceErr, errors.New("nodes are starting or stopping; run the command again"))
+			}
+		case searched.searches != nil:
+			return answers, plan, nil
+		default:
+			if isMapReplaced, err := s.searchDisks(answers, plan, request.SetAsideShards, options.Addresses); err != nil {
+				return nil, nil, err
+			} else if isMapReplaced {
+				return s.planRecovery(options, isSelected)
+			}
+			searched, deadline = answers, s.Scheduler.Now()
+		}
+	}
+}
+
+// searchDisks searches every node that it can discover for the checkpoints of shards. It stops if it installs a newer map.
+func (s *Service) searchDisks(answers *survey, plan *Plan, shards []clustermap.ShardID, addresses []string) (isMapReplaced bool, err error) {
+	finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, ClusterID: s.Identity.ClusterID}
+	for index, node := range answers.clusterMap.Nodes {
+		if answers.nodes[index].Incarnation != 0 || answers.nodes[index].isDisplaced {
+			finder.Addresses = append(finder.Addresses, node.Address)
+		}
+	}
+	probes, _ := discoverNodes(s.Scheduler, s.Transport, slices.Concat(finder.Addresses, addresses))
+	for _, probe := range probes {
+		if probe.MaxLevel >= clustermap.Level2 && !slices.Contains(finder.Addresses, probe.Address) {
+			finder.Addresses = append(finder.Addresses, probe.Address)
+		}
+	}
+	if isControl(plan.Groups[0].Shard) {
+		if isMapReplaced, err = s.fetchStoredMap(answers, finder); err != nil {
+			return false, fmt.Errorf("read the checkpoint of the cluster map: %w", err)
+		} else if isMapReplaced {
+			return true, nil
+		}
+	}
+	return false, answers.searchCheckpoints(finder, shards)
+}
+
+func isControl(id clustermap.ShardID) bool { return id == clustermap.ControlShard }
+
+func (p *Plan) listShards() (ids []clustermap.ShardID) {
+	for _, group := range p.Groups {
+		ids = append(ids, group.Shard)
+	}
+	return ids
+}
+
+// executeRecovery returns the groups that it has recovered or could not. It plans again, first for the control
+// group and then for the shards, since the nodes that only a control group admits may have set-aside state.
+func (s *Service) executeRecovery(accessKey string, request executeRequest) (*Plan, error) {
+	done := &Plan{}
+	if request.WaitsForControl {
+		if err := s.waitForLeaders(&Plan{Groups: []Group{{Shard: clustermap.ControlShard}}}); err != nil {
+			return nil, err
+		}
+	}
+	if len(request.Fenced) >= clustermap.QuorumSize {
+		// They may be a quorum behind a partition, and must stop serving before the new generation starts. A plan takes settleTime.
+		sched.Sleep(s.Scheduler, control.LeaseExpiryTime-settleTime)
+	}
+	for _, isControlStep := range []bool{true, false} {
+		answers, plan, err := s.planRecovery(request.planRequest, func(id clustermap.ShardID) bool {
+			return isControl(id) == isControlStep && (slices.Contains(request.Groups, id) || slices.Contains(request.RefusedShards, id))
+		})
+		if err == nil && isControlStep {
+			// The survey has installed the newest map, which may have a revocation that this node had missed.
+			err = s.Agent.AuthorizeAdmin(accessKey, "")
+		}
+		if err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(plan.checkControlGroup(), request.checkPlan(plan)); err != nil {
+			return nil, err
+		}
+		done.Groups, done.Fenced = append(done.Groups, plan.Groups...), append(done.Fenced, plan.Fenced...)
+		plan.Groups = slices.DeleteFunc(plan.Groups, hasProblem)
+		switch {
+		case len(plan.Groups) == 0:
+			continue
+		case isControlStep:
+			err = s.Agent.ForceMap(answers.buildChange(plan))
+		default:
+			err = s.recoverShards(answers, plan)
+		}
+		if err == nil {
+			err = s.waitForLeaders(plan)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	done.Unreported = listUnreported(s.Agent.GetMap())
+	if slices.ContainsFunc(done.Groups, hasProblem) {
+		return done, nil
+	}
+	var err error
+	done.CreatedBuckets, err = s.reconcileShards(done.Unreported)
+	return done, err
+}
+
+func (s *Service) recoverShards(answers *survey, plan *Plan) error {
+	if err := s.Agent.CommitRecovery(answers.buildChange(plan)); err != nil {
+		return fmt.Errorf("record the recovery in the map: %w", err)
+	}
+	nodes := answers.clusterMap.Nodes
+	salvaged := make([][]clustermap.ShardID, len(nodes))
+	for _, group := range plan.Groups {
+		for _, surviving := range group.Copies {
+			if surviving.SetAside != "" && group.keepsPayloads() && slices.Contains(group.Members, surviving.Node) {
+				salvaged[surviving.Node-1] = append(salvaged[surviving.Node-1], group.Shard)
+			}
+		}
+	}
+	err := s.callInParallel(len(nodes), func(index int) error {
+		if len(salvaged[index]) == 0 {
+			return nil
+		}
+		return s.callNode(&nodes[index], methodSalvage, salvaged[index])
+	})
+	if err != nil {
+		return err
+	}
+	return s.callInParallel(len(plan.Groups), func(index int) error {
+		group := &plan.Groups[index]
+		record := answers.clusterMap.GetShard(group.Shard)
+		request := forceRequest{
+			Group:      clustermap.Shard{ID: group.Shard, Range: record.Range, Parent: group.parent, Founders: answers.listFounders(group), Recovery: group.Recovery},
+			Checkpoint: group.Checkpoint, Recipients: answers.listRecipients(group),
+		}
+		if group.Checkpoint != nil {
+			request.Addresses = answers.searchedAddresses
+		}
+		if request.KeepsPayloads = group.keepsPayloads(); request.KeepsPayloads {
+			request.SetAside = group.Copies[0].SetAside
+		}
+		return s.callNode(&nodes[group.Members[0]-1], methodForce, request)
+	})
+}
+
+func (s *Service) callInParallel(count int, call func(index int) error) error {
+	failures := make([]error, count)
+	sched.RunLimited(s.Scheduler, count, callConcurrency, func(index int) { failures[index] = call(index) })
+	return errors.Join(failures...)
+}
+
+func (s *Service) callNode(node *clustermap.Node, method rpc.Method, request any) error {
+	if _, err := rpc.CallJSON[struct{}](context.Background(), s.Transport, node.Address, method, copyTimeout, request); err != nil {
+		return fmt.Errorf("node %d (%s): %w", node.ID, node.Address, err)
+	}
+	return nil
+}
+
+func (s *Service) waitForLeaders(plan *Plan) error {
+	pending := slices.Clone(plan.Groups)
+	for deadline := s.Scheduler.Now() + electionTimeout; s.Scheduler.Now() < deadline; sched.Sleep(s.Scheduler, pollInterval) {
+		answers, err := s.surveyNodes(surveyRequest{})
+		if err != nil {
+			return err
+		}
+		copies := answers.collectCopies()
+		pending = slices.DeleteFunc(pending, func(group Group) bool {
+			return slices.ContainsFunc(copies[group.Shard], func(replica Copy) bool {
+				return replica.IsLeading && replica.GetGeneration() >= group.Recovery.Generation
+			})
+		})
+		if len(pending) == 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("group %d has no leader after %v", pending[0].Shard, electionTimeout)
+}
+
+func (s *Service) markReported(_ string, groups []clustermap.Shard) (struct{}, error) {
+	if len(groups) > 0 {
+		auditlog.AddRecoveryGap(s.Audit, s.Agent.GetMap(), groups)
+	}
+	for index := range groups {
+		groups[index].Recovery.IsReported = true
+	}
+	return struct{}{}, s.Agent.CommitRecovery(control.RecoveryChange{Groups: groups})
+}

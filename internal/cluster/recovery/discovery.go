@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/transport/rpc"
+)
+
+// probeNodes returns the zero value for each address that does not answer.
+func probeNodes(scheduler sched.Scheduler, transport rpc.Transport, addresses []string) []control.NodeProbe {
+	probes := make([]control.NodeProbe, len(addresses))
+	sched.RunLimited(scheduler, len(addresses), callConcurrency, func(index int) {
+		probes[index], _ = control.ProbeNode(transport, addresses[index]) // The plan names the nodes that do not answer.
+	})
+	return probes
+}
+
+// discoverNodes returns the running nodes at addresses and, transitively, at their Contacts, which an outdated map may lack.
+// isComplete means that every address has answered.
+func discoverNodes(scheduler sched.Scheduler, transport rpc.Transport, addresses []string) (found []control.NodeProbe, isComplete bool) {
+	isProbed, isFound, isComplete := map[string]bool{}, map[string]bool{}, true
+	for pending := addresses; len(pending) > 0; {
+		var contacts []string
+		for index, probe := range probeNodes(scheduler, transport, pending) {
+			isProbed[pending[index]], isComplete = true, isComplete && probe.Incarnation != 0
+			if probe.Incarnation != 0 && !isFound[probe.Address] {
+				found, contacts, isFound[probe.Address] = append(found, probe), append(contacts, probe.Contacts...), true
+			}
+		}
+		slices.Sort(contacts)
+		pending = slices.DeleteFunc(slices.Compact(contacts), func(address string) bool { return isProbed[address] })
+	}
+	return found, isComplete
+}
+
+func (s *survey) isSilent(id clustermap.NodeID) bool {
+	return s.clusterMap.GetNode(id).State != clustermap.NodeRemoved && s.nodes[id-1].Incarnation == 0 && !s.nodes[id-1].isDisplaced
+}
+
+// listSilent returns the addresses of the nodes that are not removed and have not answered.
+func (s *survey) listSilent() (addresses []string) {
+	for _, node := range s.clusterMap.Nodes {
+		if s.isSilent(node.ID) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// brokenLinkError means that witness reaches the node at address, which may be part of a quorum, and the coordinator does not.
+type brokenLinkError struct {
+	address     string
+	witness     *clustermap.Node
+	coordinator clustermap.NodeID
+}
+
+func (e *brokenLinkError) Error() string {
+	return fmt.Sprintf("%s answers node %d, but not the survey of node %d, so its groups may have a quorum; "+
+		"repair that link, or stop that node", e.address, e.witness.ID, e.coordinator)
+}
+
+// checkSilentNodes returns a brokenLinkError or nil.
+func (s *survey) checkSilentNodes(coordinator clustermap.NodeID) error {
+	silent := s.listSilent()
+	for index, answer := range s.nodes {
+		for _, address := range answer.ReachedAddresses {
+			if slices.Contains(silent, address) {
+				return &brokenLinkError{address: address, witness: &s.clusterMap.Nodes[index], coordinator: coordinator}
+			}
+		}
+	}
+	return nil
+}
+
+// findServingQuorum returns a problem if the members that do not answer may be serving clients behind a partition.
+func (s *survey) findServingQuorum(record clustermap.Shard) (problem string) {
+	mayRun := func(id clustermap.NodeID) bool { return s.isSilent(id) && !s.isAbandoned(id) }
+	members := slices.DeleteFunc(slices.Clone(record.Nodes), func(id clustermap.NodeID) bool { return !mayRun(id) })
+	if len(members) < clustermap.QuorumSize || !control.CanRenewLease(s.clusterMap, mayRun) {
+		return ""
+	}
+	return fmt.Sprintf("so many nodes do not answer that its members %v may be serving clients behind a partition; "+
+		"start more nodes, or add --abandon-node ID for each that is stopped", members)
+}

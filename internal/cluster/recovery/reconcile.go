@@ -1,0 +1,66 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard"
+)
+
+// reconcileShards makes all shards agree on their shared segments, the catalog and large objects, if any has an
+// unreported recovery. Until the report, those free no segment. It returns the buckets that it has created, because
+// they have tiles, and the map has their deletion or lacks their creation.
+func (s *Service) reconcileShards(unreported []clustermap.Shard) (createdBuckets []string, err error) {
+	if !slices.ContainsFunc(unreported, func(record clustermap.Shard) bool { return !isControl(record.ID) }) {
+		return nil, nil
+	}
+	// A bucket that a client empties and deletes from now on is in this map.
+	known, isMissing := s.Agent.GetMap().Buckets, map[string]bool{}
+	var mutex sync.Mutex
+	visitBucket := func(bucket string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		owner := tile.GetOwnerBucket(bucket)
+		if _, exists := known[owner]; !exists && bucket != tile.AuditBucket {
+			isMissing[owner] = true
+		}
+	}
+	for _, step := range shard.ReconcileSteps {
+		shards := s.Agent.GetMap().Shards
+		if err := s.callInParallel(len(shards), func(index int) error { return s.reconcileShard(shards[index].ID, step, visitBucket) }); err != nil {
+			return nil, err
+		}
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(isMissing)) {
+		if err := s.CreateBucket(context.Background(), bucket); err != nil && !errors.Is(err, client.ErrBucketExists) {
+			return nil, fmt.Errorf("create the bucket %q, which has tiles: %w", bucket, err)
+		}
+		s.Logger.Warn("a recovery has created a bucket again, because it has tiles", "bucket", bucket)
+		createdBuckets = append(createdBuckets, bucket)
+	}
+	// Pieces that have returned without their object would be listed as unreadable.
+	s.SweepUploads(s.Scheduler.Now())
+	return createdBuckets, nil
+}
+
+// reconcileShard waits for as long as the shard is dropping entries, and otherwise for an election.
+func (s *Service) reconcileShard(id clustermap.ShardID, step shard.ReconcileStep, visitBucket func(bucket string)) error {
+	for deadline := s.Scheduler.Now() + electionTimeout; ; sched.Sleep(s.Scheduler, pollInterval) {
+		err := shard.Reconcile(s.router, id, step, visitBucket)
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, shard.ErrStillSplitting) && s.Scheduler.Now() < deadline+copyTimeout:
+		case s.Scheduler.Now() >= deadline:
+			return fmt.Errorf("reconcile shard %d with the restored ones: %w", id, err)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/shard"
+	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/transport/protocol"
+)
+
+const (
+	// pageTimeout bounds one page of a shard's listing, with the wait for its leader to verify its chunks.
+	pageTimeout = 15 * time.Second
+	// listConcurrency is the number of shards that are listed at a time.
+	listConcurrency = 32
+)
+
+// page is a result of shard.ListUnreadable.
+type page struct {
+	Keys []tile.RoutingKey `json:"keys"`
+	Next tile.RoutingKey   `json:"next"`
+	// OpenUploads is the open uploads of the pieces in Keys that no object refers to.
+	OpenUploads []upload `json:"open_uploads,omitempty"`
+}
+
+// upload is what has written a piece. For any other tile, it has no ID.
+type upload struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+	ID     string `json:"id"`
+}
+
+func parseUpload(routingKey tile.RoutingKey) upload {
+	bucket, name := routingKey.Split()
+	if key, id, isPiece := tile.ParseUploadKey(name); isPiece && tile.IsInternalBucket(bucket) {
+		return upload{tile.GetOwnerBucket(bucket), key, id}
+	}
+	return upload{Bucket: bucket, Key: name}
+}
+
+// selectUploads returns the uploads of the pieces in keys that isSelected accepts.
+func (s *Service) selectUploads(keys []tile.RoutingKey, isSelected func(ctx context.Context, bucket, key, uploadID string) bool) []upload {
+	var uploads []upload
+	for _, key := range keys {
+		if parsed := parseUpload(key); parsed.ID != "" && !slices.Contains(uploads, parsed) {
+			uploads = append(uploads, parsed)
+		}
+	}
+	sched.RunLimited(s.Scheduler, len(uploads), callConcurrency, func(index int) {
+		if candidate := &uploads[index]; !isSelected(context.Background(), candidate.Bucket, candidate.Key, candidate.ID) {
+			candidate.ID = ""
+		}
+	})
+	return slices.DeleteFunc(uploads, func(candidate upload) bool { return candidate.ID == "" })
+}
+
+func (s *Service) handlePage(accessKey string, start tile.RoutingKey) (response page, err error) {
+	if err := s.Agent.UpdateCredentials(accessKey); err != nil {
+		return response, err
+	}
+	var listed jobs.UnreadablePage
+	switch credential := s.Agent.GetMap().Credentials[accessKey]; {
+	case s.Agent.AuthorizeAdmin(accessKey, "") == nil:
+		listed, err = shard.ListUnreadable(s.router, s.Agent.GetMap(), start, pageTimeout)
+	case slices.Contains(credential.Verbs, clustermap.VerbAdmin):
+		listed, err = s.listInScope(&credential, start)
+	default:
+		err = control.ErrNotAdmin
+	}
+	if err != nil {
+		return response, err
+	}
+	// The pieces of replaced content wait for a checkpoint, and their key may be readable.
+	unused := s.selectUploads(listed.Tiles, s.CollectIfUnused)
+	listed.Tiles = slices.DeleteFunc(listed.Tiles, func(key tile.RoutingKey) bool { return slices.Contains(unused, parseUpload(key)) })
+	pieces := make([]tile.RoutingKey, len(listed.Objects))
+	err = s.callInParallel(len(pieces), func(index int) (err error) {
+		pieces[index], err = s.FindMissingPieces(context.Background(), listed.Objects[index])
+		return err
+	})
+	pieces = slices.DeleteFunc(pieces, func(piece tile.RoutingKey) bool { return piece == "" })
+	return page{Keys: slices.Concat(listed.Tiles, pieces), Next: listed.Next, OpenUploads: s.selectUploads(listed.Tiles, s.IsOpenUpload)}, err
+}
+
+// listInScope is shard.ListUnreadable for the administrator of a bucket or a prefix. Its Next reveals no
+// other key either: it follows a key in the scope, or starts a shard.
+func (s *Service) listInScope(credential *clustermap.Credential, start tile.RoutingKey) (jobs.UnreadablePage, error) {
+	isOutside := func(key tile.RoutingKey) bool {
+		bucket, name := key.Split()
+		return !credential.Allows(clustermap.VerbAdmin, bucket, name)
+	}
+	for {
+		current := s.Agent.GetMap()
+		listed, err := shard.ListUnreadable(s.router, current, start, pageTimeout)
+		listed.Tiles, listed.Objects = slices.DeleteFunc(listed.Tiles, isOutside), slices.DeleteFunc(listed.Objects, isOutside)
+		if err != nil || current.FindShard(listed.Next).Range.Start == listed.Next {
+			return listed, err
+		}
+		if keys := slices.Concat(listed.Tiles, listed.Objects); len(keys) > 0 {
+			listed.Next = slices.Max(keys) + "\x00"
+			return listed, nil
+		}
+		start = listed.Next
+	}
+}
+
+// VisitUnreadable visits, one at a time, the tiles whose staged content is lost or whose stripe lacks more chunks
+// than its parity. A large object stands for its pieces. After an error, it has visited those of the other shards.
+func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key string)) error {
+	return c.visitTilesAndUploads(ctx, visit, func(upload) {})
+}
+
+// visitTilesAndUploads is VisitUnreadable, and also visits the open multipart uploads that have unreadable pieces.
+func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucket, key string), visitUpload func(upload)) error {
+	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, protocol.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
+	if err != nil {
+		return err
+	}
+	if response.Map == nil {
+		return fmt.Errorf("get the cluster map from %s: %s", address, response.Message)
+	}
+	// The node that has just answered comes first, so that dead ones delay no page.
+	sender := &Command{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: append([]string{address}, c.Addresses...)}
+	var mutex sync.Mutex
+	isVisited := map[upload]bool{}
+	shards := response.Map.Shards
+	failures := make([]error, len(shards))
+	sched.RunLimited(c.Scheduler, len(shards), listConcurrency, func(index int) {
+		failures[index] = sender.visitShard(ctx, &shards[index], func(listed page) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, key := range listed.Keys {
+				parsed := parseUpload(key)
+				switch object := (upload{Bucket: parsed.Bucket, Key: parsed.Key}); {
+				case parsed.ID == "":
+					visitTile(parsed.Bucket, parsed.Key)
+				case isVisited[parsed]:
+				case slices.Contains(listed.OpenUploads, parsed):
+					isVisited[parsed] = true
+					visitUpload(parsed)
+				case !isVisited[object]:
+					isVisited[object] = true
+					visitTile(parsed.Bucket, parsed.Key)
+				}
+			}
+		})
+	})
+	return errors.Join(failures...)
+}
+
+func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit func(page)) error {
+	for start := group.Range.Start; ; {
+		listed, _, err := callAnyNode[page](ctx, c, methodListUnreadable, 2*pageTimeout, start)
+		if err != nil {
+			return fmt.Errorf("the list lacks shard %d: %w", group.ID, err)
+		}
+		visit(listed)
+		if listed.Next == "" || !group.Range.Contains(listed.Next) {
+			return nil
+		}
+		start = listed.Next
+	}
+}
+
+// PrintUnreadable prints the slides that have unreadable tiles, or each such tile if listsTiles, and then the open uploads.
+func (c *Command) PrintUnreadable(ctx context.Context, listsTiles bool) error {
+	type slide struct{ bucket, prefix string }
+	tileCounts := map[slide]int{}
+	var writeErr error
+	var uploadLines []string
+	listErr := c.visitTilesAndUploads(ctx, func(bucket, key string) {
+		tileCounts[slide{bucket, tile.GetLocalityPrefix(key)}]++
+		if listsTiles && writeErr == nil {
+			_, writeErr = fmt.Fprintf(c.Output, "%s\t%q\n", bucket, key)
+		}
+	}, func(open upload) {
+		uploadLines = append(uploadLines, formatOpenUpload(open))
+	})
+	table := tabwriter.NewWriter(c.Output, 0, 0, 2, ' ', 0)
+	switch {
+	case listsTiles:
+	case len(tileCounts) > 0:
+		fmt.Fprintln(table, "BUCKET\tSLIDE\tUNREADABLE TILES")
+		compareSlides := func(a, b slide) int {
+			return cmp.Or(strings.Compare(a.bucket, b.bucket), strings.Compare(a.prefix, b.prefix))
+		}
+		for _, listed := range slices.SortedFunc(maps.Keys(tileCounts), compareSlides) {
+			fmt.Fprintf(table, "%s\t%q\t%d\n", listed.bucket, listed.prefix, tileCounts[listed])
+		}
+	case listErr == nil && len(uploadLines) == 0:
+		fmt.Fprintln(table, "No tile is known to be unreadable.")
+	}
+	flushErr := table.Flush()
+	slices.Sort(uploadLines)
+	_, uploadErr := io.WriteString(c.Output, strings.Join(uploadLines, ""))
+	return errors.Join(listErr, writeErr, flushErr, uploadErr)
+}
+
+func formatOpenUpload(open upload) string {
+	if client.IsMultipartUploadID(open.ID) {
+		return fmt.Sprintf("Abort the multipart upload %s to %q in bucket %s.\n", open.ID, open.Key, open.Bucket)
+	}
+	return fmt.Sprintf("Stop and repeat the unfinished put to %q in bucket %s. The key's current content is not affected.\n", open.Key, open.Bucket)
+}

@@ -1,0 +1,238 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/journal"
+	"stripeseal/internal/storage/kv"
+)
+
+const (
+	// checkpointPause lets the journal's usage reflect one checkpoint before the next is considered.
+	checkpointPause = 10 * time.Millisecond
+	// laggingLogFactor times its share of the log is what a leader keeps for a live follower.
+	laggingLogFactor      = 16
+	appliedPollInterval   = 10 * time.Millisecond
+	eraseApplyTimeout     = 5 * time.Second
+	eraseHangPollInterval = time.Second
+	eraseConcurrency      = 32
+)
+
+var (
+	errNotApplied   = errors.New("replica has not applied the index")
+	errNotDestroyed = errors.New("node still has a replica that is not a member")
+)
+
+func (h *Host) runCheckpoints() {
+	for h.failure.Load() == nil {
+		h.checkpointSignal.Wait(context.Background(), sched.Forever)
+		if h.isCheckpointDue(h.journal.GetUsage()) && h.Checkpoint() == nil {
+			sched.Sleep(h.scheduler, checkpointPause)
+		}
+	}
+}
+
+// Checkpoint flushes the store and releases the journal's log records. Concurrent calls share one.
+func (h *Host) Checkpoint() error {
+	previousCount := h.checkpointCount.Load()
+	acquireLock(h.structureLock)
+	defer h.structureLock.Release(1)
+	if failure := h.failure.Load(); failure != nil {
+		return *failure
+	}
+	if h.checkpointCount.Load() > previousCount {
+		return nil
+	}
+	return h.writeCheckpoint()
+}
+
+// writeCheckpoint rewrites everything that a restart needs beside the flushed store, and releases
+// the records before that. It is called with structureLock held.
+func (h *Host) writeCheckpoint() error {
+	h.checkpointCount.Add(1)
+	h.checkpointTick.Store(h.tick.Load())
+	h.logSizeSinceCheckpoint.Store(0)
+	firstSequence := h.savePositions(lazySyncDelay)
+	replicas := h.replicas.list()
+	flushed := []byte{formatVersion, recordFlushed}
+	for _, r := range replicas {
+		r.runLocked(func() {
+			flushed = wire.AppendUvarint(r.key.appendTo(flushed), r.applied.index)
+			if r.node != nil {
+				r.rewriteUnapplied()
+				r.truncateLog(h.config.CheckpointLogSize / int64(len(replicas)))
+			}
+		})
+	}
+	if err := h.checkStorage(h.config.Store.Flush()); err != nil {
+		return err
+	}
+	sequence := h.journal.Append(journal.Record{Log: flushed, Cause: device.CauseJournal, MaxDelay: lazySyncDelay})
+	if err := h.syncThrough(sequence); err != nil {
+		return err
+	}
+	h.journal.ReleaseLog(firstSequence)
+	return nil
+}
+
+// rewriteUnapplied does not count towards the next checkpoint, or an idle node would repeat them.
+func (r *replica) rewriteUnapplied() {
+	for index, isDone := r.applied.index, false; !isDone; isDone = index == r.log.getLastIndex() {
+		entries := limitEntries(r.log.getEntriesAfter(index), maxMessageSize)
+		r.writeRecord(index, entries, nil, lazySyncDelay)
+		index += uint64(len(entries))
+	}
+}
+
+// truncateLog keeps keptSize bytes of applied entries, so that a short outage needs no snapshot.
+func (r *replica) truncateLog(keptSize int64) {
+	index := min(r.applied.index, r.log.findSuffixBase(keptSize))
+	if r.leader != nil {
+		limit := r.log.findSuffixBase(keptSize * laggingLogFactor)
+		for _, f := range r.leader.followers {
+			if r.table.Load().isLive(f.memberIndex) {
+				index = min(index, max(f.match, f.snapshotBase, limit))
+			}
+		}
+	}
+	r.log.discardThrough(index)
+}
+
+func (r *replica) waitForApplied(index uint64, timeout time.Duration) bool {
+	for deadline := r.host.scheduler.Now() + timeout; ; sched.Sleep(r.host.scheduler, appliedPollInterval) {
+		r.mutex.Lock()
+		isApplied := r.state == stateActive && r.applied.index >= index
+		r.mutex.Unlock()
+		if isApplied || r.host.scheduler.Now() >= deadline {
+			return isApplied
+		}
+	}
+}
+
+// Erase includes the learners, which hold applied state too, and all nodes that may once have had a
+// replica, whose released records stay in their journals until they are overwritten.
+func (r *replica) Erase(index uint64, span kv.Span) (pending []clustermap.NodeID) {
+	table := r.table.Load()
+	body := wire.AppendBytes(wire.AppendBytes(wire.AppendUvarint(nil, index), span.Start), span.End)
+	isErased := make([]bool, len(table.members))
+	sched.RunParallel(r.host.scheduler, len(table.members), func(memberIndex int) {
+		if table.isLive(memberIndex) {
+			_, err := r.host.callPeer(table.peers[memberIndex], methodErase, replicaKey{r.key.shard, table.members[memberIndex].id}, body)
+			isErased[memberIndex] = err == nil
+		}
+	})
+	for memberIndex, p := range table.peers {
+		if !isErased[memberIndex] {
+			pending = append(pending, p.node)
+		}
+	}
+	pending = append(pending, r.eraseOnOtherNodes(table, body)...)
+	slices.Sort(pending)
+	return slices.Compact(pending)
+}
+
+// eraseOnOtherNodes addresses replica ID 0 on each node without a member, and returns those that
+// have not confirmed. It does not make them peers.
+func (r *replica) eraseOnOtherNodes(table *memberTable, body []byte) (pending []clustermap.NodeID) {
+	h := r.host
+	nodes := slices.DeleteFunc(slices.Clone(h.config.Maps.GetMap().Nodes), func(node clustermap.Node) bool {
+		return node.State == clustermap.NodeRemoved || slices.ContainsFunc(table.peers, func(p *peer) bool { return p.node == node.ID })
+	})
+	header, isErased := replicaKey{shard: r.key.shard}.appendTo([]byte{formatVersion}), make([]bool, len(nodes))
+	sched.RunLimited(h.scheduler, len(nodes), eraseConcurrency, func(index int) {
+		if nodes[index].State == clustermap.NodeUp {
+			_, err := h.config.Transport.Call(context.Background(), nodes[index].Address, methodErase, callTimeouts[methodErase], header, body, wire.AppendUvarint(nil, nodes[index].ID))
+			isErased[index] = err == nil
+		}
+	})
+	for index, node := range nodes {
+		if !isErased[index] {
+			pending = append(pending, node.ID)
+		}
+	}
+	return pending
+}
+
+// eraseFormerReplica first waits for a removed replica of the shard to be destroyed.
+func (h *Host) eraseFormerReplica(shard clustermap.ShardID, span kv.Span) error {
+	for deadline := h.scheduler.Now() + eraseApplyTimeout; h.replicas.get(shard) != nil; sched.Sleep(h.scheduler, tickInterval) {
+		if h.scheduler.Now() >= deadline {
+			return errNotDestroyed
+		}
+	}
+	if tombstone, err := readDescriptor(h.config.Store, shard); err != nil || tombstone.id == 0 {
+		return h.checkStorage(err)
+	}
+	if err := h.Checkpoint(); err != nil {
+		return err
+	}
+	return h.eraseReleased(span)
+}
+
+func (h *Host) eraseReleased(span kv.Span) error {
+	if err := h.journal.Erase(); err != nil {
+		return err
+	}
+	err := h.config.Store.Compact(span)
+	if errors.Is(err, device.ErrNoSpace) {
+		h.config.Logger.Warn("cannot purge the index, because the SSD has no room for its rewritten tables", "error", err)
+		return err
+	}
+	return h.checkStorage(err)
+}
+
+func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) {
+	index, span := reader.Uvarint(), kv.Span{Start: slices.Clone(reader.Bytes()), End: slices.Clone(reader.Bytes())}
+	if reader.Err() != nil {
+		return nil, reader.Err()
+	}
+	// A request without a replica ID ends with its recipient, unless an earlier release has sent it.
+	if reader.Len() > 0 && readNodeID(reader) != h.config.NodeID {
+		return nil, errors.New("the erase request is for another node")
+	}
+	var done sched.Event
+	var err error
+	h.scheduler.Go(func() {
+		err = h.eraseLocally(key, index, span)
+		done.Set()
+	})
+	// On a hung SSD, the erase blocks for as long as the device does.
+	for !done.Wait(context.Background(), h.scheduler, eraseHangPollInterval) {
+		if h.isSuspended.Load() {
+			return nil, device.ErrHung
+		}
+	}
+	return nil, err
+}
+
+func (h *Host) eraseLocally(key replicaKey, index uint64, span kv.Span) error {
+	r := h.findReplica(key)
+	switch {
+	case key.id == 0:
+		return h.eraseFormerReplica(key.shard, span)
+	case r == nil:
+		return errReplicaMissing
+	case !r.waitForApplied(index, eraseApplyTimeout):
+		return errNotApplied
+	}
+	if err := h.Checkpoint(); err != nil {
+		return err
+	}
+	r.runLocked(func() {
+		// The checkpoint has made the commit index durable, but its completion may still be queued.
+		for _, write := range r.writes {
+			if write.sequence <= h.journal.GetDurableSequence() {
+				r.durableCommit = max(r.durableCommit, write.commit)
+			}
+		}
+		r.releaseRecoverable()
+	})
+	return h.eraseReleased(span)
+}

@@ -1,0 +1,342 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stripeseal/internal/base/admission"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/journal"
+	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/rpc"
+)
+
+// ErrRolledBack means that the SSD has lost state that it once held durably. It is given to
+// Config.OnFailure or returned by Open. The node must wipe the SSD and take a new incarnation.
+var ErrRolledBack = errors.New("SSD state is older than what this node has acknowledged")
+
+// Config is the argument of Open.
+type Config struct {
+	Scheduler   sched.Scheduler
+	Logger      *slog.Logger
+	NodeID      clustermap.NodeID
+	Incarnation uint64
+	// Disk is the SSD.
+	Disk              device.Disk
+	JournalCapacity   int64
+	JournalExtentSize int64
+	Store             kv.Store
+	Server            rpc.Server
+	Transport         rpc.Transport
+	Application       Application
+	Maps              clustermap.Source
+	// CanServe, unless nil, is false while the node could answer no client as a leader. It must not block.
+	CanServe func() bool
+	// Witness may be nil.
+	Witness Witness
+	// Governor is nil if nothing is paced.
+	Governor *admission.Governor
+	// OnFailure is called once, in a task of its own, when the SSD has failed, is corrupt or was
+	// rolled back. The Host sends nothing afterwards.
+	OnFailure func(error)
+
+	// CheckpointLogSize is the memory of new log entries that triggers a checkpoint. As much again
+	// is kept for followers that lag. The default is 64 MiB.
+	CheckpointLogSize int64
+	// SnapshotChunkSize is the size of one snapshot request. The default is 256 KiB.
+	SnapshotChunkSize int
+	// ScrubInterval is the pause between two verifications of all payloads. The default is one hour.
+	ScrubInterval time.Duration
+	// StagingCode is 3+2 by default. Three copies write 1.3 more SSD bytes for each byte, and wait for
+	// fewer voters; see journal/decisions/coded-staging.md.
+	StagingCode StagingCode
+}
+
+// Host runs the replicas of one node.
+//
+// Locks are taken in this order: structureLock, replica.stateLock, a state machine's mutex,
+// replica.mutex or confirmer.mutex, peer.mutex.
+type Host struct {
+	config    Config
+	scheduler sched.Scheduler
+	journal   journal.Journal
+	boots     bootHistory
+	replicas  registry[clustermap.ShardID, replica]
+	peers     registry[clustermap.NodeID, peer]
+	self      *peer
+	confirmer confirmer
+	counters  stagingCounters
+	failure   atomic.Pointer[error]
+
+	// structureLock serializes checkpoints and the creation and destruction of replicas.
+	structureLock     *sched.Semaphore
+	restoreBytes      *sched.Semaphore
+	outgoingSnapshots *sched.Semaphore
+	incomingSnapshots snapshotSlots
+
+	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal, witnessSignal sched.Signal
+
+	tick       tickClock
+	activeTick atomic.Int64
+	// positionSaveTick is when the ticker last saved the journal positions.
+	positionSaveTick int64
+	timeoutTicks     atomic.Int64
+	// declineLeadershipTick is the tick until which leaders do not hand over to this node.
+	declineLeadershipTick atomic.Int64
+	// slowSSDTick is the tick until which all leaders on this node count the SSD as slow.
+	slowSSDTick atomic.Int64
+	// readStalls belongs to the ticker.
+	readStalls device.ReadStallDetector
+	// isSuspended is set by SetSuspended.
+	isSuspended atomic.Bool
+	// isStopping is set by HandOver.
+	isStopping atomic.Bool
+	// hasFinalPosition is set by SaveFinalPosition.
+	hasFinalPosition atomic.Bool
+	// timerDeadline is when the timer task wakes next.
+	timerDeadline atomic.Int64
+
+	// positionSequence is the last durable record with Raft state. Other records do not count, or two
+	// idle peers would save each other's journal positions forever.
+	positionSequence    atomic.Uint64
+	hasUnsavedPositions atomic.Bool
+	// payloadSequence is the last record with payloads.
+	payloadSequence        atomic.Uint64
+	space                  atomic.Uint64
+	pendingSize            atomic.Int64
+	logSizeSinceCheckpoint atomic.Int64
+	// checkpointCount counts the checkpoints that have started.
+	checkpointCount atomic.Int64
+	// checkpointTick is when the last one started.
+	checkpointTick atomic.Int64
+
+	durableMutex    sync.Mutex
+	durableReplicas []*replica
+}
+
+// Open replays the journal, loads the state machine of every replica and starts serving.
+func Open(config Config) (*Host, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.CheckpointLogSize = cmp.Or(config.CheckpointLogSize, 64<<20)
+	config.SnapshotChunkSize = cmp.Or(config.SnapshotChunkSize, 256<<10)
+	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
+	config.StagingCode = cmp.Or(config.StagingCode, maxDataCount)
+	scheduler := config.Scheduler
+	h := &Host{
+		config: config, scheduler: scheduler, structureLock: sched.NewSemaphore(scheduler, 1),
+		outgoingSnapshots: sched.NewSemaphore(scheduler, maxOutgoingSnapshots), restoreBytes: sched.NewSemaphore(scheduler, maxRestoreBytes),
+		pollSignal: scheduler.NewSignal(), timerSignal: scheduler.NewSignal(),
+		durableSignal: scheduler.NewSignal(), checkpointSignal: scheduler.NewSignal(),
+		deferredApplySignal: scheduler.NewSignal(), witnessSignal: scheduler.NewSignal(),
+	}
+	h.tick.scheduler = scheduler
+	h.tick.period.Store(&tickPeriod{tickCount: 1})
+	h.timeoutTicks.Store(baseTimeoutTicks)
+	h.self = h.getPeer(config.NodeID)
+	h.confirmer = confirmer{host: h, nextID: scheduler.Random() >> 16, pending: map[uint64]*confirmation{}}
+	if err := h.recoverState(); err != nil {
+		return nil, fmt.Errorf("open replication: %w", err)
+	}
+	config.Server.HandleMessage(methodBatch, h.handleBatch)
+	h.registerHandler(methodSnapshot, h.handleSnapshot)
+	h.registerHandler(methodReadPayload, h.handleReadPayload)
+	h.registerHandler(methodStorePayload, h.handleStorePayload)
+	h.registerHandler(methodReadParts, h.handleReadParts)
+	h.registerHandler(methodStoreParts, h.handleStoreParts)
+	h.registerHandler(methodQueryTail, h.handleQueryTail)
+	h.registerHandler(methodQueryHolder, h.handleQueryHolder)
+	h.registerHandler(methodCheckRemoval, h.handleCheckRemoval)
+	h.registerHandler(methodErase, h.handleErase)
+	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runDeferredApplies, h.runCheckpoints, h.runScrub, h.runWitness} {
+		scheduler.Go(task)
+	}
+	return h, nil
+}
+
+func (h *Host) recoverState() error {
+	descriptors, err := readDescriptors(h.config.Store, kv.Span{Start: []byte{keyPrefix}, End: []byte{keyPrefix + 1}})
+	if err != nil {
+		return err
+	}
+	// The boot history is written after the journal has been created.
+	bootFileNames, err := h.config.Disk.List(bootFileName)
+	if err != nil {
+		return err
+	}
+	recovered := recovery{states: map[replicaKey]*raftState{}}
+	h.journal, err = journal.Open(journal.Config{
+		Scheduler: h.scheduler, Disk: h.config.Disk, Capacity: h.config.JournalCapacity,
+		ExtentSize: h.config.JournalExtentSize, MustExist: len(bootFileNames) > 0, OnFailure: h.fail,
+		OnCorruptPayload: h.handleCorruptPayload, GetIndexSize: h.config.Store.GetTableSize,
+	}, recovered.replayRecord)
+	if err != nil {
+		return err
+	}
+	if err := recovered.checkStore(descriptors); err != nil {
+		return err
+	}
+	if h.boots, err = recordBoot(&h.config, uint64(h.journal.GetDurableSequence())); err != nil {
+		return err
+	}
+	h.positionSequence.Store(h.boots.getCurrent().sequence)
+	for _, recorded := range recovered.positions {
+		p := h.getPeer(recorded.node)
+		p.positions = append(p.positions, recorded.journalPosition)
+	}
+	h.journalBoot()
+	if err := h.checkWitness(); err != nil {
+		return err
+	}
+	for _, stored := range descriptors {
+		if stored.state != stateRemoved {
+			state := cmp.Or(recovered.states[replicaKey{stored.shard.ID, stored.id}], &raftState{})
+			if err := h.startReplica(stored, *state); err != nil {
+				return err
+			}
+			h.logSizeSinceCheckpoint.Add(state.log.getSizeAfter(stored.applied.index) + 1)
+		}
+	}
+	for _, id := range h.journal.ListPayloads() {
+		if h.replicas.get(id.Shard) == nil {
+			h.journal.ReleasePayload(id)
+		}
+	}
+	h.refreshUsage()
+	return nil
+}
+
+// Bootstrap durably creates this node's replicas of a new cluster, at applied index 1. It skips
+// groups that the node has or had in that generation, and does nothing unless initial has this node's incarnation.
+func (h *Host) Bootstrap(initial *clustermap.Map) error {
+	if node := initial.GetNode(h.config.NodeID); node == nil || node.Incarnation != h.config.Incarnation {
+		return nil
+	}
+	acquireLock(h.structureLock)
+	defer h.structureLock.Release(1)
+	var created []descriptor
+	for _, shard := range append([]clustermap.Shard{initial.Control}, initial.Shards...) {
+		founding, isMember := h.newFoundingDescriptor(initial, &shard)
+		if !isMember {
+			continue
+		}
+		existing, err := readDescriptor(h.config.Store, shard.ID)
+		if err != nil {
+			return err
+		}
+		isSuperseded := existing.id.getGeneration() < shard.Recovery.Generation
+		if predecessor := h.replicas.get(shard.ID); isSuperseded && predecessor != nil {
+			predecessor.closeReplica()
+		}
+		if existing.id == 0 || isSuperseded || h.closeIfEmpty(replicaKey{shard.ID, founding.id}) {
+			created = append(created, founding)
+		}
+	}
+	if len(created) == 0 {
+		return nil
+	}
+	for _, d := range created {
+		if err := h.clearState(&d); err != nil {
+			return err
+		}
+	}
+	if err := h.config.Store.Flush(); err != nil {
+		return err
+	}
+	for _, d := range created {
+		if err := h.startReplica(d, raftState{}); err != nil {
+			return err
+		}
+	}
+	return h.writeCheckpoint()
+}
+
+// closeIfEmpty closes a replica that a snapshot has created and not completed. A founder must not
+// stay in that state: it counts as a voter, but cannot vote for the leader that would complete it.
+func (h *Host) closeIfEmpty(key replicaKey) (isEmpty bool) {
+	r := h.findReplica(key)
+	if r == nil {
+		return false
+	}
+	acquireLock(r.stateLock)
+	r.runLocked(func() {
+		if isEmpty = r.node == nil; isEmpty {
+			r.state = stateRemoved
+		}
+	})
+	if isEmpty {
+		r.discardIncoming()
+	}
+	r.stateLock.Release(1)
+	if isEmpty {
+		r.closeReplica()
+	}
+	return isEmpty
+}
+
+// NotifyMapChanged makes the leaders reconcile their groups with Config.Maps without delay.
+func (h *Host) NotifyMapChanged() { h.pollSignal.Notify() }
+
+// SetSuspended stops or resumes all Raft traffic of the node. To its groups, a suspended node is
+// cut off: they elect other leaders, and do not count its copies.
+func (h *Host) SetSuspended(isSuspended bool) { h.isSuspended.Store(isSuspended) }
+
+// isConnected reports whether the node sends and receives batches.
+func (h *Host) isConnected() bool { return h.failure.Load() == nil && !h.isSuspended.Load() }
+
+// GetJournalUsage returns the usage of the node's journal.
+func (h *Host) GetJournalUsage() journal.Usage { return h.journal.GetUsage() }
+
+func (h *Host) fail(err error) {
+	if h.failure.CompareAndSwap(nil, &err) {
+		h.scheduler.Go(func() { h.config.OnFailure(err) })
+	}
+}
+
+// checkStorage takes the node out of service if err, from the store or a state machine, is not nil.
+func (h *Host) checkStorage(err error) error {
+	if err != nil {
+		h.fail(err)
+	}
+	return err
+}
+
+func (h *Host) getPosition() journalPosition {
+	current := h.boots.getCurrent()
+	current.sequence = h.positionSequence.Load()
+	return current
+}
+
+func (h *Host) getPeer(node clustermap.NodeID) *peer {
+	if p := h.peers.get(node); p != nil {
+		return p
+	}
+	created := newPeer(h, node)
+	return h.peers.update(node, func(previous *peer) *peer { return cmp.Or(previous, created) })
+}
+
+// findReplica returns nil unless the node has exactly this replica.
+func (h *Host) findReplica(key replicaKey) *replica {
+	if r := h.replicas.get(key.shard); r != nil && r.key == key {
+		return r
+	}
+	return nil
+}
+
+func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }
+
+func raiseTo[T int64 | uint64](variable interface {
+	Load() T
+	CompareAndSwap(old, replacement T) bool
+}, value T) {
+	for current := variable.Load(); current < value && !variable.CompareAndSwap(current, value); {
+		current = variable.Load()
+	}
+}

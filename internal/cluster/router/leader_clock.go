@@ -1,0 +1,105 @@
+package router
+
+import (
+	"time"
+
+	"stripeseal/internal/cluster/clustermap"
+)
+
+const (
+	// ClockDriftDivisor bounds the rates of two monotonic clocks: they differ by at most one part in it.
+	ClockDriftDivisor = 1000
+	maxClockAge       = 10 * time.Second
+	// The round trip of a reading makes a late write's deadline earlier. Above maxClockError, it takes up to maxClockReadCount.
+	maxClockError     = 20 * time.Millisecond
+	maxClockReadCount = 3
+	maxClockGainCount = 32
+	// Linux slews a clock by at most 10%. A gain above one part in maxClockGainDivisor is a local pause, which
+	// must not cause the refusal of the requests that follow it.
+	maxClockGainDivisor = 8
+)
+
+// leaderClock is a reading of the monotonic clock of a term's leader, taken between requestedAt and receivedAt.
+type leaderClock struct {
+	term                             uint64
+	reading, requestedAt, receivedAt time.Duration
+}
+
+// convertTime returns the bounds of a local time on the leader's clock.
+func (c leaderClock) convertTime(local time.Duration) (earliest, latest time.Duration) {
+	drift := (local - c.receivedAt).Abs() / ClockDriftDivisor
+	return c.reading + local - c.receivedAt - drift, c.reading + local - c.requestedAt + drift
+}
+
+func (c leaderClock) isOld(now time.Duration) bool { return now-c.receivedAt > maxClockAge }
+
+func (c leaderClock) getRoundTripTime() time.Duration { return c.receivedAt - c.requestedAt }
+
+// update keeps the recent reading with the shortest round trip, unless a later one contradicts it.
+func (c *leaderClock) update(other leaderClock) {
+	earliest, _ := c.convertTime(other.requestedAt)
+	_, latest := c.convertTime(other.receivedAt)
+	isContradicted := other.reading < earliest || other.reading > latest
+	isBetter := isContradicted || c.isOld(other.receivedAt) || other.getRoundTripTime() <= c.getRoundTripTime()
+	if other.term > c.term || other.term == c.term && isBetter {
+		*c = other
+	}
+}
+
+// outrunClock is a reading on which the leader's clock had gained by detectedAt.
+type outrunClock struct {
+	leaderClock
+	detectedAt time.Duration
+}
+
+// clockGains is the evidence, oldest first, that a leader's clock has run fast, or the local one slow.
+type clockGains []outrunClock
+
+func (g *clockGains) compareReadings(earlier, later leaderClock) {
+	if _, latest := earlier.convertTime(later.receivedAt); earlier.term != later.term || later.reading <= latest {
+		return
+	}
+	if len(*g) > 0 && (*g)[0].term != later.term {
+		*g = nil
+	}
+	if len(*g) == maxClockGainCount {
+		(*g)[1].leaderClock, *g = (*g)[0].leaderClock, (*g)[1:]
+	}
+	*g = append(*g, outrunClock{earlier, later.receivedAt})
+}
+
+// convertDeadline returns the earliest time on the leader's clock, whenever it has made its gains.
+func (g clockGains) convertDeadline(current leaderClock, deadline time.Duration) time.Duration {
+	converted, _ := current.convertTime(deadline)
+	lowerLimit := converted - (current.receivedAt-deadline)/maxClockGainDivisor
+	for _, outrun := range g {
+		if earliest, _ := outrun.convertTime(deadline); outrun.term == current.term && outrun.detectedAt >= deadline {
+			converted = min(converted, max(earliest, lowerLimit))
+		}
+	}
+	return converted
+}
+
+// readLeaderClock returns a reading for a fence of term that the write has already received. The
+// reading has another term if node does not lead in that one.
+//
+// A write that may be abandoned is judged by the result, so it takes no cached reading. A pause of the
+// leader's clock before a new reading only makes its deadline earlier, and its fence covers the time after it.
+func (w *writeState) readLeaderClock(node *clustermap.Node, term uint64, mayBeAbandoned bool) (best leaderClock, _ error) {
+	w.router.mutex.Lock()
+	cached := w.shard.clock
+	w.router.mutex.Unlock()
+	if !mayBeAbandoned && cached.term == term && !cached.isOld(w.router.scheduler.Now()) {
+		return cached, nil
+	}
+	for range maxClockReadCount {
+		clock, err := w.fetchFence(node, nil)
+		if err != nil || clock.term != term {
+			return clock, err
+		}
+		if best.update(clock); !mayBeAbandoned || best.getRoundTripTime() <= maxClockError {
+			break
+		}
+	}
+	return best, nil
+}

@@ -1,0 +1,104 @@
+package s3
+
+import (
+	"encoding/xml"
+	"errors"
+	"strings"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+)
+
+const maxBucketListCount = 10000
+
+// createBucket serves CreateBucket. Upload tools call it on existing buckets, so a credential
+// without the admin verb gets BucketAlreadyOwnedByYou for those.
+func (r *request) createBucket() error {
+	body, err := r.readXMLBody()
+	if err != nil {
+		return err
+	}
+	var document struct {
+		// Every region is accepted.
+		LocationConstraint string
+		Unknown            unknownElements `xml:",any"`
+	}
+	if len(body) > 0 {
+		if err := errors.Join(parseXML(body, &document), document.Unknown.check()); err != nil {
+			return err
+		}
+	}
+	if !r.scope.Allows(clustermap.VerbAdmin, r.bucket, "") {
+		switch err := r.headBucket(); {
+		case err == nil:
+			return client.ErrBucketExists
+		case errors.Is(err, client.ErrNoSuchBucket):
+			return errOutOfScope
+		default:
+			return err
+		}
+	}
+	switch err := r.server.store.CreateBucket(r.connection.ctx, r.bucket); {
+	case errors.Is(err, client.ErrInvalid):
+		return newBadRequest("InvalidBucketName", "%v", err)
+	case err != nil:
+		return err
+	}
+	r.setHeader("Location", "/"+r.bucket)
+	return nil
+}
+
+func (r *request) headBucket() error {
+	_, err := r.server.store.GetBucket(r.connection.ctx, r.bucket)
+	return err
+}
+
+func (r *request) deleteBucket() error {
+	return r.setNoContent(r.server.store.DeleteBucket(r.connection.ctx, r.bucket))
+}
+
+// getLocation reports the default region.
+func (r *request) getLocation() error { return r.writeEmptyElement("LocationConstraint") }
+
+// getVersioning reports that versioning has never been enabled.
+func (r *request) getVersioning() error { return r.writeEmptyElement("VersioningConfiguration") }
+
+func (r *request) writeEmptyElement(name string) error {
+	if err := r.headBucket(); err != nil {
+		return err
+	}
+	return writeXML(r.exchange, struct{ XMLName xml.Name }{xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: name}})
+}
+
+// listBuckets serves ListBuckets, with the buckets in the credential's scope.
+func (r *request) listBuckets() error {
+	limit, err := parseCount(r.Query, "max-buckets", maxBucketListCount)
+	if err != nil {
+		return err
+	}
+	buckets, err := r.server.store.ListBuckets(r.connection.ctx)
+	if err != nil {
+		return err
+	}
+	type bucketEntry struct{ Name, CreationDate string }
+	var response struct {
+		XMLName           xml.Name `xml:"http://s3.amazonaws.com/doc/2006-03-01/ ListAllMyBucketsResult"`
+		Owner             *owner
+		Buckets           struct{ Bucket []bucketEntry }
+		ContinuationToken string `xml:",omitempty"`
+	}
+	response.Owner = clusterOwner
+	previousName := r.Query.Get("continuation-token")
+	for _, bucket := range buckets {
+		if bucket.Name <= previousName || !strings.HasPrefix(bucket.Name, r.Query.Get("prefix")) || !r.scope.MaySeeBucket(bucket.Name) {
+			continue
+		}
+		if len(response.Buckets.Bucket) == limit {
+			response.ContinuationToken = previousName
+			break
+		}
+		response.Buckets.Bucket = append(response.Buckets.Bucket, bucketEntry{bucket.Name, formatXMLTime(bucket.CreatedAt)})
+		previousName = bucket.Name
+	}
+	return writeXML(r.exchange, response)
+}

@@ -1,0 +1,142 @@
+package auditlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/monitoring/audit"
+	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
+)
+
+// A purge removes the names of deleted slides from the log. Each shard's leader has all nodes store their
+// records, and rewrites its own batches. It then erases their old versions with the purged tiles.
+
+const (
+	// methodFlushForPurge takes a protocol.RequestID, and has no response.
+	methodFlushForPurge rpc.Method = 123
+	// maxFlushedPurgeCount is the number of purges for which a node remembers that it has stored its records.
+	maxFlushedPurgeCount = 64
+	// maxCheckedNameCount bounds the names whose liveness a redaction remembers.
+	maxCheckedNameCount = 1 << 14
+)
+
+func (w *Writer) serveFlushForPurge(_ string, id protocol.RequestID) (struct{}, error) {
+	w.mutex.Lock()
+	isFlushed := slices.Contains(w.flushedPurges, id)
+	w.mutex.Unlock()
+	if isFlushed {
+		return struct{}{}, nil
+	}
+	if !w.isResumed.Wait(context.Background(), w.Scheduler, flushTimeout) {
+		return struct{}{}, ErrNotStored
+	}
+	if err := w.Flush(flushTimeout); err != nil {
+		return struct{}{}, err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.flushedPurges = append(w.flushedPurges[max(len(w.flushedPurges)-maxFlushedPurgeCount, 0):], id)
+	return struct{}{}, nil
+}
+
+// FlushForPurge has every node store the records from before the purge id, and returns those that have not.
+func (w *Writer) FlushForPurge(id protocol.RequestID) (pending []clustermap.NodeID) {
+	nodes := w.GetMap().Nodes
+	isFlushed := make([]bool, len(nodes))
+	sched.RunParallel(w.Scheduler, len(nodes), func(index int) {
+		if nodes[index].State == clustermap.NodeUp {
+			_, err := rpc.CallJSON[struct{}](context.Background(), w.Transport, nodes[index].Address, methodFlushForPurge, 3*flushTimeout, id)
+			isFlushed[index] = err == nil
+		}
+	})
+	for index, node := range nodes {
+		if !isFlushed[index] && node.State != clustermap.NodeRemoved {
+			pending = append(pending, node.ID)
+		}
+	}
+	return pending
+}
+
+// redaction is the state of one Redact.
+type redaction struct {
+	client       *client.Client
+	request      *protocol.PurgeRequest
+	holds        *clustermap.LegalHolds
+	isDeadByName map[string]bool
+}
+
+// Redact removes the names that request selects, and that have no live tile and no hold, from the batches in keys.
+func (w *Writer) Redact(keys tile.Range, request *protocol.PurgeRequest) error {
+	ctx := context.Background()
+	days, err := listDays(ctx, w.Client)
+	if err != nil {
+		return err
+	}
+	current := &redaction{client: w.Client, request: request, holds: w.GetMap().LegalHolds, isDeadByName: map[string]bool{}}
+	for _, day := range days {
+		if start := tile.NewRoutingKey(tile.AuditBucket, day); tile.GetPrefixEnd(start) <= keys.Start || keys.End != "" && keys.End <= start {
+			continue
+		}
+		isOwn := func(key string) (bool, error) { return keys.Contains(tile.NewRoutingKey(tile.AuditBucket, key)), nil }
+		if err := readChunks(ctx, w.Client, client.ListOptions{Prefix: day}, isOwn, current.rewriteBatches); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *redaction) rewriteBatches(batches []client.Result) error {
+	var rewritten []client.Tile
+	for _, batch := range batches {
+		if errors.Is(batch.Err, client.ErrLost) {
+			continue
+		}
+		var data []byte
+		err := batch.Err
+		if err == nil {
+			data, err = audit.RedactBatch(batch.Data, r.request.Bucket, r.request.Prefix, r.isErasable)
+		}
+		if err != nil {
+			return fmt.Errorf("redact the batch %s: %w", batch.Info.Key, err)
+		}
+		if data != nil {
+			rewritten = append(rewritten, client.Tile{Key: batch.Info.Key, Data: data, Condition: client.Condition{IfMD5: &batch.Info.MD5}})
+		}
+	}
+	for _, result := range r.client.Upload(context.Background(), tile.AuditBucket, rewritten) {
+		if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {
+			return fmt.Errorf("rewrite the batch %s: %w", result.Info.Key, result.Err)
+		}
+	}
+	return nil
+}
+
+func (r *redaction) isErasable(name string) (bool, error) {
+	if r.request.IsWholeName && !tile.Scope(r.request.Prefix).Contains(name) || r.holds.FindOverlap(r.request.Bucket, name) != nil {
+		return false, nil
+	}
+	return r.isDead(name)
+}
+
+// isDead reports whether no key starts with name.
+func (r *redaction) isDead(name string) (bool, error) {
+	if isDead, isChecked := r.isDeadByName[name]; isChecked {
+		return isDead, nil
+	}
+	page, err := r.client.List(context.Background(), r.request.Bucket, client.ListOptions{Prefix: name, Limit: 1})
+	if err != nil {
+		return false, err
+	}
+	if len(r.isDeadByName) >= maxCheckedNameCount {
+		clear(r.isDeadByName)
+	}
+	r.isDeadByName[name] = len(page.Tiles) == 0
+	return len(page.Tiles) == 0, nil
+}

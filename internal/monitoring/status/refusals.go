@@ -1,0 +1,31 @@
+package status
+
+import "stripeseal/internal/cluster/clustermap"
+
+// checkRefusals lowers the health while writes are refused. It comes after the checks of redundancy.
+func (s *Status) checkRefusals() {
+	// A node also refuses chunks with chunkstore.ErrFull if its SSD has no room for the slot tables.
+	isRefusing := s.FullShardCount > 0 || len(s.listNodeIDs(func(node *Node) bool { return node.Refusal != "" })) > 0
+	if ids := s.listNodeIDs((*Node).hasDataAndFullSSD); isRefusing && len(ids) > 0 {
+		s.lowerHealth(HealthDegraded, "the SSD is full on %s, so free space there first: it can make capacity disks with room count as full", formatNodeIDs(ids))
+	}
+	if s.FullShardCount > 0 {
+		s.lowerHealth(HealthDegraded, "%d of %d shards refuse writes, because the capacity disks or their file systems are full; add capacity or delete tiles", s.FullShardCount, s.ShardCount)
+	}
+	for index := range s.Nodes {
+		if node := &s.Nodes[index]; node.Refusal != "" {
+			s.lowerHealth(HealthDegraded, "node %d (%s) refuses writes: %s", node.ID, node.Address, node.Refusal)
+		}
+	}
+}
+
+// checkLeases lowers the health while a node in service refuses all clients for lack of a credential lease.
+func (s *Status) checkLeases(v *view) {
+	problems := make([]string, len(s.Nodes))
+	for index := range s.Nodes {
+		if v.isLeaseExpired(s.Nodes[index].ID) {
+			problems[index] = "refuses clients: " + clustermap.StaleCredentialsMessage
+		}
+	}
+	s.reportNodes(problems)
+}

@@ -1,0 +1,199 @@
+// Package status collects the reports of all nodes and summarizes them as the cluster's health
+// and counters.
+package status
+
+import (
+	"time"
+
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/device"
+)
+
+// Health is the overall condition of a cluster.
+type Health string
+
+const (
+	// HealthOK means that every shard and the control group have full redundancy, and that no
+	// node keeps refusing writes.
+	HealthOK Health = "ok"
+	// HealthDegraded means that every shard serves, but redundancy is reduced or not yet verified, or
+	// writes are refused, or a node refuses clients.
+	HealthDegraded Health = "degraded"
+	// HealthUnavailable means that a shard has no leader with a quorum and a credential lease, or has unreadable data.
+	HealthUnavailable Health = "unavailable"
+)
+
+// BytesByCause maps the name of a device.Cause to a byte count.
+type BytesByCause map[string]int64
+
+// GetTotal returns the sum over all causes.
+func (b BytesByCause) GetTotal() int64 {
+	var total int64
+	for _, count := range b {
+		total += count
+	}
+	return total
+}
+
+func (b BytesByCause) add(counts [device.CauseCount]int64) {
+	for cause, count := range counts {
+		if count != 0 {
+			b[device.Cause(cause).String()] += count
+		}
+	}
+}
+
+// Status is the output of `stripeseal status --json`. The logical byte counts are sums of the
+// fields of shard.Report over the ServingShardCount shards that have a leader.
+type Status struct {
+	Health Health `json:"health"`
+	// Problems lists the first reasons why Health is not HealthOK, and says so if there are more.
+	Problems     []string `json:"problems"`
+	problemCount int
+	// Warnings lists what needs an operator but does not affect Health, such as nearly full disks.
+	Warnings []string `json:"warnings"`
+	// IsDenied reports that no node accepted the credential and at least one rejected it.
+	IsDenied bool `json:"-"`
+
+	ClusterID  string              `json:"cluster_id"`
+	MapVersion uint64              `json:"map_version"`
+	Settings   clustermap.Settings `json:"settings"`
+	// FeatureLevel is the level in force.
+	FeatureLevel   clustermap.Level `json:"feature_level"`
+	LegalHoldCount int              `json:"legal_hold_count"`
+	// ControlLeader is 0 while the control group is unavailable.
+	ControlLeader       clustermap.NodeID `json:"control_leader"`
+	ShardCount          int               `json:"shard_count"`
+	ServingShardCount   int               `json:"serving_shard_count"`
+	RedundantShardCount int               `json:"redundant_shard_count"`
+	// FullShardCount counts the shards that refuse puts for lack of capacity.
+	FullShardCount int `json:"full_shard_count"`
+	// SurvivableFailures is how many more nodes the worst-placed data can lose, or -1.
+	SurvivableFailures int `json:"survivable_failures"`
+	// IsFullyRedundant means that the health is HealthOK, or is lowered only by refused writes.
+	IsFullyRedundant bool `json:"is_fully_redundant"`
+	// SurvivesRackLoss means IsFullyRedundant, and that all data can instead lose any one rack, also during later writes, splits and moves.
+	SurvivesRackLoss bool `json:"survives_rack_loss"`
+
+	KnownTotals
+	// CountersTime is when the counters were collected. It is absent if they are unknown, and 0.
+	CountersTime          time.Time `json:"counters_time,omitzero"`
+	LogicalBytesWritten   int64     `json:"logical_bytes_written"`
+	LogicalBytesSealed    int64     `json:"logical_bytes_sealed"`
+	TileCount             int64     `json:"tile_count"`
+	LiveBytes             int64     `json:"live_bytes"`
+	DeadBytes             int64     `json:"dead_bytes"`
+	StagedBytes           int64     `json:"staged_bytes"`
+	SegmentCount          int       `json:"segment_count"`
+	DegradedSegmentCount  int       `json:"degraded_segment_count"`
+	StoredBytes           int64     `json:"stored_bytes"`
+	PaddingBytes          int64     `json:"padding_bytes"`
+	CompactionBudgetBytes int64     `json:"compaction_budget_bytes"`
+	ReclaimBacklogBytes   int64     `json:"reclaim_backlog_bytes"`
+	OverdueReclaimBytes   int64     `json:"overdue_reclaim_bytes,omitempty"`
+	// CheckpointBytes is the size of the index checkpoints. CheckpointLagSeconds is the longest time for
+	// which a delete or a seal has been waiting for one.
+	CheckpointBytes      int64   `json:"checkpoint_bytes"`
+	CheckpointLagSeconds float64 `json:"checkpoint_lag_seconds"`
+	// RebalanceRemainingBytes is absent unless a rebalance is running and every shard has planned its part.
+	RebalanceRemainingBytes *int64 `json:"rebalance_remaining_bytes,omitempty"`
+
+	CapacityBytesWritten BytesByCause `json:"capacity_bytes_written"`
+	CapacityBytesRead    BytesByCause `json:"capacity_bytes_read"`
+	SSDBytesWritten      BytesByCause `json:"ssd_bytes_written"`
+	SSDBytesRead         BytesByCause `json:"ssd_bytes_read"`
+	// CapacityAmplification is CapacityBytesWritten without repair, divided by
+	// LogicalBytesSealed. It is 0 before the first seal.
+	CapacityAmplification float64 `json:"capacity_amplification"`
+	// SSDAmplification is SSDBytesWritten divided by LogicalBytesWritten.
+	SSDAmplification float64 `json:"ssd_amplification"`
+
+	// Buckets is ordered by name. It and AuditLogBytes are nil unless the usage of every shard is known.
+	Buckets       []Bucket `json:"buckets"`
+	AuditLogBytes *int64   `json:"audit_log_bytes"`
+
+	Nodes []Node `json:"nodes"`
+}
+
+// HasAllShards reports whether the sums cover the whole cluster.
+func (s *Status) HasAllShards() bool { return s.ShardCount > 0 && s.ServingShardCount == s.ShardCount }
+
+// IsServing reports whether every shard and the control group serve requests.
+func (s *Status) IsServing() bool {
+	return s.Health != HealthUnavailable && s.ServingShardCount == s.ShardCount && s.ControlLeader != 0
+}
+
+// RestoreCounters copies the counters of an earlier status into one that no node has answered.
+func (s *Status) RestoreCounters(earlier Status) {
+	earlier.Health, earlier.Problems, earlier.Warnings, earlier.Nodes = s.Health, s.Problems, s.Warnings, s.Nodes
+	earlier.ControlLeader, earlier.SurvivableFailures, earlier.SurvivesRackLoss = s.ControlLeader, s.SurvivableFailures, s.SurvivesRackLoss
+	earlier.IsFullyRedundant = false
+	earlier.ServingShardCount, earlier.RedundantShardCount, earlier.FullShardCount = 0, 0, 0
+	*s = earlier
+	s.addWarning("the counters are those of %s", s.CountersTime.Format(time.RFC3339))
+}
+
+// Node is the status of one node.
+type Node struct {
+	clustermap.Node
+	Program
+	// IsReachable reports that the node answered this status request.
+	IsReachable  bool `json:"is_reachable"`
+	LeaderCount  int  `json:"leader_count"`
+	ReplicaCount int  `json:"replica_count"`
+	// DrainingChunkCount is the number of chunks that remain on a draining node.
+	DrainingChunkCount int `json:"draining_chunk_count"`
+	// IsDrained reports a draining node that holds no replica and no chunk.
+	IsDrained            bool  `json:"is_drained"`
+	JournalUsedBytes     int64 `json:"journal_used_bytes"`
+	JournalCapacityBytes int64 `json:"journal_capacity_bytes"`
+	// SSDFill is empty if the SSD has room, or if the node runs an earlier release.
+	SSDFill SSDFill `json:"ssd_fill,omitempty"`
+	// ClockErrorSeconds is how far the node's clock is ahead of the cluster time, or behind if negative. It is 0 within half a second.
+	ClockErrorSeconds float64 `json:"clock_error_seconds,omitempty"`
+	// SetAside names the damaged or old SSD state that the node keeps until redundancy is full.
+	SetAside []string `json:"set_aside,omitempty"`
+	// Refusal is the reason why the shards that the node leads keep refusing writes, or empty.
+	Refusal string `json:"refusal,omitempty"`
+	// AuditFailure is the reason why the node cannot store its audit records, or empty.
+	AuditFailure string `json:"audit_failure,omitempty"`
+	// Certificates is empty without TLS.
+	Certificates []Certificate `json:"certificates,omitempty"`
+	// Devices has the SSD first, and then the capacity disks.
+	Devices []Device `json:"devices"`
+}
+
+// DeviceKind distinguishes a node's SSD from its capacity disks.
+type DeviceKind string
+
+// The kinds of device.
+const (
+	DeviceSSD      DeviceKind = "ssd"
+	DeviceCapacity DeviceKind = "capacity"
+)
+
+// DeviceInfo is what a running node reports about a device, apart from its counters.
+type DeviceInfo struct {
+	Path      string `json:"path,omitempty"`
+	SizeBytes int64  `json:"size_bytes,omitempty"`
+	UsedBytes int64  `json:"used_bytes,omitempty"`
+	// EnduranceBytes is the configured rating of the drive, or 0. See Device.GetRatedBytes.
+	EnduranceBytes int64 `json:"endurance_bytes,omitempty"`
+	// Failure is the reason why the device is out of service, or empty.
+	Failure string `json:"failure,omitempty"`
+	// DrainingChunkCount is the number of chunks that remain on a draining disk, and nil for others.
+	DrainingChunkCount *int `json:"draining_chunk_count,omitempty"`
+	// DrainError is the reason why the drain of a disk is paused, or empty.
+	DrainError string `json:"drain_error,omitempty"`
+}
+
+// Device is the status of one drive.
+type Device struct {
+	Kind DeviceKind `json:"kind"`
+	DeviceInfo
+	BytesWritten BytesByCause `json:"bytes_written"`
+	BytesRead    BytesByCause `json:"bytes_read"`
+	// ProjectedLifeDays is the time until GetRatedBytes reaches EnduranceBytes, at the mean rate
+	// since the node joined. It is 0 without a rating, without traffic, or past the rating.
+	ProjectedLifeDays float64 `json:"projected_life_days,omitempty"`
+}

@@ -1,0 +1,159 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard"
+	"stripeseal/internal/transport/rpc"
+)
+
+// The usage of buckets is summed up a tree of nodes, so that no process receives more than usageFanOut
+// tables of buckets. See journal/decisions/bucket-usage.md.
+const (
+	// methodSumUsage takes usageTargets, of which the first is the receiver, and returns a shard.UsageByBucket.
+	methodSumUsage = 122 | rpc.Public
+	usageFanOut    = 32
+	usageTimeout   = 1500 * time.Millisecond
+	// maxListedBucketCount limits the text and the page. The JSON and the metrics have all buckets.
+	maxListedBucketCount = 20
+)
+
+var errUsageUnknown = errors.New("the node does not lead the shard's range, or has not counted it yet")
+
+// Bucket is the usage of one bucket.
+type Bucket struct {
+	Name string `json:"name"`
+	shard.BucketUsage
+}
+
+// usageTarget is a node, and the ranges of the shards that it has reported to lead.
+type usageTarget struct {
+	Node   clustermap.NodeID                 `json:"node"`
+	Shards map[clustermap.ShardID]tile.Range `json:"shards"`
+}
+
+// usageCollector sums the usage of nodes.
+type usageCollector struct {
+	scheduler  sched.Scheduler
+	transport  rpc.Transport
+	clusterMap *clustermap.Map
+}
+
+// addTargets adds the usage of targets to sum.
+func (c usageCollector) addTargets(ctx context.Context, sum shard.UsageByBucket, targets []usageTarget) error {
+	groups := slices.Collect(slices.Chunk(targets, len(targets)/usageFanOut+1))
+	parts, failures := make([]shard.UsageByBucket, len(groups)), make([]error, len(groups))
+	sched.RunParallel(c.scheduler, len(groups), func(index int) {
+		failures[index] = errUsageUnknown
+		if node := c.clusterMap.GetNode(groups[index][0].Node); node != nil {
+			parts[index], failures[index] = rpc.CallJSON[shard.UsageByBucket](ctx, c.transport, node.Address, methodSumUsage, usageTimeout, groups[index])
+		}
+	})
+	for _, part := range parts {
+		for bucket, usage := range part {
+			sum.Add(bucket, usage)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// UsageSource is a node's part in the sum.
+type UsageSource struct {
+	Scheduler sched.Scheduler
+	Transport rpc.Transport
+	Maps      clustermap.Source
+	// AuthorizeAdmin is that of control.Agent, and AddUsage that of shard.Service.
+	AuthorizeAdmin func(accessKey, bucket string) error
+	AddUsage       func(sum shard.UsageByBucket, id clustermap.ShardID, keys tile.Range) bool
+}
+
+// Serve adds the handler that Collect needs for the usage of buckets.
+func (s UsageSource) Serve(server rpc.Server) {
+	rpc.HandleJSON(server, methodSumUsage, func(accessKey string, targets []usageTarget) (shard.UsageByBucket, error) {
+		if err := s.AuthorizeAdmin(accessKey, ""); err != nil || len(targets) == 0 {
+			return nil, err
+		}
+		sum := shard.UsageByBucket{}
+		for id, keys := range targets[0].Shards {
+			if !s.AddUsage(sum, id, keys) {
+				return nil, errUsageUnknown
+			}
+		}
+		return sum, usageCollector{s.Scheduler, s.Transport, s.Maps.GetMap()}.addTargets(context.Background(), sum, targets[1:])
+	})
+}
+
+// listUsageTargets needs a report of every shard.
+func (v *view) listUsageTargets() (targets []usageTarget) {
+	shardsByNode := map[clustermap.NodeID]map[clustermap.ShardID]tile.Range{}
+	for _, group := range v.clusterMap.Shards {
+		leader := v.shards[group.ID].leader
+		if shardsByNode[leader] == nil {
+			shardsByNode[leader] = map[clustermap.ShardID]tile.Range{}
+		}
+		shardsByNode[leader][group.ID] = group.Range
+	}
+	for _, node := range slices.Sorted(maps.Keys(shardsByNode)) {
+		targets = append(targets, usageTarget{Node: node, Shards: shardsByNode[node]})
+	}
+	return targets
+}
+
+// addUsage sets Buckets and AuditLogBytes, if every shard's usage is known.
+func (c *collector) addUsage(ctx context.Context, summary *Status, observed *view) {
+	if !summary.HasTileTotals {
+		return
+	}
+	sum := shard.UsageByBucket{}
+	if (usageCollector{c.scheduler, c.transport, observed.clusterMap}).addTargets(ctx, sum, observed.listUsageTargets()) != nil {
+		return
+	}
+	summary.AuditLogBytes = new(sum[tile.AuditBucket].Bytes)
+	summary.Buckets = make([]Bucket, 0, len(observed.clusterMap.Buckets))
+	for _, name := range slices.Sorted(maps.Keys(observed.clusterMap.Buckets)) {
+		summary.Buckets = append(summary.Buckets, Bucket{Name: name, BucketUsage: sum[name]})
+	}
+}
+
+// ListLargestBuckets returns the first of Buckets by size.
+func (s *Status) ListLargestBuckets() []Bucket {
+	buckets := slices.Clone(s.Buckets)
+	slices.SortStableFunc(buckets, func(a, b Bucket) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	return buckets[:min(len(buckets), maxListedBucketCount)]
+}
+
+// FormatBucketNote says which buckets ListLargestBuckets leaves out, or is empty.
+func (s *Status) FormatBucketNote() string {
+	switch {
+	case s.Buckets == nil:
+		return "unknown until every shard has a leader that has counted its tiles"
+	case len(s.Buckets) > maxListedBucketCount:
+		return fmt.Sprintf("the largest %d of %d; status --json has all", maxListedBucketCount, len(s.Buckets))
+	}
+	return ""
+}
+
+func (s *Status) printBuckets(table io.Writer) {
+	if len(s.Buckets) > 0 {
+		fmt.Fprintln(table, "\nBUCKET\tTILES\tBYTES")
+	}
+	for _, bucket := range s.ListLargestBuckets() {
+		fmt.Fprintf(table, "%s\t%s\t%v\n", bucket.Name, humanize.Comma(bucket.TileCount), bytesize.Size(bucket.Bytes))
+	}
+	if note := s.FormatBucketNote(); note != "" {
+		fmt.Fprintf(table, "Buckets: %s\n", note)
+	}
+}

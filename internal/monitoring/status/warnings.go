@@ -1,0 +1,106 @@
+package status
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"stripeseal/internal/base/bytesize"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/storage/stripe"
+)
+
+// minUsableShare is the usable part of the raw capacity below which a warning names it.
+const minUsableShare = 0.95
+
+// maxCheckpointLag leaves time for the base of a largest shard.
+const maxCheckpointLag = 10 * time.Minute
+
+func (s *Status) addWarning(format string, arguments ...any) {
+	s.Warnings = append(s.Warnings, fmt.Sprintf(format, arguments...))
+}
+
+func (s *Status) addWarnings() {
+	var usedBytes, sizeBytes int64
+	for _, node := range s.Nodes {
+		if count := len(node.SetAside); count > 0 {
+			s.addWarning("node %d (%s) keeps damaged or old state until every group has full redundancy: %s (%d in all)", node.ID, node.Address, node.SetAside[0], count)
+		}
+		for _, drive := range node.Devices {
+			usedBytes, sizeBytes = usedBytes+drive.UsedBytes, sizeBytes+drive.SizeBytes
+		}
+	}
+	nodes := make([]clustermap.Node, len(s.Nodes))
+	for index := range s.Nodes {
+		nodes[index] = s.Nodes[index].Node
+	}
+	usableBytes := int64(float64(sizeBytes) * stripe.NewGroups(nodes).GetUsableShare())
+	if float64(usableBytes) < minUsableShare*float64(sizeBytes) {
+		s.addWarning("stripes can fill only %s of the capacity disks, because a node holds one chunk of each; spread the disks more evenly, or add large nodes", FormatPercent(usableBytes, sizeBytes))
+	}
+	if usableBytes > 0 && 100*float64(usedBytes)/float64(usableBytes) >= compaction.PressureFillPercent {
+		s.addWarning("the capacity disks are %s full; add capacity or delete tiles, because compaction may now exceed 2.0x", FormatPercent(usedBytes, usableBytes))
+	}
+	if ids := s.listNodeIDs(func(node *Node) bool { return node.IsFileSystemFull && node.State == clustermap.NodeUp }); len(ids) > 0 {
+		s.addWarning("the file systems of the capacity disks are full on %s; free space on them", formatNodeIDs(ids))
+	}
+	if s.OverdueReclaimBytes > 0 {
+		s.addWarning("%v of dead tiles have been due for compaction for over the reclaim time of %v; compaction waits for new writes if the write budget is spent, "+
+			"and for a lagging checkpoint", bytesize.Size(s.OverdueReclaimBytes), s.Settings.ReclaimTime)
+	}
+	if ids := s.listNodeIDs((*Node).isLost); len(ids) > 0 {
+		s.addWarning("lost after the repair delay: %s (%d in all)", formatNodeIDs(ids), len(ids))
+	}
+	if lag := time.Duration(s.CheckpointLagSeconds) * time.Second; lag > maxCheckpointLag {
+		s.addWarning("an index checkpoint lags by %v, so the loss of all five SSDs of its shard would undo the changes of that time; its leader's log has the cause", lag)
+	}
+	if ids := s.listNodeIDs(func(node *Node) bool { return node.AuditFailure != "" }); len(ids) > 0 {
+		s.addWarning("audit records wait in the memory of %s: %s", formatNodeIDs(ids), s.getNode(ids[0]).AuditFailure)
+	}
+	s.addSSDFillWarnings()
+	s.addDeviceWarnings()
+	s.addWearWarnings()
+	s.addClockWarnings()
+	s.addCertificateWarnings()
+}
+
+func (s *Status) addClockWarnings() {
+	wrongCount := 0
+	for _, node := range s.Nodes {
+		if node.ClockErrorSeconds == 0 {
+			continue
+		}
+		wrongCount++
+		direction := "ahead of"
+		if node.ClockErrorSeconds < 0 {
+			direction = "behind"
+		}
+		if wrongCount <= maxProblemCount {
+			s.addWarning("the clock of node %d (%s) is %.1f s %s the cluster time; check its time synchronization", node.ID, node.Address, math.Abs(node.ClockErrorSeconds), direction)
+		}
+	}
+	if wrongCount > maxProblemCount {
+		s.addWarning("the clocks of %d more nodes are wrong", wrongCount-maxProblemCount)
+	}
+}
+
+// addDeviceWarnings names the devices that are out of service. They lower the health only until
+// their data is rebuilt.
+func (s *Status) addDeviceWarnings() {
+	failedCount := 0
+	for _, node := range s.Nodes {
+		for _, drive := range node.Devices {
+			if drive.Failure == "" {
+				continue
+			}
+			failedCount++
+			if failedCount <= maxProblemCount {
+				s.addWarning("%s device %s of node %d (%s) is out of service: %s", drive.Kind, drive.Path, node.ID, node.Address, drive.Failure)
+			}
+		}
+	}
+	if failedCount > maxProblemCount {
+		s.addWarning("%d more devices are out of service", failedCount-maxProblemCount)
+	}
+}

@@ -1,6 +1,0 @@
-package router
-
-import "stripeseal/internal/clustermap"
-
-// GetMap returns the map by which requests are routed.
-func (r *Router) GetMap() *clustermap.Map { return r.maps.GetMap() }

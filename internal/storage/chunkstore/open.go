@@ -1,0 +1,99 @@
+package chunkstore
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/rpc"
+)
+
+const (
+	defaultMaxChunkSize = 2 << 20
+	// chunkSizeLimit leaves room for a chunk's framing in an rpc body.
+	chunkSizeLimit   = rpc.MaxBodySize / 2
+	maxClusterIDSize = 1024
+)
+
+// Config configures a Store.
+type Config struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	ClusterID string
+	NodeID    clustermap.NodeID
+	// FormerNodeID, unless 0, is replaced by NodeID on the disks of RecordFormerDisks. Their chunks are then orphans.
+	FormerNodeID clustermap.NodeID
+	// MetadataDisk holds the slot tables, in files whose names start with "slots-".
+	MetadataDisk device.Disk
+	// Disks is the first argument of SetDisks.
+	Disks []DiskConfig
+	// MaxChunkSize includes the header. The default is 2 MiB.
+	MaxChunkSize int
+	// GetScrubPeriod returns the time in which every chunk is verified once. See planScrubPeriod for 0 and nil.
+	GetScrubPeriod func() time.Duration
+	// IsPacingDisabled schedules compaction and repair like seal writes. They finish sooner on a
+	// busy disk, and reads wait longer. It is for measuring that cost; see
+	// journal/decisions/disk-scheduler.md.
+	IsPacingDisabled bool
+
+	// GetLevel returns the cluster's feature level. Without it the level is 1. It must not block.
+	GetLevel func() clustermap.Level
+	// Generation is that of the control group in the node's map.
+	Generation clustermap.Generation
+	// IsFounding, if not nil, reports whether the node is still founding its cluster. See Label.FormatTime.
+	IsFounding func() bool
+
+	Server      rpc.Server
+	FindOrphans OrphanFinder
+	// IsFenced, if not nil, reports whether a node of that incarnation must free no chunk.
+	IsFenced func(incarnation uint64) bool
+	// OnEpochChange is called, without a lock, after each change of the storage epoch that
+	// follows Open. It must not block.
+	OnEpochChange func()
+	// OnFillChange, if not nil, is called after Status.FillPercent has changed by minFillChange. It must not block.
+	OnFillChange func()
+	// CheckErasable, if not nil, returns an error while the node has other state that an erase does
+	// not reach. It may block.
+	CheckErasable func() error
+	// IsClusterRedundant reports whether every shard has all its chunks. It may block. Without it, a rebuild retains no unidentified data.
+	IsClusterRedundant func() bool
+	// OnFailure is called if MetadataDisk fails.
+	OnFailure func(err error)
+}
+
+// Open loads or rebuilds the slot tables and starts to serve. A disk that cannot be read is out
+// of service; one that is foreign, newer or too small gives an error that matches ErrIncompatible.
+func Open(config Config) (*Store, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.MaxChunkSize = cmp.Or(config.MaxChunkSize, defaultMaxChunkSize)
+	if config.GetScrubPeriod == nil {
+		config.GetScrubPeriod = func() time.Duration { return 0 }
+	}
+	if size := config.MaxChunkSize; size < 0 || size > chunkSizeLimit || size%device.BlockSize != 0 {
+		return nil, fmt.Errorf("MaxChunkSize is %d, but must be a multiple of %d up to %d", size, device.BlockSize, chunkSizeLimit)
+	}
+	if len(config.ClusterID) > maxClusterIDSize {
+		return nil, fmt.Errorf("ClusterID has %d bytes, but the limit is %d", len(config.ClusterID), maxClusterIDSize)
+	}
+	scheduler := config.Scheduler
+	store := &Store{
+		config: config, writes: map[ChunkID]*sched.Event{}, tableOwners: map[uint64]*capacityDisk{},
+		moveLock: sched.NewSemaphore(scheduler, moveWeight), changeLock: sched.NewSemaphore(scheduler, 1),
+	}
+	store.buffers.New = func() any { return new(device.AllocateBuffer(config.MaxChunkSize)) }
+	store.orphans = &orphanSweeper{store: store, signal: scheduler.NewSignal(), unconfirmed: map[ChunkID]struct{}{}}
+	store.changeEpoch()
+	store.disks.Store(new([]*capacityDisk))
+	if err := store.SetDisks(config.Disks); err != nil {
+		return nil, err
+	}
+	store.isOpen.Store(true)
+	store.orphans.requestFullSweep()
+	scheduler.Go(store.orphans.run)
+	store.addHandlers()
+	return store, nil
+}

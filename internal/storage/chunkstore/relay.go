@@ -1,0 +1,42 @@
+package chunkstore
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/transport/rpc"
+)
+
+// A node that cannot reach the holder of a chunk has another node read it. The request is the
+// holder's address, the method, and that method's request. The response is the holder's.
+const methodRelay = 95 | rpc.Bulk
+
+// ServeRelay makes a node relay the reads of Client.NewRelayed.
+func ServeRelay(server rpc.Server, transport rpc.Transport) {
+	server.Handle(methodRelay, func(request rpc.Request) ([][]byte, error) {
+		reader := wire.NewReader(request.Body)
+		address, method := reader.Text(), rpc.Method(reader.Int(math.MaxUint16))
+		if reader.Err() != nil || method != methodRead && method != methodReadBulk && method != methodReadVerified {
+			return nil, fmt.Errorf("relayed method %d is not a chunk read", method)
+		}
+		response, err := transport.Call(context.Background(), address, method, defaultTimeout, reader.Rest())
+		return [][]byte{response}, err
+	})
+}
+
+type relayTransport struct {
+	rpc.Transport
+	relayAddress string
+}
+
+func (t relayTransport) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	header := wire.AppendUvarint(wire.AppendBytes(nil, address), method)
+	return t.Transport.Call(ctx, t.relayAddress, methodRelay, timeout, append([][]byte{header}, body...)...)
+}
+
+func (c rpcClient) NewRelayed(relayAddress string) Client {
+	return rpcClient{transport: relayTransport{c.transport, relayAddress}, incarnation: c.incarnation}
+}

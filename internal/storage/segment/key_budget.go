@@ -1,0 +1,56 @@
+package segment
+
+import "stripeseal/internal/base/tile"
+
+// See journal/measurements/key-layouts.md.
+const (
+	// maxSealAmplification is the capacity bytes for each byte of tiles, parity included, that the
+	// directory may cause. The rest up to 2.0 is for padding and compaction.
+	maxSealAmplification = 1.8
+	// initialKeyCredit pays for a directory's first key, which shares nothing.
+	initialKeyCredit = tile.MaxKeyLength + 128
+	// partialRestLength is what a partial key has beyond the prefix that it shares with the previous
+	// entry. It covers the hash of a routing key.
+	partialRestLength = 8
+)
+
+// Limits is what a stripe may look like.
+type Limits struct {
+	Geometry
+	MaxChunkSize int
+	// AllowsPartialKeys needs feature level 2.
+	AllowsPartialKeys bool
+	// AllowsSmallStripe makes PackStripe return a stripe whatever its size and padding.
+	AllowsSmallStripe bool
+}
+
+// keyBudget chooses the keys of consecutive directory entries. An entry has its tile's whole key if
+// the tiles so far pay for that, and otherwise a prefix, by which the index finds the tile.
+type keyBudget struct {
+	isLimited bool
+	// share is the directory bytes that one byte of tiles pays for.
+	share    float64
+	credit   float64
+	previous tile.RoutingKey
+}
+
+func newKeyBudget(limits Limits) keyBudget {
+	share := maxSealAmplification*float64(limits.DataCount)/float64(limits.GetWidth()) - 1
+	return keyBudget{isLimited: limits.AllowsPartialKeys, share: share, credit: initialKeyCredit}
+}
+
+// addTile returns entry as the directory holds it, and the size of the tile with its entry.
+func (b *keyBudget) addTile(entry *Tile) (stored Tile, storedSize int) {
+	stored, storedSize = *entry, getStoredSize(b.previous, entry)
+	b.credit += b.share * float64(entry.Size)
+	if b.isLimited && float64(storedSize-entry.Size) > b.credit {
+		prefixLength, suffixLength := splitKey(b.previous, entry.Key)
+		if length := prefixLength + partialRestLength; length < len(entry.Key)-suffixLength {
+			stored.Key, stored.IsKeyPartial = entry.Key[:length], true
+			storedSize = getStoredSize(b.previous, &stored)
+		}
+	}
+	b.credit -= float64(storedSize - entry.Size)
+	b.previous = stored.Key
+	return stored, storedSize
+}

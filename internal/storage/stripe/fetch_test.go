@@ -1,0 +1,55 @@
+package stripe
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+)
+
+// meteredClient measures the bytes that are being read at once.
+type meteredClient struct {
+	chunkstore.Client
+	pendingBytes, peakBytes int
+}
+
+func (m *meteredClient) Read(address string, extent chunkstore.Extent, priority chunkstore.Priority, cause device.Cause) ([]byte, error) {
+	m.pendingBytes += extent.Length
+	m.peakBytes = max(m.peakBytes, m.pendingBytes)
+	defer func() { m.pendingBytes -= extent.Length }()
+	return m.Client.Read(address, extent, priority, cause)
+}
+
+func TestDegradedReadsHaveLimitedInputs(t *testing.T) {
+	const length, expectedPeakBytes = 64 << 10, 8 << 20
+	runSimulation(t, 1, 22, func(c *fakeCluster, writer Store) {
+		layout := c.writeSegment(t, writer, newTiles(1, 400, 12_000)).layout
+		c.injectFault(layout, 0, faultDown)
+		metered := &meteredClient{Client: c}
+		reader := New(Config{Scheduler: c.scheduler, Maps: c, Chunks: metered}).(*store)
+		countRefusals := func(readCount int) (count int) {
+			sched.RunParallel(c.scheduler, readCount, func(int) {
+				_, isDecoded, err := reader.fetchRanges(fetchRequest{layout: layout, targets: []int{0}, length: length})
+				if errors.Is(err, chunkstore.ErrBusy) {
+					count++
+				} else if !isDecoded {
+					t.Errorf("a read was not decoded: %v", err)
+				}
+			})
+			return count
+		}
+		if count := countRefusals(100); count != 0 || metered.peakBytes != expectedPeakBytes {
+			t.Errorf("%d reads were refused, and %d bytes were read at once; expected 0 and %d", count, metered.peakBytes, expectedPeakBytes)
+		}
+		// Eight reads of 16 inputs run at a time, so three rounds start within clientDecodeTimeout.
+		for index := range c.nodes {
+			c.nodes[index].delay = 2 * time.Second
+		}
+		if count := countRefusals(30); count != 6 {
+			t.Errorf("%d of 30 slow reads were refused, expected 6", count)
+		}
+	})
+}

@@ -1,0 +1,196 @@
+package stripe
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/storage/segment"
+)
+
+const (
+	// missMemoryLimit bounds the tiles that wait for disks, for each class. A call counts at least
+	// minMissWeight, so that waiting reads take at most half of a node's request handlers.
+	missMemoryLimit = 192 << 20
+	minMissWeight   = 48 << 10
+	// maxBulkStartDelay is the time after which a bulk call starts no more reads. Its caller gets the
+	// tiles so far and asks for the rest, instead of timing out.
+	maxBulkStartDelay = 2 * time.Second
+	// A waiting read is classified again after minPromotionInterval, which exceeds the time of an idle
+	// disk, and then each time its wait has doubled or grown by maxPromotionInterval.
+	minPromotionInterval = 15 * time.Millisecond
+	maxPromotionInterval = burstPeriod
+)
+
+var (
+	errTooManyMisses = fmt.Errorf("%w: %w: too many reads of the credential are waiting", ErrUnreadable, chunkstore.ErrBusy)
+	errStartedLate   = fmt.Errorf("%w: %w: the earlier reads of the batch took %v", ErrUnreadable, chunkstore.ErrBusy, maxBulkStartDelay)
+)
+
+// Reader is the credential for which tiles are read.
+type Reader struct {
+	account uint32
+	class   clustermap.ReadClass
+}
+
+// NewReader returns the Reader of a credential.
+func NewReader(accessKey string, class clustermap.ReadClass) Reader {
+	return Reader{account: uint32(hashText(accessKey) >> 34), class: class}
+}
+
+// flow is the unit of fair sharing: the reads of one shape under one credential.
+type flow struct {
+	account uint32
+	shape   readShape
+}
+
+func (f flow) isInteractive() bool { return f.shape >= shapePatch }
+
+func (f flow) getID() chunkstore.Flow { return chunkstore.Flow(f.account<<2 | uint32(f.shape)) }
+
+func (f flow) getPriority() chunkstore.Priority {
+	if f.isInteractive() {
+		return chunkstore.PriorityInteractive
+	}
+	return chunkstore.PriorityBulk
+}
+
+// classifyReads returns the flow of recorded reads. The reader's class overrides that of their shape.
+func (s *store) classifyReads(reader Reader, reads []TileRead) flow {
+	shape := s.shapes.classifyReads(reader.account, reads, s.Scheduler.Now())
+	switch reader.class {
+	case clustermap.ReadClassInteractive:
+		shape = max(shape, shapePatch)
+	case clustermap.ReadClassBulk:
+		shape = min(shape, shapeScan)
+	}
+	return flow{account: reader.account, shape: shape}
+}
+
+// readPending sets the results of pending, which is the part of reads that the cache could not serve.
+// It returns the number of tiles that had to wait.
+func (s *store) readPending(reader Reader, reads []TileRead, pending []pendingTile) (missCount int) {
+	initial, weight := s.classifyReads(reader, reads), 0
+	for index := range pending {
+		pending[index].flow = initial
+		weight += pending[index].Size
+	}
+	weight = max(weight, minMissWeight)
+	memory := s.missMemory[initial.getPriority()]
+	if !memory.Acquire(uint64(initial.getID()), int64(weight), 0) {
+		for index := range pending {
+			pending[index].Err = errTooManyMisses
+		}
+		return len(pending)
+	}
+	defer memory.Release(uint64(initial.getID()), int64(weight))
+
+	if delay := min(s.health.getSlowestMeanLatency()/gatherDivisor, maxGatherDelay); len(reads) == 1 && delay >= minGatherDelay {
+		s.startGathered(reader, pending, delay)
+	} else {
+		s.startExtents(planReads(pending, s.claimExtents))
+	}
+	for index := range pending {
+		if slices.ContainsFunc(pending[index].parts, func(part extentPart) bool { return !part.extent.done.IsSet() }) {
+			missCount++
+		}
+	}
+	current := s.promoteWhileWaiting(reader, reads, pending)
+	s.assembleTiles(pending, current.getPriority(), device.CauseRead)
+	return missCount
+}
+
+// startExtents reads claimed extents in other tasks, because a promoted read may complete them first.
+func (s *store) startExtents(extentReads []extentRead) {
+	if len(extentReads) == 0 {
+		return
+	}
+	deadline := s.Scheduler.Now() + maxBulkStartDelay
+	s.Scheduler.Go(func() {
+		sched.RunLimited(s.Scheduler, len(extentReads), maxParallelReadCount, func(index int) {
+			e, layout := extentReads[index].extent, extentReads[index].layout
+			switch {
+			case e.done.IsSet():
+			case !e.flow.isInteractive() && s.Scheduler.Now() > deadline:
+				s.finishAttempt(e, layout, nil, false, errStartedLate)
+			default:
+				s.readForFlow(e, layout, e.flow)
+			}
+		})
+	})
+}
+
+func (s *store) readForFlow(e *extent, layout *segment.Layout, reading flow) {
+	s.readExtent(e, fetchRequest{layout: layout, priority: reading.getPriority(), flow: reading.getID(), cause: device.CauseRead})
+}
+
+// promoteWhileWaiting keeps a read from waiting in another flow's queue. Its extents may have been
+// claimed by another credential, by a scan, or by the first tile of a viewport, which looks like a sample. They are
+// then read a second time, and a disk that still holds the first read serves both with one seek.
+// It returns the last flow of the call.
+func (s *store) promoteWhileWaiting(reader Reader, reads []TileRead, pending []pendingTile) flow {
+	current := pending[0].flow
+	for waited, interval := time.Duration(0), minPromotionInterval; !s.waitForExtents(pending, interval); {
+		waited += interval
+		interval = min(waited, maxPromotionInterval)
+		current.shape = max(current.shape, s.classifyReads(reader, reads).shape)
+		promoted := current
+		for index := range pending {
+			layout := pending[index].Layout
+			for _, part := range pending[index].parts {
+				if part.extent.addAttempt(promoted) {
+					s.Scheduler.Go(func() { s.readForFlow(part.extent, layout, promoted) })
+				}
+			}
+		}
+	}
+	return current
+}
+
+// waitForExtents reports whether all extents of pending are done within timeout.
+func (s *store) waitForExtents(pending []pendingTile, timeout time.Duration) bool {
+	deadline := s.Scheduler.Now() + timeout
+	for index := range pending {
+		for _, part := range pending[index].parts {
+			if !part.extent.done.IsSet() && !part.extent.done.Wait(context.Background(), s.Scheduler, max(deadline-s.Scheduler.Now(), 1)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// addAttempt reports whether the caller must read e for promoted, because no read in progress is
+// served as soon as its own would be.
+func (e *extent) addAttempt(promoted flow) bool {
+	isSufficient := func(other flow) bool {
+		if promoted.isInteractive() {
+			return other.account == promoted.account && other.shape >= promoted.shape
+		}
+		return other.account == promoted.account || other.isInteractive()
+	}
+	e.attemptMutex.Lock()
+	defer e.attemptMutex.Unlock()
+	if e.isFinished || e.done.IsSet() || isSufficient(e.flow) || slices.ContainsFunc(e.promotions, isSufficient) {
+		return false
+	}
+	e.promotions = append(e.promotions, promoted)
+	return true
+}
+
+// endAttempt reports whether this attempt decides the result of e: the first success, or the last failure.
+func (e *extent) endAttempt(isSuccess bool) bool {
+	e.attemptMutex.Lock()
+	defer e.attemptMutex.Unlock()
+	e.endedCount++
+	if e.isFinished || !isSuccess && e.endedCount <= len(e.promotions) {
+		return false
+	}
+	e.isFinished = true
+	return true
+}

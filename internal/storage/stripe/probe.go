@@ -1,0 +1,77 @@
+package stripe
+
+import (
+	"fmt"
+	"time"
+
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clustermap"
+)
+
+const (
+	// probeHedgeDelay without an answer to a probe tells a silent node from one with busy disks.
+	probeHedgeDelay     = 100 * time.Millisecond
+	firstProbePollDelay = 250 * time.Microsecond
+)
+
+// getUnresponsiveDuration returns how long node has not answered a probe or any other request. It starts a
+// probe unless one is running or recent, and never blocks.
+func (s *store) getUnresponsiveDuration(node *clustermap.Node) (silence time.Duration) {
+	needsProbe := false
+	s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
+		if observed.isProbing {
+			silence = now - max(observed.probedAt, observed.respondedAt)
+		} else if needsProbe = now-observed.probedAt >= probeHedgeDelay; needsProbe {
+			observed.isProbing, observed.probedAt = true, now
+		}
+	})
+	if needsProbe {
+		s.Scheduler.Go(func() {
+			// An answer says nothing about the node's disks, so it does not clear isSilent.
+			err := s.probeNode(node)
+			if err != nil {
+				s.health.recordResult(node.ID, err)
+			}
+			s.health.updateNode(node.ID, func(observed *nodeHealth, now time.Duration) {
+				if observed.isProbing = false; err == nil {
+					observed.reachedAt = now
+				}
+			})
+		})
+	}
+	return silence
+}
+
+// probeQuietNodes requires a recent answer from the destinations of a stripe that has no spare node.
+// One silent node would waste all its other chunks.
+func (s *store) probeQuietNodes(writes []chunkWrite) error {
+	startedAt := s.Scheduler.Now()
+	for delay := firstProbePollDelay; ; delay = min(2*delay, writeCheckInterval) {
+		isPending := false
+		for _, write := range writes {
+			observed := s.health.getNode(write.node.ID)
+			if startedAt-max(observed.respondedAt, observed.reachedAt) < probeHedgeDelay {
+				continue
+			}
+			isPending = true
+			if s.getUnresponsiveDuration(write.node) >= maxWriteUnresponsiveDuration || observed.failingUntil-avoidanceTime > startedAt {
+				return fmt.Errorf("%w: probe node %d: %w", ErrTooFewNodes, write.node.ID, errNodeSilent)
+			}
+		}
+		if !isPending {
+			return nil
+		}
+		sched.Sleep(s.Scheduler, delay)
+	}
+}
+
+// probeNode sends a request that needs no disk.
+func (s *store) probeNode(node *clustermap.Node) error {
+	_, _, err := s.Chunks.FindMissing(node.Address, nil)
+	return err
+}
+
+// hasAnsweredSinceFailure reports whether the node has answered anything after its last failure.
+func (n nodeHealth) hasAnsweredSinceFailure() bool {
+	return max(n.respondedAt, n.reachedAt) > n.failingUntil-avoidanceTime
+}

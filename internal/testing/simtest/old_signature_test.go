@@ -1,0 +1,246 @@
+package simtest
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"stripeseal/client"
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/router"
+	"stripeseal/internal/node"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/testing/simcluster"
+)
+
+// requireRefusedPut sends the abandoned put of a key that has since been deleted.
+func (r *trial) requireRefusedPut(gateway *client.Client, remote router.Caller, key string) {
+	_, putError := gateway.Put(router.WithCaller(background, remote), simcluster.Bucket, r.newTile(key, 100))
+	if err := r.observer.headTile(background, key); !errors.Is(err, client.ErrNotFound) || !errors.Is(putError, client.ErrRefused) {
+		r.Fatalf("the abandoned put of the deleted key %q returned %v and Head returned %v, expected ErrRefused and ErrNotFound", key, putError, err)
+	}
+}
+
+func TestOldSignatureDoesNotUndoDeleteBeforeSplit(t *testing.T) {
+	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.SplitTileCount = 60 }}
+	runScenario(t, options, func(r *trial) {
+		gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+		r.Sleep(2 * time.Second)
+		var keys []string
+		for index := range 12 {
+			keys = append(keys, fmt.Sprintf("deleted-%d/0", index))
+		}
+		r.Require(r.observer.deleteTiles(background, keys...))
+		for index := 0; len(r.Machines[0].Node.Agent.GetMap().Shards) == 1; index++ {
+			r.Require(r.observer.putTiles(background, r.newTile(fmt.Sprintf("present-%d/0", index%100), 100)))
+			r.Sleep(10 * time.Millisecond)
+		}
+		r.Sleep(3 * time.Second)
+		sched.RunParallel(r.Main, len(keys), func(index int) {
+			r.requireRefusedPut(gateway, release(), keys[index])
+			r.Require(lateCall{r, router.WithCaller(background, release()), r.World.Now()}.send(gateway.PutBatch, r.newTile(keys[index]+"-new", 100)))
+		})
+	})
+}
+
+func TestOldSignatureDoesNotUndoDelete(t *testing.T) {
+	t.Parallel()
+	for name, event := range map[string]func(r *trial){
+		"after 10 minutes": func(r *trial) { r.Sleep(10 * time.Minute) },
+		"after a restart of all replicas": func(r *trial) {
+			// A purge flushes the index, so that the restart does not apply the delete again.
+			r.Require(r.observer.putTiles(background, r.newTile("purged/0", 100)))
+			r.Require(getError(r.observer.purgePrefix(background, "purged/")))
+			r.killAll()
+			startIfStopped(r.Machines...)
+			r.WaitUntilHealthy()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+				gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+				r.Sleep(2 * time.Second)
+				r.Require(r.observer.deleteTiles(background, "slide/0"))
+				event(r)
+				r.requireRefusedPut(gateway, release(), "slide/0")
+			})
+		})
+	}
+}
+
+func TestOldSignatureDoesNotUndoDeleteInSnapshot(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway, release, leader := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true), r.findShard()[0]
+		r.Sleep(2 * time.Second)
+		r.Require(r.observer.deleteTiles(background, "slide/0"))
+		leader.Destroy()
+		leader.Start()
+		r.WaitUntilHealthy()
+		r.waitUntil(func() error {
+			if voters := r.findShard(); len(voters) == 0 || voters[0] != leader {
+				return errors.New("the emptied machine does not lead")
+			}
+			return nil
+		})
+		r.requireRefusedPut(gateway, release(), "slide/0")
+	})
+}
+
+// A proxy holds a put and its retry equally long, which is also how a slow clock looks.
+func TestEquallyDelayedRetryDoesNotUndoDelete(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway := r.Dial(r.Main, "writer:1")
+		sched.RunParallel(r.Main, 3, func(index int) {
+			r.Sleep(time.Duration(index) * 2 * time.Second)
+			if index == 2 {
+				r.Require(r.observer.deleteTiles(background, "slide/0"))
+				return
+			}
+			release := r.abandonBehindProxy(true)
+			r.Sleep(5 * time.Second)
+			r.requireRefusedPut(gateway, release(), "slide/0")
+		})
+	})
+}
+
+// The gateway's messages need longer to reach the leader than the caller has waited before its delete.
+func TestTransitToTheLeaderDoesNotHideDeleteFromOldSignature(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+			const address = "gateway:1"
+			gateway := r.Dial(r.Main, address)
+			r.Sleep(3*time.Second - time.Duration(r.Main.WallTime().Nanosecond()))
+			release, signedAt := r.abandonBehindProxy(true), r.Main.WallTime().Unix()
+			r.Sleep(minCallerTimeout)
+			r.Require(r.observer.deleteTiles(background, "slide/0"))
+			if hasFailover {
+				r.findShard()[0].Kill()
+			}
+			r.Sleep(6 * time.Second)
+			r.Network.SetExtraLatency(address, 2*minCallerTimeout)
+			held := release()
+			held.timing.SignedAt = signedAt
+			r.requireRefusedPut(gateway, held, "slide/0")
+			r.Require(getError(gateway.Put(router.WithCaller(background, release()), simcluster.Bucket, r.newTile("slide/unchanged", 100))))
+		})
+	}
+}
+
+// A held delete of an absent key is accepted, and its signature resembles that of the put that was held with it.
+func TestHeldWriteWithoutEffectDoesNotHideDelete(t *testing.T) {
+	for _, isInProxy := range []bool{false, true} {
+		t.Run(fmt.Sprint("in proxy ", isInProxy), func(t *testing.T) {
+			runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				r.Sleep(2 * time.Second)
+				gateway, release := r.Dial(r.Main, "gateway:1"), r.abandonBehindProxy(isInProxy)
+				r.Sleep(2 * time.Second)
+				r.Require(r.observer.deleteTiles(background, "slide/0"))
+				r.Sleep(3 * time.Second)
+				heldDelete, heldPut := release(), release()
+				if !isInProxy {
+					heldPut.timing.CallID = heldDelete.timing.CallID
+				}
+				r.Require(gateway.Delete(router.WithCaller(background, heldDelete), simcluster.Bucket, "slide/0"))
+				r.requireRefusedPut(gateway, heldPut, "slide/0")
+			})
+		})
+	}
+}
+
+// newSignedCaller is newRemoteCaller for a request whose X-Amz-Date is signatureAge old.
+func (r *trial) newSignedCaller(signatureAge time.Duration) *remoteCaller {
+	remote := newRemoteCaller(r.Main, time.Millisecond)
+	remote.timing.SignatureAge = signatureAge
+	return remote
+}
+
+// The delete has the earlier date, but the two ages are not those of one slow clock.
+func TestOldSignatureDoesNotUndoDeleteBySlowClock(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+		r.Sleep(2 * time.Second)
+		r.Require(r.observer.deleteTiles(router.WithCaller(background, r.newSignedCaller(5*time.Second)), "slide/0"))
+		r.Sleep(20 * time.Second)
+		r.requireRefusedPut(gateway, release(), "slide/0")
+	})
+}
+
+// Pipelined requests wait unread behind each other, so their signatures age.
+func TestPipelinedWritesWithOldSignaturesSucceed(t *testing.T) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		r.Sleep(5 * time.Second)
+		signedAt := r.Main.Now() - 2*time.Second
+		for range 5 {
+			age := r.Main.Now() - signedAt
+			pipelined := r.newSignedCaller(age)
+			pipelined.timing.Deadline, pipelined.timing.CallID = pipelined.timing.Deadline-age, 1
+			r.Require(r.observer.putTiles(router.WithCaller(background, pipelined), r.newTile("slide/0", 100)))
+		}
+	})
+}
+
+func TestOldSignatureDoesNotUndoPutAtAPausedGateway(t *testing.T) {
+	checkHeldDeleteAtAPausedGateway(t, false)
+}
+
+// The requests look like those of TestPipelinedWritesWithOldSignaturesSucceed.
+func TestKnownBugPipelinedOldSignatureUndoesPutAtAPausedGateway(t *testing.T) {
+	knownbug.ExpectFailure(t, "the abandoned delete", func(t *testing.T) { checkHeldDeleteAtAPausedGateway(t, true) })
+}
+
+// Both signatures are from one second, and have the same age when they are read. But the put has waited in its gateway's machine.
+// With isPipelined, the delete has waited behind it on the same connection.
+func checkHeldDeleteAtAPausedGateway(t *testing.T, isPipelined bool) {
+	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
+		const pauseTime = 2500 * time.Millisecond
+		r.Sleep(2 * time.Second)
+		gateway, release := r.Dial(r.Main, "writer:1"), r.abandonBehindProxy(true)
+		r.Sleep(200*time.Millisecond + pauseTime)
+		paused := r.newSignedCaller(200*time.Millisecond + pauseTime)
+		paused.timing.Deadline -= pauseTime
+		if isPipelined {
+			paused.timing.CallID = 1
+		}
+		r.Require(r.observer.putTiles(router.WithCaller(background, paused), r.newTile("slide/0", 100)))
+		r.Sleep(300 * time.Millisecond)
+		held := release()
+		if isPipelined {
+			held.timing.Deadline, held.timing.CallID = held.timing.Deadline-pauseTime, 1
+		}
+		r.requireErrorIs("the abandoned delete", gateway.Delete(router.WithCaller(background, held), simcluster.Bucket, "slide/0"), client.ErrRefused)
+		r.Require(r.observer.headTile(background, "slide/0"))
+	})
+}
+
+// The signature of the put has aged in the cluster, but the put is not late: its fence is from before its wait.
+func TestOldSignatureDoesNotUndoPutThatWaitedWithACachedFence(t *testing.T) {
+	const pauseTime = 2500 * time.Millisecond
+	for _, isClockStopped := range []bool{false, true} {
+		t.Run(fmt.Sprint("stopped clock ", isClockStopped), func(t *testing.T) {
+			runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
+				gateway := r.newCaller("gateway:1")
+				r.Sleep(5 * time.Second)
+				r.Require(gateway.putTiles(background, r.newTile("slide/0", 100)))
+				r.Sleep(time.Second - time.Duration(r.Main.WallTime().Nanosecond()))
+				release, signedAt := r.abandonBehindProxy(true), r.Main.WallTime().Unix()
+				r.Sleep(minCallerTimeout)
+				paused := newRemoteCaller(gateway.process, time.Millisecond)
+				paused.timing.SignatureAge, paused.timing.SignedAt = minCallerTimeout, signedAt
+				if isClockStopped {
+					gateway.process.PauseWithClock()
+				} else {
+					gateway.process.Pause()
+					paused.timing.StartedAt += pauseTime
+					paused.timing.SignatureAge += pauseTime
+				}
+				r.Sleep(pauseTime)
+				gateway.process.Resume()
+				r.Require(gateway.putTiles(router.WithCaller(background, paused), r.newTile("slide/0", 100)))
+				r.Sleep(300 * time.Millisecond)
+				r.requireErrorIs("the abandoned delete", r.Dial(r.Main, "writer:1").Delete(router.WithCaller(background, release()), simcluster.Bucket, "slide/0"), client.ErrRefused)
+				r.Require(r.observer.headTile(background, "slide/0"))
+			})
+		})
+	}
+}

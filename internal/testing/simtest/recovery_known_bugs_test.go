@@ -1,0 +1,167 @@
+package simtest
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"stripeseal/internal/monitoring/status"
+	"stripeseal/internal/node"
+	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/storage/device"
+	"stripeseal/internal/testing/knownbug"
+	"stripeseal/internal/testing/simcluster"
+)
+
+func expectRecoveryFailure(t *testing.T, failurePattern string, options simcluster.Options, scenario func(s *recoveryScenario)) {
+	knownbug.ExpectFailure(t, failurePattern, func(t *testing.T) { runRecoveryScenario(t, options, scenario) })
+}
+
+var singleShardOptions = simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: longRepairDelay}
+
+// findShardLeader returns the machine that leads the only shard, and all others.
+func (s *recoveryScenario) findShardLeader() (leader *simcluster.Machine, others []*simcluster.Machine) {
+	index := slices.IndexFunc(s.GetStatus().Nodes, func(node status.Node) bool { return node.LeaderCount > 0 })
+	return s.Machines[index], slices.Delete(slices.Clone(s.Machines), index, index+1)
+}
+
+func TestHealthReturnsAfterARecoveryUndoesDeletes(t *testing.T) {
+	isFailing, options := false, singleShardOptions
+	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }
+	expectRecoveryFailure(t, "the health is unavailable", options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		isFailing = true
+		for _, key := range slices.Sorted(maps.Keys(s.allowed)) {
+			s.deleteTile(key)
+		}
+		s.Sleep(checkpoint.BusyDelay)
+		loseSSDs(s.Machines)
+		isFailing = false
+		s.requireRecovery(true, "its checkpoint")
+		s.Sleep(time.Minute)
+		if health := s.GetStatus().Health; health != status.HealthOK {
+			s.Fatalf("the health is %s, expected ok", health)
+		}
+	})
+}
+
+// Two members are cut off before a delete, whose checkpoint is on the other three. Those stay off during the recovery.
+func TestRecoveryFindsTheCheckpointThatACutOffSurvivorLacks(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 7
+	expectRecoveryFailure(t, "tile old-0/002 gave a wrong answer", options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.Network.Partition(s.GetAddresses()[:3], s.GetAddresses()[3:])
+		s.Sleep(2 * failoverTime)
+		s.deleteTile("old-0/002")
+		s.Sleep(checkpoint.MaxDelay + checkpointTime)
+		for _, machine := range s.Machines[:3] {
+			machine.Kill()
+			machine.WipeSSD()
+		}
+		s.Network.Heal()
+		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+		startIfStopped(s.Machines...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		s.WaitUntilHealthy()
+		s.readAll()
+	})
+}
+
+// Three members that are cut off checkpoint a delete on their own disks before their leases end, and stay off during the recovery.
+func TestRecoveryFindsTheNarrowCheckpointOfThreeCutOffNodes(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 9
+	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+		s.replaceWithSmallBase()
+		isolatedClient, _ := s.isolateThreeMembers()
+		s.Sleep(4 * time.Second)
+		s.Require(isolatedClient.Delete(background, simcluster.Bucket, "new/002"))
+		s.Sleep(checkpoint.MaxDelay + checkpointTime)
+		loseSSDs(s.Machines)
+		for _, machine := range s.Machines[:3] {
+			machine.Kill()
+		}
+		s.Network.Heal()
+		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+		startIfStopped(s.Machines...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "new/002"); err == nil {
+			s.Fatalf("the checkpointed delete is undone")
+		}
+	})
+}
+
+// Two of the machines with the chunks of the newest run are off. The others start without the disk that has theirs.
+func TestRecoveryWaitsForStoppedNodesBesideRemovedDisks(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount, options.CapacityDiskCount = 14, 2
+	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		earlierBytes := map[*device.MemoryDisk]int64{}
+		for _, machine := range s.Machines {
+			for _, disk := range machine.CapacityDisks {
+				earlierBytes[disk] = disk.GetCounters().Written[device.CauseCheckpoint]
+			}
+		}
+		holders := s.deleteAndCheckpoint("old-0/002")
+		for _, machine := range holders[2:] {
+			machine.Kill()
+			machine.CapacityDisks = slices.DeleteFunc(machine.CapacityDisks, func(disk *device.MemoryDisk) bool {
+				return disk.GetCounters().Written[device.CauseCheckpoint] > earlierBytes[disk]
+			})
+		}
+		loseSSDs(s.Machines)
+		for _, machine := range holders[:2] {
+			machine.Kill()
+		}
+		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+		startIfStopped(holders...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); err == nil {
+			s.Fatalf("the checkpointed delete is undone")
+		}
+	})
+}
+
+// The only surviving member was cut off before a delete. Two machines with chunks of its run are off, and the others have new disks.
+func TestRecoveryWaitsForStoppedNodesBesideReplacedDisksAndACutOffSurvivor(t *testing.T) {
+	options := singleShardOptions
+	options.NodeCount = 14
+	expectRecoveryFailure(t, "the checkpointed delete is undone", options, func(s *recoveryScenario) {
+		s.waitForCheckpoints()
+		s.Network.Partition(s.GetAddresses()[:1], s.GetAddresses()[1:])
+		s.Sleep(2 * failoverTime)
+		earlier := map[*simcluster.Machine]int{}
+		for _, machine := range s.Machines {
+			earlier[machine] = len(s.listChunkIDs(machine))
+		}
+		s.deleteTile("old-0/002")
+		s.Sleep(checkpoint.MaxDelay + checkpointTime)
+		holders := slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return len(s.listChunkIDs(machine)) <= earlier[machine] })
+		for _, machine := range s.Machines[1:] {
+			machine.Kill()
+		}
+		for _, machine := range holders[2:] {
+			machine.WipeCapacityDisks()
+		}
+		loseSSDs(s.Machines[1:5])
+		startIfStopped(s.Machines...)
+		s.Sleep(failoverTime)
+		for _, machine := range holders[:2] {
+			machine.Kill()
+		}
+		s.Network.Heal()
+		_, _ = s.recoverAsNode(true, simcluster.NodeSecret) // A refusal is right.
+		startIfStopped(holders...)
+		s.Sleep(failoverTime)
+		s.requireRecovery(true)
+		if _, err := s.client.Head(background, simcluster.Bucket, "old-0/002"); err == nil {
+			s.Fatalf("the checkpointed delete is undone")
+		}
+	})
+}

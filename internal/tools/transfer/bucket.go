@@ -1,0 +1,300 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"stripeseal/client"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/tools/s3source"
+)
+
+// listAheadPageCount is the pages that are listed while earlier ones wait for their batches.
+const listAheadPageCount = 16
+
+// BucketImport describes the copy of a prefix of another S3 store.
+type BucketImport struct {
+	// Source reads the bucket of SourceLocation.
+	Source         *s3source.Bucket
+	SourceLocation Location
+	Destination    Location
+	Partition      Partition
+	// RequestCount limits the single reads of tiles that are in flight.
+	RequestCount int
+	// OverwritesNewer replaces tiles that are newer than the source's. Deletes implies it.
+	OverwritesNewer bool
+	// Deletes removes the tiles that the source lacks, after everything has been copied.
+	Deletes bool
+	// HasOpaqueETags accepts content whose MD5 differs from an ETag that looks like one.
+	HasOpaqueETags bool
+	// VisitUnreadable, unless nil, visits the destination cluster's tiles whose content is lost. They are copied again.
+	VisitUnreadable func(visit func(bucket, key string)) error
+	// OnDryRun, unless nil, gets "copy" or "delete" and the key in place of each change.
+	OnDryRun func(action, key string)
+}
+
+// bucketImporter keeps no state between runs: what is left to do follows from comparing both stores.
+type bucketImporter struct {
+	BucketImport
+	tracker
+	store  *client.Client
+	policy copyPolicy
+	// requests limits single reads, and objectMemory the copies of single objects.
+	requests, objectMemory *semaphore.Weighted
+	// getUnreadable calls listUnreadable once.
+	getUnreadable func() (map[string]*clustermap.LegalHold, error)
+	// failedDeleteCount is the part of Summary.FailureCount that is no failed copy.
+	failedDeleteCount atomic.Int64
+}
+
+// ImportBucket copies the objects that the destination lacks or has in another version, with their attributes
+// and modification times. A nil error does not imply that Summary.FailureCount is zero.
+func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, observer Observer) (Summary, error) {
+	if job.RequestCount < 1 || job.Partition.Depth < 0 {
+		return Summary{}, fmt.Errorf("the request count is %d and the partition depth %d, expected at least 1 and 0", job.RequestCount, job.Partition.Depth)
+	}
+	i := &bucketImporter{
+		BucketImport: job, tracker: tracker{observer: observer}, store: store,
+		requests: semaphore.NewWeighted(int64(job.RequestCount)), objectMemory: semaphore.NewWeighted(maxObjectMemory),
+	}
+	i.getUnreadable = sync.OnceValues(func() (map[string]*clustermap.LegalHold, error) { return i.listUnreadable(ctx) })
+	err := i.prepareImport(ctx)
+	if err == nil {
+		err = i.copyObjects(ctx, i.listSource)
+	}
+	if err == nil && job.Deletes {
+		err = i.deleteAbsentTiles(ctx)
+	}
+	return i.summary, cmp.Or(ctx.Err(), err)
+}
+
+func (i *bucketImporter) prepareImport(ctx context.Context) error {
+	if err := i.checkSource(ctx); err != nil {
+		return err
+	}
+	if err := i.store.CheckLargeObjects(ctx); errors.Is(err, client.ErrTooLarge) {
+		return errors.New("the destination keeps modification times only after 'stripeseal upgrade finalize'")
+	} else if err != nil {
+		return fmt.Errorf("check the feature level of the destination: %w", err)
+	}
+	bucket, err := i.store.GetBucket(ctx, i.Destination.Bucket)
+	if errors.Is(err, client.ErrNoSuchBucket) {
+		if err = nil; i.OnDryRun == nil {
+			err = ensureBucket(ctx, i.store, i.Destination.Bucket)
+		}
+	}
+	i.policy = copyPolicy{overwritesNewer: i.OverwritesNewer || i.Deletes, bucket: i.Destination.Bucket, lifecycle: bucket.Lifecycle}
+	if len(bucket.Lifecycle) > 0 {
+		i.policy.holds, err = i.listHolds(ctx)
+	}
+	i.Source.DetectBatchReads(ctx, i.SourceLocation.Prefix)
+	return err
+}
+
+// checkSource refuses an empty source, which is more often a mistake or a loss than a reason to delete
+// a backup. It also refuses a source that contains the destination, or is inside it.
+func (i *bucketImporter) checkSource(ctx context.Context) error {
+	source, destination := i.SourceLocation, i.Destination
+	first, err := i.Source.FindEntry(ctx, source.Prefix)
+	switch {
+	case err != nil:
+		return err
+	case first == nil && (source.Prefix != "" || i.Deletes):
+		return fmt.Errorf("no key in the source bucket %q starts with %q", source.Bucket, source.Prefix)
+	case first == nil || source.Bucket != destination.Bucket || source.Prefix == destination.Prefix:
+		return nil
+	case !strings.HasPrefix(source.Prefix, destination.Prefix) && !strings.HasPrefix(destination.Prefix, source.Prefix):
+		return nil
+	}
+	if err = i.checkNotShared(ctx, first); !errors.Is(err, client.ErrDenied) {
+		return err
+	}
+	// A credential for the destination's prefix alone can compare only a key there.
+	if first, err = i.Source.FindEntry(ctx, destination.Prefix); err != nil || first == nil {
+		return err
+	}
+	return i.checkNotShared(ctx, first)
+}
+
+// checkNotShared returns nil only if the destination's store shows that it lacks this version of listed under the same key.
+func (i *bucketImporter) checkNotShared(ctx context.Context, listed *s3source.Entry) error {
+	bucket := i.Destination.Bucket
+	results, _ := runWithRetries(ctx, []string{listed.Key}, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, bucket, keys) })
+	switch existing, err := results[0].Info, results[0].Err; {
+	case isTileError(err) || errors.Is(err, client.ErrNoSuchBucket):
+	case err != nil:
+		return fmt.Errorf("look up %q in the destination, to check that it is not the source: %w", listed.Key, err)
+	case existing.Size == listed.Size && listed.CompareTime(existing.ModifiedAt) == 0:
+		return fmt.Errorf("the source and the destination overlap: both stores have %q in the bucket %q", listed.Key, bucket)
+	}
+	return nil
+}
+
+func (i *bucketImporter) listSource(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
+	return i.Partition.listPages(func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
+		return i.Source.ListPages(ctx, prefix, delimiter)
+	}, i.SourceLocation.Prefix)
+}
+
+// copyObjects does not rely on the order of the listing.
+func (i *bucketImporter) copyObjects(ctx context.Context, listObjects func(context.Context) iter.Seq2[[]s3source.Entry, error]) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	pages := make(chan []s3source.Entry, listAheadPageCount)
+	tasks.Go(func() error {
+		defer close(pages)
+		for entries, err := range listObjects(ctx) {
+			if err != nil {
+				return err
+			}
+			select {
+			case pages <- entries:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	tasks.Go(func() error { return i.dispatchCopies(ctx, tasks, pages) })
+	return tasks.Wait()
+}
+
+// dispatchCopies starts the tasks that copy the objects of pages. It blocks while memory is in use.
+func (i *bucketImporter) dispatchCopies(ctx context.Context, tasks *errgroup.Group, pages <-chan []s3source.Entry) error {
+	batchSlots := semaphore.NewWeighted(batchConcurrency)
+	batches := batcher[objectCopy]{startBatch: func(copies []objectCopy, byteCount int) {
+		startLimited(ctx, tasks, batchSlots, 1, func() error { return i.copyBatch(ctx, copies, byteCount) })
+	}}
+	for entries := range pages {
+		i.addSummary(Summary{FoundCount: int64(len(entries))})
+		copies, err := i.planCopies(ctx, entries)
+		if err != nil {
+			return err
+		}
+		for _, planned := range copies {
+			switch partCount, _ := parseETag(planned.listed.ETag); {
+			case i.OnDryRun != nil:
+				i.OnDryRun("copy", planned.key)
+				i.addCopied(planned, true)
+			case partCount > 0 || planned.listed.Size > i.store.GetMaxTileSize():
+				startLimited(ctx, tasks, i.objectMemory, getObjectMemory(planned.listed), func() error {
+					return i.repeatCopy(ctx, planned, i.copyObject(ctx, planned))
+				})
+			default:
+				batches.addItem(planned, planned.key, planned.listed.Size)
+			}
+		}
+	}
+	batches.flush()
+	return ctx.Err()
+}
+
+// startLimited runs task once it has weight of limit, or not at all if ctx ends first.
+func startLimited(ctx context.Context, tasks *errgroup.Group, limit *semaphore.Weighted, weight int64, task func() error) {
+	if limit.Acquire(ctx, weight) != nil {
+		return
+	}
+	tasks.Go(func() error {
+		defer limit.Release(weight)
+		return task()
+	})
+}
+
+// planCopies returns the entries that must be copied, and counts the others.
+func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entry) ([]objectCopy, error) {
+	keys := make([]string, len(entries))
+	for index, listed := range entries {
+		keys[index] = i.Destination.Prefix + listed.Key[len(i.SourceLocation.Prefix):]
+	}
+	results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, i.Destination.Bucket, keys) })
+	var copies []objectCopy
+	var counts Summary
+	now := time.Now()
+	hasOtherAttributes := i.compareFutureAttributes(ctx, entries, results, now)
+	for index, result := range results {
+		planned := objectCopy{listed: entries[index], key: keys[index], condition: client.Condition{IfAbsent: true}, hasOtherAttributes: hasOtherAttributes[index]}
+		var existing *client.Info
+		switch {
+		case result.Err == nil:
+			existing, planned.condition = &result.Info, client.Condition{IfMD5: new(result.Info.MD5)}
+			planned.replacedAt = existing.ModifiedAt
+		case planned.key == "" && planned.listed.Size == 0:
+			counts.CurrentCount++ // The root of a bucket has no directory marker.
+			continue
+		case errors.Is(result.Err, client.ErrInvalid):
+			i.addFailure(planned.listed.Key, result.Err)
+			continue
+		case errors.Is(result.Err, client.ErrNoSuchBucket) && i.OnDryRun != nil:
+		case !errors.Is(result.Err, client.ErrNotFound):
+			return nil, fmt.Errorf("look up %q in the destination: %w", planned.key, result.Err)
+		}
+		switch i.policy.decideCopy(planned, existing, now) {
+		case decisionCopy:
+			copies = append(copies, planned)
+		case decisionCurrent:
+			unreadable, err := i.getUnreadable()
+			switch hold, isUnreadable := unreadable[planned.key]; {
+			case err != nil:
+				return nil, fmt.Errorf("list the unreadable tiles of the destination: %w", err)
+			case !isUnreadable:
+				counts.CurrentCount++
+			case hold != nil:
+				// A put of the same content would succeed, and replace nothing.
+				i.addFailure(planned.listed.Key, fmt.Errorf("the destination's copy is unreadable, and has the legal hold %s", hold.Describe()))
+			default:
+				planned.restored = new(existing.Attributes)
+				copies = append(copies, planned)
+			}
+		case decisionExpired:
+			counts.ExpiredCount++
+		case decisionNewer:
+			i.addFailure(planned.listed.Key, errNewer)
+		}
+	}
+	i.addSummary(counts)
+	return copies, nil
+}
+
+func (i *bucketImporter) listHolds(ctx context.Context) (*clustermap.LegalHolds, error) {
+	listed, err := i.store.ListLegalHolds(ctx, i.Destination.Bucket, i.Destination.Prefix)
+	return clustermap.NewLegalHolds(0, listed), err
+}
+
+// listUnreadable returns the keys in the destination that have an index entry but no content, each with a hold on it or nil.
+func (i *bucketImporter) listUnreadable(ctx context.Context) (map[string]*clustermap.LegalHold, error) {
+	if i.VisitUnreadable == nil {
+		return nil, nil
+	}
+	holds, err := i.listHolds(ctx)
+	if err != nil {
+		return nil, err
+	}
+	unreadable := map[string]*clustermap.LegalHold{}
+	err = i.VisitUnreadable(func(bucket, key string) {
+		if bucket == i.Destination.Bucket && strings.HasPrefix(key, i.Destination.Prefix) {
+			unreadable[key] = holds.Find(bucket, key)
+		}
+	})
+	return unreadable, err
+}
+
+func (i *bucketImporter) addCopied(copied objectCopy, isVerified bool) {
+	if copied.isUnchanged {
+		i.addSummary(Summary{CurrentCount: 1})
+		return
+	}
+	counts := Summary{CopiedCount: 1, CopiedBytes: int64(copied.listed.Size)}
+	if !isVerified {
+		counts.UnverifiedCount = 1
+	}
+	i.addSummary(counts)
+}

@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/rpc"
+)
+
+// The JSON methods of the cluster map. Any node serves them, and forwards to the control group.
+const (
+	MethodGetMap       = 16 | rpc.Public // GetMapRequest, MapResponse
+	MethodChangeBucket = 17 | rpc.Public // BucketRequest, MapResponse
+)
+
+// GetMapRequest asks for the cluster map.
+type GetMapRequest struct {
+	KnownVersion uint64 `json:"known_version"`
+	// IsLinearizable asks the control group. Otherwise the node answers from its cache.
+	IsLinearizable bool `json:"is_linearizable"`
+	// AcceptsBucketPages allows a response with only the buckets that may have changed since KnownVersion.
+	AcceptsBucketPages bool `json:"accepts_bucket_pages,omitempty"`
+	// RenewedBucket, unless empty, is a closed bucket that the sender is still deleting.
+	RenewedBucket string `json:"renewed_bucket,omitempty"`
+}
+
+const (
+	// FirstMapVersion is the fence of a change whose caller is not known to have waited at any version.
+	FirstMapVersion = 1
+	// RememberedChangeCount is the number of changes of the map over which a retry is deduplicated.
+	RememberedChangeCount = 256
+)
+
+// BucketAction selects what a BucketRequest does.
+type BucketAction string
+
+// The bucket actions. The sender of BucketDelete has closed the bucket, fenced it in every shard and
+// found it empty. A bucket that stays closed for long is reopened.
+const (
+	BucketCreate       BucketAction = "create"
+	BucketClose        BucketAction = "close"
+	BucketReopen       BucketAction = "reopen"
+	BucketDelete       BucketAction = "delete"
+	BucketSetLifecycle BucketAction = "set_lifecycle"
+	BucketSetCORS      BucketAction = "set_cors"
+)
+
+// BucketRequest changes one bucket. It is deduplicated by ID.
+type BucketRequest struct {
+	ID        RequestID                  `json:"id"`
+	Action    BucketAction               `json:"action"`
+	Name      string                     `json:"name"`
+	Lifecycle []clustermap.LifecycleRule `json:"lifecycle,omitempty"`
+	CORS      string                     `json:"cors,omitempty"`
+	// ClosedVersion is the clustermap.Bucket.ClosedVersion that BucketDelete and BucketReopen expect.
+	ClosedVersion uint64 `json:"closed_version,omitempty"`
+	// SendsRenewals means that the sender of BucketClose repeats GetMapRequest.RenewedBucket until its deletion ends.
+	SendsRenewals bool `json:"sends_renewals,omitempty"`
+	// LegalHolds is those to set or release. A release is refused if one was set after the map version KnownVersion.
+	LegalHolds   []clustermap.LegalHold `json:"legal_holds,omitempty"`
+	KnownVersion uint64                 `json:"known_version,omitempty"`
+	// Fence, unless it is 0, is the map version after which what the request changes must be unchanged.
+	Fence uint64 `json:"fence,omitempty"`
+	// SignatureHash, unless it is 0, is equal for the copies of one S3 request. Version 2 ignores it.
+	SignatureHash uint32 `json:"signature_hash,omitempty"`
+	// OmitsOtherBuckets allows a response whose map has no bucket but this one.
+	OmitsOtherBuckets bool `json:"omits_other_buckets,omitempty"`
+}
+
+// MapResponse is the result of a method of the cluster map.
+type MapResponse struct {
+	// Status is StatusOK, StatusUnavailable, StatusInterrupted, StatusInvalid or StatusDenied.
+	Status  Status `json:"status"`
+	Message string `json:"message,omitempty"`
+	// Outcome is OutcomeConditionFailed if a created bucket exists or ClosedVersion differs, and
+	// OutcomeNotFound if a changed bucket does not exist.
+	Outcome Outcome `json:"outcome,omitempty"`
+	// IsFenceStale means that BucketRequest.Fence has stopped this attempt and all later ones.
+	IsFenceStale bool `json:"is_fence_stale,omitempty"`
+	// IsPossibleCopy adds to IsFenceStale that a request with the same SignatureHash may have been applied.
+	IsPossibleCopy bool `json:"is_possible_copy,omitempty"`
+	// Map is nil if the caller's known version is current.
+	Map *clustermap.Map `json:"map,omitempty"`
+	// HasBucketPages means that Map has only the buckets of BucketPages, and that the others are unchanged.
+	HasBucketPages bool  `json:"has_bucket_pages,omitempty"`
+	BucketPages    []int `json:"bucket_pages,omitempty"`
+	// LegalHolds is the result of MethodListLegalHolds.
+	LegalHolds []clustermap.LegalHold `json:"legal_holds,omitempty"`
+}
+
+// GetMap returns Map with all buckets. known is the map of the request's KnownVersion.
+func (r *MapResponse) GetMap(known *clustermap.Map) *clustermap.Map {
+	if !r.HasBucketPages {
+		return r.Map
+	}
+	whole := *r.Map
+	whole.Buckets = clustermap.MergeBucketPages(known.Buckets, r.Map.Buckets, r.BucketPages)
+	return &whole
+}

@@ -1,0 +1,137 @@
+package protocol
+
+import (
+	"math"
+
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+)
+
+// DeletePrefixRequest deletes a bounded slice from the start of a selection. It is fenced and
+// deduplicated as a WriteRequest is.
+type DeletePrefixRequest struct {
+	ID     RequestID
+	Fence  Fence
+	Bucket string
+	Selection
+	// ModifiedBefore, in Unix milliseconds, keeps the tiles from that time on. Zero keeps none.
+	ModifiedBefore int64
+}
+
+// Encode returns the request's slices.
+func (r *DeletePrefixRequest) Encode() [][]byte {
+	buffer := wire.AppendBytes(r.Fence.Append(append([]byte(nil), r.ID[:]...)), r.Bucket)
+	return [][]byte{wire.AppendUvarint(r.append(buffer), r.ModifiedBefore)}
+}
+
+// Decode reads what Encode wrote.
+func (r *DeletePrefixRequest) Decode(reader *wire.Reader) {
+	copy(r.ID[:], reader.Raw(len(r.ID)))
+	r.Fence, r.Bucket, r.Selection = ReadFence(reader), reader.Text(), readSelection(reader)
+	r.ModifiedBefore = int64(reader.Uvarint())
+}
+
+// DeletePrefixResponse is the result of one slice.
+type DeletePrefixResponse struct {
+	DeletedCount int
+	Cursor
+	// OldestKeptAt is the least ModifiedAt of the tiles that the slice has kept, or math.MaxInt64 if there
+	// is none. Zero means unknown: the first release sends no such field.
+	OldestKeptAt int64
+}
+
+// Encode returns the response's slices.
+func (r *DeletePrefixResponse) Encode() [][]byte {
+	buffer := r.append(wire.AppendUvarint(nil, r.DeletedCount))
+	if r.OldestKeptAt > 0 {
+		buffer = wire.AppendUvarint(buffer, r.OldestKeptAt)
+	}
+	return [][]byte{buffer}
+}
+
+// Decode reads what Encode wrote.
+func (r *DeletePrefixResponse) Decode(reader *wire.Reader) {
+	r.DeletedCount, r.Cursor = reader.Int(MaxMutationCount), readCursor(reader)
+	if reader.Len() > 0 {
+		r.OldestKeptAt = int64(reader.Uvarint())
+	}
+}
+
+// PurgeRequest has a shard physically erase the tiles under Prefix that were deleted or
+// overwritten before the first request with this ID. The sender repeats it, to every shard,
+// until the response is complete.
+type PurgeRequest struct {
+	ID     RequestID
+	Bucket string
+	Prefix string
+	// IsWholeName limits the redaction of the audit log to the names that Prefix selects as a tile.Scope.
+	IsWholeName bool
+}
+
+// Encode returns the request's slices.
+func (r *PurgeRequest) Encode() [][]byte {
+	buffer := wire.AppendBytes(wire.AppendBytes(append([]byte(nil), r.ID[:]...), r.Bucket), r.Prefix)
+	if r.IsWholeName {
+		buffer = wire.AppendBool(buffer, true)
+	}
+	return [][]byte{buffer}
+}
+
+// Decode reads what Encode wrote.
+func (r *PurgeRequest) Decode(reader *wire.Reader) {
+	copy(r.ID[:], reader.Raw(len(r.ID)))
+	r.Bucket, r.Prefix = reader.Text(), reader.Text()
+	r.IsWholeName = reader.Len() > 0 && reader.Bool()
+}
+
+// PurgeResponse is the progress of a purge in one shard. It is complete if IsRunning is false
+// and PendingNodes is empty.
+type PurgeResponse struct {
+	IsRunning bool
+	// PendingNodes is the unreachable nodes that may still hold purged bytes.
+	PendingNodes []clustermap.NodeID
+	// PurgeCounts is trailing bytes, which the first release neither sends nor reads. They are left out if zero.
+	PurgeCounts
+	// IsFirstPoll marks the request that has started the purge. It is not sent.
+	IsFirstPoll bool
+}
+
+// Encode returns the response's slices.
+func (r *PurgeResponse) Encode() [][]byte {
+	buffer := wire.AppendUvarint(wire.AppendBool(nil, r.IsRunning), len(r.PendingNodes))
+	for _, node := range r.PendingNodes {
+		buffer = wire.AppendUvarint(buffer, node)
+	}
+	if r.PurgeCounts != (PurgeCounts{}) {
+		buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, r.SegmentCount), r.PayloadCount)
+	}
+	return [][]byte{buffer}
+}
+
+// Decode reads what Encode wrote.
+func (r *PurgeResponse) Decode(reader *wire.Reader) {
+	r.IsRunning, r.PendingNodes = reader.Bool(), make([]clustermap.NodeID, reader.Count())
+	for index := range r.PendingNodes {
+		r.PendingNodes[index] = clustermap.NodeID(reader.Uvarint())
+	}
+	if reader.Len() > 0 {
+		r.SegmentCount, r.PayloadCount = reader.Int(math.MaxInt32), reader.Int(math.MaxInt32)
+	}
+}
+
+// FenceBucketRequest returns once the shard has applied every put to Bucket that it will ever accept
+// with a cluster map before MapVersion.
+type FenceBucketRequest struct {
+	Bucket     string
+	MapVersion uint64
+}
+
+// Encode returns the request's slices.
+func (r *FenceBucketRequest) Encode() [][]byte {
+	return [][]byte{wire.AppendUvarint(wire.AppendBytes(nil, r.Bucket), r.MapVersion)}
+}
+
+// Decode reads what Encode wrote.
+func (r *FenceBucketRequest) Decode(reader *wire.Reader) {
+	r.Bucket, r.MapVersion = reader.Text(), reader.Uvarint()
+}

@@ -1,0 +1,93 @@
+package protocol
+
+import (
+	"context"
+	"strings"
+
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/rpc"
+)
+
+// The methods of legal holds. They need feature level 2.
+const (
+	// MethodListLegalHolds is a JSON method of the cluster map: ListLegalHoldsRequest, MapResponse.
+	MethodListLegalHolds = 18 | rpc.Public
+	// MethodFenceLegalHolds takes a FenceBucketRequest, and has no response. It returns once the shard has
+	// applied every write that it will ever accept under the holds from before MapVersion.
+	MethodFenceLegalHolds = 141 | rpc.Public
+)
+
+// The bucket actions that change BucketRequest.LegalHolds. Their sender then fences every shard.
+const (
+	BucketSetLegalHolds     BucketAction = "set_legal_holds"
+	BucketReleaseLegalHolds BucketAction = "release_legal_holds"
+)
+
+// MaxChangedLegalHoldCount limits the holds of one BucketRequest.
+const MaxChangedLegalHoldCount = 100
+
+// ListLegalHoldsRequest asks for the holds on any key that starts with Prefix. An empty Bucket means all.
+type ListLegalHoldsRequest struct {
+	Bucket string `json:"bucket"`
+	Prefix []byte `json:"prefix"`
+	// IsForDelete lets the verb delete suffice. The response then has only what a refused delete reveals of a hold.
+	IsForDelete bool `json:"is_for_delete,omitempty"`
+	// IsForPurge and IsPartial describe the sender's next step, for the audit record of its refusal.
+	IsForPurge bool `json:"is_for_purge,omitempty"`
+	IsPartial  bool `json:"is_partial,omitempty"`
+}
+
+// Protection keeps a Mutation from changing an existing tile. It needs feature level 2.
+type Protection uint8
+
+// The protections, which differ only in their outcome.
+const (
+	ProtectionNone Protection = iota
+	ProtectionCreateOnly
+	// ProtectionLegalHold is set by the leader.
+	ProtectionLegalHold
+)
+
+// The outcomes of a protected mutation whose tile exists. None has an effect.
+const (
+	// OutcomeUnchanged is a put of the content and attributes that the tile has, such as a retry.
+	OutcomeUnchanged Outcome = 32 + iota
+	OutcomeCreateOnly
+	OutcomeLegalHold
+)
+
+// IsDenial reports whether a protection has forbidden the mutation.
+func (o Outcome) IsDenial() bool { return o == OutcomeCreateOnly || o == OutcomeLegalHold }
+
+// CreateOnlyMessage describes OutcomeCreateOnly.
+const CreateOnlyMessage = "the key exists with other content or attributes, and the credential may only create keys"
+
+// legalHoldMessageStart marks a StatusDenied as that of a hold. Earlier clients know no other status for it.
+const legalHoldMessageStart = "forbidden by a legal hold"
+
+// NewLegalHoldError returns the StatusDenied of a request that hold forbids. hold is nil if it has been released since.
+func NewLegalHoldError(hold *clustermap.LegalHold) *Error {
+	if hold == nil {
+		return NewError(StatusDenied, "%s, which has been released since", legalHoldMessageStart)
+	}
+	return NewError(StatusDenied, "%s: %s", legalHoldMessageStart, hold.Describe())
+}
+
+// IsLegalHoldMessage reports whether message is that of NewLegalHoldError.
+func IsLegalHoldMessage(message string) bool {
+	return strings.HasPrefix(message, legalHoldMessageStart)
+}
+
+type createOnlyKey struct{}
+
+// WithCreateOnly returns a context whose writes get ProtectionCreateOnly while isCreateOnly returns true.
+// A gateway sends with its node's identity, so the leader does not see the credential.
+func WithCreateOnly(ctx context.Context, isCreateOnly func() bool) context.Context {
+	return context.WithValue(ctx, createOnlyKey{}, isCreateOnly)
+}
+
+// IsCreateOnly reports what the function of WithCreateOnly returns, or false.
+func IsCreateOnly(ctx context.Context) bool {
+	isCreateOnly, _ := ctx.Value(createOnlyKey{}).(func() bool)
+	return isCreateOnly != nil && isCreateOnly()
+}

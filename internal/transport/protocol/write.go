@@ -1,0 +1,203 @@
+package protocol
+
+import (
+	"crypto/md5"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+)
+
+// Limits of one WriteRequest. A request of one mutation is always within them.
+const (
+	MaxMutationCount = 8192
+	// MaxWriteHeaderBytes limits the keys and attributes together.
+	MaxWriteHeaderBytes = 1 << 20
+	// MaxWriteBytes limits the contents of a MethodWrite request.
+	MaxWriteBytes = tile.MaxSize
+	// MaxDirectWriteBytes limits the contents of a MethodWriteDirect request.
+	MaxDirectWriteBytes = 32 << 20
+)
+
+// RequestID is unique to one write, and equal in all its attempts.
+type RequestID [16]byte
+
+// MutationKind selects what a Mutation does.
+type MutationKind uint8
+
+// The kinds of mutation.
+const (
+	MutationPut MutationKind = iota
+	MutationDelete
+	// MutationSetAttributes replaces the attributes and the time of an existing tile.
+	MutationSetAttributes
+)
+
+// Condition is a precondition on the current tile.
+type Condition uint8
+
+// The conditions.
+const (
+	ConditionNone Condition = iota
+	ConditionAbsent
+	ConditionMD5 // the tile exists and has Mutation.ExpectedMD5
+)
+
+// Mutation changes one key.
+type Mutation struct {
+	Kind        MutationKind
+	Key         string
+	Condition   Condition
+	ExpectedMD5 [md5.Size]byte
+	Protection  Protection
+	// Info is unused by a delete. The leader sets ModifiedAt, unless IsBackdated.
+	Info tile.Info
+	// IsBackdated makes a put keep Info.ModifiedAt, if that is before the time of the write. It needs
+	// feature level 2.
+	IsBackdated bool
+	// Data is the content of a put, of Info.Size bytes.
+	Data []byte
+}
+
+// backdatedFlag is the highest bit of the nibble that has the kind.
+const backdatedFlag = 0x08
+
+// GetModifiedAt returns the time of the tile that a put stores at writtenAt.
+func (m *Mutation) GetModifiedAt(writtenAt int64) int64 {
+	if m.IsBackdated {
+		return min(m.Info.ModifiedAt, writtenAt)
+	}
+	return writtenAt
+}
+
+// AppendHeader appends all fields but Data, with the key compressed against previousKey.
+func (m *Mutation) AppendHeader(buffer []byte, previousKey string) []byte {
+	flags := byte(m.Kind) | byte(m.Condition)<<4 | byte(m.Protection)<<6
+	if m.IsBackdated {
+		flags |= backdatedFlag
+	}
+	buffer = wire.AppendKey(append(buffer, flags), previousKey, m.Key)
+	if m.Condition == ConditionMD5 {
+		buffer = append(buffer, m.ExpectedMD5[:]...)
+	}
+	if m.Kind != MutationDelete {
+		buffer = m.Info.Append(buffer)
+	}
+	return buffer
+}
+
+// ReadHeader reads what AppendHeader wrote.
+func (m *Mutation) ReadHeader(reader *wire.Reader, previousKey string) {
+	flags := reader.Byte()
+	m.Kind, m.Condition, m.Key = MutationKind(flags&0xf&^backdatedFlag), Condition(flags>>4&3), reader.Key(previousKey)
+	m.Protection = Protection(flags >> 6)
+	m.IsBackdated = flags&backdatedFlag != 0
+	if m.Kind > MutationSetAttributes || m.Condition > ConditionMD5 || m.Protection > ProtectionLegalHold || len(m.Key) > tile.MaxStoredKeyLength {
+		reader.Fail()
+	}
+	if m.Condition == ConditionMD5 {
+		copy(m.ExpectedMD5[:], reader.Raw(md5.Size))
+	}
+	if m.Kind != MutationDelete {
+		m.Info = tile.ReadInfo(reader)
+	}
+}
+
+// WriteRequest is mutations of one shard. They are applied in order, in one log entry.
+type WriteRequest struct {
+	ID        RequestID
+	Fence     Fence
+	Bucket    string
+	Mutations []Mutation
+	// TicketFence and Timing are set by Decode. A router appends them to the encoded request.
+	//
+	// TicketFence, unless zero, is an earlier fence of the same term that must hold too. It can be much older than
+	// Fence, because it does not serve to find earlier attempts.
+	TicketFence Fence
+	Timing      Timing
+}
+
+// Encode returns the request's slices, which alias the mutations' Data.
+func (r *WriteRequest) Encode() [][]byte {
+	parts := make([][]byte, 1, 1+len(r.Mutations))
+	buffer := append(make([]byte, 0, 128+64*len(r.Mutations)), r.ID[:]...)
+	buffer = wire.AppendUvarint(wire.AppendBytes(r.Fence.Append(buffer), r.Bucket), len(r.Mutations))
+	previousKey := ""
+	for index := range r.Mutations {
+		mutation := &r.Mutations[index]
+		buffer, previousKey = mutation.AppendHeader(buffer, previousKey), mutation.Key
+		if mutation.Kind == MutationPut {
+			parts = append(parts, mutation.Data)
+		}
+	}
+	parts[0] = buffer
+	return parts
+}
+
+// Decode reads what Encode wrote.
+func (r *WriteRequest) Decode(reader *wire.Reader) {
+	copy(r.ID[:], reader.Raw(len(r.ID)))
+	r.Fence, r.Bucket = ReadFence(reader), reader.Text()
+	r.Mutations = make([]Mutation, reader.Int(min(MaxMutationCount, reader.Len())))
+	previousKey := ""
+	for index := range r.Mutations {
+		r.Mutations[index].ReadHeader(reader, previousKey)
+		previousKey = r.Mutations[index].Key
+	}
+	for index := range r.Mutations {
+		if mutation := &r.Mutations[index]; mutation.Kind == MutationPut {
+			mutation.Data = reader.Raw(mutation.Info.Size)
+		}
+	}
+	r.TicketFence, r.Timing = readTrailer(reader)
+}
+
+// Outcome is the result for one key.
+type Outcome uint8
+
+// The outcomes. A delete of an absent key is OutcomeOK, unless it has ConditionMD5.
+const (
+	OutcomeOK Outcome = iota
+	OutcomeNotFound
+	OutcomeConditionFailed
+	// OutcomeUnavailable is a tile that exists but cannot be read now.
+	OutcomeUnavailable
+	// OutcomeDeferred is a read that did not fit the response. The client asks again.
+	OutcomeDeferred
+	// OutcomeLost is a tile that exists, but whose content a forced recovery could not restore.
+	OutcomeLost
+)
+
+// WriteResponse is the result of a WriteRequest.
+type WriteResponse struct {
+	// ModifiedAt is the leader's monotonic time in nanoseconds if the request has no mutation.
+	ModifiedAt int64
+	// Outcomes has one element for each mutation, or none if all are OutcomeOK.
+	Outcomes []Outcome
+	// Denials has a message for each OutcomeCreateOnly and OutcomeLegalHold.
+	Denials []string
+}
+
+// Encode returns the response's slices.
+func (r *WriteResponse) Encode() [][]byte {
+	buffer := wire.AppendUvarint(wire.AppendUvarint(nil, r.ModifiedAt), len(r.Outcomes))
+	for _, outcome := range r.Outcomes {
+		buffer = append(buffer, byte(outcome))
+	}
+	for _, message := range r.Denials {
+		buffer = wire.AppendBytes(buffer, message)
+	}
+	return [][]byte{buffer}
+}
+
+// Decode reads what Encode wrote.
+func (r *WriteResponse) Decode(reader *wire.Reader) {
+	r.ModifiedAt = int64(reader.Uvarint())
+	for _, outcome := range reader.Bytes() {
+		r.Outcomes = append(r.Outcomes, Outcome(outcome))
+	}
+	for _, outcome := range r.Outcomes {
+		if outcome.IsDenial() {
+			r.Denials = append(r.Denials, reader.Text())
+		}
+	}
+}

@@ -1,53 +1,0 @@
-# What the correctness fixes cost together
-
-d40f0dd against 35f07a5, alternately, three runs each, in order. Seven RAM-backed nodes and `stripeseal bench` shared one otherwise idle 32-core machine.
-The runs are short: 6 s, and 2 s for uploads.
-
-| Tiles a second | d40f0dd | 35f07a5 | Medians |
-|---|---|---|---|
-| `put --s3` | 31,333; 43,903; 43,053 | 44,499; 43,711; 42,524 | +2% |
-| `get --s3 --size 256MiB` | 105,824; 122,550; 115,462 | 117,399; 104,293; 99,953 | -10%; the ranges overlap |
-| `put --mode upload` | 149,840; 268,057; 286,753 | 199,796; 253,165; 272,672 | -6%; the ranges overlap |
-
-The amplification of the S3 puts was 1.68 to 1.69 before, and 1.68 to 1.70 after. The cause of the lower GET rate was not traced.
-
-## With the later fixes
-
-d40f0dd against 5cb2377, by the same method.
-
-| | d40f0dd | 5cb2377 | Medians |
-|---|---|---|---|
-| `put --s3`, tiles a second | 33,128; 46,964; 47,873 | 45,812; 47,502; 47,563 | +1% |
-| `get --s3 --size 256MiB`, tiles a second | 135,351; 135,251; 126,215 | 120,241; 129,855; 131,824 | -4%; the ranges overlap |
-| `put --mode upload`, tiles a second | 257,400; 281,842; 312,668 | 277,463; 266,764; 275,173 | -2%; the ranges overlap |
-| The uploads' p99, ms | 605; 633; 563 | 933; 896; 811 | +48%; not traced |
-| Capacity amplification of the S3 puts | 1.677; 1.687; 1.690 | 1.689; 1.702; 1.704 | +1% |
-| SSD amplification of the S3 puts | 2.22; 1.99; 1.94 | 2.08; 2.10; 2.23 | +6% |
-
-A saturated journal has large frames, so these runs understate what [its confirmations](bug-damaged-last-frame.md) cost at ordinary rates.
-
-## With the fixes through 747b1c2
-
-d40f0dd against 747b1c2, by the same method. The host was contended during the first pair of runs.
-
-| | d40f0dd | 747b1c2 | Medians |
-|---|---|---|---|
-| `put --s3`, tiles a second | 19,405; 38,187; 44,679 | 26,667; 41,483; 43,372 | +9%; the ranges overlap |
-| `get --s3 --size 256MiB`, tiles a second | 65,932; 115,197; 124,978 | 64,638; 117,552; 116,554 | +1% |
-| `put --mode upload`, tiles a second | 148,156; 234,095; 283,498 | 171,434; 258,981; 263,576 | +11%; the ranges overlap |
-| The uploads' p99, ms | 850; 763; 675 | 1,108; 909; 927 | +22%; not traced |
-| Capacity amplification of the S3 puts, in another series | 1.689; 1.699; 1.717 | 1.705; 1.691; 1.694 | 0% |
-
-The spread between runs exceeds every difference of the rates. The load generator sends no `amz-sdk-invocation-id`, so the check for an SDK's resent writes is not in these figures.
-
-## With the fixes through 753bc6b
-
-d40f0dd against 753bc6b, by the same method. The host was contended during the first three runs, two of them of d40f0dd, so only the last pair is comparable.
-
-| | d40f0dd | 753bc6b | Last pair |
-|---|---|---|---|
-| `put --s3`, tiles a second | 26,129; 23,620; 41,227 | 24,895; 39,933; 43,905 | +6% |
-| `get --s3 --size 256MiB`, tiles a second | 52,106; 103,049; 122,513 | 39,243; 104,168; 119,727 | -2% |
-| `put --mode upload`, tiles a second | 139,397; 237,383; 262,979 | 144,946; 246,183; 252,151 | -4% |
-| The uploads' p99, ms | 1,096; 709; 876 | 1,184; 1,054; 916 | +5% |
-| Capacity amplification of the S3 puts | 1.729; 1.691; 1.678 | 1.691; 1.703; 1.695 | +1% |

@@ -1,124 +1,0 @@
-# Overload: windows that follow the cluster's speed
-
-**Problem.** At two to three times the capacity, some writes ended with an unknown outcome instead of a refusal. `write-path.md` has the fixed windows.
-
-They were sized for a cluster that takes 500 MB/s. Four senders with eight slides each had 384 MiB in flight, which is 4 s of work for 12 nodes on three
-cores. Leaders refused what had waited for 1 s, so bodies were sent and verified several times. Starved nodes then lost their leaderships,
-and an interrupted write had spent most of its timeout in queues. Deletes had no window at all.
-
-## Options
-
-12 nodes on 3 shared cores, in RAM. Staged batches at four times the closed-loop rate of 18,500 tiles a second. One run each, unless listed.
-
-| | 4 senders: tiles/s, unknown | 8 senders of 48 slides: tiles/s, unknown |
-|---|---|---|
-| Fixed windows | 15,900, 1,280 | 10,200, 19,648 |
-| The leader's window adapts, to 100 ms | 19,500, 0 | |
-| The sender's window adapts, to 250 ms (chosen) | 23,700, 0 | 16,600, 0; 13,300, 0 |
-| Both | 21,700, 0 | 14,800, 128; 14,900, 832 |
-
-The leader's window adds nothing, and a small one would let one stalled shard hold up the node's others.
-
-- `sched.Window` shrinks to what would have completed in time, by Little's law. It grows only while at least half of it is used.
-- The first rule reduced it once for each round trip, as TCP does. After a sudden slowdown a round trip is seconds, which was too slow.
-- A key weighs 1 KiB, so that small tiles and deletes count. Deletes have their own window, because they must pass puts that wait for staging.
-- With the window alone, S3 on those three cores still had 322 unknown outcomes, of shards that had lost their leader. So a write's timeout restarts with its first
-  interrupted attempt. The longest write is now 2.5 timeouts instead of 1.5. This change was not measured alone.
-
-A cost: a write that hangs for another reason also shrinks the window. While a catalog shard has no quorum, a sender's puts to new slides
-therefore [held up](bug-catalog-outage-delays-other-puts.md) its other puts to the same shard.
-
-## Result
-
-Four generators offered the load for 5 s. Unknown outcomes at three times the capacity, in alternating runs:
-
-| | Before | After (2f0bfa6) |
-|---|---|---|
-| Single calls | 17,192, 16,531, 24,766 | 0, 0, 0 |
-| Staged batches | 832, 0, 0 | 0, 0, 0 |
-| S3 | 233, 0, 0 | 0, 0, 0 |
-| Longest single call | 7.8, 7.9, 7.7 s | 3.3, 3.3, 3.3 s |
-
-Direct seals keep their fixed window for each shard.
-
-## Steady state
-
-Those runs hid two collapses, because the generators' limit of requests in flight dropped the excess of uploads and S3. `test/measure/overload.sh` has no such drop, and
-docs/performance.md has its method. At twice the capacity, alternately:
-
-| | Before (bc562f1) | After |
-|---|---|---|
-| Uploads: share of the capacity, % | 51, 33, 56 | 96, 106, 93 |
-| Tiles with an error | 77,214, 202,565, 27,408 | 0, 0, 0 |
-| Capacity amplification | 1.79, 2.13, 2.03 | 1.26, 1.26, 1.27 |
-| Largest node, MiB | 1,621, 1,787, 1,947 | 1,023, 833, 864 |
-| S3: share of the capacity, % | 54, 38, 81 | 97, 76, 69 |
-| Errors | 18,350, 15,930, 5,181 | 971, 76, 0 |
-| Dropped by the generators | 66,643, 85,018, 8,546 | 0, 0, 0 |
-
-One closed loop of uploads gave only 22,000 tiles/s, probably because this virtual machine returns free pages to its host. For the runs above, a file in RAM
-held 26 GB, and shrank as the cluster grew.
-
-### Uploads
-
-The window was 64 MiB for each shard, and each slide has another shard. A backlog therefore put up to 6 GiB in flight from each sender. New pages took 37% of the nodes' CPU
-against 5% in a closed loop, partly for received bodies. Requests between nodes timed out, and the amplification rose.
-
-| Step, one run each on a host with steal | Share, % | Errors |
-|---|---|---|
-| One window for all shards, from 256 MiB, which a write leaves after 0.5 s without a leader | 34 | 11,327 |
-| From 128 MiB, and after 2 s (chosen) | 112 | 0 |
-
-A write must leave the window at some time, or unavailable shards would stop uploads to all others. But starved leaders also look absent for 0.5 s, and each
-release probably deepened the overload. Both rows compute checksums only after admission, which was not measured alone. The body pool needed no change.
-
-A write waits 2.5 s for this window if over 512 MiB are waiting, and [otherwise longer](#refusals-without-an-overload). A threshold of 2 GiB would admit more concurrent uploads
-on a slow link, but under overload they then took longer than the 5 s that `TestExcessUploadsToManyShardsAreRefusedUnsent` allows. It was not kept.
-
-### S3
-
-A put waited seconds for its refusal, after it had been authenticated, read and hashed. Each held a connection with its buffers and stack.
-
-| Step, one run each on a host with steal | Share, % | Errors |
-|---|---|---|
-| Before | 59 | 14,060 |
-| The gateway limits its puts in flight, refuses before authentication, and writes errors without `xml.Encoder` | 68 | 234 |
-| The generator also reuses its most recent connection | 115 | 0 |
-
-The last row is a change of the generator, so a part of the gain is not the product's. It had used in turn every connection that the first seconds opened, and probes of those idle
-callers took 7% of the CPU. A client with such a pool still causes that.
-
-### Left
-
-- The gateway's limit starts after 2 s of slow puts, so that a failover causes no refusal. The remaining unknown outcomes probably date from those seconds.
-- The upload window bounds one sender. Against very many, a node has only the RPC layer's limit of 512 MiB. That was not measured.
-
-## Refusals without an overload
-
-A review found two, and each now has a test. docs/performance.md has the runs after both fixes, in which memory was not touched beforehand.
-
-- A small direct write waited for the upload window for half of its own timeout, about 3 s, behind up to seven batches of 32 MiB. An import
-  would therefore fail on a link below about 40 MB/s. It now waits for 30 s, unless the backlog is over 512 MiB.
-- Only puts raised a gateway's limit, so the limit outlived any idle time, and refused part of the next burst. It now ends after 2 s without a put.
-
-## A limit that starts sooner
-
-With coded staging and proposal rounds, `overload.sh` kept 55, 60 and 56% of a capacity of about 14,000 puts a second through S3, with 74, 0 and 33 unknown outcomes.
-The gateway's limit waited for 2 s of slow puts, to let a failover pass. By then 40,900 connections were open, and starved leaders had stepped down.
-
-The backlog itself tells the cases apart: after a failover it shrinks, in a closed loop it is constant, and only in an overload it grows while puts succeed. The limit now starts on that growth, in intervals of 100 ms.
-
-The next series was not alternated with that one. Four clusters ran at the same time on 4 cores each of an idle machine: one in a closed loop, and three at 28,000 puts a second. Rates are of seconds 8 to 13.
-
-| Target time; least limit | Puts a second | Of the closed loop, % | Put p50, ms |
-|---|---|---|---|
-| Closed loop | 11,500, 13,900, 11,000 | | 135, 141, 135 |
-| **250 ms; 256** | 8,200, 11,400, 7,300 | 72, 82, 66 | 374, 310, 243 |
-| 125 ms; 128 | 6,900, 8,400, 7,100 | 60, 61, 64 | 189, 157, 190 |
-| 60 ms; 64 | 6,400, 6,900, 5,800 | 55, 50, 53 | 120, 102, 103 |
-
-No run had an unknown outcome or a leader that stepped down. We expected shorter queues to keep more, and they keep less, probably because entries and writes are smaller. A longer target was not tried with this rule.
-By a profile, a refusal takes about 40 µs against 285 for a put, so 86% is the most that twice the capacity allows.
-
-**The limit stays beside `sched.Window`.** The router's windows are for one shard each, so that an unavailable shard holds up no other, and their least sizes add up to seconds of work for 96 shards.
-One `Window` for a whole gateway would fill with the puts of that unavailable shard, and would shrink at the first slow put of a failover. It was rejected on paper.
