@@ -21,7 +21,7 @@ import (
 // fullRefusalTimeout is how long a fullRefusal applies while the cluster map shows no more free space.
 const fullRefusalTimeout = 30 * time.Second
 
-// fullRefusal is an upload that has filled the cluster, although the coarse fill levels of the map had room for it.
+// fullRefusal is an upload that has filled the cluster, although the coarse fill levels of the map had space for it.
 type fullRefusal struct {
 	size, estimatedFreeBytes int
 	expiresAt                time.Duration

@@ -21,7 +21,7 @@ func (c *Collector) FindMissingPieces(ctx context.Context, object tile.RoutingKe
 	return piece, err
 }
 
-// IsObjectLost reports whether a large object lacks a piece for good. It returns an error unless that is known, or every piece is readable.
+// IsObjectLost reports whether a large object lacks a piece permanently. It returns an error unless that is known, or every piece is readable.
 func (c *Collector) IsObjectLost(bucket, key string) (bool, error) {
 	piece, err := c.checkObject(context.Background(), tile.NewRoutingKey(bucket, key))
 	return piece != "", err

@@ -121,7 +121,7 @@ func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string, isPartial
 	var result PurgeResult
 	var running []clustermap.ShardID
 	isStarted := map[clustermap.ShardID]bool{}
-	// Each round adds the children of splits, since a parent waits for them to rewrite what it has lent.
+	// Each round adds the children of splits, since a parent waits for them to rewrite what it has referenced.
 	for interval := retryInterval; ; interval = min(2*interval, maxPurgePollInterval) {
 		clusterMap, err := c.refreshMap(ctx)
 		if err != nil {

@@ -118,7 +118,7 @@ type Condition struct {
 // Tile is one tile to write.
 type Tile struct {
 	Key string
-	// Data must stay unmodified until the call returns, and for good after ErrUnknownOutcome or
+	// Data must stay unmodified until the call returns, and permanently after ErrUnknownOutcome or
 	// an error of the context.
 	Data       []byte
 	Attributes Attributes

@@ -106,7 +106,7 @@ func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Til
 	if _, err := newMutation(protocol.MutationPut, bucket, &target, 0); err != nil {
 		return uploadRef{}, err
 	}
-	if err := checkRoomForManifest(&target.Attributes); err != nil {
+	if err := checkCapacityForManifest(&target.Attributes); err != nil {
 		return uploadRef{}, err
 	}
 	if tile.IsInternalBucket(bucket) {
@@ -129,7 +129,7 @@ func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Til
 	return uploadRef{}, convertInternalError(ctx, err)
 }
 
-func checkRoomForManifest(attributes *Attributes) error {
+func checkCapacityForManifest(attributes *Attributes) error {
 	const limit = tile.MaxAttributesSize - maxManifestSize
 	if size := len(appendAttributes(nil, attributes)); size > limit {
 		return fmt.Errorf("%w: attributes have %d bytes, and the limit for a large object is %d", ErrInvalid, size, limit)

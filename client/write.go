@@ -78,7 +78,7 @@ func (c *Client) SetAttributes(ctx context.Context, bucket, key string, attribut
 		if condition.IfAbsent || (condition.IfMD5 != nil && *condition.IfMD5 != info.MD5) || limit != 0 && info.ModifiedAt.UnixMilli() > limit {
 			return Info{}, ErrConditionFailed
 		}
-		if err := checkRoomForManifest(&attributes); err != nil && info.manifest != nil {
+		if err := checkCapacityForManifest(&attributes); err != nil && info.manifest != nil {
 			return Info{}, err
 		}
 		change := Tile{Key: key, Attributes: attributes, Condition: Condition{IfMD5: &info.MD5}}

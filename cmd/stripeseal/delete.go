@@ -66,7 +66,7 @@ func (c *deleteCommand) askConfirmation(ctx context.Context) error {
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
 		return fmt.Errorf("--all deletes every tile of the bucket %q; without a terminal, confirm that with --yes", c.Bucket)
 	}
-	fmt.Fprintf(os.Stderr, "This deletes every tile of the bucket %q for good. Type its name to confirm: ", c.Bucket)
+	fmt.Fprintf(os.Stderr, "This deletes every tile of the bucket %q permanently. Type its name to confirm: ", c.Bucket)
 	answers := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')

@@ -77,17 +77,17 @@ func startJoinedNode(t *testing.T, token string, s3Port int) string {
 }
 
 func TestInitAndJoinCreateAClusterWithMutualTLS(t *testing.T) {
-	const founderCount = 5
-	basePort, err := localcluster.FindFreePorts(2 * (founderCount + 1))
+	const bootstrapNodeCount = 5
+	basePort, err := localcluster.FindFreePorts(2 * (bootstrapNodeCount + 1))
 	requireNoError(t, err)
 	var addresses, urls []string
-	for index := range founderCount + 1 {
+	for index := range bootstrapNodeCount + 1 {
 		addresses = append(addresses, fmt.Sprint("127.0.0.1:", basePort+2*index))
 	}
 	directory := t.TempDir()
 	requireFailure(t, "needs 5 to", "init", "--authority", directory, "--nodes", addresses[0])
-	requireSuccess(t, "init", "--authority", directory, "--no-wait", "--nodes", strings.Join(addresses[:founderCount], ","))
-	for index, address := range addresses[:founderCount] {
+	requireSuccess(t, "init", "--authority", directory, "--no-wait", "--nodes", strings.Join(addresses[:bootstrapNodeCount], ","))
+	for index, address := range addresses[:bootstrapNodeCount] {
 		urls = append(urls, startJoinedNode(t, readText(t, filepath.Join(directory, "tokens", address)), basePort+2*index+1))
 	}
 	tlsConfig, err := node.LoadClientTLS(filepath.Join(directory, "ca.crt"))
@@ -102,7 +102,7 @@ func TestInitAndJoinCreateAClusterWithMutualTLS(t *testing.T) {
 		t.Setenv(name, strings.Trim(value, "'\n"))
 	}
 	requireFailure(t, "3 of its 5 voters", "node", "check-stop", "--wait", "1m", "1", "2", "3")
-	addedURL := startJoinedNode(t, requireSuccess(t, "join-token", "--authority", directory, addresses[founderCount]), basePort+2*founderCount+1)
+	addedURL := startJoinedNode(t, requireSuccess(t, "join-token", "--authority", directory, addresses[bootstrapNodeCount]), basePort+2*bootstrapNodeCount+1)
 	waitForStatusCode(t, http.StatusOK, tlsConfig, addedURL+"ready")
 	requireSuccess(t, "node", "check-stop", "--wait", "1m", "6")
 	requireSuccess(t, "node", "drain", "6")

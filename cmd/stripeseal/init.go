@@ -107,7 +107,7 @@ func (c *initCommand) runWithAuthority(ctx context.Context) error {
 	if err != nil || c.NoWait {
 		return err
 	}
-	// The file may have a rotated credential, and founding nodes may have been removed.
+	// The file may have a rotated credential, and bootstrap nodes may have been removed.
 	if _, err := os.Stat(c.getEnvironmentPath()); err == nil {
 		fmt.Fprintf(os.Stderr, "Cluster %s is already initialized; see %s.\n", issuer.ClusterID, c.getEnvironmentPath())
 		return nil

@@ -13,11 +13,11 @@ import (
 )
 
 func TestRepeatedInitKeepsTheSettingsOfTheFirst(t *testing.T) {
-	const founderCount = 5
-	basePort, err := localcluster.FindFreePorts(2 * founderCount)
+	const bootstrapNodeCount = 5
+	basePort, err := localcluster.FindFreePorts(2 * bootstrapNodeCount)
 	requireNoError(t, err)
 	var addresses []string
-	for index := range founderCount {
+	for index := range bootstrapNodeCount {
 		addresses = append(addresses, fmt.Sprint("127.0.0.1:", basePort+2*index))
 	}
 	directory := t.TempDir()

@@ -52,7 +52,7 @@ func TestNodeServesWithABlockedLogStream(t *testing.T) {
 	startClusterWithCustomNode(t, "true", writer)
 }
 
-func TestSilentConnectionsDoNotExhaustTheOpenFileLimit(t *testing.T) {
+func TestUnresponsiveConnectionsDoNotExhaustTheOpenFileLimit(t *testing.T) {
 	t.Parallel()
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	requireNoError(t, err)

@@ -27,7 +27,7 @@ type recoverCommand struct {
 }
 
 func (c *recoverCommand) Help() string {
-	return "Each group without a quorum continues from its best surviving or set-aside copy, or else from its checkpoint on the capacity disks, and its members that do not answer are fenced for good. " +
+	return "Each group without a quorum continues from its best surviving or set-aside copy, or else from its checkpoint on the capacity disks, and its members that do not answer are fenced permanently. " +
 		"The last changes may be lost, so first start every node that still has its SSD. With --dir, --yes first starts the stopped nodes whose SSD state is gone, or all if the cluster is down."
 }
 

@@ -103,8 +103,8 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 			states[target] = n.Client.NewExpirer(bucket, rule.Prefix)
 		}
 		// A tile that is written after the removal of the rule is then after the fence of every slice.
-		fenced := router.WithFenceCheck(ctx, func() error { return n.checkRuleInForce(ctx, target, cutoff, now.Elapsed) })
-		if count, err := states[target].RunRound(fenced, cutoff, now.Elapsed); err != nil {
+		revoked := router.WithFenceCheck(ctx, func() error { return n.checkRuleInForce(ctx, target, cutoff, now.Elapsed) })
+		if count, err := states[target].RunRound(revoked, cutoff, now.Elapsed); err != nil {
 			n.config.Logger.Warn("lifecycle rule failed", "bucket", bucket, "rule_index", index, "error", err)
 		} else if count > 0 {
 			n.config.Logger.Info("expired tiles", "bucket", bucket, "rule_index", index, "tile_count", count)

@@ -11,9 +11,9 @@ import (
 
 // runMapWatcher does the blocking work that a new map causes.
 func (n *Node) runMapWatcher() {
-	// founded has the generation after the last one that the node has founded.
-	founded := map[clustermap.ShardID]clustermap.Generation{}
-	self := clustermap.Founder{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation}
+	// bootstrapped has the generation after the last one that the node has bootstrapped.
+	bootstrapped := map[clustermap.ShardID]clustermap.Generation{}
+	self := clustermap.BootstrapNode{Node: n.Identity.NodeID, Incarnation: n.Identity.Incarnation}
 	previous := n.Agent.GetMap()
 	for healthVersion := n.Agent.GetOwnHealthVersion(); ; n.mapChanged.Wait(context.Background(), sched.Forever) {
 		// A node whose state has changed may have been lost, and have missed the frees of that time.
@@ -25,12 +25,12 @@ func (n *Node) runMapWatcher() {
 		n.recordNodeChanges(previous, current)
 		previous = current
 		for _, shard := range slices.Concat([]clustermap.Shard{current.Control}, current.Shards, current.PendingShards) {
-			if founded[shard.ID] <= shard.Recovery.Generation && slices.Contains(shard.Founders, self) {
-				if err := n.Host.Bootstrap(replication.GetFoundingMap(current, shard)); err != nil {
+			if bootstrapped[shard.ID] <= shard.Recovery.Generation && slices.Contains(shard.BootstrapNodes, self) {
+				if err := n.Host.Bootstrap(replication.GetBootstrapMap(current, shard)); err != nil {
 					n.config.OnFailure(err)
 					return
 				}
-				founded[shard.ID] = shard.Recovery.Generation + 1
+				bootstrapped[shard.ID] = shard.Recovery.Generation + 1
 			}
 		}
 	}

@@ -61,7 +61,7 @@ type Config struct {
 	// These are described at shard.Config.
 	PayloadCacheSize, EntryCacheSize, SplitTileCount, SplitLoad int64
 	// These are described at replication.Config.
-	CheckpointLogSize int64
+	TruncationLogSize int64
 	SnapshotChunkSize int
 	// ScrubPeriod is the time in which every chunk and every staged payload is verified once.
 	ScrubPeriod time.Duration
@@ -121,8 +121,8 @@ type Node struct {
 	collector   *client.Collector
 	// clientServer has the handlers that need a confirmed map.
 	clientServer *rpc.DeferredServer
-	// ssdDisplacement is nil, or an error that matches device.ErrDisplaced.
-	ssdDisplacement atomic.Pointer[error]
+	// ssdFileReplacement is nil, or an error that matches device.ErrDisplaced.
+	ssdFileReplacement atomic.Pointer[error]
 	// suspensionMutex orders the calls of updateSuspension.
 	suspensionMutex sync.Mutex
 }
@@ -141,9 +141,11 @@ func Start(config Config) (*Node, error) {
 	agentConfig := control.AgentConfig{
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: config.ClusterID, Location: config.Location, Seeds: config.Seeds,
 		Disk: config.SSD, Store: config.Store, Server: config.Server, Transport: config.Transport, OnFailure: config.OnFailure,
-		ClientServer: clientServer, Audit: config.Audit, CheckFounder: func() error { return errors.Join(checkFounder(config.SetAsideStates), sources.scanner.CheckUnused()) },
-		FindDiskOwner:  sources.scanner.FindOwner,
-		CheckDisplaced: func(seed, successor string) error { return config.checkDisplaced(sources.scanner, seed, successor) },
+		ClientServer: clientServer, Audit: config.Audit, CheckBootstrapNode: func() error {
+			return errors.Join(checkBootstrapNode(config.SetAsideStates), sources.scanner.CheckUnused())
+		},
+		FindDiskOwner:     sources.scanner.FindOwner,
+		CheckReassignedID: func(seed, successor string) error { return config.checkReassignedID(sources.scanner, seed, successor) },
 		CheckReplaceable: func(seed string) error {
 			return status.CheckReplaceable(context.Background(), config.Scheduler, config.Transport, seed)
 		},
@@ -252,10 +254,10 @@ func (n *Node) openStorage(sources *chunkSources, membership *control.Membership
 		Scheduler: config.Scheduler, Logger: config.Logger, ClusterID: n.Identity.ClusterID, NodeID: id,
 		MetadataDisk: config.SSD, Disks: listDiskConfigs(config.CapacityDisks), MaxChunkSize: n.Agent.GetMap().Settings.ChunkSize, Server: config.Server,
 		IsPacingDisabled: config.IsPacingDisabled, CheckErasable: n.setAside.checkErasable, IsClusterRedundant: n.setAside.isClusterRedundant, FormerNodeID: n.Identity.FormerNodeID, Generation: n.Agent.GetMap().Control.Recovery.Generation,
-		IsFounding:     func() bool { return membership.GetIdentity().NeedsBootstrap },
-		GetLevel:       func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
-		GetScrubPeriod: func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
-		FindOrphans:    n.Shards.FindOrphans, IsFenced: n.Agent.IsFenced, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
+		IsBootstrapping: func() bool { return membership.GetIdentity().NeedsBootstrap },
+		GetLevel:        func() clustermap.Level { return n.Agent.GetMap().Settings.GetLevel() },
+		GetScrubPeriod:  func() time.Duration { return cmp.Or(n.Agent.GetMap().Settings.ScrubPeriod, config.ScrubPeriod) },
+		FindOrphans:     n.Shards.FindOrphans, IsRevoked: n.Agent.IsRevoked, OnEpochChange: n.Agent.SendHeartbeat, OnFillChange: n.Agent.SendHeartbeat, OnFailure: config.OnFailure,
 	}); err != nil {
 		return fmt.Errorf("open the chunk store: %w", err)
 	}
@@ -265,8 +267,8 @@ func (n *Node) openStorage(sources *chunkSources, membership *control.Membership
 		Scheduler: config.Scheduler, Logger: config.Logger, NodeID: id, Incarnation: n.Identity.Incarnation,
 		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
 		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
-		CheckpointLogSize: config.CheckpointLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
-		CanServe: n.Agent.HasConfirmedMap, Witness: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
+		TruncationLogSize: config.TruncationLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
+		CanServe: n.Agent.HasConfirmedMap, RollbackMarkerStore: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
 	}); err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
 	}

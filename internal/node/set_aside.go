@@ -122,8 +122,8 @@ func (c *setAsideCollector) checkErasable() error {
 	}
 }
 
-// checkFounder refuses to found a cluster, whose orphan sweep would free the chunks of the earlier one.
-func checkFounder(states SetAsideStates) error {
+// checkBootstrapNode refuses to found a cluster, whose orphan sweep would free the chunks of the earlier one.
+func checkBootstrapNode(states SetAsideStates) error {
 	names, err := states.List()
 	if err == nil && len(names) > 0 {
 		return fmt.Errorf("the node has the set-aside state of an earlier cluster in %v; delete that first, if its tiles are not needed", names)
@@ -131,9 +131,9 @@ func checkFounder(states SetAsideStates) error {
 	return err
 }
 
-// checkDisplaced implements control.AgentConfig.CheckDisplaced, and records the disks that may be relabeled.
+// checkReassignedID implements control.AgentConfig.CheckDisplaced, and records the disks that may be relabeled.
 // Without set-aside state, they may be those of a running node.
-func (c *Config) checkDisplaced(scanner *chunkstore.Scanner, seed, successor string) error {
+func (c *Config) checkReassignedID(scanner *chunkstore.Scanner, seed, successor string) error {
 	names, err := c.SetAsideStates.List()
 	switch {
 	case err != nil:

@@ -11,7 +11,7 @@ import (
 )
 
 func TestSSDProbeRequiresTheManifestButNotTheLock(t *testing.T) {
-	for name, expected := range map[string]error{"LOCK": nil, "MANIFEST-000001": device.ErrDisplaced} {
+	for name, expected := range map[string]error{"LOCK": nil, "MANIFEST-000001": device.ErrFileReplaced} {
 		ssd, err := device.OpenDirectory(t.TempDir(), device.Options{})
 		if err != nil {
 			t.Fatal(err)

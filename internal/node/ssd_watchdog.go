@@ -13,7 +13,7 @@ import (
 // probeTimeout leaves time for the response within the timeout of a status request.
 const probeTimeout = time.Second
 
-// watchSSD makes a node with a hung SSD silent in its groups and towards the control group. The
+// watchSSD makes a node with a hung SSD unresponsive in its groups and towards the control group. The
 // cluster then treats it like a node that is cut off, and it returns like one.
 func (n *Node) watchSSD() error {
 	file, err := journal.OpenProbeFile(n.config.SSD)
@@ -25,7 +25,7 @@ func (n *Node) watchSSD() error {
 	defer n.suspensionMutex.Unlock()
 	n.ssdWatchdog = device.StartWatchdog(device.WatchdogConfig{
 		Scheduler: n.config.Scheduler, File: file,
-		RunProbe: func(probe func() error) error { return errors.Join(n.checkSSDDisplacement(), probe()) },
+		RunProbe: func(probe func() error) error { return errors.Join(n.checkSSDFileReplacement(), probe()) },
 		OnChange: func(isHung bool) {
 			n.updateSuspension()
 			if isHung {
@@ -38,17 +38,17 @@ func (n *Node) watchSSD() error {
 	return nil
 }
 
-// checkSSDDisplacement suspends the node while its next start would not find what it acknowledges. The node
+// checkSSDFileReplacement suspends the node while its next start would not find what it acknowledges. The node
 // keeps running, because its exit would destroy a deleted file. An unknown result changes nothing.
-func (n *Node) checkSSDDisplacement() error {
+func (n *Node) checkSSDFileReplacement() error {
 	if n.config.checkSSDPaths == nil {
 		return nil
 	}
 	err := n.config.checkSSDPaths()
-	if errors.Is(err, device.ErrDisplaced) && n.ssdDisplacement.Swap(&err) == nil {
+	if errors.Is(err, device.ErrFileReplaced) && n.ssdFileReplacement.Swap(&err) == nil {
 		n.updateSuspension()
 		n.config.Logger.Error("the SSD state is not at its path, so the node is out of service", "error", err)
-	} else if err == nil && n.ssdDisplacement.Swap(nil) != nil {
+	} else if err == nil && n.ssdFileReplacement.Swap(nil) != nil {
 		n.updateSuspension()
 		n.config.Logger.Info("the SSD state is at its path again")
 	}
@@ -68,13 +68,13 @@ func (n *Node) getSSDFailure() error {
 	if n.ssdWatchdog.IsHung() {
 		return device.ErrHung
 	}
-	if err := n.ssdDisplacement.Load(); err != nil {
+	if err := n.ssdFileReplacement.Load(); err != nil {
 		return *err
 	}
 	return nil
 }
 
-// IsSSDHung also reports displaced state, which has the same effects. It does not block.
+// IsSSDHung also reports replaced state, which has the same effects. It does not block.
 func (n *Node) IsSSDHung() bool { return n.getSSDFailure() != nil }
 
 // findUnresponsiveDevices probes all devices in service, and names those that fail or are overdue.

@@ -211,7 +211,7 @@ func (h *historySearch) startQueries(query historyQuery, merge func(int, time.Du
 func (h *historySearch) askReplica(address string, query historyQuery) []time.Duration {
 	scheduler := h.service.Scheduler
 	for {
-		sentAt, peers := scheduler.Now(), &h.service.silentPeers
+		sentAt, peers := scheduler.Now(), &h.service.unresponsivePeers
 		query.minAge, query.now = sequencer.GetMinAge(h.history.Query.Since, sentAt), sentAt
 		response, err := h.service.Transport.Call(context.Background(), address, codec.MethodReadHistory, peers.getTimeout(address, sentAt), query.encode())
 		peers.recordQuery(address, err, sentAt, scheduler.Now())

@@ -103,7 +103,7 @@ type Service struct {
 	emptied               emptiedDirectories
 	mapChanged            sched.Signal
 	refusals              refusalMonitor
-	silentPeers           silentPeers
+	unresponsivePeers     unresponsivePeers
 	handlers              map[rpc.Method]shardHandler
 
 	mutex    sync.RWMutex

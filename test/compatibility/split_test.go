@@ -84,7 +84,7 @@ func countBorrowedSegments(t *testing.T, nodeDirectory string) (count int) {
 	return count
 }
 
-// TestSharedSegmentsOfAReleaseAreFreed requires that the lender keeps a segment for its borrower, and frees it after both.
+// TestSharedSegmentsOfAReleaseAreFreed requires that the owner shard keeps a segment for its borrower, and frees it after both.
 func TestSharedSegmentsOfAReleaseAreFreed(t *testing.T) {
 	for _, archive := range listArchives(t, splitSuffix) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestFairSemaphoreLeavesRoomForOtherOwners(t *testing.T) {
+func TestFairSemaphoreLeavesFreeSpaceForOtherOwners(t *testing.T) {
 	semaphore := NewFairSemaphore(Real{}, 64)
 	var heldCounts [3]int
 	for owner := range heldCounts {

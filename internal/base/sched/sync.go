@@ -109,7 +109,7 @@ func NewSemaphore(scheduler Scheduler, capacity int64) *Semaphore {
 	return &Semaphore{scheduler: scheduler, capacity: capacity}
 }
 
-func (s *Semaphore) hasRoom(weight int64) bool { return s.used == 0 || s.used+weight <= s.capacity }
+func (s *Semaphore) hasCapacity(weight int64) bool { return s.used == 0 || s.used+weight <= s.capacity }
 
 // Acquire takes weight and returns true, or returns false once timeout has elapsed or ctx is done.
 func (s *Semaphore) Acquire(ctx context.Context, weight int64, timeout time.Duration) bool {
@@ -119,7 +119,7 @@ func (s *Semaphore) Acquire(ctx context.Context, weight int64, timeout time.Dura
 // acquireWhile is Acquire, but restarts an elapsed timeout if isExtended, which may be nil, returns true.
 func (s *Semaphore) acquireWhile(ctx context.Context, weight int64, timeout time.Duration, isExtended func() bool) bool {
 	s.mutex.Lock()
-	isGranted := len(s.waiters) == 0 && s.hasRoom(weight)
+	isGranted := len(s.waiters) == 0 && s.hasCapacity(weight)
 	if isGranted {
 		s.used += weight
 	}
@@ -166,7 +166,7 @@ func (s *Semaphore) releaseAndResize(weight, capacity int64) {
 }
 
 func (s *Semaphore) grantWaiters() {
-	for len(s.waiters) > 0 && s.hasRoom(s.waiters[0].weight) {
+	for len(s.waiters) > 0 && s.hasCapacity(s.waiters[0].weight) {
 		waiter := s.waiters[0]
 		s.waiters = s.waiters[1:]
 		s.used += waiter.weight

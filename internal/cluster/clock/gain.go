@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// A monotonic clock runs fast if it gains more than one part in maxDriftDivisor on minOutrunPeerCount peers.
-	maxDriftDivisor    = 1000
-	minOutrunPeerCount = minSampleCount - 1
+	// A monotonic clock runs fast if it gains more than one part in maxDriftDivisor on minGainPeerCount peers.
+	maxDriftDivisor  = 1000
+	minGainPeerCount = minSampleCount - 1
 	// MaxGainDivisor bounds the gain of a fast clock to one part in it. Linux slews a clock by at most 10%.
 	MaxGainDivisor = 8
 	// HasRunFast waits up to gainRoundTimeout for a round of at most maxGainRoundAge.
@@ -30,14 +30,14 @@ type peerOffset struct {
 type gainDetector struct {
 	mutex   sync.Mutex
 	offsets map[string]peerOffset
-	// outrunAt and laggedAt are when the local clock was last found to have gained and lost time.
-	outrunAt, laggedAt map[string]time.Duration
+	// gainObservedAt and laggedAt are when the local clock was last found to have gained and lost time.
+	gainObservedAt, laggedAt map[string]time.Duration
 	// stoppedAt is laggedAt for a loss above minStopTime.
 	stoppedAt map[string]time.Duration
 }
 
 func newGainDetector() *gainDetector {
-	return &gainDetector{offsets: map[string]peerOffset{}, outrunAt: map[string]time.Duration{}, laggedAt: map[string]time.Duration{}, stoppedAt: map[string]time.Duration{}}
+	return &gainDetector{offsets: map[string]peerOffset{}, gainObservedAt: map[string]time.Duration{}, laggedAt: map[string]time.Duration{}, stoppedAt: map[string]time.Duration{}}
 }
 
 // addSample keeps the tightest bound, so that the small gains between frequent samples add up.
@@ -46,7 +46,7 @@ func (d *gainDetector) addSample(address string, sample bounds, now time.Duratio
 	defer d.mutex.Unlock()
 	if known, isKnown := d.offsets[address]; isKnown {
 		if earliest := known.earliest - (now-known.sampledAt)/maxDriftDivisor; sample.latest+time.Microsecond < earliest {
-			d.outrunAt[address] = now
+			d.gainObservedAt[address] = now
 		} else {
 			sample.earliest = max(sample.earliest, earliest)
 		}
@@ -77,17 +77,17 @@ func (d *gainDetector) countPeers(detectedAt map[string]time.Duration, since tim
 // The node then overstates the ages that it measures.
 func (c *Clock) HasRunFast(since time.Duration) bool {
 	_, _ = c.ReadSince(c.config.Scheduler.Now()-maxGainRoundAge, gainRoundTimeout) // After a timeout, the earlier rounds decide.
-	return c.gains.countPeers(c.gains.outrunAt, since-roundInterval) >= minOutrunPeerCount
+	return c.gains.countPeers(c.gains.gainObservedAt, since-roundInterval) >= minGainPeerCount
 }
 
 // HasLostTime reports whether peers show that the local monotonic clock may have stopped or run slow between its time
 // since and this call. An age from another node then converts to a local time that is too early.
 func (c *Clock) HasLostTime(since time.Duration) bool {
 	_, _ = c.ReadSince(c.config.Scheduler.Now(), gainRoundTimeout) // After a timeout, the samples so far decide.
-	return c.gains.countPeers(c.gains.laggedAt, since) >= minOutrunPeerCount
+	return c.gains.countPeers(c.gains.laggedAt, since) >= minGainPeerCount
 }
 
 // HasStopped is HasLostTime for a single loss above minStopTime.
 func (c *Clock) HasStopped(since time.Duration) bool {
-	return c.HasLostTime(since) && c.gains.countPeers(c.gains.stoppedAt, since) >= minOutrunPeerCount
+	return c.HasLostTime(since) && c.gains.countPeers(c.gains.stoppedAt, since) >= minGainPeerCount
 }

@@ -34,9 +34,9 @@ type NodeState string
 const (
 	// NodeUp is a node that sends heartbeats.
 	NodeUp NodeState = "up"
-	// NodeDown is a silent node. It gets no new chunks, and nothing is rebuilt yet.
+	// NodeDown is an unresponsive node. It gets no new chunks, and nothing is rebuilt yet.
 	NodeDown NodeState = "down"
-	// NodeLost is a node that has been silent for Settings.RepairDelay. Its data is rebuilt.
+	// NodeLost is a node that has been unresponsive for Settings.RepairDelay. Its data is rebuilt.
 	NodeLost NodeState = "lost"
 	// NodeRemoved is a node that an operator has removed permanently.
 	NodeRemoved NodeState = "removed"
@@ -79,14 +79,14 @@ type Shard struct {
 	Parent ShardID `json:"parent,omitempty"`
 	// SplitFrom remains after Parent is cleared. It needs feature level 2.
 	SplitFrom ShardID `json:"split_from,omitempty"`
-	// Founders is the first members of a shard that a split has created, or of a recovered control group.
-	Founders []Founder `json:"founders,omitempty"`
+	// BootstrapNodes is the first members of a shard that a split has created, or of a recovered control group.
+	BootstrapNodes []BootstrapNode `json:"founders,omitempty"`
 	// Recovery is zero unless the group has been recovered by force.
 	Recovery Recovery `json:"recovery,omitzero"`
 }
 
-// Founder is one incarnation of a node that creates a replica of a new shard.
-type Founder struct {
+// BootstrapNode is one incarnation of a node that creates a replica of a new shard.
+type BootstrapNode struct {
 	Node        NodeID `json:"node"`
 	Incarnation uint64 `json:"incarnation"`
 }

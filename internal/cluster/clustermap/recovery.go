@@ -55,11 +55,11 @@ func (m *Map) IsShardUndone(shard ShardID, writeTerm uint64) bool {
 }
 
 // MayBeUndoneShard reports whether a recovery may have undone the split that created shard in generation. The map then
-// lacks that ID, or has it for a child that was founded in a later generation.
+// lacks that ID, or has it for a child that was bootstrapped in a later generation.
 func (m *Map) MayBeUndoneShard(shard ShardID, generation Generation) bool {
 	record := m.GetShard(shard)
 	if record == nil {
 		return generation < m.Control.Recovery.Generation
 	}
-	return (record.Parent != 0 || len(record.Founders) > 0) && generation < record.Recovery.Generation
+	return (record.Parent != 0 || len(record.BootstrapNodes) > 0) && generation < record.Recovery.Generation
 }

@@ -27,7 +27,7 @@ const (
 
 // announcement is the address of one incarnation of a node.
 type announcement struct {
-	clustermap.Founder
+	clustermap.BootstrapNode
 	Address string `json:"address"`
 }
 
@@ -37,9 +37,9 @@ func (n announcement) isNews(current *clustermap.Map) bool {
 	return node != nil && node.Incarnation == n.Incarnation && node.Address != n.Address
 }
 
-type heardAnnouncement struct {
+type receivedAnnouncement struct {
 	announcement
-	heardAt time.Duration
+	lastReceivedAt time.Duration
 	// isDirect means that the node itself has sent it. No other is passed on, so that each one expires.
 	isDirect bool
 }
@@ -49,7 +49,7 @@ type addressBook struct {
 	isInUse atomic.Bool
 
 	mutex sync.Mutex
-	heard map[clustermap.NodeID]heardAnnouncement
+	heard map[clustermap.NodeID]receivedAnnouncement
 	// overridden is the result for source, or nil.
 	source, overridden *clustermap.Map
 }
@@ -79,14 +79,14 @@ func (b *addressBook) update(current *clustermap.Map, now time.Duration, isDirec
 	for _, added := range announcements {
 		previous := b.heard[added.Node]
 		if added.isNews(current) && (isDirect || !previous.isDirect) {
-			b.heard[added.Node] = heardAnnouncement{announcement: added, heardAt: now, isDirect: isDirect}
+			b.heard[added.Node] = receivedAnnouncement{announcement: added, lastReceivedAt: now, isDirect: isDirect}
 			if previous.announcement != added {
 				b.source = nil
 			}
 		}
 	}
 	for id, heard := range b.heard {
-		if !heard.isNews(current) || now-heard.heardAt > addressLifetime {
+		if !heard.isNews(current) || now-heard.lastReceivedAt > addressLifetime {
 			delete(b.heard, id)
 			b.source = nil
 		}
@@ -119,7 +119,7 @@ func (a *Agent) handleAnnouncement(_ string, received announcement) ([]announcem
 
 // runAddressExchange runs a round after each failed call of the leader, and while any address is overridden.
 func (a *Agent) runAddressExchange() {
-	own := announcement{Founder: clustermap.Founder{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}, Address: a.config.Location.Address}
+	own := announcement{BootstrapNode: clustermap.BootstrapNode{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}, Address: a.config.Location.Address}
 	seeds := slices.Sorted(slices.Values(a.config.Seeds))
 	seeds = seeds[:min(len(seeds), maxExchangeSeedCount)]
 	for {

@@ -35,17 +35,17 @@ type AgentConfig struct {
 	Server rpc.Server
 	// ClientServer takes the handlers that authorize clients. They must not run before ConfirmMap returns.
 	ClientServer rpc.Server
-	// CheckFounder returns an error if the node must not become a founder of a new cluster.
-	CheckFounder func() error
+	// CheckBootstrapNode returns an error if the node must not become a bootstrap node of a new cluster.
+	CheckBootstrapNode func() error
 	// FindDiskOwner returns the node that the labels of the capacity disks name, 0 if they have none, or an error if that is unknown.
 	FindDiskOwner func() (clusterID string, id clustermap.NodeID, err error)
 	// CheckReplaceable returns nil if all data of the seed's cluster is readable without the nodes that do not answer,
 	// ErrNodeNeeded if it is not and other machines have all their addresses, and otherwise another error.
 	CheckReplaceable func(seed string) error
-	// CheckDisplaced returns nil if the node has set its state aside, and the seed's cluster has full redundancy without it.
+	// CheckReassignedID returns nil if the node has set its state aside, and the seed's cluster has full redundancy without it.
 	// successor is the address of the node that has taken its ID.
-	CheckDisplaced func(seed, successor string) error
-	Transport      rpc.Transport
+	CheckReassignedID func(seed, successor string) error
+	Transport         rpc.Transport
 	// Audit may be nil.
 	Audit *audit.Recorder
 	// OnFailure receives an error of the SSD, ErrRemoved, ErrUnsupportedLevel or replication.ErrRolledBack.
@@ -90,8 +90,8 @@ type Agent struct {
 
 	mutex  sync.Mutex
 	source Source
-	// witnessedUntil has the scheduler time until which an answer of this node may count for the lease of another.
-	witnessedUntil map[clustermap.NodeID]time.Duration
+	// votedLeaseEnd has the scheduler time until which an answer of this node may count for the lease of another.
+	votedLeaseEnd map[clustermap.NodeID]time.Duration
 	// nextRefresh is shared by the callers of RefreshMap that arrive while isRefreshing.
 	nextRefresh  *refresh
 	isRefreshing bool
@@ -113,8 +113,8 @@ func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 		heartbeatSignal: config.Scheduler.NewSignal(),
 		saveSignal:      config.Scheduler.NewSignal(),
 		exchangeSignal:  config.Scheduler.NewSignal(),
-		addresses:       addressBook{heard: map[clustermap.NodeID]heardAnnouncement{}},
-		witnessedUntil:  map[clustermap.NodeID]time.Duration{},
+		addresses:       addressBook{heard: map[clustermap.NodeID]receivedAnnouncement{}},
+		votedLeaseEnd:   map[clustermap.NodeID]time.Duration{},
 		installLock:     sched.NewSemaphore(config.Scheduler, 1),
 		cacheLock:       sched.NewSemaphore(config.Scheduler, 1),
 	}
@@ -158,7 +158,7 @@ func (a *Agent) Start(source Source) {
 	a.mutex.Unlock()
 	source.NotifyMapChanged()
 	a.config.Scheduler.Go(func() { a.runHeartbeats(source) })
-	a.config.Scheduler.Go(a.runWitnessPolls)
+	a.config.Scheduler.Go(a.runLeaseVoterPolls)
 }
 
 // SendHeartbeat makes the next heartbeat leave at once. It does not block.
@@ -272,7 +272,7 @@ func (a *Agent) runHeartbeats(source Source) {
 		if isConnected && a.leaseEnd.Load() == 0 {
 			// The shards that this node leads refuse clients. If all nodes start together, the second heartbeat gives the lease.
 			if isAwaitingLease {
-				a.config.Scheduler.Go(a.pollWitnesses)
+				a.config.Scheduler.Go(a.pollLeaseVoters)
 			}
 			interval, isAwaitingLease = firstLeaseInterval, true
 		}

@@ -45,7 +45,7 @@ func (a *Agent) SaveBackup() error {
 		return err
 	}
 	identity := a.membership.GetIdentity()
-	// A founder that has lost its replicas must get them from their leaders, and never create them again.
+	// A bootstrap node that has lost its replicas must get them from their leaders, and never create them again.
 	identity.NeedsBootstrap = false
 	value, err := json.Marshal(backup{Identity: identity, Map: a.state.Load().getDelta(0)})
 	if err != nil {

@@ -27,8 +27,8 @@ const (
 	bootstrapTimeout     = 30 * time.Second
 	bootstrapConcurrency = 32
 
-	// foundingSeparator precedes the random suffix of a cluster ID.
-	foundingSeparator = "@"
+	// bootstrapSeparator precedes the random suffix of a cluster ID.
+	bootstrapSeparator = "@"
 
 	minChunkSize, maxChunkSize = 16 << 10, 16 << 20
 )
@@ -84,7 +84,7 @@ func validateSettings(settings clustermap.Settings) error {
 
 // BootstrapOptions describes a new cluster. Zero values of ShardCount and Settings mean the defaults.
 type BootstrapOptions struct {
-	// Addresses are the founding nodes, in the order of their IDs.
+	// Addresses are the bootstrap nodes, in the order of their IDs.
 	Addresses  []string
 	ClusterID  string
 	ShardCount int
@@ -110,7 +110,7 @@ func Bootstrap(ctx context.Context, scheduler sched.Scheduler, transport rpc.Tra
 	}
 	members := make([]membershipResponse, len(options.Addresses))
 	if err := callNodes(ctx, scheduler, options.Addresses, func(index int, address string) (err error) {
-		members[index], err = rpc.CallJSON[membershipResponse](ctx, transport, address, methodGetMembership, bootstrapTimeout, membershipRequest{ChecksFounder: true})
+		members[index], err = rpc.CallJSON[membershipResponse](ctx, transport, address, methodGetMembership, bootstrapTimeout, membershipRequest{ChecksBootstrapNode: true})
 		return err
 	}); err != nil {
 		return nil, err
@@ -176,17 +176,17 @@ func chooseInitialMap(ctx context.Context, transport rpc.Transport, options Boot
 		}
 		return holder.Initial, err
 	}
-	// A cluster that is founded again under the same name must not take the disks of the earlier one for its own.
+	// A cluster that is bootstrapped again under the same name must not take the disks of the earlier one for its own.
 	// An earlier release would refuse the suffix.
-	if !slices.ContainsFunc(members, func(member membershipResponse) bool { return member.FounderRefusal == nil }) {
-		options.ClusterID = fmt.Sprintf("%s%s%08x", options.ClusterID, foundingSeparator, members[0].Incarnation>>32)
+	if !slices.ContainsFunc(members, func(member membershipResponse) bool { return member.BootstrapNodeRefusal == nil }) {
+		options.ClusterID = fmt.Sprintf("%s%s%08x", options.ClusterID, bootstrapSeparator, members[0].Incarnation>>32)
 	}
 	return planInitialMap(options, members)
 }
 
 // MatchesClusterID reports whether clusterID is configured, with or without the suffix that Bootstrap adds.
 func MatchesClusterID(clusterID, configured string) bool {
-	return clusterID == configured || strings.HasPrefix(clusterID, configured+foundingSeparator)
+	return clusterID == configured || strings.HasPrefix(clusterID, configured+bootstrapSeparator)
 }
 
 func planInitialMap(options BootstrapOptions, members []membershipResponse) (*delta, error) {
@@ -201,8 +201,8 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 		if member.NodeID != 0 {
 			return nil, fmt.Errorf("node %s already belongs to cluster %s", member.Address, member.ClusterID)
 		}
-		if member.FounderRefusal != nil && *member.FounderRefusal != "" {
-			return nil, fmt.Errorf("node %s: %s", member.Address, *member.FounderRefusal)
+		if member.BootstrapNodeRefusal != nil && *member.BootstrapNodeRefusal != "" {
+			return nil, fmt.Errorf("node %s: %s", member.Address, *member.BootstrapNodeRefusal)
 		}
 		if slices.ContainsFunc(initial.Nodes, func(other nodeRecord) bool { return other.Address == member.Address }) {
 			return nil, fmt.Errorf("node %s is listed twice", member.Address)

@@ -36,7 +36,7 @@ type chainTail struct {
 	size, earlierSize int
 }
 
-// maxTailSize leaves room in the file's block for the next change.
+// maxTailSize leaves space in the file's block for the next change.
 const maxTailSize = device.BlockSize * 3 / 4
 
 func (t chainTail) getFileName() string {

@@ -38,7 +38,7 @@ type leaderClient struct {
 }
 
 // isResponsive reports whether address answers a ping promptly, or cannot be pinged. A request is
-// sent only then, so that silent nodes cost it at most one rpc.SilenceTimeout.
+// sent only then, so that unresponsive nodes cost it at most one rpc.SilenceTimeout.
 func (c *leaderClient) isResponsive(known *clustermap.Map, address string) bool {
 	index := slices.IndexFunc(known.Nodes, func(node clustermap.Node) bool {
 		return node.Address == address && node.State != clustermap.NodeRemoved

@@ -15,18 +15,18 @@ import (
 )
 
 // A node serves data to clients only for credentialLeaseTime after evidence that it has missed no revocation:
-// an answer of the control leader, or the answers of half of the witnesses, which are nodes that all nodes choose
-// alike. A revocation succeeds only once more than half of the witnesses have it, so the two sets overlap.
+// an answer of the control leader, or the answers of half of the lease voters, which are nodes that all nodes choose
+// alike. A revocation succeeds only once more than half of the lease voters have it, so the two sets overlap.
 //
-// The lease also stops the members that a forced recovery has fenced behind a partition. They may be a quorum of the
-// control group, so a leader renews leases only while it hears from half of the nodes that are not lost. Silent nodes that
+// The lease also stops the members that a forced recovery has revoked behind a partition. They may be a quorum of the
+// control group, so a leader renews leases only while it hears from half of the nodes that are not lost. Unresponsive nodes that
 // are draining do not count, because an operator may stop any number of them. Nor do those that have never started.
 
 const (
 	credentialLeaseTime = 10 * time.Second
-	// witnessPollDelay is the age of the lease from which a node asks the witnesses.
-	witnessPollDelay = 3 * time.Second
-	maxWitnessCount  = 15
+	// leaseVoterPollDelay is the age of the lease from which a node asks the lease voters.
+	leaseVoterPollDelay = 3 * time.Second
+	maxLeaseVoterCount  = 15
 	// firstLeaseInterval is that of the heartbeats of a node that the leader has not given a lease yet.
 	firstLeaseInterval = heartbeatInterval / 10
 	// LeaseExpiryTime bounds how long nodes serve clients after a partition, unless CanRenewLease is true for them.
@@ -64,7 +64,7 @@ func canLeaderRenewLease(nodes []clustermap.Node, isSelected func(clustermap.Nod
 
 // CanRenewLease reports whether the selected nodes may keep serving clients without all others.
 func CanRenewLease(clusterMap *clustermap.Map, isSelected func(clustermap.NodeID) bool) bool {
-	return canLeaderRenewLease(clusterMap.Nodes, isSelected) || selectsHalf(listWitnesses(clusterMap), isRemoved, isSelected)
+	return canLeaderRenewLease(clusterMap.Nodes, isSelected) || selectsHalf(listLeaseVoters(clusterMap), isRemoved, isSelected)
 }
 
 // isInMinority requires l.mutex.
@@ -72,7 +72,7 @@ func (l *leader) isInMinority(current *state) bool {
 	now := l.config.Scheduler.Now()
 	return !canLeaderRenewLease(current.Nodes, func(id clustermap.NodeID) bool {
 		observed := l.getSession(current, id)
-		return observed.last != nil && now-observed.silentSince < downTimeout
+		return observed.last != nil && now-observed.unresponsiveSince < downTimeout
 	})
 }
 
@@ -90,63 +90,63 @@ func (a *Agent) renewLease(sentAt time.Duration) {
 	a.leaseEnd.Store(max(a.leaseEnd.Load(), int64(sentAt+credentialLeaseTime)))
 }
 
-// listWitnesses orders the nodes by a multiplicative hash, which spreads the witnesses over racks of consecutive IDs.
-func listWitnesses(clusterMap *clustermap.Map) []clustermap.Node {
+// listLeaseVoters orders the nodes by a multiplicative hash, which spreads the lease voters over racks of consecutive IDs.
+func listLeaseVoters(clusterMap *clustermap.Map) []clustermap.Node {
 	const hashMultiplier = 0x9e3779b97f4a7c15
 	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), isRemoved)
 	slices.SortFunc(nodes, func(left, right clustermap.Node) int {
 		return cmp.Compare(uint64(left.ID)*hashMultiplier, uint64(right.ID)*hashMultiplier)
 	})
-	return nodes[:min(len(nodes), maxWitnessCount)]
+	return nodes[:min(len(nodes), maxLeaseVoterCount)]
 }
 
-// runWitnessPolls leaves the first lease to the first heartbeat, so that a start opens no connections to the witnesses.
-func (a *Agent) runWitnessPolls() {
+// runLeaseVoterPolls leaves the first lease to the first heartbeat, so that a start opens no connections to the lease voters.
+func (a *Agent) runLeaseVoterPolls() {
 	for {
 		sched.Sleep(a.config.Scheduler, heartbeatInterval)
-		if a.getRemainingLease() < credentialLeaseTime-witnessPollDelay {
-			a.pollWitnesses()
+		if a.getRemainingLease() < credentialLeaseTime-leaseVoterPollDelay {
+			a.pollLeaseVoters()
 		}
 	}
 }
 
-// waitForLease polls the witnesses, and waits until a new leader must have had the heartbeats of all running nodes.
+// waitForLease polls the lease voters, and waits until a new leader must have had the heartbeats of all running nodes.
 func (a *Agent) waitForLease() {
 	const checkInterval = 5 * time.Millisecond
 	scheduler := a.config.Scheduler
-	scheduler.Go(a.pollWitnesses)
+	scheduler.Go(a.pollLeaseVoters)
 	for deadline := scheduler.Now() + heartbeatInterval + 2*firstLeaseInterval; !a.HasCurrentCredentials() && scheduler.Now() < deadline; {
 		sched.Sleep(scheduler, checkInterval)
 	}
 }
 
-// pollWitnesses installs the revocations that the witnesses have.
-func (a *Agent) pollWitnesses() {
-	witnesses, sentAt := listWitnesses(a.GetMap()), a.config.Scheduler.Now()
+// pollLeaseVoters installs the revocations that the lease voters have.
+func (a *Agent) pollLeaseVoters() {
+	leaseVoters, sentAt := listLeaseVoters(a.GetMap()), a.config.Scheduler.Now()
 	var answerCount atomic.Int64
-	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
-		if a.fetchRevocations(witnesses[index].Address) && 2*int(answerCount.Add(1)) >= len(witnesses) {
+	sched.RunParallel(a.config.Scheduler, len(leaseVoters), func(index int) {
+		if a.fetchRevocations(leaseVoters[index].Address) && 2*int(answerCount.Add(1)) >= len(leaseVoters) {
 			a.renewLease(sentAt)
 		}
 	})
 }
 
-func (a *Agent) recordWitnessPoll(sender clustermap.NodeID) {
+func (a *Agent) recordLeaseVoterPoll(sender clustermap.NodeID) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.witnessedUntil[sender] = a.config.Scheduler.Now() + credentialLeaseTime
+	a.votedLeaseEnd[sender] = a.config.Scheduler.Now() + credentialLeaseTime
 }
 
-// IsLeaseWitness reports whether the node with id may hold a lease by an answer of this node, even if it accepts no connection.
-func (a *Agent) IsLeaseWitness(id clustermap.NodeID) bool {
+// IsLeaseVoter reports whether the node with id may hold a lease by an answer of this node, even if it accepts no connection.
+func (a *Agent) IsLeaseVoter(id clustermap.NodeID) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.config.Scheduler.Now() < a.witnessedUntil[id]
+	return a.config.Scheduler.Now() < a.votedLeaseEnd[id]
 }
 
 // fetchRevocations reports whether this node then has every revocation that the node at address has.
 func (a *Agent) fetchRevocations(address string) bool {
-	if _, err := a.handleFenceNotice("", address); !errors.Is(err, rpc.ErrNotSent) || a.GetMap().HasLevel(clustermap.Level2) {
+	if _, err := a.handleRevokedIncarnationNotice("", address); !errors.Is(err, rpc.ErrNotSent) || a.GetMap().HasLevel(clustermap.Level2) {
 		return err == nil
 	}
 	// A node of the first release does not serve its map, but answers an empty push with the map's version.
@@ -154,19 +154,19 @@ func (a *Agent) fetchRevocations(address string) bool {
 	return err == nil && version <= a.GetMap().Version
 }
 
-// confirmRevocation sends the map change of version to the witnesses, and returns an error unless most have it.
+// confirmRevocation sends the map change of version to the lease voters, and returns an error unless most have it.
 func (a *Agent) confirmRevocation(version uint64) error {
-	witnesses, changes := listWitnesses(a.GetMap()), a.state.Load().getDelta(version-1)
+	leaseVoters, changes := listLeaseVoters(a.GetMap()), a.state.Load().getDelta(version-1)
 	var informedCount atomic.Int64
-	sched.RunParallel(a.config.Scheduler, len(witnesses), func(index int) {
-		known, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, witnesses[index].Address, methodPushDelta, refreshTimeout, changes)
+	sched.RunParallel(a.config.Scheduler, len(leaseVoters), func(index int) {
+		known, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, leaseVoters[index].Address, methodPushDelta, refreshTimeout, changes)
 		if err == nil && known >= version {
 			informedCount.Add(1)
 		}
 	})
-	if 2*int(informedCount.Load()) <= len(witnesses) {
+	if 2*int(informedCount.Load()) <= len(leaseVoters) {
 		return fmt.Errorf("the credential is revoked, but only %d of %d sampled nodes confirm it; the unreachable ones may accept it until they reconnect. "+
-			"A lost node counts until `node remove`, because it may only be cut off", informedCount.Load(), len(witnesses))
+			"A lost node counts until `node remove`, because it may only be cut off", informedCount.Load(), len(leaseVoters))
 	}
 	return nil
 }

@@ -7,23 +7,23 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-func TestFirstReleaseWitnessRenewsLeaseUnlessItsMapIsNewer(t *testing.T) {
+func TestFirstReleaseLeaseVoterRenewsLeaseUnlessItsMapIsNewer(t *testing.T) {
 	current := newLevel1State(t)
-	for witnessVersion, expected := range map[uint64]bool{current.Version: true, current.Version + 1: false} {
+	for leaseVoterVersion, expected := range map[uint64]bool{current.Version: true, current.Version + 1: false} {
 		// As in the first release, this node has no handler for methodQueryMap.
-		witness, err := rpc.NewEndpoint(rpc.Config{ListenAddress: "127.0.0.1:0", NodeSecret: "secret"})
+		leaseVoter, err := rpc.NewEndpoint(rpc.Config{ListenAddress: "127.0.0.1:0", NodeSecret: "secret"})
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(func() { witness.Close() })
-		rpc.HandleJSON(witness, methodPushDelta, func(string, *delta) (uint64, error) { return witnessVersion, nil })
+		t.Cleanup(func() { leaseVoter.Close() })
+		rpc.HandleJSON(leaseVoter, methodPushDelta, func(string, *delta) (uint64, error) { return leaseVoterVersion, nil })
 		for index := range current.Nodes {
-			current.Nodes[index].Address = witness.GetAddress()
+			current.Nodes[index].Address = leaseVoter.GetAddress()
 		}
-		agent := &Agent{config: AgentConfig{Scheduler: sched.Real{}, Transport: witness}}
+		agent := &Agent{config: AgentConfig{Scheduler: sched.Real{}, Transport: leaseVoter}}
 		agent.state.Store(current)
-		if agent.pollWitnesses(); agent.HasCurrentCredentials() != expected {
-			t.Errorf("with map version %d and witnesses at %d, HasCurrentCredentials is not %v", current.Version, witnessVersion, expected)
+		if agent.pollLeaseVoters(); agent.HasCurrentCredentials() != expected {
+			t.Errorf("with map version %d and witnesses at %d, HasCurrentCredentials is not %v", current.Version, leaseVoterVersion, expected)
 		}
 	}
 }

@@ -18,7 +18,7 @@ func (a *Agent) addHandlers() {
 	rpc.HandleJSON(server, methodCallLeader, a.handleLeaderRequest)
 	rpc.HandleJSON(server, methodPushDelta, a.handlePush)
 	rpc.HandleJSON(server, methodQueryMap, a.handleMapQuery)
-	rpc.HandleJSON(server, methodNotifyFenced, a.handleFenceNotice)
+	rpc.HandleJSON(server, methodNotifyRevoked, a.handleRevokedIncarnationNotice)
 	rpc.HandleJSON(server, methodAnnounce, a.handleAnnouncement)
 	server = a.config.ClientServer
 	rpc.HandleJSONFrom(server, methodAdminister, a.auditAdminRequest)

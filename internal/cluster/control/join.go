@@ -24,7 +24,7 @@ type joinRequest struct {
 	Replaces uint64 `json:"replaces"`
 	// Predecessor, unless zero, is the node that the labels name and its incarnation in the map, or 0 if the map
 	// lacks it. It overrides Replaces. An earlier release ignores it.
-	Predecessor clustermap.Founder `json:"predecessor,omitzero"`
+	Predecessor clustermap.BootstrapNode `json:"predecessor,omitzero"`
 	// IsNew asks for a new ID, although a node has Address. It overrides Replaces. An earlier release ignores it.
 	IsNew bool `json:"is_new,omitempty"`
 }
@@ -113,14 +113,14 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 		// No record has this incarnation, so a leader of an earlier release changes nothing.
 		return &joinRequest{Location: m.config.Location, Incarnation: incarnation, Replaces: incarnation, IsNew: true}, nil
 	}
-	request := &joinRequest{Location: m.config.Location, Incarnation: incarnation, Predecessor: clustermap.Founder{Node: id}}
+	request := &joinRequest{Location: m.config.Location, Incarnation: incarnation, Predecessor: clustermap.BootstrapNode{Node: id}}
 	if node := known.GetNode(id); node != nil && isRemoved(*node) {
 		return nil, fmt.Errorf("the capacity disks belong to node %d: %w", id, ErrRemoved)
 	} else if node != nil {
 		request.Predecessor.Incarnation = node.Incarnation
 	}
 	record := known.findNodeByAddress(request.Address)
-	if record != nil && id == 0 && record.Incarnation != FencedIncarnation {
+	if record != nil && id == 0 && record.Incarnation != RevokedIncarnation {
 		err := m.config.CheckReplaceable(seed)
 		if request.IsNew = errors.Is(err, ErrNodeNeeded); err != nil && !request.IsNew {
 			return nil, fmt.Errorf("this machine has empty disks, and cannot replace node %d yet: %w", record.ID, err)
@@ -137,7 +137,7 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 
 // releaseNodeID durably allows the capacity disks that have the ID of successor to get the ID under which this node joins.
 func (m *Membership) releaseNodeID(successor *clustermap.Node, seed string) error {
-	if err := m.config.CheckDisplaced(seed, successor.Address); err != nil {
+	if err := m.config.CheckReassignedID(seed, successor.Address); err != nil {
 		return err
 	}
 	m.acquireLock()

@@ -101,7 +101,7 @@ func getSupportedLevel(reported clustermap.Level) clustermap.Level {
 	return max(reported, clustermap.Level1)
 }
 
-// chooseInitialLevel returns the highest level up to limit that all founding nodes support.
+// chooseInitialLevel returns the highest level up to limit that all bootstrap nodes support.
 func chooseInitialLevel(limit clustermap.Level, members []membershipResponse) clustermap.Level {
 	level := cmp.Or(limit, clustermap.LatestLevel)
 	for _, member := range members {

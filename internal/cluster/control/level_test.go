@@ -41,7 +41,7 @@ func TestLevelChangeNeedsThePinnedIncarnations(t *testing.T) {
 	}
 }
 
-func TestInitialLevelIsTheLowestOfTheFounders(t *testing.T) {
+func TestInitialLevelIsTheLowestOfTheBootstrapNodes(t *testing.T) {
 	latest := membershipResponse{MaxLevel: clustermap.LatestLevel}
 	for _, example := range []struct {
 		member          membershipResponse

@@ -17,7 +17,7 @@ import (
 
 const (
 	identityFileName = "identity"
-	// The initial map stays on the founding nodes, so that an interrupted Bootstrap can resume.
+	// The initial map stays on the bootstrap nodes, so that an interrupted Bootstrap can resume.
 	initialMapFileName = "map-initial"
 	joinRetryInterval  = 500 * time.Millisecond
 )
@@ -33,7 +33,7 @@ type Identity struct {
 	ClusterID   string            `json:"cluster_id"`
 	NodeID      clustermap.NodeID `json:"node_id"`
 	Incarnation uint64            `json:"incarnation"`
-	// NeedsBootstrap marks a founding node that has not created its initial replicas yet.
+	// NeedsBootstrap marks a bootstrap node that has not created its initial replicas yet.
 	NeedsBootstrap bool `json:"needs_bootstrap,omitempty"`
 	// FormerNodeID is the ID that another machine has taken from this one, and that its capacity disks may still have.
 	FormerNodeID clustermap.NodeID `json:"former_node_id,omitempty"`
@@ -45,8 +45,8 @@ type membershipRequest struct {
 	IncludesInitial bool   `json:"includes_initial"`
 	// JoinerAddress is that of the sender, if it waits to join.
 	JoinerAddress string `json:"joiner_address,omitempty"`
-	// ChecksFounder makes an empty node fill in FounderRefusal.
-	ChecksFounder bool `json:"checks_founder,omitempty"`
+	// ChecksBootstrapNode makes an empty node fill in BootstrapNodeRefusal.
+	ChecksBootstrapNode bool `json:"checks_founder,omitempty"`
 }
 
 type membershipResponse struct {
@@ -60,8 +60,8 @@ type membershipResponse struct {
 	ContinuesStaleLogs bool `json:"continues_stale_logs,omitempty"`
 	// Contacts is described at NodeProbe. A joining node gets none.
 	Contacts []string `json:"contacts,omitempty"`
-	// FounderRefusal is the error of AgentConfig.CheckFounder, or empty. It is nil from an earlier release.
-	FounderRefusal *string `json:"founder_refusal,omitempty"`
+	// BootstrapNodeRefusal is the error of AgentConfig.CheckFounder, or empty. It is nil from an earlier release.
+	BootstrapNodeRefusal *string `json:"founder_refusal,omitempty"`
 }
 
 // Membership is a node's identity in a cluster.
@@ -161,7 +161,7 @@ func (m *Membership) saveIdentity(identity Identity) error {
 	return err
 }
 
-// FinishBootstrap calls createReplicas with the initial map if this is a founding node on which no
+// FinishBootstrap calls createReplicas with the initial map if this is a bootstrap node on which no
 // such call has succeeded yet.
 func (m *Membership) FinishBootstrap(createReplicas func(initial *clustermap.Map) error) error {
 	m.acquireLock()
@@ -199,17 +199,17 @@ func (m *Membership) handleGetMembership(_ string, request membershipRequest) (m
 		response.Contacts = slices.Concat(m.config.Seeds, m.joiners.listAddresses(now))
 	}
 	if response.NodeID == 0 {
-		if request.ChecksFounder {
-			response.FounderRefusal = new("")
-			if err := m.config.CheckFounder(); err != nil {
-				*response.FounderRefusal = err.Error()
+		if request.ChecksBootstrapNode {
+			response.BootstrapNodeRefusal = new("")
+			if err := m.config.CheckBootstrapNode(); err != nil {
+				*response.BootstrapNodeRefusal = err.Error()
 			}
 		}
 		return response, nil
 	}
 	initial, _, err := readDelta(m.config.Disk, initialMapFileName)
 	if errors.Is(err, ErrCorrupt) {
-		return response, nil // Other founders have it, and only an unfinished Bootstrap needs it.
+		return response, nil // Other bootstrap nodes have it, and only an unfinished Bootstrap needs it.
 	}
 	response.HasInitial = initial != nil && initial.ClusterID == response.ClusterID
 	if response.HasInitial && (request.IncludesInitial || initial.hasIncarnation(request.Incarnation)) {
@@ -242,7 +242,7 @@ func (m *Membership) acceptMap(admitted *state, isInitial bool) error {
 	}
 	err := m.checkCluster(admitted.ClusterID)
 	if err == nil && isInitial {
-		err = m.config.CheckFounder()
+		err = m.config.CheckBootstrapNode()
 	}
 	if err == nil && isInitial {
 		err = m.writeJSON(initialMapFileName, admitted.getDelta(0))

@@ -20,7 +20,7 @@ const (
 	methodRecordCounters            = 101 | rpc.Public // countersRequest, []CounterRecord
 	methodAdmit          rpc.Method = 102              // delta, no response
 	methodQueryMap       rpc.Method = 103              // mapQuery, delta or null
-	methodNotifyFenced   rpc.Method = 104              // the sender's address, no response
+	methodNotifyRevoked  rpc.Method = 104              // the sender's address, no response
 	methodAnnounce       rpc.Method = 105              // announcement, []announcement
 	methodCheckLevel     rpc.Method = 111              // levelRequest, no response
 )

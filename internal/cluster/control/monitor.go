@@ -27,9 +27,9 @@ const (
 type session struct {
 	// last is the latest heartbeat, or nil.
 	last *heartbeat
-	// silentSince is the time of that heartbeat, or of the start of the leader's observation.
-	silentSince time.Duration
-	mapVersion  uint64
+	// unresponsiveSince is the time of that heartbeat, or of the start of the leader's observation.
+	unresponsiveSince time.Duration
+	mapVersion        uint64
 }
 
 type timedReport struct {
@@ -39,7 +39,7 @@ type timedReport struct {
 
 // newSession allows one more heartbeatInterval, in which the node finds the leader.
 func (l *leader) newSession(current *state) session {
-	return session{silentSince: l.config.Scheduler.Now() + heartbeatInterval, mapVersion: current.Version}
+	return session{unresponsiveSince: l.config.Scheduler.Now() + heartbeatInterval, mapVersion: current.Version}
 }
 
 // getSession requires l.mutex.
@@ -47,7 +47,7 @@ func (l *leader) getSession(current *state, id clustermap.NodeID) *session {
 	for len(l.sessions) < int(id) {
 		added := l.newSession(current)
 		if index := len(l.sessions); index < len(current.nodeRecords) && current.nodeRecords[index].State == clustermap.NodeDown {
-			added.silentSince -= current.nodeRecords[index].Silence
+			added.unresponsiveSince -= current.nodeRecords[index].Silence
 		}
 		l.sessions = append(l.sessions, added)
 	}
@@ -63,7 +63,7 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 	l.mergeCounters(received.NodeCounters)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	*l.getSession(current, node.ID) = session{last: received, silentSince: now, mapVersion: mapVersion}
+	*l.getSession(current, node.ID) = session{last: received, unresponsiveSince: now, mapVersion: mapVersion}
 	for _, report := range received.Groups {
 		if report.Term >= l.reports[report.Shard].Term {
 			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now}
@@ -121,7 +121,7 @@ func (l *leader) runMonitor() {
 		if err != nil && !l.isStopped.Load() {
 			l.config.Logger.Warn("cannot update the cluster map", "error", err)
 		}
-		l.notifyFencedNodes()
+		l.notifyRevokedNodes()
 		sched.Sleep(scheduler, batchDelay)
 		l.monitorSignal.Wait(context.Background(), monitorInterval-batchDelay)
 	}
@@ -147,9 +147,9 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 	for index, node := range current.Nodes {
 		observed := l.getSession(current, node.ID)
 		if stall > 0 {
-			observed.last, observed.silentSince = nil, min(observed.silentSince+stall, now)
+			observed.last, observed.unresponsiveSince = nil, min(observed.unresponsiveSince+stall, now)
 		}
-		planned[index] = planNodeState(node, observed.last, now-observed.silentSince, current.Settings)
+		planned[index] = planNodeState(node, observed.last, now-observed.unresponsiveSince, current.Settings)
 		if isInMinority && planned[index].State == clustermap.NodeLost && node.State != clustermap.NodeLost {
 			planned[index].State = clustermap.NodeDown // Otherwise the minority would become a majority.
 		}
@@ -163,7 +163,7 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 		}
 		isFillChanged := node.FillPercent != record.FillPercent || node.IsFileSystemFull != record.IsFileSystemFull
 		isHoldChanged := node.HoldTime != record.HoldTime
-		silence := planSilence(record.Silence, node.State, now-observed.silentSince, current.Settings)
+		silence := planSilence(record.Silence, node.State, now-observed.unresponsiveSince, current.Settings)
 		isSilenceChanged := silence != record.Silence
 		record.FillPercent, record.IsFileSystemFull, record.HoldTime, record.Silence = node.FillPercent, node.IsFileSystemFull, node.HoldTime, silence
 		if node != record.Node {
@@ -178,7 +178,7 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 	return changes
 }
 
-// planSilence returns the next nodeRecord.Silence of a node that has been silent for observed.
+// planSilence returns the next nodeRecord.Silence of a node that has been unresponsive for observed.
 func planSilence(recorded time.Duration, state clustermap.NodeState, observed time.Duration, settings clustermap.Settings) time.Duration {
 	if state != clustermap.NodeDown {
 		return 0

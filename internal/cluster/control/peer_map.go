@@ -7,7 +7,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 )
 
-// StartPeerMapFetch fetches the maps of the witnesses and of the nodes of shard, until this node has the version that
+// StartPeerMapFetch fetches the maps of the lease voters and of the nodes of shard, until this node has the version that
 // getMinVersion returns. Every node's map is committed, so that needs no control group. It does not block.
 func (a *Agent) StartPeerMapFetch(shard clustermap.ShardID, getMinVersion func() uint64) {
 	isBehind := func() bool { return a.GetMap().Version < getMinVersion() }
@@ -26,8 +26,8 @@ func (a *Agent) StartPeerMapFetch(shard clustermap.ShardID, getMinVersion func()
 }
 
 func listPeerAddresses(clusterMap *clustermap.Map, id clustermap.ShardID) (addresses []string) {
-	for _, witness := range listWitnesses(clusterMap) {
-		addresses = append(addresses, witness.Address)
+	for _, leaseVoter := range listLeaseVoters(clusterMap) {
+		addresses = append(addresses, leaseVoter.Address)
 	}
 	if shard := clusterMap.GetShard(id); shard != nil {
 		for _, node := range shard.Nodes {

@@ -16,23 +16,23 @@ import (
 // group itself has no quorum, the newest map that any node has becomes the first of a new generation.
 // Its Control.Founders then create an empty group, whose first leader commits that map, as in a new cluster.
 
-// FencedIncarnation replaces the incarnation of a fenced node until it joins as an empty one. No SSD has it.
-const FencedIncarnation = 2
+// RevokedIncarnation replaces the incarnation of a revoked node until it joins as an empty one. No SSD has it.
+const RevokedIncarnation = 2
 
 // RecoveryChange is what a forced recovery changes in the map.
 type RecoveryChange struct {
 	// Groups has the ID, the new Nodes and the Recovery of each group.
 	Groups []clustermap.Shard `json:"groups"`
-	// Fenced is the incarnations that may never take part again.
-	Fenced []clustermap.Founder `json:"fenced,omitempty"`
+	// Revoked is the incarnations that may never take part again.
+	Revoked []clustermap.BootstrapNode `json:"fenced,omitempty"`
 	// Admitted is the empty nodes that take the place of earlier incarnations without the control group.
-	Admitted []clustermap.Founder `json:"admitted,omitempty"`
+	Admitted []clustermap.BootstrapNode `json:"admitted,omitempty"`
 }
 
 func (r *nodeRecord) replaceIncarnation(incarnation uint64) {
 	// An interrupted admission has left incarnation in the map already.
-	if r.Incarnation != FencedIncarnation && r.Incarnation != incarnation {
-		r.FencedIncarnations = append(slices.Clip(r.FencedIncarnations), r.Incarnation)
+	if r.Incarnation != RevokedIncarnation && r.Incarnation != incarnation {
+		r.RevokedIncarnations = append(slices.Clip(r.RevokedIncarnations), r.Incarnation)
 	}
 	r.Incarnation = incarnation
 }
@@ -44,14 +44,14 @@ func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 	changes.Settings.Level = max(changes.Settings.GetLevel(), clustermap.Level2)
 	changes.Format = changes.Settings.Level
 	for _, record := range current.nodeRecords {
-		admittedIndex := slices.IndexFunc(change.Admitted, func(node clustermap.Founder) bool { return node.Node == record.ID })
+		admittedIndex := slices.IndexFunc(change.Admitted, func(node clustermap.BootstrapNode) bool { return node.Node == record.ID })
 		switch {
 		case admittedIndex >= 0:
 			record.replaceIncarnation(change.Admitted[admittedIndex].Incarnation)
 			record.State, record.StorageEpoch = clustermap.NodeUp, 0
 			changes.setNode(record)
-		case slices.Contains(change.Fenced, clustermap.Founder{Node: record.ID, Incarnation: record.Incarnation}):
-			record.replaceIncarnation(FencedIncarnation)
+		case slices.Contains(change.Revoked, clustermap.BootstrapNode{Node: record.ID, Incarnation: record.Incarnation}):
+			record.replaceIncarnation(RevokedIncarnation)
 			if record.State == clustermap.NodeUp {
 				record.State = clustermap.NodeDown
 			}
@@ -67,7 +67,7 @@ func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 		case group.Recovery.IsReported && group.Recovery.Generation == generation:
 			record.Recovery.IsReported = true
 		case !group.Recovery.IsReported && group.Recovery.Generation > generation:
-			record.Nodes, record.Founders, record.Recovery = group.Nodes, group.Founders, group.Recovery
+			record.Nodes, record.BootstrapNodes, record.Recovery = group.Nodes, group.BootstrapNodes, group.Recovery
 		default:
 			return nil, newInvalidError("another recovery has given group %d generation %d", group.ID, generation)
 		}
@@ -115,7 +115,7 @@ type recoveryRequest struct {
 }
 
 // ForceMap applies change, which recovers the control group, to this node's map without a quorum. It
-// sends the result to every node that is not fenced, and returns an error unless a quorum of the founders has it.
+// sends the result to every node that is not revoked, and returns an error unless a quorum of the bootstrap nodes has it.
 func (a *Agent) ForceMap(change RecoveryChange) error {
 	forced, err := planForcedMap(a.state.Load(), &change)
 	if err == nil {
@@ -127,26 +127,26 @@ func (a *Agent) ForceMap(change RecoveryChange) error {
 	return sendForcedMap(a.config.Scheduler, a.config.Transport, forced, change.Admitted)
 }
 
-func sendForcedMap(scheduler sched.Scheduler, transport rpc.Transport, forced *delta, admitted []clustermap.Founder) error {
+func sendForcedMap(scheduler sched.Scheduler, transport rpc.Transport, forced *delta, admitted []clustermap.BootstrapNode) error {
 	failures := make([]error, len(forced.Nodes))
 	sched.RunLimited(scheduler, len(forced.Nodes), bootstrapConcurrency, func(index int) {
 		switch node := &forced.Nodes[index]; {
-		case node.Incarnation == FencedIncarnation || node.State == clustermap.NodeRemoved:
+		case node.Incarnation == RevokedIncarnation || node.State == clustermap.NodeRemoved:
 			failures[index] = errors.New("the node is fenced or removed")
-		case slices.Contains(admitted, clustermap.Founder{Node: node.ID, Incarnation: node.Incarnation}):
+		case slices.Contains(admitted, clustermap.BootstrapNode{Node: node.ID, Incarnation: node.Incarnation}):
 			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), transport, node.Address, methodAdmit, bootstrapTimeout, forced)
 		default:
 			_, failures[index] = rpc.CallJSON[uint64](context.Background(), transport, node.Address, methodPushDelta, bootstrapTimeout, forced)
 		}
 	})
-	var founderFailures []error
+	var bootstrapNodeFailures []error
 	for _, id := range forced.Shards[clustermap.ControlShard].Nodes {
 		if err := failures[id-1]; err != nil {
-			founderFailures = append(founderFailures, fmt.Errorf("send the map to node %d: %w", id, err))
+			bootstrapNodeFailures = append(bootstrapNodeFailures, fmt.Errorf("send the map to node %d: %w", id, err))
 		}
 	}
-	if clustermap.VoterCount-len(founderFailures) < clustermap.QuorumSize {
-		return errors.Join(founderFailures...)
+	if clustermap.VoterCount-len(bootstrapNodeFailures) < clustermap.QuorumSize {
+		return errors.Join(bootstrapNodeFailures...)
 	}
 	return nil
 }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// describeRefusedRevocation adds to refusal whether the witnesses confirm that accessKey does not exist, which
+// describeRefusedRevocation adds to refusal whether the lease voters confirm that accessKey does not exist, which
 // an earlier revocation may have failed to learn. It stays an error, because the key may be mistyped.
 func (a *Agent) describeRefusedRevocation(accessKey string, refusal error) error {
 	current, err := a.RefreshMap(context.Background())

@@ -28,11 +28,11 @@ type nodeRecord struct {
 	HealthVersion uint64 `json:"health_version"`
 	// RingPosition orders the nodes on the placement ring, which wraps around at 2^64.
 	RingPosition uint64 `json:"ring_position"`
-	// Silence is how long leaders have seen a node that is down stay silent, in steps. A new leader
+	// Silence is how long leaders have seen a node that is down stay unresponsive, in steps. A new leader
 	// continues from it, so that its predecessors' time counts toward Settings.RepairDelay.
 	Silence time.Duration `json:"silence,omitempty"`
-	// FencedIncarnations is the earlier incarnations that forced recoveries have fenced.
-	FencedIncarnations []uint64 `json:"fenced_incarnations,omitempty"`
+	// RevokedIncarnations is the earlier incarnations that forced recoveries have revoked.
+	RevokedIncarnations []uint64 `json:"fenced_incarnations,omitempty"`
 }
 
 type shardRecord struct {

@@ -26,11 +26,11 @@ func (r planRequest) hasAbandonedNodes() bool { return len(r.AbandonedNodes) > 0
 // executeRequest is what the operator has approved. A recovery that needs more fails.
 type executeRequest struct {
 	planRequest
-	Groups []clustermap.ShardID `json:"groups"`
-	Fenced []clustermap.NodeID  `json:"fenced"`
+	Groups  []clustermap.ShardID `json:"groups"`
+	Revoked []clustermap.NodeID  `json:"fenced"`
 	// Sources has the groups that do not continue from a copy.
 	Sources map[clustermap.ShardID]sourceKind `json:"sources"`
-	// WaitsForControl means that the command has just founded the control group.
+	// WaitsForControl means that the command has just bootstrapped the control group.
 	WaitsForControl bool `json:"waits_for_control,omitempty"`
 }
 
@@ -46,16 +46,16 @@ func approvePlan(options planRequest, plan *Plan) executeRequest {
 			request.Sources[group.Shard] = kind
 		}
 	}
-	for _, node := range plan.Fenced {
-		request.Fenced = append(request.Fenced, node.ID)
+	for _, node := range plan.Revoked {
+		request.Revoked = append(request.Revoked, node.ID)
 	}
 	return request
 }
 
 // checkPlan returns an error if plan fences or loses more than was approved.
 func (r *executeRequest) checkPlan(plan *Plan) error {
-	for _, node := range plan.Fenced {
-		if !slices.Contains(r.Fenced, node.ID) {
+	for _, node := range plan.Revoked {
+		if !slices.Contains(r.Revoked, node.ID) {
 			return fmt.Errorf("node %d (%s) does not answer, but the plan does not fence it; run the command again", node.ID, node.Address)
 		}
 	}

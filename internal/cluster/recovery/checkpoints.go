@@ -101,7 +101,7 @@ func (s *survey) searchShard(finder *checkpoint.Finder, record *clustermap.Shard
 		return checkpointSearch{}, err
 	}
 	// The child of a split at feature level 1 has tiles in the segments of a parent that the map does not name.
-	hasSegments := inventory.GetLastSegmentTerm() > 0 || record.SplitFrom == 0 && len(record.Founders) > 0
+	hasSegments := inventory.GetLastSegmentTerm() > 0 || record.SplitFrom == 0 && len(record.BootstrapNodes) > 0
 	search := checkpointSearch{
 		source: CheckpointSource{Shard: record.ID, HasChunks: hasSegments}, unlisted: s.listUnlisted(inventory), generation: inventory.GetGeneration(),
 	}
@@ -301,7 +301,7 @@ func (g *Group) keepsPayloads() bool {
 }
 
 // restoreShard makes this node's replica the first of a new generation, from a checkpoint.
-func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) error {
+func (s *Service) restoreShard(bootstrap *clustermap.Map, request *forceRequest) error {
 	source := request.Checkpoint
 	restorer := &state.Restorer{Target: request.Group, Source: source.Shard, Ancestors: listAncestors(s.Agent.GetMap(), request.Group.ID)}
 	if request.KeepsPayloads {
@@ -327,7 +327,7 @@ func (s *Service) restoreShard(founding *clustermap.Map, request *forceRequest) 
 		}
 		restorer.LocateChunks, lastIndex = inventory.LocateChunks, restorer.Manifest.Index
 	}
-	return s.Host.RestoreGeneration(founding, lastIndex, func(put func(key, value []byte) error) error {
+	return s.Host.RestoreGeneration(bootstrap, lastIndex, func(put func(key, value []byte) error) error {
 		restorer.Put = put
 		return restorer.Restore(inventory.ReadPart)
 	})

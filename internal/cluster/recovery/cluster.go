@@ -119,7 +119,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 		Generation: max(controlGroup.Recovery.Generation, inventory.GetGeneration()+1), IntactUntil: imported.Time, IsFromCheckpoint: !imported.Time.IsZero(),
 	}
 	// A node that is not admitted must not return on an SSD that is newer than this map.
-	plan.Fenced = slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool {
+	plan.Revoked = slices.DeleteFunc(slices.Clone(current.Nodes), func(node clustermap.Node) bool {
 		return node.State == clustermap.NodeRemoved || answers.nodes[node.ID-1].isEmpty
 	})
 	if _, err := io.WriteString(c.Output, formatPlan(plan, isApproved)); err != nil || !isApproved {
@@ -128,7 +128,7 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 	if err := plan.checkControlGroup(); err != nil {
 		return nil, err
 	}
-	if err := imported.Force(c.Scheduler, c.Transport, answers.buildChange(&Plan{Groups: plan.Groups[:1], Fenced: plan.Fenced})); err != nil {
+	if err := imported.Force(c.Scheduler, c.Transport, answers.buildChange(&Plan{Groups: plan.Groups[:1], Revoked: plan.Revoked})); err != nil {
 		return nil, fmt.Errorf("the recovery is incomplete, and it is safe to run it again: %w", err)
 	}
 	return plan, nil

@@ -39,7 +39,7 @@ const (
 	// settleTime is how long a group must lack a quorum, so that nodes which are starting count.
 	settleTime   = 4 * time.Second
 	pollInterval = 250 * time.Millisecond
-	// stabilityTimeout bounds the wait for two consecutive surveys in which the same nodes are silent to all others.
+	// stabilityTimeout bounds the wait for two consecutive surveys in which the same nodes are unresponsive to all others.
 	stabilityTimeout = 20 * time.Second
 	// electionTimeout bounds the wait for the leaders of recovered groups.
 	electionTimeout = 30 * time.Second
@@ -96,7 +96,7 @@ func Serve(config Config) {
 	handleAdmin(s, methodPlan, func(_ string, request planRequest) (*Plan, error) {
 		_, plan, err := s.planRecovery(request, selectAll)
 		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {
-			return &Plan{Redirect: brokenLink.witness.Address}, nil
+			return &Plan{Redirect: brokenLink.leaseVoter.Address}, nil
 		}
 		return plan, err
 	})
@@ -174,7 +174,7 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	case probe.NodeID == 0:
 		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true, isEarlierRelease: !probe.ContinuesStaleLogs}, nil
 	case probe.ClusterID != s.Identity.ClusterID || probe.NodeID != node.ID:
-		return nodeSurvey{isDisplaced: true}, nil
+		return nodeSurvey{isIDReassigned: true}, nil
 	}
 	timeout := surveyTimeout
 	if len(request.SetAsideShards) > 0 {
@@ -201,8 +201,8 @@ func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.S
 		answers.options = options
 		answers.searches, answers.searchedAddresses, answers.mapProblem = searched.searches, searched.searchedAddresses, searched.mapProblem
 		plan := answers.buildPlan(isSelected)
-		needed := surveyRequest{SetAsideShards: answers.listSearchedShards(plan, request.SetAsideShards), ProbedAddresses: answers.listSilent()}
-		switch silenceErr := answers.checkSilentNodes(s.Identity.NodeID); {
+		needed := surveyRequest{SetAsideShards: answers.listSearchedShards(plan, request.SetAsideShards), ProbedAddresses: answers.listUnresponsive()}
+		switch silenceErr := answers.checkUnresponsiveNodes(s.Identity.NodeID); {
 		case len(plan.Groups) == 0:
 			return answers, plan, nil
 		case s.Scheduler.Now() < deadline:
@@ -227,7 +227,7 @@ func (s *Service) planRecovery(options planRequest, isSelected func(clustermap.S
 func (s *Service) searchDisks(answers *survey, plan *Plan, shards []clustermap.ShardID, addresses []string) (isMapReplaced bool, err error) {
 	finder := checkpoint.Finder{Scheduler: s.Scheduler, Transport: s.Transport, ClusterID: s.Identity.ClusterID}
 	for index, node := range answers.clusterMap.Nodes {
-		if answers.nodes[index].Incarnation != 0 || answers.nodes[index].isDisplaced {
+		if answers.nodes[index].Incarnation != 0 || answers.nodes[index].isIDReassigned {
 			finder.Addresses = append(finder.Addresses, node.Address)
 		}
 	}
@@ -265,7 +265,7 @@ func (s *Service) executeRecovery(accessKey string, request executeRequest) (*Pl
 			return nil, err
 		}
 	}
-	if len(request.Fenced) >= clustermap.QuorumSize {
+	if len(request.Revoked) >= clustermap.QuorumSize {
 		// They may be a quorum behind a partition, and must stop serving before the new generation starts. A plan takes settleTime.
 		sched.Sleep(s.Scheduler, control.LeaseExpiryTime-settleTime)
 	}
@@ -283,7 +283,7 @@ func (s *Service) executeRecovery(accessKey string, request executeRequest) (*Pl
 		if err := cmp.Or(plan.checkControlGroup(), request.checkPlan(plan)); err != nil {
 			return nil, err
 		}
-		done.Groups, done.Fenced = append(done.Groups, plan.Groups...), append(done.Fenced, plan.Fenced...)
+		done.Groups, done.Revoked = append(done.Groups, plan.Groups...), append(done.Revoked, plan.Revoked...)
 		plan.Groups = slices.DeleteFunc(plan.Groups, hasProblem)
 		switch {
 		case len(plan.Groups) == 0:
@@ -335,7 +335,7 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 		group := &plan.Groups[index]
 		record := answers.clusterMap.GetShard(group.Shard)
 		request := forceRequest{
-			Group:      clustermap.Shard{ID: group.Shard, Range: record.Range, Parent: group.parent, Founders: answers.listFounders(group), Recovery: group.Recovery},
+			Group:      clustermap.Shard{ID: group.Shard, Range: record.Range, Parent: group.parent, BootstrapNodes: answers.listBootstrapNodes(group), Recovery: group.Recovery},
 			Checkpoint: group.Checkpoint, Recipients: answers.listRecipients(group),
 		}
 		if group.Checkpoint != nil {

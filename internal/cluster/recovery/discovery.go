@@ -37,39 +37,39 @@ func discoverNodes(scheduler sched.Scheduler, transport rpc.Transport, addresses
 	return found, isComplete
 }
 
-func (s *survey) isSilent(id clustermap.NodeID) bool {
-	return s.clusterMap.GetNode(id).State != clustermap.NodeRemoved && s.nodes[id-1].Incarnation == 0 && !s.nodes[id-1].isDisplaced
+func (s *survey) isUnresponsive(id clustermap.NodeID) bool {
+	return s.clusterMap.GetNode(id).State != clustermap.NodeRemoved && s.nodes[id-1].Incarnation == 0 && !s.nodes[id-1].isIDReassigned
 }
 
-// listSilent returns the addresses of the nodes that are not removed and have not answered.
-func (s *survey) listSilent() (addresses []string) {
+// listUnresponsive returns the addresses of the nodes that are not removed and have not answered.
+func (s *survey) listUnresponsive() (addresses []string) {
 	for _, node := range s.clusterMap.Nodes {
-		if s.isSilent(node.ID) {
+		if s.isUnresponsive(node.ID) {
 			addresses = append(addresses, node.Address)
 		}
 	}
 	return addresses
 }
 
-// brokenLinkError means that witness reaches the node at address, which may be part of a quorum, and the coordinator does not.
+// brokenLinkError means that lease voter reaches the node at address, which may be part of a quorum, and the coordinator does not.
 type brokenLinkError struct {
 	address     string
-	witness     *clustermap.Node
+	leaseVoter  *clustermap.Node
 	coordinator clustermap.NodeID
 }
 
 func (e *brokenLinkError) Error() string {
 	return fmt.Sprintf("%s answers node %d, but not the survey of node %d, so its groups may have a quorum; "+
-		"repair that link, or stop that node", e.address, e.witness.ID, e.coordinator)
+		"repair that link, or stop that node", e.address, e.leaseVoter.ID, e.coordinator)
 }
 
-// checkSilentNodes returns a brokenLinkError or nil.
-func (s *survey) checkSilentNodes(coordinator clustermap.NodeID) error {
-	silent := s.listSilent()
+// checkUnresponsiveNodes returns a brokenLinkError or nil.
+func (s *survey) checkUnresponsiveNodes(coordinator clustermap.NodeID) error {
+	unresponsive := s.listUnresponsive()
 	for index, answer := range s.nodes {
 		for _, address := range answer.ReachedAddresses {
-			if slices.Contains(silent, address) {
-				return &brokenLinkError{address: address, witness: &s.clusterMap.Nodes[index], coordinator: coordinator}
+			if slices.Contains(unresponsive, address) {
+				return &brokenLinkError{address: address, leaseVoter: &s.clusterMap.Nodes[index], coordinator: coordinator}
 			}
 		}
 	}
@@ -78,7 +78,7 @@ func (s *survey) checkSilentNodes(coordinator clustermap.NodeID) error {
 
 // findServingQuorum returns a problem if the members that do not answer may be serving clients behind a partition.
 func (s *survey) findServingQuorum(record clustermap.Shard) (problem string) {
-	mayRun := func(id clustermap.NodeID) bool { return s.isSilent(id) && !s.isAbandoned(id) }
+	mayRun := func(id clustermap.NodeID) bool { return s.isUnresponsive(id) && !s.isAbandoned(id) }
 	members := slices.DeleteFunc(slices.Clone(record.Nodes), func(id clustermap.NodeID) bool { return !mayRun(id) })
 	if len(members) < clustermap.QuorumSize || !control.CanRenewLease(s.clusterMap, mayRun) {
 		return ""

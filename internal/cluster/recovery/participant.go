@@ -30,7 +30,7 @@ type surveyRequest struct {
 	ProbedAddresses []string `json:"probed_addresses,omitempty"`
 }
 
-// forceRequest goes to the node with the best copy of Group, which has its Founders and its Recovery.
+// forceRequest goes to the node with the best copy of Group, which has its Bootstrap nodes and its Recovery.
 type forceRequest struct {
 	Group      clustermap.Shard    `json:"group"`
 	SetAside   string              `json:"set_aside,omitempty"`
@@ -102,7 +102,7 @@ func (s *Service) handleSurvey(_ string, request surveyRequest) (nodeSurvey, err
 		}
 	}
 	for _, node := range s.Agent.GetMap().Nodes {
-		if s.Agent.IsLeaseWitness(node.ID) && slices.Contains(request.ProbedAddresses, node.Address) {
+		if s.Agent.IsLeaseVoter(node.ID) && slices.Contains(request.ProbedAddresses, node.Address) {
 			answer.ReachedAddresses = append(answer.ReachedAddresses, node.Address)
 		}
 	}
@@ -135,25 +135,25 @@ func (s *Service) handleForce(_ string, request forceRequest) (struct{}, error) 
 	current, group := s.Agent.GetMap(), request.Group
 	record := current.GetShard(group.ID)
 	if record == nil || record.Recovery.Generation != group.Recovery.Generation ||
-		slices.ContainsFunc(group.Founders, func(founder clustermap.Founder) bool { return current.GetNode(founder.Node) == nil }) {
+		slices.ContainsFunc(group.BootstrapNodes, func(bootstrapNode clustermap.BootstrapNode) bool { return current.GetNode(bootstrapNode.Node) == nil }) {
 		return struct{}{}, fmt.Errorf("the map of node %d does not have generation %d of shard %d", s.Identity.NodeID, group.Recovery.Generation, group.ID)
 	}
-	if err := s.forceGeneration(replication.GetFoundingMap(current, group), &request); err != nil {
+	if err := s.forceGeneration(replication.GetBootstrapMap(current, group), &request); err != nil {
 		return struct{}{}, err
 	}
 	return struct{}{}, s.Host.SeedQuorum(group.ID, request.Recipients)
 }
 
-func (s *Service) forceGeneration(founding *clustermap.Map, request *forceRequest) error {
+func (s *Service) forceGeneration(bootstrap *clustermap.Map, request *forceRequest) error {
 	setAsideName := request.SetAside
 	if request.Checkpoint != nil {
-		return s.restoreShard(founding, request)
+		return s.restoreShard(bootstrap, request)
 	} else if setAsideName == "" {
-		return s.Host.ForceGeneration(founding, nil, s.newInspector())
+		return s.Host.ForceGeneration(bootstrap, nil, s.newInspector())
 	}
 	forceErr := fmt.Errorf("%s no longer opens", setAsideName)
 	listErr := s.visitSetAside(func(name string) bool { return name == setAsideName }, func(state *replication.SetAsideState) error {
-		forceErr = s.Host.ForceGeneration(founding, state, s.newInspector())
+		forceErr = s.Host.ForceGeneration(bootstrap, state, s.newInspector())
 		return nil
 	})
 	return errors.Join(listErr, forceErr)

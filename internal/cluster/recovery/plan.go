@@ -1,4 +1,4 @@
-// Package recovery continues Raft groups that have lost their quorum for good, from the best copy of
+// Package recovery continues Raft groups that have lost their quorum permanently, from the best copy of
 // their state that any node has. One node coordinates, for a command with an admin credential:
 //
 //  1. It surveys all nodes, and plans (plan.go). The command prints the plan.
@@ -28,10 +28,10 @@ type nodeSurvey struct {
 	Incarnation uint64                       `json:"incarnation"`
 	MapVersion  uint64                       `json:"map_version"`
 	Replicas    []replication.ReplicaSummary `json:"replicas"`
-	// ReachedAddresses is those of surveyRequest.ProbedAddresses at which a node has answered this one, or has polled it as a witness.
+	// ReachedAddresses is those of surveyRequest.ProbedAddresses at which a node has answered this one, or has polled it as a lease voter.
 	ReachedAddresses []string `json:"reached_addresses,omitempty"`
-	// isEmpty means that the node waits to join, and isDisplaced that another node answers at its address.
-	isEmpty, isDisplaced bool
+	// isEmpty means that the node waits to join, and isIDReassigned that another node answers at its address.
+	isEmpty, isIDReassigned bool
 	// isEarlierRelease means that the node lacks control.NodeProbe.ContinuesStaleLogs.
 	isEarlierRelease bool
 }
@@ -100,8 +100,8 @@ func hasProblem(group Group) bool { return group.Problem != "" }
 type Plan struct {
 	// Groups is in ID order, so the control group comes first.
 	Groups []Group `json:"groups"`
-	// Fenced is the members of Groups that do not serve.
-	Fenced []clustermap.Node `json:"fenced"`
+	// Revoked is the members of Groups that do not serve.
+	Revoked []clustermap.Node `json:"fenced"`
 	// Unlisted is the nodes whose capacity disks a search for checkpoints has missed.
 	Unlisted []clustermap.NodeID `json:"unlisted,omitempty"`
 	// Unreported is the groups whose last recovery has not been reported, because it was interrupted.
@@ -210,8 +210,8 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 		}
 	}
 	for _, node := range s.clusterMap.Nodes {
-		if slices.Contains(formerMembers, node.ID) && !s.isServing(node.ID) && !s.nodes[node.ID-1].isEmpty && node.Incarnation != control.FencedIncarnation {
-			plan.Fenced = append(plan.Fenced, node)
+		if slices.Contains(formerMembers, node.ID) && !s.isServing(node.ID) && !s.nodes[node.ID-1].isEmpty && node.Incarnation != control.RevokedIncarnation {
+			plan.Revoked = append(plan.Revoked, node)
 		}
 	}
 	return plan
@@ -294,17 +294,17 @@ func (s *survey) chooseMembers(record clustermap.Shard, copies []Copy, isUsable 
 	return members
 }
 
-// listFounders returns the members with their incarnations. One that is not usable gets an incarnation
+// listBootstrapNodes returns the members with their incarnations. One that is not usable gets an incarnation
 // that no node has, so the group never waits for it.
-func (s *survey) listFounders(group *Group) (founders []clustermap.Founder) {
+func (s *survey) listBootstrapNodes(group *Group) (bootstrapNodes []clustermap.BootstrapNode) {
 	for _, id := range group.Members {
-		founder := clustermap.Founder{Node: id, Incarnation: control.FencedIncarnation}
+		bootstrapNode := clustermap.BootstrapNode{Node: id, Incarnation: control.RevokedIncarnation}
 		if s.isServing(id) || group.Shard == clustermap.ControlShard && s.nodes[id-1].isEmpty {
-			founder.Incarnation = s.nodes[id-1].Incarnation
+			bootstrapNode.Incarnation = s.nodes[id-1].Incarnation
 		}
-		founders = append(founders, founder)
+		bootstrapNodes = append(bootstrapNodes, bootstrapNode)
 	}
-	return founders
+	return bootstrapNodes
 }
 
 // listRecipients returns the serving members but the source. Those with a replica that a snapshot would replace come last.
@@ -319,24 +319,24 @@ func (s *survey) listRecipients(group *Group) []clustermap.NodeID {
 
 // buildChange returns what plan, whose groups have no Problem, changes in the map.
 func (s *survey) buildChange(plan *Plan) (change control.RecoveryChange) {
-	for _, node := range plan.Fenced {
-		change.Fenced = append(change.Fenced, clustermap.Founder{Node: node.ID, Incarnation: node.Incarnation})
+	for _, node := range plan.Revoked {
+		change.Revoked = append(change.Revoked, clustermap.BootstrapNode{Node: node.ID, Incarnation: node.Incarnation})
 	}
 	for index := range plan.Groups {
 		group := &plan.Groups[index]
 		record := clustermap.Shard{ID: group.Shard, Nodes: group.Members, Recovery: group.Recovery}
 		if group.Shard == clustermap.ControlShard {
-			record.Founders, change.Admitted = s.listFounders(group), s.listEmptyNodes()
+			record.BootstrapNodes, change.Admitted = s.listBootstrapNodes(group), s.listEmptyNodes()
 		}
 		change.Groups = append(change.Groups, record)
 	}
 	return change
 }
 
-func (s *survey) listEmptyNodes() (empty []clustermap.Founder) {
+func (s *survey) listEmptyNodes() (empty []clustermap.BootstrapNode) {
 	for index, answer := range s.nodes {
 		if answer.isEmpty {
-			empty = append(empty, clustermap.Founder{Node: s.clusterMap.Nodes[index].ID, Incarnation: answer.Incarnation})
+			empty = append(empty, clustermap.BootstrapNode{Node: s.clusterMap.Nodes[index].ID, Incarnation: answer.Incarnation})
 		}
 	}
 	return empty

@@ -126,11 +126,11 @@ func formatPlan(plan *Plan, isApproved bool) string {
 	if len(plan.Unlisted) > 0 {
 		fmt.Fprintf(&text, "\nThe capacity disks of the nodes %v could not be searched. If you can, first run those with all disks in service: a newer checkpoint may need them.\n", plan.Unlisted)
 	}
-	if len(plan.Fenced) > 0 {
-		text.WriteString("\nThese members do not answer, and are fenced for good. Each returns only as an empty node, with its capacity disks.\n")
+	if len(plan.Revoked) > 0 {
+		text.WriteString("\nThese members do not answer, and are fenced permanently. Each returns only as an empty node, with its capacity disks.\n")
 		text.WriteString("If one still has its SSD, start it instead: that may restore the quorum, and loses nothing.\n")
 	}
-	for _, node := range plan.Fenced {
+	for _, node := range plan.Revoked {
 		fmt.Fprintf(&text, "  node %d (%s)\n", node.ID, node.Address)
 	}
 	if plan.RaisesLevel {

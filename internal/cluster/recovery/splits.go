@@ -8,7 +8,7 @@ import (
 	"stripeseal/internal/cluster/replication"
 )
 
-// The replicas of a split's child are founded empty. Only one whose log has the activation has the tiles of its range.
+// The replicas of a split's child are bootstrapped empty. Only one whose log has the activation has the tiles of its range.
 
 // isRangeKnown is false for a copy that has taken part in a split which the map has lost. The shard must continue
 // from before that split, because no other has the rest of its range.
@@ -48,8 +48,8 @@ func (p *Plan) undoesHandoff(child clustermap.Shard, copies map[clustermap.Shard
 // markUnfilledCopies clears HasState in each copy of a published child that lacks the whole import, and in all copies
 // of a pending one whose handoff isUndone. It returns a problem if it cannot tell whether the best copy has the import.
 func (s *survey) markUnfilledCopies(record clustermap.Shard, copies []Copy, isUndone bool) (problem string) {
-	// A split at feature level 1 sets only Founders.
-	if !isUndone && (record.Parent != 0 || isControl(record.ID) || record.SplitFrom == 0 && len(record.Founders) == 0) {
+	// A split at feature level 1 sets only Bootstrap nodes.
+	if !isUndone && (record.Parent != 0 || isControl(record.ID) || record.SplitFrom == 0 && len(record.BootstrapNodes) == 0) {
 		return ""
 	}
 	for index := range copies {

@@ -18,7 +18,7 @@ var (
 	// ErrOverloaded means that too many bytes are uncommitted, or that the index is stalling. It
 	// clears without any action by the state machine.
 	ErrOverloaded = errors.New("replication queue is full")
-	// ErrStagingFull means that fewer than three journals have room for a payload.
+	// ErrStagingFull means that fewer than three journals have space for a payload.
 	ErrStagingFull = errors.New("staging is full")
 	// ErrPayloadUnavailable means that no reachable replica has an intact copy of the payload,
 	// which includes the case that it has been released.
@@ -158,7 +158,7 @@ type Replica interface {
 	// same. It returns the nodes that have not confirmed this.
 	Erase(index uint64, span kv.Span) (pending []clustermap.NodeID)
 	GetStatus() Status
-	// HasSSDSpace reports whether a quorum of voters has room for a larger index. It takes no lock.
+	// HasSSDSpace reports whether a quorum of voters has space for a larger index. It takes no lock.
 	HasSSDSpace() bool
 	// HasApplied reports whether the StateMachine has loaded or applied the log through position.
 	HasApplied(position LogPosition) bool

@@ -207,7 +207,7 @@ func (r *replica) switchMembership(changes []*raftpb.ConfChangeV2, next *members
 		r.updateFollowers()
 		r.selectActiveFollowers(0, clientLimit, 1)
 		if previous.outgoing != 0 {
-			r.requestAudit(true)
+			r.requestRedundancyCheck(true)
 		}
 	}
 	r.host.pollSignal.Notify()

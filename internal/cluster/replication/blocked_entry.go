@@ -5,8 +5,8 @@ import (
 	"stripeseal/internal/storage/journal"
 )
 
-// A leader admits a payload only if three journals have room for it. If the append is lost, other
-// groups can take that room. The entry then blocks all later ones, including the seals and deletes
+// A leader admits a payload only if three journals have space for it. If the append is lost, other
+// groups can take that space. The entry then blocks all later ones, including the seals and deletes
 // that would free space. Only a leader that lacks the entry can drop it. While voters are down, every
 // quorum may include a holder, so the others must store the payload above hardLimit.
 
@@ -25,7 +25,7 @@ type payloadRefusal struct {
 }
 
 // admitPayloads reports whether the journal takes size bytes of payloads that a leader has admitted. They may exceed
-// hardLimit once the group has stayed at commit for overflowTicks, if the file system also keeps room for the log.
+// hardLimit once the group has stayed at commit for overflowTicks, if the file system also keeps space for the log.
 // A journal above logLimit takes none, which bounds the excess to one append.
 func (p *payloadRefusal) admitPayloads(usage journal.Usage, size int, commit uint64, tick int64) bool {
 	space := packSpace(usage)
@@ -57,7 +57,7 @@ func (r *replica) pollBlockedEntry(tick int64) bool {
 }
 
 // findBlockedEntry returns the index of the first uncommitted entry that a quorum of live voters
-// lacks and has no room for, or 0. That quorum can elect a leader without the entry's holders.
+// lacks and has no space for, or 0. That quorum can elect a leader without the entry's holders.
 func (r *replica) findBlockedEntry() uint64 {
 	table := r.table.Load()
 	var missingSizes [maxMemberCount]int

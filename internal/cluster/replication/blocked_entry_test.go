@@ -12,25 +12,25 @@ import (
 
 // The journals of the followers fill up with other groups' payloads after the leader has admitted
 // an entry. After the longer partition, its log wins every election in which it takes part.
-func TestUncommittedPayloadWithoutRoomDoesNotBlockTheGroup(t *testing.T) {
+func TestUncommittedPayloadWithoutFreeSpaceDoesNotBlockTheGroup(t *testing.T) {
 	for _, partitionTime := range []time.Duration{0, 2 * time.Second} {
-		checkPayloadWithoutRoom(t, partitionTime, 0, 0, 0)
+		checkPayloadWithoutFreeSpace(t, partitionTime, 0, 0, 0)
 	}
 }
 
 // Every quorum then includes the entry's holder, which cannot know that it was never acknowledged.
-func TestPayloadWithoutRoomDoesNotBlockTheGroupWhileTwoVotersAreDown(t *testing.T) {
-	checkPayloadWithoutRoom(t, 0, 2, 0, 0)
+func TestPayloadWithoutFreeSpaceDoesNotBlockTheGroupWhileTwoVotersAreDown(t *testing.T) {
+	checkPayloadWithoutFreeSpace(t, 0, 2, 0, 0)
 }
 
 // A journal above logLimit refuses the payload even after overflowTicks.
 func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndJournalsExceedLogLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, logLimit, 0) })
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutFreeSpace(t, 0, 2, logLimit, 0) })
 }
 
 // The free space takes log records, but not the payload.
-func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFileSystemsLackRoom(t *testing.T) {
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, 0, 768<<10) })
+func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFileSystemsLackFreeSpace(t *testing.T) {
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutFreeSpace(t, 0, 2, 0, 768<<10) })
 }
 
 // A follower of an earlier release refuses a payload above hardLimit however long the commit index stands still.
@@ -43,7 +43,7 @@ func TestKnownBugPayloadBlocksTheGroupWhileTwoVotersAreDownAndFollowersRunAnEarl
 			r.runLocked(func() { r.refusal = refusal })
 		}
 	}
-	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutRoom(t, 0, 2, 0, 0, disableOverflow) })
+	knownbug.ExpectFailure(t, "after 5s: replication queue is full", func(t *testing.T) { checkPayloadWithoutFreeSpace(t, 0, 2, 0, 0, disableOverflow) })
 }
 
 // fillJournal appends uncommitted payloads of group 1 until the live payloads exceed limit sixteenths of the capacity.
@@ -60,9 +60,9 @@ func (c *testCluster) fillJournal(n *testNode, limit int64) {
 	}
 }
 
-// checkPayloadWithoutRoom fills the followers' journals with puts, and then up to fillLimit sixteenths of their capacity.
+// checkPayloadWithoutFreeSpace fills the followers' journals with puts, and then up to fillLimit sixteenths of their capacity.
 // Their file systems then have freeSize bytes free, unless it is 0. hooks run before the voters crash.
-func checkPayloadWithoutRoom(t *testing.T, partitionTime time.Duration, downCount int, fillLimit, freeSize int64, hooks ...func(c *testCluster)) {
+func checkPayloadWithoutFreeSpace(t *testing.T, partitionTime time.Duration, downCount int, fillLimit, freeSize int64, hooks ...func(c *testCluster)) {
 	const capacity, fillerSize = 4 << 20, 64 << 10
 	runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 5, config: Config{JournalCapacity: capacity}}, func(c *testCluster) {
 		leader := c.nodes[0]

@@ -102,9 +102,9 @@ func (f *follower) dropHeld(count int) {
 	}
 }
 
-// selectActiveFollowers prefers voters with room, then fast ones, then the nearest in the ring. It
+// selectActiveFollowers prefers voters with space, then fast ones, then the nearest in the ring. It
 // returns the widest code up to dataCountLimit that needs only fast ones, and whether enough voters
-// have room for a payload of size bytes under limit.
+// have space for a payload of size bytes under limit.
 func (r *replica) selectActiveFollowers(size int, limit int64, dataCountLimit int) (dataCount int, hasCapacity bool) {
 	const (
 		rankFast = iota

@@ -10,7 +10,7 @@
 //
 // Invariant: a replica stores an entry without its payload only together with a commit index that
 // covers the entry. Every committed payload was therefore durable on three machines. The leader
-// audits the holders after every change that can have lost a copy, and restores fragments or copies.
+// redundancy checks the holders after every change that can have lost a copy, and restores fragments or copies.
 //
 // # Coded entries
 //
@@ -45,7 +45,7 @@
 // for a log that is behind a live voter's report, nor in a term that the report had reached. A voter
 // that cannot read the payload of an uncommitted entry withdraws that part of its reports.
 //
-// While only three voters of a group are live, a node also keeps its position on a capacity disk (witness.go).
+// While only three voters of a group are live, a node also keeps its position on a capacity disk (rollback marker.go).
 // An uncommitted entry is acknowledged only once the journal's manifest confirms it, so that damage to it is not taken for a torn write.
 //
 // Assumed otherwise: a node on an old disk reaches, within those 300 ms, one peer that heard from it after

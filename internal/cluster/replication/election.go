@@ -185,7 +185,7 @@ func (r *replica) pollFollower(tick int64) {
 	case r.getTicksSinceLeaderMessage(tick) >= r.host.timeoutTicks.Load() || r.host.getPeer(r.leaderID.getNode()).isUnreachable():
 		r.forgetLeader()
 	case r.payloads.hasLostCopy:
-		r.sendMessage(message{kind: kindAuditRequest, to: r.leaderID})
+		r.sendMessage(message{kind: kindRedundancyCheckRequest, to: r.leaderID})
 	}
 	if r.getApplyBacklog() > catchUpBacklogSize {
 		raiseTo(&r.host.declineLeadershipTick, tick+2)

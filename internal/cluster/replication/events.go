@@ -148,13 +148,13 @@ func (h *Host) startTick() {
 	for _, p := range h.peers.list() {
 		p.startTick(tick)
 	}
-	if h.needsWitness() {
-		h.witnessSignal.Notify()
+	if h.needsRollbackMarker() {
+		h.rollbackMarkerSignal.Notify()
 	}
 	if tick-h.positionSaveTick >= positionSaveTicks && h.hasUnsavedPositions.Load() {
 		h.positionSaveTick = tick
 		h.savePositions(positionSaveDelay)
-		h.logSizeSinceCheckpoint.Add(1)
+		h.logSizeSinceLogTruncation.Add(1)
 	}
 }
 

@@ -14,51 +14,51 @@ import (
 // replica of a new generation. It then sends snapshots to two more members, and the three elect a leader.
 // No message of an earlier generation is addressed to these replicas, or has a term that they accept.
 
-// generationSequenceShift leaves each generation room for 2^20 replica IDs.
+// generationSequenceShift leaves each generation space for 2^20 replica IDs.
 const generationSequenceShift = 20
 
-// GetFoundingMap returns what Bootstrap and ForceGeneration take to create a group on its Founders.
-func GetFoundingMap(current *clustermap.Map, group clustermap.Shard) *clustermap.Map {
-	founding := &clustermap.Map{Nodes: slices.Clone(current.Nodes)}
+// GetBootstrapMap returns what Bootstrap and ForceGeneration take to create a group on its Bootstrap nodes.
+func GetBootstrapMap(current *clustermap.Map, group clustermap.Shard) *clustermap.Map {
+	bootstrap := &clustermap.Map{Nodes: slices.Clone(current.Nodes)}
 	group.Nodes = nil
-	for _, founder := range group.Founders {
-		group.Nodes = append(group.Nodes, founder.Node)
-		founding.Nodes[founder.Node-1].Incarnation = founder.Incarnation
+	for _, bootstrapNode := range group.BootstrapNodes {
+		group.Nodes = append(group.Nodes, bootstrapNode.Node)
+		bootstrap.Nodes[bootstrapNode.Node-1].Incarnation = bootstrapNode.Incarnation
 	}
-	founding.Shards = []clustermap.Shard{group}
-	return founding
+	bootstrap.Shards = []clustermap.Shard{group}
+	return bootstrap
 }
 
-// newFoundingDescriptor returns the descriptor of this node's first replica of group, at applied index 1.
-func (h *Host) newFoundingDescriptor(founding *clustermap.Map, group *clustermap.Shard) (descriptor, bool) {
+// newBootstrapDescriptor returns the descriptor of this node's first replica of group, at applied index 1.
+func (h *Host) newBootstrapDescriptor(bootstrap *clustermap.Map, group *clustermap.Shard) (descriptor, bool) {
 	index := slices.Index(group.Nodes, h.config.NodeID)
 	if index < 0 {
 		return descriptor{}, false
 	}
-	members := newInitialMembership(founding, group)
+	members := newInitialMembership(bootstrap, group)
 	return descriptor{
 		shard: clustermap.Shard{ID: group.ID, Range: group.Range}, id: members.members[index].id,
 		membership: members, applied: entryID{term: group.Recovery.Generation.GetStart(), index: 1},
 	}, true
 }
 
-// ForceGeneration makes this node's replica of the only group in founding, or the one in setAside if that
+// ForceGeneration makes this node's replica of the only group in bootstrap, or the one in setAside if that
 // is not nil, the first of the group's Recovery.Generation. A crash leaves the live replica unchanged or forced.
-func (h *Host) ForceGeneration(founding *clustermap.Map, setAside *SetAsideState, inspector StateInspector) error {
+func (h *Host) ForceGeneration(bootstrap *clustermap.Map, setAside *SetAsideState, inspector StateInspector) error {
 	if setAside == nil {
-		return h.forceGeneration(founding, inspector, nil)
+		return h.forceGeneration(bootstrap, inspector, nil)
 	}
-	return h.forceGeneration(founding, inspector, func(forced descriptor) (descriptor, raftState, error) {
+	return h.forceGeneration(bootstrap, inspector, func(forced descriptor) (descriptor, raftState, error) {
 		return h.copySetAside(setAside, forced.shard.ID, forced)
 	})
 }
 
 // forceGeneration calls replaceState, unless it is nil, for another state and log than the live replica's.
 // inspector may be nil if that log is empty.
-func (h *Host) forceGeneration(founding *clustermap.Map, inspector StateInspector, replaceState func(forced descriptor) (descriptor, raftState, error)) error {
-	group := &founding.Shards[0]
-	forced, isMember := h.newFoundingDescriptor(founding, group)
-	if !isMember || founding.GetNode(h.config.NodeID).Incarnation != h.config.Incarnation {
+func (h *Host) forceGeneration(bootstrap *clustermap.Map, inspector StateInspector, replaceState func(forced descriptor) (descriptor, raftState, error)) error {
+	group := &bootstrap.Shards[0]
+	forced, isMember := h.newBootstrapDescriptor(bootstrap, group)
+	if !isMember || bootstrap.GetNode(h.config.NodeID).Incarnation != h.config.Incarnation {
 		return fmt.Errorf("this incarnation of node %d is not a founder of shard %d", h.config.NodeID, group.ID)
 	}
 	acquireLock(h.structureLock)
@@ -95,7 +95,7 @@ func (h *Host) forceGeneration(founding *clustermap.Map, inspector StateInspecto
 		return err
 	}
 	h.config.Logger.Warn("forced a new generation", "shard", group.ID, "generation", group.Recovery.Generation, "index", log.getLastIndex())
-	return h.writeCheckpoint()
+	return h.runLogTruncation()
 }
 
 // copyUnapplied returns the replica's hard state, and a log that starts at its applied entry. The caller holds the replica's lock.

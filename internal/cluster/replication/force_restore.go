@@ -53,8 +53,8 @@ func (h *Host) ReadStore(read func(store kv.Reader) error) error {
 
 // RestoreGeneration is ForceGeneration for a group of which no node has a replica. restore passes all its
 // records to put, which deletes a key if the value is nil. They have the effect of the entries through lastIndex.
-func (h *Host) RestoreGeneration(founding *clustermap.Map, lastIndex uint64, restore func(put func(key, value []byte) error) error) error {
-	return h.forceGeneration(founding, nil, func(forced descriptor) (descriptor, raftState, error) {
+func (h *Host) RestoreGeneration(bootstrap *clustermap.Map, lastIndex uint64, restore func(put func(key, value []byte) error) error) error {
+	return h.forceGeneration(bootstrap, nil, func(forced descriptor) (descriptor, raftState, error) {
 		writer, err := h.beginState(forced)
 		if err != nil {
 			return forced, raftState{}, err

@@ -156,8 +156,8 @@ func (s *fragmentSet) decode(payloadSize, offset, length int) []byte {
 	return content
 }
 
-// partCensus is the parts of one payload that a group's voters store.
-type partCensus struct {
+// fragmentCounts is the parts of one payload that a group's voters store.
+type fragmentCounts struct {
 	wholeCount int
 	// positions has a bit for each position of which a voter stores the fragment.
 	positions uint8
@@ -165,20 +165,20 @@ type partCensus struct {
 	dataCount int
 }
 
-func takeCensus(tags []partTag) (census partCensus) {
+func countFragments(tags []partTag) (counts fragmentCounts) {
 	for _, tag := range tags {
 		if tag == wholePart {
-			census.wholeCount++
+			counts.wholeCount++
 		} else if tag.isFragment() {
-			census.positions |= 1 << tag.getPosition()
-			census.dataCount = tag.getDataCount()
+			counts.positions |= 1 << tag.getPosition()
+			counts.dataCount = tag.getDataCount()
 		}
 	}
-	return census
+	return counts
 }
 
 // countCopies returns how many voters must fail, at least, before the payload is lost.
-func (c partCensus) countCopies() int {
+func (c fragmentCounts) countCopies() int {
 	if c.dataCount == 0 {
 		return c.wholeCount
 	}
@@ -186,7 +186,7 @@ func (c partCensus) countCopies() int {
 }
 
 // selectAddedPart returns the smallest part that adds a copy on a voter that stores nothing.
-func (c partCensus) selectAddedPart() partTag {
+func (c fragmentCounts) selectAddedPart() partTag {
 	position := bits.TrailingZeros8(^c.positions)
 	if c.dataCount == 0 || position >= clustermap.VoterCount || bits.OnesCount8(c.positions)+1 < c.dataCount {
 		return wholePart

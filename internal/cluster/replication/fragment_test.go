@@ -52,7 +52,7 @@ func TestRestorePlanReachesThreeCopies(t *testing.T) {
 			fragment := newFragmentTag(dataCount, random.IntN(clustermap.VoterCount))
 			tags[index] = []partTag{noPart, wholePart, fragment, fragment}[random.IntN(4)]
 		}
-		if counted, actual := takeCensus(tags).countCopies(), countFailuresUntilLoss(tags); counted > actual {
+		if counted, actual := countFragments(tags).countCopies(), countFailuresUntilLoss(tags); counted > actual {
 			t.Fatalf("tags %x count as %d copies, but %d failures lose the payload", tags, counted, actual)
 		}
 		if planned := planRestore(tags, random.Perm(len(tags)), 3); countFailuresUntilLoss(planned) < 3 {

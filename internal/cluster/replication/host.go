@@ -40,17 +40,17 @@ type Config struct {
 	Maps              clustermap.Source
 	// CanServe, unless nil, is false while the node could answer no client as a leader. It must not block.
 	CanServe func() bool
-	// Witness may be nil.
-	Witness Witness
+	// RollbackMarkerStore may be nil.
+	RollbackMarkerStore RollbackMarkerStore
 	// Governor is nil if nothing is paced.
 	Governor *admission.Governor
 	// OnFailure is called once, in a task of its own, when the SSD has failed, is corrupt or was
 	// rolled back. The Host sends nothing afterwards.
 	OnFailure func(error)
 
-	// CheckpointLogSize is the memory of new log entries that triggers a checkpoint. As much again
+	// TruncationLogSize is the memory of new log entries that triggers a log truncation. As much again
 	// is kept for followers that lag. The default is 64 MiB.
-	CheckpointLogSize int64
+	TruncationLogSize int64
 	// SnapshotChunkSize is the size of one snapshot request. The default is 256 KiB.
 	SnapshotChunkSize int
 	// ScrubInterval is the pause between two verifications of all payloads. The default is one hour.
@@ -76,13 +76,13 @@ type Host struct {
 	counters  stagingCounters
 	failure   atomic.Pointer[error]
 
-	// structureLock serializes checkpoints and the creation and destruction of replicas.
+	// structureLock serializes log truncations and the creation and destruction of replicas.
 	structureLock     *sched.Semaphore
 	restoreBytes      *sched.Semaphore
 	outgoingSnapshots *sched.Semaphore
 	incomingSnapshots snapshotSlots
 
-	pollSignal, timerSignal, durableSignal, checkpointSignal, deferredApplySignal, witnessSignal sched.Signal
+	pollSignal, timerSignal, durableSignal, logTruncationSignal, deferredApplySignal, rollbackMarkerSignal sched.Signal
 
 	tick       tickClock
 	activeTick atomic.Int64
@@ -109,14 +109,14 @@ type Host struct {
 	positionSequence    atomic.Uint64
 	hasUnsavedPositions atomic.Bool
 	// payloadSequence is the last record with payloads.
-	payloadSequence        atomic.Uint64
-	space                  atomic.Uint64
-	pendingSize            atomic.Int64
-	logSizeSinceCheckpoint atomic.Int64
-	// checkpointCount counts the checkpoints that have started.
-	checkpointCount atomic.Int64
-	// checkpointTick is when the last one started.
-	checkpointTick atomic.Int64
+	payloadSequence           atomic.Uint64
+	space                     atomic.Uint64
+	pendingSize               atomic.Int64
+	logSizeSinceLogTruncation atomic.Int64
+	// logTruncationCount counts the log truncations that have started.
+	logTruncationCount atomic.Int64
+	// logTruncationTick is when the last one started.
+	logTruncationTick atomic.Int64
 
 	durableMutex    sync.Mutex
 	durableReplicas []*replica
@@ -125,7 +125,7 @@ type Host struct {
 // Open replays the journal, loads the state machine of every replica and starts serving.
 func Open(config Config) (*Host, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	config.CheckpointLogSize = cmp.Or(config.CheckpointLogSize, 64<<20)
+	config.TruncationLogSize = cmp.Or(config.TruncationLogSize, 64<<20)
 	config.SnapshotChunkSize = cmp.Or(config.SnapshotChunkSize, 256<<10)
 	config.ScrubInterval = cmp.Or(config.ScrubInterval, time.Hour)
 	config.StagingCode = cmp.Or(config.StagingCode, maxDataCount)
@@ -134,8 +134,8 @@ func Open(config Config) (*Host, error) {
 		config: config, scheduler: scheduler, structureLock: sched.NewSemaphore(scheduler, 1),
 		outgoingSnapshots: sched.NewSemaphore(scheduler, maxOutgoingSnapshots), restoreBytes: sched.NewSemaphore(scheduler, maxRestoreBytes),
 		pollSignal: scheduler.NewSignal(), timerSignal: scheduler.NewSignal(),
-		durableSignal: scheduler.NewSignal(), checkpointSignal: scheduler.NewSignal(),
-		deferredApplySignal: scheduler.NewSignal(), witnessSignal: scheduler.NewSignal(),
+		durableSignal: scheduler.NewSignal(), logTruncationSignal: scheduler.NewSignal(),
+		deferredApplySignal: scheduler.NewSignal(), rollbackMarkerSignal: scheduler.NewSignal(),
 	}
 	h.tick.scheduler = scheduler
 	h.tick.period.Store(&tickPeriod{tickCount: 1})
@@ -155,7 +155,7 @@ func Open(config Config) (*Host, error) {
 	h.registerHandler(methodQueryHolder, h.handleQueryHolder)
 	h.registerHandler(methodCheckRemoval, h.handleCheckRemoval)
 	h.registerHandler(methodErase, h.handleErase)
-	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runDeferredApplies, h.runCheckpoints, h.runScrub, h.runWitness} {
+	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runDeferredApplies, h.runLogTruncations, h.runScrub, h.runRollbackMarker} {
 		scheduler.Go(task)
 	}
 	return h, nil
@@ -192,7 +192,7 @@ func (h *Host) recoverState() error {
 		p.positions = append(p.positions, recorded.journalPosition)
 	}
 	h.journalBoot()
-	if err := h.checkWitness(); err != nil {
+	if err := h.checkRollbackMarker(); err != nil {
 		return err
 	}
 	for _, stored := range descriptors {
@@ -201,7 +201,7 @@ func (h *Host) recoverState() error {
 			if err := h.startReplica(stored, *state); err != nil {
 				return err
 			}
-			h.logSizeSinceCheckpoint.Add(state.log.getSizeAfter(stored.applied.index) + 1)
+			h.logSizeSinceLogTruncation.Add(state.log.getSizeAfter(stored.applied.index) + 1)
 		}
 	}
 	for _, id := range h.journal.ListPayloads() {
@@ -223,7 +223,7 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 	defer h.structureLock.Release(1)
 	var created []descriptor
 	for _, shard := range append([]clustermap.Shard{initial.Control}, initial.Shards...) {
-		founding, isMember := h.newFoundingDescriptor(initial, &shard)
+		bootstrap, isMember := h.newBootstrapDescriptor(initial, &shard)
 		if !isMember {
 			continue
 		}
@@ -235,8 +235,8 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 		if predecessor := h.replicas.get(shard.ID); isSuperseded && predecessor != nil {
 			predecessor.closeReplica()
 		}
-		if existing.id == 0 || isSuperseded || h.closeIfEmpty(replicaKey{shard.ID, founding.id}) {
-			created = append(created, founding)
+		if existing.id == 0 || isSuperseded || h.closeIfEmpty(replicaKey{shard.ID, bootstrap.id}) {
+			created = append(created, bootstrap)
 		}
 	}
 	if len(created) == 0 {
@@ -255,10 +255,10 @@ func (h *Host) Bootstrap(initial *clustermap.Map) error {
 			return err
 		}
 	}
-	return h.writeCheckpoint()
+	return h.runLogTruncation()
 }
 
-// closeIfEmpty closes a replica that a snapshot has created and not completed. A founder must not
+// closeIfEmpty closes a replica that a snapshot has created and not completed. A bootstrap node must not
 // stay in that state: it counts as a voter, but cannot vote for the leader that would complete it.
 func (h *Host) closeIfEmpty(key replicaKey) (isEmpty bool) {
 	r := h.findReplica(key)

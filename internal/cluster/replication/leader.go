@@ -53,7 +53,7 @@ type leaderState struct {
 	// deferralCount counts the unfinished calls of DeferHandover, and backgroundDeferralCount
 	// those of them for which no client waits.
 	deferralCount, backgroundDeferralCount int
-	audit                                  auditState
+	redundancyCheck                        redundancyCheckState
 	coded                                  codedState
 	// dataCount is the data fragment count of the last payload.
 	dataCount int
@@ -76,7 +76,7 @@ func (r *replica) endLeadership() {
 	r.releaseAdmissions(^uint64(0))
 	if r.leader.term == r.term {
 		for _, f := range r.leader.followers {
-			r.sendMessage(message{kind: kindResign, to: f.id, term: r.term})
+			r.sendMessage(message{kind: kindStepDown, to: f.id, term: r.term})
 		}
 	}
 	r.leader, r.election.contactTick = nil, r.host.tick.Load()
@@ -259,7 +259,7 @@ func (r *replica) pollLeader(current *clustermap.Map, tick int64) {
 		}
 	}
 	if r.isServing() {
-		r.pollAudit(current, tick)
+		r.pollRedundancyCheck(current, tick)
 		r.handOverIfSSDIsFull(tick)
 		r.reconcileGroup(current, tick)
 	}

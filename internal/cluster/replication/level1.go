@@ -40,7 +40,7 @@ func (h *Host) handleReadPayload(key replicaKey, reader *wire.Reader) ([]byte, e
 }
 
 // storeLevel1Copies is storeParts for a voter that may lack methodStoreParts.
-func (a *audit) storeLevel1Copies(memberIndex int, parts []offeredPart) []partTag {
+func (a *redundancyCheck) storeLevel1Copies(memberIndex int, parts []offeredPart) []partTag {
 	tags := make([]partTag, len(parts))
 	for index, part := range parts {
 		if part.tag != wholePart {

@@ -76,8 +76,8 @@ const (
 const (
 	// kindLeaderHeartbeat is a Raft heartbeat that gets no response.
 	kindLeaderHeartbeat messageKind = 64 + iota
-	// kindResign ends the sender's leadership of term.
-	kindResign
+	// kindStepDown ends the sender's leadership of term.
+	kindStepDown
 	// kindConfirm asks whether the recipient's term is at most term. hint identifies the check.
 	kindConfirm
 	// kindConfirmResponse repeats hint. flag is set if the recipient has reached a later term.
@@ -89,8 +89,8 @@ const (
 	kindStateReport
 	// kindSnapshotRequest answers an append to a replica that has no applied state.
 	kindSnapshotRequest
-	// kindAuditRequest reports that the sender has lost a payload.
-	kindAuditRequest
+	// kindRedundancyCheckRequest reports that the sender has lost a payload.
+	kindRedundancyCheckRequest
 	// kindReportWithdrawal shortens the log of the sender's kindStateReport to logTerm and index.
 	kindReportWithdrawal
 	// kindCommitNotice says that the entry with logTerm at index commit is committed. Earlier releases ignore it.

@@ -87,7 +87,7 @@ type payloadState struct {
 	// payload of a truncated entry cannot go earlier, because a later leader may append the entry again.
 	candidates []journal.PayloadID
 	releases   []pendingRelease
-	// hasLostCopy is set from finding a corrupt copy until a leader's next audit.
+	// hasLostCopy is set from finding a corrupt copy until a leader's next redundancy check.
 	hasLostCopy bool
 	// formerHolders are the nodes of removed replicas, which may still hold payloads.
 	formerHolders []*peer
@@ -175,7 +175,7 @@ func (h *Host) handleCorruptPayload(id journal.PayloadID) {
 	}
 }
 
-// runScrub also has the leaders audit, which finds the lost copies that no replica has reported.
+// runScrub also has the leaders redundancy check, which finds the lost copies that no replica has reported.
 func (h *Host) runScrub() {
 	for {
 		sched.Sleep(h.scheduler, h.config.ScrubInterval)
@@ -186,7 +186,7 @@ func (h *Host) runScrub() {
 		for _, r := range h.replicas.list() {
 			r.runLocked(func() {
 				if r.leader != nil && len(r.payloads.retained) > 0 {
-					r.requestAudit(false)
+					r.requestRedundancyCheck(false)
 				}
 			})
 		}

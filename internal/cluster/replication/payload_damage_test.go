@@ -27,7 +27,7 @@ func TestEveryDetectedCorruptFragmentIsRestored(t *testing.T) {
 	for name, detect := range map[string]func(c *testCluster, holder *testNode, id journal.PayloadID){
 		"journal move": func(c *testCluster, holder *testNode, _ journal.PayloadID) {
 			c.runOn(holder, func(sched.Scheduler) {
-				if err := holder.host.Checkpoint(); err != nil {
+				if err := holder.host.TruncateLog(); err != nil {
 					c.Fatal(err)
 				}
 				if err := holder.host.journal.Erase(); err != nil {

@@ -33,7 +33,7 @@ type pendingWrite struct {
 	responses    []*raftpb.Message
 }
 
-// handleAppend drops a message that the node has no room for. The leader then hedges, and sends the
+// handleAppend drops a message that the node has no space for. The leader then hedges, and sends the
 // entries again once they are committed.
 func (r *replica) handleAppend(m *message) {
 	r.noteLeaderContact(m)
@@ -45,7 +45,7 @@ func (r *replica) handleAppend(m *message) {
 		return
 	}
 	if len(m.payloads) > 0 && !r.refusal.admitPayloads(usage, wire.SumLengths(m.payloads), max(m.commit, r.commit), r.host.tick.Load()) {
-		// The committed entries need no payload, and may be the seals that make room.
+		// The committed entries need no payload, and may be the seals that make space.
 		if m.commit <= m.index {
 			return
 		}
@@ -102,7 +102,7 @@ func (r *replica) persistAppend(m *raftpb.Message) {
 		for _, removed := range r.log.appendEntries(entries) {
 			r.payloads.discardEntry(r.key.shard, removed)
 		}
-		r.host.logSizeSinceCheckpoint.Add(r.log.getSizeAfter(entries[0].GetIndex() - 1))
+		r.host.logSizeSinceLogTruncation.Add(r.log.getSizeAfter(entries[0].GetIndex() - 1))
 		var maxDelay time.Duration
 		if !hasVoteChanged && r.log.getLastIndex() <= r.commit {
 			maxDelay = lazySyncDelay
@@ -161,7 +161,7 @@ func (r *replica) takeOfferedPayloads(firstIndex uint64) (payloads []journal.Pay
 }
 
 func (r *replica) writeHardState(isLazy bool) journal.Sequence {
-	r.host.logSizeSinceCheckpoint.Add(entryOverhead)
+	r.host.logSizeSinceLogTruncation.Add(entryOverhead)
 	if isLazy {
 		return r.writeRecord(r.log.getLastIndex(), nil, nil, lazySyncDelay)
 	}

@@ -80,7 +80,7 @@ func (m *testMachine) confirmLeadership() error {
 }
 
 func TestConcurrentUseOnGoroutines(t *testing.T) {
-	cluster := startRealCluster(t, Config{JournalCapacity: 16 << 20, CheckpointLogSize: 64 << 10}, func() device.Disk {
+	cluster := startRealCluster(t, Config{JournalCapacity: 16 << 20, TruncationLogSize: 64 << 10}, func() device.Disk {
 		return device.NewMemoryDisk().Attach(sched.Real{})
 	})
 	sched.RunLimited(sched.Real{}, 1500, 20, func(index int) {

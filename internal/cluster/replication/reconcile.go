@@ -178,8 +178,8 @@ func (r *replica) reconcileGroup(current *clustermap.Map, tick int64) {
 		return
 	}
 	switch change, replaced := plan.planChange(); {
-	case replaced != 0 && table.isLive(table.findIndex(replaced)) && l.audit.getMinCopies(table) < clustermap.PayloadCopyCount:
-		// The audit must first restore the copies that earlier voters have taken with them.
+	case replaced != 0 && table.isLive(table.findIndex(replaced)) && l.redundancyCheck.getMinCopies(table) < clustermap.PayloadCopyCount:
+		// The redundancy check must first restore the copies that earlier voters have taken with them.
 	case replaced == r.key.id:
 		// No voter may be in the placement yet.
 		r.startTransfer(slices.Concat(plan.placement, table.listNodes()), tick)

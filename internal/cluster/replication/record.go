@@ -77,7 +77,7 @@ type peerPosition struct {
 }
 
 // recovery is the result of replaying the journal. The replay can start before the last complete
-// checkpoint, whose records then replace what is incomplete.
+// log truncation, whose records then replace what is incomplete.
 type recovery struct {
 	states    map[replicaKey]*raftState
 	positions []peerPosition

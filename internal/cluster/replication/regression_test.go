@@ -21,7 +21,7 @@ func (n *testNode) getControlReplica() *replica {
 	return n.host.replicas.get(clustermap.ControlShard)
 }
 
-func TestFounderReplacesTheEmptyReplicaOfAnUnfinishedSnapshot(t *testing.T) {
+func TestBootstrapNodeReplacesTheEmptyReplicaOfAnUnfinishedSnapshot(t *testing.T) {
 	runCluster(t, 1, oneGroup, func(c *testCluster) {
 		next, child := *c.currentMap, clustermap.Shard{ID: 1, Nodes: c.currentMap.Control.Nodes}
 		next.Version, next.Shards = next.Version+1, []clustermap.Shard{child}

@@ -47,7 +47,7 @@ func (h *Host) handleCheckRemoval(key replicaKey, _ *wire.Reader) ([]byte, error
 	r.runLocked(func() {
 		if r.isServing() && r.table.Load().hasRemoved(key.id) {
 			r.payloads.addFormerHolder(h.getPeer(key.id.getNode()))
-			a := &r.leader.audit
+			a := &r.leader.redundancyCheck
 			mayDestroy = a.isClean()
 			a.isForced = a.isForced || !mayDestroy
 		}

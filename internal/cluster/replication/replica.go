@@ -253,7 +253,7 @@ func (r *replica) handleMessage(m *message) {
 		r.handleAppendResponse(m)
 	case kindLeaderHeartbeat:
 		r.handleClaim(m)
-	case kindResign:
+	case kindStepDown:
 		if m.from == r.leaderID && m.term == r.term {
 			r.forgetLeader()
 		}
@@ -274,9 +274,9 @@ func (r *replica) handleMessage(m *message) {
 		if f := r.findFollower(m.from); f != nil && m.term == r.term {
 			r.startSnapshot(f)
 		}
-	case kindAuditRequest:
+	case kindRedundancyCheckRequest:
 		if r.leader != nil {
-			r.requestAudit(true)
+			r.requestRedundancyCheck(true)
 		}
 	}
 }
@@ -344,8 +344,8 @@ func (r *replica) GetStatus() Status {
 		return status
 	}
 	table := r.table.Load()
-	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.audit.getMinCopies(table)
-	status.LostPayloads, status.HasUndecodablePayload = r.leader.audit.lostPayloads, r.leader.audit.hasUndecodablePayload
+	status.HealthyVoterCount, status.MinPayloadCopies = 1, r.leader.redundancyCheck.getMinCopies(table)
+	status.LostPayloads, status.HasUndecodablePayload = r.leader.redundancyCheck.lostPayloads, r.leader.redundancyCheck.hasUndecodablePayload
 	status.IsStagingUnderPressure, status.Refusal = r.host.getSpace().isUnderPressure(), r.findRefusal()
 	for _, id := range table.listIDs(isVoter) {
 		status.Voters = append(status.Voters, replicaID(id).getNode())

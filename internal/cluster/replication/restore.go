@@ -22,40 +22,40 @@ const (
 )
 
 // planRestore returns what each voter must store so that a payload has copyCount copies. tags is what
-// they store, and candidates the indexes in it of those with room. Fragments go to the voters that
+// they store, and candidates the indexes in it of those with space. Fragments go to the voters that
 // store nothing; if that is not enough, whole payloads replace fragments.
 func planRestore(tags []partTag, candidates []int, copyCount int) []partTag {
 	planned := slices.Clone(tags)
 	for _, index := range candidates {
-		if census := takeCensus(planned); planned[index] == noPart && census.countCopies() < copyCount {
-			planned[index] = census.selectAddedPart()
+		if counts := countFragments(planned); planned[index] == noPart && counts.countCopies() < copyCount {
+			planned[index] = counts.selectAddedPart()
 		}
 	}
 	for _, index := range candidates {
-		if takeCensus(planned).countCopies() < copyCount {
+		if countFragments(planned).countCopies() < copyCount {
 			planned[index] = wholePart
 		}
 	}
 	// Without enough voters, whole payloads can replace fragments and add no copy.
-	if takeCensus(planned).countCopies() <= takeCensus(tags).countCopies() {
+	if countFragments(planned).countCopies() <= countFragments(tags).countCopies() {
 		return tags
 	}
 	return planned
 }
 
-// planFragments is planRestore for candidates that may have no room for a whole payload.
+// planFragments is planRestore for candidates that may have no space for a whole payload.
 func planFragments(tags []partTag, candidates []int, copyCount int) []partTag {
 	planned := slices.Clone(tags)
 	for _, index := range candidates {
-		if census := takeCensus(planned); planned[index] == noPart && census.countCopies() < copyCount && census.selectAddedPart().isFragment() {
-			planned[index] = census.selectAddedPart()
+		if counts := countFragments(planned); planned[index] == noPart && counts.countCopies() < copyCount && counts.selectAddedPart().isFragment() {
+			planned[index] = counts.selectAddedPart()
 		}
 	}
 	return planned
 }
 
-// listCandidates returns those of a.answering that have room for size bytes.
-func (a *audit) listCandidates(size int) []int {
+// listCandidates returns those of a.answering that have space for size bytes.
+func (a *redundancyCheck) listCandidates(size int) []int {
 	return slices.DeleteFunc(slices.Clone(a.answering), func(index int) bool {
 		if a.table.self.contains(index) {
 			return !a.replica.host.getSpace().hasCapacity(size, reserveLimit)
@@ -66,12 +66,12 @@ func (a *audit) listCandidates(size int) []int {
 
 // restorePayloads adds parts on the voters until each payload has enough copies. holdings is parallel
 // to references, has the tag on each member, and is updated.
-func (a *audit) restorePayloads(references []PayloadRef, holdings [][]partTag) {
+func (a *redundancyCheck) restorePayloads(references []PayloadRef, holdings [][]partTag) {
 	r, h := a.replica, a.replica.host
 	size, fragmentSize := 0, 0
 	for index, reference := range references {
 		size += reference.Size
-		if tag := takeCensus(holdings[index]).selectAddedPart(); tag.isFragment() {
+		if tag := countFragments(holdings[index]).selectAddedPart(); tag.isFragment() {
 			fragmentSize += tag.getSize(reference.Size)
 		}
 	}
@@ -119,7 +119,7 @@ func newRestoredPart(reference PayloadRef, content []byte, tag partTag) offeredP
 
 // storeParts returns the tag that the voter then durably has for each payload, or nil. The request has
 // a count, and each payload's term, index, size, checksum and framedPart.
-func (a *audit) storeParts(memberIndex int, parts []offeredPart) (tags []partTag) {
+func (a *redundancyCheck) storeParts(memberIndex int, parts []offeredPart) (tags []partTag) {
 	if len(parts) == 0 {
 		return nil
 	}
@@ -176,7 +176,7 @@ func (h *Host) storeRestoredParts(key replicaKey, parts []offeredPart) (tags []b
 			if payload, isNeeded := r.convertToJournal(&part); isNeeded && !isReleased {
 				record := journal.Record{Log: emptyRecord, Cause: device.CauseRepair, Payloads: []journal.Payload{payload}, MaxDelay: lazySyncDelay}
 				raiseTo(&h.payloadSequence, uint64(h.journal.Append(record)))
-				h.logSizeSinceCheckpoint.Add(1)
+				h.logSizeSinceLogTruncation.Add(1)
 			}
 			tags = append(tags, byte(h.getLocalTag(r.getPayloadID(reference))))
 		}

@@ -311,7 +311,7 @@ func TestRolledBackStoreIsDetected(t *testing.T) {
 		n := c.nodes[2]
 		store := n.store.Clone()
 		c.waitForWrites(time.Second)
-		c.runOn(n, func(sched.Scheduler) { _ = n.host.Checkpoint() })
+		c.runOn(n, func(sched.Scheduler) { _ = n.host.TruncateLog() })
 		c.rollBackNode(n, ssdImage{n.incarnation, n.disk, store})
 		c.startNode(n)
 		c.sleepFor(time.Second)
@@ -349,7 +349,7 @@ func TestRemovedReplicasKeepPayloadsUntilRestored(t *testing.T) {
 		if status := c.findLeader(0).getMachine(0).replica.GetStatus(); status.MinPayloadCopies != 2 {
 			t.Fatalf("status is %+v; expected that only one live holder is replaced", status)
 		}
-		// Silent voters are replaced whatever they hold.
+		// Unresponsive voters are replaced whatever they hold.
 		for _, id := range c.findLeader(0).getMachine(0).replica.GetStatus().Voters[:2] {
 			c.crashNode(c.nodes[id-1])
 		}
@@ -452,7 +452,7 @@ func TestIdleClusterFailsOver(t *testing.T) {
 				c.waitForWrites(1200 * time.Millisecond)
 				return
 			}
-			// A client turns to the followers once its leader has been silent for rpc.SilenceTimeout.
+			// A client turns to the followers once its leader has been unresponsive for rpc.SilenceTimeout.
 			c.sleepFor(rpc.SilenceTimeout)
 			for _, n := range c.nodes {
 				for _, r := range n.host.replicas.list() {

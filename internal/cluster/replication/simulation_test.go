@@ -169,7 +169,7 @@ func (c *testCluster) runFaultPhase() {
 func runFaultSimulation(t *testing.T, seed uint64, level clustermap.Level) uint64 {
 	options := clusterOptions{nodeCount: 5 + int(seed%4), groupCount: 3, level: level, config: Config{
 		StagingCode:     maxDataCount - StagingCode(seed%5/4),
-		JournalCapacity: 1 << (20 + seed/4%3*2), CheckpointLogSize: 1 << (12 + seed/12%3*4), SnapshotChunkSize: 100, ScrubInterval: 20 * time.Second,
+		JournalCapacity: 1 << (20 + seed/4%3*2), TruncationLogSize: 1 << (12 + seed/12%3*4), SnapshotChunkSize: 100, ScrubInterval: 20 * time.Second,
 	}}
 	return runCluster(t, seed, options, func(c *testCluster) {
 		for range 2 {

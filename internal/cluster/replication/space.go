@@ -3,17 +3,17 @@ package replication
 import "stripeseal/internal/storage/journal"
 
 // The journal's usage limits, in sixteenths of its capacity. The space above the last one is for
-// log records, so that a full journal can still commit a seal and take a checkpoint.
+// log records, so that a full journal can still commit a seal and take a log truncation.
 const (
 	pressureLimit = 8  // live payloads above which shards seal early
 	clientLimit   = 12 // proposals
 	reserveLimit  = 13 // proposals with UsesReserve, and repair
 	hardLimit     = 14 // payloads that a leader has admitted already
-	logLimit      = 15 // entries without a payload, while a checkpoint can free space
+	logLimit      = 15 // entries without a payload, while a log truncation can free space
 )
 
-// idleCheckpointTicks is the least time between two checkpoints without a new record.
-const idleCheckpointTicks = 20
+// idleLogTruncationTicks is the least time between two log truncations without a new record.
+const idleLogTruncationTicks = 20
 
 // journalSpace is a journal.Usage packed into one word: the capacity and the used size in units of
 // spaceUnit, a bit for pressure, and nearlyFullSSDBit.
@@ -40,7 +40,7 @@ func packSpace(usage journal.Usage) journalSpace {
 }
 
 // needsSeals is true if live payloads fill half of the journal, or if the extents that they pin would
-// refuse a proposal even after a checkpoint. Partly live extents can pin more than twice their live
+// refuse a proposal even after a log truncation. Partly live extents can pin more than twice their live
 // size without being worth a move. See journal/decisions/refused-writes.md.
 func needsSeals(usage journal.Usage) bool {
 	pinnedSize := usage.Used - usage.Queued - usage.SinceLogRelease
@@ -49,7 +49,7 @@ func needsSeals(usage journal.Usage) bool {
 		pinnedSize+getRetainedLogSize(usage)+largestPayloadSize > usage.Capacity/16*clientLimit
 }
 
-// getRetainedLogSize returns the most that the log pins without making a checkpoint due for space.
+// getRetainedLogSize returns the most that the log pins without making a log truncation due for space.
 func getRetainedLogSize(usage journal.Usage) int64 { return max(usage.ExtentSize, usage.Capacity/16) }
 
 func (s journalSpace) isUnderPressure() bool { return s&1 != 0 }
@@ -63,34 +63,34 @@ func (s journalSpace) hasCapacity(size int, limit int64) bool {
 
 func (h *Host) getSpace() journalSpace { return journalSpace(h.space.Load()) }
 
-// refreshUsage publishes the journal's usage and starts a checkpoint if one is due.
+// refreshUsage publishes the journal's usage and starts a log truncation if one is due.
 func (h *Host) refreshUsage() journal.Usage {
 	usage := h.journal.GetUsage()
 	h.space.Store(uint64(packSpace(usage)))
-	if h.isCheckpointDue(usage) {
-		h.checkpointSignal.Notify()
+	if h.isLogTruncationDue(usage) {
+		h.logTruncationSignal.Notify()
 	}
 	return usage
 }
 
-// isCheckpointDue is true once the log is large in memory or pins much of the journal. When space
+// isLogTruncationDue is true once the log is large in memory or pins much of the journal. When space
 // is scarce, it is enough that the log pins more than the extent that is being written.
-func (h *Host) isCheckpointDue(usage journal.Usage) bool {
-	logSize := h.logSizeSinceCheckpoint.Load()
+func (h *Host) isLogTruncationDue(usage journal.Usage) bool {
+	logSize := h.logSizeSinceLogTruncation.Load()
 	if usage.SinceLogRelease <= getRetainedLogSize(usage) {
-		return logSize >= h.config.CheckpointLogSize
+		return logSize >= h.config.TruncationLogSize
 	}
 	if logSize == 0 {
-		// The records of the last checkpoint can span extents, and refused puts add no record.
-		return usage.Used > usage.Capacity*5/8 && h.tick.Load()-h.checkpointTick.Load() >= idleCheckpointTicks
+		// The records of the last log truncation can span extents, and refused puts add no record.
+		return usage.Used > usage.Capacity*5/8 && h.tick.Load()-h.logTruncationTick.Load() >= idleLogTruncationTicks
 	}
-	return logSize >= h.config.CheckpointLogSize || usage.SinceLogRelease > usage.Capacity*3/8 || usage.Used > usage.Capacity*5/8
+	return logSize >= h.config.TruncationLogSize || usage.SinceLogRelease > usage.Capacity*3/8 || usage.Used > usage.Capacity*5/8
 }
 
-// isLogFull reports whether size bytes of entries must wait for a checkpoint. If none can free space,
+// isLogFull reports whether size bytes of entries must wait for a log truncation. If none can free space,
 // entries are taken, because they may be the seals and deletes that do.
 func (h *Host) isLogFull(usage journal.Usage, size int) bool {
-	return !packSpace(usage).hasCapacity(size, logLimit) && h.isCheckpointDue(usage)
+	return !packSpace(usage).hasCapacity(size, logLimit) && h.isLogTruncationDue(usage)
 }
 
 // getPendingLimit bounds the bytes that this node has proposed and not applied.

@@ -24,7 +24,7 @@ func (r *replica) HasSSDSpace() bool {
 	return clustermap.VoterCount-fullCount >= clustermap.QuorumSize
 }
 
-// handOverIfSSDIsFull moves the leadership to a voter whose SSD has room, since the leader's index may stall.
+// handOverIfSSDIsFull moves the leadership to a voter whose SSD has space, since the leader's index may stall.
 func (r *replica) handOverIfSSDIsFull(tick int64) {
 	if !r.host.getSpace().isSSDNearlyFull() {
 		return

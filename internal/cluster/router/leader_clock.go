@@ -46,14 +46,14 @@ func (c *leaderClock) update(other leaderClock) {
 	}
 }
 
-// outrunClock is a reading on which the leader's clock had gained by detectedAt.
-type outrunClock struct {
+// clockGainSample is a reading on which the leader's clock had gained by detectedAt.
+type clockGainSample struct {
 	leaderClock
 	detectedAt time.Duration
 }
 
 // clockGains is the evidence, oldest first, that a leader's clock has run fast, or the local one slow.
-type clockGains []outrunClock
+type clockGains []clockGainSample
 
 func (g *clockGains) compareReadings(earlier, later leaderClock) {
 	if _, latest := earlier.convertTime(later.receivedAt); earlier.term != later.term || later.reading <= latest {
@@ -65,7 +65,7 @@ func (g *clockGains) compareReadings(earlier, later leaderClock) {
 	if len(*g) == maxClockGainCount {
 		(*g)[1].leaderClock, *g = (*g)[0].leaderClock, (*g)[1:]
 	}
-	*g = append(*g, outrunClock{earlier, later.receivedAt})
+	*g = append(*g, clockGainSample{earlier, later.receivedAt})
 }
 
 // convertDeadline returns the earliest time on the leader's clock, whenever it has made its gains.

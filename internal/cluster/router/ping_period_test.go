@@ -7,7 +7,7 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// Two attempts wait for the same silent node. The next step of the later one must not wait for a second silent node.
+// Two attempts wait for the same unresponsive node. The next step of the later one must not wait for a second unresponsive node.
 func TestFailedAttemptAtASuspectNodeRenewsThePingPeriod(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		for range 2 {

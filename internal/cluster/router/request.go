@@ -268,7 +268,7 @@ func (r *request) finishAttempt(node *clustermap.Node, sentAt, timeout time.Dura
 		if !r.wasRedirected {
 			r.increaseBackoff()
 		}
-		// The next attempt is a guess, and a shard often has no leader because one of its nodes is silent.
+		// The next attempt is a guess, and a shard often has no leader because one of its nodes is unresponsive.
 		r.requiresPing = r.requiresPing || header.Status == protocol.StatusNotLeader && header.Leader == 0
 	}
 	return result{header, reader}, nil
@@ -310,7 +310,7 @@ func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Hea
 	r.requiresPing = true
 	r.router.mutex.Lock()
 	defer r.router.mutex.Unlock()
-	// Each failed attempt renews the period, so that the next step of its caller cannot wait for a second silent node.
+	// Each failed attempt renews the period, so that the next step of its caller cannot wait for a second unresponsive node.
 	if !r.isLate {
 		r.router.getNodeState(node).isSuspect = true
 		r.router.requiresPingUntil = r.router.scheduler.Now() + pingPeriod

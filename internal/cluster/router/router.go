@@ -3,8 +3,8 @@
 //
 // A node that fails a request is suspect, and gets no request until it answers a ping. A request
 // that meets a suspect node pings the shard's other nodes in parallel and continues only with
-// those that answer. Any number of silent nodes therefore costs it one rpc.SilenceTimeout.
-// Machines often fail together, so for a moment after a node falls silent, all requests do so.
+// those that answer. Any number of unresponsive nodes therefore costs it one rpc.SilenceTimeout.
+// Machines often fail together, so for a moment after a node falls unresponsive, all requests do so.
 //
 // A request whose leader is unreachable goes to a follower, which relays it if it can.
 package router
@@ -59,7 +59,7 @@ type Router struct {
 	uploadWindow *sched.Window
 	// uploadBacklog is the bytes that wait for uploadWindow.
 	uploadBacklog atomic.Int64
-	// longDelayCount is the calls of WaitForSlowSigner that exceed longResignDelay.
+	// longDelayCount is the calls of WaitForSlowSigner that exceed longSignatureDelay.
 	longDelayCount atomic.Int32
 	// leaderWatches maps a clustermap.ShardID to a *leaderWatch.
 	leaderWatches sync.Map
@@ -177,7 +177,7 @@ func (r *request) convertResult(attempt result, err error) (*wire.Reader, error)
 }
 
 // RecordStall is told how long a call to another service took. After one that may have waited for a
-// silent node, requests need a ping as they do after a node has become suspect.
+// unresponsive node, requests need a ping as they do after a node has become suspect.
 func (r *Router) RecordStall(duration time.Duration) {
 	if duration >= rpc.SilenceTimeout/2 {
 		r.mutex.Lock()

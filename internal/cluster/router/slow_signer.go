@@ -8,12 +8,12 @@ import (
 )
 
 const (
-	// A delayed request holds the memory of its body, so only maxLongDelayCount wait for over longResignDelay.
-	longResignDelay   = 45 * time.Second
-	maxLongDelayCount = 4
-	// resignMargin is the resolution of X-Amz-Date.
-	resignMargin       = time.Second
-	callerPollInterval = time.Second
+	// A delayed request holds the memory of its body, so only maxLongDelayCount wait for over longSignatureDelay.
+	longSignatureDelay = 45 * time.Second
+	maxLongDelayCount  = 4
+	// signatureRetryMargin is the resolution of X-Amz-Date.
+	signatureRetryMargin = time.Second
+	callerPollInterval   = time.Second
 )
 
 // WaitForSlowSigner delays the refusal of an old signature until its signer's clock, if that is slow, has passed the
@@ -27,13 +27,13 @@ func (r *Router) WaitForSlowSigner(ctx context.Context) {
 	if timing.SignatureAge <= protocol.MaxFreshSignatureAge {
 		return
 	}
-	if timing.SignatureAge > longResignDelay {
+	if timing.SignatureAge > longSignatureDelay {
 		defer r.longDelayCount.Add(-1)
 		if r.longDelayCount.Add(1) > maxLongDelayCount {
 			return
 		}
 	}
-	for end := timing.StartedAt + timing.SignatureAge + resignMargin; r.scheduler.Now() < end && ctx.Err() == nil; {
+	for end := timing.StartedAt + timing.SignatureAge + signatureRetryMargin; r.scheduler.Now() < end && ctx.Err() == nil; {
 		if _, err := caller.Confirm(timing.StartedAt, callerPollInterval); err != nil {
 			return
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // admissionQueue has the connections without an authenticated request, oldest first. It never refuses
-// a new one, so silent callers cannot exclude others or the probes.
+// a new one, so unresponsive callers cannot exclude others or the probes.
 type admissionQueue struct {
 	mutex sync.Mutex
 	// holders has a *queuedHolder for each connection, and sourceCounts their number for each source.

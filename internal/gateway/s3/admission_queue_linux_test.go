@@ -13,10 +13,10 @@ func TestFloodClosesNoConnectionOfAnotherAddress(t *testing.T) {
 	socket, dialer := gateway.dial(), net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP("127.0.0.2")}}
 	var flood []net.Conn
 	for range 50 {
-		silent, err := dialer.DialContext(t.Context(), "tcp", gateway.address)
+		unresponsive, err := dialer.DialContext(t.Context(), "tcp", gateway.address)
 		requireNoError(t, err)
-		defer silent.Close()
-		flood = append(flood, silent)
+		defer unresponsive.Close()
+		flood = append(flood, unresponsive)
 	}
 	for _, evicted := range flood[:40] {
 		_, _ = io.Copy(io.Discard, evicted) // It returns once the gateway has closed the connection.

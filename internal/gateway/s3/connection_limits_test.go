@@ -38,7 +38,7 @@ func (g *testGateway) stallPut(size int) net.Conn {
 	return socket
 }
 
-func TestSilentConnectionsExcludeNobody(t *testing.T) {
+func TestUnresponsiveConnectionsExcludeNobody(t *testing.T) {
 	runWithConfig(t, Config{MaxConnections: 8}, func(t *testing.T, gateway *testGateway) {
 		established, put := gateway.dial(), gateway.formatHead(adminKey, "PUT", "/tiles/k", "content-length: 0")
 		checkEqual(t, "outcome before", gateway.sendOn(established, put).outcome, "200")
@@ -179,7 +179,7 @@ func TestPoolEvictsOnlyStalledHoldersAndOnlyAsNeeded(t *testing.T) {
 	checkEqual(t, "whether the active holder is evicted", active.isEvicted, false)
 }
 
-func TestFullPoolHasRoomForOtherCredentials(t *testing.T) {
+func TestFullPoolHasCapacityForOtherCredentials(t *testing.T) {
 	const limit = 64
 	var pool resourcePool
 	fill := func(accessKey string) (holders []holder) {

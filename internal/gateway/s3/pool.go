@@ -56,10 +56,10 @@ type holding struct {
 	evictableAt time.Duration
 }
 
-// hasRoom allows a total of limit. Beyond that is a reserve of half as much, for the credentials that
+// hasCapacity allows a total of limit. Beyond that is a reserve of half as much, for the credentials that
 // hold less than what remains of it. One credential therefore cannot exclude another. Its first part
 // likewise serves the other sources of the same credential. That part is below the steps between the limits of reserveMemory.
-func (p *resourcePool) hasRoom(account poolAccount, size, limit int64) bool {
+func (p *resourcePool) hasCapacity(account poolAccount, size, limit int64) bool {
 	const sourceReserveDivisor = 16
 	total := p.usedSize + size
 	return total <= limit || p.credentialSizes[account.accessKey]+size <= limit+limit/2-total ||
@@ -94,7 +94,7 @@ func addToSum[K comparable](sums map[K]int64, key K, difference int64) {
 	}
 }
 
-// poolWaiter is a call of acquire that has found no room.
+// poolWaiter is a call of acquire that has found no space.
 type poolWaiter struct {
 	owner       holder
 	account     poolAccount
@@ -103,7 +103,7 @@ type poolWaiter struct {
 	granted chan struct{}
 }
 
-// acquire adds size to what owner holds, if hasRoom allows it. It evicts stalled holders
+// acquire adds size to what owner holds, if hasCapacity allows it. It evicts stalled holders
 // as needed, and waits for at most timeout.
 func (p *resourcePool) acquire(owner holder, size, limit int64, timeout time.Duration) bool {
 	now := sched.Real{}.Now()
@@ -155,7 +155,7 @@ func (p *resourcePool) tryGrant(owner holder, account poolAccount, size, limit i
 	if !isHolder {
 		held.account = account
 	}
-	if !p.hasRoom(held.account, size, limit) {
+	if !p.hasCapacity(held.account, size, limit) {
 		return false
 	}
 	p.changeHolding(owner, held, size)

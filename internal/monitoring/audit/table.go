@@ -46,7 +46,7 @@ type counter struct {
 	count           int64
 }
 
-// table aggregates the events of one interval. It counts every event, at the highest precision whose budget has room.
+// table aggregates the events of one interval. It counts every event, at the highest precision whose budget has space.
 type table struct {
 	// counters is keyed by appendEvent.
 	counters      map[string]*counter

@@ -24,7 +24,7 @@ const (
 	maxQueueSize = 16 << 20
 	// queueEntryOverhead is the memory of a batch besides its data.
 	queueEntryOverhead = 512
-	// batchSizeDivisor leaves room in a tile for one large record, and for the digests that a purge adds.
+	// batchSizeDivisor leaves space in a tile for one large record, and for the digests that a purge adds.
 	batchSizeDivisor = 16
 	retryInterval    = time.Second
 	// levelPollInterval is how soon a Writer starts after the upgrade to feature level 2.

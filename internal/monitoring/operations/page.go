@@ -68,14 +68,14 @@ type pageData struct {
 	Peers       []clustermap.Node
 	SortedNodes []*status.Node
 	// Drives has the drives with a rating that wear out first.
-	Drives          []status.Drive
-	SilentNodeCount int
+	Drives                []status.Drive
+	UnresponsiveNodeCount int
 }
 
 // getNodeRank orders the table of nodes.
 func getNodeRank(node *status.Node) int {
 	switch {
-	case node.IsSilent():
+	case node.IsUnresponsive():
 		return 0
 	case node.NeedsAttention():
 		return 1
@@ -110,8 +110,8 @@ func renderPage(current *status.Status, samples []sample, members []clustermap.N
 	}}
 	for index := range current.Nodes {
 		data.SortedNodes = append(data.SortedNodes, &current.Nodes[index])
-		if current.Nodes[index].IsSilent() {
-			data.SilentNodeCount++
+		if current.Nodes[index].IsUnresponsive() {
+			data.UnresponsiveNodeCount++
 		}
 	}
 	slices.SortStableFunc(data.SortedNodes, func(a, b *status.Node) int { return cmp.Compare(getNodeRank(a), getNodeRank(b)) })

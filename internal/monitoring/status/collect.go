@@ -27,7 +27,7 @@ const (
 	// lagTimeout bounds the repeats while all nodes are well but a shard is behind. Among thousands of
 	// busy shards, one standby is often late for a moment.
 	lagTimeout = time.Second
-	// hedgeDelay is how long a node may stay silent before the next one is asked for the map.
+	// hedgeDelay is how long a node may stay unresponsive before the next one is asked for the map.
 	hedgeDelay = 50 * time.Millisecond
 )
 

@@ -135,7 +135,7 @@ func (s *Status) PrintSummary(output io.Writer) error {
 // FormatNotes returns what is notable about node, such as a failed disk or a drain's progress.
 func (s *Status) FormatNotes(node *Node) string {
 	var notes []string
-	if node.IsSilent() {
+	if node.IsUnresponsive() {
 		notes = append(notes, "no answer")
 	}
 	if node.ID == s.ControlLeader {

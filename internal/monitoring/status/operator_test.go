@@ -19,7 +19,7 @@ func requireTexts(t *testing.T, output string, expected ...string) {
 	}
 }
 
-func TestEverySilentNodeIsNamedWithANextStep(t *testing.T) {
+func TestEveryUnresponsiveNodeIsNamedWithANextStep(t *testing.T) {
 	for state, expected := range map[clustermap.NodeState][]string{
 		clustermap.NodeDown: {"nodes 7-19, 21 (14 in all): each does not answer", "`journalctl -u stripeseal` of nodes 7-19, 21,"},
 		clustermap.NodeLost: {"lost after the repair delay: nodes 7-19, 21 (14 in all)", "The data of nodes 7-19, 21 is rebuilt"},

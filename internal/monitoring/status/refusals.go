@@ -4,7 +4,7 @@ import "stripeseal/internal/cluster/clustermap"
 
 // checkRefusals lowers the health while writes are refused. It comes after the checks of redundancy.
 func (s *Status) checkRefusals() {
-	// A node also refuses chunks with chunkstore.ErrFull if its SSD has no room for the slot tables.
+	// A node also refuses chunks with chunkstore.ErrFull if its SSD has no space for the slot tables.
 	isRefusing := s.FullShardCount > 0 || len(s.listNodeIDs(func(node *Node) bool { return node.Refusal != "" })) > 0
 	if ids := s.listNodeIDs((*Node).hasDataAndFullSSD); isRefusing && len(ids) > 0 {
 		s.lowerHealth(HealthDegraded, "the SSD is full on %s, so free space there first: it can make capacity disks with room count as full", formatNodeIDs(ids))

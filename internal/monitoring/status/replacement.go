@@ -21,7 +21,7 @@ func CheckReplaceable(ctx context.Context, scheduler sched.Scheduler, transport 
 		return errNotReplaceable
 	}
 	observed := c.collectView(ctx, source)
-	if observed.isReadableWithoutSilentNodes(0) {
+	if observed.isReadableWithoutUnresponsiveNodes(0) {
 		return nil
 	}
 	if !observed.hasUnreadableData() {
@@ -47,17 +47,17 @@ func LacksOnlyANode(ctx context.Context, scheduler sched.Scheduler, transport rp
 	}
 	observed := c.collectView(ctx, source)
 	upNodes := slices.DeleteFunc(slices.Clone(observed.clusterMap.Nodes), func(node clustermap.Node) bool { return node.State != clustermap.NodeUp })
-	return len(upNodes) < clustermap.VoterCount && observed.findVerifiedMargin() > 0 && observed.isReadableWithoutSilentNodes(1)
+	return len(upNodes) < clustermap.VoterCount && observed.findVerifiedMargin() > 0 && observed.isReadableWithoutUnresponsiveNodes(1)
 }
 
-// isReadableWithoutSilentNodes reports whether every shard serves, and has verified enough chunks on the nodes that
+// isReadableWithoutUnresponsiveNodes reports whether every shard serves, and has verified enough chunks on the nodes that
 // answer, and spareCount more.
-func (v *view) isReadableWithoutSilentNodes(spareCount int) bool {
-	// The shards still count the chunks of a silent node that is up in the map.
-	countedSilentCount := 0
+func (v *view) isReadableWithoutUnresponsiveNodes(spareCount int) bool {
+	// The shards still count the chunks of an unresponsive node that is up in the map.
+	countedUnresponsiveCount := 0
 	for index, node := range v.clusterMap.Nodes {
 		if report := v.nodes[index]; node.State == clustermap.NodeUp && (!report.isInService() || report.StorageEpoch != node.StorageEpoch) {
-			countedSilentCount++
+			countedUnresponsiveCount++
 		}
 	}
 	for _, group := range v.clusterMap.Shards {
@@ -69,7 +69,7 @@ func (v *view) isReadableWithoutSilentNodes(spareCount int) bool {
 		if report.VerifiedChunkMargin != nil {
 			margin = *report.VerifiedChunkMargin
 		}
-		if margin < countedSilentCount+spareCount {
+		if margin < countedUnresponsiveCount+spareCount {
 			return false
 		}
 	}

@@ -9,8 +9,8 @@ import (
 
 func (n *Node) isLost() bool { return n.State == clustermap.NodeLost }
 
-// IsSilent reports a member of the cluster that has not answered.
-func (n *Node) IsSilent() bool { return !n.IsReachable && n.State != clustermap.NodeRemoved }
+// IsUnresponsive reports a member of the cluster that has not answered.
+func (n *Node) IsUnresponsive() bool { return !n.IsReachable && n.State != clustermap.NodeRemoved }
 
 func (n *Node) hasFailedDevice() bool {
 	return slices.ContainsFunc(n.Devices, func(drive Device) bool { return drive.Failure != "" })
@@ -41,15 +41,15 @@ func (s *Status) ListNextSteps() (steps []string) {
 	}
 	urgentCount := len(steps)
 	if s.IsServing() {
-		addNodeStep(func(node *Node) bool { return node.IsSilent() && !node.isLost() && node.HoldTime == 0 },
+		addNodeStep(func(node *Node) bool { return node.IsUnresponsive() && !node.isLost() && node.HoldTime == 0 },
 			"Check the network and `journalctl -u stripeseal` of %s, and start what has stopped. Otherwise repair begins after the repair delay; `stripeseal node hold` postpones it.")
-		addNodeStep(func(node *Node) bool { return node.IsSilent() && !node.isLost() && node.HoldTime > 0 },
+		addNodeStep(func(node *Node) bool { return node.IsUnresponsive() && !node.isLost() && node.HoldTime > 0 },
 			"Start %s before the hold ends, and then run `stripeseal node release`.")
 	} else {
-		addNodeStep((*Node).IsSilent, "Bring back %s with the same disks. Only if they are permanently lost, use `stripeseal recover` and `stripeseal unreadable`.")
+		addNodeStep((*Node).IsUnresponsive, "Bring back %s with the same disks. Only if they are permanently lost, use `stripeseal recover` and `stripeseal unreadable`.")
 	}
 	addNodeStep((*Node).hasFailedDevice, "Bring back or replace the failed drives of %s.")
-	isLost := func(node *Node) bool { return node.IsSilent() && node.isLost() }
+	isLost := func(node *Node) bool { return node.IsUnresponsive() && node.isLost() }
 	switch {
 	case s.IsFullyRedundant:
 		addNodeStep(isLost, "The data of %s is rebuilt. Start each again, or run `stripeseal node remove ID`.")

@@ -91,7 +91,7 @@ func (s *Status) addShards(v *view) {
 		report := v.shards[group.ID]
 		if report.Report == nil {
 			s.countReplicas(group.Nodes, nil)
-			if v.hasSilentLeader(group.ID) {
+			if v.hasUnresponsiveLeader(group.ID) {
 				unreported, s.SurvivableFailures = append(unreported, group.ID), min(s.SurvivableFailures, 0)
 			} else {
 				leaderless, s.SurvivableFailures = append(leaderless, group.ID), -1

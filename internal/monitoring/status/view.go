@@ -126,8 +126,8 @@ func (v *view) findGroup(id clustermap.ShardID) (found control.GroupReport) {
 	return found
 }
 
-// hasSilentLeader reports whether a node without a report leads the group, with enough followers for a quorum.
-func (v *view) hasSilentLeader(id clustermap.ShardID) bool {
+// hasUnresponsiveLeader reports whether a node without a report leads the group, with enough followers for a quorum.
+func (v *view) hasUnresponsiveLeader(id clustermap.ShardID) bool {
 	followers := map[clustermap.NodeID][]clustermap.NodeID{}
 	for _, report := range v.nodes {
 		if report == nil {

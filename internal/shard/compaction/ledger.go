@@ -73,7 +73,7 @@ func (l *Ledger) RecordSeal(logicalBytes, writtenBytes, storedLogicalBytes int64
 	l.balance += computeEarned(logicalBytes) - writtenBytes
 }
 
-// addInterval drops the intervals older than 1.25 turnovers, and merges two if there is no room.
+// addInterval drops the intervals older than 1.25 turnovers, and merges two if there is no space.
 func (l *Ledger) addInterval(windowSize int64) {
 	first := l.count
 	for coveredBytes := int64(0); first > 0 && coveredBytes < windowSize+windowSize/4; first-- {

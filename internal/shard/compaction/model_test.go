@@ -155,7 +155,7 @@ func (m *model) deleteWave(fraction float64) {
 	}
 }
 
-// writeTile deletes what the workload requires to make room for one tile, and writes it.
+// writeTile deletes what the workload requires to make space for one tile, and writes it.
 func (m *model) writeTile() {
 	for len(m.free) == 0 {
 		key := m.random.IntN(len(m.keys))

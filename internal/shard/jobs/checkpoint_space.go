@@ -17,7 +17,7 @@ import (
 )
 
 // A run that the write budget has delayed can exceed the free space of a full cluster. The frees that would make
-// room cannot wait for it, so the leader reads which segments the last checkpoint needs, and frees the others.
+// space cannot wait for it, so the leader reads which segments the last checkpoint needs, and frees the others.
 
 const (
 	// maxProbeDelay bounds the time between two writes of a run that is not expected to fit. Continued frees can double it.
@@ -50,7 +50,7 @@ func sumFreeBytes(clusterMap *clustermap.Map) (total int64) {
 	return total
 }
 
-// anticipateShortage returns a shortage that delays run if it would take the last room of full disks from the compaction
+// anticipateShortage returns a shortage that delays run if it would take the last space of full disks from the compaction
 // that is due: if it exceeds maxUndelayedRunSize and half of the shard's share of the free space. Only a shard's first
 // checkpoint is delayed, because the frees may wait for a later one. The caller holds the runner's lock.
 func (c *Checkpointer) anticipateShortage(run *checkpointRun) *spaceShortage {
@@ -76,7 +76,7 @@ func (s *spaceShortage) getSpaceLimit(freeBytes int64, now time.Duration) int64 
 	availableBytes := s.storedBytes + max(freeBytes-s.freeBytes, 0)
 	switch {
 	case now < min(s.reclaimsUntil, s.probeAt+maxProbeDelay):
-		// After the run, every free waits for another one, so compaction must keep room for both.
+		// After the run, every free waits for another one, so compaction must keep space for both.
 		return availableBytes / 2
 	case now < s.probeAt:
 		return availableBytes

@@ -162,7 +162,7 @@ func (c *compactor) getReportedFillPercent(clusterMap *clustermap.Map) int {
 	return fillPercent
 }
 
-// areSealsBlockedByFileSystems reports whether some file systems are full, and too few other nodes have room for a stripe.
+// areSealsBlockedByFileSystems reports whether some file systems are full, and too few other nodes have space for a stripe.
 func areSealsBlockedByFileSystems(nodes []clustermap.Node) bool {
 	hasFullFileSystem, usableCount := false, 0
 	for index := range nodes {

@@ -194,7 +194,7 @@ func (s *sharedCompactor) serveRequest(request SharedCompactionRequest) (liveByt
 			indexesByShard[reference.ReferencingShard] = append(indexesByShard[reference.ReferencingShard], index)
 		}
 	}
-	// The limit of jobs does not apply, because the shard's own victims could occupy it for good.
+	// The limit of jobs does not apply, because the shard's own victims could occupy it permanently.
 	if len(evacuated) > 0 && s.runner.countRunning(jobRules[jobCompaction].excludedBy...) == 0 && !s.state.IsImporting() && !s.isWaitingForReserve() {
 		if s.usesReserve() {
 			evacuated = evacuated[:1]

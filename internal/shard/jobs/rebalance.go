@@ -155,11 +155,11 @@ func (r *Rebalancer) selectBatch(clusterMap *clustermap.Map) (holders []*state.S
 		return holders
 	}
 	geometry, _ := segment.ChooseGeometry(len(clusterMap.Nodes), len(clusterMap.Nodes))
-	roomBytes := int64(segment.GetStripeCapacity(geometry, clusterMap.Settings.ChunkSize)) - r.steps[0].estimate.ReadBytes
+	freeBytes := int64(segment.GetStripeCapacity(geometry, clusterMap.Settings.ChunkSize)) - r.steps[0].estimate.ReadBytes
 	for _, step := range r.steps[1:min(len(r.steps), compaction.MaxVictimCount)] {
 		holder := r.state.FindSegment(step.id)
-		roomBytes -= step.estimate.ReadBytes
-		if roomBytes < 0 || !step.isRewrite() || holder == nil || !r.isReady(holder, clusterMap) {
+		freeBytes -= step.estimate.ReadBytes
+		if freeBytes < 0 || !step.isRewrite() || holder == nil || !r.isReady(holder, clusterMap) {
 			break
 		}
 		holders = append(holders, holder)

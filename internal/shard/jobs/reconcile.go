@@ -41,9 +41,9 @@ func (r *Reclaimer) AssertReferences() error {
 func (r *Reclaimer) DropStaleReferences() error {
 	byShard := map[clustermap.ShardID][]chunkstore.SegmentID{}
 	r.state.RLock()
-	for _, lent := range r.state.SelectSegments(func(candidate *state.Segment) bool { return len(candidate.References) > 0 }) {
-		for _, reference := range lent.References {
-			byShard[reference.ReferencingShard] = append(byShard[reference.ReferencingShard], lent.Layout.ID)
+	for _, referenced := range r.state.SelectSegments(func(candidate *state.Segment) bool { return len(candidate.References) > 0 }) {
+		for _, reference := range referenced.References {
+			byShard[reference.ReferencingShard] = append(byShard[reference.ReferencingShard], referenced.Layout.ID)
 		}
 	}
 	r.state.RUnlock()

@@ -155,7 +155,7 @@ func (r *repairer) repairSegment(record state.SegmentRecord, found repairTask) e
 }
 
 // isWiderThanCluster compares a stripe with the nodes that take chunks now or are expected back. A full node
-// without a chunk of it counts only in a nearly full cluster, which has no room for narrower stripes.
+// without a chunk of it counts only in a nearly full cluster, which has no space for narrower stripes.
 func (r *repairer) isWiderThanCluster(layout *segment.Layout) bool {
 	nodes := r.term.Maps.GetMap().Nodes
 	var fullSpares []clustermap.NodeID

@@ -82,7 +82,7 @@ func (s *Sealer) updateSealThreshold(clusterMap *clustermap.Map, isUnderPressure
 }
 
 // getPressureLimits returns limits whose smallest chunks have at most 64 KiB. Those do not pay for segment.ChunkSyncCost,
-// but a journal may lack the room for a larger stripe of each shard.
+// but a journal may lack the space for a larger stripe of each shard.
 func getPressureLimits(limits stripeLimits) stripeLimits {
 	const maxChunkSize = 512 << 10
 	limits.maxChunkSize = min(limits.maxChunkSize, maxChunkSize)
@@ -98,7 +98,7 @@ func isSealDue(size, count, threshold, stripeCapacity int) bool {
 	return size >= threshold || count >= countLimit
 }
 
-// areSealsPostponed is true during a split, while staging has room. A child seals the staged tiles
+// areSealsPostponed is true during a split, while staging has space. A child seals the staged tiles
 // that it has copied, so the parent would write them needlessly. The caller holds the runner's lock.
 func (s *Sealer) areSealsPostponed() bool {
 	return s.runner.countRunning(jobSplit) > 0 && !s.hasBacklog()

@@ -15,7 +15,7 @@ const (
 	maxWindowBytes  = 128 << 20
 	// windowIdleTime is the time without a put after which the window is one largest stripe again.
 	windowIdleTime = time.Second
-	// windowPressureDelay is how long it stays so after a journal was running out of room.
+	// windowPressureDelay is how long it stays so after a journal was running out of space.
 	windowPressureDelay = time.Minute
 )
 

@@ -139,7 +139,7 @@ func (s *Splitter) scheduleSplit(clusterMap *clustermap.Map) {
 		// The split has ended, but a forced recovery of the control group may have lost the publication.
 		work = func() error { return s.node.splits.PublishShards(s.listChildren(clusterMap)[0].ID) }
 	case s.sealer.isBacklogBlocked:
-		return // The journals may have no room for a copy of the staged tiles.
+		return // The journals may have no space for a copy of the staged tiles.
 	case len(hotKeys) > 0:
 		work = func() error { return s.reserveChildren(hotKeys...) }
 	case float64(recordCount) > float64(s.node.splitTileCount)*s.load.crowding:

@@ -11,7 +11,7 @@ import (
 	"stripeseal/internal/storage/chunkstore"
 )
 
-// maxHandoffReferenceCount keeps the handoff within one command. A reference has 10 to 20 bytes, so there is room
+// maxHandoffReferenceCount keeps the handoff within one command. A reference has 10 to 20 bytes, so there is space
 // for the segments that are sealed during the split.
 const maxHandoffReferenceCount = replication.MaxCommandSize / 32
 

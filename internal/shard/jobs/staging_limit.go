@@ -16,7 +16,7 @@ import (
 func (s *Sealer) WaitForStagingCapacity(deadline time.Duration) error {
 	for {
 		s.runner.lockShared()
-		// A split needs the journals' last room for its copies of the staged tiles.
+		// A split needs the journals' last space for its copies of the staged tiles.
 		isHeldForSplit := s.isBacklogBlocked && s.runner.countRunning(jobSplit) > 0
 		hasCapacity := s.hasStagingCapacity() && !isHeldForSplit
 		// Staging bridges an outage, but must not accept what the capacity disks will never take.
@@ -42,7 +42,7 @@ func (s *Sealer) getSealError() error {
 	return cmp.Or(s.runner.getLastError(jobSealPlan), s.runner.getLastError(jobSeal))
 }
 
-// ExplainFullStaging returns the refusal for a put that staging has no room for.
+// ExplainFullStaging returns the refusal for a put that staging has no space for.
 func (s *Sealer) ExplainFullStaging() error {
 	s.runner.lockShared()
 	err := s.getSealError()

@@ -138,7 +138,7 @@ func RunWhileLeading[T any](t *Term, work func() (T, error)) (T, error) {
 }
 
 // CommitWithRetry commits an operation whose preparation would be costly to repeat. It waits out
-// refusals for as long as this leader lasts, except that of a payload for lack of room.
+// refusals for as long as this leader lasts, except that of a payload for lack of space.
 func (t *Term) CommitWithRetry(committed state.Operation, payload [][]byte) error {
 	for {
 		_, _, err := t.Sequencer.Submit(committed, &sequencer.Submission{Payload: payload, UsesReserve: len(payload) > 0})

@@ -38,7 +38,7 @@ func (p *Sequencer) proposeQueue(current *round) {
 		if err == nil {
 			continue
 		}
-		// Deletes and relocations must get through when there is no room for payloads.
+		// Deletes and relocations must get through when there is no space for payloads.
 		for _, refused := range submissions {
 			if refused.payloadSize > 0 || len(submissions) == 1 || p.propose([]*Submission{refused}, current) != nil {
 				p.refuseFirstQueued(err)
@@ -111,7 +111,7 @@ func (p *Sequencer) propose(submissions []*Submission, current *round) error {
 }
 
 const (
-	// AdmissionTimeout is how long a write waits for room before it is refused.
+	// AdmissionTimeout is how long a write waits for space before it is refused.
 	AdmissionTimeout = time.Second
 	// AdmissionRetryDelay is the pause before a write that replication has refused is proposed again.
 	AdmissionRetryDelay = 5 * time.Millisecond

@@ -70,7 +70,7 @@ func (s *KeyFilters) findFilter(locality tile.RoutingKey, now time.Duration) *ke
 	return nil
 }
 
-// addFilter returns nil if there is no room.
+// addFilter returns nil if there is no space.
 func (s *KeyFilters) addFilter(locality tile.RoutingKey, now time.Duration) *keyFilter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

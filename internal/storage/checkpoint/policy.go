@@ -23,8 +23,8 @@ const (
 	// saved credit does not pay for that run.
 	minPaidBytes = 32 * SmallestRunSize
 	// A shard saves up to maxCredit runs. It may owe maxDebt, for the last changes before it falls idle.
-	maxCredit, maxDebt  = 32, 4
-	debtForgivenessTime = 10 * time.Minute
+	maxCredit, maxDebt = 32, 4
+	deficitExpiry      = 10 * time.Minute
 
 	// mergeCount runs of one tier are merged, unless they have finalRunSize bytes.
 	mergeCount   = 32
@@ -81,7 +81,7 @@ func (p *Pacer) Observe(o Observation) bool {
 	if p.isStarted {
 		earnedBytes := max(o.TrafficBytes-p.previous.TrafficBytes, 0)
 		p.recentBytes += earnedBytes
-		p.credit += min(max(-p.credit, 0), float64(o.Now-p.previous.Now)/float64(debtForgivenessTime))
+		p.credit += min(max(-p.credit, 0), float64(o.Now-p.previous.Now)/float64(deficitExpiry))
 		p.credit = min(p.credit+float64(earnedBytes)/bytesPerCredit, maxCredit)
 	}
 	if o.ChangeIndex != p.previous.ChangeIndex {

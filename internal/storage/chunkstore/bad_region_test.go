@@ -88,7 +88,7 @@ func TestProbeRewritesABadLabelSector(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.start()
 		n.writeRange(0, 3)
-		n.requireError(n.store.SaveFinalWitnessRecord([]byte("record")), nil)
+		n.requireError(n.store.SaveFinalRollbackMarker([]byte("record")), nil)
 		// Separate failures do not add up to maxFailedProbeCount.
 		for range 2 * maxReadErrorCount {
 			n.addBadSectors(0, labelSize)
@@ -97,7 +97,7 @@ func TestProbeRewritesABadLabelSector(t *testing.T) {
 		n.requireMissingCount(makeIDs(0, 3), 0)
 		n.restart()
 		n.requireMissingCount(makeIDs(0, 3), 0)
-		if records := n.store.ListWitnessRecords(); len(records) != 1 || string(records[0]) != "record" {
+		if records := n.store.ListRollbackMarkers(); len(records) != 1 || string(records[0]) != "record" {
 			t.Fatalf("the witness records are %q, expected the saved one", records)
 		}
 	})

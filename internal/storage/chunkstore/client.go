@@ -38,7 +38,7 @@ func NewClient(_ sched.Scheduler, transport rpc.Transport) Client {
 	return rpcClient{transport: transport}
 }
 
-// NewNodeClient returns a Client that can free no chunk once a forced recovery has fenced incarnation.
+// NewNodeClient returns a Client that can free no chunk once a forced recovery has revoked incarnation.
 func NewNodeClient(transport rpc.Transport, incarnation uint64) Client {
 	return rpcClient{transport: transport, incarnation: incarnation}
 }

@@ -22,9 +22,9 @@ type capacityDisk struct {
 	log    *tableLog
 	syncs  syncState
 	// initialTrailer is the one with which the disk was opened.
-	initialTrailer        labelTrailer
-	storedLabel           storedLabel
-	isSavingWitnessRecord atomic.Bool
+	initialTrailer         labelTrailer
+	storedLabel            storedLabel
+	isSavingRollbackMarker atomic.Bool
 	// hungInspection, unless nil, is the disk at the same path whose inspection has hung.
 	hungInspection *capacityDisk
 
@@ -37,8 +37,8 @@ type capacityDisk struct {
 	readErrorCount             atomic.Int32
 	// failedProbeCount counts the calls of repairLabel since the last successful probe.
 	failedProbeCount atomic.Int32
-	// isDisplaced is the last known result of checkDisplacement.
-	isDisplaced atomic.Bool
+	// isFileReplaced is the last known result of checkFileReplacement.
+	isFileReplaced atomic.Bool
 
 	mutex   sync.Mutex
 	state   DiskState
@@ -95,7 +95,7 @@ func (d *capacityDisk) writeChanges() error {
 	} else {
 		state := d.table.takeSnapshot()
 		d.mutex.Unlock()
-		err = d.log.writeCheckpoint(&state, d.store.config.Scheduler.Random())
+		err = d.log.writeTableSnapshot(&state, d.store.config.Scheduler.Random())
 	}
 	if err != nil {
 		return d.store.checkMetadataError(err)
@@ -108,13 +108,13 @@ func (d *capacityDisk) writeChanges() error {
 
 // findSlot returns a copy of the entry of a chunk on a disk in service.
 func (d *capacityDisk) findSlot(id ChunkID) (slot, bool) {
-	if d.isDisplaced.Load() {
+	if d.isFileReplaced.Load() {
 		return slot{}, false
 	}
 	return d.findReadableSlot(id)
 }
 
-// findReadableSlot is findSlot for a disk that may be displaced.
+// findReadableSlot is findSlot for a disk that may be replaced.
 func (d *capacityDisk) findReadableSlot(id ChunkID) (slot, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

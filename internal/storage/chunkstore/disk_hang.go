@@ -23,12 +23,12 @@ const maxFailedProbeCount = 8
 func (d *capacityDisk) isReadable() bool { return d.state == DiskOK && !d.isHung }
 
 // isServing reports whether the disk's chunks count as stored. It needs the mutex.
-func (d *capacityDisk) isServing() bool { return d.isReadable() && !d.isDisplaced.Load() }
+func (d *capacityDisk) isServing() bool { return d.isReadable() && !d.isFileReplaced.Load() }
 
 func (d *capacityDisk) startWatchdog() *device.Watchdog {
 	return device.StartWatchdog(device.WatchdogConfig{
 		Scheduler: d.store.config.Scheduler, File: d.file, OnChange: d.setHung, Stopped: &d.stopped,
-		RunProbe: func(probe func() error) error { return errors.Join(d.checkDisplacement(), d.runProbe(probe)) },
+		RunProbe: func(probe func() error) error { return errors.Join(d.checkFileReplacement(), d.runProbe(probe)) },
 	})
 }
 

@@ -83,7 +83,7 @@ func (s *Store) applyDisks(configs []DiskConfig) error {
 			return fmt.Errorf("%s is in service with %d chunks; drain it, or set it offline, before its removal", status.Path, status.ChunkCount)
 		}
 	}
-	if err := s.failDisplacedDisks(configs, previous); err != nil {
+	if err := s.failDisksWithReplacedFiles(configs, previous); err != nil {
 		return err
 	}
 	disks := slices.Clone(previous)
@@ -138,9 +138,9 @@ func (s *Store) newOpening(config DiskConfig, previous *capacityDisk) *diskOpeni
 	return &diskOpening{disk: s.newDisk(config), isRequired: previous == nil && s.isOpen.Load() && !config.IsOffline}
 }
 
-// failDisplacedDisks fails the disks that are not at their paths, because the next start would not find
+// failDisksWithReplacedFiles fails the disks that are not at their paths, because the next start would not find
 // their chunks. It fails none if configs is refused. previous has the disk of each config, or nil.
-func (s *Store) failDisplacedDisks(configs []DiskConfig, previous []*capacityDisk) error {
+func (s *Store) failDisksWithReplacedFiles(configs []DiskConfig, previous []*capacityDisk) error {
 	var openings []*diskOpening
 	var replaced []*capacityDisk
 	pathErrors := make([]error, len(configs))
@@ -150,9 +150,9 @@ func (s *Store) failDisplacedDisks(configs []DiskConfig, previous []*capacityDis
 			if configs[index].IsOffline || state == DiskHung {
 				continue
 			}
-			if state == DiskDisplaced {
+			if state == DiskFileReplaced {
 				// A copy at its path has the same label.
-				pathErrors[index] = device.ErrDisplaced
+				pathErrors[index] = device.ErrFileReplaced
 			} else if state != DiskFailed {
 				if pathErrors[index] = disk.checkPath(configs[index]); pathErrors[index] == nil {
 					continue

@@ -167,7 +167,7 @@ func (o *diskOpening) planFormat() error {
 	}
 	d.label = d.planLabel(o.formatSize)
 	d.label.DiskID = config.Scheduler.Random()
-	if config.IsFounding == nil || !config.IsFounding() {
+	if config.IsBootstrapping == nil || !config.IsBootstrapping() {
 		d.label.FormatTime = config.Scheduler.WallTime().UnixMilli()
 	}
 	if d.label.UnitCount*d.label.UnitSize < 2*roundUpTo(config.MaxChunkSize, d.label.UnitSize) {

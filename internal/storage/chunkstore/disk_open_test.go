@@ -91,7 +91,7 @@ func TestTruncatedDiskDoesNotPreventTheStart(t *testing.T) {
 	}
 }
 
-func TestRefusedReloadKeepsADisplacedDiskInService(t *testing.T) {
+func TestRefusedReloadKeepsAFileReplacedDiskInService(t *testing.T) {
 	for name, changeLabel := range map[string]func(label *Label, otherDiskID uint64){
 		"another node's disk": func(label *Label, _ uint64) { label.NodeID++; label.DiskID++ },
 		"duplicate disk ID":   func(label *Label, otherDiskID uint64) { label.DiskID = otherDiskID },

@@ -38,11 +38,11 @@ func (d *capacityDisk) startService(current *table, isNew bool, suspects []Chunk
 	d.table, d.io, d.watchdog = current, newDiskScheduler(scheduler, d.file), d.startWatchdog()
 	current.lastSequence = max(current.lastSequence, d.log.marker.lastSequence)
 	if isNew || d.log.marker.needsSave {
-		d.log.needsCheckpoint = true
+		d.log.needsTableSnapshot = true
 		d.changeCount++
 	}
 	d.mutex.Unlock()
-	_ = d.commit() // after an error, the next commit writes the checkpoint
+	_ = d.commit() // after an error, the next commit writes the table snapshot
 	d.mutex.Lock()
 	isStopped, isRetaining := d.state == DiskFailed, len(current.retained) > 0
 	if !isStopped {

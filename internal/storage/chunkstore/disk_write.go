@@ -58,7 +58,7 @@ func (d *capacityDisk) beginWrite(header Header, cause device.Cause, usesReserve
 	return write, false
 }
 
-// writeChunk stores buffer, which has room for the header before the data.
+// writeChunk stores buffer, which has space for the header before the data.
 func (d *capacityDisk) writeChunk(header Header, buffer []byte, method writeMethod, class ioClass, cause device.Cause, usesReserve bool) error {
 	if err := d.checkWriteError(d.useFiles(func() error { return d.checkFileSystemSpace(len(buffer), cause, usesReserve) })); err != nil {
 		return err

@@ -10,7 +10,7 @@
 //
 //	label:  version (1), "STRPSEAL", disk ID (8), node ID, unit size and unit count (varints),
 //	        cluster ID (length-prefixed), zeros, trailer (64), CRC32C of the preceding bytes (last 4 of the block)
-//	trailer: erase number (8), witness record (length-prefixed), zeros, CRC32C of the trailer without
+//	trailer: erase number (8), rollback marker record (length-prefixed), zeros, CRC32C of the trailer without
 //	        inversions (4). Earlier releases ignore it, and write zeros.
 //	header: version (1), position in the stripe (1), part number (2; 0 unless split, the top bit
 //	        marks the last), shard (4), segment term and sequence (8 each), write term and sequence
@@ -26,11 +26,11 @@
 //
 // # Slot table, versions 1 and 2
 //
-// Each capacity disk has a checkpoint and a log on the metadata disk. Both hold records (see
+// Each capacity disk has a table snapshot and a log on the metadata disk. Both hold records (see
 // records.go). A log frame starts at a block boundary, and is valid only with the nonce of the
-// current checkpoint, whose version is that of all records.
+// current table snapshot, whose version is that of all records.
 //
-//	checkpoint: version (1), nonce (8), records
+//	table snapshot: version (1), nonce (8), records
 //	frame:      version (1), CRC32C of nonce, offset and records (4), length (4), records
 //
 // A chunk's intent record is durable before its slot is written. Its completion record is

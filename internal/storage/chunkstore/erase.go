@@ -16,7 +16,7 @@ const tailBatchSize = 256
 func (s *Store) eraseFreed() error {
 	return s.visitDisks(func(disk *capacityDisk) error {
 		switch disk.getStatus().State {
-		case DiskRebuilding, DiskHung, DiskDisplaced:
+		case DiskRebuilding, DiskHung, DiskFileReplaced:
 			return ErrBusy
 		case DiskOK:
 			return disk.eraseFreed()

@@ -6,7 +6,7 @@ import (
 	"stripeseal/internal/storage/device"
 )
 
-func TestFullFileSystemKeepsRoomForCompactionAndTheJournal(t *testing.T) {
+func TestFullFileSystemKeepsFreeSpaceForCompactionAndTheJournal(t *testing.T) {
 	const fileSystemSize = 8 << 20
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.capacityDisks[0].SetCapacity(fileSystemSize)
@@ -68,7 +68,7 @@ func TestCompactionReportsAFullFileSystemBeforeItUsesTheReserve(t *testing.T) {
 	})
 }
 
-func TestFileSystemIsNotFullOnceAWriteFindsRoom(t *testing.T) {
+func TestFileSystemIsNotFullOnceAWriteFindsFreeSpace(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.start()
 		n.capacityDisks[0].SetCapacity(n.capacityDisks[0].GetAllocatedSize())

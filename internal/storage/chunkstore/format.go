@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The label, the chunk headers and the table's checkpoint have one of these versions. Slots of
+	// The label, the chunk headers and the table's table snapshot have one of these versions. Slots of
 	// unitVersion are whole units. Those of blockVersion, from feature level 2, are blocks and may be split.
 	unitVersion, blockVersion = 1, 2
 	// formatVersion is that of log frames and of the list of damaged chunks.
@@ -49,7 +49,7 @@ type Label struct {
 	// Generation is that of the control group when an SSD last started a slot table for the disk. Earlier releases ignore it.
 	Generation clustermap.Generation
 	// FormatTime is when the disk was formatted, in Unix milliseconds. It is 0 for the disks with which a cluster was
-	// founded, and after an earlier release or a repair has written the label.
+	// bootstrapped, and after an earlier release or a repair has written the label.
 	FormatTime int64
 }
 

@@ -26,18 +26,18 @@ func TestGoldenSlotTable(t *testing.T) {
 	encoder := recordEncoder{version: unitVersion, alignment: unit}
 	stored, writing := newSlot(goldenChunk, 9*unit, 4032, slotStored), newSlot(goldenChunk, 10*unit, 4032, slotWriting)
 	log := &tableLog{disk: device.NewMemoryDisk().Attach(sched.Real{}), name: "table", size: device.BlockSize}
-	if err := log.writeCheckpoint(&snapshot{encoder: encoder, entries: []slot{stored}, firstTailSequence: 2, scrub: scrubPosition{startedAt: 12, block: 13 * unit}}, nonce); err != nil {
+	if err := log.writeTableSnapshot(&snapshot{encoder: encoder, entries: []slot{stored}, firstTailSequence: 2, scrub: scrubPosition{startedAt: 12, block: 13 * unit}}, nonce); err != nil {
 		t.Fatal(err)
 	}
 	records := encoder.appendFreed(encoder.appendSlot(nil, &writing, nil), freedExtent{block: 14 * unit, size: 4096})
 	if err := log.appendFrame(encoder.appendResidue(encoder.appendDiscard(records, 14*unit), blockRun{first: 15 * unit, count: 16 * unit})); err != nil {
 		t.Fatal(err)
 	}
-	checkpoint, err := log.disk.ReadFile("table.checkpoint")
+	tableSnapshot, err := log.disk.ReadFile("table.checkpoint")
 	if err != nil {
 		t.Fatal(err)
 	}
-	golden.Check(t, "table-checkpoint", checkpoint)
+	golden.Check(t, "table-checkpoint", tableSnapshot)
 	frame := make([]byte, device.BlockSize)
 	if err := log.file.ReadAt(frame, 0, device.CauseMetadata); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	witnessRetryDelay = 10 * time.Second
+	rollbackMarkerRetryDelay = 10 * time.Second
 
 	trailerSize   = 64
 	trailerOffset = labelSize - checksumSize - trailerSize
@@ -22,13 +22,13 @@ const (
 type labelTrailer struct {
 	// eraseNumber counts the erases of a block device.
 	eraseNumber uint64
-	// witnessRecord is the argument of SaveWitnessRecord, or empty.
-	witnessRecord []byte
+	// rollbackMarker is the argument of SaveRollbackMarker, or empty.
+	rollbackMarker []byte
 }
 
 func (t labelTrailer) encode(block []byte) {
 	fields := block[trailerOffset:][:trailerSize-checksumSize]
-	wire.AppendBytes(wire.AppendUint64(fields[:0], t.eraseNumber), t.witnessRecord)
+	wire.AppendBytes(wire.AppendUint64(fields[:0], t.eraseNumber), t.rollbackMarker)
 	appendNeutralChecksum(fields)
 }
 
@@ -40,7 +40,7 @@ func appendNeutralChecksum(fields []byte) {
 // decodeTrailer takes a valid label.
 func decodeTrailer(block []byte) labelTrailer {
 	reader := wire.NewReader(block[trailerOffset:])
-	return labelTrailer{eraseNumber: reader.Uint64(), witnessRecord: reader.Bytes()}
+	return labelTrailer{eraseNumber: reader.Uint64(), rollbackMarker: reader.Bytes()}
 }
 
 // storedLabel is the content of the label's block of a disk in service.
@@ -49,7 +49,7 @@ type storedLabel struct {
 	lock       *sched.Semaphore
 	trailer    labelTrailer
 	isUpgraded bool
-	// hasFinalRecord keeps a delayed SaveWitnessRecord from replacing the record of SaveFinalWitnessRecord.
+	// hasFinalRecord keeps a delayed SaveRollbackMarker from replacing the record of SaveFinalRollbackMarker.
 	hasFinalRecord bool
 }
 
@@ -70,15 +70,15 @@ func (d *capacityDisk) updateLabel(change func(*storedLabel)) error {
 	})
 }
 
-// SaveWitnessRecord implements replication.Witness. It uses the first disk in service that has finished its previous record.
-func (s *Store) SaveWitnessRecord(record []byte) {
+// SaveRollbackMarker implements replication.Witness. It uses the first disk in service that has finished its previous record.
+func (s *Store) SaveRollbackMarker(record []byte) {
 	for _, disk := range s.getDisks() {
-		if disk.getStatus().State == DiskOK && disk.isSavingWitnessRecord.CompareAndSwap(false, true) {
+		if disk.getStatus().State == DiskOK && disk.isSavingRollbackMarker.CompareAndSwap(false, true) {
 			s.config.Scheduler.Go(func() {
-				defer disk.isSavingWitnessRecord.Store(false)
+				defer disk.isSavingRollbackMarker.Store(false)
 				// The disk stays in service, because two nodes are down and its chunks may be readable. Another disk takes over.
-				if disk.updateLabel(func(stored *storedLabel) { stored.setWitnessRecord(record) }) != nil {
-					sched.Sleep(s.config.Scheduler, witnessRetryDelay)
+				if disk.updateLabel(func(stored *storedLabel) { stored.setRollbackMarker(record) }) != nil {
+					sched.Sleep(s.config.Scheduler, rollbackMarkerRetryDelay)
 				}
 			})
 			return
@@ -86,28 +86,28 @@ func (s *Store) SaveWitnessRecord(record []byte) {
 	}
 }
 
-// SaveFinalWitnessRecord implements replication.Witness. It uses every disk in service, since any may be offline at the next start.
-func (s *Store) SaveFinalWitnessRecord(record []byte) error {
+// SaveFinalRollbackMarker implements replication.Witness. It uses every disk in service, since any may be offline at the next start.
+func (s *Store) SaveFinalRollbackMarker(record []byte) error {
 	disks := s.getDisks()
 	errs := make([]error, len(disks))
 	sched.RunParallel(s.config.Scheduler, len(disks), func(index int) {
 		if disks[index].getStatus().State == DiskOK {
-			errs[index] = disks[index].updateLabel(func(stored *storedLabel) { stored.trailer.witnessRecord, stored.hasFinalRecord = record, true })
+			errs[index] = disks[index].updateLabel(func(stored *storedLabel) { stored.trailer.rollbackMarker, stored.hasFinalRecord = record, true })
 		}
 	})
 	return errors.Join(errs...)
 }
 
-func (s *storedLabel) setWitnessRecord(record []byte) {
+func (s *storedLabel) setRollbackMarker(record []byte) {
 	if !s.hasFinalRecord {
-		s.trailer.witnessRecord = record
+		s.trailer.rollbackMarker = record
 	}
 }
 
-// ListWitnessRecords implements replication.Witness.
-func (s *Store) ListWitnessRecords() (records [][]byte) {
+// ListRollbackMarkers implements replication.Witness.
+func (s *Store) ListRollbackMarkers() (records [][]byte) {
 	for _, disk := range s.getDisks() {
-		if record := disk.initialTrailer.witnessRecord; len(record) > 0 {
+		if record := disk.initialTrailer.rollbackMarker; len(record) > 0 {
 			records = append(records, record)
 		}
 	}

@@ -11,9 +11,9 @@ func TestTrailerKeepsTheChecksumOfTheLabel(t *testing.T) {
 	if undated.FormatTime = 0; !isDamagedCopy(append([]byte{0xff}, block[1:]...), encodeLabel(undated)) {
 		t.Fatal("FormatTime has changed the checksum of the label")
 	}
-	labelTrailer{eraseNumber: 3, witnessRecord: record}.encode(block)
+	labelTrailer{eraseNumber: 3, rollbackMarker: record}.encode(block)
 	label, err := decodeLabel(block)
-	if trailer := decodeTrailer(block); err != nil || label != expected || trailer.eraseNumber != 3 || !bytes.Equal(trailer.witnessRecord, record) {
+	if trailer := decodeTrailer(block); err != nil || label != expected || trailer.eraseNumber != 3 || !bytes.Equal(trailer.rollbackMarker, record) {
 		t.Fatalf("decoded %+v, %+v and error %v, expected what was encoded", label, trailer, err)
 	}
 }

@@ -11,7 +11,7 @@ import (
 const (
 	tableFilePrefix = "slots-"
 	frameHeaderSize = 9
-	// The log grows with the disk, so that checkpoints cost little for each chunk.
+	// The log grows with the disk, so that table snapshots cost little for each chunk.
 	logBytesPerSlot = 64
 	minLogSize      = 1 << 20
 	maxLogSize      = 64 << 20
@@ -24,20 +24,20 @@ type tableLog struct {
 	disk device.Disk
 	name string
 	size int64
-	// file is nil until the log is loaded or has its first checkpoint.
+	// file is nil until the log is loaded or has its first table snapshot.
 	file   device.File
 	nonce  uint64
 	offset int64
-	// needsCheckpoint is set if the current checkpoint's nonce is not known for certain.
-	needsCheckpoint bool
-	marker          rebuildMarker
+	// needsTableSnapshot is set if the current table snapshot's nonce is not known for certain.
+	needsTableSnapshot bool
+	marker             rebuildMarker
 }
 
 func getTableName(diskID uint64) string { return fmt.Sprintf("%s%016x", tableFilePrefix, diskID) }
 
 func newTableLog(disk device.Disk, label *Label) *tableLog {
 	size := device.RoundUp(int64(label.UnitCount / unitsPerChunk * logBytesPerSlot))
-	return &tableLog{disk: disk, name: getTableName(label.DiskID), size: min(max(size, minLogSize), maxLogSize), needsCheckpoint: true}
+	return &tableLog{disk: disk, name: getTableName(label.DiskID), size: min(max(size, minLogSize), maxLogSize), needsTableSnapshot: true}
 }
 
 func getFrameSize(recordsSize int) int64 { return device.RoundUp(int64(frameHeaderSize + recordsSize)) }
@@ -65,13 +65,13 @@ func decodeFrames(content []byte, nonce uint64) (batches [][]byte, end int64, er
 	return batches, end, nil
 }
 
-// load returns the version and the records of the checkpoint, and the records of each frame.
+// load returns the version and the records of the table snapshot, and the records of each frame.
 func (l *tableLog) load() (version byte, batches [][]byte, err error) {
-	checkpoint, err := l.disk.ReadFile(l.name + ".checkpoint")
+	tableSnapshot, err := l.disk.ReadFile(l.name + ".checkpoint")
 	if err != nil {
 		return 0, nil, err
 	}
-	reader := wire.NewReader(checkpoint)
+	reader := wire.NewReader(tableSnapshot)
 	version = reader.Byte()
 	if version > blockVersion {
 		return 0, nil, newVersionError("the slot table", version)
@@ -89,7 +89,7 @@ func (l *tableLog) load() (version byte, batches [][]byte, err error) {
 		return 0, nil, err
 	}
 	frames, end, err := decodeFrames(content, nonce)
-	l.nonce, l.offset, l.needsCheckpoint = nonce, end, err != nil
+	l.nonce, l.offset, l.needsTableSnapshot = nonce, end, err != nil
 	return version, append([][]byte{records}, frames...), err
 }
 
@@ -101,7 +101,7 @@ func (l *tableLog) closeFile() {
 }
 
 func (l *tableLog) canAppend(recordsSize int) bool {
-	return !l.needsCheckpoint && l.offset+getFrameSize(recordsSize) <= l.file.Size()
+	return !l.needsTableSnapshot && l.offset+getFrameSize(recordsSize) <= l.file.Size()
 }
 
 // appendFrame durably appends records. After an error, the next frame takes the same offset.
@@ -119,9 +119,9 @@ func (l *tableLog) appendFrame(records []byte) error {
 	return nil
 }
 
-// writeCheckpoint durably replaces the checkpoint, which empties the log.
-func (l *tableLog) writeCheckpoint(state *snapshot, nonce uint64) error {
-	l.needsCheckpoint = true
+// writeTableSnapshot durably replaces the table snapshot, which empties the log.
+func (l *tableLog) writeTableSnapshot(state *snapshot, nonce uint64) error {
+	l.needsTableSnapshot = true
 	if l.file == nil {
 		file, err := l.disk.Create(l.name+".log", l.size)
 		if err != nil {
@@ -136,6 +136,6 @@ func (l *tableLog) writeCheckpoint(state *snapshot, nonce uint64) error {
 	if err := l.disk.WriteFile(l.name+".checkpoint", state.appendRecords(wire.AppendUint64([]byte{state.encoder.version}, nonce))); err != nil {
 		return err
 	}
-	l.nonce, l.offset, l.needsCheckpoint = nonce, 0, false
+	l.nonce, l.offset, l.needsTableSnapshot = nonce, 0, false
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	defaultMaxChunkSize = 2 << 20
-	// chunkSizeLimit leaves room for a chunk's framing in an rpc body.
+	// chunkSizeLimit leaves space for a chunk's framing in an rpc body.
 	chunkSizeLimit   = rpc.MaxBodySize / 2
 	maxClusterIDSize = 1024
 )
@@ -44,13 +44,13 @@ type Config struct {
 	GetLevel func() clustermap.Level
 	// Generation is that of the control group in the node's map.
 	Generation clustermap.Generation
-	// IsFounding, if not nil, reports whether the node is still founding its cluster. See Label.FormatTime.
-	IsFounding func() bool
+	// IsBootstrapping, if not nil, reports whether the node is still bootstrap its cluster. See Label.FormatTime.
+	IsBootstrapping func() bool
 
 	Server      rpc.Server
 	FindOrphans OrphanFinder
-	// IsFenced, if not nil, reports whether a node of that incarnation must free no chunk.
-	IsFenced func(incarnation uint64) bool
+	// IsRevoked, if not nil, reports whether a node of that incarnation must free no chunk.
+	IsRevoked func(incarnation uint64) bool
 	// OnEpochChange is called, without a lock, after each change of the storage epoch that
 	// follows Open. It must not block.
 	OnEpochChange func()

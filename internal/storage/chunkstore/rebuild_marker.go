@@ -26,7 +26,7 @@ type rebuildMarker struct {
 }
 
 // cover marks all slots of current as rebuilt. The marker never decreases, because a crash can keep
-// the new marker with the previous checkpoint.
+// the new marker with the previous table snapshot.
 func (m *rebuildMarker) cover(current *table) {
 	*m = rebuildMarker{lastSequence: max(m.lastSequence, current.lastSequence), needsSave: true}
 }
@@ -69,7 +69,7 @@ func (l *tableLog) loadMarker() {
 	}
 }
 
-// saveMarker must precede the first checkpoint of a rebuilt table.
+// saveMarker must precede the first table snapshot of a rebuilt table.
 func (l *tableLog) saveMarker() (err error) {
 	if l.marker.needsSave {
 		err = l.disk.WriteFile(l.name+rebuildMarkerSuffix, wire.AppendUint32(nil, l.marker.lastSequence))

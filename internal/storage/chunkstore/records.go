@@ -10,13 +10,13 @@ import (
 )
 
 // A record is its kind (1 byte) and the fields below. Numbers are varints. Positions and counts are
-// in units if the checkpoint has unitVersion, and otherwise in blocks.
+// in units if the table snapshot has unitVersion, and otherwise in blocks.
 const (
 	recordIntent     byte = iota + 1 // chunk ID, position, length, sequence
-	recordStored                     // as recordIntent, for a durable chunk in a checkpoint
+	recordStored                     // as recordIntent, for a durable chunk in a table snapshot
 	recordCompletion                 // chunk ID
 	recordFree                       // chunk ID
-	recordFreed                      // position, size: a freed extent in a checkpoint, or one that was residue
+	recordFreed                      // position, size: a freed extent in a table snapshot, or one that was residue
 	recordDiscard                    // position
 	recordScrub                      // start time, position
 	recordResidue                    // position, count

@@ -19,7 +19,7 @@ func TestRestartReadsOnlyASpotCheck(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.diskSize = 1 << 30
 		n.start()
-		const chunkCount = 600 // more than two checkpoints
+		const chunkCount = 600 // more than two table snapshots
 		n.writeRange(0, chunkCount)
 		if written := n.ssd.GetCounters().Written[device.CauseMetadata]; written > chunkCount*(device.BlockSize+100) {
 			t.Fatalf("wrote %d metadata bytes for %d chunks", written, chunkCount)

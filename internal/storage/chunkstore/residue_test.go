@@ -24,7 +24,7 @@ func TestBlockDeviceIsZeroedOnlyByAnErase(t *testing.T) {
 		"none":    func(*testNode) {},
 		"restart": func(n *testNode) { n.restart() },
 		"checkpoint": func(n *testNode) {
-			n.store.getDisks()[0].log.needsCheckpoint = true
+			n.store.getDisks()[0].log.needsTableSnapshot = true
 			n.writeRange(999, 1000)
 			n.restart()
 		},
@@ -85,7 +85,7 @@ func TestFormatOfAUsedBlockDeviceLeavesItsDataToAnErase(t *testing.T) {
 	})
 }
 
-// A checkpoint has no record of the sequences of freed slots, which may include the first with a tail.
+// A table snapshot has no record of the sequences of freed slots, which may include the first with a tail.
 func TestEraseCoversTailsAfterSequencesRestart(t *testing.T) {
 	runSimulation(t, 1, 1, func(n *testNode) {
 		n.level = clustermap.Level1
@@ -94,7 +94,7 @@ func TestEraseCoversTailsAfterSequencesRestart(t *testing.T) {
 		n.writeRange(0, 10)
 		n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
 		n.writeRange(10, 11)
-		n.store.getDisks()[0].log.needsCheckpoint = true
+		n.store.getDisks()[0].log.needsTableSnapshot = true
 		n.requireError(n.client.Free(testAddress, makeIDs(0, 11)), nil)
 		n.restart()
 		n.sleep(2 * discardDelay)

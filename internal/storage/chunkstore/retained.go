@@ -12,7 +12,7 @@ import (
 // reused nor discarded, until the cluster has full redundancy, an erase must reach them, or a repair needs their space.
 
 const (
-	// retentionMarkerSuffix names an empty file that exists while extents are retained. A checkpoint lists them as freed.
+	// retentionMarkerSuffix names an empty file that exists while extents are retained. A table snapshot lists them as freed.
 	retentionMarkerSuffix  = ".retained"
 	retentionCheckInterval = 5 * time.Second
 	// retentionDivisor gives the part of a disk that may be retained.
@@ -47,7 +47,7 @@ func (t *table) releaseRetained() {
 	t.retained = nil
 }
 
-// markRetention precedes the first checkpoint of rebuilt. Without the marker, the retention ends at the next start.
+// markRetention precedes the first table snapshot of rebuilt. Without the marker, the retention ends at the next start.
 func (d *capacityDisk) markRetention(rebuilt *table) {
 	if config := &d.store.config; config.IsClusterRedundant != nil {
 		if rebuilt.retainFreed(); len(rebuilt.retained) > 0 {

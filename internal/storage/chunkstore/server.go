@@ -146,7 +146,7 @@ func (s *Store) newFreeHandler(free func(ids []ChunkID) error) rpc.Handler {
 		}
 		// The first release sends no incarnation.
 		if reader.Len() > 0 {
-			if incarnation := reader.Uint64(); s.config.IsFenced != nil && s.config.IsFenced(incarnation) {
+			if incarnation := reader.Uint64(); s.config.IsRevoked != nil && s.config.IsRevoked(incarnation) {
 				return nil, errors.New("a forced recovery has fenced the sender")
 			}
 		}

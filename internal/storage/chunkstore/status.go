@@ -18,8 +18,8 @@ const (
 	DiskFailed DiskState = "failed"
 	// DiskHung is a disk that is out of service until its overdue I/O completes.
 	DiskHung DiskState = "hung"
-	// DiskDisplaced is a disk whose file is deleted. It only serves reads until SetDisks closes it.
-	DiskDisplaced DiskState = "displaced"
+	// DiskFileReplaced is a disk whose file is deleted. It only serves reads until SetDisks closes it.
+	DiskFileReplaced DiskState = "displaced"
 )
 
 // DiskStatus describes one capacity disk. The counters start at zero in each process.
@@ -48,9 +48,9 @@ type DiskStatus struct {
 // IsDrained reports whether the disk holds no chunk and takes none.
 func (s DiskStatus) IsDrained() bool { return s.State == DiskOK && s.IsDraining && s.ChunkCount == 0 }
 
-// IsOutOfService reports whether the disk has failed, or is hung or displaced.
+// IsOutOfService reports whether the disk has failed, or is hung or replaced.
 func (s DiskStatus) IsOutOfService() bool {
-	return s.State == DiskFailed || s.State == DiskHung || s.State == DiskDisplaced
+	return s.State == DiskFailed || s.State == DiskHung || s.State == DiskFileReplaced
 }
 
 // String describes the disk to an operator.
@@ -72,7 +72,7 @@ type Status struct {
 	// FillPercent is the unavailable share of the disks that take chunks, or 100 if there is none. It
 	// is at least FullPercent exactly if no disk takes a seal.
 	FillPercent int
-	// IsFileSystemFull means that disks have free slots, but the file system of each has lately had no room for a seal.
+	// IsFileSystemFull means that disks have free slots, but the file system of each has lately had no space for a seal.
 	IsFileSystemFull bool
 	// CapacityBytes is the size of those disks.
 	CapacityBytes int64
@@ -120,8 +120,8 @@ func (d *capacityDisk) getStatus() DiskStatus {
 	if d.isDraining && d.drainError != nil {
 		status.DrainError = d.drainError.Error()
 	}
-	if d.state == DiskOK && d.isDisplaced.Load() {
-		status.State, status.Error = DiskDisplaced, device.ErrDisplaced.Error()
+	if d.state == DiskOK && d.isFileReplaced.Load() {
+		status.State, status.Error = DiskFileReplaced, device.ErrFileReplaced.Error()
 	}
 	if d.state == DiskOK && d.isHung || d.state == DiskRebuilding && d.rebuildWatchdog != nil && d.rebuildWatchdog.IsHung() {
 		status.State, status.Error = DiskHung, device.ErrHung.Error()

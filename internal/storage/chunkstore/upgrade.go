@@ -31,7 +31,7 @@ func (d *capacityDisk) runUpgrade() {
 		}
 	}
 	d.upgradeTable()
-	_ = d.commit() // after an error, the next commit writes the checkpoint
+	_ = d.commit() // after an error, the next commit writes the table snapshot
 }
 
 // upgradeLabel precedes any slot of blockVersion, so that no scan by units can take one for garbage.
@@ -50,11 +50,11 @@ func (d *capacityDisk) upgradeTable() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.table.upgrade()
-	d.log.needsCheckpoint = true
+	d.log.needsTableSnapshot = true
 	d.changeCount++
 }
 
-// upgrade releases the blocks between the end of each chunk and the end of its unit. A checkpoint
+// upgrade releases the blocks between the end of each chunk and the end of its unit. A table snapshot
 // must follow.
 func (t *table) upgrade() {
 	for entry := range t.index.iterate(slotStored) {

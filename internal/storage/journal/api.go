@@ -97,7 +97,7 @@ type Usage struct {
 	SinceLogRelease int64
 	// ExtentSize is the step in which Used and SinceLogRelease change.
 	ExtentSize int64
-	// IsDiskNearlyFull means that the file system has little room beyond the smallest journal.
+	// IsDiskNearlyFull means that the file system has little space beyond the smallest journal.
 	IsDiskNearlyFull bool
 	// MinFreeSize is the free space of the file system below which IsDiskNearlyFull becomes true. An idle journal does not query that space.
 	MinFreeSize int64

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// keptFreeExtentCount free extents stay for good. The others are removed after maxFreeTime.
+	// keptFreeExtentCount free extents stay permanently. The others are removed after maxFreeTime.
 	keptFreeExtentCount = 2
 	maxFreeTime         = 10 * time.Second
 	// The manifest records a frame as synced within idleTime, so that its loss or damage is

@@ -126,7 +126,7 @@ func (j *extentJournal) getOpenExtent(isMove bool) **extent {
 	return &j.logExtent
 }
 
-// acquireExtent returns an extent with isWriting set and room for frame, or nil if the journal is
+// acquireExtent returns an extent with isWriting set and space for frame, or nil if the journal is
 // at its capacity.
 func (j *extentJournal) acquireExtent(frame *frameBuilder) (*extent, error) {
 	var acquired *extent
@@ -278,7 +278,7 @@ func (j *extentJournal) updateCapacity() error {
 	return nil
 }
 
-// getDiskReserveSize returns the room for the log records, index flushes and index compactions of
+// getDiskReserveSize returns the space for the log records, index flushes and index compactions of
 // deletes. It is at least twice the smallest journal.
 func (j *extentJournal) getDiskReserveSize(space device.Space) int64 {
 	size := max(2*minExtentCount*j.config.ExtentSize, min(j.config.Capacity/2, space.Total/4))

@@ -107,7 +107,7 @@ func (b *frameBuilder) releaseBuffer() {
 	b.frameBuffer = nil
 }
 
-func (b *frameBuilder) hasRoom(size int) bool { return b.getUnpaddedSize()+size <= b.sizeLimit }
+func (b *frameBuilder) hasCapacity(size int) bool { return b.getUnpaddedSize()+size <= b.sizeLimit }
 
 func (b *frameBuilder) addLog(sequence Sequence, log []byte) {
 	if b.recordCount == 0 {

@@ -92,7 +92,7 @@ func (m *mover) copyLog(source *extent, logStart Sequence) error {
 					return err
 				}
 			}
-			if err := m.reserveRoom(len(log) + maxLogOverhead); err != nil {
+			if err := m.reserveCapacity(len(log) + maxLogOverhead); err != nil {
 				return err
 			}
 			m.frame.addLog(sequence, log)
@@ -113,15 +113,15 @@ func (m *mover) copyPayload(source *extent, payload *storedPayload) error {
 	if isCorrupt {
 		return m.journal.dropCorruptPayload(payload, content)
 	}
-	if err := m.reserveRoom(payload.size + maxDescriptorSize); err != nil {
+	if err := m.reserveCapacity(payload.size + maxDescriptorSize); err != nil {
 		return err
 	}
 	copy(m.frame.addPayload(payload), content)
 	return nil
 }
 
-func (m *mover) reserveRoom(encodedSize int) error {
-	if m.frame.hasRoom(encodedSize) {
+func (m *mover) reserveCapacity(encodedSize int) error {
+	if m.frame.hasCapacity(encodedSize) {
 		return nil
 	}
 	if err := m.flushFrame(); err != nil {

@@ -96,7 +96,7 @@ func (j *extentJournal) getFillingFrame(record *Record, size int, now time.Durat
 		padding := getPadding(last.getUnpaddedSize() - last.offeredSize)
 		if size > padding && len(record.Payloads) > 0 && isSplittable(record.Payloads[0].Fragment) && j.window.maySplit(&last.timing, record, now) {
 			offeredSize = min(padding, wire.SumLengths(record.Payloads[0].Parts))
-		} else if last.hasRoom(encodedSize) {
+		} else if last.hasCapacity(encodedSize) {
 			return last
 		}
 		j.writerSignal.Notify()
@@ -111,7 +111,7 @@ func (j *extentJournal) getFillingFrame(record *Record, size int, now time.Durat
 	return frame
 }
 
-// startFrame returns an empty frame with room for at least encodedSize bytes.
+// startFrame returns an empty frame with space for at least encodedSize bytes.
 func (j *extentJournal) startFrame(encodedSize int) frameBuilder {
 	sizeLimit := max(j.frameLimit, device.RoundUp(frameHeaderSize+encodedSize))
 	return newFrameBuilder(takePooledBuffer(sizeLimit), sizeLimit)

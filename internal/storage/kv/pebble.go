@@ -52,7 +52,7 @@ type Pebble struct {
 	endLifetime context.CancelCauseFunc
 	failureOnce sync.Once
 	isOpen      atomic.Bool
-	isWedged    atomic.Bool
+	isStalled   atomic.Bool
 
 	// failedCompactionCount counts the failures since the last compaction that has succeeded.
 	failedCompactionCount atomic.Int64
@@ -220,7 +220,7 @@ func (p *Pebble) runUntilFailure(operation func() error) error {
 		return err
 	case <-p.lifetime.Done():
 	}
-	if !p.isOpen.Load() && !p.isWedged.Load() {
+	if !p.isOpen.Load() && !p.isStalled.Load() {
 		// Open has to release its files first.
 		if err := <-result; err != nil {
 			return err
@@ -285,7 +285,7 @@ func (p *Pebble) updateOverload() *pebble.Metrics {
 	p.overloadMutex.Lock()
 	defer p.overloadMutex.Unlock()
 	metrics := p.database.Metrics()
-	// A compaction may need room for all of level 0, so writes wait for it, unless it does not come or fit.
+	// A compaction may need space for all of level 0, so writes wait for it, unless it does not come or fit.
 	now, level := sched.Real{}.Now(), &metrics.Levels[0]
 	if level.TablesSize <= p.ssdSize/backlogSpaceDivisor || level.Sublevels < compactedSublevelCount {
 		p.backlogSince = 0
@@ -339,7 +339,7 @@ func (p *Pebble) flushMemTables(count []byte) error {
 func (p *Pebble) Close() error {
 	p.failureOnce.Do(func() { p.endLifetime(pebble.ErrClosed) })
 	p.fileSystem.AbortWaits()
-	if p.isWedged.Load() {
+	if p.isStalled.Load() {
 		return context.Cause(p.lifetime)
 	}
 	<-p.monitorDone

@@ -26,7 +26,7 @@ const (
 	lastLevel            = 6
 )
 
-// NewLoader implements Store. It writes each entry once, into a table of the lowest level that has room.
+// NewLoader implements Store. It writes each entry once, into a table of the lowest level that has space.
 func (p *Pebble) NewLoader() Loader { return &pebbleLoader{store: p, batch: p.NewBatch()} }
 
 type pebbleLoader struct {

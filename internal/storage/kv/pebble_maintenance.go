@@ -54,7 +54,7 @@ func (p *Pebble) rewriteSpan(span Span) error {
 }
 
 // compactSpan fails as soon as any compaction lacks space, because Pebble repeats an automatic
-// compaction for good, and ahead of the manual ones. The manual compaction then stays in Pebble's queue.
+// compaction permanently, and ahead of the manual ones. The manual compaction then stays in Pebble's queue.
 func (p *Pebble) compactSpan(span Span) error {
 	ctx, cancel := context.WithCancelCause(p.lifetime)
 	defer cancel(nil)

@@ -154,7 +154,7 @@ func (l engineLogger) Errorf(format string, arguments ...any) {
 
 // Fatalf must not return. The goroutine is parked while the owner of the store shuts down.
 func (l engineLogger) Fatalf(format string, arguments ...any) {
-	l.store.isWedged.Store(true)
+	l.store.isStalled.Store(true)
 	failure := fmt.Errorf("index failed: "+format, arguments...)
 	for _, argument := range arguments {
 		if cause, isError := argument.(error); isError && device.IsIOError(cause) {

@@ -53,7 +53,7 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 	return s.ConcurrencyLimitScheduler.TrySchedule()
 }
 
-// startWaiting starts the compactions that wait and have room. Returning a grant has that effect.
+// startWaiting starts the compactions that wait and have space. Returning a grant has that effect.
 func (s *compactionScheduler) startWaiting() {
 	if isGranted, grant := s.TrySchedule(); isGranted {
 		grant.Done()

@@ -18,7 +18,7 @@ const (
 	// minEntrySize and maxEntryOverhead bound the varints of a directory entry.
 	minEntrySize     = 4
 	maxEntryOverhead = 10
-	// maxRoutingKeyLength leaves room for the hash and the bucket name.
+	// maxRoutingKeyLength leaves space for the hash and the bucket name.
 	maxRoutingKeyLength = 2 * tile.MaxKeyLength
 )
 

@@ -59,7 +59,7 @@ func (l Limits) PackStripe(groups [][]Tile) []Tile {
 	return packer.packCandidates()
 }
 
-// packCandidates returns nil if the stripe exceeds maxPaddedAmplification, and has room for more candidates.
+// packCandidates returns nil if the stripe exceeds maxPaddedAmplification, and has space for more candidates.
 func (p *packer) packCandidates() []Tile {
 	selected := p.chooseSelection()
 	amplification := (1 + p.limits.getPaddingRatio(selected.contentSize)) * float64(p.limits.GetWidth()) / float64(p.limits.DataCount)

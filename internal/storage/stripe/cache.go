@@ -18,7 +18,7 @@ const (
 	extentOverhead = 448
 	// probationShare of an account's size, as a divisor, is kept for new extents.
 	probationShare = 2
-	// sealedShare of the capacity, likewise, is kept for extents that come from a seal. They may also use free room.
+	// sealedShare of the capacity, likewise, is kept for extents that come from a seal. They may also use free space.
 	sealedShare = 8
 	// A use is recent until recentShare of the capacity, likewise, has been admitted after it.
 	recentShare = 2
@@ -243,7 +243,7 @@ func (c *cache) moveToQueue(e *extent, queue *extentQueue) {
 	}
 }
 
-// addSealed caches the data chunks of a new segment. It skips a segment that would leave no room
+// addSealed caches the data chunks of a new segment. It skips a segment that would leave no space
 // for the next one.
 func (c *cache) addSealed(layout *segment.Layout, chunks [][][]byte) {
 	if int64(2*layout.TileBytes) > c.capacity {
@@ -262,7 +262,7 @@ func (c *cache) addSealed(layout *segment.Layout, chunks [][][]byte) {
 	}
 }
 
-// admitExtent starts charging for an extent that has been read, and evicts others to make room.
+// admitExtent starts charging for an extent that has been read, and evicts others to make space.
 func (c *cache) admitExtent(e *extent, isSealed bool) {
 	var victims []*extent
 	c.queueMutex.Lock()

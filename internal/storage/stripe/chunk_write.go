@@ -35,8 +35,8 @@ const (
 )
 
 var (
-	errNodeSilent = errors.New("node does not answer")
-	errNodeLeft   = errors.New("node was lost or removed during the write")
+	errNodeUnresponsive = errors.New("node does not answer")
+	errNodeLeft         = errors.New("node was lost or removed during the write")
 )
 
 // chunkWrite is the write of one chunk to one node.
@@ -154,7 +154,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 		if isDecided {
 			return result
 		}
-		// A write is overdue long before its node counts as silent or slow, so that probes are rare.
+		// A write is overdue long before its node counts as unresponsive or slow, so that probes are rare.
 		elapsed, silence := s.Scheduler.Now()-startedAt, time.Duration(0)
 		if len(pending) > 0 && w.isHedged && (w.hasFullNode.Load() || w.isSlow(elapsed, writeCheckInterval)) {
 			silence = sched.Forever
@@ -179,7 +179,7 @@ func (w *stripeWrite) storeChunk(position int, node *clustermap.Node, spares *pl
 			return result
 		case node == nil && silence >= maxWriteUnresponsiveDuration,
 			node == nil && w.isHedged && w.isSlow(elapsed, getMinStalledTime(spares)) && !spares.hasHealthyNode(position):
-			return w.abandonRace(race, chunkWrite{position: position, node: pending[0], err: errNodeSilent})
+			return w.abandonRace(race, chunkWrite{position: position, node: pending[0], err: errNodeUnresponsive})
 		}
 	}
 }

@@ -178,7 +178,7 @@ const (
 	faultWrongContent
 	faultDown
 	faultRefusing
-	faultSilent
+	faultUnresponsive
 	faultBusy
 	faultCount
 )
@@ -201,7 +201,7 @@ func (c *fakeCluster) injectFault(layout *segment.Layout, position int, kind fau
 		node.delay, node.err = rpc.SilenceTimeout, rpc.ErrConnectionLost
 	case faultRefusing:
 		node.err = rpc.ErrNotSent
-	case faultSilent:
+	case faultUnresponsive:
 		node.delay, node.err = rpc.SilenceTimeout, rpc.ErrConnectionLost
 	default:
 		node.err = chunkstore.ErrBusy

@@ -107,7 +107,7 @@ type sourceRank int
 
 const (
 	sourceUp sourceRank = iota
-	sourceSilent
+	sourceUnresponsive
 	sourceDown
 )
 
@@ -116,21 +116,21 @@ func (f *fetch) getSourceRank(position int) sourceRank {
 	if node := f.clusterMap.GetNode(id); node == nil || node.State != clustermap.NodeUp {
 		return sourceDown
 	}
-	if f.store.health.getNode(id).isSilent && !f.isRelayed(position) {
-		return sourceSilent
+	if f.store.health.getNode(id).isUnresponsive && !f.isRelayed(position) {
+		return sourceUnresponsive
 	}
 	return sourceUp
 }
 
 // isImpossible reports whether a target has failed and cannot be decoded. If a chunk is missing, its
-// segment has probably just been freed, so a client does not wait for a slow disk or a silent node.
+// segment has probably just been freed, so a client does not wait for a slow disk or an unresponsive node.
 func (f *fetch) isImpossible(progress fetchProgress, isHedged bool) bool {
 	failedCount, failedTargetCount := progress.failedCount, progress.failedTargetCount
 	if isHedged && f.priority != chunkstore.PriorityBackground && errors.Is(progress.lastErr, chunkstore.ErrMissing) {
 		if failedCount > f.layout.ParityCount {
 			return true
 		}
-		failedCount, failedTargetCount = failedCount+f.countSilent(listPositions(f.layout)), failedTargetCount+f.countSilent(f.targets)
+		failedCount, failedTargetCount = failedCount+f.countUnresponsive(listPositions(f.layout)), failedTargetCount+f.countUnresponsive(f.targets)
 	}
 	return failedCount > f.layout.ParityCount && failedTargetCount > 0
 }

@@ -32,7 +32,7 @@ func (f *fetch) readTargets() (needsSources bool) {
 	for _, position := range f.targets {
 		rank := f.getSourceRank(position)
 		worstRank = max(worstRank, rank)
-		// A silent node is still asked, because its response is what clears the mark.
+		// An unresponsive node is still asked, because its response is what clears the mark.
 		if rank != sourceDown {
 			f.startRead(position)
 		}
@@ -53,7 +53,7 @@ func (f *fetch) readTargets() (needsSources bool) {
 		// If all disks are saturated, the delay grows meanwhile, so that no decode adds to their queues.
 		elapsed := f.store.Scheduler.Now() - startedAt
 		delay = f.getHedgeDelay()
-		if !isBusy && f.countSilentFor(f.targets, f.getMinSilence(delay)) > 0 || elapsed >= forcedHedgeRound*delay ||
+		if !isBusy && f.countUnresponsiveFor(f.targets, f.getMinSilence(delay)) > 0 || elapsed >= forcedHedgeRound*delay ||
 			(isBusy || elapsed >= delay) && f.store.health.readHedges[f.priority].takeCredit(f.layout.DataCount*readHedgeCost, maxReadHedgeDebt) {
 			f.store.hedgeCount.Add(1)
 			f.recordOverdueReads(startedAt)
@@ -85,11 +85,13 @@ func (f *fetch) getMinSilence(hedgeDelay time.Duration) time.Duration {
 	return probeHedgeDelay
 }
 
-// countSilent counts the positions whose read is pending on a node that ignores probes. Such a
+// countUnresponsive counts the positions whose read is pending on a node that ignores probes. Such a
 // read will fail, so its hedge needs no credit.
-func (f *fetch) countSilent(positions []int) int { return f.countSilentFor(positions, probeHedgeDelay) }
+func (f *fetch) countUnresponsive(positions []int) int {
+	return f.countUnresponsiveFor(positions, probeHedgeDelay)
+}
 
-func (f *fetch) countSilentFor(positions []int, minSilence time.Duration) (count int) {
+func (f *fetch) countUnresponsiveFor(positions []int, minSilence time.Duration) (count int) {
 	for _, position := range positions {
 		f.mutex.Lock()
 		isPending := f.isStarted[position] && f.ranges[position] == nil && f.failures[position] == nil && !f.isRelayed(position)

@@ -63,9 +63,9 @@ func fillCluster(t *testing.T, seed uint64, capacities []int, rackCount int) (ch
 				}
 			}
 		}
-		roomCount := countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool { return node.FillPercent < chunkstore.FullPercent })
-		if !errors.Is(err, chunkstore.ErrFull) || roomCount >= 5 {
-			t.Errorf("capacities %v: error %v while %d nodes have room", capacities, err, roomCount)
+		availableCount := countDestinations(nodes, noRackLimit, func(node *clustermap.Node) bool { return node.FillPercent < chunkstore.FullPercent })
+		if !errors.Is(err, chunkstore.ErrFull) || availableCount >= 5 {
+			t.Errorf("capacities %v: error %v while %d nodes have room", capacities, err, availableCount)
 		}
 	})
 	return chunkCount, dataChunkCount
@@ -128,9 +128,9 @@ func TestSmallRackGetsItsShare(t *testing.T) {
 
 // The map does not show that these nodes are full, as when their file systems are.
 func TestRefusingNodesDoNotMakeTheClusterFull(t *testing.T) {
-	for _, roomCount := range []int{5, 8} {
+	for _, availableCount := range []int{5, 8} {
 		runSimulation(t, 1, 30, func(cluster *fakeCluster, tested Store) {
-			for index := range cluster.nodes[roomCount:] {
+			for index := range cluster.nodes[availableCount:] {
 				cluster.nodes[index].err = chunkstore.ErrFull
 			}
 			_, err := tested.Write(chunkstore.SegmentID{}, segment.Geometry{DataCount: 16, ParityCount: 3}, newTiles(1, 3, 100), device.CauseSeal, Paced)
@@ -139,8 +139,8 @@ func TestRefusingNodesDoNotMakeTheClusterFull(t *testing.T) {
 			}
 			for range 10 {
 				sched.Sleep(cluster.scheduler, avoidanceTime)
-				if width := cluster.writeSegment(t, tested, newTiles(1, 3, 100)).layout.GetWidth(); width != roomCount {
-					t.Fatalf("the stripe has %d chunks, expected %d", width, roomCount)
+				if width := cluster.writeSegment(t, tested, newTiles(1, 3, 100)).layout.GetWidth(); width != availableCount {
+					t.Fatalf("the stripe has %d chunks, expected %d", width, availableCount)
 				}
 			}
 			for index := range cluster.nodes {

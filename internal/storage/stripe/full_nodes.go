@@ -13,7 +13,7 @@ import (
 	"stripeseal/internal/storage/segment"
 )
 
-// Only a write shows that a full node has room again, because its file system may be what is full.
+// Only a write shows that a full node has space again, because its file system may be what is full.
 // A stripe that cannot do without such nodes writes their chunks first, one at a time. A full cluster
 // then writes nothing, however often its seals are retried. See journal/decisions/simulation.md.
 
@@ -80,7 +80,7 @@ func (p *placement) separateFullNodes(width int) *placement {
 }
 
 // explainFailure returns the error of a failed stripe write. It matches chunkstore.ErrFull, for which
-// shards refuse writes, only if no narrower stripe has room either.
+// shards refuse writes, only if no narrower stripe has space either.
 func (s *store) explainFailure(err error, cause device.Cause) error {
 	if !errors.Is(err, chunkstore.ErrFull) {
 		return err

@@ -23,7 +23,7 @@ func (c delayedProbes) FindMissing(address string, _ []chunkstore.ChunkID) ([]in
 }
 
 // Too few chunks are stored for a median, both in the first write and in those that try the full nodes again.
-func TestWriteToFullNodesDoesNotWaitForSilentOnes(t *testing.T) {
+func TestWriteToFullNodesDoesNotWaitForUnresponsiveOnes(t *testing.T) {
 	for fullWriteCount := range 2 {
 		runSimulation(t, 1, 5, func(c *fakeCluster, _ Store) {
 			store := New(Config{Scheduler: c.scheduler, Maps: c, Chunks: delayedProbes{c}})

@@ -23,9 +23,9 @@ const (
 
 // nodeHealth is what this node has observed of another. It is ahead of the cluster map.
 type nodeHealth struct {
-	// isSilent is set by a failed or overdue request, and cleared by the next response.
-	isSilent    bool
-	respondedAt time.Duration
+	// isUnresponsive is set by a failed or overdue request, and cleared by the next response.
+	isUnresponsive bool
+	respondedAt    time.Duration
 	// probedAt is when the last probe was sent, and isProbing means that it is unanswered.
 	probedAt  time.Duration
 	isProbing bool
@@ -86,10 +86,10 @@ func (h *health) recordResult(id clustermap.NodeID, err error) {
 		case errors.Is(err, chunkstore.ErrBusy):
 			node.slowUntil = now + avoidanceTime
 		case err != nil && !errors.Is(err, chunkstore.ErrMissing) && !errors.Is(err, chunkstore.ErrFull):
-			node.isSilent, node.failingUntil = true, now+avoidanceTime
+			node.isUnresponsive, node.failingUntil = true, now+avoidanceTime
 			return
 		}
-		node.isSilent, node.respondedAt = false, now
+		node.isUnresponsive, node.respondedAt = false, now
 	})
 }
 
@@ -116,7 +116,7 @@ func (h *health) recordFree(id clustermap.NodeID) {
 	})
 }
 
-// clearFullState notes a stored chunk. A write that was concurrent with a refusal proves no room.
+// clearFullState notes a stored chunk. A write that was concurrent with a refusal proves no space.
 func (h *health) clearFullState(target *clustermap.Node, cause device.Cause) {
 	h.updateNode(target.ID, func(node *nodeHealth, now time.Duration) {
 		for level := chunkstore.GetReserveLevel(cause); level < chunkstore.ReserveLevelCount; level++ {
@@ -139,9 +139,11 @@ func (h *health) recordSlowWrite(id clustermap.NodeID) {
 	h.updateNode(id, func(node *nodeHealth, now time.Duration) { node.slowUntil = now + avoidanceTime })
 }
 
-// recordOverdueRead marks a node as silent unless it has responded since sentAt.
+// recordOverdueRead marks a node as unresponsive unless it has responded since sentAt.
 func (h *health) recordOverdueRead(id clustermap.NodeID, sentAt time.Duration) {
-	h.updateNode(id, func(node *nodeHealth, _ time.Duration) { node.isSilent = node.isSilent || node.respondedAt <= sentAt })
+	h.updateNode(id, func(node *nodeHealth, _ time.Duration) {
+		node.isUnresponsive = node.isUnresponsive || node.respondedAt <= sentAt
+	})
 }
 
 // observeEpoch is getNode, but a new storage epoch ends failingUntil. A restarted node would otherwise

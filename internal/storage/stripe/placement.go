@@ -56,7 +56,7 @@ func (s *store) fitGeometry(nodes []clustermap.Node, cause device.Cause, worstRa
 			return newFreeSpace(nodes, hasCapacity).narrowGeometry(memberCount, widest), true
 		}
 	}
-	// Only a write shows which of the nodes that were full have room again.
+	// Only a write shows which of the nodes that were full have space again.
 	return segment.ChooseGeometry(memberCount, min(countDestinations(nodes, rackLimit, isEligible), clustermap.VoterCount))
 }
 
@@ -114,7 +114,7 @@ func (s *store) newPlacement(layout *segment.Layout, positions []int, cause devi
 		}
 		added := shares.newDestination(node, (float64(distance)+offset)/float64(len(candidates)))
 		added.rank, added.wasFull, added.position = rank, s.health.wasFull(node, cause), position
-		// In a nearly full cluster, the only other room may be what the chunks of another replaced disk need.
+		// In a nearly full cluster, the only other space may be what the chunks of another replaced disk need.
 		if position != anyPosition && clustermap.GetFillPercent(holders) >= nearlyFullClusterPercent {
 			added.sortKey, added.rackQuota = math.Inf(-1), layout.GetWidth()
 		}
@@ -158,7 +158,7 @@ func (p *placement) hasHealthyNode(position int) bool {
 	return bestIndex >= 0 && p.destinations[bestIndex].rank == rankHealthy
 }
 
-// probeBest makes the best destination the last choice if it is silent. A second silent node is thus found
+// probeBest makes the best destination the last choice if it is unresponsive. A second unresponsive node is thus found
 // together with the first, and not after it.
 func (p *placement) probeBest(position int, getUnresponsiveDuration func(*clustermap.Node) time.Duration) {
 	p.mutex.Lock()

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// probeHedgeDelay without an answer to a probe tells a silent node from one with busy disks.
+	// probeHedgeDelay without an answer to a probe tells an unresponsive node from one with busy disks.
 	probeHedgeDelay     = 100 * time.Millisecond
 	firstProbePollDelay = 250 * time.Microsecond
 )
@@ -27,7 +27,7 @@ func (s *store) getUnresponsiveDuration(node *clustermap.Node) (silence time.Dur
 	})
 	if needsProbe {
 		s.Scheduler.Go(func() {
-			// An answer says nothing about the node's disks, so it does not clear isSilent.
+			// An answer says nothing about the node's disks, so it does not clear isUnresponsive.
 			err := s.probeNode(node)
 			if err != nil {
 				s.health.recordResult(node.ID, err)
@@ -43,7 +43,7 @@ func (s *store) getUnresponsiveDuration(node *clustermap.Node) (silence time.Dur
 }
 
 // probeQuietNodes requires a recent answer from the destinations of a stripe that has no spare node.
-// One silent node would waste all its other chunks.
+// One unresponsive node would waste all its other chunks.
 func (s *store) probeQuietNodes(writes []chunkWrite) error {
 	startedAt := s.Scheduler.Now()
 	for delay := firstProbePollDelay; ; delay = min(2*delay, writeCheckInterval) {
@@ -55,7 +55,7 @@ func (s *store) probeQuietNodes(writes []chunkWrite) error {
 			}
 			isPending = true
 			if s.getUnresponsiveDuration(write.node) >= maxWriteUnresponsiveDuration || observed.failingUntil-avoidanceTime > startedAt {
-				return fmt.Errorf("%w: probe node %d: %w", ErrTooFewNodes, write.node.ID, errNodeSilent)
+				return fmt.Errorf("%w: probe node %d: %w", ErrTooFewNodes, write.node.ID, errNodeUnresponsive)
 			}
 		}
 		if !isPending {

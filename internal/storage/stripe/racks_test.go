@@ -19,7 +19,7 @@ func TestNewStripesSurviveTheLossOfARack(t *testing.T) {
 	}{
 		"slow": {func(_ *clustermap.Node, node *fakeNode) { node.delay = 2 * time.Second }, 19, 3},
 		"down": {func(member *clustermap.Node, _ *fakeNode) { member.State = clustermap.NodeDown }, 18, 3},
-		// Six racks remain for good, so the width comes first.
+		// Six racks remain permanently, so the width comes first.
 		"lost": {func(member *clustermap.Node, _ *fakeNode) { member.State = clustermap.NodeLost }, 19, 4},
 	} {
 		runSimulation(t, 1, 7*rackSize, func(cluster *fakeCluster, store Store) {

@@ -118,7 +118,7 @@ func TestInvalidReadsFail(t *testing.T) {
 	})
 }
 
-func TestOnlyFirstReadWaitsForSilentNode(t *testing.T) {
+func TestOnlyFirstReadWaitsForUnresponsiveNode(t *testing.T) {
 	runSimulation(t, 1, 12, func(cluster *fakeCluster, store Store) {
 		written := cluster.writeSegment(t, store, newTiles(1, 200, 9000))
 		measureRead := func() time.Duration {
@@ -127,8 +127,8 @@ func TestOnlyFirstReadWaitsForSilentNode(t *testing.T) {
 			written.checkTiles(t, bindReader(store, Reader{}), 0, 1)
 			return cluster.scheduler.Now() - startedAt
 		}
-		cluster.injectFault(written.layout, 0, faultSilent)
-		cluster.injectFault(written.layout, 1, faultSilent)
+		cluster.injectFault(written.layout, 0, faultUnresponsive)
+		cluster.injectFault(written.layout, 1, faultUnresponsive)
 		if latency := measureRead(); latency > 150*time.Millisecond {
 			t.Fatalf("the first read took %v", latency)
 		}

@@ -50,7 +50,7 @@ func (f *fetch) listUnreachable() (positions []int) {
 		switch {
 		case f.getSourceRank(position) == sourceDown, err != nil && !isPathFailure:
 			lostCount++
-		case err != nil, f.countSilent([]int{position}) > 0:
+		case err != nil, f.countUnresponsive([]int{position}) > 0:
 			positions = append(positions, position)
 		}
 	}

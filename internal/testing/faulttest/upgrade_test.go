@@ -146,7 +146,7 @@ func TestUpgradeLocksOutThePreviousRelease(t *testing.T) {
 	})
 }
 
-func TestUpgradeOfAClusterWithMixedFounders(t *testing.T) {
+func TestUpgradeOfAClusterWithMixedBootstrapNodes(t *testing.T) {
 	previous, next := getPreviousExecutable(t, "stripeseal"), clustertest.GetExecutable(t)
 	launcher := filepath.Join(t.TempDir(), "stripeseal")
 	script := "#!/bin/sh\ncase $3 in *node-0.toml) exec '" + previous + "' \"$@\";; esac\nexec '" + next + "' \"$@\"\n"

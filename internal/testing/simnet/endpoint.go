@@ -11,7 +11,7 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// probeInterval is how often a waiting call checks whether its peer is killed or silent.
+// probeInterval is how often a waiting call checks whether its peer is killed or unresponsive.
 const probeInterval = 20 * time.Millisecond
 
 // Endpoint is the rpc.Server and rpc.Transport of one process.
@@ -101,19 +101,19 @@ func (e *Endpoint) Call(ctx context.Context, address string, method rpc.Method, 
 	}
 	e.network.transmit(link{e.address, address}, pending, func() { e.deliverRequest(peer, address, method, request, pending) })
 	startedAt := e.process.Now()
-	heardAt := startedAt
+	lastReceivedAt := startedAt
 	for !pending.isFinished {
 		now := e.process.Now()
 		isReachable := e.hasRoundTrip(address)
 		if isReachable && (peer == nil || !peer.process.IsPaused()) {
-			heardAt = now
+			lastReceivedAt = now
 		}
 		switch {
 		case ctx.Err() != nil:
 			pending.finish(nil, ctx.Err())
 		case now-startedAt >= timeout:
 			pending.finish(nil, rpc.ErrTimeout)
-		case isReachable && peer != nil && !peer.isAlive(), now-heardAt >= rpc.SilenceTimeout:
+		case isReachable && peer != nil && !peer.isAlive(), now-lastReceivedAt >= rpc.SilenceTimeout:
 			pending.finish(nil, rpc.ErrConnectionLost)
 		default:
 			pending.signal.Wait(ctx, min(probeInterval, timeout-(now-startedAt)))

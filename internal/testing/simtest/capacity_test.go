@@ -32,7 +32,7 @@ func setDiskSizes(options *simcluster.Options, getSize func(index int) int64) {
 }
 
 // fillWithSlides writes slides of tileCount tiles until one is refused, and returns their names. It
-// requires that the refusal comes only from 85% of rawBytes, with fewer than five nodes that have room.
+// requires that the refusal comes only from 85% of rawBytes, with fewer than five nodes that have space.
 func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (names []string) {
 	var err error
 	for err == nil {
@@ -42,16 +42,16 @@ func (r *trial) fillWithSlides(prefix string, tileCount int, rawBytes int64) (na
 		// The map follows the disks as it does at a real size.
 		r.Sleep(100 * time.Millisecond)
 	}
-	roomCount := 0
+	availableCount := 0
 	for _, machine := range r.Machines {
 		if machine.Node.Chunks.GetStatus().FillPercent < chunkstore.FullPercent-5 {
-			roomCount++
+			availableCount++
 		}
 	}
 	current := r.GetStatus()
 	percent := 100 * current.StoredBytes / rawBytes
-	if !errors.Is(err, client.ErrFull) || percent < 85 || roomCount >= 5 {
-		r.Fatalf("slides of %d tiles gave error %v at %d%% of the raw capacity, with %d nodes that have room", tileCount, err, percent, roomCount)
+	if !errors.Is(err, client.ErrFull) || percent < 85 || availableCount >= 5 {
+		r.Fatalf("slides of %d tiles gave error %v at %d%% of the raw capacity, with %d nodes that have room", tileCount, err, percent, availableCount)
 	}
 	return names
 }

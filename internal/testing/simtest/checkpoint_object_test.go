@@ -90,7 +90,7 @@ func TestOverwrittenSegmentsStayAfterARestart(t *testing.T) {
 		isFailing = true
 		s.writeSlides("old")
 		for _, machine := range s.Machines {
-			machine.Process.Go(func() { s.Require(machine.Node.Host.Checkpoint()) }) // A start then replays no overwrite.
+			machine.Process.Go(func() { s.Require(machine.Node.Host.TruncateLog()) }) // A start then replays no overwrite.
 		}
 		s.Sleep(5 * time.Second)
 		for _, machine := range s.Machines {

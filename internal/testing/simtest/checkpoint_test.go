@@ -173,7 +173,7 @@ func TestCheckpointsSurviveTwoMachinesAndASecondLoss(t *testing.T) {
 				}
 			}
 			loseSSDs(slices.DeleteFunc(slices.Clone(s.Machines), func(machine *simcluster.Machine) bool { return machine == s.Machines[order[0]] }))
-			s.requireRecovery(true, "fenced for good", "Recovered groups: 3")
+			s.requireRecovery(true, "fenced permanently", "Recovered groups: 3")
 			startIfStopped(s.Machines...)
 			s.WaitUntilHealthy()
 			s.requireOnlyStagedLoss(stagedBytes)

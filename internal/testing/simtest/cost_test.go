@@ -86,7 +86,7 @@ func (r *trial) putSmallTiles(name string, count int) {
 
 func newCountingOptions(visitCount *int) simcluster.Options {
 	return simcluster.Options{Configure: func(config *node.Config) {
-		config.Store, config.CheckpointLogSize = countingStore{config.Store, visitCount}, 16<<10
+		config.Store, config.TruncationLogSize = countingStore{config.Store, visitCount}, 16<<10
 	}}
 }
 
@@ -126,7 +126,7 @@ func TestRestartDoesNotReadTheIndex(t *testing.T) {
 		r.putSlide("larger", 130)
 		r.Sleep(time.Second)
 		for _, machine := range r.Machines {
-			r.Require(machine.Node.Host.Checkpoint())
+			r.Require(machine.Node.Host.TruncateLog())
 		}
 		r.startSeal("interrupted")
 		r.killAll()

@@ -107,7 +107,7 @@ var crashCases = []crashCase{
 	{
 		name: "journal release", chunkSize: 128 << 10, duration: 1500 * time.Millisecond,
 		configure: func(config *node.Config) {
-			config.JournalCapacity, config.JournalExtentSize, config.CheckpointLogSize = 512<<10, 32<<10, 2<<10
+			config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = 512<<10, 32<<10, 2<<10
 		},
 		prepare: func(r *trial) {
 			for index := range 8 {

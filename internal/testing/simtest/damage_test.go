@@ -357,7 +357,7 @@ func TestRevokedCredentialStaysRevokedWithoutTheControlGroup(t *testing.T) {
 				s.restartMachines(targets, func(*simcluster.Machine) {})
 				s.WaitUntilHealthy()
 				for _, target := range targets {
-					target.Process.Go(func() { s.Require(target.Node.Host.Checkpoint()) })
+					target.Process.Go(func() { s.Require(target.Node.Host.TruncateLog()) })
 					s.Sleep(time.Second)
 					if name == "no room" {
 						target.SSD.SetCapacity(1)

@@ -367,7 +367,7 @@ func TestBriefLagOfAStandbyLeavesHealthOK(t *testing.T) {
 }
 
 // The victims are any two machines, so they include members of the control group and holders of chunks.
-func TestAnyTwoSilentNodesAreInvisible(t *testing.T) {
+func TestAnyTwoUnresponsiveNodesAreInvisible(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{5, 7, 12} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
@@ -391,7 +391,7 @@ func TestAnyTwoSilentNodesAreInvisible(t *testing.T) {
 }
 
 // The writer's map lacks the bucket, so its put waits for the control group before it meets the shard's leader.
-func TestPutAfterASlowRefreshAvoidsSilentNodes(t *testing.T) {
+func TestPutAfterASlowRefreshAvoidsUnresponsiveNodes(t *testing.T) {
 	runFailover(t, 12, func(r *trial) {
 		key := "slide/0"
 		for index := 0; r.findPlacement(tile.NewRoutingKey(scratchBucket, key))[0] != r.Machines[7]; index++ {

@@ -24,7 +24,7 @@ func TestFreedSegmentsDoNotCountAsUnreadableAfterARestart(t *testing.T) {
 		r.Require(getError(r.observer.client.Put(background, simcluster.Bucket, client.Tile{Key: kept[0], Data: []byte("new")})))
 		r.Sleep(500 * time.Millisecond)
 		for _, machine := range r.Machines[:4] {
-			machine.Process.Go(func() { r.Require(machine.Node.Host.Checkpoint()) })
+			machine.Process.Go(func() { r.Require(machine.Node.Host.TruncateLog()) })
 		}
 		r.Sleep(200 * time.Millisecond)
 		r.killAll()

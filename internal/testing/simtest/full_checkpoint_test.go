@@ -12,13 +12,13 @@ import (
 )
 
 // Keys of a tenth of the tiles' size make the checkpoint of their deletes as large as the last reserve.
-func TestCheckpointOfDeletesLeavesRoomForCompaction(t *testing.T) {
+func TestCheckpointOfDeletesLeavesFreeSpaceForCompaction(t *testing.T) {
 	t.Parallel()
 	checkReclaimOnFullDisks(t, 6000, device.CausePressure)
 }
 
 // Version 2 lets compaction take the whole reserve.
-func TestKnownBugDisksWithoutAnyRoomAreNotCompacted(t *testing.T) {
+func TestKnownBugDisksWithoutAnyFreeSpaceAreNotCompacted(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "expected a quarter of the deleted bytes reclaimed", func(t *testing.T) { checkReclaimOnFullDisks(t, 600, device.CauseCheckpoint) })
 }

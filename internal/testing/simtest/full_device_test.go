@@ -13,7 +13,7 @@ import (
 func TestNearlyFullSSDsRefusePutsAndServeDeletes(t *testing.T) {
 	runScenario(t, simcluster.Options{NodeCount: 5}, func(r *trial) {
 		r.putSlide("slide", 20)
-		// The leader's own SSD has room.
+		// The leader's own SSD has space.
 		for _, machine := range r.Machines {
 			if machine != r.findShard()[0] {
 				machine.SSD.SetCapacity(machine.SSD.GetAllocatedSize() + 4<<20)

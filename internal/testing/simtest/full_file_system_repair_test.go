@@ -9,7 +9,7 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// The five nodes with room can hold 3+2 stripes, but not the wider ones that were sealed.
+// The five nodes with space can hold 3+2 stripes, but not the wider ones that were sealed.
 func TestRepairNarrowsStripesBesideAFullFileSystem(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 8, ShardCount: 1}, func(r *trial) {

@@ -13,7 +13,7 @@ import (
 
 func TestFullJournalsRestoreAReplacedSSD(t *testing.T) { checkRestoreIntoFullJournals(t, 1) }
 
-// While one node is missing, whole payloads that add no copy must not take the room that the other fragments need.
+// While one node is missing, whole payloads that add no copy must not take the space that the other fragments need.
 func TestFullJournalsRestoreTwoReplacedSSDs(t *testing.T) {
 	t.Parallel()
 	checkRestoreIntoFullJournals(t, 2)

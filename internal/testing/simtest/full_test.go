@@ -76,7 +76,7 @@ func runFullCluster(t *testing.T, smallNodeCount int, addedFaultNames ...string)
 	})
 }
 
-// waitForLevelingToEnd returns after 20 s without a move. Each move can make room for another seal.
+// waitForLevelingToEnd returns after 20 s without a move. Each move can make space for another seal.
 func (r *trial) waitForLevelingToEnd() {
 	r.waitUntil(func() error {
 		before := r.GetStatus().CapacityBytesWritten["leveling"]
@@ -92,7 +92,7 @@ func TestSealThatCannotBePlacedWritesNoChunk(t *testing.T) {
 	t.Parallel()
 	for name, limitSpace := range map[string]func(r *trial){
 		"slots": func(*trial) {},
-		// The slot tables of these nodes still have room.
+		// The slot tables of these nodes still have space.
 		"file_systems": func(r *trial) {
 			for _, machine := range r.Machines[:3] {
 				machine.CapacityDisks[0].SetCapacity(1 << 20)

@@ -20,7 +20,7 @@ func TestLevelingExceedsItsBudgetBeforeTheClusterRefusesPuts(t *testing.T) {
 	})
 }
 
-// fillWithRetries is fillTo for a cluster that refuses uploads until leveling has made room.
+// fillWithRetries is fillTo for a cluster that refuses uploads until leveling has made space.
 func (r *trial) fillWithRetries(percent int) {
 	getFillPercent := func() int { return clustermap.GetFillPercent(r.Machines[0].Node.Agent.GetMap().Nodes) }
 	r.Sleep(5 * time.Second)

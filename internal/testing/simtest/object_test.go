@@ -274,7 +274,7 @@ func TestAbortDuringCompletionLeavesAWholeObjectOrNone(t *testing.T) {
 	})
 }
 
-// stalledContent blocks for good at its end.
+// stalledContent blocks permanently at its end.
 type stalledContent struct {
 	process sched.Scheduler
 	stalled *sched.Event

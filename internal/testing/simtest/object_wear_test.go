@@ -61,7 +61,7 @@ func TestLargeObjectThatCannotFitWritesNoStripe(t *testing.T) {
 			return source
 		}
 		r.requireRefusalWithoutSeal(r.observer.client, newSource(64<<20), client.ErrFull)
-		// The fill levels have room for this size, but stripes cannot use most of the large node.
+		// The fill levels have space for this size, but stripes cannot use most of the large node.
 		const marginalSize = 36 << 20
 		if _, err := r.observer.client.PutObject(background, simcluster.Bucket, newSource(marginalSize)); !errors.Is(err, client.ErrFull) {
 			r.Fatalf("the put of %d bytes returned %v, expected ErrFull", marginalSize, err)

@@ -51,7 +51,7 @@ func (r *trial) runInterruptedPuts(event func()) {
 func (r *trial) restartFromCheckpoints() {
 	r.Sleep(2 * time.Second)
 	for _, machine := range r.Machines {
-		r.Require(machine.Node.Host.Checkpoint())
+		r.Require(machine.Node.Host.TruncateLog())
 	}
 	r.killAll()
 	startIfStopped(r.Machines...)
@@ -64,7 +64,7 @@ func TestOutcomeSurvivesTheRestartOfEveryReplica(t *testing.T) {
 }
 
 func TestOutcomeSurvivesASnapshot(t *testing.T) {
-	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.CheckpointLogSize = 1 }}
+	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) { config.TruncationLogSize = 1 }}
 	runScenario(t, options, func(r *trial) {
 		r.runInterruptedPuts(func() {
 			preferred := r.findShard()[0]
@@ -119,7 +119,7 @@ func (r *trial) failTwoMachines() {
 func (r *trial) restartInTurn() {
 	for _, target := range r.chooseMachines(len(r.Machines)) {
 		r.logEvent("restart %s", target.Address)
-		r.Require(target.Node.Host.Checkpoint())
+		r.Require(target.Node.Host.TruncateLog())
 		target.KillProcess()
 		r.Sleep(r.drawDuration(time.Second))
 		target.Start()
@@ -134,7 +134,7 @@ func TestTwoFailuresFailNoRequest(t *testing.T) {
 	first, last := getSeedRange(t)
 	sched.RunLimited(sched.Real{}, int(last-first)/8+1, runtime.GOMAXPROCS(0), func(index int) {
 		options := simcluster.Options{Seed: first + uint64(index), NodeCount: 5 + 2*(index%3), Configure: func(config *node.Config) {
-			config.CheckpointLogSize, config.SplitTileCount = 2<<10, 100
+			config.TruncationLogSize, config.SplitTileCount = 2<<10, 100
 		}}
 		runSubtest(t, fmt.Sprint("seed-", options.Seed), func(t *testing.T) {
 			runTrial(t, options, func(r *trial) {

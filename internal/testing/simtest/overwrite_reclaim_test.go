@@ -72,7 +72,7 @@ func TestRestartsDoNotProlongTheWaitOfOverwrittenSegments(t *testing.T) {
 		}
 		for round := range 3 {
 			for _, machine := range c.Machines {
-				c.Require(machine.Node.Host.Checkpoint())
+				c.Require(machine.Node.Host.TruncateLog())
 				machine.Kill()
 			}
 			startIfStopped(c.Machines...)

@@ -79,7 +79,7 @@ func (b mapBlocker) Call(ctx context.Context, address string, method rpc.Method,
 	return b.Transport.Call(ctx, address, method, timeout, body...)
 }
 
-// The hold is fenced only in the parent's log, and the child's leader has a map from before it.
+// The hold is revoked only in the parent's log, and the child's leader has a map from before it.
 func TestChildWithAMapFromBeforeAHoldDeletesNoHeldTile(t *testing.T) {
 	isRejecting, blocked, options := false, "", splittingOptions
 	options.Configure = func(config *node.Config) {

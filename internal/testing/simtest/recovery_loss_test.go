@@ -94,7 +94,7 @@ func testChunksOfLostEntries(t *testing.T, level clustermap.Level, failureDelay 
 	})
 }
 
-func TestFencedNodeFreesNoChunk(t *testing.T) {
+func TestRevokedNodeFreesNoChunk(t *testing.T) {
 	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1}, func(s *recoveryScenario) {
 		absent := s.chooseMembers(1, 3)
 		holder := s.Machines[slices.IndexFunc(s.Machines, func(machine *simcluster.Machine) bool {
@@ -103,7 +103,7 @@ func TestFencedNodeFreesNoChunk(t *testing.T) {
 		chunks := chunkstore.NewNodeClient(s.Network.Attach(s.Main, "fenced:1", ""), absent[0].Node.Identity.Incarnation)
 		s.Require(chunks.Free(holder.Address, []chunkstore.ChunkID{{}}))
 		s.failUnderLoad(absent, func(*simcluster.Machine) {})
-		s.runRecovery(true, "fenced for good")
+		s.runRecovery(true, "fenced permanently")
 		ids := s.listChunkIDs(holder)
 		if err := chunks.Free(holder.Address, ids); err == nil || len(s.listChunkIDs(holder)) != len(ids) {
 			s.Fatalf("a free by a fenced node returned %v, and left %d of %d chunks", err, len(s.listChunkIDs(holder)), len(ids))

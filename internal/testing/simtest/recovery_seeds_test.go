@@ -230,8 +230,8 @@ func (r *randomRecovery) requireVersions() {
 	for key, versions := range r.versions {
 		record, intactUntil := current.FindShard(tile.NewRoutingKey(simcluster.Bucket, key)), r.Main.WallTime()
 		for ; record != nil && record.ID != 0; record = current.GetShard(record.SplitFrom) {
-			// The child of a split after the recovery has founders.
-			if record.Recovery.Generation > 0 && len(record.Founders) == 0 {
+			// The child of a split after the recovery has bootstrap nodes.
+			if record.Recovery.Generation > 0 && len(record.BootstrapNodes) == 0 {
 				intactUntil = record.Recovery.IntactUntil
 				break
 			}

@@ -280,7 +280,7 @@ func TestRecoveryFromSetAsideState(t *testing.T) {
 }
 
 // The old members keep their SSDs, and are a quorum of the control group and of a shard when they return.
-func TestFencedMembersDoNoHarm(t *testing.T) {
+func TestRevokedMembersDoNoHarm(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		name        string
@@ -298,7 +298,7 @@ func TestFencedMembersDoNoHarm(t *testing.T) {
 				for _, machine := range absent {
 					machine.Process.Pause()
 				}
-				s.runRecovery(true, "fenced for good")
+				s.runRecovery(true, "fenced permanently")
 				s.requireControlGroup()
 				for number := range 6 {
 					s.deleteTile(fmt.Sprintf("old-%d/002", number))
@@ -332,7 +332,7 @@ func (s *recoveryScenario) interruptRecovery(accessKey string, nodeSecrets ...st
 	}
 	generationSum := sumGenerations(s.findNewestMap())
 	interrupted.Go(func() { _ = command.Recover(background, true) })
-	// The first change of the map is followed by the founding of the control group, and a later one by the shards' snapshots.
+	// The first change of the map is followed by the bootstrap of the control group, and a later one by the shards' snapshots.
 	for sumGenerations(s.findNewestMap()) == generationSum {
 		s.Sleep(time.Millisecond)
 	}

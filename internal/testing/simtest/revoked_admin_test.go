@@ -73,7 +73,7 @@ func TestRevokedAdministratorChangesNothingWhenAPartitionEnds(t *testing.T) {
 			return err == nil
 		},
 		"recovery": func(c revocationCase, former rpc.Transport) bool {
-			// With three fenced nodes, the coordinator waits before its survey.
+			// With three revoked nodes, the coordinator waits before its survey.
 			const methodExecute = 174 | rpc.Public
 			_, err := rpc.CallJSON[*recovery.Plan](background, former, c.island[0], methodExecute, time.Minute, map[string][]int{"fenced": {1, 2, 3}})
 			return !errors.Is(err, rpc.RemoteError(control.ErrNotAdmin.Error()))

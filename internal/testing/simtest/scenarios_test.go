@@ -155,7 +155,7 @@ func TestStartWithoutAnyLeaderRemovesNoChunk(t *testing.T) {
 func TestCompactionOnFullDisksKeepsItsSource(t *testing.T) {
 	runScenario(t, simcluster.Options{}, func(r *trial) {
 		r.prepareCompaction()
-		// Only four machines have room, so that every attempt leaves a partial stripe.
+		// Only four machines have space, so that every attempt leaves a partial stripe.
 		for _, machine := range r.chooseMachines(3) {
 			machine.CapacityDisks[0].InjectError(device.OperationWrite, device.ErrNoSpace)
 		}

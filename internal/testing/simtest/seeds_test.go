@@ -66,12 +66,12 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		options.NodeCount = 10 + random.IntN(15)
 	}
 	limits := struct {
-		journalCapacity, extentSize, checkpointLogSize, payloadCacheSize, cacheSize, splitTileCount, splitLoad int64
+		journalCapacity, extentSize, truncationLogSize, payloadCacheSize, cacheSize, splitTileCount, splitLoad int64
 		rackSize, snapshotChunkSize                                                                            int
 		scrubPeriod                                                                                            time.Duration
 	}{
 		journalCapacity: choose[int64](random, 4<<20, 8<<20, 64<<20), extentSize: choose[int64](random, 32<<10, 256<<10),
-		checkpointLogSize: choose[int64](random, 2<<10, 32<<10, 0), payloadCacheSize: choose[int64](random, -1, -1, 0),
+		truncationLogSize: choose[int64](random, 2<<10, 32<<10, 0), payloadCacheSize: choose[int64](random, -1, -1, 0),
 		cacheSize: choose[int64](random, 1, 1<<20), splitTileCount: choose[int64](random, 60, 150, 0), snapshotChunkSize: choose(random, 512, 0),
 		splitLoad: choose[int64](random, 100, 300, 0, 0), rackSize: choose(random, 2, 3, 100, 100),
 	}
@@ -82,7 +82,7 @@ func drawOptions(seed uint64, faults []fault, random *rand.Rand) (simcluster.Opt
 		options.NodeCount, options.ShardCount, options.CapacityDiskCount, options.IsThrottled, options.Settings, limits)
 	options.Configure = func(config *node.Config) {
 		assignRack(config, limits.rackSize)
-		config.JournalCapacity, config.JournalExtentSize, config.CheckpointLogSize = limits.journalCapacity, limits.extentSize, limits.checkpointLogSize
+		config.JournalCapacity, config.JournalExtentSize, config.TruncationLogSize = limits.journalCapacity, limits.extentSize, limits.truncationLogSize
 		config.PayloadCacheSize, config.CacheSize, config.SplitTileCount = limits.payloadCacheSize, limits.cacheSize, limits.splitTileCount
 		config.SplitLoad, config.SnapshotChunkSize, config.ScrubPeriod = limits.splitLoad, limits.snapshotChunkSize, limits.scrubPeriod
 	}

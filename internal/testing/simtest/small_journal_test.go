@@ -11,7 +11,7 @@ import (
 )
 
 // The smallest stripe holds 192 KiB, and the journals hold under 100 KiB for each shard.
-func TestKnownBugJournalWithoutRoomForAStripeOfEachShardRefusesPuts(t *testing.T) {
+func TestKnownBugJournalWithoutFreeSpaceForAStripeOfEachShardRefusesPuts(t *testing.T) {
 	knownbug.ExpectFailure(t, "staging of shard [0-9]+ is full", func(t *testing.T) { checkPutsIntoSmallJournals(t, 64, 1<<20) })
 }
 

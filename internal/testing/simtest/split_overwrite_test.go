@@ -39,7 +39,7 @@ func TestOverwriteDuringASplitOutlivesARestartAndEverySSD(t *testing.T) {
 		keys := s.overwriteDuringSplit()
 		s.Sleep(200 * time.Millisecond)
 		for _, machine := range s.Machines {
-			machine.Process.Go(func() { s.Require(machine.Node.Host.Checkpoint()) }) // A start then replays no import.
+			machine.Process.Go(func() { s.Require(machine.Node.Host.TruncateLog()) }) // A start then replays no import.
 		}
 		s.Sleep(time.Second)
 		for _, machine := range s.Machines {

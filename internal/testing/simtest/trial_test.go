@@ -68,7 +68,7 @@ type trial struct {
 	traceHash     uint64
 	// lastDeliveryAt is when the messages with a long delay have arrived.
 	lastDeliveryAt time.Duration
-	// isFull means that the cluster has no room to replace a machine.
+	// isFull means that the cluster has no space to replace a machine.
 	isFull bool
 	// mayLackJournalSpace means that staged tiles may lack a copy after a round, while a journal is full.
 	mayLackJournalSpace bool

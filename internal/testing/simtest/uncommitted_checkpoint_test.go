@@ -49,7 +49,7 @@ func TestFullClusterSupersedesAnUncommittedCheckpointBeforeItFrees(t *testing.T)
 	checkRecoveryWithUncommittedCheckpoint(t, 400)
 }
 
-func TestClusterWithoutRoomForAHeadKeepsTheSegmentsOfAnUncommittedCheckpoint(t *testing.T) {
+func TestClusterWithoutFreeSpaceForAHeadKeepsTheSegmentsOfAnUncommittedCheckpoint(t *testing.T) {
 	checkRecoveryWithUncommittedCheckpoint(t, 1)
 }
 

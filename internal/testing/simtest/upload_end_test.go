@@ -138,7 +138,7 @@ func (r *trial) replaceObjectAndRestart() {
 	r.Require(getError(r.observer.client.Put(background, scratchBucket, client.Tile{Key: uploadKey})))
 	r.Sleep(500 * time.Millisecond)
 	for _, machine := range r.Machines {
-		r.Require(machine.Node.Host.Checkpoint())
+		r.Require(machine.Node.Host.TruncateLog())
 		machine.Kill()
 	}
 	startIfStopped(r.Machines...)

@@ -57,7 +57,7 @@ func TestEveryStagedOverwriteOutlivesEverySSD(t *testing.T) {
 		"before a restart": {options: singleShardOptions, after: func(s *recoveryScenario) {
 			s.Sleep(500 * time.Millisecond)
 			for _, machine := range s.Machines {
-				machine.Process.Go(func() { s.Require(machine.Node.Host.Checkpoint()) }) // A start then replays no overwrite.
+				machine.Process.Go(func() { s.Require(machine.Node.Host.TruncateLog()) }) // A start then replays no overwrite.
 			}
 			s.Sleep(time.Second)
 			for _, machine := range s.Machines {

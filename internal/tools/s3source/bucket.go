@@ -40,7 +40,7 @@ type Config struct {
 	AccessKey, SecretKey, SessionToken string
 	// TLS is nil for the system's certificate authorities.
 	TLS *tls.Config
-	// Timeout is how long a request is retried without progress. An attempt may be silent for half of it.
+	// Timeout is how long a request is retried without progress. An attempt may be unresponsive for half of it.
 	Timeout time.Duration
 }
 

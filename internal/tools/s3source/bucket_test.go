@@ -10,11 +10,11 @@ import (
 	"time"
 )
 
-// startEndpoint answers with an empty listing, or while isSilent with nothing.
-func startEndpoint(t *testing.T, isSilent *atomic.Bool, requestCount *atomic.Int32) string {
+// startEndpoint answers with an empty listing, or while isUnresponsive with nothing.
+func startEndpoint(t *testing.T, isUnresponsive *atomic.Bool, requestCount *atomic.Int32) string {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		requestCount.Add(1)
-		if isSilent.Load() {
+		if isUnresponsive.Load() {
 			<-request.Context().Done()
 		}
 		_, _ = io.WriteString(writer, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
@@ -23,27 +23,27 @@ func startEndpoint(t *testing.T, isSilent *atomic.Bool, requestCount *atomic.Int
 	return server.URL
 }
 
-func TestSilentEndpointIsAvoidedWhileAnotherAnswers(t *testing.T) {
-	var isSilent [2]atomic.Bool
+func TestUnresponsiveEndpointIsAvoidedWhileAnotherAnswers(t *testing.T) {
+	var isUnresponsive [2]atomic.Bool
 	var requestCounts [2]atomic.Int32
-	endpoints := []string{startEndpoint(t, &isSilent[0], &requestCounts[0]), startEndpoint(t, &isSilent[1], &requestCounts[1])}
+	endpoints := []string{startEndpoint(t, &isUnresponsive[0], &requestCounts[0]), startEndpoint(t, &isUnresponsive[1], &requestCounts[1])}
 	bucket, err := NewBucket(Config{Endpoints: endpoints, Region: "region", Bucket: "source", AccessKey: "access", SecretKey: "secret", Timeout: 3 * time.Second})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer bucket.Close()
-	for silentIndex := range endpoints {
-		isSilent[1-silentIndex].Store(false)
-		isSilent[silentIndex].Store(true)
-		requestCounts[silentIndex].Store(0)
+	for unresponsiveIndex := range endpoints {
+		isUnresponsive[1-unresponsiveIndex].Store(false)
+		isUnresponsive[unresponsiveIndex].Store(true)
+		requestCounts[unresponsiveIndex].Store(0)
 		for range 12 {
 			if _, err := bucket.FindEntry(t.Context(), ""); err != nil {
 				t.Fatal(err)
 			}
 		}
 		// net/http repeats a request that has failed on a reused connection.
-		if count := requestCounts[silentIndex].Load(); count < 1 || count > 2 {
-			t.Errorf("the silent endpoint %d got %d requests, expected 1 or 2", silentIndex, count)
+		if count := requestCounts[unresponsiveIndex].Load(); count < 1 || count > 2 {
+			t.Errorf("the silent endpoint %d got %d requests, expected 1 or 2", unresponsiveIndex, count)
 		}
 	}
 }

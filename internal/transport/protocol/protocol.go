@@ -54,7 +54,7 @@ const (
 	StatusInterrupted
 	// StatusOverloaded means that a queue stayed full. A later attempt may succeed.
 	StatusOverloaded
-	// StatusFull means that the capacity disks or staging have no room.
+	// StatusFull means that the capacity disks or staging have no space.
 	StatusFull
 	// StatusUnavailable means that too few nodes are reachable.
 	StatusUnavailable

@@ -8,7 +8,7 @@ import (
 
 const (
 	// Bodies of Bulk requests are pooled above minPooledBodySize, in capacities that are a power of
-	// two plus bodySlack, which leaves room for the header of a full chunk or upload.
+	// two plus bodySlack, which leaves space for the header of a full chunk or upload.
 	minPooledBodySize = 256 << 10
 	bodySlack         = 8 << 10
 	// maxPooledBytes limits the unused bodies, which are dropped after bodyPoolTimeout without a return.

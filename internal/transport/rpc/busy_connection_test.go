@@ -20,7 +20,7 @@ func runBusyConnection(timeout, roundTripTime time.Duration) (time.Duration, err
 			c.calls[2] = &pendingCall{startedAt: now, transferTime: roundTripTime}
 			c.takeAnsweredCall(frameHeader{callID: 2})
 		}
-		c.heardAt.Store(int64(now))
+		c.lastReceivedAt.Store(int64(now))
 		c.sweepCalls(now)
 	}
 	c.close(io.EOF)

@@ -291,7 +291,7 @@ func (e *Endpoint) getConnection(key connectionKey) (*outgoingConnection, error)
 func (e *Endpoint) acceptConnections() {
 	var pending pendingHandshakes
 	for {
-		pending.waitForRoom()
+		pending.waitForCapacity()
 		socket, err := e.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return

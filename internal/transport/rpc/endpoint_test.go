@@ -274,7 +274,7 @@ func TestSlowLinkIsNotSilence(t *testing.T) {
 	}
 }
 
-func TestSilentPeerFailsCalls(t *testing.T) {
+func TestUnresponsivePeerFailsCalls(t *testing.T) {
 	t.Parallel()
 	server, caller := startNode(t, Config{}), startNode(t, Config{})
 	address, delay := startProxy(t, server.GetAddress())
@@ -287,7 +287,7 @@ func TestSilentPeerFailsCalls(t *testing.T) {
 	expectCallError(t, caller, address, methodEcho, nil)
 }
 
-func TestMessagesReplaceSilentConnection(t *testing.T) {
+func TestMessagesReplaceUnresponsiveConnection(t *testing.T) {
 	t.Parallel()
 	server, sender := startNode(t, Config{}), startNode(t, Config{})
 	var receivedCount atomic.Int64

@@ -133,7 +133,7 @@ func (c *incomingConnection) admitFrame(header frameHeader) (bool, error) {
 		case !c.mayUse(header.method):
 			refusal = frameDenied
 			c.endpoint.reportDenial(Sender{c.accessKey, c.source})
-		case !c.writer.hasRoom(0, maxQueuedResponseBytes):
+		case !c.writer.hasCapacity(0, maxQueuedResponseBytes):
 			refusal = frameOverloaded
 		default:
 			c.admitted, refusal = c.endpoint.admitRequest(header.method, header.size)
@@ -203,7 +203,7 @@ func (c *incomingConnection) flushReplies(isComplete bool) {
 }
 
 func (c *incomingConnection) queueFrame(header frameHeader, body [][]byte) {
-	if !c.writer.hasRoom(header.size, responseBytesHardLimit) {
+	if !c.writer.hasCapacity(header.size, responseBytesHardLimit) {
 		c.close(ErrOverloaded)
 	}
 	c.writer.queueFrame(header, body)

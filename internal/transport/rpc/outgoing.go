@@ -24,7 +24,7 @@ var (
 	// errConnectionClosed means that a call was not queued, and needs a new connection.
 	errConnectionClosed = errors.New("connection is closed")
 	errSecretReplaced   = errors.New("node secret was replaced")
-	errPeerSilent       = errors.New("peer is silent")
+	errPeerUnresponsive = errors.New("peer is silent")
 	errConnectionIdle   = errors.New("connection is idle")
 )
 
@@ -36,8 +36,8 @@ type outgoingConnection struct {
 	writer     frameWriter
 	cancelDial context.CancelFunc
 	isClosed   atomic.Bool
-	// heardAt is when bytes last arrived, or when dialing started.
-	heardAt atomic.Int64
+	// lastReceivedAt is when bytes last arrived, or when dialing started.
+	lastReceivedAt atomic.Int64
 	// isReceiving means that a frame has arrived in part.
 	isReceiving atomic.Bool
 	// excludesTransfers stops the timeouts of calls while frames are in transit. The link of a client may be slow.
@@ -198,9 +198,9 @@ func (c *outgoingConnection) send(header frameHeader, body [][]byte) bool {
 	now := getMonotonicTime()
 	c.mutex.Lock()
 	c.recordUse(now)
-	needsPing := now-c.getHeardAt() >= lazyPingDelay && c.startPing(now)
+	needsPing := now-c.getLastReceivedAt() >= lazyPingDelay && c.startPing(now)
 	c.mutex.Unlock()
-	isAccepted := !c.isClosed.Load() && c.writer.hasRoom(header.size, maxQueuedMessageBytes)
+	isAccepted := !c.isClosed.Load() && c.writer.hasCapacity(header.size, maxQueuedMessageBytes)
 	if isAccepted {
 		c.writer.writeFrame(header, body, 0)
 	}

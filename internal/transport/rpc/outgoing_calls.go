@@ -70,7 +70,7 @@ func (c *outgoingConnection) addCall(call *pendingCall, header *frameHeader) (in
 	if c.isClosed.Load() {
 		return 0, errConnectionClosed
 	}
-	if !c.writer.hasRoom(header.size, maxQueuedRequestBytes) {
+	if !c.writer.hasCapacity(header.size, maxQueuedRequestBytes) {
 		return 0, ErrOverloaded
 	}
 	if len(c.calls) == 0 {

@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// This file detects a silent peer, and times calls out.
+// This file detects an unresponsive peer, and times calls out.
 
 const (
 	// pingDelay is how long a call waits without traffic from the peer before a ping is sent.
@@ -18,25 +18,27 @@ const (
 // recordUse closes the connection if the answer to a ping is overdue. It requires c.mutex.
 func (c *outgoingConnection) recordUse(now time.Duration) {
 	c.usedAt = now
-	if c.pingedAt > c.getHeardAt() && now-c.pingedAt >= lazyPingTimeout && len(c.calls) == 0 {
-		c.closeLocked(errPeerSilent)
+	if c.pingedAt > c.getLastReceivedAt() && now-c.pingedAt >= lazyPingTimeout && len(c.calls) == 0 {
+		c.closeLocked(errPeerUnresponsive)
 	}
 }
 
 // startPing reports whether the caller must send a ping, because none is outstanding. It requires
 // c.mutex.
 func (c *outgoingConnection) startPing(now time.Duration) bool {
-	if c.socket == nil || c.pingedAt > c.getHeardAt() {
+	if c.socket == nil || c.pingedAt > c.getLastReceivedAt() {
 		return false
 	}
 	c.pingedAt = now
 	return true
 }
 
-func (c *outgoingConnection) getHeardAt() time.Duration { return time.Duration(c.heardAt.Load()) }
+func (c *outgoingConnection) getLastReceivedAt() time.Duration {
+	return time.Duration(c.lastReceivedAt.Load())
+}
 
 func (c *outgoingConnection) recordRead(isPartial bool) {
-	c.heardAt.Store(int64(getMonotonicTime()))
+	c.lastReceivedAt.Store(int64(getMonotonicTime()))
 	c.isReceiving.Store(isPartial)
 }
 
@@ -47,8 +49,8 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	previousSweepAt := c.silenceCheckedAt
-	if heardAt := c.getHeardAt(); heardAt > c.silenceCheckedAt {
-		c.silence, c.silenceCheckedAt = 0, heardAt
+	if lastReceivedAt := c.getLastReceivedAt(); lastReceivedAt > c.silenceCheckedAt {
+		c.silence, c.silenceCheckedAt = 0, lastReceivedAt
 	}
 	// A late sweep means that this process was paused or starved, which is not the peer's silence.
 	if !c.isStalledLocally() {
@@ -57,7 +59,7 @@ func (c *outgoingConnection) sweepCalls(now time.Duration) (hasCalls, needsPing 
 	c.silenceCheckedAt = now
 	hadCalls := len(c.calls) > 0
 	if hadCalls && c.silence >= SilenceTimeout && c.silence >= c.getTransferSilenceTimeout() {
-		c.closeLocked(errPeerSilent)
+		c.closeLocked(errPeerUnresponsive)
 	}
 	hasTimedOut := false
 	// A transfer without progress ends as a silence.
@@ -98,7 +100,7 @@ func (c *outgoingConnection) getTransferSilenceTimeout() (timeout time.Duration)
 	return timeout
 }
 
-// isStalledLocally reports whether a silent connection waits for its own reader or writer. Timers,
+// isStalledLocally reports whether an unresponsive connection waits for its own reader or writer. Timers,
 // and so the sweeps, overtake the run queue of an overloaded process. It requires c.mutex.
 func (c *outgoingConnection) isStalledLocally() bool {
 	previousCount := c.sweptBatchCount

@@ -17,7 +17,7 @@ const (
 )
 
 // pendingHandshakes bounds the accepted connections that are not authenticated yet. At the limit it
-// closes the oldest, so that silent connections do not keep others out until handshakeTimeout.
+// closes the oldest, so that unresponsive connections do not keep others out until handshakeTimeout.
 type pendingHandshakes struct {
 	mutex sync.Mutex
 	// handshakes has elements of type pendingHandshake, the oldest first.
@@ -40,13 +40,13 @@ func (p *pendingHandshakes) add(socket net.Conn) (remove func()) {
 	}
 }
 
-func (p *pendingHandshakes) waitForRoom() {
-	for !p.makeRoom() {
+func (p *pendingHandshakes) waitForCapacity() {
+	for !p.freeCapacity() {
 		time.Sleep(evictionPollInterval)
 	}
 }
 
-func (p *pendingHandshakes) makeRoom() (hasRoom bool) {
+func (p *pendingHandshakes) freeCapacity() (hasCapacity bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.handshakes.Len() < filelimit.RPCHandshakes.LimitCount(maxPendingHandshakes) {

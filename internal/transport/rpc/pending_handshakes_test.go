@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestOldestSilentConnectionMakesRoom(t *testing.T) {
+func TestOldestUnresponsiveConnectionMakesFreeSpace(t *testing.T) {
 	var pending pendingHandshakes
 	var peers []net.Conn
 	for range maxPendingHandshakes {
@@ -16,7 +16,7 @@ func TestOldestSilentConnectionMakesRoom(t *testing.T) {
 		pending.add(accepted)
 		peers = append(peers, peer)
 	}
-	pending.waitForRoom()
+	pending.waitForCapacity()
 	for index, peer := range peers[:2] {
 		_ = peer.SetReadDeadline(time.Now().Add(10 * time.Millisecond)) // It fails for a closed pipe.
 		if _, err := peer.Read(make([]byte, 1)); errors.Is(err, io.EOF) != (index == 0) {

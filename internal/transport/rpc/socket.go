@@ -56,7 +56,7 @@ func newSocket(tcp *net.TCPConn, stream *tlsStream) (*socket, error) {
 	return s, err
 }
 
-// getReadiness reports whether the kernel has bytes for the reader, and room for the writer.
+// getReadiness reports whether the kernel has bytes for the reader, and space for the writer.
 func (s *socket) getReadiness() (isReadable, isWritable bool) {
 	_ = s.raw.Control(func(descriptor uintptr) {
 		// Unlike POLLIN, a peek does not mistake the end of the stream for bytes.

@@ -71,10 +71,10 @@ func (s *tlsStream) Write(records []byte) (int, error) {
 func (s *tlsStream) encrypt(parts [][]byte) (ciphertext *[]byte, rest [][]byte, err error) {
 	writer := tlsWriters.Get().(*bufio.Writer)
 	writer.Reset(s.session)
-	for room := maxInlineWriteSize; len(parts) > 0 && room > 0; {
-		part := parts[0][:min(len(parts[0]), room)]
+	for freeSpace := maxInlineWriteSize; len(parts) > 0 && freeSpace > 0; {
+		part := parts[0][:min(len(parts[0]), freeSpace)]
 		_, _ = writer.Write(part) // Flush returns the error.
-		room, parts = room-len(part), skipBytes(parts, len(part))
+		freeSpace, parts = freeSpace-len(part), skipBytes(parts, len(part))
 	}
 	err = writer.Flush()
 	writer.Reset(nil)

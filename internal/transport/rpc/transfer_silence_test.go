@@ -12,7 +12,7 @@ func TestSilenceTimeoutGrowsWithALongTransfer(t *testing.T) {
 		c.isReceiving.Store(true)
 		now := time.Duration(0)
 		for ; !c.isClosed.Load(); now += sweepInterval {
-			c.heardAt.Store(int64(min(now, progressTime)))
+			c.lastReceivedAt.Store(int64(min(now, progressTime)))
 			c.sweepCalls(now)
 		}
 		if silence := now - progressTime; (silence - expected).Abs() > 3*sweepInterval {

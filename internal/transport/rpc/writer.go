@@ -90,8 +90,8 @@ func (w *frameWriter) close() {
 	w.isClosed, w.queued = true, nil
 }
 
-// hasRoom reports whether a frame of size bytes keeps the queue within limit, or would be its only one.
-func (w *frameWriter) hasRoom(size, limit int) bool {
+// hasCapacity reports whether a frame of size bytes keeps the queue within limit, or would be its only one.
+func (w *frameWriter) hasCapacity(size, limit int) bool {
 	queuedSize := int(w.queuedSize.Load())
 	return queuedSize == 0 || queuedSize+size <= limit
 }

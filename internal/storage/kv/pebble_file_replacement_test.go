@@ -23,9 +23,9 @@ func TestCheckPathsDetectsMissingRequiredFiles(t *testing.T) {
 		tileCount int
 		expected  error
 	}{
-		{"LOCK", os.Remove, 0, nil}, {"MANIFEST-*", os.Remove, 0, device.ErrDisplaced},
-		{"*.sst", os.Remove, 1000, device.ErrDisplaced}, {".", replaceWithCopy, 0, device.ErrDisplaced},
-		{"MANIFEST-*", replaceFileWithCopy, 0, device.ErrDisplaced},
+		{"LOCK", os.Remove, 0, nil}, {"MANIFEST-*", os.Remove, 0, device.ErrFileReplaced},
+		{"*.sst", os.Remove, 1000, device.ErrFileReplaced}, {".", replaceWithCopy, 0, device.ErrFileReplaced},
+		{"MANIFEST-*", replaceFileWithCopy, 0, device.ErrFileReplaced},
 	} {
 		directory := openTestDirectory(t, device.Options{})
 		store := openTestPebble(t, directory, PebbleOptions{})
@@ -68,7 +68,7 @@ func TestKnownBugCheckPathsMissesADeletedMarker(t *testing.T) {
 		directory := openTestDirectory(t, device.Options{})
 		store := openTestPebble(t, directory, PebbleOptions{})
 		requireNoError(t, os.Remove(findFiles(t, directory, "marker.manifest.*")[0]))
-		if err := store.CheckPaths(); !errors.Is(err, device.ErrDisplaced) {
+		if err := store.CheckPaths(); !errors.Is(err, device.ErrFileReplaced) {
 			t.Errorf("without the marker, CheckPaths returned %v", err)
 		}
 		requireNoError(t, store.Close())

@@ -14,7 +14,7 @@ import (
 	"stripeseal/internal/tools/localcluster"
 )
 
-func TestNodeIsOutOfServiceWhileItsJournalIsDisplaced(t *testing.T) {
+func TestNodeIsOutOfServiceWhileItsJournalIsFileReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Options{NodeCount: 5, ShardCount: 1})
 	config, err := node.LoadConfig(filepath.Join(cluster.Options.Directory, "run", "node-2.toml"))

@@ -38,7 +38,7 @@ func requireDiskState(t *testing.T, store *Store, expected DiskState) {
 	}
 }
 
-func TestDisplacedDiskOnlyServesReads(t *testing.T) {
+func TestFileReplacedDiskOnlyServesReads(t *testing.T) {
 	requireNoError := func(errs ...error) {
 		t.Helper()
 		if err := errors.Join(errs...); err != nil {
@@ -65,13 +65,13 @@ func TestDisplacedDiskOnlyServesReads(t *testing.T) {
 
 	content, err := os.ReadFile(path + ".renamed")
 	requireNoError(err, os.Remove(path), os.Remove(path+".renamed"))
-	requireDiskState(t, store, DiskDisplaced)
+	requireDiskState(t, store, DiskFileReplaced)
 	if store.GetStatus().StorageEpoch == epoch {
 		t.Error("StorageEpoch is unchanged, so no leader verifies the chunks again")
 	}
 	// The copy lacks later writes to the open file, so only a reload puts it in service.
 	requireNoError(os.WriteFile(path, content, 0o600))
-	requireDiskState(t, store, DiskDisplaced)
+	requireDiskState(t, store, DiskFileReplaced)
 	requireNoError(store.SetDisks([]DiskConfig{store.getDisks()[0].config}))
 	requireDiskState(t, store, DiskOK)
 }

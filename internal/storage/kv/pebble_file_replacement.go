@@ -50,10 +50,10 @@ func (p *Pebble) handleManifestCreated(info pebble.ManifestCreateInfo) {
 // lacks the current manifest or a live table. Any other error means that this is unknown. The store must be open and writable.
 func (p *Pebble) CheckPaths() error {
 	if info, err := os.Stat(p.path); errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(info, p.directoryInfo) {
-		return fmt.Errorf("%w: %s", device.ErrDisplaced, p.path)
+		return fmt.Errorf("%w: %s", device.ErrFileReplaced, p.path)
 	}
 	if manifest := p.manifest.Load(); manifest.isReplaced() {
-		return fmt.Errorf("%w: %s", device.ErrDisplaced, manifest.path)
+		return fmt.Errorf("%w: %s", device.ErrFileReplaced, manifest.path)
 	}
 	// Only a file that is required both before and after the listing must be in it.
 	before, beforeErr := p.listRequiredFiles()
@@ -70,7 +70,7 @@ func (p *Pebble) CheckPaths() error {
 		// Some file systems skip entries of a directory that changes during the listing.
 		path := filepath.Join(p.path, name)
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%w: %s", device.ErrDisplaced, path)
+			return fmt.Errorf("%w: %s", device.ErrFileReplaced, path)
 		}
 	}
 	return nil

@@ -10,10 +10,10 @@ import (
 	"syscall"
 )
 
-// ErrDisplaced describes an open file that the next start would not find. Its descriptor still works.
-var ErrDisplaced = errors.New("displaced: an open file has been deleted, renamed or replaced")
+// ErrFileReplaced describes an open file that the next start would not find. Its descriptor still works.
+var ErrFileReplaced = errors.New("displaced: an open file has been deleted, renamed or replaced")
 
-// CheckPath returns an error that matches ErrDisplaced if file is known to be deleted, so that its close destroys it.
+// CheckPath returns an error that matches ErrFileReplaced if file is known to be deleted, so that its close destroys it.
 // A renamed or hidden file keeps its data. Any other error means that this is unknown. It blocks while the file system hangs.
 func CheckPath(file File) error {
 	metered := file.(*meteredFile)
@@ -23,7 +23,7 @@ func CheckPath(file File) error {
 	}
 	defer metered.disk.pending.begin().Add(-1)
 	pathErr := direct.checkPath()
-	if errors.Is(pathErr, ErrDisplaced) {
+	if errors.Is(pathErr, ErrFileReplaced) {
 		if opened, err := direct.direct.Stat(); err != nil || opened.Sys().(*syscall.Stat_t).Nlink > 0 {
 			return err
 		}
@@ -37,7 +37,7 @@ func (d *Directory) CheckPaths(requiredName, prefix string) error {
 	defer d.pending.begin().Add(-1)
 	_, result := statPath(filepath.Join(d.files.path, requiredName))
 	for file, name := range d.files.openFiles.Range {
-		if errors.Is(result, ErrDisplaced) {
+		if errors.Is(result, ErrFileReplaced) {
 			break
 		}
 		if strings.HasPrefix(name.(string), prefix) {
@@ -52,7 +52,7 @@ func (d *Directory) CheckPaths(requiredName, prefix string) error {
 func statPath(path string) (fs.FileInfo, error) {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return nil, fmt.Errorf("%w: %s", ErrDisplaced, path)
+		return nil, fmt.Errorf("%w: %s", ErrFileReplaced, path)
 	}
 	return info, err
 }
@@ -69,7 +69,7 @@ func (f *directFile) checkPath() error {
 		return err
 	}
 	if pathErr == nil && !os.SameFile(current, opened) {
-		return fmt.Errorf("%w: %s", ErrDisplaced, f.direct.Name())
+		return fmt.Errorf("%w: %s", ErrFileReplaced, f.direct.Name())
 	}
 	return pathErr
 }

@@ -13,11 +13,11 @@ func TestCheckPaths(t *testing.T) {
 		isClosed    bool
 		expected    error
 	}{
-		"open file":     {"journal-1", false, ErrDisplaced},
+		"open file":     {"journal-1", false, ErrFileReplaced},
 		"closed file":   {"journal-1", true, nil},
 		"other prefix":  {"table", false, nil},
-		"required file": {"LOCK", true, ErrDisplaced},
-		"directory":     {"", false, ErrDisplaced},
+		"required file": {"LOCK", true, ErrFileReplaced},
+		"directory":     {"", false, ErrFileReplaced},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory, err := OpenDirectory(filepath.Join(t.TempDir(), "state"), Options{IsVolatile: true})

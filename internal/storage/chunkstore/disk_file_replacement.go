@@ -6,18 +6,18 @@ import (
 	"stripeseal/internal/storage/device"
 )
 
-// The chunks of a displaced disk count as missing, because the next start would not find them. The disk
+// The chunks of a replaced disk count as missing, because the next start would not find them. The disk
 // stays open and serves reads: closing a deleted file destroys its chunks, which repair may need.
 
-// checkDisplacement returns the result of device.CheckPath. An unknown result changes nothing.
-func (d *capacityDisk) checkDisplacement() error {
+// checkFileReplacement returns the result of device.CheckPath. An unknown result changes nothing.
+func (d *capacityDisk) checkFileReplacement() error {
 	err := d.useFiles(func() error { return device.CheckPath(d.file) })
-	isDisplaced := errors.Is(err, device.ErrDisplaced)
-	if err != nil && !isDisplaced || d.isDisplaced.Swap(isDisplaced) == isDisplaced {
+	isFileReplaced := errors.Is(err, device.ErrFileReplaced)
+	if err != nil && !isFileReplaced || d.isFileReplaced.Swap(isFileReplaced) == isFileReplaced {
 		return err
 	}
 	d.store.changeEpoch()
-	if isDisplaced {
+	if isFileReplaced {
 		d.store.config.Logger.Error("capacity disk is out of service, but serves reads until a reload or a restart", "file", d.config.Path, "error", err)
 		return err
 	}
@@ -27,7 +27,7 @@ func (d *capacityDisk) checkDisplacement() error {
 	return nil
 }
 
-// findReadableChunk is findChunk, and then searches the displaced disks.
+// findReadableChunk is findChunk, and then searches the replaced disks.
 func (s *Store) findReadableChunk(id ChunkID) (*capacityDisk, slot) {
 	if disk, entry := s.findChunk(id); disk != nil {
 		return disk, entry

@@ -48,7 +48,7 @@ func (s *recoveryScenario) isolateThreeMembers() (*client.Client, *recovery.Comm
 }
 
 // Three members of the control group and of the shard keep running behind a partition, beyond the repair delay, and restart.
-func TestFencedMembersBehindAPartitionStopServing(t *testing.T) {
+func TestRevokedMembersBehindAPartitionStopServing(t *testing.T) {
 	options := simcluster.Options{NodeCount: 9, ShardCount: 1, Settings: clustermap.Settings{RepairDelay: 30 * time.Second}}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		isolatedClient, command := s.isolateThreeMembers()
@@ -87,7 +87,7 @@ func (t firewalledTransport) Call(ctx context.Context, address string, method rp
 }
 
 // The nodes 1 to 3 accept no connection from the others, but reach them as witnesses.
-func TestRecoveryRefusesWhileSilentMembersRenewTheirLeases(t *testing.T) {
+func TestRecoveryRefusesWhileUnresponsiveMembersRenewTheirLeases(t *testing.T) {
 	var blocked []string
 	options := singleShardOptions
 	options.NodeCount, options.Configure = 9, func(config *node.Config) {

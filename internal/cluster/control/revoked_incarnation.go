@@ -10,22 +10,22 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// A fenced node sets its state aside when it sees the map. Fenced members of the control group can still
+// A revoked node sets its state aside when it sees the map. Revoked members of the control group can still
 // be a quorum of its earlier generation, so heartbeats are not enough: a starting node asks other nodes
-// before it opens its replicas, and the leader tells the fenced nodes that may be paused or cut off.
+// before it opens its replicas, and the leader tells the revoked nodes that may be paused or cut off.
 
 const (
-	// fenceCheckPeerCount is the number of nodes, spread over the cluster, that a starting node asks.
-	fenceCheckPeerCount = 12
-	// fenceCheckDelay bounds how long the start waits for them. Later answers still take effect.
-	fenceCheckDelay = 250 * time.Millisecond
+	// incarnationCheckPeerCount is the number of nodes, spread over the cluster, that a starting node asks.
+	incarnationCheckPeerCount = 12
+	// incarnationCheckDelay bounds how long the start waits for them. Later answers still take effect.
+	incarnationCheckDelay = 250 * time.Millisecond
 )
 
 // mapQuery asks a node for the changes after KnownVersion. If Asker is set, it asks for them only if they
 // replace that incarnation, are of a later generation, or may have revoked a credential.
 type mapQuery struct {
-	KnownVersion uint64             `json:"known_version"`
-	Asker        clustermap.Founder `json:"asker,omitzero"`
+	KnownVersion uint64                   `json:"known_version"`
+	Asker        clustermap.BootstrapNode `json:"asker,omitzero"`
 }
 
 func (a *Agent) handleMapQuery(_ string, query mapQuery) (*delta, error) {
@@ -33,7 +33,7 @@ func (a *Agent) handleMapQuery(_ string, query mapQuery) (*delta, error) {
 	asker := newest.GetNode(query.Asker.Node)
 	isUrgent := isLaterGeneration(newest.Version, query.KnownVersion) || newest.access.Version > query.KnownVersion
 	if asker != nil && asker.Incarnation == query.Asker.Incarnation {
-		if a.recordWitnessPoll(asker.ID); !isUrgent {
+		if a.recordLeaseVoterPoll(asker.ID); !isUrgent {
 			return nil, nil
 		}
 	}
@@ -53,39 +53,39 @@ func (a *Agent) fetchMap(address string, query mapQuery) error {
 	return a.install(changes)
 }
 
-// handleFenceNotice takes the address of a node that has the map.
-func (a *Agent) handleFenceNotice(_ string, address string) (struct{}, error) {
-	return struct{}{}, a.fetchMap(address, mapQuery{Asker: clustermap.Founder{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}})
+// handleRevokedIncarnationNotice takes the address of a node that has the map.
+func (a *Agent) handleRevokedIncarnationNotice(_ string, address string) (struct{}, error) {
+	return struct{}{}, a.fetchMap(address, mapQuery{Asker: clustermap.BootstrapNode{Node: a.identity.NodeID, Incarnation: a.identity.Incarnation}})
 }
 
 // CheckFence asks other nodes whether this incarnation has been replaced, which calls OnFailure. It also
 // fetches the revocations that the node has missed, without the control group.
 func (a *Agent) CheckFence() {
 	nodes := a.GetMap().Nodes
-	count := min(len(nodes), fenceCheckPeerCount)
+	count := min(len(nodes), incarnationCheckPeerCount)
 	var answered sched.Event
 	a.config.Scheduler.Go(func() {
 		sched.RunParallel(a.config.Scheduler, count, func(index int) {
 			if node := &nodes[index*len(nodes)/count]; node.ID != a.identity.NodeID && node.State != clustermap.NodeRemoved {
-				_, _ = a.handleFenceNotice("", node.Address) // The heartbeats and the leader's notices follow.
+				_, _ = a.handleRevokedIncarnationNotice("", node.Address) // The heartbeats and the leader's notices follow.
 			}
 		})
 		answered.Set()
 	})
-	answered.Wait(context.Background(), a.config.Scheduler, fenceCheckDelay)
+	answered.Wait(context.Background(), a.config.Scheduler, incarnationCheckDelay)
 }
 
-// IsFenced reports whether a forced recovery has fenced incarnation.
-func (a *Agent) IsFenced(incarnation uint64) bool {
-	return slices.ContainsFunc(a.state.Load().nodeRecords, func(record nodeRecord) bool { return slices.Contains(record.FencedIncarnations, incarnation) })
+// IsRevoked reports whether a forced recovery has revoked incarnation.
+func (a *Agent) IsRevoked(incarnation uint64) bool {
+	return slices.ContainsFunc(a.state.Load().nodeRecords, func(record nodeRecord) bool { return slices.Contains(record.RevokedIncarnations, incarnation) })
 }
 
-// notifyFencedNodes does not wait. Each notice ends within a few rounds of the monitor.
-func (l *leader) notifyFencedNodes() {
+// notifyRevokedNodes does not wait. Each notice ends within a few rounds of the monitor.
+func (l *leader) notifyRevokedNodes() {
 	for _, node := range l.group.getState().Nodes {
-		if node.Incarnation == FencedIncarnation && node.State != clustermap.NodeRemoved {
+		if node.Incarnation == RevokedIncarnation && node.State != clustermap.NodeRemoved {
 			l.config.Scheduler.Go(func() {
-				_, _ = rpc.CallJSON[struct{}](context.Background(), l.config.Transport, node.Address, methodNotifyFenced, refreshTimeout, l.config.Location.Address)
+				_, _ = rpc.CallJSON[struct{}](context.Background(), l.config.Transport, node.Address, methodNotifyRevoked, refreshTimeout, l.config.Location.Address)
 			})
 		}
 	}

@@ -14,35 +14,35 @@ import (
 )
 
 const (
-	auditPageSize = 8192
-	// auditRetryTicks separates audits while a payload has too few copies.
-	auditRetryTicks = 10
-	// replacementTimeout is how long after Settings.RepairDelay an audit waits for a silent voter's
+	redundancyCheckPageSize = 8192
+	// redundancyCheckRetryTicks separates redundancy checks while a payload has too few copies.
+	redundancyCheckRetryTicks = 10
+	// replacementTimeout is how long after Settings.RepairDelay an redundancy check waits for an unresponsive voter's
 	// successor. That needs one fragment of each payload, where the survivors need three whole copies.
 	replacementTimeout = 30 * time.Second
 )
 
-// voterCondition is what an audit's result depends on for one voter.
+// voterCondition is what an redundancy check's result depends on for one voter.
 type voterCondition struct {
 	id     replicaID
 	bootID uint64 // 0 unless the voter is live
-	// mayReturn is set for a voter that has been silent for less than Settings.RepairDelay.
+	// mayReturn is set for a voter that has been unresponsive for less than Settings.RepairDelay.
 	mayReturn bool
 	// awaitsReplacement follows it for replacementTimeout, if the cluster has a node to replace the voter.
 	awaitsReplacement bool
 }
 
-// auditState tracks the leader's checks of who holds the retained payloads.
-type auditState struct {
+// redundancyCheckState tracks the leader's checks of who holds the retained payloads.
+type redundancyCheckState struct {
 	conditions [clustermap.VoterCount]voterCondition
-	// An audit is needed while completedCount is below requestCount. It starts once index is applied.
+	// An redundancy check is needed while completedCount is below requestCount. It starts once index is applied.
 	requestCount, completedCount int
 	index                        uint64
-	// isForced makes the audit restore copies without waiting for silent voters.
+	// isForced makes the redundancy check restore copies without waiting for unresponsive voters.
 	isForced  bool
 	isRunning bool
 	retryTick int64
-	// minCopies is the last result, less one for each voter that has departed since its audit began.
+	// minCopies is the last result, less one for each voter that has departed since its redundancy check began.
 	minCopies int
 	// departureCount sums countDepartedVoters over all changes of conditions.
 	departureCount int
@@ -52,19 +52,21 @@ type auditState struct {
 }
 
 // isClean reports that three live voters hold each payload and know the current membership.
-func (a *auditState) isClean() bool { return a.requestCount > 0 && a.completedCount == a.requestCount }
+func (a *redundancyCheckState) isClean() bool {
+	return a.requestCount > 0 && a.completedCount == a.requestCount
+}
 
-func (r *replica) requestAudit(isForced bool) {
-	a := &r.leader.audit
+func (r *replica) requestRedundancyCheck(isForced bool) {
+	a := &r.leader.redundancyCheck
 	a.requestCount++
 	a.index, a.isForced = r.log.getLastIndex(), a.isForced || isForced
 }
 
-func (r *replica) pollAudit(current *clustermap.Map, tick int64) {
+func (r *replica) pollRedundancyCheck(current *clustermap.Map, tick int64) {
 	l, table := r.leader, r.table.Load()
-	a := &l.audit
+	a := &l.redundancyCheck
 	if conditions := table.getVoterConditions(current, tick); conditions != a.conditions || r.payloads.hasLostCopy {
-		r.requestAudit(r.payloads.hasLostCopy)
+		r.requestRedundancyCheck(r.payloads.hasLostCopy)
 		departedCount := table.countDepartedVoters(&a.conditions)
 		a.minCopies, a.departureCount = max(a.minCopies-departedCount, 0), a.departureCount+departedCount
 		a.conditions, a.retryTick, r.payloads.hasLostCopy = conditions, 0, false
@@ -72,12 +74,12 @@ func (r *replica) pollAudit(current *clustermap.Map, tick int64) {
 	if a.isClean() || a.isRunning || tick < a.retryTick || table.outgoing != 0 {
 		return
 	}
-	// One audit after the last replacement reads each payload once for all new voters.
+	// One redundancy check after the last replacement reads each payload once for all new voters.
 	if slices.ContainsFunc(table.members, member.isLearner) && slices.ContainsFunc(a.conditions[:], func(c voterCondition) bool { return c.awaitsReplacement }) {
 		return
 	}
 	a.isRunning = true
-	run := &audit{replica: r, leader: l, table: table, state: *a, configIndex: r.configIndex, minCopies: clustermap.PayloadCopyCount}
+	run := &redundancyCheck{replica: r, leader: l, table: table, state: *a, configIndex: r.configIndex, minCopies: clustermap.PayloadCopyCount}
 	r.host.scheduler.Go(run.execute)
 }
 
@@ -101,7 +103,7 @@ func (t *memberTable) getVoterConditions(current *clustermap.Map, tick int64) (c
 	return conditions
 }
 
-// countDepartedVoters returns how many live voters of earlier have since been replaced, fallen silent or restarted.
+// countDepartedVoters returns how many live voters of earlier have since been replaced, fallen unresponsive or restarted.
 func (t *memberTable) countDepartedVoters(earlier *[clustermap.VoterCount]voterCondition) (count int) {
 	for _, condition := range earlier {
 		index := t.findIndex(condition.id)
@@ -114,27 +116,27 @@ func (t *memberTable) countDepartedVoters(earlier *[clustermap.VoterCount]voterC
 }
 
 // getMinCopies returns Status.MinPayloadCopies.
-func (a *auditState) getMinCopies(table *memberTable) int {
+func (a *redundancyCheckState) getMinCopies(table *memberTable) int {
 	return max(a.minCopies-table.countDepartedVoters(&a.conditions), 0)
 }
 
-// hasReplacement reports whether a group can have all its voters without the node silent.
-func hasReplacement(current *clustermap.Map, silent clustermap.NodeID) bool {
+// hasReplacement reports whether a group can have all its voters without the node unresponsive.
+func hasReplacement(current *clustermap.Map, unresponsive clustermap.NodeID) bool {
 	count := 0
 	for index := range current.Nodes {
-		if node := &current.Nodes[index]; node.ID != silent && node.State == clustermap.NodeUp && !node.IsDraining {
+		if node := &current.Nodes[index]; node.ID != unresponsive && node.State == clustermap.NodeUp && !node.IsDraining {
 			count++
 		}
 	}
 	return count >= clustermap.VoterCount
 }
 
-// audit is one run: it queries the live voters and copies the payloads that have too few holders.
-type audit struct {
+// redundancy check is one run: it queries the live voters and copies the payloads that have too few holders.
+type redundancyCheck struct {
 	replica     *replica
 	leader      *leaderState
 	table       *memberTable
-	state       auditState
+	state       redundancyCheckState
 	configIndex uint64
 	// answering is the indexes in table of the voters that have answered every query, this one first.
 	answering []int
@@ -146,7 +148,7 @@ type audit struct {
 	hasUndecodablePayload   bool
 }
 
-func (a *audit) execute() {
+func (a *redundancyCheck) execute() {
 	r := a.replica
 	for _, condition := range a.state.conditions {
 		if condition.bootID != 0 {
@@ -159,11 +161,11 @@ func (a *audit) execute() {
 		a.answering[0], a.answering[self] = a.answering[self], a.answering[0]
 	}
 	references := a.listRetained()
-	for start := 0; start == 0 || start < len(references); start += auditPageSize {
-		a.auditPage(references[start:min(len(references), start+auditPageSize)])
+	for start := 0; start == 0 || start < len(references); start += redundancyCheckPageSize {
+		a.redundancyCheckPage(references[start:min(len(references), start+redundancyCheckPageSize)])
 	}
 	r.runLocked(func() {
-		state := &a.leader.audit
+		state := &a.leader.redundancyCheck
 		state.isRunning = false
 		if !a.hasFailed {
 			departedCount := state.departureCount - a.state.departureCount
@@ -172,7 +174,7 @@ func (a *audit) execute() {
 		}
 		if a.hasFailed || a.isIncomplete || a.minCopies < clustermap.PayloadCopyCount {
 			if state.conditions == a.state.conditions {
-				state.retryTick = r.host.tick.Load() + auditRetryTicks
+				state.retryTick = r.host.tick.Load() + redundancyCheckRetryTicks
 			}
 		} else if state.completedCount = a.state.requestCount; state.isClean() {
 			state.isForced = false
@@ -180,8 +182,8 @@ func (a *audit) execute() {
 	})
 }
 
-// listRetained first waits for the entries that were in flight when the audit was requested.
-func (a *audit) listRetained() (references []PayloadRef) {
+// listRetained first waits for the entries that were in flight when the redundancy check was requested.
+func (a *redundancyCheck) listRetained() (references []PayloadRef) {
 	r := a.replica
 	a.hasFailed = !r.waitForApplied(a.state.index, time.Second)
 	r.runLocked(func() { references = slices.Collect(maps.Values(r.payloads.retained)) })
@@ -189,7 +191,7 @@ func (a *audit) listRetained() (references []PayloadRef) {
 	return references
 }
 
-func (a *audit) auditPage(references []PayloadRef) {
+func (a *redundancyCheck) redundancyCheckPage(references []PayloadRef) {
 	r := a.replica
 	if a.hasFailed = a.hasFailed || r.leadingTerm.Load() != a.leader.term; a.hasFailed {
 		return
@@ -199,11 +201,11 @@ func (a *audit) auditPage(references []PayloadRef) {
 	var deficientHoldings, restorableHoldings [][]partTag
 	r.runLocked(func() {
 		for index, reference := range references {
-			count := takeCensus(holdings[index]).countCopies()
+			count := countFragments(holdings[index]).countCopies()
 			if count >= clustermap.PayloadCopyCount || r.payloads.retained[reference.Index] != reference {
 				continue
 			}
-			a.leader.audit.minCopies = min(a.leader.audit.minCopies, count)
+			a.leader.redundancyCheck.minCopies = min(a.leader.redundancyCheck.minCopies, count)
 			deficient = append(deficient, reference)
 			deficientHoldings = append(deficientHoldings, holdings[index])
 			if count+a.assumedCount < clustermap.PayloadCopyCount {
@@ -222,7 +224,7 @@ func (a *audit) auditPage(references []PayloadRef) {
 			if r.payloads.retained[reference.Index] != reference {
 				continue
 			}
-			count := takeCensus(deficientHoldings[index]).countCopies()
+			count := countFragments(deficientHoldings[index]).countCopies()
 			a.minCopies = min(a.minCopies, count)
 			isUndecodable := count == 0 && len(a.answering) == clustermap.VoterCount
 			a.hasUndecodablePayload = a.hasUndecodablePayload || isUndecodable
@@ -233,14 +235,14 @@ func (a *audit) auditPage(references []PayloadRef) {
 	})
 }
 
-func (a *audit) callMember(index int, method rpc.Method, body ...[]byte) ([]byte, error) {
+func (a *redundancyCheck) callMember(index int, method rpc.Method, body ...[]byte) ([]byte, error) {
 	return a.replica.host.callPeer(a.table.peers[index], method, replicaKey{a.replica.key.shard, a.table.members[index].id}, body...)
 }
 
 // queryHolders sends the configuration index and each payload's term and index. The response has
 // whether the voter has made that index durable, and a partTag for each payload. The result has
 // the tags of each payload, by member.
-func (a *audit) queryHolders(references []PayloadRef) [][]partTag {
+func (a *redundancyCheck) queryHolders(references []PayloadRef) [][]partTag {
 	body := appendUvarints(nil, a.configIndex, uint64(len(references)))
 	for _, reference := range references {
 		body = appendUvarints(body, reference.Term, reference.Index)
@@ -274,7 +276,7 @@ func (h *Host) handleQueryHolder(key replicaKey, reader *wire.Reader) ([]byte, e
 		return nil, errReplicaMissing
 	}
 	r.waitForApplied(configIndex, 3*tickInterval)
-	response := make([]byte, 1+reader.Int(auditPageSize))
+	response := make([]byte, 1+reader.Int(redundancyCheckPageSize))
 	var sequence journal.Sequence
 	r.runLocked(func() {
 		r.payloads.hasLostCopy = false

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// checkpointPause lets the journal's usage reflect one checkpoint before the next is considered.
-	checkpointPause = 10 * time.Millisecond
+	// logTruncationPause lets the journal's usage reflect one log truncation before the next is considered.
+	logTruncationPause = 10 * time.Millisecond
 	// laggingLogFactor times its share of the log is what a leader keeps for a live follower.
 	laggingLogFactor      = 16
 	appliedPollInterval   = 10 * time.Millisecond
@@ -30,35 +30,35 @@ var (
 	errNotDestroyed = errors.New("node still has a replica that is not a member")
 )
 
-func (h *Host) runCheckpoints() {
+func (h *Host) runLogTruncations() {
 	for h.failure.Load() == nil {
-		h.checkpointSignal.Wait(context.Background(), sched.Forever)
-		if h.isCheckpointDue(h.journal.GetUsage()) && h.Checkpoint() == nil {
-			sched.Sleep(h.scheduler, checkpointPause)
+		h.logTruncationSignal.Wait(context.Background(), sched.Forever)
+		if h.isLogTruncationDue(h.journal.GetUsage()) && h.TruncateLog() == nil {
+			sched.Sleep(h.scheduler, logTruncationPause)
 		}
 	}
 }
 
-// Checkpoint flushes the store and releases the journal's log records. Concurrent calls share one.
-func (h *Host) Checkpoint() error {
-	previousCount := h.checkpointCount.Load()
+// TruncateLog flushes the store and releases the journal's log records. Concurrent calls share one.
+func (h *Host) TruncateLog() error {
+	previousCount := h.logTruncationCount.Load()
 	acquireLock(h.structureLock)
 	defer h.structureLock.Release(1)
 	if failure := h.failure.Load(); failure != nil {
 		return *failure
 	}
-	if h.checkpointCount.Load() > previousCount {
+	if h.logTruncationCount.Load() > previousCount {
 		return nil
 	}
-	return h.writeCheckpoint()
+	return h.runLogTruncation()
 }
 
-// writeCheckpoint rewrites everything that a restart needs beside the flushed store, and releases
+// runLogTruncation rewrites everything that a restart needs beside the flushed store, and releases
 // the records before that. It is called with structureLock held.
-func (h *Host) writeCheckpoint() error {
-	h.checkpointCount.Add(1)
-	h.checkpointTick.Store(h.tick.Load())
-	h.logSizeSinceCheckpoint.Store(0)
+func (h *Host) runLogTruncation() error {
+	h.logTruncationCount.Add(1)
+	h.logTruncationTick.Store(h.tick.Load())
+	h.logSizeSinceLogTruncation.Store(0)
 	firstSequence := h.savePositions(lazySyncDelay)
 	replicas := h.replicas.list()
 	flushed := []byte{formatVersion, recordFlushed}
@@ -67,7 +67,7 @@ func (h *Host) writeCheckpoint() error {
 			flushed = wire.AppendUvarint(r.key.appendTo(flushed), r.applied.index)
 			if r.node != nil {
 				r.rewriteUnapplied()
-				r.truncateLog(h.config.CheckpointLogSize / int64(len(replicas)))
+				r.truncateLog(h.config.TruncationLogSize / int64(len(replicas)))
 			}
 		})
 	}
@@ -82,7 +82,7 @@ func (h *Host) writeCheckpoint() error {
 	return nil
 }
 
-// rewriteUnapplied does not count towards the next checkpoint, or an idle node would repeat them.
+// rewriteUnapplied does not count towards the next log truncation, or an idle node would repeat them.
 func (r *replica) rewriteUnapplied() {
 	for index, isDone := r.applied.index, false; !isDone; isDone = index == r.log.getLastIndex() {
 		entries := limitEntries(r.log.getEntriesAfter(index), maxMessageSize)
@@ -170,7 +170,7 @@ func (h *Host) eraseFormerReplica(shard clustermap.ShardID, span kv.Span) error 
 	if tombstone, err := readDescriptor(h.config.Store, shard); err != nil || tombstone.id == 0 {
 		return h.checkStorage(err)
 	}
-	if err := h.Checkpoint(); err != nil {
+	if err := h.TruncateLog(); err != nil {
 		return err
 	}
 	return h.eraseReleased(span)
@@ -222,11 +222,11 @@ func (h *Host) eraseLocally(key replicaKey, index uint64, span kv.Span) error {
 	case !r.waitForApplied(index, eraseApplyTimeout):
 		return errNotApplied
 	}
-	if err := h.Checkpoint(); err != nil {
+	if err := h.TruncateLog(); err != nil {
 		return err
 	}
 	r.runLocked(func() {
-		// The checkpoint has made the commit index durable, but its completion may still be queued.
+		// The log truncation has made the commit index durable, but its completion may still be queued.
 		for _, write := range r.writes {
 			if write.sequence <= h.journal.GetDurableSequence() {
 				r.durableCommit = max(r.durableCommit, write.commit)
