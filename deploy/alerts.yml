@@ -1,4 +1,4 @@
-# Prometheus alert rules for the jobs in prometheus.yml. docs/runbook.md has an entry for each.
+# Prometheus alert rules for the jobs in prometheus.yml. docs/alerts.md has an entry for each.
 # A cluster alert needs all scraped nodes to agree, because one of them may be cut off.
 groups:
   - name: stripeseal

@@ -175,15 +175,15 @@ func TestMetricsNeedACredentialAndCoverTheAlerts(t *testing.T) {
 			t.Errorf("the page, the metrics or a log contain %q", secret)
 		}
 	}
-	alerts, runbook := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/runbook.md")
+	alerts, alertGuide := readText(t, "../../deploy/alerts.yml"), readText(t, "../../docs/alerts.md")
 	for _, name := range regexp.MustCompile(`stripeseal_\w+`).FindAllString(alerts+readText(t, "../../deploy/dashboard.json"), -1) {
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).MatchString(output) {
 			t.Errorf("an alert or the dashboard names the missing metric %s", name)
 		}
 	}
 	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(alerts, -1) {
-		if !strings.Contains(runbook, "### "+match[1]+"\n") {
-			t.Errorf("the runbook lacks the alert %s", match[1])
+		if !strings.Contains(alertGuide, "## "+match[1]+"\n") {
+			t.Errorf("docs/alerts.md lacks the alert %s", match[1])
 		}
 	}
 }

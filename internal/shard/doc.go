@@ -4,5 +4,5 @@
 // moment its put is applied, which names a range of a staged payload or of a segment.
 //
 // Each piece of state has one owner: packages state, tileindex, sequencer, catalog and jobs.
-// docs/architecture.md has their lock order.
+// docs/internals/architecture.md has their lock order.
 package shard

@@ -280,11 +280,11 @@ damaged index had not yet detected it.
 ## Scale
 
 Full scale is 600 machines and 40 billion tiles, which is 333 million index entries and 40 replicas on
-each node. Except under [Separate machines](#separate-machines-1), all figures are from one KVM guest with 32 AMD EPYC vCPUs and one virtio disk. Other work
+each node. Except under [Separate machines](#separate-machines-at-scale), all figures are from one KVM guest with 32 AMD EPYC vCPUs and one virtio disk. Other work
 ran on it too, except for the figures marked *quiet*. Each figure is one run unless it is a range or a list.
 No run gave a wrong answer.
 
-### Separate machines
+### Separate machines at scale
 
 Each node had its own 2-core virtual machine, with `throttle = true`, `cache_size = "256MiB"` and no
 TLS. The cluster had 8 shards for each node, 2 MiB chunks and `--repair-delay 20s`. One 4-core client

@@ -7,7 +7,7 @@ type Level uint32
 const (
 	// Level1 is the formats of the first release.
 	Level1 Level = 1
-	// Level2 adds the formats that docs/formats.md lists for it.
+	// Level2 adds the formats that docs/internals/formats.md lists for it.
 	Level2 Level = 2
 	// LatestLevel is the highest level that this program supports, and the level of a new cluster.
 	LatestLevel = Level2

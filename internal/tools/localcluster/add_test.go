@@ -11,7 +11,12 @@ import (
 )
 
 func TestAddedNodeReplacesRemovedNode(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{IsProfiled: true, BasePort: 9200}) // No other test takes the ports after these.
+	const nodeCount, portsPerNode = 6, 3
+	basePort, err := localcluster.FindFreePorts(nodeCount * portsPerNode)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := clustertest.Start(t, localcluster.Options{IsProfiled: true, BasePort: basePort})
 	index, err := cluster.AddNode(t.Context())
 	if err != nil || index != 5 {
 		t.Fatalf("AddNode returned index %d and error %v, expected index 5", index, err)

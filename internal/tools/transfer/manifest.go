@@ -21,7 +21,7 @@ import (
 
 const (
 	// manifestName is the file that describes the other files of its directory, one JSON record on
-	// each line. A file's last record applies. See docs/formats.md.
+	// each line. A file's last record applies. See docs/internals/formats.md.
 	manifestName    = reservedPrefix + "manifest"
 	manifestVersion = 1
 	byteOrderMark   = "\uFEFF"

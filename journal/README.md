@@ -1,0 +1,561 @@
+# Journal
+
+Each entry describes the code at its time, so older ones have earlier package paths and names.
+`journal/update-index` writes this index.
+
+## Decisions
+
+- [Abandoned stripes and the write budget](decisions/abandoned-stripes.md)
+- [Abandoned S3 writes](decisions/abandoned-writes.md)
+- [S3 GETs without a waiting goroutine](decisions/async-get.md)
+- [The audit log](decisions/audit-log.md)
+- [Batch reads over HTTP](decisions/batch-reads.md)
+- [Import from another S3 store](decisions/bucket-import.md)
+- [Usage of each bucket](decisions/bucket-usage.md)
+- [Bulk traffic and the write tail](decisions/bulk-traffic.md)
+- [Cached reads: hops, handoffs and threads](decisions/cached-reads.md)
+- [Renewing certificates](decisions/certificate-renewal.md)
+- [Cluster time](decisions/cluster-time.md)
+- [Coded staging](decisions/coded-staging.md)
+- [Compaction policy](decisions/compaction-policy.md)
+- [Control group: placement, map distribution and counters](decisions/control-group.md)
+- [Damaged state](decisions/damage.md)
+- [Deadlines across restarts and leader changes](decisions/deadlines-across-leaders.md)
+- [Joining machines, and watching a cluster](decisions/deployment.md)
+- [Review of the design as a whole](decisions/design-review.md)
+- [One I/O layer, and direct writes](decisions/devices.md)
+- [Disk scheduler](decisions/disk-scheduler.md)
+- [Attributes and unusual keys in an export](decisions/export-manifest.md)
+- [Failover on separate machines](decisions/failover.md)
+- [The fault harness and its checker](decisions/fault-harness.md)
+- [Feature levels](decisions/feature-levels.md)
+- [Forced recovery](decisions/forced-recovery.md)
+- [One governor for background work](decisions/governor.md)
+- [Growth, disk drains and splits under load](decisions/growth.md)
+- [The rate of one shard](decisions/hot-shard.md)
+- [The gateway's HTTP server](decisions/http-server.md)
+- [Hung devices](decisions/hung-devices.md)
+- [Index checkpoints](decisions/index-checkpoints.md)
+- [The slowest cells of each interface](decisions/interfaces.md)
+- [Large objects](decisions/large-objects.md)
+- [Legal holds](decisions/legal-holds.md)
+- [The load generator's cost and its model](decisions/load-generator.md)
+- [Locate-and-fetch against the leader's read path](decisions/locate-and-fetch.md)
+- [One read path](decisions/one-read-path.md)
+- [Overload: windows that follow the cluster's speed](decisions/overload.md)
+- [Packing tiles into stripes](decisions/packing.md)
+- [Pebble's settings](decisions/pebble.md)
+- [Placement groups](decisions/placement-groups.md)
+- [What earlier systems taught us](decisions/prior-art.md)
+- [Proposals in rounds, and the CPU of the peak mix](decisions/proposal-rounds.md)
+- [Keys in the records of dead segments](decisions/purge-of-kept-records.md)
+- [The Python package](decisions/python-package.md)
+- [Racks, and which nodes are safe to stop](decisions/racks.md)
+- [Read-ahead and the cache](decisions/read-ahead.md)
+- [Isolation of readers](decisions/read-isolation.md)
+- [The read path's CPU time](decisions/read-path.md)
+- [Rebalancing and widening](decisions/rebalance.md)
+- [Refused writes](decisions/refused-writes.md)
+- [Replication: three payload copies among five voters](decisions/replication-hedging.md)
+- [Replication: elections, snapshots and old disks](decisions/replication-recovery.md)
+- [Restart and index size at 333 million entries](decisions/restart.md)
+- [Routing and listing in the client](decisions/rpc-routing.md)
+- [RPC transport: system calls for each call](decisions/rpc-transport.md)
+- [What a prefix selects](decisions/scopes.md)
+- [Seals and write latency on separate machines](decisions/seal-pacing.md)
+- [One owner for each piece of shard state](decisions/shard-ownership.md)
+- [Shard state: one index, conditional relocation, no seal intent](decisions/shard-state.md)
+- [What bounds shuffled reads](decisions/shuffled-reads.md)
+- [Caching of responses to tokens and presigned URLs](decisions/signed-url-caching.md)
+- [The whole-cluster simulation](decisions/simulation.md)
+- [Slots and the slot table](decisions/slots.md)
+- [Snapshots of a large index](decisions/snapshots.md)
+- [Payloads that fill the padding](decisions/split-payloads.md)
+- [The commit window](decisions/ssd-journal-commit-window.md)
+- [The journal's layout and recovery](decisions/ssd-journal.md)
+- [Stalled callers](decisions/stalled-callers.md)
+- [The status page](decisions/status-page.md)
+- [Order of tiles inside a segment](decisions/tile-order.md)
+- [Nodes of different sizes](decisions/uneven-capacity.md)
+- [The tail of write latency](decisions/write-latency.md)
+- [The outcome of an interrupted write, and deleting a bucket](decisions/write-outcomes.md)
+- [The write path](decisions/write-path.md)
+- [The first second of a load, and the start of a repair](decisions/write-tail.md)
+
+## Measurements
+
+- [Baseline](measurements/baseline.md)
+- [What the correctness fixes cost together](measurements/cost-of-fixes.md)
+- [Separate machines through S3 with TLS](measurements/fleet-through-s3.md)
+- [The cost of an idle node](measurements/idle-cost.md)
+- [Independent check](measurements/independent-check.md)
+- [Key layouts that the store was not tuned for](measurements/key-layouts.md)
+- [The measurements of version 1](measurements/measurements-version-1.md)
+- [Measurements of version 2 against version 1](measurements/measurements-version-2.md)
+- [The documents against the list of promises](measurements/promises-review.md)
+- [What separate machines showed](measurements/separate-machines.md)
+- [The whole peak on one machine](measurements/whole-peak.md)
+
+## Bugs
+
+- [Leads that testers had no time for](bugs/open-leads.md)
+
+### access
+
+- [Any credential read all buckets and their rules through the Go client](bugs/access/client-reads-foreign-buckets.md)
+- [A node that could not learn of a revocation honored the credential indefinitely](bugs/access/cut-off-node-honors-revoked-credential.md)
+- [A flood of connections closed those of other callers (row 52)](bugs/access/flood-closes-other-connections.md)
+- [During an upgrade, `--expires` made a credential that never expired](bugs/access/mixed-release-drops-credential-expiry.md)
+- [A version 1 node that missed the finalization honored revoked credentials](bugs/access/old-release-node-ignores-revocation.md)
+- [The bodies of one machine locked out every other machine with the same credential](bugs/access/one-address-excludes-its-credential.md)
+- [A credential without `delete` destroyed a large object](bugs/access/piece-delete-bypasses-verb.md)
+- [boto3's default presigned URL of a bucket got 403](bugs/access/presigned-bucket-url-denied.md)
+- [A Version 2 URL of a copy stored its holder's bytes](bugs/access/presigned-copy-becomes-put.md)
+- [The holder of a presigned URL chose the keys to delete or read](bugs/access/presigned-holder-chooses-keys.md)
+- [A Version 2 URL of one study's listing listed every study](bugs/access/presigned-listing-ignores-prefix.md)
+- [A presigned PUT did not verify `x-amz-content-sha256`](bugs/access/presigned-put-ignores-sha256.md)
+- [A Version 2 presigned URL read other objects](bugs/access/presigned-url-reads-archive.md)
+- [A revocation with an unknown outcome stored a secret key in the audit log](bugs/access/revoke-logs-secret-key.md)
+- [A revoked administrator could create a credential when a partition ended](bugs/access/revoked-administrator-acts-after-partition.md)
+- [A revoked administrator could start a forced recovery on nodes that were cut off](bugs/access/revoked-administrator-fences-majority.md)
+- [A revoked credential committed a PUT that it had begun](bugs/access/revoked-credential-commits-put.md)
+- [A rotation left connections to the locked-out node open](bugs/access/rotation-keeps-dialed-connections.md)
+- [After a rotation, only the old node secret decrypted the map's checkpoint](bugs/access/rotation-leaves-checkpoint-under-old-secret.md)
+- [Python `upload` was denied within the credential's prefix](bugs/access/tar-upload-denied-within-scope.md)
+- [A tar upload wrote outside the credential's prefix](bugs/access/tar-upload-ignores-scope.md)
+
+### audit
+
+- [`audit --discard-unreadable` left batches that only a cache had](bugs/audit/audit-discard-leaves-cached-batches.md)
+- [`audit --discard-unreadable` destroyed records in an outage, and took 5 s for each batch](bugs/audit/audit-discard-without-evidence.md)
+- [The audit log takes tiny tiles past 2.0x (F24, open)](bugs/audit/audit-log-amplification.md)
+- [`audit --slide S1_files` omitted the hold of `S1`](bugs/audit/audit-omits-acts-on-slide-directory.md)
+- [`audit --slide S1` omitted the purge of the prefix `S1_`](bugs/audit/audit-omits-prefix-within-suffix.md)
+- [`audit --slide S1.dzi` omitted the summary with its read](bugs/audit/audit-query-misses-summary.md)
+- [The audit log attributed one administrator's rule to another](bugs/audit/audit-record-has-foreign-rules.md)
+- [Audit records kept the space of deleted tiles](bugs/audit/audit-records-keep-dead-space.md)
+- [`audit --slide study-10` showed the hold and the purge of `study-1`](bugs/audit/audit-shows-acts-on-shorter-name.md)
+- [An orderly stop of the cluster lost the last records of Go clients](bugs/audit/cluster-stop-loses-audit-records.md)
+- [A denied purge left no audit record](bugs/audit/denied-purge-is-not-audited.md)
+- [A lost batch of the audit log hid the gaps in it](bugs/audit/lost-batch-hides-audit-gap.md)
+- [`node remove` dropped the node's last audit records](bugs/audit/node-removal-loses-audit-records.md)
+- [A second recovery removed the audit gap of the first](bugs/audit/second-recovery-hides-audit-gap.md)
+
+### checkpoints
+
+- [After the load had stopped, the checkpoint allowance postponed compaction past the reclaim time](bugs/checkpoints/checkpoint-allowance-stops-compaction.md)
+- [A refused checkpoint prolongs the refusal of puts](bugs/checkpoints/checkpoint-prolongs-full-refusal.md)
+- [Checkpoints over their allowance were half written, and then outlived their tiles](bugs/checkpoints/checkpoint-retries-waste-allowance.md)
+- [Checkpoints spent the credit of earlier turnovers](bugs/checkpoints/checkpoints-spend-old-credit.md)
+- [From 85% full, each overwrite of one small tile forced a checkpoint](bugs/checkpoints/each-overwrite-forces-a-checkpoint.md)
+- [A shard without tiles kept a short chain of checkpoints](bugs/checkpoints/empty-shard-keeps-checkpoint-chain.md)
+- [Segments that the last checkpoint named were freed while checkpoints failed](bugs/checkpoints/failing-checkpoints-release-frees.md)
+- [A small overwrite after a split forced whole checkpoints](bugs/checkpoints/free-after-split-forces-checkpoints.md)
+- [A full cluster freed nothing while its checkpoint did not fit](bugs/checkpoints/full-cluster-waits-for-checkpoint.md)
+- [After a split, a full cluster freed nothing while the child's checkpoint did not fit](bugs/checkpoints/full-cluster-waits-for-child-checkpoint.md)
+- [Each leader change reset the checkpoint lag](bugs/checkpoints/leader-change-resets-checkpoint-lag.md)
+- [The map's checkpoint lagged unseen, so a revoked credential returned](bugs/checkpoints/map-checkpoint-lags-unseen.md)
+- [An overwrite freed the segments that the last checkpoint names](bugs/checkpoints/overwrite-frees-checkpointed-segments.md)
+- [A rebalance left checkpoints with two parity chunks (B18)](bugs/checkpoints/rebalance-skips-checkpoint-parity.md)
+- [A recovery used an uncommitted checkpoint whose segments a full cluster had freed](bugs/checkpoints/uncommitted-checkpoint-names-freed-segments.md)
+
+### cluster
+
+- [A large batch was refused because of its own requests](bugs/cluster/batch-refuses-itself.md)
+- [New machines at freed addresses made tiles unreadable](bugs/cluster/blank-machine-displaces-node.md)
+- [An entry without room blocked its shard while voters were down](bugs/cluster/blocked-entry-with-voters-down.md)
+- [An overloaded catalog was reported as an outage](bugs/cluster/catalog-overload-reported-as-outage.md)
+- [The catalog's shard split in a chain](bugs/cluster/catalog-splits-in-a-chain.md)
+- [`node --check` accepted a `memtable_size` that prevents the start](bugs/cluster/check-accepts-large-memtable.md)
+- [`check-stop` approved a stop that left too few nodes to seal (B14)](bugs/cluster/check-stop-approves-write-outage.md)
+- [`check-stop` did not cover old stripes that a rebalance moves (B13)](bugs/cluster/check-stop-ignores-moves.md)
+- [`check-stop` approved a third node while two were shutting down (B12)](bugs/cluster/check-stop-ignores-stopping-nodes.md)
+- [Added nodes made `check-stop` refuse a safe stop](bugs/cluster/check-stop-refuses-after-adding-nodes.md)
+- [A split's child took a term of its parent for its own](bugs/cluster/child-takes-parents-term-for-its-own.md)
+- [A node at another's address acknowledged that node's chunks (B1)](bugs/cluster/chunks-acknowledged-by-another-node.md)
+- [Without the control group, a Go client could not follow an earlier split](bugs/cluster/client-misses-split-without-control-group.md)
+- [A mass delete of large objects left their pieces past the reclaim time](bugs/cluster/collector-drops-removals.md)
+- [The control leader could deadlock](bugs/cluster/control-leader-deadlock.md)
+- [A rule of 100 years expires a tile dated 1970 (A17)](bugs/cluster/cutoff-before-1970.md)
+- [A displaced node could not rejoin as the fifth node](bugs/cluster/displaced-node-cannot-rejoin.md)
+- [A drain freed chunks that another shard still read (B4)](bugs/cluster/drain-frees-chunks-that-other-shards-read.md)
+- [`node drain` counted lost nodes among the five that must remain (B16)](bugs/cluster/drain-guard-counts-lost-nodes.md)
+- [`status` showed "drained" while the nodes held needed fragments (B2)](bugs/cluster/drained-before-payloads-are-copied.md)
+- [A split's child answered reads before its import](bugs/cluster/empty-child-answers-reads.md)
+- [A node with an empty SSD took its ID from its address (B11)](bugs/cluster/empty-node-joins-by-address.md)
+- [Silent connections made a node exit at its limit of open files (F3)](bugs/cluster/exit-at-open-file-limit.md)
+- [Segments that could not be repaired or compacted stopped all others](bugs/cluster/failing-segments-starve-others.md)
+- [Fenced members, and nodes on their old SSDs, kept serving](bugs/cluster/fenced-members-keep-serving.md)
+- [A control leader of version 2 never cleared `IsFileSystemFull`](bugs/cluster/file-system-flag-stays-under-earlier-leader.md)
+- [`check-stop` refused the rolling restart of five nodes](bugs/cluster/five-node-rolling-restart-refused.md)
+- [`health` was `unavailable` for segments that were already freed](bugs/cluster/freed-segments-count-as-unreadable.md)
+- [The handoff of a split could exceed the largest log command](bugs/cluster/handoff-exceeds-command-size.md)
+- [`health` ignored the credential leases](bugs/cluster/health-ignores-leases.md)
+- [`health` was `unavailable` if only `status` missed a leader (row 28)](bugs/cluster/health-unavailable-without-a-report.md)
+- [A client's call to a hung handler never timed out on a busy connection](bugs/cluster/hung-call-on-busy-connection.md)
+- [A shard that became idle cut its slides into parts that shared a stripe](bugs/cluster/idle-shard-cuts-slides.md)
+- [`init --no-wait` forgot the settings of the cluster](bugs/cluster/init-forgets-its-flags.md)
+- [`status` called lagging voters unreadable data](bugs/cluster/lagging-voters-called-unreadable-data.md)
+- [Large copies could evict each other](bugs/cluster/large-copies-evict-each-other.md)
+- [On saturated processors, late probes multiplied the reads of a batch](bugs/cluster/late-probes-multiply-bulk-reads.md)
+- [Without the control group, a leader with a stale map did not serve (row 35)](bugs/cluster/leader-with-stale-map.md)
+- [A closed log stream killed nodes, and a blocked one stopped a shard (F2, F11)](bugs/cluster/log-stream-stops-node.md)
+- [Lost nodes count as unreachable witnesses](bugs/cluster/lost-nodes-count-as-witnesses.md)
+- [A lost staged tile left the health at `degraded`](bugs/cluster/lost-staged-tile-only-degraded.md)
+- [Without the control group, a minority refuses shards that have a quorum](bugs/cluster/minority-refuses-shards-with-quorum.md)
+- [A node that started under a new control leader refused requests](bugs/cluster/new-control-leader-gives-no-lease.md)
+- [A leader of version 2 freed compacted stripes after a recovery](bugs/cluster/old-leader-frees-compacted-stripes.md)
+- [A delayed seal committed chunks on removed nodes (B3)](bugs/cluster/open-stripe-commits-on-removed-nodes.md)
+- [After a recovery, the orphan sweep freed the only copies of moved chunks (D4)](bugs/cluster/orphan-sweep-frees-only-copy.md)
+- [One rack held three of five voters (B17)](bugs/cluster/rack-holds-a-quorum.md)
+- [After a lost rack's repair, only a manual rebalance restored the rack limit (row 65)](bugs/cluster/rack-limit-not-restored.md)
+- [A denied or refused DeleteBucket destroys parts (E4)](bugs/cluster/refused-bucket-delete-aborts-uploads.md)
+- [A refused `init` still founded a cluster on one node (D24)](bugs/cluster/refused-init-founds-a-cluster.md)
+- [Each retry of a large object that did not fit rewrote all free space](bugs/cluster/refused-object-rewrites-free-space.md)
+- [In a partial partition, reads used a relay that was cut off too](bugs/cluster/relay-is-cut-off-too.md)
+- [`node remove` could remove a node that had changed since its check](bugs/cluster/removal-after-undrain.md)
+- [A removed lifecycle rule deletes tiles that are written later (A5)](bugs/cluster/removed-rule-deletes-tiles.md)
+- [A removed voter with the longest log blocked every election](bugs/cluster/removed-voter-blocks-election.md)
+- [The largest `--repair-delay` made every node lost (F18)](bugs/cluster/repair-delay-overflows.md)
+- [A move that makes room for a repair always chose the same node](bugs/cluster/repair-move-repeats-refusing-node.md)
+- [A restarted node got no chunks for 5 s](bugs/cluster/restarted-node-avoided.md)
+- [Time on a slow link still used up the Go client's timeout](bugs/cluster/slow-link-uses-up-timeout.md)
+- [Half a shard was unavailable after a handoff without the control group](bugs/cluster/split-without-control-group.md)
+- [Another client missed the deletion of a bucket for 30 s (row 25)](bugs/cluster/stale-client-misses-bucket-deletion.md)
+- [`status` printed a rack's escape sequences](bugs/cluster/status-prints-escape-sequences.md)
+- [Stopping drained nodes stopped the cluster](bugs/cluster/stopped-drained-nodes-stop-service.md)
+- [`status` overstates the survivable failures](bugs/cluster/survivable-failures-overstated.md)
+- [A closed-loop upload of tiny tiles was refused (row 40), and stalls under saturation](bugs/cluster/tiny-tile-uploads-refused.md)
+- [A fast upload of tiny tiles is refused for overload (open)](bugs/cluster/tiny-upload-refused.md)
+- [`export` and `import` exited with 0 despite a damaged manifest](bugs/cluster/unreadable-manifest-goes-unnoticed.md)
+- [Unreadable shared segments stopped the compaction of the others](bugs/cluster/unreadable-shared-segments.md)
+- [Nodes that joined and never started stopped the cluster](bugs/cluster/unstarted-nodes-end-leases.md)
+- [An upgraded node stopped serving while the control group was down](bugs/cluster/upgraded-node-stops-without-control-group.md)
+
+### devices
+
+- [A bad region in the free space of a raw device failed the whole disk at its next start](bugs/devices/bad-free-space-fails-a-disk.md)
+- [An unreadable label kept a disk's other bad sectors from being repaired](bugs/devices/bad-label-hides-bad-sectors.md)
+- [A bad sector at a disk's label was neither repaired nor reported](bugs/devices/bad-label-sector-is-not-repaired.md)
+- [One bad sector during a slot table rebuild failed the whole disk](bugs/devices/bad-sector-fails-rebuild.md)
+- [A chunk whose read failed with EIO was not repaired (B5)](bugs/devices/bad-sector-not-repaired.md)
+- [A corrupt fragment that the node had found was not restored (B6)](bugs/devices/corrupt-fragment-not-restored.md)
+- [Damage to the last second of three journals passed for torn writes (rows 17 and 68)](bugs/devices/damaged-last-frame.md)
+- [A deleted index manifest or table counted as healthy](bugs/devices/deleted-index-file-stays-healthy.md)
+- [After ENOSPC at a sync, a concurrent chunk write was acknowledged but not stored (B7)](bugs/devices/failed-sync-acknowledges-chunk.md)
+- [A hung capacity disk kept a node with a new SSD from joining](bugs/devices/hung-disk-blocks-join.md)
+- [A hung capacity disk blocked its node's start, and during a drain its frees (row 32)](bugs/devices/hung-disk-blocks-start-and-frees.md)
+- [A leader whose SSD hung kept its shards, and their reads failed (F13)](bugs/devices/hung-ssd-fails-reads.md)
+- [An idle disk whose reads failed left the health at `ok`](bugs/devices/idle-disk-read-errors.md)
+- [A worker hung if another thread opened an index at its fork](bugs/devices/index-open-deadlocks-fork.md)
+- [`init` with unmounted disks made the new cluster erase them (B10)](bugs/devices/init-adopts-unmounted-disks.md)
+- [`inspect disk --verify` passed a disk with destroyed headers (B19)](bugs/devices/inspect-disk-misses-headers.md)
+- [`inspect disk` exited with 0 on a raw device with an unreadable header](bugs/devices/inspect-hides-read-errors.md)
+- [The copy of a deleted journal was set aside after SIGTERM](bugs/devices/journal-copy-is-set-aside.md)
+- [Log records filled the journal, which then deadlocked (F1)](bugs/devices/journal-deadlock.md)
+- [A node without a working capacity disk counted as usable, or as full (B15)](bugs/devices/node-without-disks-counts-as-usable.md)
+- [An old copy of a capacity disk was accepted after a slot table rebuild (B8)](bugs/devices/old-capacity-disk-undetected.md)
+- [An old copy of an SSD voted while its witnesses were down (row 5)](bugs/devices/old-ssd-undetected.md)
+- [Concurrent reads of one bad sector failed a whole disk](bugs/devices/one-bad-sector-fails-a-disk.md)
+- [`status` showed "or any one rack" while three voters could share a rack](bugs/devices/rack-labels-sometimes-leave-three-voters.md)
+- [`may_format` formatted a raw disk that held chunks (B9)](bugs/devices/raw-disk-with-chunks-formatted.md)
+- [A readmitted node refused its own disk](bugs/devices/readmitted-node-refuses-own-disk.md)
+- [A slot table rebuild discarded chunks with damaged headers (row 16)](bugs/devices/rebuild-discards-headerless-chunks.md)
+- [A refused reload took a disk out of service (B20)](bugs/devices/refused-reload-fails-disk.md)
+- [A hung disk that resumed during its removal stayed counted](bugs/devices/removed-disk-stays-counted.md)
+- [An I/O error while the index opened counted as corruption](bugs/devices/rename-error-counts-as-corruption.md)
+- [A raw disk that hung at the start stayed out of service after it resumed](bugs/devices/resumed-raw-disk-stays-failed.md)
+- [Elections on slow SSDs take several terms](bugs/devices/slow-ssd-elections-repeat.md)
+- [A torn write to a recycled extent counted as a corrupt journal](bugs/devices/torn-recycled-extent.md)
+- [One truncated capacity file kept the node from starting (F17)](bugs/devices/truncated-disk-stops-node.md)
+- [A deleted capacity or journal file counted as healthy](bugs/devices/unlinked-file-stays-healthy.md)
+- [An upload waits for a hung disk, and ends with an unknown outcome](bugs/devices/upload-waits-for-hung-disk.md)
+
+### flaky-tests
+
+- [A test of the compaction scheduler could wait for ever](bugs/flaky-tests/compaction-scheduler-test.md)
+- [TestDisksAreChangedUnderLoad failed now and then](bugs/flaky-tests/disk-change-test.md)
+- [The check of DeleteObjects through Node's fetch could get a 503](bugs/flaky-tests/fetch-delete-check.md)
+- [`TestImportBucket/reads` timed out on its own mock source](bugs/flaky-tests/import-failed-reads.md)
+- [`TestSlowReadersYieldTheirMemory` failed now and then](bugs/flaky-tests/slow-reader-test.md)
+- [Two new tests with wall-clock limits failed now and then](bugs/flaky-tests/time-to-error-test.md)
+
+### gateway
+
+- [An unreachable catalog held up other puts, and a partial partition refused new slides (row 44)](bugs/gateway/catalog-outage-delays-other-puts.md)
+- [`s5cmd mv` of a key with a space moved another object](bugs/gateway/copy-source-with-space.md)
+- [An early refusal of a large PUT reached a slow sender as a broken pipe](bugs/gateway/early-refusal-resets-connection.md)
+- [The entry cache evicted before it was two thirds full](bugs/gateway/entry-cache-evicts-early.md)
+- [An equal put over an unreadable held tile was acknowledged](bugs/gateway/equal-put-keeps-unreadable-tile.md)
+- [The HAProxy configuration rejected a browser's certificate](bugs/gateway/haproxy-rejects-s3-certificate.md)
+- [Overlapping or mixed-case `s3_domains` selected the wrong bucket](bugs/gateway/host-name-selects-wrong-bucket.md)
+- [An interrupted download was logged as denied, without its owner](bugs/gateway/interrupted-download-logged-as-denied.md)
+- [Tar programs accepted the archive of a killed gateway (row 22)](bugs/gateway/killed-gateway-cuts-between-members.md)
+- [A large put was refused only after a minute](bugs/gateway/large-put-refused-late.md)
+- [Listings and batch reads took nodes past their memory bound](bugs/gateway/listing-memory.md)
+- [Concurrent listings got 503 on a healthy gateway](bugs/gateway/listings-starve-waiting-for-memory.md)
+- [Listings of an unavailable shard refused those of healthy shards](bugs/gateway/listings-wait-for-unavailable-shard.md)
+- [A long PUT is refused because other keys of its slide change](bugs/gateway/long-put-refused-by-its-slide.md)
+- [A malformed lifecycle filter expires the whole bucket (A6)](bugs/gateway/malformed-lifecycle-filter.md)
+- [Many batch reads under one read rate read almost nothing](bugs/gateway/many-streams-share-a-read-rate.md)
+- [SIGTERM cut a download at once, and left no audit record](bugs/gateway/orderly-stop-cuts-download.md)
+- [A partly stored tar upload said "request refused" (row 23)](bugs/gateway/partial-tar-upload-called-refused.md)
+- [A `PutBatch` over many shards failed on a slow link](bugs/gateway/put-batch-fails-on-slow-link.md)
+- [A read rate failed batch reads, and let them exceed it](bugs/gateway/read-rate-fails-batches.md)
+- [A redirect hid the reason for a refusal](bugs/gateway/redirect-hides-refusal.md)
+- [A resumed gateway refused a cached credential](bugs/gateway/resumed-gateway-refuses-cached-key.md)
+- [SIGTERM did not end a node during a large download](bugs/gateway/sigterm-waits-for-download.md)
+- [With a small cache, a batch of deletes outlasted its timeout](bugs/gateway/small-cache-rereads-filters.md)
+- [A gateway cut steady downloads as stalled](bugs/gateway/steady-downloads-evicted.md)
+- [Tar uploads with a digest took a gateway past its memory bound](bugs/gateway/tar-digest-memory.md)
+- [Tar uploads with metadata took a gateway past its memory bound](bugs/gateway/tar-metadata-memory.md)
+- [A tar upload refused a GNU sparse file](bugs/gateway/tar-rejects-sparse-file.md)
+- [A put that keeps an equal tile returns a time that is not stored](bugs/gateway/unchanged-put-reports-wrong-time.md)
+- [XML bodies took a gateway past its memory bound](bugs/gateway/xml-decoding-memory.md)
+
+### large-objects
+
+- [Abort and Complete of one upload both succeed (E11)](bugs/large-objects/abort-and-complete-both-succeed.md)
+- [A multipart completion replaced a readable object with an unreadable one](bugs/large-objects/completion-accepts-broken-parts.md)
+- [A completion commits a part of another upload (E3)](bugs/large-objects/completion-with-foreign-part.md)
+- [An empty If-Match made a write unconditional](bugs/large-objects/empty-if-match-is-ignored.md)
+- [Two wrong answers of the Go client about multipart uploads](bugs/large-objects/go-multipart-edge-answers.md)
+- [If-Match on a write ignores the part count (E12)](bugs/large-objects/if-match-ignores-part-count.md)
+- [A long UploadPart that replaces a part was refused](bugs/large-objects/long-replaced-part-refused.md)
+- [An object is committed without some of its pieces, and no tool notices (D13)](bugs/large-objects/object-with-missing-pieces.md)
+- [A recovery left an overwritten large object with neither content (row 7)](bugs/large-objects/overwrite-frees-checkpointed-pieces.md)
+- [CreateMultipartUpload gets 503, but has created the upload (A18)](bugs/large-objects/refused-create-leaves-upload.md)
+- [A repeated completion ignored its checksum and size](bugs/large-objects/repeated-completion-ignores-checksum.md)
+- [A repeated completion gets 404 if the key had equal content (E13)](bugs/large-objects/repeated-completion-of-equal-object.md)
+- [A repeated completion restored a deleted key](bugs/large-objects/repeated-completion-restores-key.md)
+- [Replaced multipart parts stay until their upload ends (partly open)](bugs/large-objects/replaced-parts-stay.md)
+- [A multipart upload is aborted by its own retry (A13)](bugs/large-objects/retried-create-aborts-upload.md)
+- [Shards spent a file system's reserve on different shared segments](bugs/large-objects/shared-parts-spend-file-system-reserve.md)
+- [A tile that was written by multipart upload was sealed twice](bugs/large-objects/small-multipart-upload-sealed-twice.md)
+- [A writer changed a large object's bytes under an unchanged ETag](bugs/large-objects/writer-alters-committed-pieces.md)
+- [`write` alone could not complete a small multipart upload through the Go client](bugs/large-objects/writer-cannot-complete-small-upload.md)
+
+### purge
+
+- [A correct purge exited with 4](bugs/purge/correct-purge-exits-with-4.md)
+- [One hung SSD blocked a purge, and every later one (F10)](bugs/purge/hung-ssd-blocks-purge.md)
+- [A purge with a node down deleted the only checkpoint](bugs/purge/purge-drops-checkpoint.md)
+- [A purge on nearly full SSDs made all five voters exit (F4)](bugs/purge/purge-exits-on-full-ssd.md)
+- [A purge hung after a shard of tiny tiles had split](bugs/purge/purge-hangs-after-split.md)
+- [A purge did not report what it had left (rows 48 and 50)](bugs/purge/purge-hides-what-it-left.md)
+- [A purge missed the residue on an old copy of a raw device (row 49)](bugs/purge/purge-misses-old-raw-device.md)
+- [A purge of a full cluster stays pending (open)](bugs/purge/purge-pending-on-full-cluster.md)
+- [`purge --prefix study-1` erased names of `study-10` from the audit log](bugs/purge/purge-redacts-other-studies.md)
+- [A purge that kept failing never returned](bugs/purge/purge-repeats-lasting-failure.md)
+- [Four wrong outcomes of a purge](bugs/purge/purge-reports-wrong-outcome.md)
+- [An administrator of `study-1` could not purge `study-1`](bugs/purge/scoped-admin-cannot-purge-own-name.md)
+
+### python
+
+- [A released dask task failed on other Zarr stores](bugs/python/dask-reschedule-replaces-errors.md)
+- [After Ctrl-C, dask's threads replaced the chunks of a later write](bugs/python/dask-threads-outlive-interrupt.md)
+- [After an error, the workers of dask.distributed replaced the chunks of a later write](bugs/python/dask-workers-outlive-error.md)
+- [A Zarr assignment that had raised undid a later write](bugs/python/failed-zarr-call-keeps-writing.md)
+- [The Lightning callback broke trainers without a TileLoader](bugs/python/lightning-callback-breaks-other-trainers.md)
+- [Beside a loader without a length, Lightning dropped one batch in each epoch](bugs/python/lightning-drops-batch.md)
+- [`Tuner.lr_find` advanced a `TileLoader`](bugs/python/lightning-lr-find-advances-loader.md)
+- [`Trainer.predict` ignored the position of a `TileLoader`](bugs/python/lightning-predict-ignores-position.md)
+- [Trainer.predict rejected a TileLoader](bugs/python/lightning-predict-rejects-loader.md)
+- [Beside a loader without a length, a run that Lightning resumes at the end of an epoch repeats batches](bugs/python/lightning-resume-beside-unsized-loader.md)
+- [A resumed Lightning run repeated the order of epoch 0](bugs/python/lightning-resume-repeats-first-epoch.md)
+- [A resumed Lightning run skipped a batch](bugs/python/lightning-resume-skips-batch.md)
+- [A sample read before a Lightning epoch repeated a batch](bugs/python/lightning-sample-before-epoch-repeats-batch.md)
+- [Lightning repeated batches after a hook had read from the loader](bugs/python/lightning-second-iterator-repeats-batches.md)
+- [A limited Lightning run skipped validations](bugs/python/lightning-short-epoch-skips-validation.md)
+- [An abandoned read iterator could deadlock its Python process](bugs/python/python-abandoned-iterator-deadlock.md)
+- [A conditional Python put got 412 after it was applied](bugs/python/python-applied-put-fails-condition.md)
+- [Under a read rate, the Python loader read nothing](bugs/python/python-batch-read-discards-progress.md)
+- [A Python write that a proxy buffered for over 30 s never succeeded](bugs/python/python-buffered-write-never-succeeds.md)
+- [Python `create_bucket` could undo a deletion](bugs/python/python-creates-bucket-twice.md)
+- [A response cut in its headers read as an empty tile](bugs/python/python-cut-header-reads-as-empty.md)
+- [Python reported an applied put as rejected](bugs/python/python-denial-hides-applied-write.md)
+- [A held attempt of an acknowledged Zarr set undid a later delete](bugs/python/python-held-attempt-undoes-delete.md)
+- [Batch reads ignored the size of members from 8 GiB](bugs/python/python-ignores-pax-size.md)
+- [A failover ended a Python upload whose members exceeded the tile limit](bugs/python/python-large-member-unknown-outcome.md)
+- [Python's first write to a new directory was refused, and a large one sealed twice](bugs/python/python-large-put-sealed-twice.md)
+- [Behind nginx, Python applied a put twice](bugs/python/python-put-applied-twice-behind-nginx.md)
+- [Python put of an open file acknowledged an empty tile](bugs/python/python-put-file-stores-empty-tile.md)
+- [Python put could not store non-ASCII metadata](bugs/python/python-put-rejects-non-ascii-header.md)
+- [get_range returned the whole tile](bugs/python/python-range-returns-whole-tile.md)
+- [Retries alternated between two paused gateways](bugs/python/python-retries-only-paused-gateways.md)
+- [The Python client's retry applied a write twice](bugs/python/python-retry-applies-write-twice.md)
+- [A Python client with a slow clock could not overwrite a recent tile](bugs/python/python-slow-clock-refused.md)
+- [A Python put raised UnavailableError after it was applied](bugs/python/python-unavailable-but-applied.md)
+- [Python's `upload` rejected NumPy bytes, and a bad tile hid an unknown outcome](bugs/python/python-upload-input-errors.md)
+- [Python upload set no Content-Type above 4 MiB](bugs/python/python-upload-omits-content-type.md)
+- [A request body had only 3 s to be sent](bugs/python/python-upload-send-timeout.md)
+- [A worker held over three times buffer_size](bugs/python/torch-buffer-exceeds-bound.md)
+- [A chained dataset repeated and omitted tiles](bugs/python/torch-chained-dataset-uses-stale-epoch.md)
+- [A pickled dataset repeated one partial epoch](bugs/python/torch-copied-dataset-ignores-epoch.md)
+- [Every rank of Lightning's DDP read the tiles of rank 0](bugs/python/torch-ddp-ranks-read-same-tiles.md)
+- [TileLoader yielded nothing in every second epoch](bugs/python/torch-every-second-epoch-empty.md)
+- [Forked runs corrupted each other's epochs](bugs/python/torch-forked-runs-share-position.md)
+- [A `TileLoader` called a subclass's `set_epoch` only on a copy](bugs/python/torch-subclass-set-epoch-not-called.md)
+- [A TileLoader shortened the epochs of a plain loader of its dataset](bugs/python/torch-tile-loader-moves-plain-loader.md)
+- [A cancelled Zarr write undid later writes](bugs/python/zarr-cancelled-set-overwrites.md)
+- [`nchunks_initialized` raised for the array `1` if `10` existed](bugs/python/zarr-counts-chunks-of-longer-name.md)
+- [Chunks of an interrupted Zarr call appeared in the array that replaced it](bugs/python/zarr-failed-set-outlives-delete-dir.md)
+- [The garbage collector could deadlock a Zarr call](bugs/python/zarr-finalizer-deadlock.md)
+- [One rejected key made the Zarr store repeat its batch](bugs/python/zarr-rejected-key-repeats-other-writes.md)
+- [A sharded Zarr array returned another chunk's data](bugs/python/zarr-shard-read-mixes-versions.md)
+- [A Zarr store hung after all tasks of its event loop were cancelled](bugs/python/zarr-store-hangs-after-cancel-all.md)
+- [A stored Zarr set raised UnavailableError](bugs/python/zarr-unavailable-set-is-applied.md)
+
+### recovery
+
+- [The search after a recovery ended after five failures](bugs/recovery/adoption-gives-up.md)
+- [The search after a recovery missed, or freed, the stripes that a later split shares](bugs/recovery/adoption-misses-stripes-of-a-later-split.md)
+- [The search after a recovery skipped a stripe of which the log had only the first moves](bugs/recovery/adoption-skips-partly-committed-stripe.md)
+- [A recovery from a stale survivor lost compacted tiles with partial keys](bugs/recovery/adoption-with-partial-keys.md)
+- [Two replaced SSDs got only some staged tiles back](bugs/recovery/full-journals-restore-whole-payloads.md)
+- [A parent freed sealed tiles of a child that was restored from its checkpoint](bugs/recovery/parent-frees-segments-of-restored-child.md)
+- [`recover` advised `--config`, which was given](bugs/recovery/recover-advises-a-given-flag.md)
+- [`recover --dir` started a removed node](bugs/recovery/recover-starts-removed-node.md)
+- [`recover` never finished if the map had lost a split](bugs/recovery/recovered-map-lacks-split.md)
+- [A recovered parent served the keys of its healthy child](bugs/recovery/recovered-parent-serves-child-keys.md)
+- [`recover` told the operator to start a node that was running](bugs/recovery/recovery-asks-to-start-running-node.md)
+- [An interrupted admission blocked every later `recover`](bugs/recovery/recovery-blocked-by-interrupted-admission.md)
+- [`recover` refused shard 1 if it had sealed nothing](bugs/recovery/recovery-blocked-by-map-chunks.md)
+- [`recover` called a coordinator that was still starting](bugs/recovery/recovery-calls-starting-coordinator.md)
+- [A recovery deleted a held tile, or lost a hold](bugs/recovery/recovery-deletes-held-tile.md)
+- [`recover --yes` emptied a shard that its plan had refused](bugs/recovery/recovery-empties-refused-shard.md)
+- [`recover` fenced members that still renewed their leases](bugs/recovery/recovery-fences-members-that-hold-leases.md)
+- [One broken link made `recover` force a serving shard](bugs/recovery/recovery-forces-serving-shard.md)
+- [`recover` adopted a long-stopped node's map, and freed sealed tiles](bugs/recovery/recovery-from-stale-map.md)
+- [`recover` continued a split's child from an empty replica](bugs/recovery/recovery-from-unfilled-child.md)
+- [A recovery left tiles without their bucket, and a later bucket of that name served them](bugs/recovery/recovery-hides-tiles-of-deleted-bucket.md)
+- [`recover` ignored `accepted_node_secret`](bugs/recovery/recovery-ignores-accepted-secret.md)
+- [`recover` read no map from set-aside state](bugs/recovery/recovery-ignores-set-aside-maps.md)
+- [`recover` took an unmounted disk for an empty one](bugs/recovery/recovery-ignores-unmounted-disks.md)
+- [Nodes of version 2 made a recovery lose tiles](bugs/recovery/recovery-in-a-mixed-cluster.md)
+- [Listings and purges were wrong after a recovery](bugs/recovery/recovery-leaves-catalog-incomplete.md)
+- [A recovery that undid a handoff left its split unfinished](bugs/recovery/recovery-leaves-split-unfinished.md)
+- [`recover` missed a checkpoint that was wholly on stopped nodes](bugs/recovery/recovery-misses-hidden-checkpoint.md)
+- [A recovered parent that had missed its split kept the child's range](bugs/recovery/recovery-parent-misses-split.md)
+- [`recover` never printed a plan](bugs/recovery/recovery-plans-forever.md)
+- [`recover` preferred a paused member to a newer checkpoint](bugs/recovery/recovery-prefers-paused-member.md)
+- [`recover` printed a time after changes that it undid](bugs/recovery/recovery-prints-late-time.md)
+- [`recover` failed with "staging is full" on every run](bugs/recovery/recovery-salvage-overfills-journal.md)
+- [`TestRecoverFromThreeLostSSDs` failed if nothing was lost](bugs/recovery/recovery-test-needs-a-loss.md)
+- [The first `recover --yes` after the loss of every SSD failed on hard disks](bugs/recovery/recovery-times-out-on-hard-disks.md)
+- [A restore lost staged tiles that an outdated member still had](bugs/recovery/restore-drops-surviving-payloads.md)
+- [A restore of unreadable tiles undoes their newer attributes](bugs/recovery/restore-reverts-attributes.md)
+- [The salvage of a broken stripe never finished on a full cluster](bugs/recovery/salvage-needs-capacity.md)
+- [A recovery from a stopped survivor lost the tiles that were compacted after it stopped](bugs/recovery/stale-survivor-loses-compacted-tiles.md)
+- [The health stays `unavailable` after a recovery has undone deletes](bugs/recovery/undone-deletes-keep-health-unavailable.md)
+- [The chunks of a shard that a recovery had undone were never freed](bugs/recovery/undone-shard-leaks-chunks.md)
+- [A recovery that undid a split freed the stripes into which the child had compacted](bugs/recovery/undone-split-frees-compacted-tiles.md)
+- [`unreadable` listed the key of an open upload](bugs/recovery/unreadable-lists-key-of-open-upload.md)
+- [`unreadable` listed an intact key after an interrupted large put](bugs/recovery/unreadable-lists-key-of-unfinished-put.md)
+- [`unreadable` listed a large object that had been put again](bugs/recovery/unreadable-lists-replaced-object.md)
+
+### space
+
+- [A purge on a full SSD could crash the node](bugs/space/canceled-index-compaction-panics.md)
+- [`check-stop` and `node drain` counted full nodes as destinations of a seal](bugs/space/check-stop-counts-full-nodes.md)
+- [Compaction and purges put long-sealed tiles back on the SSDs](bugs/space/compaction-restages-sealed-tiles.md)
+- [A compaction staged sealed tiles with long keys, and a recovery lost them](bugs/space/compaction-stages-tiles-with-long-keys.md)
+- [A drain stopped compaction for a turnover](bugs/space/drain-stops-reclaim.md)
+- [An early seal wrote only its first stripe](bugs/space/early-seal-writes-one-stripe.md)
+- [A large object was sealed whole before its condition failed](bugs/space/failed-condition-seals-object.md)
+- [Small slides cost 2.15x on ext4 (F23)](bugs/space/file-system-amplification.md)
+- [The repair of a replaced disk did not finish in a full cluster](bugs/space/full-cluster-repair.md)
+- [One refused seal suspended the write budget for 30 s](bugs/space/full-file-system-mark-outlasts-its-cause.md)
+- [After the capacity file system had filled, scattered deletes freed nothing (F7)](bugs/space/full-file-system-never-reclaims.md)
+- [On full file systems, only the shards with refused seals compacted](bugs/space/full-file-system-stops-only-some-shards.md)
+- [Full file systems in one rack stop all seals (open)](bugs/space/full-file-systems-of-a-rack-stop-seals.md)
+- [A full SSD was not reported while only reads ran, and its node then hung at its start without a message](bugs/space/full-ssd-blocks-a-start.md)
+- [A full SSD and a failed capacity disk counted as one failure](bugs/space/full-ssd-margin-ignores-failed-disk.md)
+- [A full SSD was reported as full capacity disks](bugs/space/full-ssd-reported-as-full-disks.md)
+- [Once the index had filled the SSDs, deletes were refused and nodes could not restart (F6)](bugs/space/full-ssds-refuse-deletes.md)
+- [Larger smallest stripes made small journals refuse puts](bugs/space/larger-stripes-fill-journals.md)
+- [A leader whose SSD was full kept its shards, and refused their writes and deletes (F5)](bugs/space/leader-with-full-ssd.md)
+- [Leveling of a full cluster exceeds 2.0x (open)](bugs/space/leveling-of-a-full-cluster.md)
+- [A tile that was overwritten during a split had neither content after a restore](bugs/space/overwrite-during-split-is-not-sealed.md)
+- [Overwritten segments waited for a checkpoint that the budget could not pay for](bugs/space/overwritten-segments-outlive-reclaim-time.md)
+- [A preallocated capacity file took no seals, and a file system without a size no puts](bugs/space/preallocated-file-takes-no-seals.md)
+- [After the replacement of a dead node, no rebalance restored rack redundancy](bugs/space/rebalance-keeps-stripes-too-wide-for-racks.md)
+- [A rebalance never ended if a destination's file system was full](bugs/space/rebalance-writes-to-a-full-file-system.md)
+- [A repair never ended if its only spare nodes were full](bugs/space/repair-stalls-on-full-spares.md)
+- [Repair waited for a spare node whose file system was full](bugs/space/repair-waits-for-full-file-system.md)
+- [A fragmented reserve, and the reads of a slot table rebuild (open)](bugs/space/reserve-and-rebuild-overheads.md)
+- [Seven equal nodes refused puts at 78%](bugs/space/returned-nodes-leave-cluster-full.md)
+- [Seals stayed limited for over a turnover after a failure (T12)](bugs/space/seal-limit-outlasts-turnover.md)
+- [After splits, compaction spent the reserve of a full cluster and freed nothing](bugs/space/shared-segments-spend-reserve.md)
+- [Slow overwrites spent the checkpoint credit of an earlier load](bugs/space/slow-overwrites-spend-saved-credit.md)
+- [Padding cost up to 2.37x (F29)](bugs/space/small-chunk-padding.md)
+- [The compaction of small shards exceeds 2.0x through padding](bugs/space/small-compaction-stripes.md)
+- [Compaction did not resume once its reserve was spent](bugs/space/spent-reserve-stops-compaction.md)
+- [A split stayed pending while the journals were full](bugs/space/split-pending-on-full-journals.md)
+- [A restore lost sealed content because of one staged tile (rows 8 and 9)](bugs/space/staged-tile-loses-sealed-content.md)
+- [Stale fill levels refuse writes early on small disks](bugs/space/stale-fill-levels.md)
+- [A huge reclaim time made the catalog sweep run without a pause](bugs/space/sweep-reclaim-time-overflow.md)
+- [Widening wrote to nodes that were over 90% full](bugs/space/widening-writes-to-nearly-full-nodes.md)
+- [Writes outside the budget, and dead space beyond the reclaim time (rows 54 to 58, 70)](bugs/space/writes-outside-the-budget.md)
+
+### transfer
+
+- [A backup drops or changes user metadata](bugs/transfer/backup-drops-metadata.md)
+- [Five ways in which `export` or `import` exited with 0 after an inexact copy](bugs/transfer/backup-is-not-exact.md)
+- [A repeated export failed after a key had changed between file and directory](bugs/transfer/export-blocked-by-empty-directory.md)
+- [Export and import on two machines change Content-Type (D19)](bugs/transfer/export-changes-content-type.md)
+- [A finished export is empty files after a power failure (D11)](bugs/transfer/export-is-not-synced.md)
+- [Two exports left two files for one key](bugs/transfer/export-leaves-two-files-for-a-key.md)
+- [An import takes a live object for a deleted one (D16)](bugs/transfer/import-counts-live-object-as-deleted.md)
+- [`import` counted a held tile as imported on every run](bugs/transfer/import-counts-unchanged-tile.md)
+- [`import` changed the ETag of an object whose last part is empty](bugs/transfer/import-empty-last-part.md)
+- [An import went on after its check of the feature level had failed](bugs/transfer/import-ignores-failed-level-check.md)
+- [An import stores one part twice and drops another (D10)](bugs/transfer/import-ignores-part-offsets.md)
+- [An import replaced a concurrent put that was not applied yet](bugs/transfer/import-misses-accepted-write.md)
+- [An import replaces a concurrent change that keeps the MD5](bugs/transfer/import-overwrites-concurrent-write.md)
+- [An import overwrites a newer tile of the same second (D9)](bugs/transfer/import-overwrites-newer-tile.md)
+- [An import copies a future-dated object on every run (D15)](bugs/transfer/import-repeats-future-objects.md)
+- [An import sends a write with an unknown outcome again](bugs/transfer/import-repeats-unknown-outcomes.md)
+- [An import took changed metadata for up to date if the source's clock was fast](bugs/transfer/import-skips-future-attributes.md)
+- [An import leaves out tiles under a legal hold (D8)](bugs/transfer/import-skips-held-tiles.md)
+- [An import stores a composite checksum as one of the content (D17)](bugs/transfer/import-stores-unverified-checksum.md)
+- [An import stores the temporary files of a killed export (D18)](bugs/transfer/killed-export-adds-keys.md)
+- [`export` and `import` failed on slow links](bugs/transfer/transfers-fail-on-slow-links.md)
+
+### write-ordering
+
+- [An abandoned change of a bucket replaces a later one (A4)](bugs/write-ordering/abandoned-bucket-change.md)
+- [An abandoned DeleteBucket deletes the bucket that was created again (A7)](bugs/write-ordering/abandoned-bucket-delete.md)
+- [An abandoned completion destroys a later part](bugs/write-ordering/abandoned-completion.md)
+- [An abandoned PUT undid a prefix delete at level 1, or entered a new bucket of the same name](bugs/write-ordering/abandoned-put-after-unlogged-delete.md)
+- [An abandoned abort destroys later parts (A16)](bugs/write-ordering/abandoned-upload-abort.md)
+- [An abandoned large PUT undid a later DELETE (A9)](bugs/write-ordering/buffered-body-renews-deadline.md)
+- [A create-only put over an existing key was acknowledged](bugs/write-ordering/create-only-put-is-superseded.md)
+- [A denied prefix delete made other callers' puts fail](bugs/write-ordering/denied-prefix-delete-blocks-puts.md)
+- [A PUT was acknowledged and dropped in a failover (A1)](bugs/write-ordering/failover-loses-put.md)
+- [An abandoned PUT whose body had not begun undid a delete](bugs/write-ordering/head-without-body-undoes-delete.md)
+- [A delete that a legal hold refuses still deletes tiles (E5)](bugs/write-ordering/held-delete-has-effects.md)
+- [A held write undid a later one when its transit to the leader was slow](bugs/write-ordering/held-write-in-a-partial-partition.md)
+- [A held DELETE of an absent key let a held PUT undo a later DELETE](bugs/write-ordering/held-write-without-effect-hides-delete.md)
+- [An abandoned S3 write whose close is hidden can undo a later write (rows 1 to 3 and 60; open)](bugs/write-ordering/hidden-close.md)
+- [An interrupted tar upload undid a later DELETE (A8)](bugs/write-ordering/interrupted-tar-upload-undoes-delete.md)
+- [A leader whose clock stopped for over a minute undid a prefix delete](bugs/write-ordering/long-clock-stop-hides-prefix-delete.md)
+- [A node's stopped or fast clock hid that a PUT was abandoned (partly open)](bugs/write-ordering/node-clock-hides-delay.md)
+- [A PUT with an old signature undid a DELETE that the leader had forgotten (A12, rows 1 and 2)](bugs/write-ordering/old-signature-with-missing-history.md)
+- [A prefix delete that had deleted tiles returned an error that means "no effect"](bugs/write-ordering/partial-prefix-delete-reported-as-refused.md)
+- [A pause between two clock reads made a signature look younger](bugs/write-ordering/pause-shrinks-signature-age.md)
+- [A held DELETE undid a PUT that had waited at a paused gateway](bugs/write-ordering/paused-gateway-looks-like-slow-signer.md)
+- [A leader whose clock stops applies an abandoned put](bugs/write-ordering/paused-leader-applies-abandoned-put.md)
+- [One prefix delete deleted a key twice, and so an acknowledged put](bugs/write-ordering/prefix-delete-applied-twice.md)
+- [`DeletePrefix` returned too low a count, and no error](bugs/write-ordering/prefix-delete-undercounts.md)
+- [Two self-copies both passed `x-amz-copy-source-if-unmodified-since`](bugs/write-ordering/racing-self-copies.md)
+- [A PUT that nginx resent got 503, although its tile was stored](bugs/write-ordering/resent-put-reported-as-refused.md)
+- [A second pause, or pipelining, hid a request's wait (A11, row 2)](bugs/write-ordering/second-pause-hides-wait.md)
+- [A slow signer is refused after its own request](bugs/write-ordering/slow-signer-refused-after-own-request.md)
+- [A PUT whose body was held undid a later DELETE (A10)](bugs/write-ordering/stalled-body-undoes-delete.md)
+- [After a pause of its virtual machine, a gateway's writes were dropped (A3)](bugs/write-ordering/stopped-gateway-clock-loses-put.md)
+- [A pause of a leader's virtual machine dropped acknowledged PUTs (A2)](bugs/write-ordering/stopped-leader-clock-loses-put.md)
+- [After a suspension of all nodes, new tiles expire early](bugs/write-ordering/suspension-dates-tiles-early.md)
+- [The request IDs of a tar upload depended on the gateway's MIME table](bugs/write-ordering/ticket-depends-on-mime-table.md)
+- [A held DELETE undid a PUT that had waited without being late](bugs/write-ordering/wait-with-a-cached-fence-looks-like-slow-signer.md)
+- [A put of a hot key is refused although its caller waits (row 60; open)](bugs/write-ordering/waiting-put-refused-in-failover.md)
