@@ -1,5 +1,7 @@
 package clustermap
 
+import "fmt"
+
 // Level is a feature level: the set of stored formats and messages that nodes may write. The level
 // in force only rises, and only once every node supports the new one.
 type Level uint32
@@ -9,8 +11,10 @@ const (
 	Level1 Level = 1
 	// Level2 adds the formats that docs/internals/formats.md lists for it.
 	Level2 Level = 2
+	// Level3 adds the formats that docs/formats.md lists for it.
+	Level3 Level = 3
 	// LatestLevel is the highest level that this program supports, and the level of a new cluster.
-	LatestLevel = Level2
+	LatestLevel = Level3
 )
 
 // GetLevel returns the feature level in force. A map of the first release has no level field.
@@ -18,3 +22,11 @@ func (s Settings) GetLevel() Level { return max(s.Level, Level1) }
 
 // HasLevel reports whether the formats of level may be written. It is false for a nil map.
 func (m *Map) HasLevel(level Level) bool { return m != nil && m.Settings.GetLevel() >= level }
+
+// RequireLevel returns an error for the user of feature unless level is in force.
+func (m *Map) RequireLevel(level Level, feature string) error {
+	if !m.HasLevel(level) {
+		return fmt.Errorf("%s needs feature level %d; run stripeseal upgrade finalize first", feature, level)
+	}
+	return nil
+}

@@ -219,7 +219,7 @@ func (w *holdWorkload) checkSteps() {
 
 func TestLegalHoldsAreLinearizableUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	runLevel2Seeds(t, holdSeedCount, 2, runHoldWorkload)
+	runLatestLevelSeeds(t, holdSeedCount, 2, runHoldWorkload)
 }
 
 func runHoldWorkload(r *trial, faults []fault) {

@@ -184,8 +184,8 @@ func (w *objectWorkload) callObject(ctx context.Context, sender *caller) {
 	}
 }
 
-// runLevel2Seeds runs a workload under random faults, by default for seedCount seeds. stream varies the options.
-func runLevel2Seeds(t *testing.T, seedCount, stream uint64, runWorkload func(*trial, []fault)) {
+// runLatestLevelSeeds runs a workload under random faults, by default for seedCount seeds. stream varies the options.
+func runLatestLevelSeeds(t *testing.T, seedCount, stream uint64, runWorkload func(*trial, []fault)) {
 	first, last := getSeedRange(t)
 	if last == defaultSeedCount {
 		last = seedCount
@@ -196,7 +196,7 @@ func runLevel2Seeds(t *testing.T, seedCount, stream uint64, runWorkload func(*tr
 			// A wrong leader clock needs lifecycle rules of its own.
 			faults := slices.DeleteFunc(slices.Clone(allFaults), func(candidate fault) bool { return candidate.name == "wrong leader clock" })
 			options, description := drawOptions(seed, faults, rand.New(rand.NewPCG(seed, stream)))
-			options.Settings.Level = clustermap.Level2
+			options.Settings.Level = clustermap.LatestLevel
 			runTrial(t, options, func(r *trial) {
 				r.logEvent("%s", description)
 				runWorkload(r, faults)
@@ -207,7 +207,7 @@ func runLevel2Seeds(t *testing.T, seedCount, stream uint64, runWorkload func(*tr
 
 func TestLargeObjectsUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	runLevel2Seeds(t, objectSeedCount, 1, runObjectWorkload)
+	runLatestLevelSeeds(t, objectSeedCount, 1, runObjectWorkload)
 }
 
 func runObjectWorkload(r *trial, faults []fault) {

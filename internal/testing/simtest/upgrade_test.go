@@ -10,12 +10,12 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// upgradeSeedPeriod makes every third seed start at feature level 1.
+// upgradeSeedPeriod makes every third seed start at feature level 2.
 const upgradeSeedPeriod = 3
 
 func getInitialLevel(seed uint64) clustermap.Level {
 	if seed%upgradeSeedPeriod == 0 {
-		return clustermap.Level1
+		return clustermap.Level2
 	}
 	return clustermap.LatestLevel
 }
@@ -43,9 +43,9 @@ func TestFinalizationRacesWithAnEmptyNode(t *testing.T) {
 	t.Parallel()
 	refusalCount := 0
 	for seed := range uint64(24) {
-		runTrial(t, simcluster.Options{Seed: seed, IsThrottled: true, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
-			if level := r.GetStatus().FeatureLevel; level != clustermap.Level1 {
-				r.Fatalf("feature level is %d, expected 1", level)
+		runTrial(t, simcluster.Options{Seed: seed, IsThrottled: true, Settings: clustermap.Settings{Level: clustermap.Level2}}, func(r *trial) {
+			if level := r.GetStatus().FeatureLevel; level != clustermap.Level2 {
+				r.Fatalf("feature level is %d, expected 2", level)
 			}
 			r.runParallel(func() {
 				r.Sleep(time.Duration(seed) * 200 * time.Microsecond)
@@ -77,7 +77,7 @@ func TestFinalizationRacesWithAnEmptyNode(t *testing.T) {
 // A node that had not pinned the level could be rolled back, and meet entries that it cannot read.
 func TestEveryNodePinsTheLevelBeforeAnyUsesIt(t *testing.T) {
 	const pinMessage = "pinned the feature level; this SSD can no longer be rolled back"
-	runTrial(t, simcluster.Options{Seed: 1, IsThrottled: true, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
+	runTrial(t, simcluster.Options{Seed: 1, IsThrottled: true, Settings: clustermap.Settings{Level: clustermap.Level2}}, func(r *trial) {
 		stopped := r.Machines[len(r.Machines)-1]
 		stopped.Kill()
 		if err := r.finalizeUpgrade(); err == nil || r.coverage[pinMessage] > 0 {
@@ -87,12 +87,12 @@ func TestEveryNodePinsTheLevelBeforeAnyUsesIt(t *testing.T) {
 		r.WaitUntilHealthy()
 		r.runParallel(func() { r.Require(r.finalizeUpgrade()) }, func() {
 			for !slices.ContainsFunc(r.Machines, func(machine *simcluster.Machine) bool {
-				return machine.Node.Agent.GetMap().HasLevel(clustermap.Level2)
+				return machine.Node.Agent.GetMap().HasLevel(clustermap.Level3)
 			}) {
 				r.Sleep(10 * time.Microsecond)
 			}
 			if count := r.coverage[pinMessage]; count != len(r.Machines) {
-				r.Fatalf("a node uses level 2, but only %d of %d have pinned it", count, len(r.Machines))
+				r.Fatalf("a node uses level 3, but only %d of %d have pinned it", count, len(r.Machines))
 			}
 		})
 	})
