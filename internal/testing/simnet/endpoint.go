@@ -96,10 +96,11 @@ func (e *Endpoint) Call(ctx context.Context, address string, method rpc.Method, 
 	}
 	pending := &call{signal: e.process.NewSignal()}
 	peer := e.network.endpoints[address]
-	if !peer.isAlive() {
+	path := link{e.address, address}
+	if !peer.isAlive() || e.network.isRefused(path) {
 		peer = nil
 	}
-	e.network.transmit(link{e.address, address}, pending, func() { e.deliverRequest(peer, address, method, request, pending) })
+	e.network.transmit(path, pending, len(request.Body), func() { e.deliverRequest(peer, address, method, request, pending) })
 	startedAt := e.process.Now()
 	lastReceivedAt := startedAt
 	for !pending.isFinished {
@@ -136,7 +137,7 @@ func (e *Endpoint) StartCall(group *rpc.CallGroup, address string, method rpc.Me
 // deliverRequest runs outside any task. peer is nil if nothing listened when the call started.
 func (e *Endpoint) deliverRequest(peer *Endpoint, address string, method rpc.Method, request rpc.Request, pending *call) {
 	respond := func(response []byte, err error) {
-		e.network.transmit(link{address, e.address}, pending, func() { pending.finish(response, err) })
+		e.network.transmit(link{address, e.address}, pending, len(response), func() { pending.finish(response, err) })
 	}
 	switch {
 	case peer == nil:
@@ -179,14 +180,15 @@ func (e *Endpoint) runHandler(method rpc.Method, request rpc.Request) ([]byte, e
 func (e *Endpoint) Send(address string, method rpc.Method, body ...[]byte) bool {
 	network, path := e.network, link{e.address, address}
 	peer := network.endpoints[address]
-	if !peer.isAlive() {
+	if !peer.isAlive() || network.isRefused(path) {
 		return !e.hasRoundTrip(address)
 	}
 	sent := message{method, rpc.Request{AccessKey: e.accessKey, Body: bytes.Join(body, nil)}}
-	if len(sent.request.Body) > rpc.MaxBodySize {
+	bodySize := len(sent.request.Body)
+	if bodySize > rpc.MaxBodySize {
 		return false
 	}
-	if !e.mayUse(method) || network.isCut(path) || network.drawFault(path, network.faults.LossProbability) {
+	if !e.mayUse(method) || network.isCut(path) || network.isOversized(path, bodySize) || network.drawLoss(path) {
 		return true
 	}
 	deliver := func() {
@@ -195,7 +197,7 @@ func (e *Endpoint) Send(address string, method rpc.Method, body ...[]byte) bool 
 		}
 	}
 	now, key := network.world.Now(), connectionKey{address, method&rpc.Bulk != 0}
-	latency := max(network.drawLatency(path), e.lastArrival[key]-now)
+	latency := max(network.drawLatency(path)+network.reserveBandwidth(path, bodySize), e.lastArrival[key]-now)
 	e.lastArrival[key] = now + latency
 	if network.drawFault(path, network.faults.DelayProbability) {
 		latency += network.drawDuration(network.faults.MaxDelay)

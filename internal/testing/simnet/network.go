@@ -39,6 +39,7 @@ type Network struct {
 	isBlocked    map[link]bool
 	isIsolated   map[string]bool
 	extraLatency map[string]time.Duration
+	faultyNodes  map[string]*faultyNode
 	// heldPackets retries the requests and responses that met a partition.
 	heldPackets []func()
 }
@@ -51,6 +52,7 @@ func New(world *sim.World) *Network {
 		isBlocked:    map[link]bool{},
 		isIsolated:   map[string]bool{},
 		extraLatency: map[string]time.Duration{},
+		faultyNodes:  map[string]*faultyNode{},
 	}
 }
 
@@ -101,6 +103,10 @@ func (n *Network) Isolate(address string) { n.isIsolated[address] = true }
 func (n *Network) Heal() {
 	clear(n.isBlocked)
 	clear(n.isIsolated)
+	n.releaseHeldPackets()
+}
+
+func (n *Network) releaseHeldPackets() {
 	for _, retry := range n.heldPackets {
 		n.world.After(n.drawDuration(maxLatency), retry)
 	}
@@ -108,7 +114,8 @@ func (n *Network) Heal() {
 }
 
 func (n *Network) isCut(path link) bool {
-	return path.from != path.to && (n.isBlocked[path] || n.isIsolated[path.from] || n.isIsolated[path.to])
+	return path.from != path.to && (n.isBlocked[path] || n.isIsolated[path.from] || n.isIsolated[path.to]) ||
+		n.hasFaultyEnd(path, func(node *faultyNode) bool { return node.isDown })
 }
 
 func (n *Network) drawDuration(limit time.Duration) time.Duration {
@@ -127,10 +134,14 @@ func (n *Network) drawFault(path link, probability float64) bool {
 }
 
 // transmit carries a request or a response of pending, and calls deliver on arrival.
-func (n *Network) transmit(path link, pending *call, deliver func()) {
+func (n *Network) transmit(path link, pending *call, bodySize int, deliver func()) {
 	latency := n.drawLatency(path)
 	resetConnection := func() { pending.finish(nil, rpc.ErrConnectionLost) }
-	if n.drawFault(path, n.faults.LossProbability) {
+	if n.isOversized(path, bodySize) {
+		n.world.After(rpc.SilenceTimeout, resetConnection)
+		return
+	}
+	if n.drawLoss(path) {
 		n.world.After(latency, resetConnection)
 		return
 	}
@@ -152,5 +163,5 @@ func (n *Network) transmit(path link, pending *call, deliver func()) {
 			}
 		})
 	}
-	n.world.After(latency, arrive)
+	n.world.After(latency+n.reserveBandwidth(path, bodySize), arrive)
 }

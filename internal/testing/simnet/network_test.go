@@ -38,8 +38,8 @@ func (f *fixture) startServer() {
 	f.server = server
 }
 
-func runFixture(t *testing.T, seed uint64, test func(f *fixture)) *fixture {
-	f := &fixture{world: sim.NewWorld(seed)}
+func runFixture(t *testing.T, test func(f *fixture)) *fixture {
+	f := &fixture{world: sim.NewWorld(1)}
 	f.network = New(f.world)
 	f.startServer()
 	err := f.world.Run(time.Hour, func(process *sim.Process) {
@@ -69,7 +69,7 @@ func TestCallErrors(t *testing.T) {
 		"short partition":    {func(f *fixture) { f.network.Isolate("server"); f.world.After(time.Second/2, f.network.Heal) }, nil, 5 * time.Second / 2},
 		"client":             {func(f *fixture) { f.caller = f.network.Attach(f.process, "caller", "key") }, rpc.ErrDenied, 0},
 	} {
-		runFixture(t, 1, func(f *fixture) {
+		runFixture(t, func(f *fixture) {
 			test.inject(f)
 			_, err := f.caller.Call(t.Context(), "server", methodSleep, 3*time.Second)
 			if !errors.Is(err, test.expected) || (f.world.Now()-test.duration).Abs() > probeInterval {
@@ -80,7 +80,7 @@ func TestCallErrors(t *testing.T) {
 }
 
 func TestRequestCanArriveAfterItsCallFailed(t *testing.T) {
-	runFixture(t, 1, func(f *fixture) {
+	runFixture(t, func(f *fixture) {
 		f.network.Isolate("server")
 		for range 20 {
 			if _, err := f.caller.Call(t.Context(), "server", methodSleep, time.Second); err == nil {
@@ -97,7 +97,7 @@ func TestRequestCanArriveAfterItsCallFailed(t *testing.T) {
 
 func TestMessagesAreOrderedWithoutFaultsAndReplayWithThem(t *testing.T) {
 	sendMessages := func(faults Faults) []byte {
-		return runFixture(t, 1, func(f *fixture) {
+		return runFixture(t, func(f *fixture) {
 			f.network.SetFaults(faults)
 			for index := range byte(200) {
 				f.caller.Send("server", methodNotify, []byte{index})
