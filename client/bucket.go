@@ -132,7 +132,7 @@ func (c *Client) commitBucketChange(ctx context.Context, request protocol.Bucket
 func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRequest) (protocol.MapResponse, error) {
 	// Another node may reach the control group while this one does not.
 	query := protocol.GetMapRequest{KnownVersion: c.maps.GetMap().Version, IsLinearizable: true, AcceptsBucketPages: true}
-	response, _, err := c.control.call(ctx, protocol.MethodGetMap, query, true)
+	response, _, err := c.control.call(ctx, rpc.MethodGetMap, query, true)
 	if err != nil {
 		return response, convertError(err)
 	}
@@ -156,7 +156,7 @@ func (c *Client) sendFencedChange(ctx context.Context, request protocol.BucketRe
 		}
 		request.Fence = fence
 		var isAmbiguous bool
-		response, isAmbiguous, err = c.control.call(ctx, protocol.MethodChangeBucket, request, true)
+		response, isAmbiguous, err = c.control.call(ctx, rpc.MethodChangeBucket, request, true)
 		switch {
 		case isAmbiguous && ctx.Err() != nil:
 			return response, fmt.Errorf("%w: %w", ErrUnknownOutcome, ctx.Err())

@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // DeleteBucket deletes an empty bucket, and aborts its uploads. A concurrent put either fails with
@@ -51,7 +52,7 @@ func (c *Client) startDeletionRenewals(name string) (finished *sched.Event) {
 	c.scheduler.Go(func() {
 		for !finished.Wait(context.Background(), c.scheduler, renewalInterval) {
 			c.scheduler.Go(func() {
-				_, _, _ = c.control.call(context.Background(), protocol.MethodGetMap, renewal, true) // A reopening fails the deletion.
+				_, _, _ = c.control.call(context.Background(), rpc.MethodGetMap, renewal, true) // A reopening fails the deletion.
 			})
 		}
 	})
@@ -59,7 +60,7 @@ func (c *Client) startDeletionRenewals(name string) (finished *sched.Event) {
 }
 
 func (c *Client) deleteClosedBucket(ctx context.Context, closed *clustermap.Map, request protocol.BucketRequest) error {
-	if err := c.fenceShards(ctx, closed, protocol.MethodFenceBucket, protocol.FenceBucketRequest{Bucket: request.Name, MapVersion: request.ClosedVersion}); err != nil {
+	if err := c.fenceShards(ctx, closed, rpc.MethodFenceBucket, protocol.FenceBucketRequest{Bucket: request.Name, MapVersion: request.ClosedVersion}); err != nil {
 		return err
 	}
 	if err := c.checkBucketEmpty(ctx, request.Name); err != nil {

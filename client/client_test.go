@@ -125,7 +125,7 @@ func TestMutationsOfOneKeyKeepTheirOrder(t *testing.T) {
 func TestUploadSplitsPrefixEvenly(t *testing.T) {
 	runSimulation(t, 1, func(cluster *fakeCluster, client *Client, _ *simnet.Network) {
 		expectSuccess(t, client.Upload(t.Context(), testBucket, makeTiles("slide/9/%d", 6000, 6000)))
-		if counts := cluster.writeCounts; len(counts) != 2 || slices.Min(counts) < 2999 || cluster.callCounts[protocol.MethodWriteDirect] != 2 {
+		if counts := cluster.writeCounts; len(counts) != 2 || slices.Min(counts) < 2999 || cluster.callCounts[rpc.MethodWriteDirect] != 2 {
 			t.Errorf("requests have %v tiles, expected two direct writes of 3000", counts)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -308,7 +309,7 @@ func (c *Client) sendFailingDelete(ctx context.Context, bucket, key, md5Prefix s
 	randomMD5 := [md5.Size]byte(router.NewRequestID(c.scheduler))
 	copy(randomMD5[:], md5Prefix)
 	failing := Tile{Key: key, Condition: Condition{IfMD5: &randomMD5}}
-	err := c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationDelete, []Tile{failing, failing})[0].Err
+	err := c.writeBatch(ctx, bucket, rpc.MethodWrite, protocol.MutationDelete, []Tile{failing, failing})[0].Err
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConditionFailed) {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A completion frees the parts that it omits. An abandoned one must not free a part that was uploaded after its
@@ -23,7 +24,7 @@ func (u uploadRef) getMarkerKey() string { return u.getPieceKey(partRecordGroup,
 
 // commitParts is commitUpload for a completion with parts.
 func (c *Client) commitParts(ctx context.Context, upload uploadRef, target Tile, parts []Part) (Info, error) {
-	if err := c.writeInternal(ctx, upload.getPieceBucket(), protocol.MethodWrite, []Tile{{Key: upload.getMarkerKey()}}); err != nil {
+	if err := c.writeInternal(ctx, upload.getPieceBucket(), rpc.MethodWrite, []Tile{{Key: upload.getMarkerKey()}}); err != nil {
 		return Info{}, err
 	}
 	// A local caller takes no fence after it has given up.

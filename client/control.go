@@ -129,7 +129,7 @@ func (c *controlCaller) findServingNode(ctx context.Context, needsGroup bool) (*
 // probeNode asks for a map that is newer than any, so the response has none.
 func (c *controlCaller) probeNode(ctx context.Context, address string, needsGroup bool) error {
 	request := protocol.GetMapRequest{KnownVersion: math.MaxUint64, IsLinearizable: needsGroup}
-	response, err := rpc.CallJSON[protocol.MapResponse](ctx, c.transport, address, protocol.MethodGetMap, c.timeout, request)
+	response, err := rpc.CallJSON[protocol.MapResponse](ctx, c.transport, address, rpc.MethodGetMap, c.timeout, request)
 	if err == nil && response.Status == protocol.StatusUnavailable {
 		return errors.New(response.Message)
 	}
@@ -182,7 +182,7 @@ func (m *remoteMaps) fetchMap(ctx context.Context, request protocol.GetMapReques
 	if base != nil {
 		request.KnownVersion, request.AcceptsBucketPages = base.Version, true
 	}
-	response, _, err := m.control.call(ctx, protocol.MethodGetMap, request, request.IsLinearizable)
+	response, _, err := m.control.call(ctx, rpc.MethodGetMap, request, request.IsLinearizable)
 	if err != nil {
 		return nil, err
 	}

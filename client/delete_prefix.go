@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -174,7 +175,7 @@ func (d *prefixDelete) writeSlice(ctx context.Context, write router.Write, respo
 // deleteBatched empties group.batched.
 func (d *prefixDelete) deleteBatched(ctx context.Context, group *localityGroup) error {
 	request := protocol.DeleteLocalitiesRequest{Bucket: d.bucket, Prefix: d.prefix, ModifiedBefore: d.modifiedBefore}
-	write := router.Write{Shard: group.shard, Method: protocol.MethodDeleteLocalities, Bucket: d.bucket, Timeout: d.client.timeout}
+	write := router.Write{Shard: group.shard, Method: rpc.MethodDeleteLocalities, Bucket: d.bucket, Timeout: d.client.timeout}
 	write.Encode = func(id protocol.RequestID, fence protocol.Fence) [][]byte {
 		request.ID, request.Fence = id, fence
 		return request.Encode()
@@ -221,7 +222,7 @@ func (d *prefixDelete) deleteSingle(ctx context.Context, locality *singleLocalit
 		var response protocol.DeletePrefixResponse
 		err := d.client.runWithMap(ctx, d.bucket, func(clusterMap *clustermap.Map) error {
 			shard := clusterMap.FindShard(request.GetStart(d.bucket)).ID
-			write := router.Write{Shard: shard, Method: protocol.MethodDeletePrefix, Bucket: d.bucket, Timeout: d.client.timeout, Encode: encode}
+			write := router.Write{Shard: shard, Method: rpc.MethodDeletePrefix, Bucket: d.bucket, Timeout: d.client.timeout, Encode: encode}
 			return d.writeSlice(ctx, write, &response)
 		})
 		d.deletedCount.Add(int64(response.DeletedCount))

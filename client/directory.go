@@ -6,6 +6,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // IsDirectoryKnown reports whether prefix starts the name of a slide's directory that has tiles, or is
@@ -20,7 +21,7 @@ func (c *Client) IsDirectoryKnown(ctx context.Context, bucket, prefix string) (b
 	var response protocol.CatalogResponse
 	err := c.runWithMap(ctx, bucket, func(clusterMap *clustermap.Map) error {
 		shard := clusterMap.FindShard(tile.NewCatalogKey(bucket, prefix)).ID
-		return c.callShard(ctx, shard, protocol.MethodFindDirectory, request.Encode(), &response)
+		return c.callShard(ctx, shard, rpc.MethodFindDirectory, request.Encode(), &response)
 	})
 	return len(response.Prefixes) > 0, err
 }

@@ -62,18 +62,18 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 		c.clusterMap.Nodes = append(c.clusterMap.Nodes, clustermap.Node{ID: id + 1, Address: address, State: clustermap.NodeUp})
 	}
 	c.setShardCount(8)
-	rpc.HandleJSON(server, protocol.MethodGetMap, c.serveGetMap)
-	rpc.HandleJSON(server, protocol.MethodChangeBucket, c.serveChangeBucket)
+	rpc.HandleJSON(server, rpc.MethodGetMap, c.serveGetMap)
+	rpc.HandleJSON(server, rpc.MethodChangeBucket, c.serveChangeBucket)
 	for method, serve := range map[rpc.Method]func(*wire.Reader, tile.Range) [][]byte{
-		protocol.MethodWrite: func(reader *wire.Reader, keys tile.Range) [][]byte {
+		rpc.MethodWrite: func(reader *wire.Reader, keys tile.Range) [][]byte {
 			return c.serveWrite(reader, keys, protocol.MaxWriteBytes)
 		},
-		protocol.MethodWriteDirect: func(reader *wire.Reader, keys tile.Range) [][]byte {
+		rpc.MethodWriteDirect: func(reader *wire.Reader, keys tile.Range) [][]byte {
 			return c.serveWrite(reader, keys, protocol.MaxDirectWriteBytes)
 		},
-		protocol.MethodRead: c.serveRead, protocol.MethodScan: c.serveScan, protocol.MethodScanCatalog: c.serveCatalog,
-		protocol.MethodDeletePrefix: c.serveDeletePrefix, protocol.MethodPurge: c.servePurge,
-		protocol.MethodFenceBucket: func(*wire.Reader, tile.Range) [][]byte { return [][]byte{} },
+		rpc.MethodRead: c.serveRead, rpc.MethodScan: c.serveScan, rpc.MethodScanCatalog: c.serveCatalog,
+		rpc.MethodDeletePrefix: c.serveDeletePrefix, rpc.MethodPurge: c.servePurge,
+		rpc.MethodFenceBucket: func(*wire.Reader, tile.Range) [][]byte { return [][]byte{} },
 	} {
 		server.Handle(method, func(request rpc.Request) ([][]byte, error) {
 			c.mutex.Lock()
@@ -82,8 +82,8 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 			reader := wire.NewReader(request.Body)
 			shard := clustermap.ShardID(reader.Uvarint())
 			header := protocol.Header{Fence: protocol.Fence{Term: 1, Index: 1}}
-			isReadRefused := method == protocol.MethodRead && c.readsOverloadedUntil > 0 && c.world.Now() < c.readsOverloadedUntil
-			if isReadRefused || shard == c.overloadedShard && method == protocol.MethodDeletePrefix {
+			isReadRefused := method == rpc.MethodRead && c.readsOverloadedUntil > 0 && c.world.Now() < c.readsOverloadedUntil
+			if isReadRefused || shard == c.overloadedShard && method == rpc.MethodDeletePrefix {
 				header.Status = protocol.StatusOverloaded
 				return [][]byte{header.Append(nil)}, nil
 			}

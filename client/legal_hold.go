@@ -10,6 +10,7 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // LegalHold forbids deleting and overwriting the tiles under a prefix.
@@ -64,7 +65,7 @@ func (c *Client) changeLegalHolds(ctx context.Context, action protocol.BucketAct
 	// The router must know the shards that are fenced.
 	_, err = c.refreshMap(ctx)
 	if err == nil {
-		err = c.fenceShards(ctx, changed, protocol.MethodFenceLegalHolds, protocol.FenceBucketRequest{Bucket: bucket, MapVersion: changed.Version})
+		err = c.fenceShards(ctx, changed, rpc.MethodFenceLegalHolds, protocol.FenceBucketRequest{Bucket: bucket, MapVersion: changed.Version})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: the change is recorded, but not every shard has confirmed it: %s", ErrUnknownOutcome, err.Error())
@@ -102,7 +103,7 @@ func (c *Client) fetchLegalHolds(ctx context.Context, request protocol.ListLegal
 	if isLevel2, err := c.refreshLevel(ctx); err != nil || !isLevel2 {
 		return nil, err
 	}
-	response, _, err := c.control.call(ctx, protocol.MethodListLegalHolds, request, true)
+	response, _, err := c.control.call(ctx, rpc.MethodListLegalHolds, request, true)
 	return response.LegalHolds, convertError(err)
 }
 

@@ -136,7 +136,7 @@ func (c *Client) runScans(ctx context.Context, clusterMap *clustermap.Map, templ
 		for position, scan := range requests[index].scans {
 			request.Selections[position] = scan.selection
 		}
-		return &router.Read{Shard: requests[index].shard, Method: protocol.MethodScan, Body: request.Encode()}
+		return &router.Read{Shard: requests[index].shard, Method: rpc.MethodScan, Body: request.Encode()}
 	}, func(response readResponse) bool {
 		if err := requests[response.index].acceptResponse(response.reader, response.err); err != nil {
 			failure = cmp.Or(failure, err)
@@ -174,7 +174,7 @@ func (c *Client) readCatalog(ctx context.Context, request protocol.CatalogReques
 	var response protocol.CatalogResponse
 	err := c.runWithMap(ctx, request.Bucket, func(clusterMap *clustermap.Map) error {
 		shard := clusterMap.FindShard(tile.NewCatalogKey(request.Bucket, max(request.Prefix, request.From))).ID
-		return c.callShard(ctx, shard, protocol.MethodScanCatalog, request.Encode(), &response)
+		return c.callShard(ctx, shard, rpc.MethodScanCatalog, request.Encode(), &response)
 	})
 	shortest := tile.GetLocalityPrefix(request.Prefix)
 	response.Ancestors = slices.DeleteFunc(response.Ancestors, func(ancestor string) bool { return !strings.HasPrefix(ancestor, shortest) })

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"stripeseal/internal/testing/simnet"
-	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // The listing passes from one directory for each tile to slides, where the hint is wrong, and back.
@@ -31,7 +31,7 @@ func TestLaterPagesOfSmallDirectoriesTakeOneRoundOfScans(t *testing.T) {
 				t.Fatalf("the page at key %d has wrong items, or error %v", offset, err)
 			}
 			options.StartAfter = page.NextStartAfter
-			catalogCount, scanCount := cluster.callCounts[protocol.MethodScanCatalog], cluster.callCounts[protocol.MethodScan]
+			catalogCount, scanCount := cluster.callCounts[rpc.MethodScanCatalog], cluster.callCounts[rpc.MethodScan]
 			isSteady := offset%partSize == 3*defaultListLimit
 			if isSteady && (catalogCount != 1 || scanCount > shardCount || cluster.scannedCount > 3200) {
 				t.Errorf("the page at key %d took %d catalog reads, %d scans and %d records", offset, catalogCount, scanCount, cluster.scannedCount)

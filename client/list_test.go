@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"stripeseal/internal/testing/simnet"
-	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 func drawKey(random *rand.Rand, maxPartCount int) string {
@@ -108,7 +108,7 @@ func TestListPageCostIsBounded(t *testing.T) {
 				cluster.indexKey(test.formatKey(index))
 			}
 			page, err := client.List(t.Context(), testBucket, test.options)
-			itemCount, callCount := len(page.Tiles)+len(page.CommonPrefixes), cluster.callCounts[protocol.MethodScan]+cluster.callCounts[protocol.MethodScanCatalog]
+			itemCount, callCount := len(page.Tiles)+len(page.CommonPrefixes), cluster.callCounts[rpc.MethodScan]+cluster.callCounts[rpc.MethodScanCatalog]
 			t.Logf("%s: %d items, %d calls, %d records", test.name, itemCount, callCount, cluster.scannedCount)
 			if err != nil || itemCount != test.itemCount || callCount > test.maxCallCount || cluster.scannedCount > test.maxScannedCount {
 				t.Errorf("%s: error %v; expected %d items, at most %d calls and %d records", test.name, err, test.itemCount, test.maxCallCount, test.maxScannedCount)

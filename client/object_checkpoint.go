@@ -7,6 +7,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A forced recovery can take the shard of a key and that of its pieces back to different checkpoints. An overwritten
@@ -28,7 +29,7 @@ func (c *Client) queryUpload(ctx context.Context, upload uploadRef, kind protoco
 	var response protocol.ScanResponse
 	err = c.runWithMap(ctx, upload.bucket, func(clusterMap *clustermap.Map) error {
 		shard = clusterMap.FindShard(request.Upload.GetRoutingKey(upload.bucket)).ID
-		return c.callShard(ctx, shard, protocol.MethodScan, request.Encode(), &response)
+		return c.callShard(ctx, shard, rpc.MethodScan, request.Encode(), &response)
 	})
 	return response.Upload, shard, err
 }

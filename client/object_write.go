@@ -247,10 +247,10 @@ func (c *Client) writePieceBatch(ctx context.Context, upload uploadRef, group st
 		// A piece is verified by its CRC32C. Nothing reads its MD5.
 		tiles[index] = Tile{Key: upload.getPieceKey(group, firstIndex+index), Data: piece, MD5: &[md5.Size]byte{}}
 	}
-	method := protocol.MethodWriteDirect
+	method := rpc.MethodWriteDirect
 	// An only piece may become a tile at the completion, and is then freed from staging.
 	if firstIndex == 0 && len(pieces) == 1 {
-		method = protocol.MethodWrite
+		method = rpc.MethodWrite
 	}
 	failed, err := c.tryInternalWrite(ctx, upload.getPieceBucket(), method, tiles)
 	_ = c.waitForTask(hashing)

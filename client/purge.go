@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -153,7 +154,7 @@ func (c *Client) purgeOnce(ctx context.Context, bucket, prefix string, isPartial
 func (c *Client) pollPurge(ctx context.Context, shards []clustermap.ShardID, body [][]byte, result *PurgeResult) (running []clustermap.ShardID, err error) {
 	responses := make([]protocol.PurgeResponse, len(shards))
 	err = c.runRequests(len(shards), func(index int) error {
-		return c.callShard(ctx, shards[index], protocol.MethodPurge, body, &responses[index])
+		return c.callShard(ctx, shards[index], rpc.MethodPurge, body, &responses[index])
 	})
 	for index, response := range responses {
 		if response.IsRunning {

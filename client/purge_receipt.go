@@ -36,7 +36,7 @@ func (c *Client) issueReceipt(ctx context.Context, result *PurgeResult, bucket, 
 	if address == nil {
 		return
 	}
-	if logged, err := rpc.CallJSON[PurgeReceipt](ctx, c.control.transport, *address, protocol.MethodLogPurge, c.timeout, receipt); err == nil {
+	if logged, err := rpc.CallJSON[PurgeReceipt](ctx, c.control.transport, *address, rpc.MethodLogPurge, c.timeout, receipt); err == nil {
 		// A node of an earlier release drops the fields that it does not know.
 		receipt.AccessKey, receipt.Owner, receipt.Source, receipt.IsLogged = logged.AccessKey, logged.Owner, logged.Source, logged.IsLogged
 	}

@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A batch that has exceeded its read rate waits for up to maxRateDelay, which is within the rate's burst.
@@ -55,7 +56,7 @@ func (r *shardRead) prepareAttempt(c *Client) {
 		r.cached = r.copies.find(r.keyHash)
 		request.IsInfoOnly = r.cached != nil
 	}
-	r.Method = protocol.MethodRead
+	r.Method = rpc.MethodRead
 	r.Body = request.Encode()
 	r.KeyCount = len(request.Keys)
 }

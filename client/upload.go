@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // An upload is open while its record exists. Its pieces are freed only once it is closed and its key
@@ -118,8 +119,8 @@ func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Til
 	upload := uploadRef{bucket, target.Key, c.newUploadID(kind)}
 	// An overwrite would count as the removal of the record, and close the upload.
 	record := Tile{Key: upload.getRecordKey(), Attributes: target.Attributes, Condition: Condition{IfAbsent: true}, manifest: &manifest{uploadID: upload.id}}
-	failed, err := c.tryInternalWrite(ctx, upload.getRecordBucket(), protocol.MethodWrite, []Tile{record})
-	unknownOutcome, err := c.retryTiles(ctx, upload.getRecordBucket(), protocol.MethodWrite, failed, err)
+	failed, err := c.tryInternalWrite(ctx, upload.getRecordBucket(), rpc.MethodWrite, []Tile{record})
+	unknownOutcome, err := c.retryTiles(ctx, upload.getRecordBucket(), rpc.MethodWrite, failed, err)
 	switch {
 	case err == nil, errors.Is(err, ErrConditionFailed): // The ID is new, so an earlier attempt has written the record.
 		return upload, nil
@@ -149,7 +150,7 @@ func (c *Client) readUpload(ctx context.Context, upload uploadRef) (Info, error)
 // renewUpload postpones the expiry of an upload, or returns ErrNoSuchUpload. It also stops abandoned aborts and completions.
 func (c *Client) renewUpload(ctx context.Context, upload uploadRef, attributes Attributes) error {
 	record := Tile{Key: upload.getRecordKey(), Attributes: attributes}
-	err := c.writeBatch(ctx, upload.getRecordBucket(), protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{record})[0].Err
+	err := c.writeBatch(ctx, upload.getRecordBucket(), rpc.MethodWrite, protocol.MutationSetAttributes, []Tile{record})[0].Err
 	if errors.Is(err, ErrNotFound) {
 		return ErrNoSuchUpload
 	}
@@ -209,7 +210,7 @@ func (c *Client) writeTablePages(ctx context.Context, upload uploadRef, extents 
 		end += sumExtentSizes(page)
 		result.pageEnds = append(result.pageEnds, end)
 	}
-	return result, c.writeInternal(ctx, upload.getPieceBucket(), protocol.MethodWrite, pages)
+	return result, c.writeInternal(ctx, upload.getPieceBucket(), rpc.MethodWrite, pages)
 }
 
 func sumExtentSizes(extents []extent) (size int) {

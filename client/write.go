@@ -36,14 +36,14 @@ func (c *Client) Put(ctx context.Context, bucket string, source Tile) (Info, err
 // PutBatch stores tiles through staging, and returns one Result for each. It is not atomic. Tiles
 // with the same key are applied in order.
 func (c *Client) PutBatch(ctx context.Context, bucket string, tiles []Tile) []Result {
-	return c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationPut, tiles)
+	return c.writeBatch(ctx, bucket, rpc.MethodWrite, protocol.MutationPut, tiles)
 }
 
 // Upload is PutBatch for bulk ingest: full stripes are sealed directly and skip staging. It is
 // most efficient with tens of megabytes of one slide in each call. While too few nodes are up for a
 // stripe, the tiles are staged.
 func (c *Client) Upload(ctx context.Context, bucket string, tiles []Tile) []Result {
-	return c.writeBatch(ctx, bucket, protocol.MethodWriteDirect, protocol.MutationPut, tiles)
+	return c.writeBatch(ctx, bucket, rpc.MethodWriteDirect, protocol.MutationPut, tiles)
 }
 
 // Delete removes a tile. It succeeds if the tile does not exist.
@@ -53,7 +53,7 @@ func (c *Client) Delete(ctx context.Context, bucket, key string) error {
 
 // DeleteIf removes a tile if condition holds.
 func (c *Client) DeleteIf(ctx context.Context, bucket, key string, condition Condition) error {
-	return c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationDelete, []Tile{{Key: key, Condition: condition}})[0].Err
+	return c.writeBatch(ctx, bucket, rpc.MethodWrite, protocol.MutationDelete, []Tile{{Key: key, Condition: condition}})[0].Err
 }
 
 // DeleteBatch removes tiles, and returns one Result for each key. It is not atomic.
@@ -62,7 +62,7 @@ func (c *Client) DeleteBatch(ctx context.Context, bucket string, keys []string) 
 	for index, key := range keys {
 		tiles[index].Key = key
 	}
-	return c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationDelete, tiles)
+	return c.writeBatch(ctx, bucket, rpc.MethodWrite, protocol.MutationDelete, tiles)
 }
 
 // SetAttributes replaces the attributes and the modification time of an existing tile, if
@@ -82,7 +82,7 @@ func (c *Client) SetAttributes(ctx context.Context, bucket, key string, attribut
 			return Info{}, err
 		}
 		change := Tile{Key: key, Attributes: attributes, Condition: Condition{IfMD5: &info.MD5}}
-		result := c.writeBatch(ctx, bucket, protocol.MethodWrite, protocol.MutationSetAttributes, []Tile{change})[0]
+		result := c.writeBatch(ctx, bucket, rpc.MethodWrite, protocol.MutationSetAttributes, []Tile{change})[0]
 		if result.Err == nil {
 			info.Attributes, info.ModifiedAt = attributes, result.Info.ModifiedAt
 			return info, nil
@@ -170,9 +170,9 @@ func (c *Client) sendSequence(ctx context.Context, batch *mutationBatch, request
 			err = c.sendMutations(ctx, batch, request)
 		}
 		switch {
-		case errors.Is(err, errCannotSeal) && batch.method == protocol.MethodWriteDirect:
+		case errors.Is(err, errCannotSeal) && batch.method == rpc.MethodWriteDirect:
 			staged := *batch
-			staged.method = protocol.MethodWrite
+			staged.method = rpc.MethodWrite
 			err = c.sendInParts(ctx, &staged, request, protocol.MaxWriteBytes)
 		case errors.Is(err, router.ErrWriteTooLarge):
 			err = c.sendInParts(ctx, batch, request, c.router.GetMaxDirectWriteSize())

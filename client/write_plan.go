@@ -5,6 +5,7 @@ import (
 
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // mutationOverhead bounds the encoded header of a mutation, apart from its key and attributes.
@@ -49,7 +50,7 @@ func getContentTypePadding(contentType string) int {
 // planRequests splits shardBatches into requests, and returns sequences of them. Sequences may run
 // in parallel. Consecutive requests of one sequence share a key, so they must run in order.
 func (b *mutationBatch) planRequests(shardBatches []shardBatch, maxContentBytes int) [][]shardBatch {
-	if b.method != protocol.MethodWriteDirect {
+	if b.method != rpc.MethodWriteDirect {
 		maxContentBytes = min(maxContentBytes, protocol.MaxWriteBytes)
 	}
 	sequences := make([][]shardBatch, 0, len(shardBatches))

@@ -159,7 +159,7 @@ func (c *inspectSegmentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer endpoint.Close()
-	response, err := rpc.CallJSON[protocol.MapResponse](ctx, endpoint, config.Address, protocol.MethodGetMap, router.DefaultTimeout, protocol.GetMapRequest{})
+	response, err := rpc.CallJSON[protocol.MapResponse](ctx, endpoint, config.Address, rpc.MethodGetMap, router.DefaultTimeout, protocol.GetMapRequest{})
 	if err != nil {
 		return fmt.Errorf("get the cluster map from %s: %w", config.Address, err)
 	} else if response.Map == nil || id.Shard == clustermap.ControlShard || response.Map.GetShard(id.Shard) == nil {

@@ -194,8 +194,8 @@ func Start(config Config) (*Node, error) {
 	}
 	clientServer.Register(config.Server)
 	node.counters = startCounterWriter(&node.config)
-	rpc.HandleJSONFrom(config.Server, status.MethodGetReport, control.AuditDenials(config.Audit, audit.ActionReadStatus, node.handleGetReport))
-	rpc.HandleJSON(config.Server, status.MethodEstimateRebalance, node.handleEstimateRebalance)
+	rpc.HandleJSONFrom(config.Server, rpc.MethodGetReport, control.AuditDenials(config.Audit, audit.ActionReadStatus, node.handleGetReport))
+	rpc.HandleJSON(config.Server, rpc.MethodEstimateRebalance, node.handleEstimateRebalance)
 	node.Agent.Start(node)
 	config.Scheduler.Go(node.runLifecycle)
 	config.Scheduler.Go(node.runSweeper)

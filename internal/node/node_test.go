@@ -207,7 +207,7 @@ func TestChangesReachEveryNodeBeforeTheyReturn(t *testing.T) {
 			t.Errorf("listed credentials are %+v", listed.Credentials)
 		}
 		getMap := func(address string) protocol.MapResponse {
-			response, err := rpc.CallJSON[protocol.MapResponse](ctx, reader, address, protocol.MethodGetMap, time.Second, protocol.GetMapRequest{})
+			response, err := rpc.CallJSON[protocol.MapResponse](ctx, reader, address, rpc.MethodGetMap, time.Second, protocol.GetMapRequest{})
 			c.Require(err)
 			return response
 		}
@@ -232,7 +232,7 @@ func TestChangesReachEveryNodeBeforeTheyReturn(t *testing.T) {
 			{c.Admin, 1, protocol.StatusOK, protocol.OutcomeOK}, {c.Admin, 2, protocol.StatusOK, protocol.OutcomeConditionFailed},
 		} {
 			request := protocol.BucketRequest{ID: protocol.RequestID{test.id}, Action: protocol.BucketCreate, Name: "other"}
-			response, err := rpc.CallJSON[protocol.MapResponse](ctx, test.caller, c.Machines[8].Address, protocol.MethodChangeBucket, time.Minute, request)
+			response, err := rpc.CallJSON[protocol.MapResponse](ctx, test.caller, c.Machines[8].Address, rpc.MethodChangeBucket, time.Minute, request)
 			if c.Require(err); response.Status != test.status || response.Outcome != test.outcome {
 				t.Errorf("request %d has status %d and outcome %d, expected %d and %d", test.id, response.Status, response.Outcome, test.status, test.outcome)
 			}

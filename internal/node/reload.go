@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// methodReload is the JSON method from nothing to ReloadResult. It needs the node secret.
-	methodReload  = rpc.Method(120)
 	reloadTimeout = time.Minute
 )
 
@@ -38,7 +36,7 @@ func Reload(ctx context.Context, config FileConfig) (ReloadResult, error) {
 		return ReloadResult{}, err
 	}
 	defer endpoint.Close()
-	result, err := rpc.CallJSON[ReloadResult](ctx, endpoint, config.Address, methodReload, reloadTimeout, struct{}{})
+	result, err := rpc.CallJSON[ReloadResult](ctx, endpoint, config.Address, rpc.MethodReload, reloadTimeout, struct{}{})
 	if refusal, isRefused := errors.AsType[rpc.RemoteError](err); isRefused {
 		err = fmt.Errorf("nothing was changed: %s", string(refusal))
 	} else if err != nil {
@@ -57,7 +55,7 @@ type reloader struct {
 
 // start reloads at each of signals, and at each call of Reload.
 func (r *reloader) start(signals <-chan os.Signal) {
-	rpc.HandleJSON(r.endpoint, methodReload, func(string, struct{}) (ReloadResult, error) { return r.reloadAndLog() })
+	rpc.HandleJSON(r.endpoint, rpc.MethodReload, func(string, struct{}) (ReloadResult, error) { return r.reloadAndLog() })
 	go func() {
 		for range signals {
 			_, _ = r.reloadAndLog()

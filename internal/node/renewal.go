@@ -20,12 +20,6 @@ import (
 // The holder of the authority's key calls the nodes. No node can ask for a certificate, and no private
 // key leaves its machine. See journal/decisions/certificate-renewal.md.
 
-// These JSON methods need a cluster-wide admin credential.
-const (
-	methodOfferKey           = 125 | rpc.Public // nothing, keyOffer
-	methodInstallCertificate = 126 | rpc.Public // the certificate in PEM, nothing
-)
-
 const (
 	renewalTimeout = 10 * time.Second
 	// keyFileCheckInterval is how often a node looks for key pairs that another program has replaced.
@@ -48,7 +42,7 @@ type Renewal struct {
 
 // RenewCertificate gives the node at address a new key pair if its present one is due.
 func (r Renewal) RenewCertificate(ctx context.Context, transport rpc.Transport, address string) (isRenewed bool, err error) {
-	offer, err := rpc.CallJSON[keyOffer](ctx, transport, address, methodOfferKey, renewalTimeout, struct{}{})
+	offer, err := rpc.CallJSON[keyOffer](ctx, transport, address, rpc.MethodOfferKey, renewalTimeout, struct{}{})
 	if err != nil {
 		return false, err
 	}
@@ -61,7 +55,7 @@ func (r Renewal) RenewCertificate(ctx context.Context, transport rpc.Transport, 
 	}
 	certificate, err := r.Authority.RenewCertificate(current, getHost(address), offer.PublicKey, r.Lifetime)
 	if err == nil {
-		_, err = rpc.CallJSON[struct{}](ctx, transport, address, methodInstallCertificate, renewalTimeout, certificate)
+		_, err = rpc.CallJSON[struct{}](ctx, transport, address, rpc.MethodInstallCertificate, renewalTimeout, certificate)
 	}
 	return err == nil, err
 }
@@ -76,8 +70,8 @@ type renewer struct {
 
 // serve must follow the node's start, because an endpoint with a public method rejects the credentials that it lacks.
 func (r *renewer) serve() {
-	rpc.HandleJSONFrom(r.endpoint, methodOfferKey, control.AuditDenials(r.audit, audit.ActionRenewCertificate, r.offerKey))
-	rpc.HandleJSONFrom(r.endpoint, methodInstallCertificate, func(sender rpc.Sender, certificate string) (struct{}, error) {
+	rpc.HandleJSONFrom(r.endpoint, rpc.MethodOfferKey, control.AuditDenials(r.audit, audit.ActionRenewCertificate, r.offerKey))
+	rpc.HandleJSONFrom(r.endpoint, rpc.MethodInstallCertificate, func(sender rpc.Sender, certificate string) (struct{}, error) {
 		none, err := r.installCertificate(sender.AccessKey, certificate)
 		r.recordAct(sender, audit.ActionRenewCertificate, err)
 		return none, err

@@ -28,7 +28,7 @@ import (
 // refused.
 const maxClosedBucketWait = 1500 * time.Millisecond
 
-// fenceBucket serves protocol.MethodFenceBucket.
+// fenceBucket serves rpc.MethodFenceBucket.
 func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketRequest) (codec.Encodable, error) {
 	clusterMap, err := w.getFencedMap(sender, request)
 	if err != nil {

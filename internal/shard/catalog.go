@@ -37,7 +37,7 @@ func (l *leader) changeCatalog(_ caller, request *catalogChange) (codec.Encodabl
 	return l.deletions.FindOverlap(request.Keys, request.since, l.term.Number), err
 }
 
-// scanCatalog serves protocol.MethodScanCatalog.
+// scanCatalog serves rpc.MethodScanCatalog.
 func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (codec.Encodable, error) {
 	start := max(request.Prefix, request.From)
 	if len(start) > 2*tile.MaxKeyLength {
@@ -120,7 +120,7 @@ func (l *leader) serveUnregister(sender caller, request *unregisterRequest) (cod
 	return nil, err
 }
 
-// findDirectory serves protocol.MethodFindDirectory.
+// findDirectory serves rpc.MethodFindDirectory.
 func (l *leader) findDirectory(sender caller, request *protocol.CatalogRequest) (codec.Encodable, error) {
 	start := tile.NewCatalogKey(request.Bucket, request.Prefix)
 	if err := sender.checkPrefixAccess(clustermap.VerbAdmin, request.Bucket, request.Prefix, start); err != nil {

@@ -213,7 +213,7 @@ func (h *historySearch) askReplica(address string, query historyQuery) []time.Du
 	for {
 		sentAt, peers := scheduler.Now(), &h.service.unresponsivePeers
 		query.minAge, query.now = sequencer.GetMinAge(h.history.Query.Since, sentAt), sentAt
-		response, err := h.service.Transport.Call(context.Background(), address, codec.MethodReadHistory, peers.getTimeout(address, sentAt), query.encode())
+		response, err := h.service.Transport.Call(context.Background(), address, rpc.MethodReadHistory, peers.getTimeout(address, sentAt), query.encode())
 		peers.recordQuery(address, err, sentAt, scheduler.Now())
 		if err != nil {
 			return nil

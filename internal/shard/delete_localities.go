@@ -18,7 +18,7 @@ const (
 	maxBatchRefusalCount = 3
 )
 
-// deleteLocalities serves protocol.MethodDeleteLocalities.
+// deleteLocalities serves rpc.MethodDeleteLocalities.
 func (w *tileWriter) deleteLocalities(sender caller, request *protocol.DeleteLocalitiesRequest) (codec.Encodable, error) {
 	precondition := &sequencer.WritePrecondition{ID: request.ID, Fence: request.Fence, IsLocalityBatch: true}
 	response, err := w.deleteBatch(sender, request, precondition)

@@ -11,7 +11,7 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// deletePrefix serves protocol.MethodDeletePrefix.
+// deletePrefix serves rpc.MethodDeletePrefix.
 func (w *tileWriter) deletePrefix(sender caller, request *protocol.DeletePrefixRequest) (codec.Encodable, error) {
 	precondition := &sequencer.WritePrecondition{ID: request.ID, Fence: request.Fence}
 	response, err := w.deleteNextSlice(sender, request, precondition)

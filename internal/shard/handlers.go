@@ -51,33 +51,33 @@ func (s *Service) addHandlers() {
 	getLeader := func(current *leader) *leader { return current }
 	getReader := func(current *leader) *tileReader { return current.reader }
 	getWriter := func(current *leader) *tileWriter { return current.writer }
-	handle(s, protocol.MethodWrite, getWriter, (*tileWriter).write)
-	handle(s, protocol.MethodWriteDirect, getWriter, (*tileWriter).writeDirect)
+	handle(s, rpc.MethodWrite, getWriter, (*tileWriter).write)
+	handle(s, rpc.MethodWriteDirect, getWriter, (*tileWriter).writeDirect)
 	s.addReadHandlers()
-	handle(s, protocol.MethodScan, getReader, (*tileReader).scanWithinMemory)
-	handle(s, protocol.MethodScanCatalog, getLeader, (*leader).scanCatalog)
-	handle(s, protocol.MethodDeletePrefix, getWriter, (*tileWriter).deletePrefix)
-	handle(s, protocol.MethodDeleteLocalities, getWriter, (*tileWriter).deleteLocalities)
-	handle(s, protocol.MethodFenceBucket, getWriter, (*tileWriter).fenceBucket)
-	handle(s, protocol.MethodFenceLegalHolds, getWriter, (*tileWriter).fenceLegalHolds)
-	handle(s, protocol.MethodPurge, getLeader, (*leader).purge)
-	handle(s, protocol.MethodFindDirectory, getLeader, (*leader).findDirectory)
-	handle(s, codec.MethodChangeCatalog, getLeader, (*leader).changeCatalog)
-	handle(s, codec.MethodFindOrphans, getLeader, (*leader).serveOrphanQuery)
-	handle(s, codec.MethodSplitStep, getLeader, (*leader).serveSplitStep)
-	handle(s, codec.MethodImport, getLeader, (*leader).serveImport)
-	handle(s, codec.MethodGetLayouts, getLeader, (*leader).getLayouts)
-	handle(s, codec.MethodCompactShared, getLeader, serveSharedCompaction)
-	handle(s, codec.MethodRefreshLayouts, getLeader, serveLayoutRefresh)
-	handle(s, codec.MethodUnregister, getLeader, (*leader).serveUnregister)
-	handle(s, codec.MethodAttribution, getLeader, (*leader).serveAttribution)
-	handle(s, codec.MethodFindPrefixDelete, getLeader, (*leader).servePrefixQuery)
-	handle(s, codec.MethodListUnreadable, getLeader, (*leader).listUnreadable)
-	s.Server.Handle(codec.MethodReadHistory, s.serveHistory)
-	handle(s, codec.MethodRequireCheckpoint, getLeader, (*leader).requireCheckpoint)
-	handle(s, codec.MethodReconcile, getLeader, (*leader).serveReconcile)
-	handle(s, codec.MethodFindSegments, getLeader, (*leader).findSegments)
-	handle(s, codec.MethodCheckSearch, getLeader, (*leader).checkSearch)
+	handle(s, rpc.MethodScan, getReader, (*tileReader).scanWithinMemory)
+	handle(s, rpc.MethodScanCatalog, getLeader, (*leader).scanCatalog)
+	handle(s, rpc.MethodDeletePrefix, getWriter, (*tileWriter).deletePrefix)
+	handle(s, rpc.MethodDeleteLocalities, getWriter, (*tileWriter).deleteLocalities)
+	handle(s, rpc.MethodFenceBucket, getWriter, (*tileWriter).fenceBucket)
+	handle(s, rpc.MethodFenceLegalHolds, getWriter, (*tileWriter).fenceLegalHolds)
+	handle(s, rpc.MethodPurge, getLeader, (*leader).purge)
+	handle(s, rpc.MethodFindDirectory, getLeader, (*leader).findDirectory)
+	handle(s, rpc.MethodChangeCatalog, getLeader, (*leader).changeCatalog)
+	handle(s, rpc.MethodFindOrphans, getLeader, (*leader).serveOrphanQuery)
+	handle(s, rpc.MethodSplitStep, getLeader, (*leader).serveSplitStep)
+	handle(s, rpc.MethodImport, getLeader, (*leader).serveImport)
+	handle(s, rpc.MethodGetLayouts, getLeader, (*leader).getLayouts)
+	handle(s, rpc.MethodCompactShared, getLeader, serveSharedCompaction)
+	handle(s, rpc.MethodRefreshLayouts, getLeader, serveLayoutRefresh)
+	handle(s, rpc.MethodUnregister, getLeader, (*leader).serveUnregister)
+	handle(s, rpc.MethodAttribution, getLeader, (*leader).serveAttribution)
+	handle(s, rpc.MethodFindPrefixDelete, getLeader, (*leader).servePrefixQuery)
+	handle(s, rpc.MethodListUnreadable, getLeader, (*leader).listUnreadable)
+	s.Server.Handle(rpc.MethodReadHistory, s.serveHistory)
+	handle(s, rpc.MethodRequireCheckpoint, getLeader, (*leader).requireCheckpoint)
+	handle(s, rpc.MethodReconcile, getLeader, (*leader).serveReconcile)
+	handle(s, rpc.MethodFindSegments, getLeader, (*leader).findSegments)
+	handle(s, rpc.MethodCheckSearch, getLeader, (*leader).checkSearch)
 	s.addRelayHandlers()
 }
 
@@ -85,7 +85,7 @@ func (s *Service) addHandlers() {
 func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, getServer func(*leader) Server, serve func(Server, caller, Request) (codec.Encodable, error)) {
 	handler := func(shard clustermap.ShardID, origin rpc.Sender, reader *wire.Reader) [][]byte {
 		current, sender, refusal := s.findLeader(shard, origin, method)
-		if current == nil && method == protocol.MethodWrite && refusal.Status == protocol.StatusNotLeader {
+		if current == nil && method == rpc.MethodWrite && refusal.Status == protocol.StatusNotLeader {
 			return encodeResponse(refusal, protocol.NoTermResponse{})
 		} else if current == nil {
 			return encodeResponse(refusal, nil)
@@ -103,7 +103,7 @@ func handle[Server, T any, Request decodable[T]](s *Service, method rpc.Method, 
 		if err != nil {
 			response = nil
 		}
-		if method == protocol.MethodWrite || method == protocol.MethodWriteDirect {
+		if method == rpc.MethodWrite || method == rpc.MethodWriteDirect {
 			s.refusals.recordResponse(&header, s.Scheduler)
 		}
 		return encodeResponse(header, response)
@@ -204,7 +204,7 @@ func (c caller) checkRouting(bucket string, routingKey tile.RoutingKey) error {
 	return nil
 }
 
-// purge serves protocol.MethodPurge.
+// purge serves rpc.MethodPurge.
 func (l *leader) purge(sender caller, request *protocol.PurgeRequest) (codec.Encodable, error) {
 	if err := sender.authorize(clustermap.VerbAdmin, request.Bucket, request.Prefix); err != nil {
 		return nil, err

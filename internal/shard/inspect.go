@@ -8,11 +8,12 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/rpc"
 )
 
 // FetchLayout asks the shard that sealed a segment for its layout. The caller must be a node.
 func FetchLayout(ctx context.Context, shards *router.Router, id chunkstore.SegmentID) (*segment.Layout, error) {
-	reader, err := shards.Call(ctx, id.Shard, codec.MethodGetLayouts, router.DefaultTimeout, codec.AppendSlice(nil, []chunkstore.SegmentID{id}))
+	reader, err := shards.Call(ctx, id.Shard, rpc.MethodGetLayouts, router.DefaultTimeout, codec.AppendSlice(nil, []chunkstore.SegmentID{id}))
 	if err != nil {
 		return nil, err
 	}

@@ -83,7 +83,7 @@ func (g *holdGate) isRecent(clusterMap *clustermap.Map) bool {
 	return clusterMap.Version >= g.minMapVersion && shard.ID == g.term.ID && shard.Recovery.Generation >= clustermap.GetGeneration(g.term.Number)
 }
 
-// fenceLegalHolds serves protocol.MethodFenceLegalHolds.
+// fenceLegalHolds serves rpc.MethodFenceLegalHolds.
 func (w *tileWriter) fenceLegalHolds(sender caller, request *protocol.FenceBucketRequest) (codec.Encodable, error) {
 	clusterMap, err := w.getFencedMap(sender, request)
 	if err != nil {

@@ -61,7 +61,7 @@ type tileReader struct {
 	waiting waitingReads
 }
 
-// readCall is one protocol.MethodRead.
+// readCall is one rpc.MethodRead.
 type readCall struct {
 	responder rpc.Responder
 	leader    *leader
@@ -87,11 +87,11 @@ type readCall struct {
 }
 
 func (s *Service) addReadHandlers() {
-	s.Server.HandleInline(protocol.MethodRead, func(incoming rpc.Request, responder rpc.Responder) rpc.Starter {
+	s.Server.HandleInline(rpc.MethodRead, func(incoming rpc.Request, responder rpc.Responder) rpc.Starter {
 		reader := wire.NewReader(incoming.Body)
 		return s.startRead(clustermap.ShardID(reader.Uvarint()), incoming.GetSender(), reader.Rest(), responder)
 	})
-	s.handlers[protocol.MethodRead] = func(shard clustermap.ShardID, origin rpc.Sender, reader *wire.Reader) [][]byte {
+	s.handlers[rpc.MethodRead] = func(shard clustermap.ShardID, origin rpc.Sender, reader *wire.Reader) [][]byte {
 		relayed := &relayResponder{Scheduler: s.Scheduler}
 		if starter := s.startRead(shard, origin, reader.Rest(), relayed); starter != nil {
 			starter.Start()
@@ -113,7 +113,7 @@ func (r *relayResponder) QueueResponse(body [][]byte) { r.response = body }
 func (r *relayResponder) Flush() { r.flushed.Set() }
 
 func (s *Service) startRead(shard clustermap.ShardID, origin rpc.Sender, body []byte, responder rpc.Responder) rpc.Starter {
-	current, sender, refusal := s.findLeader(shard, origin, protocol.MethodRead)
+	current, sender, refusal := s.findLeader(shard, origin, rpc.MethodRead)
 	if current == nil {
 		responder.QueueResponse(encodeResponse(refusal, nil))
 		responder.Flush()

@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // Between the handoff of a split and its publication, which needs the control group, every map names the parent for
@@ -48,7 +49,7 @@ func (c *readCall) forwardToChild() error {
 		}
 	}
 	request.Origin.AccessKey = cmp.Or(c.sender.accessKey, request.Origin.AccessKey)
-	reader, err := term.Router.Call(context.Background(), child, protocol.MethodRead, forwardedReadTimeout, request.Encode()...)
+	reader, err := term.Router.Call(context.Background(), child, rpc.MethodRead, forwardedReadTimeout, request.Encode()...)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/shard/state"
+	"stripeseal/internal/transport/rpc"
 )
 
 // ReconcileStep is one way in which shards are made to agree after a restore from checkpoints.
@@ -32,7 +33,7 @@ var ErrStillSplitting = errors.New("the shard has not finished a split")
 
 const reconcileCallTimeout = 30 * time.Second
 
-// reconcileRequest is the request of codec.MethodReconcile.
+// reconcileRequest is the request of rpc.MethodReconcile.
 type reconcileRequest struct {
 	step  ReconcileStep
 	start tile.RoutingKey
@@ -49,7 +50,7 @@ type rawResponse []byte
 // Encode returns the response's slices.
 func (r rawResponse) Encode() [][]byte { return [][]byte{r} }
 
-// serveReconcile serves codec.MethodReconcile. The response is whether the shard was ready, the start of the next
+// serveReconcile serves rpc.MethodReconcile. The response is whether the shard was ready, the start of the next
 // request or nothing, and the buckets that stepRegisterLocalities has visited, which version 2 does not send.
 func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Encodable, error) {
 	if l.term.State.GetRangeState().Phase != state.PhaseActive {
@@ -74,7 +75,7 @@ func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Enco
 	return rawResponse(response), err
 }
 
-// findSegments serves codec.MethodFindSegments. The response tells for each ID the shard that holds the segment
+// findSegments serves rpc.MethodFindSegments. The response tells for each ID the shard that holds the segment
 // for this one, or 0.
 func (l *leader) findSegments(_ caller, query *jobs.SegmentIDs) (codec.Encodable, error) {
 	var response rawResponse
@@ -93,7 +94,7 @@ func (l *leader) findSegments(_ caller, query *jobs.SegmentIDs) (codec.Encodable
 	return response, err
 }
 
-// requireCheckpoint serves codec.MethodRequireCheckpoint.
+// requireCheckpoint serves rpc.MethodRequireCheckpoint.
 func (l *leader) requireCheckpoint(_ caller, request *jobs.CheckpointRequest) (codec.Encodable, error) {
 	return l.jobs.Checkpointer.RequireCheckpoint(request)
 }
@@ -101,7 +102,7 @@ func (l *leader) requireCheckpoint(_ caller, request *jobs.CheckpointRequest) (c
 // Reconcile runs a step on one shard. One of the steps calls visitBucket for each bucket that has tiles there. The caller must be a node.
 func Reconcile(shards *router.Router, shard clustermap.ShardID, step ReconcileStep, visitBucket func(bucket string)) error {
 	for start := ""; ; {
-		reader, err := shards.Call(context.Background(), shard, codec.MethodReconcile, reconcileCallTimeout, wire.AppendBytes([]byte{byte(step)}, start))
+		reader, err := shards.Call(context.Background(), shard, rpc.MethodReconcile, reconcileCallTimeout, wire.AppendBytes([]byte{byte(step)}, start))
 		if err != nil {
 			return err
 		}

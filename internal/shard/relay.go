@@ -9,7 +9,6 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -22,7 +21,7 @@ const relayTimeout = time.Minute
 
 func (s *Service) addRelayHandlers() {
 	catalog.ServeForwardedCalls(s.Server, s.Router)
-	for public, relayed := range map[rpc.Method]rpc.Method{protocol.MethodRelay: codec.MethodRelayed, protocol.MethodRelayBulk: codec.MethodRelayedBulk} {
+	for public, relayed := range map[rpc.Method]rpc.Method{rpc.MethodRelay: rpc.MethodRelayed, rpc.MethodRelayBulk: rpc.MethodRelayedBulk} {
 		s.Server.Handle(public, func(incoming rpc.Request) ([][]byte, error) { return s.relayRequest(incoming, relayed) })
 		s.Server.Handle(relayed, func(incoming rpc.Request) ([][]byte, error) {
 			reader := wire.NewReader(incoming.Body)
@@ -46,7 +45,7 @@ func readRelayedSender(reader *wire.Reader) (origin rpc.Sender) {
 	return origin
 }
 
-// serveRelayed serves the body of a protocol.MethodRelay on this node.
+// serveRelayed serves the body of a rpc.MethodRelay on this node.
 func (s *Service) serveRelayed(origin rpc.Sender, reader *wire.Reader) [][]byte {
 	shard, method := clustermap.ShardID(reader.Uvarint()), rpc.Method(reader.Int(math.MaxUint16))
 	handler := s.handlers[method]
@@ -72,7 +71,7 @@ func (s *Service) findReachableLeader(shard clustermap.ShardID) *clustermap.Node
 	return node
 }
 
-// relayRequest serves protocol.MethodRelay.
+// relayRequest serves rpc.MethodRelay.
 func (s *Service) relayRequest(incoming rpc.Request, method rpc.Method) ([][]byte, error) {
 	node := s.findReachableLeader(clustermap.ShardID(wire.NewReader(incoming.Body).Uvarint()))
 	if node == nil {

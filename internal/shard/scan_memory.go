@@ -23,7 +23,7 @@ type encodedResponse [][]byte
 // Encode implements codec.Encodable.
 func (r encodedResponse) Encode() [][]byte { return r }
 
-// scanWithinMemory serves protocol.MethodScan. It reserves memory until the response is encoded.
+// scanWithinMemory serves rpc.MethodScan. It reserves memory until the response is encoded.
 func (r *tileReader) scanWithinMemory(sender caller, request *protocol.ScanRequest) (codec.Encodable, error) {
 	if request.Upload.Kind != 0 {
 		return r.answerUploadQuery(sender, request.Bucket, request.Upload)

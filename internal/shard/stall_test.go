@@ -42,7 +42,7 @@ func (m *model) sendWrite(method rpc.Method, request *protocol.WriteRequest) pro
 // applyRawWrite stores tiles with one request, which it returns.
 func (m *model) applyRawWrite(method rpc.Method, tiles []client.Tile) *protocol.WriteRequest {
 	request := &protocol.WriteRequest{ID: protocol.RequestID{1}, Bucket: simcluster.Bucket}
-	request.Fence = m.sendWrite(protocol.MethodWrite, request).Fence
+	request.Fence = m.sendWrite(rpc.MethodWrite, request).Fence
 	for _, added := range tiles {
 		info := tile.Info{Size: len(added.Data), Checksum: wire.Checksum(added.Data), MD5: md5.Sum(added.Data)}
 		request.Mutations = append(request.Mutations, protocol.Mutation{Kind: protocol.MutationPut, Key: added.Key, Data: added.Data, Info: info})
@@ -54,7 +54,7 @@ func (m *model) applyRawWrite(method rpc.Method, tiles []client.Tile) *protocol.
 }
 
 func TestRetryNeedsNoStagingWindow(t *testing.T) {
-	for name, method := range map[string]rpc.Method{"staged": protocol.MethodWrite, "direct": protocol.MethodWriteDirect} {
+	for name, method := range map[string]rpc.Method{"staged": rpc.MethodWrite, "direct": rpc.MethodWriteDirect} {
 		t.Run(name, func(t *testing.T) {
 			runModel(t, simcluster.Options{ShardCount: 1}, func(m *model) {
 				m.put(m.newTile("slide/12/first", 100))
@@ -105,7 +105,7 @@ func TestResultLogIsReadWithoutTheProposerMutex(t *testing.T) {
 		for index := range writeCount {
 			m.put(m.newTile(fmt.Sprint("slide/12/", index), 100))
 		}
-		request := m.applyRawWrite(protocol.MethodWrite, m.newSlide("slide", 1))
+		request := m.applyRawWrite(rpc.MethodWrite, m.newSlide("slide", 1))
 		previous, _ := m.findOnlyLeader()
 		previous.Kill()
 		m.Sleep(3 * time.Second)
@@ -117,7 +117,7 @@ func TestResultLogIsReadWithoutTheProposerMutex(t *testing.T) {
 				lockedCount++
 			}
 		}
-		if header := m.sendWrite(protocol.MethodWrite, request); header.Status != protocol.StatusOK || stepCount == 0 || lockedCount > 0 {
+		if header := m.sendWrite(rpc.MethodWrite, request); header.Status != protocol.StatusOK || stepCount == 0 || lockedCount > 0 {
 			m.Fatalf("the retry returned %+v after reading %d records, %d of them with the mutex", header, stepCount, lockedCount)
 		}
 	})

@@ -11,15 +11,16 @@ import (
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/jobs"
+	"stripeseal/internal/transport/rpc"
 )
 
-// unreadableQuery is the request of codec.MethodListUnreadable.
+// unreadableQuery is the request of rpc.MethodListUnreadable.
 type unreadableQuery struct{ start tile.RoutingKey }
 
 // Decode reads what ListUnreadable wrote.
 func (q *unreadableQuery) Decode(reader *wire.Reader) { q.start = tile.RoutingKey(reader.Text()) }
 
-// listUnreadable serves codec.MethodListUnreadable.
+// listUnreadable serves rpc.MethodListUnreadable.
 func (l *leader) listUnreadable(sender caller, query *unreadableQuery) (codec.Encodable, error) {
 	if !sender.keys.Contains(query.start) || l.term.State.IsImporting() {
 		return nil, codec.ErrWrongShard
@@ -36,7 +37,7 @@ func (l *leader) listUnreadable(sender caller, query *unreadableQuery) (codec.En
 // ListUnreadable returns the unreadable tiles from start up to Next, which is empty after the last key of the cluster.
 // The caller must be a node.
 func ListUnreadable(shards *router.Router, current *clustermap.Map, start tile.RoutingKey, timeout time.Duration) (page jobs.UnreadablePage, err error) {
-	reader, err := shards.Call(context.Background(), current.FindShard(start).ID, codec.MethodListUnreadable, timeout, wire.AppendBytes(nil, start))
+	reader, err := shards.Call(context.Background(), current.FindShard(start).ID, rpc.MethodListUnreadable, timeout, wire.AppendBytes(nil, start))
 	if err != nil {
 		return page, err
 	}

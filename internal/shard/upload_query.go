@@ -57,7 +57,7 @@ func (r *removedUploads) findUpload(key tile.RoutingKey, uploadID string) (term 
 	return term, isFound, r.rotationCount
 }
 
-// answerUploadQuery serves a protocol.MethodScan that has an UploadQuery.
+// answerUploadQuery serves a rpc.MethodScan that has an UploadQuery.
 func (r *tileReader) answerUploadQuery(sender caller, bucket string, query protocol.UploadQuery) (codec.Encodable, error) {
 	if query.Key == "" || len(query.Key) > tile.MaxKeyLength || len(query.UploadID) != tile.UploadIDLength || tile.IsInternalBucket(bucket) {
 		return nil, codec.ErrMalformedRequest

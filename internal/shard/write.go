@@ -35,7 +35,7 @@ type tileWriter struct {
 	lastBackdatingAt atomic.Int64
 }
 
-// write serves protocol.MethodWrite.
+// write serves rpc.MethodWrite.
 func (w *tileWriter) write(sender caller, request *protocol.WriteRequest) (codec.Encodable, error) {
 	return w.serveWrite(sender, request, protocol.MaxWriteBytes, func(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (state.WriteResult, error) {
 		if result, isKnown, err := w.term.Sequencer.WaitForAttempt(precondition); isKnown || err != nil {

@@ -12,7 +12,7 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// writeDirect serves protocol.MethodWriteDirect.
+// writeDirect serves rpc.MethodWriteDirect.
 func (w *tileWriter) writeDirect(sender caller, request *protocol.WriteRequest) (codec.Encodable, error) {
 	return w.serveWrite(sender, request, protocol.MaxDirectWriteBytes, func(write *state.WriteOperation, precondition *sequencer.WritePrecondition) (state.WriteResult, error) {
 		finish, err := w.term.Replica.DeferHandover(w.term.Number, true)

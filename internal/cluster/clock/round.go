@@ -14,9 +14,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// methodReadClock is a JSON method without arguments, whose response is a clockResponse.
-const methodReadClock rpc.Method = 109
-
 const (
 	sampleTimeout = time.Second
 	// batchSize is the number of peers that are asked at a time: the replication peers of a typical node.
@@ -27,9 +24,9 @@ type clockResponse struct {
 	UnixMicroseconds int64 `json:"unix_microseconds"`
 }
 
-// Serve reports the local wall clock to peers. Call it before the node serves protocol.MethodGetMap.
+// Serve reports the local wall clock to peers. Call it before the node serves rpc.MethodGetMap.
 func Serve(server rpc.Server, scheduler sched.Scheduler) {
-	rpc.HandleJSON(server, methodReadClock, func(string, struct{}) (clockResponse, error) {
+	rpc.HandleJSON(server, rpc.MethodReadClock, func(string, struct{}) (clockResponse, error) {
 		return clockResponse{UnixMicroseconds: scheduler.WallTime().UnixMicro()}, nil
 	})
 }
@@ -37,7 +34,7 @@ func Serve(server rpc.Server, scheduler sched.Scheduler) {
 // round is one reading of several clocks.
 type round struct {
 	Config
-	// hasOldPeers is set at clustermap.Level1, where a peer may lack methodReadClock.
+	// hasOldPeers is set at clustermap.Level1, where a peer may lack rpc.MethodReadClock.
 	hasOldPeers bool
 	answered    sched.Signal
 	gains       *gainDetector
@@ -133,7 +130,7 @@ func (r *round) samplePeer(address string) {
 
 func (r *round) readClock(address string) (bounds, error) {
 	sentAt := r.Scheduler.Now()
-	response, err := rpc.CallJSON[clockResponse](context.Background(), r.Transport, address, methodReadClock, sampleTimeout, struct{}{})
+	response, err := rpc.CallJSON[clockResponse](context.Background(), r.Transport, address, rpc.MethodReadClock, sampleTimeout, struct{}{})
 	receivedAt := r.Scheduler.Now()
 	if err == nil && receivedAt-sentAt > sampleTimeout {
 		// This process was paused, so the sample's bounds are too wide.
@@ -144,6 +141,6 @@ func (r *round) readClock(address string) (bounds, error) {
 
 func (r *round) servesMap(address string) bool {
 	request := protocol.GetMapRequest{KnownVersion: math.MaxUint64}
-	_, err := rpc.CallJSON[protocol.MapResponse](context.Background(), r.Transport, address, protocol.MethodGetMap, sampleTimeout, request)
+	_, err := rpc.CallJSON[protocol.MapResponse](context.Background(), r.Transport, address, rpc.MethodGetMap, sampleTimeout, request)
 	return err == nil
 }

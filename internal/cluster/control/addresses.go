@@ -126,7 +126,7 @@ func (a *Agent) runAddressExchange() {
 		a.recordAnnouncements(true, own)
 		a.exchangeSignal.Wait(context.Background(), sched.Forever)
 		sched.RunParallel(a.config.Scheduler, len(seeds), func(index int) {
-			if heard, err := rpc.CallJSON[[]announcement](context.Background(), a.config.Transport, seeds[index], methodAnnounce, refreshTimeout, own); err == nil {
+			if heard, err := rpc.CallJSON[[]announcement](context.Background(), a.config.Transport, seeds[index], rpc.MethodAnnounce, refreshTimeout, own); err == nil {
 				a.recordAnnouncements(false, heard...)
 			}
 		})

@@ -43,7 +43,7 @@ func sendWithNewFence(ctx context.Context, transport rpc.Transport, addresses []
 		}
 		isSent := err == nil
 		if isSent {
-			response, err = rpc.CallJSON[AdminResponse](ctx, transport, address, methodAdminister, 2*changeTimeout, request)
+			response, err = rpc.CallJSON[AdminResponse](ctx, transport, address, rpc.MethodAdminister, 2*changeTimeout, request)
 		}
 		switch _, isAnswer := errors.AsType[rpc.RemoteError](err); {
 		case isAnswer && isAmbiguous:
@@ -62,7 +62,7 @@ func sendWithNewFence(ctx context.Context, transport rpc.Transport, addresses []
 
 // readMap returns a map that was current while ctx was not done.
 func readMap(ctx context.Context, transport rpc.Transport, address string) (*clustermap.Map, error) {
-	response, err := rpc.CallJSON[protocol.MapResponse](ctx, transport, address, protocol.MethodGetMap, 2*refreshTimeout, protocol.GetMapRequest{IsLinearizable: true})
+	response, err := rpc.CallJSON[protocol.MapResponse](ctx, transport, address, rpc.MethodGetMap, 2*refreshTimeout, protocol.GetMapRequest{IsLinearizable: true})
 	if err != nil {
 		return nil, err
 	}

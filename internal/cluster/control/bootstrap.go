@@ -110,7 +110,7 @@ func Bootstrap(ctx context.Context, scheduler sched.Scheduler, transport rpc.Tra
 	}
 	members := make([]membershipResponse, len(options.Addresses))
 	if err := callNodes(ctx, scheduler, options.Addresses, func(index int, address string) (err error) {
-		members[index], err = rpc.CallJSON[membershipResponse](ctx, transport, address, methodGetMembership, bootstrapTimeout, membershipRequest{ChecksBootstrapNode: true})
+		members[index], err = rpc.CallJSON[membershipResponse](ctx, transport, address, rpc.MethodGetMembership, bootstrapTimeout, membershipRequest{ChecksBootstrapNode: true})
 		return err
 	}); err != nil {
 		return nil, err
@@ -132,7 +132,7 @@ func Bootstrap(ctx context.Context, scheduler sched.Scheduler, transport rpc.Tra
 		return nil, err
 	}
 	sendMap := func(_ int, address string) error {
-		_, err := transport.Call(ctx, address, methodBootstrap, bootstrapTimeout, body)
+		_, err := transport.Call(ctx, address, rpc.MethodBootstrap, bootstrapTimeout, body)
 		return err
 	}
 	// The lowest address accepts only one map, so it decides between concurrent calls.
@@ -170,7 +170,7 @@ func callNodes(ctx context.Context, scheduler sched.Scheduler, addresses []strin
 
 func chooseInitialMap(ctx context.Context, transport rpc.Transport, options BootstrapOptions, members []membershipResponse) (*delta, error) {
 	if index := slices.IndexFunc(members, func(member membershipResponse) bool { return member.HasInitial }); index >= 0 {
-		holder, err := rpc.CallJSON[membershipResponse](ctx, transport, options.Addresses[index], methodGetMembership, changeTimeout, membershipRequest{IncludesInitial: true})
+		holder, err := rpc.CallJSON[membershipResponse](ctx, transport, options.Addresses[index], rpc.MethodGetMembership, changeTimeout, membershipRequest{IncludesInitial: true})
 		if err == nil && holder.Initial == nil {
 			err = fmt.Errorf("node %s has lost the initial map; run the command again", options.Addresses[index])
 		}

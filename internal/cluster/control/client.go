@@ -159,7 +159,7 @@ func (c *leaderCall) callThroughRelay(ctx context.Context) {
 
 // sendRequest makes one attempt, and records its answer or its failure.
 func (c *leaderCall) sendRequest(ctx context.Context, address string, isDirect bool) (leaderResponse, error) {
-	response, err := rpc.CallJSON[leaderResponse](ctx, c.transport, address, methodCallLeader, max(c.timeout-c.getElapsedTime(), minCallBackoff), c.request)
+	response, err := rpc.CallJSON[leaderResponse](ctx, c.transport, address, rpc.MethodCallControlLeader, max(c.timeout-c.getElapsedTime(), minCallBackoff), c.request)
 	c.isLeaderConfirmed.Store(isDirect && err == nil && response.Status == protocol.StatusOK)
 	switch {
 	case err != nil:

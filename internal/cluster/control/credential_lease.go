@@ -150,7 +150,7 @@ func (a *Agent) fetchRevocations(address string) bool {
 		return err == nil
 	}
 	// A node of the first release does not serve its map, but answers an empty push with the map's version.
-	version, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, address, methodPushDelta, refreshTimeout, (*delta)(nil))
+	version, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, address, rpc.MethodPushDelta, refreshTimeout, (*delta)(nil))
 	return err == nil && version <= a.GetMap().Version
 }
 
@@ -159,7 +159,7 @@ func (a *Agent) confirmRevocation(version uint64) error {
 	leaseVoters, changes := listLeaseVoters(a.GetMap()), a.state.Load().getDelta(version-1)
 	var informedCount atomic.Int64
 	sched.RunParallel(a.config.Scheduler, len(leaseVoters), func(index int) {
-		known, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, leaseVoters[index].Address, methodPushDelta, refreshTimeout, changes)
+		known, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, leaseVoters[index].Address, rpc.MethodPushDelta, refreshTimeout, changes)
 		if err == nil && known >= version {
 			informedCount.Add(1)
 		}

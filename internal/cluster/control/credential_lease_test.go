@@ -10,13 +10,13 @@ import (
 func TestFirstReleaseLeaseVoterRenewsLeaseUnlessItsMapIsNewer(t *testing.T) {
 	current := newLevel1State(t)
 	for leaseVoterVersion, expected := range map[uint64]bool{current.Version: true, current.Version + 1: false} {
-		// As in the first release, this node has no handler for methodQueryMap.
+		// As in the first release, this node has no handler for rpc.MethodQueryMap.
 		leaseVoter, err := rpc.NewEndpoint(rpc.Config{ListenAddress: "127.0.0.1:0", NodeSecret: "secret"})
 		if err != nil {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { leaseVoter.Close() })
-		rpc.HandleJSON(leaseVoter, methodPushDelta, func(string, *delta) (uint64, error) { return leaseVoterVersion, nil })
+		rpc.HandleJSON(leaseVoter, rpc.MethodPushDelta, func(string, *delta) (uint64, error) { return leaseVoterVersion, nil })
 		for index := range current.Nodes {
 			current.Nodes[index].Address = leaseVoter.GetAddress()
 		}

@@ -15,17 +15,17 @@ var ErrNotAdmin = errors.New("access denied: the credential lacks the admin verb
 
 func (a *Agent) addHandlers() {
 	server := a.config.Server
-	rpc.HandleJSON(server, methodCallLeader, a.handleLeaderRequest)
-	rpc.HandleJSON(server, methodPushDelta, a.handlePush)
-	rpc.HandleJSON(server, methodQueryMap, a.handleMapQuery)
-	rpc.HandleJSON(server, methodNotifyRevoked, a.handleRevokedIncarnationNotice)
-	rpc.HandleJSON(server, methodAnnounce, a.handleAnnouncement)
+	rpc.HandleJSON(server, rpc.MethodCallControlLeader, a.handleLeaderRequest)
+	rpc.HandleJSON(server, rpc.MethodPushDelta, a.handlePush)
+	rpc.HandleJSON(server, rpc.MethodQueryMap, a.handleMapQuery)
+	rpc.HandleJSON(server, rpc.MethodNotifyRevoked, a.handleRevokedIncarnationNotice)
+	rpc.HandleJSON(server, rpc.MethodAnnounce, a.handleAnnouncement)
 	server = a.config.ClientServer
-	rpc.HandleJSONFrom(server, methodAdminister, a.auditAdminRequest)
-	rpc.HandleJSON(server, methodRecordCounters, a.handleCounters)
-	rpc.HandleJSON(server, protocol.MethodGetMap, a.handleGetMap)
-	rpc.HandleJSONFrom(server, protocol.MethodListLegalHolds, a.auditLegalHoldListing)
-	rpc.HandleJSONFrom(server, protocol.MethodChangeBucket, a.auditBucketRequest)
+	rpc.HandleJSONFrom(server, rpc.MethodAdminister, a.auditAdminRequest)
+	rpc.HandleJSON(server, rpc.MethodRecordCounters, a.handleCounters)
+	rpc.HandleJSON(server, rpc.MethodGetMap, a.handleGetMap)
+	rpc.HandleJSONFrom(server, rpc.MethodListLegalHolds, a.auditLegalHoldListing)
+	rpc.HandleJSONFrom(server, rpc.MethodChangeBucket, a.auditBucketRequest)
 }
 
 // AuthorizeAdmin returns an error unless the caller is a node or has the admin verb on bucket. An
@@ -78,7 +78,7 @@ func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResp
 func (a *Agent) relayRequest(request leaderRequest) leaderResponse {
 	address := request.UnreachableAddress
 	request.UnreachableAddress = ""
-	response, err := rpc.CallJSON[leaderResponse](context.Background(), a.config.Transport, address, methodCallLeader, changeTimeout, request)
+	response, err := rpc.CallJSON[leaderResponse](context.Background(), a.config.Transport, address, rpc.MethodCallControlLeader, changeTimeout, request)
 	if err != nil {
 		return leaderResponse{Status: protocol.ClassifyCallError(err), Message: address + ": " + err.Error()}
 	}

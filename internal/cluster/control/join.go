@@ -150,7 +150,7 @@ func (m *Membership) releaseNodeID(successor *clustermap.Node, seed string) erro
 // joinThroughSeed returns nil without joining if the seed is empty too.
 func (m *Membership) joinThroughSeed(seed string, incarnation uint64) error {
 	ctx := context.Background()
-	peer, err := rpc.CallJSON[membershipResponse](ctx, m.config.Transport, seed, methodGetMembership, refreshTimeout, membershipRequest{Incarnation: incarnation, JoinerAddress: m.config.Location.Address})
+	peer, err := rpc.CallJSON[membershipResponse](ctx, m.config.Transport, seed, rpc.MethodGetMembership, refreshTimeout, membershipRequest{Incarnation: incarnation, JoinerAddress: m.config.Location.Address})
 	if err == nil {
 		err = m.checkCluster(peer.ClusterID)
 	}

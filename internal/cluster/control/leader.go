@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 var errCommitTimeout = errors.New("the control group did not commit in time")
@@ -296,7 +297,7 @@ func (l *leader) publish() {
 	}
 	sched.RunParallel(l.config.Scheduler, len(pushes), func(index int) {
 		node := pushes[index].node
-		response, err := l.config.Transport.Call(context.Background(), node.Address, methodPushDelta, pushTimeout, bodies[pushes[index].from])
+		response, err := l.config.Transport.Call(context.Background(), node.Address, rpc.MethodPushDelta, pushTimeout, bodies[pushes[index].from])
 		var version uint64
 		if err == nil && json.Unmarshal(response, &version) == nil {
 			l.mutex.Lock()

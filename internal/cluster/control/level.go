@@ -142,7 +142,7 @@ func (l *leader) sendLevelRequests(current *state, request levelRequest) error {
 		if node := &current.Nodes[index]; node.State != clustermap.NodeRemoved {
 			sent := request
 			sent.Incarnation = node.Incarnation
-			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), l.config.Transport, node.Address, methodCheckLevel, levelCallTimeout, sent)
+			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), l.config.Transport, node.Address, rpc.MethodCheckLevel, levelCallTimeout, sent)
 		}
 	})
 	var reasons []string

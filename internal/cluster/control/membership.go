@@ -88,10 +88,10 @@ func Join(config AgentConfig) (*Membership, error) {
 	} else {
 		config.Logger.Info("this node is empty; it waits for `stripeseal init` or for a seed that belongs to a cluster")
 	}
-	rpc.HandleJSON(config.Server, methodGetMembership, membership.handleGetMembership)
-	rpc.HandleJSON(config.Server, methodCheckLevel, membership.handleLevelRequest)
-	rpc.HandleJSON(config.Server, methodAdmit, membership.handleAdmission)
-	rpc.HandleJSON(config.Server, methodBootstrap, func(_ string, initial *delta) (struct{}, error) {
+	rpc.HandleJSON(config.Server, rpc.MethodGetMembership, membership.handleGetMembership)
+	rpc.HandleJSON(config.Server, rpc.MethodCheckLevel, membership.handleLevelRequest)
+	rpc.HandleJSON(config.Server, rpc.MethodAdmitNode, membership.handleAdmission)
+	rpc.HandleJSON(config.Server, rpc.MethodBootstrap, func(_ string, initial *delta) (struct{}, error) {
 		return struct{}{}, membership.acceptInitialMap(initial)
 	})
 	var lastFailure string

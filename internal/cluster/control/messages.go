@@ -10,21 +10,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// The JSON methods of this package. Methods 112 to 127 are left to package status.
-const (
-	methodCallLeader     rpc.Method = 96               // leaderRequest, leaderResponse
-	methodPushDelta      rpc.Method = 97               // delta, the node's map version
-	methodGetMembership  rpc.Method = 98               // membershipRequest, membershipResponse
-	methodBootstrap      rpc.Method = 99               // delta, the node's map version
-	methodAdminister                = 100 | rpc.Public // AdminRequest, AdminResponse
-	methodRecordCounters            = 101 | rpc.Public // countersRequest, []CounterRecord
-	methodAdmit          rpc.Method = 102              // delta, no response
-	methodQueryMap       rpc.Method = 103              // mapQuery, delta or null
-	methodNotifyRevoked  rpc.Method = 104              // the sender's address, no response
-	methodAnnounce       rpc.Method = 105              // announcement, []announcement
-	methodCheckLevel     rpc.Method = 111              // levelRequest, no response
-)
-
 const (
 	heartbeatInterval = time.Second
 	// downTimeout is the silence after which the leader marks a node down.
@@ -152,5 +137,5 @@ func newRequestID(scheduler sched.Scheduler) (id protocol.RequestID) {
 // of all nodes. Without counters, or if that fails, it returns the records that the member of the
 // control group at address has applied.
 func RecordCounters(ctx context.Context, transport rpc.Transport, address string, counters []NodeCounters) ([]CounterRecord, error) {
-	return rpc.CallJSON[[]CounterRecord](ctx, transport, address, methodRecordCounters, 2*refreshTimeout, countersRequest{Counters: counters})
+	return rpc.CallJSON[[]CounterRecord](ctx, transport, address, rpc.MethodRecordCounters, 2*refreshTimeout, countersRequest{Counters: counters})
 }

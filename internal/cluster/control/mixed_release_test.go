@@ -22,10 +22,10 @@ func TestRestrictedCredentialIsNotSentToLevel1Cluster(t *testing.T) {
 	}
 	defer node.Close()
 	var createdCount atomic.Int64
-	rpc.HandleJSON(node, protocol.MethodGetMap, func(string, protocol.GetMapRequest) (protocol.MapResponse, error) {
+	rpc.HandleJSON(node, rpc.MethodGetMap, func(string, protocol.GetMapRequest) (protocol.MapResponse, error) {
 		return protocol.MapResponse{Map: &clustermap.Map{Version: 1}}, nil
 	})
-	rpc.HandleJSON(node, methodAdminister, func(string, AdminRequest) (AdminResponse, error) {
+	rpc.HandleJSON(node, rpc.MethodAdminister, func(string, AdminRequest) (AdminResponse, error) {
 		createdCount.Add(1)
 		return AdminResponse{}, nil
 	})

@@ -134,9 +134,9 @@ func sendForcedMap(scheduler sched.Scheduler, transport rpc.Transport, forced *d
 		case node.Incarnation == RevokedIncarnation || node.State == clustermap.NodeRemoved:
 			failures[index] = errors.New("the node is fenced or removed")
 		case slices.Contains(admitted, clustermap.BootstrapNode{Node: node.ID, Incarnation: node.Incarnation}):
-			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), transport, node.Address, methodAdmit, bootstrapTimeout, forced)
+			_, failures[index] = rpc.CallJSON[struct{}](context.Background(), transport, node.Address, rpc.MethodAdmitNode, bootstrapTimeout, forced)
 		default:
-			_, failures[index] = rpc.CallJSON[uint64](context.Background(), transport, node.Address, methodPushDelta, bootstrapTimeout, forced)
+			_, failures[index] = rpc.CallJSON[uint64](context.Background(), transport, node.Address, rpc.MethodPushDelta, bootstrapTimeout, forced)
 		}
 	})
 	var bootstrapNodeFailures []error
@@ -188,7 +188,7 @@ type NodeProbe struct {
 
 // ProbeNode asks the node at address for its identity.
 func ProbeNode(transport rpc.Transport, address string) (NodeProbe, error) {
-	response, err := rpc.CallJSON[membershipResponse](context.Background(), transport, address, methodGetMembership, refreshTimeout, membershipRequest{})
+	response, err := rpc.CallJSON[membershipResponse](context.Background(), transport, address, rpc.MethodGetMembership, refreshTimeout, membershipRequest{})
 	return NodeProbe{
 		Identity: response.Identity, Location: response.Location, MaxLevel: getSupportedLevel(response.MaxLevel),
 		ContinuesStaleLogs: response.ContinuesStaleLogs, Contacts: response.Contacts,

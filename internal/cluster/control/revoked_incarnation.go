@@ -46,7 +46,7 @@ func isLaterGeneration(version, other uint64) bool {
 
 func (a *Agent) fetchMap(address string, query mapQuery) error {
 	query.KnownVersion = a.GetMap().Version
-	changes, err := rpc.CallJSON[*delta](context.Background(), a.config.Transport, address, methodQueryMap, refreshTimeout, query)
+	changes, err := rpc.CallJSON[*delta](context.Background(), a.config.Transport, address, rpc.MethodQueryMap, refreshTimeout, query)
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (l *leader) notifyRevokedNodes() {
 	for _, node := range l.group.getState().Nodes {
 		if node.Incarnation == RevokedIncarnation && node.State != clustermap.NodeRemoved {
 			l.config.Scheduler.Go(func() {
-				_, _ = rpc.CallJSON[struct{}](context.Background(), l.config.Transport, node.Address, methodNotifyRevoked, refreshTimeout, l.config.Location.Address)
+				_, _ = rpc.CallJSON[struct{}](context.Background(), l.config.Transport, node.Address, rpc.MethodNotifyRevoked, refreshTimeout, l.config.Location.Address)
 			})
 		}
 	}

@@ -31,7 +31,7 @@ func TestFullFileSystemIsClearedUnderAnEarlierRelease(t *testing.T) {
 		cached := mustApply(t, initial)(changes, nil)
 
 		network := simnet.New(world)
-		rpc.HandleJSON(network.Attach(world.NewProcess(), "leader", ""), methodCallLeader, func(_ string, request leaderRequest) (leaderResponse, error) {
+		rpc.HandleJSON(network.Attach(world.NewProcess(), "leader", ""), rpc.MethodCallControlLeader, func(_ string, request leaderRequest) (leaderResponse, error) {
 			if record := leaderState.nodeRecords[0]; record.StorageEpoch != request.Heartbeat.StorageEpoch {
 				changes := leaderState.newDelta()
 				record.StorageEpoch = request.Heartbeat.StorageEpoch

@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// methodTake needs feature level 2, as a credential with a rate does. Its request is requestVersion,
-	// the access key and the tile count. Its response is the delay in nanoseconds, which is 0 for a grant.
-	methodTake     = rpc.Method(94)
 	requestVersion = 1
 
 	// burstTime of the rate can be saved up.
@@ -71,7 +68,7 @@ func (b *bucket) take(tileCount int, rate int64, now time.Duration) time.Duratio
 // New returns a Limiter, and adds its method to config.Server.
 func New(config Config) *Limiter {
 	l := &Limiter{config: config, buckets: map[string]*bucket{}}
-	config.Server.Handle(methodTake, l.handleTake)
+	config.Server.Handle(rpc.MethodTakeReadTokens, l.handleTake)
 	return l
 }
 
@@ -126,7 +123,7 @@ func findHome(clusterMap *clustermap.Map, accessKey string) *clustermap.Node {
 
 func (l *Limiter) takeAtHome(home *clustermap.Node, accessKey string, tileCount int) (time.Duration, error) {
 	request := wire.AppendUvarint(wire.AppendBytes([]byte{requestVersion}, accessKey), tileCount)
-	response, err := l.config.Transport.Call(context.Background(), home.Address, methodTake, takeTimeout, request)
+	response, err := l.config.Transport.Call(context.Background(), home.Address, rpc.MethodTakeReadTokens, takeTimeout, request)
 	if err != nil {
 		return 0, err
 	}

@@ -92,7 +92,7 @@ func (c *Command) Recover(ctx context.Context, isApproved bool) error {
 // waitForCoordinator returns the address of a node of this release that serves clients.
 func (c *Command) waitForCoordinator(ctx context.Context, timeout time.Duration) (address string, err error) {
 	for deadline := c.Scheduler.Now() + timeout; ; {
-		_, address, err = callAnyNode[struct{}](ctx, c, methodProbeCoordinator, executionTimeout, struct{}{})
+		_, address, err = callAnyNode[struct{}](ctx, c, rpc.MethodProbeCoordinator, executionTimeout, struct{}{})
 		if address != "" || c.Scheduler.Now() >= deadline {
 			return address, err
 		}
@@ -105,9 +105,9 @@ func (c *Command) fetchPlan(ctx context.Context, options planRequest) (plan *Pla
 	}
 	first := options
 	first.AcceptsRedirect = true
-	if plan, err = rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodPlan, executionTimeout, first); err == nil && plan.Redirect != "" {
+	if plan, err = rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, rpc.MethodPlanRecovery, executionTimeout, first); err == nil && plan.Redirect != "" {
 		coordinator = plan.Redirect
-		plan, err = rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodPlan, executionTimeout, options)
+		plan, err = rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, rpc.MethodPlanRecovery, executionTimeout, options)
 	}
 	return plan, coordinator, err
 }
@@ -116,7 +116,7 @@ func (c *Command) executePlan(ctx context.Context, coordinator string, plan *Pla
 	if err := plan.checkControlGroup(); err != nil {
 		return err
 	}
-	done, err := rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, methodExecute, executionTimeout, request)
+	done, err := rpc.CallJSON[*Plan](ctx, c.Transport, coordinator, rpc.MethodExecuteRecovery, executionTimeout, request)
 	if err == nil {
 		err = c.reportLosses(ctx, coordinator, done)
 	}
@@ -152,6 +152,6 @@ func (c *Command) reportLosses(ctx context.Context, coordinator string, done *Pl
 		// A shard that is not recovered may use segments that the recovered ones take for dead. The run that recovers it reports them again.
 		recovered = slices.DeleteFunc(recovered, func(record clustermap.Shard) bool { return !isControl(record.ID) })
 	}
-	_, err := rpc.CallJSON[struct{}](ctx, c.Transport, coordinator, methodMarkReported, executionTimeout, recovered)
+	_, err := rpc.CallJSON[struct{}](ctx, c.Transport, coordinator, rpc.MethodMarkLossReported, executionTimeout, recovered)
 	return err
 }

@@ -22,19 +22,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// The JSON methods of this package.
-const (
-	methodSurvey         rpc.Method = 170              // surveyRequest, nodeSurvey
-	methodSalvage        rpc.Method = 171              // shard IDs, no response
-	methodForce          rpc.Method = 172              // forceRequest, no response
-	methodPlan                      = 173 | rpc.Public // planRequest, Plan
-	methodExecute                   = 174 | rpc.Public // executeRequest, Plan
-	methodMarkReported              = 175 | rpc.Public // groups, no response
-	methodListUnreadable            = 176 | rpc.Public // routing key, page
-	// methodProbeCoordinator has no request and no response. Version 2, whose plans can lose sealed tiles, lacks it.
-	methodProbeCoordinator = 179 | rpc.Public
-)
-
 const (
 	// settleTime is how long a group must lack a quorum, so that nodes which are starting count.
 	settleTime   = 4 * time.Second
@@ -89,20 +76,20 @@ func Serve(config Config) {
 		Config: config, router: router.New(config.Scheduler, config.Transport, config.Agent),
 		executionLock: sched.NewSemaphore(config.Scheduler, 1), setAsideLock: sched.NewSemaphore(config.Scheduler, 1),
 	}
-	rpc.HandleJSON(config.Server, methodSurvey, s.handleSurvey)
-	rpc.HandleJSON(config.Server, methodSalvage, s.handleSalvage)
-	rpc.HandleJSON(config.Server, methodForce, s.handleForce)
-	rpc.HandleJSONFrom(config.ClientServer, methodListUnreadable, control.AuditDenials(s.Audit, audit.ActionReadStatus, s.handlePage))
-	handleAdmin(s, methodPlan, func(_ string, request planRequest) (*Plan, error) {
+	rpc.HandleJSON(config.Server, rpc.MethodSurveyReplicas, s.handleSurvey)
+	rpc.HandleJSON(config.Server, rpc.MethodSalvageReplicas, s.handleSalvage)
+	rpc.HandleJSON(config.Server, rpc.MethodForceMembers, s.handleForce)
+	rpc.HandleJSONFrom(config.ClientServer, rpc.MethodListLostTiles, control.AuditDenials(s.Audit, audit.ActionReadStatus, s.handlePage))
+	handleAdmin(s, rpc.MethodPlanRecovery, func(_ string, request planRequest) (*Plan, error) {
 		_, plan, err := s.planRecovery(request, selectAll)
 		if brokenLink, isBroken := errors.AsType[*brokenLinkError](err); isBroken && request.AcceptsRedirect {
 			return &Plan{Redirect: brokenLink.leaseVoter.Address}, nil
 		}
 		return plan, err
 	})
-	handleAdmin(s, methodExecute, s.executeRecovery)
-	handleAdmin(s, methodMarkReported, s.markReported)
-	handleAdmin(s, methodProbeCoordinator, func(string, struct{}) (struct{}, error) { return struct{}{}, nil })
+	handleAdmin(s, rpc.MethodExecuteRecovery, s.executeRecovery)
+	handleAdmin(s, rpc.MethodMarkLossReported, s.markReported)
+	handleAdmin(s, rpc.MethodProbeCoordinator, func(string, struct{}) (struct{}, error) { return struct{}{}, nil })
 }
 
 func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, sched.Forever) }
@@ -110,7 +97,7 @@ func acquireLock(lock *sched.Semaphore) { lock.Acquire(context.Background(), 1, 
 func handleAdmin[In, Out any](s *Service, method rpc.Method, handler func(accessKey string, request In) (Out, error)) {
 	rpc.HandleJSONFrom(s.ClientServer, method, func(sender rpc.Sender, request In) (response Out, err error) {
 		defer func() {
-			if method == methodExecute || errors.Is(err, control.ErrNotAdmin) {
+			if method == rpc.MethodExecuteRecovery || errors.Is(err, control.ErrNotAdmin) {
 				event := audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRecover, Outcome: control.ClassifyAct(err)}
 				s.Audit.AddAct(event, request)
 			}
@@ -180,7 +167,7 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	if len(request.SetAsideShards) > 0 {
 		timeout = copyTimeout
 	}
-	answer, err := rpc.CallJSON[nodeSurvey](context.Background(), s.Transport, node.Address, methodSurvey, timeout, request)
+	answer, err := rpc.CallJSON[nodeSurvey](context.Background(), s.Transport, node.Address, rpc.MethodSurveyReplicas, timeout, request)
 	if _, isAnswer := errors.AsType[rpc.RemoteError](err); isAnswer {
 		return nodeSurvey{}, fmt.Errorf("survey node %d (%s): %w", node.ID, node.Address, err)
 	}
@@ -326,7 +313,7 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 		if len(salvaged[index]) == 0 {
 			return nil
 		}
-		return s.callNode(&nodes[index], methodSalvage, salvaged[index])
+		return s.callNode(&nodes[index], rpc.MethodSalvageReplicas, salvaged[index])
 	})
 	if err != nil {
 		return err
@@ -344,7 +331,7 @@ func (s *Service) recoverShards(answers *survey, plan *Plan) error {
 		if request.KeepsPayloads = group.keepsPayloads(); request.KeepsPayloads {
 			request.SetAside = group.Copies[0].SetAside
 		}
-		return s.callNode(&nodes[group.Members[0]-1], methodForce, request)
+		return s.callNode(&nodes[group.Members[0]-1], rpc.MethodForceMembers, request)
 	})
 }
 

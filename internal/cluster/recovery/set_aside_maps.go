@@ -18,14 +18,12 @@ import (
 // map in a set-aside state can be newer than those of all running nodes and checkpoints.
 
 const (
-	// methodExportSetAsideMaps has no request. Its response is the results of control.ExportCachedMap.
-	methodExportSetAsideMaps rpc.Method = 180
-	setAsideMapTimeout                  = 30 * time.Second
+	setAsideMapTimeout = 30 * time.Second
 )
 
 // ServeSetAsideMaps adds a handler that a node also serves before it has joined.
 func ServeSetAsideMaps(server rpc.Server, logger *slog.Logger, states SetAsideStates) {
-	rpc.HandleJSON(server, methodExportSetAsideMaps, func(string, struct{}) (contents [][]byte, err error) {
+	rpc.HandleJSON(server, rpc.MethodExportSetAsideMaps, func(string, struct{}) (contents [][]byte, err error) {
 		names, err := states.List()
 		for _, name := range names {
 			if content, err := exportSetAsideMap(states, name); err != nil {
@@ -52,7 +50,7 @@ func findSetAsideMap(finder checkpoint.Finder, clusterID string, locations map[c
 	found, failures := make([]*control.ImportedMap, len(finder.Addresses)), make([]error, len(finder.Addresses))
 	sched.RunLimited(finder.Scheduler, len(found), callConcurrency, func(index int) {
 		address := finder.Addresses[index]
-		contents, err := rpc.CallJSON[[][]byte](context.Background(), finder.Transport, address, methodExportSetAsideMaps, setAsideMapTimeout, struct{}{})
+		contents, err := rpc.CallJSON[[][]byte](context.Background(), finder.Transport, address, rpc.MethodExportSetAsideMaps, setAsideMapTimeout, struct{}{})
 		if errors.Is(err, rpc.ErrNotSent) {
 			_, err = control.ProbeNode(finder.Transport, address) // A node that still runs has an earlier release.
 		}

@@ -21,6 +21,7 @@ import (
 	"stripeseal/internal/shard"
 	"stripeseal/internal/shard/jobs"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -127,7 +128,7 @@ func (c *Command) VisitUnreadable(ctx context.Context, visit func(bucket, key st
 
 // visitTilesAndUploads is VisitUnreadable, and also visits the open multipart uploads that have unreadable pieces.
 func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucket, key string), visitUpload func(upload)) error {
-	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, protocol.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
+	response, address, err := callAnyNode[protocol.MapResponse](ctx, c, rpc.MethodGetMap, surveyTimeout, protocol.GetMapRequest{})
 	if err != nil {
 		return err
 	}
@@ -165,7 +166,7 @@ func (c *Command) visitTilesAndUploads(ctx context.Context, visitTile func(bucke
 
 func (c *Command) visitShard(ctx context.Context, group *clustermap.Shard, visit func(page)) error {
 	for start := group.Range.Start; ; {
-		listed, _, err := callAnyNode[page](ctx, c, methodListUnreadable, 2*pageTimeout, start)
+		listed, _, err := callAnyNode[page](ctx, c, rpc.MethodListLostTiles, 2*pageTimeout, start)
 		if err != nil {
 			return fmt.Errorf("the list lacks shard %d: %w", group.ID, err)
 		}

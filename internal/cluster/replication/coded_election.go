@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/rpc"
 )
 
 // maxRecoveryFailureCount is how many elections in a row a candidate may win and fail to recover
@@ -26,7 +27,7 @@ type tailRecovery struct {
 	countedVoteCount int
 }
 
-// tailReport is a voter's answer to methodQueryTail.
+// tailReport is a voter's answer to rpc.MethodQueryTail.
 type tailReport struct {
 	term, commit uint64
 	// isInLog has one element for each entry of the query.
@@ -197,7 +198,7 @@ func (r *replica) queryTail(recovery *tailRecovery, entries []codedEntry) (repor
 	responses := make([][]byte, len(table.members))
 	sched.RunParallel(r.host.scheduler, len(table.members), func(index int) {
 		if table.voters.contains(index) && !table.self.contains(index) && table.isLive(index) {
-			responses[index], _ = r.host.callPeer(table.peers[index], methodQueryTail, replicaKey{r.key.shard, table.members[index].id}, body)
+			responses[index], _ = r.host.callPeer(table.peers[index], rpc.MethodQueryTail, replicaKey{r.key.shard, table.members[index].id}, body)
 		}
 	})
 	for index, response := range responses {

@@ -25,10 +25,10 @@ const (
 )
 
 var callTimeouts = map[rpc.Method]time.Duration{
-	methodReadPayload: 2 * time.Second, methodCheckRemoval: 2 * time.Second,
-	methodStorePayload: 10 * time.Second, methodQueryHolder: 10 * time.Second,
-	methodReadParts: 2 * time.Second, methodStoreParts: 10 * time.Second, methodQueryTail: 500 * time.Millisecond,
-	methodSnapshot: time.Minute, methodErase: 10 * time.Minute,
+	rpc.MethodReadPayload: 2 * time.Second, rpc.MethodCheckRemoval: 2 * time.Second,
+	rpc.MethodStorePayload: 10 * time.Second, rpc.MethodQueryHolder: 10 * time.Second,
+	rpc.MethodReadParts: 2 * time.Second, rpc.MethodStoreParts: 10 * time.Second, rpc.MethodQueryTail: 500 * time.Millisecond,
+	rpc.MethodRaftSnapshot: time.Minute, rpc.MethodEraseJournal: 10 * time.Minute,
 }
 
 var errReplicaMissing = errors.New("node does not have the replica")

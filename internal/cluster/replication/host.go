@@ -145,16 +145,16 @@ func Open(config Config) (*Host, error) {
 	if err := h.recoverState(); err != nil {
 		return nil, fmt.Errorf("open replication: %w", err)
 	}
-	config.Server.HandleMessage(methodBatch, h.handleBatch)
-	h.registerHandler(methodSnapshot, h.handleSnapshot)
-	h.registerHandler(methodReadPayload, h.handleReadPayload)
-	h.registerHandler(methodStorePayload, h.handleStorePayload)
-	h.registerHandler(methodReadParts, h.handleReadParts)
-	h.registerHandler(methodStoreParts, h.handleStoreParts)
-	h.registerHandler(methodQueryTail, h.handleQueryTail)
-	h.registerHandler(methodQueryHolder, h.handleQueryHolder)
-	h.registerHandler(methodCheckRemoval, h.handleCheckRemoval)
-	h.registerHandler(methodErase, h.handleErase)
+	config.Server.HandleMessage(rpc.MethodRaftBatch, h.handleBatch)
+	h.registerHandler(rpc.MethodRaftSnapshot, h.handleSnapshot)
+	h.registerHandler(rpc.MethodReadPayload, h.handleReadPayload)
+	h.registerHandler(rpc.MethodStorePayload, h.handleStorePayload)
+	h.registerHandler(rpc.MethodReadParts, h.handleReadParts)
+	h.registerHandler(rpc.MethodStoreParts, h.handleStoreParts)
+	h.registerHandler(rpc.MethodQueryTail, h.handleQueryTail)
+	h.registerHandler(rpc.MethodQueryHolder, h.handleQueryHolder)
+	h.registerHandler(rpc.MethodCheckRemoval, h.handleCheckRemoval)
+	h.registerHandler(rpc.MethodEraseJournal, h.handleErase)
 	for _, task := range []func(){h.runTicker, h.runTimers, h.runCompletions, h.runDeferredApplies, h.runLogTruncations, h.runScrub, h.runRollbackMarker} {
 		scheduler.Go(task)
 	}

@@ -4,11 +4,12 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/journal"
+	"stripeseal/internal/transport/rpc"
 )
 
 // This file has the calls of feature level 1, which carry one whole payload each.
 
-// fetchLevel1Copies is fetchParts for a peer that may lack methodReadParts.
+// fetchLevel1Copies is fetchParts for a peer that may lack rpc.MethodReadParts.
 func (r *replica) fetchLevel1Copies(source *peer, reads []payloadRead, cause device.Cause) []partRange {
 	parts := make([]partRange, len(reads))
 	for index, read := range reads {
@@ -16,7 +17,7 @@ func (r *replica) fetchLevel1Copies(source *peer, reads []payloadRead, cause dev
 			break
 		}
 		body := appendUvarints(nil, read.id.Term, read.id.Index, uint64(read.offset), uint64(read.length), uint64(cause))
-		if content, err := r.host.callPeer(source, methodReadPayload, r.key, wire.AppendUint32(body, read.checksum)); err == nil {
+		if content, err := r.host.callPeer(source, rpc.MethodReadPayload, r.key, wire.AppendUint32(body, read.checksum)); err == nil {
 			parts[index] = partRange{tag: wholePart, content: content}
 		}
 	}
@@ -39,7 +40,7 @@ func (h *Host) handleReadPayload(key replicaKey, reader *wire.Reader) ([]byte, e
 	return nil, ErrPayloadUnavailable
 }
 
-// storeLevel1Copies is storeParts for a voter that may lack methodStoreParts.
+// storeLevel1Copies is storeParts for a voter that may lack rpc.MethodStoreParts.
 func (a *redundancyCheck) storeLevel1Copies(memberIndex int, parts []offeredPart) []partTag {
 	tags := make([]partTag, len(parts))
 	for index, part := range parts {
@@ -47,7 +48,7 @@ func (a *redundancyCheck) storeLevel1Copies(memberIndex int, parts []offeredPart
 			continue
 		}
 		header := wire.AppendUint32(appendUvarints(nil, part.reference.Term, part.reference.Index), part.checksum)
-		if _, err := a.callMember(memberIndex, methodStorePayload, append([][]byte{header}, part.content...)...); err != nil {
+		if _, err := a.callMember(memberIndex, rpc.MethodStorePayload, append([][]byte{header}, part.content...)...); err != nil {
 			break
 		}
 		tags[index] = wholePart

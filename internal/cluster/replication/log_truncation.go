@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/journal"
 	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -124,7 +125,7 @@ func (r *replica) Erase(index uint64, span kv.Span) (pending []clustermap.NodeID
 	isErased := make([]bool, len(table.members))
 	sched.RunParallel(r.host.scheduler, len(table.members), func(memberIndex int) {
 		if table.isLive(memberIndex) {
-			_, err := r.host.callPeer(table.peers[memberIndex], methodErase, replicaKey{r.key.shard, table.members[memberIndex].id}, body)
+			_, err := r.host.callPeer(table.peers[memberIndex], rpc.MethodEraseJournal, replicaKey{r.key.shard, table.members[memberIndex].id}, body)
 			isErased[memberIndex] = err == nil
 		}
 	})
@@ -148,7 +149,7 @@ func (r *replica) eraseOnOtherNodes(table *memberTable, body []byte) (pending []
 	header, isErased := replicaKey{shard: r.key.shard}.appendTo([]byte{formatVersion}), make([]bool, len(nodes))
 	sched.RunLimited(h.scheduler, len(nodes), eraseConcurrency, func(index int) {
 		if nodes[index].State == clustermap.NodeUp {
-			_, err := h.config.Transport.Call(context.Background(), nodes[index].Address, methodErase, callTimeouts[methodErase], header, body, wire.AppendUvarint(nil, nodes[index].ID))
+			_, err := h.config.Transport.Call(context.Background(), nodes[index].Address, rpc.MethodEraseJournal, callTimeouts[rpc.MethodEraseJournal], header, body, wire.AppendUvarint(nil, nodes[index].ID))
 			isErased[index] = err == nil
 		}
 	})

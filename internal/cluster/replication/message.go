@@ -9,7 +9,6 @@ import (
 
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -17,19 +16,6 @@ const (
 	// batchVersion replaces formatVersion in a batch. A batch of version 1 has no recipient, and the
 	// sender of version 2 cannot apply a shard's inserts.
 	batchVersion = 3
-)
-
-const (
-	methodBatch        rpc.Method = 32
-	methodSnapshot     rpc.Method = 33 | rpc.Bulk
-	methodReadPayload  rpc.Method = 34
-	methodStorePayload rpc.Method = 35 | rpc.Bulk
-	methodQueryHolder  rpc.Method = 36
-	methodCheckRemoval rpc.Method = 37
-	methodErase        rpc.Method = 38
-	methodReadParts    rpc.Method = 44
-	methodStoreParts   rpc.Method = 45 | rpc.Bulk
-	methodQueryTail    rpc.Method = 46
 )
 
 // newVersionedReader returns a reader that is positioned after the version byte.

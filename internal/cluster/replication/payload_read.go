@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/journal"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -234,7 +235,7 @@ func (r *replica) listPayloadSources() (sources []*peer) {
 	return sources
 }
 
-// fetchParts calls methodReadParts with the cause, whether to verify fragments, and the reads. The
+// fetchParts calls rpc.MethodReadParts with the cause, whether to verify fragments, and the reads. The
 // response has a tag and bytes for each read.
 func (r *replica) fetchParts(source *peer, reads []payloadRead, verifiesFragments bool, cause device.Cause) []partRange {
 	body := wire.AppendUvarint(wire.AppendBool(wire.AppendUvarint(nil, cause), verifiesFragments), len(reads))
@@ -242,7 +243,7 @@ func (r *replica) fetchParts(source *peer, reads []payloadRead, verifiesFragment
 		body = appendUvarints(body, read.id.Term, read.id.Index, uint64(read.payloadSize), uint64(read.offset), uint64(read.length))
 		body = wire.AppendUint32(body, read.checksum)
 	}
-	response, err := r.host.callPeer(source, methodReadParts, r.key, body)
+	response, err := r.host.callPeer(source, rpc.MethodReadParts, r.key, body)
 	if err != nil && !r.host.config.Maps.GetMap().HasLevel(clustermap.Level2) {
 		return r.fetchLevel1Copies(source, reads, cause)
 	}

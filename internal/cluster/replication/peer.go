@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -280,7 +281,7 @@ func (p *peer) sendBatch() {
 	}
 	if address := p.getAddress(); address != "" && p != h.self && h.isConnected() {
 		body := append(append(make([][]byte, 0, 1+len(p.payloads)), sent.encode()), p.payloads...)
-		p.isSendFailing.Store(!h.config.Transport.Send(address, methodBatch, body...))
+		p.isSendFailing.Store(!h.config.Transport.Send(address, rpc.MethodRaftBatch, body...))
 	}
 	clear(p.payloads)
 	p.messages, p.payloads, p.payloadSize, p.isHeartbeatDue = p.messages[:0], p.payloads[:0], 0, false

@@ -249,7 +249,7 @@ func (a *redundancyCheck) queryHolders(references []PayloadRef) [][]partTag {
 	}
 	responses := make([][]byte, len(a.table.members))
 	sched.RunParallel(a.replica.host.scheduler, len(a.answering), func(index int) {
-		responses[a.answering[index]], _ = a.callMember(a.answering[index], methodQueryHolder, body)
+		responses[a.answering[index]], _ = a.callMember(a.answering[index], rpc.MethodQueryHolder, body)
 	})
 	holdings := slices.Collect(slices.Chunk(make([]partTag, len(references)*len(a.table.members)), len(a.table.members)))
 	a.answering = slices.DeleteFunc(a.answering, func(memberIndex int) bool {

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/transport/rpc"
 )
 
 // removalCheckTicks without a leader make a replica ask whether it has been removed.
@@ -30,7 +31,7 @@ func (r *replica) pollRemoval(current *clustermap.Map, tick int64) {
 	h := r.host
 	h.scheduler.Go(func() {
 		sched.RunParallel(h.scheduler, len(peers), func(index int) {
-			if response, err := h.callPeer(peers[index], methodCheckRemoval, r.key); err == nil && wire.NewReader(response).Bool() {
+			if response, err := h.callPeer(peers[index], rpc.MethodCheckRemoval, r.key); err == nil && wire.NewReader(response).Bool() {
 				_ = h.checkStorage(h.destroyReplica(r))
 			}
 		})

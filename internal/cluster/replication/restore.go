@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/journal"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -128,7 +129,7 @@ func (a *redundancyCheck) storeParts(memberIndex int, parts []offeredPart) (tags
 		header := wire.AppendUint32(appendUvarints(nil, part.reference.Term, part.reference.Index, uint64(part.reference.Size)), part.reference.Checksum)
 		body = append(append(body, appendPartHeader(header, part.tag, part.checksum)), part.content...)
 	}
-	response, err := a.callMember(memberIndex, methodStoreParts, body...)
+	response, err := a.callMember(memberIndex, rpc.MethodStoreParts, body...)
 	if err != nil && !a.replica.host.config.Maps.GetMap().HasLevel(clustermap.Level2) {
 		return a.storeLevel1Copies(memberIndex, parts)
 	}

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/storage/kv"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A snapshot is a sequence of calls. Each has a random transfer ID and a chunk number. Chunk 0 has
@@ -161,7 +162,7 @@ func (s *snapshotSender) sendChunk(parts ...[]byte) ([]byte, error) {
 	}
 	header := wire.AppendUvarint(wire.AppendUint64(nil, s.transferID), s.chunkCount)
 	s.chunkCount++
-	return s.replica.host.callPeer(s.peer, methodSnapshot, s.key, append([][]byte{header}, parts...)...)
+	return s.replica.host.callPeer(s.peer, rpc.MethodRaftSnapshot, s.key, append([][]byte{header}, parts...)...)
 }
 
 func (h *Host) handleSnapshot(key replicaKey, reader *wire.Reader) ([]byte, error) {

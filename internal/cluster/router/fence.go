@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -60,7 +61,7 @@ func (r *Router) PrefetchFence(ctx context.Context, shard clustermap.ShardID, bu
 	latest := state.fences.getLatest()
 	r.mutex.Unlock()
 	if latest.Fence == (protocol.Fence{}) || r.scheduler.Now()-latest.requestedAt > maxFenceAge/2 {
-		_, _ = r.Call(ctx, shard, protocol.MethodWrite, prefetchTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
+		_, _ = r.Call(ctx, shard, rpc.MethodWrite, prefetchTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
 	}
 }
 

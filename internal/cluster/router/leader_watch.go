@@ -102,7 +102,7 @@ func (r *Router) hasResponsiveLeader(clusterMap *clustermap.Map, shard clusterma
 
 // askReplica records whether the writes through last precede the next term of the node at address.
 func (r *Router) askReplica(shard clustermap.ShardID, address string, last watchedWrite) {
-	response, err := r.transport.Call(context.Background(), address, protocol.MethodWrite, rpc.SilenceTimeout, prependShardID(shard, encodeFenceRequest(""))...)
+	response, err := r.transport.Call(context.Background(), address, rpc.MethodWrite, rpc.SilenceTimeout, prependShardID(shard, encodeFenceRequest(""))...)
 	if reader := wire.NewReader(response); err == nil && protocol.ReadHeader(reader).Status == protocol.StatusNotLeader && protocol.IsNoTermResponse(reader) {
 		last.watch.mutex.Lock()
 		defer last.watch.mutex.Unlock()

@@ -31,7 +31,7 @@ func TestInterruptedTransferIsRepeated(t *testing.T) {
 	for name, send := range map[string]func(*testCluster) error{
 		"Write": func(c *testCluster) error { return c.sendWrite(t.Context(), 1) },
 		"Call": func(c *testCluster) error {
-			_, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, DefaultTimeout, encodeDelete(protocol.RequestID{}, c.fence)...)
+			_, err := c.router.Call(t.Context(), 1, rpc.MethodWrite, DefaultTimeout, encodeDelete(protocol.RequestID{}, c.fence)...)
 			return err
 		},
 	} {
@@ -78,10 +78,10 @@ func TestSmallRequestsAndWaitingBatchesDoNotRefuseEachOther(t *testing.T) {
 		}
 		// The upload fills the link, and the batch waits for it.
 		writes := []Write{
-			{Shard: 1, Method: protocol.MethodWriteDirect, Timeout: time.Minute, Size: protocol.MaxWriteBytes, Encode: encodeDelete},
-			{Shard: 1, Method: protocol.MethodWrite, Timeout: DefaultTimeout, Size: minStagedWindowSize, MutationCount: 2, Encode: encodeDelete},
-			{Shard: 1, Method: protocol.MethodWrite, Timeout: DefaultTimeout, Size: 1, MutationCount: 1, Encode: encodeDelete},
-			{Shard: 2, Method: protocol.MethodWrite, Timeout: DefaultTimeout, Size: 1, MutationCount: 1, Encode: encodeDelete},
+			{Shard: 1, Method: rpc.MethodWriteDirect, Timeout: time.Minute, Size: protocol.MaxWriteBytes, Encode: encodeDelete},
+			{Shard: 1, Method: rpc.MethodWrite, Timeout: DefaultTimeout, Size: minStagedWindowSize, MutationCount: 2, Encode: encodeDelete},
+			{Shard: 1, Method: rpc.MethodWrite, Timeout: DefaultTimeout, Size: 1, MutationCount: 1, Encode: encodeDelete},
+			{Shard: 2, Method: rpc.MethodWrite, Timeout: DefaultTimeout, Size: 1, MutationCount: 1, Encode: encodeDelete},
 		}
 		outcomes := make([]string, len(writes))
 		sched.RunParallel(c.process, len(writes), func(index int) {

@@ -7,7 +7,6 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -37,7 +36,7 @@ type Read struct {
 // StartRead never blocks, and calls read.Handler once. After that, read may be started again. group may be nil.
 func (r *Router) StartRead(ctx context.Context, group *rpc.CallGroup, read *Read, timeout time.Duration) {
 	read.state = r.newRequest(ctx, read.Shard, timeout)
-	read.state.isRead = read.Method == protocol.MethodRead
+	read.state.isRead = read.Method == rpc.MethodRead
 	read.body = prependShardID(read.Shard, read.Body)
 	read.group = group
 	if read.Delay > 0 || read.enterWindow(0) != nil {

@@ -49,7 +49,7 @@ type request struct {
 	wasRedirected bool
 	nextNodeIndex int
 	denyingNodes  []clustermap.NodeID
-	// isRelayed sends the next attempt as a protocol.MethodRelay.
+	// isRelayed sends the next attempt as a rpc.MethodRelay.
 	isRelayed bool
 	// lastFailure is the cause that a timeout reports.
 	lastFailure protocol.Header
@@ -281,9 +281,9 @@ func (r *request) wrapIfRelayed(method rpc.Method, body [][]byte) (rpc.Method, [
 	}
 	body = slices.Concat(body[:1], [][]byte{wire.AppendUvarint(nil, method)}, body[1:])
 	if method&rpc.Bulk != 0 {
-		return protocol.MethodRelayBulk, body
+		return rpc.MethodRelayBulk, body
 	}
-	return protocol.MethodRelay, body
+	return rpc.MethodRelay, body
 }
 
 func (r *request) classifyError(node clustermap.NodeID, err error) (protocol.Header, error) {

@@ -83,7 +83,7 @@ func runCluster(t *testing.T, seed uint64, test func(c *testCluster)) {
 		c.currentMap.Nodes = append(c.currentMap.Nodes, clustermap.Node{ID: node, Address: formatAddress(node), State: clustermap.NodeUp})
 		c.processes[node] = world.NewProcess()
 		endpoint := c.network.Attach(c.processes[node], formatAddress(node), "")
-		for _, method := range []rpc.Method{protocol.MethodWrite, protocol.MethodWriteDirect} {
+		for _, method := range []rpc.Method{rpc.MethodWrite, rpc.MethodWriteDirect} {
 			endpoint.Handle(method, func(request rpc.Request) ([][]byte, error) {
 				header := c.serveWrite(node, request.Body)
 				return [][]byte{header.Append(nil)}, nil
@@ -105,7 +105,7 @@ func encodeDelete(id protocol.RequestID, fence protocol.Fence) [][]byte {
 }
 
 func (c *testCluster) sendWrite(ctx context.Context, size int) error {
-	_, err := c.router.Write(ctx, Write{Shard: 1, Method: protocol.MethodWrite, Timeout: DefaultTimeout, Size: size, Encode: encodeDelete})
+	_, err := c.router.Write(ctx, Write{Shard: 1, Method: rpc.MethodWrite, Timeout: DefaultTimeout, Size: size, Encode: encodeDelete})
 	return err
 }
 
@@ -261,7 +261,7 @@ func TestCallRefreshesMapWhenLeaderMoved(t *testing.T) {
 		moved := *c.currentMap
 		moved.Shards = []clustermap.Shard{{ID: 1, Nodes: []clustermap.NodeID{6, 2, 3, 4, 5}}}
 		c.currentMap, c.leader, c.hasHints = &moved, 6, false
-		if _, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, time.Second, encodeDelete(protocol.RequestID{}, c.fence)...); err != nil {
+		if _, err := c.router.Call(t.Context(), 1, rpc.MethodWrite, time.Second, encodeDelete(protocol.RequestID{}, c.fence)...); err != nil {
 			t.Error(err)
 		}
 	})
@@ -283,7 +283,7 @@ func TestUnreachableShardIsRefusalAndRecovers(t *testing.T) {
 func TestSlowLeaderIsReportedAsOverloaded(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.onWrite = func() { sched.Sleep(c.processes[c.leader], 2*DefaultTimeout) }
-		_, err := c.router.Call(t.Context(), 1, protocol.MethodWrite, DefaultTimeout, encodeDelete(protocol.RequestID{}, c.fence)...)
+		_, err := c.router.Call(t.Context(), 1, rpc.MethodWrite, DefaultTimeout, encodeDelete(protocol.RequestID{}, c.fence)...)
 		if describeOutcome(err) != describeStatus(protocol.StatusOverloaded) {
 			t.Errorf("outcome is %q (%v), expected overload", describeOutcome(err), err)
 		}

@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -47,7 +48,7 @@ func hashRange(shard *clustermap.Shard) uint64 {
 func (r *Router) NewTicket(ctx context.Context, callID, bucket string, shards []*clustermap.Shard) Ticket {
 	startedAt := r.scheduler.Now()
 	sched.RunParallel(r.scheduler, len(shards), func(index int) {
-		_, _ = r.Call(ctx, shards[index].ID, protocol.MethodWrite, ticketFenceTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
+		_, _ = r.Call(ctx, shards[index].ID, rpc.MethodWrite, ticketFenceTimeout, encodeFenceRequest(bucket)...) // The write reports any error.
 	})
 	ticket := Ticket{CallID: callID, shards: map[clustermap.ShardID]ticketShard{}}
 	for _, shard := range shards {

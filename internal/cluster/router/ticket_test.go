@@ -40,7 +40,7 @@ func TestResolutionNeedsTwoFinalRefusals(t *testing.T) {
 	} {
 		runCluster(t, 1, func(c *testCluster) {
 			c.script = test.script
-			if err := c.sendWithTicket(t, TicketRequest{Ticket: c.issueTicket(t), IsResolving: true}, protocol.MethodWrite); !errors.Is(err, test.expected) {
+			if err := c.sendWithTicket(t, TicketRequest{Ticket: c.issueTicket(t), IsResolving: true}, rpc.MethodWrite); !errors.Is(err, test.expected) {
 				t.Errorf("script %v: error is %v, expected %v", test.script, err, test.expected)
 			}
 		})
@@ -51,8 +51,8 @@ func TestProbesCoverTheFencesOfTheirWrite(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		ticket := c.issueTicket(t)
 		c.script = []protocol.Status{protocol.StatusStaleFence, protocol.StatusInvalid}
-		_ = c.sendWithTicket(t, TicketRequest{Ticket: ticket}, protocol.MethodWriteDirect)
-		err := c.sendWithTicket(t, TicketRequest{Ticket: ticket, IsResolving: true}, protocol.MethodWriteDirect)
+		_ = c.sendWithTicket(t, TicketRequest{Ticket: ticket}, rpc.MethodWriteDirect)
+		err := c.sendWithTicket(t, TicketRequest{Ticket: ticket, IsResolving: true}, rpc.MethodWriteDirect)
 		if describeOutcome(err) != describeStatus(protocol.StatusCannotSeal) || len(c.writes) != 4 {
 			t.Errorf("error is %v after %d writes, expected the fallback to staging after 4", err, len(c.writes))
 			return
@@ -74,13 +74,13 @@ func TestOutdatedTicketSendsNoValidWrite(t *testing.T) {
 		ticket := c.issueTicket(t)
 		c.fence.Term++
 		c.script = []protocol.Status{protocol.StatusStaleFence, protocol.StatusInvalid}
-		err := c.sendWithTicket(t, TicketRequest{Ticket: ticket}, protocol.MethodWrite)
+		err := c.sendWithTicket(t, TicketRequest{Ticket: ticket}, rpc.MethodWrite)
 		if !errors.Is(err, errTicketOutdated) || c.writes[len(c.writes)-1].Mutations[0].Key != "" {
 			t.Errorf("in a new term, error is %v after the writes %v", err, c.writes)
 		}
 		c.writes, c.cachedMap.Shards[0].Range.End = nil, "middle"
 		for isResolving, expected := range map[bool]error{false: errTicketOutdated, true: ErrNotApplied} {
-			err := c.sendWithTicket(t, TicketRequest{Ticket: ticket, IsResolving: isResolving}, protocol.MethodWrite)
+			err := c.sendWithTicket(t, TicketRequest{Ticket: ticket, IsResolving: isResolving}, rpc.MethodWrite)
 			if !errors.Is(err, expected) || len(c.writes) == 0 || slices.ContainsFunc(c.writes, func(sent protocol.WriteRequest) bool { return sent.Mutations[0].Key != "" }) {
 				t.Errorf("after a split, error is %v after %d writes, expected %v and only probes", err, len(c.writes), expected)
 			}

@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // MaxDerivedContentTypeSize limits a content type that a gateway takes from its machine's MIME table. The IDs of a ticket's
@@ -167,7 +168,7 @@ func (r *Router) resolveWrite(ctx context.Context, write Write, fence protocol.F
 		}
 		fence = answer.Fence
 	}
-	if write.Method == protocol.MethodWriteDirect {
+	if write.Method == rpc.MethodWriteDirect {
 		// The client then divides the write as it does for staging, and resolves those writes.
 		return nil, protocol.NewError(protocol.StatusCannotSeal, "the write may have been staged")
 	}

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 func (c *testCluster) addShard(node clustermap.NodeID) clustermap.ShardID {
@@ -19,7 +20,7 @@ func (c *testCluster) addShard(node clustermap.NodeID) clustermap.ShardID {
 
 // sendUpload sends the largest direct write to a new shard on node.
 func (c *testCluster) sendUpload(ctx context.Context, node clustermap.NodeID) error {
-	_, err := c.router.Write(ctx, Write{Shard: c.addShard(node), Method: protocol.MethodWriteDirect, Timeout: 40 * time.Second, Size: protocol.MaxDirectWriteBytes, Encode: encodeDelete})
+	_, err := c.router.Write(ctx, Write{Shard: c.addShard(node), Method: rpc.MethodWriteDirect, Timeout: 40 * time.Second, Size: protocol.MaxDirectWriteBytes, Encode: encodeDelete})
 	return err
 }
 
@@ -96,7 +97,7 @@ func TestSmallUploadWaitsBehindLargeOnes(t *testing.T) {
 			c.process.Go(func() { _ = c.sendUpload(t.Context(), c.leader) })
 		}
 		sched.Sleep(c.process, time.Millisecond)
-		if _, err := c.router.Write(t.Context(), Write{Shard: 1, Method: protocol.MethodWriteDirect, Timeout: DefaultTimeout, Size: 1 << 20, Encode: encodeDelete}); err != nil {
+		if _, err := c.router.Write(t.Context(), Write{Shard: 1, Method: rpc.MethodWriteDirect, Timeout: DefaultTimeout, Size: 1 << 20, Encode: encodeDelete}); err != nil {
 			t.Error(err)
 		}
 	})
@@ -107,7 +108,7 @@ func TestUploadsOfTinyTilesWaitInTheSender(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		maxHeldCount := c.serveInTurn(serviceTime)
 		sched.RunParallel(c.process, uploadCount, func(index int) {
-			write := Write{Shard: c.addShard(c.leader), Method: protocol.MethodWriteDirect, Timeout: DefaultTimeout, Size: tileCount * tileSize, MutationCount: tileCount, Encode: encodeDelete}
+			write := Write{Shard: c.addShard(c.leader), Method: rpc.MethodWriteDirect, Timeout: DefaultTimeout, Size: tileCount * tileSize, MutationCount: tileCount, Encode: encodeDelete}
 			if _, err := c.router.Write(t.Context(), write); err != nil {
 				t.Errorf("upload %d failed after the leader had held %d: %v", index, *maxHeldCount, err)
 			}

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A window bounds what is in flight to one shard. Further requests wait in the sender, where they
@@ -47,7 +48,7 @@ var windowLimits = [...]sched.WindowLimits{
 
 // chooseWindow returns the weight 0 for a write that needs no window.
 func (w *Write) chooseWindow() (kind windowKind, weight int64) {
-	if w.Method == protocol.MethodWriteDirect {
+	if w.Method == rpc.MethodWriteDirect {
 		return directWindow, int64(max(w.Size, w.MutationCount*mutationWeight))
 	}
 	if kind = stagedWindow; w.Size == 0 {

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 func TestWritesBeyondTheWindowAreRefusedUnsent(t *testing.T) {
@@ -54,7 +55,7 @@ func TestOverloadOfASlowLeaderHasNoUnknownOutcome(t *testing.T) {
 	for _, write := range []Write{{Size: size, MutationCount: 1}, {MutationCount: size / mutationWeight}} {
 		runCluster(t, 1, func(c *testCluster) {
 			c.serveInTurn(serviceTime)
-			write.Shard, write.Method, write.Timeout, write.Encode = 1, protocol.MethodWrite, DefaultTimeout, encodeDelete
+			write.Shard, write.Method, write.Timeout, write.Encode = 1, rpc.MethodWrite, DefaultTimeout, encodeDelete
 			servedCount := 0
 			sched.RunParallel(c.process, writeCount, func(index int) {
 				sched.Sleep(c.process, time.Duration(index)*serviceTime/3)

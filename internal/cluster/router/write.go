@@ -254,7 +254,7 @@ func (w *writeState) getCachedFences(node clustermap.NodeID) (fences fenceCache,
 // hasTiming reports whether the request ends with a protocol.Timing. That of a local caller lets
 // another caller's late write follow this one.
 func (w *writeState) hasTiming() bool {
-	return w.write.Method == protocol.MethodWrite || w.write.Method == protocol.MethodWriteDirect
+	return w.write.Method == rpc.MethodWrite || w.write.Method == rpc.MethodWriteDirect
 }
 
 func (w *writeState) chooseFence(fences *fenceCache) fenceSample {
@@ -336,7 +336,7 @@ func (w *writeState) appendTiming(body [][]byte) [][]byte {
 // fetchFence sends an empty write, with trailer unless that is nil. The term of the result is 0, unless node has answered as the leader.
 func (w *writeState) fetchFence(node *clustermap.Node, trailer [][]byte) (leaderClock, error) {
 	requestedAt, body := w.router.scheduler.Now(), append(encodeFenceRequest(w.write.Bucket), trailer...)
-	result, err := w.send(node, protocol.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, body))
+	result, err := w.send(node, rpc.MethodWrite, max(w.getRemainingTime(), time.Millisecond), prependShardID(w.shardID, body))
 	switch {
 	case err != nil, isRetryable(result.Status):
 		return leaderClock{}, err

@@ -22,10 +22,6 @@ import (
 // A cache can still serve a batch on a missing chunk, which repair cannot move. A node writes that batch again.
 
 const (
-	// methodReplace takes the key of a batch, and returns a replacement. methodDiscard is its number for the command
-	// of version 2, whose nodes write a gap after any failed read.
-	methodReplace  = 118 | rpc.Public
-	methodDiscard  = 119 | rpc.Public
 	replaceTimeout = 30 * time.Second
 	// replaceConcurrency is the number of batches that are replaced at a time. A failed read takes the client's whole timeout.
 	replaceConcurrency = 64
@@ -163,7 +159,7 @@ func checkDisks(current *status.Status) error {
 
 func callReplace(ctx context.Context, transport rpc.Transport, addresses []string, key string) (result replacement, err error) {
 	for _, address := range addresses {
-		if result, err = rpc.CallJSON[replacement](ctx, transport, address, methodReplace, replaceTimeout, key); !errors.Is(err, rpc.ErrNotSent) {
+		if result, err = rpc.CallJSON[replacement](ctx, transport, address, rpc.MethodReplaceAuditBatch, replaceTimeout, key); !errors.Is(err, rpc.ErrNotSent) {
 			break
 		}
 	}

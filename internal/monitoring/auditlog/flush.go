@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// methodFlush has a flushRequest and no response.
-	methodFlush  = 120 | rpc.Public
 	flushTimeout = 3 * time.Second
 )
 
@@ -30,11 +28,11 @@ var ErrNotAuditor = errors.New("access denied: the audit log needs the verb audi
 
 // Serve adds the methods of the audit log.
 func (w *Writer) Serve(server rpc.Server) {
-	rpc.HandleJSONFrom(server, methodDiscard, w.replaceBatch)
-	rpc.HandleJSONFrom(server, methodReplace, w.replaceBatch)
-	rpc.HandleJSON(server, methodFlushForPurge, w.serveFlushForPurge)
-	rpc.HandleJSONFrom(server, protocol.MethodLogPurge, w.logPurge)
-	rpc.HandleJSONFrom(server, methodFlush, func(sender rpc.Sender, request flushRequest) (struct{}, error) {
+	rpc.HandleJSONFrom(server, rpc.MethodDiscardAuditBatch, w.replaceBatch)
+	rpc.HandleJSONFrom(server, rpc.MethodReplaceAuditBatch, w.replaceBatch)
+	rpc.HandleJSON(server, rpc.MethodFlushForPurge, w.serveFlushForPurge)
+	rpc.HandleJSONFrom(server, rpc.MethodLogPurge, w.logPurge)
+	rpc.HandleJSONFrom(server, rpc.MethodFlushAuditLog, func(sender rpc.Sender, request flushRequest) (struct{}, error) {
 		credential := w.GetMap().Credentials[sender.AccessKey]
 		if sender.AccessKey != "" && !credential.MayReadAuditLog() {
 			w.Recorder.Add(&audit.Event{Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionRead, Outcome: audit.OutcomeDenied, Bucket: tile.AuditBucket}, 1)
@@ -51,7 +49,7 @@ func (w *Writer) Serve(server rpc.Server) {
 func FlushCluster(ctx context.Context, scheduler sched.Scheduler, transport rpc.Transport, addresses []string) (pending []clustermap.NodeID, err error) {
 	var response protocol.MapResponse
 	for _, address := range addresses {
-		response, err = rpc.CallJSON[protocol.MapResponse](ctx, transport, address, protocol.MethodGetMap, flushTimeout, protocol.GetMapRequest{})
+		response, err = rpc.CallJSON[protocol.MapResponse](ctx, transport, address, rpc.MethodGetMap, flushTimeout, protocol.GetMapRequest{})
 		if response.Map != nil {
 			break
 		}
@@ -66,7 +64,7 @@ func FlushCluster(ctx context.Context, scheduler sched.Scheduler, transport rpc.
 	failures := make([]error, len(nodes))
 	sched.RunParallel(scheduler, len(nodes), func(index int) {
 		if nodes[index].State != clustermap.NodeRemoved {
-			_, failures[index] = rpc.CallJSON[struct{}](ctx, transport, nodes[index].Address, methodFlush, 2*flushTimeout, flushRequest{Recipient: nodes[index].ID})
+			_, failures[index] = rpc.CallJSON[struct{}](ctx, transport, nodes[index].Address, rpc.MethodFlushAuditLog, 2*flushTimeout, flushRequest{Recipient: nodes[index].ID})
 		}
 	})
 	for index, failure := range failures {

@@ -19,8 +19,6 @@ import (
 // records, and rewrites its own batches. It then erases their old versions with the purged tiles.
 
 const (
-	// methodFlushForPurge takes a protocol.RequestID, and has no response.
-	methodFlushForPurge rpc.Method = 123
 	// maxFlushedPurgeCount is the number of purges for which a node remembers that it has stored its records.
 	maxFlushedPurgeCount = 64
 	// maxCheckedNameCount bounds the names whose liveness a redaction remembers.
@@ -52,7 +50,7 @@ func (w *Writer) FlushForPurge(id protocol.RequestID) (pending []clustermap.Node
 	isFlushed := make([]bool, len(nodes))
 	sched.RunParallel(w.Scheduler, len(nodes), func(index int) {
 		if nodes[index].State == clustermap.NodeUp {
-			_, err := rpc.CallJSON[struct{}](context.Background(), w.Transport, nodes[index].Address, methodFlushForPurge, 3*flushTimeout, id)
+			_, err := rpc.CallJSON[struct{}](context.Background(), w.Transport, nodes[index].Address, rpc.MethodFlushForPurge, 3*flushTimeout, id)
 			isFlushed[index] = err == nil
 		}
 	})

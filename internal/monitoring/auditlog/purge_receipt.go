@@ -13,7 +13,7 @@ import (
 
 const maxReceiptIDLength = 32
 
-// logPurge serves protocol.MethodLogPurge. The counts and the nodes are as the sender has collected them.
+// logPurge serves rpc.MethodLogPurge. The counts and the nodes are as the sender has collected them.
 func (w *Writer) logPurge(sender rpc.Sender, receipt protocol.PurgeReceipt) (protocol.PurgeReceipt, error) {
 	clusterMap := w.GetMap()
 	credential := clusterMap.Credentials[sender.AccessKey]

@@ -11,9 +11,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// methodGetHistory is the JSON method that returns a node's []sample.
-const methodGetHistory rpc.Method = 113
-
 const (
 	historySpan    = 24 * time.Hour
 	sampleInterval = 5 * time.Minute
@@ -88,7 +85,7 @@ func (s *Service) fetchHistory() []sample {
 	fetched := make([][]sample, len(members))
 	sched.RunParallel(sched.Real{}, len(members), func(index int) {
 		// The other members cover the same time as one that does not answer.
-		fetched[index], _ = rpc.CallJSON[[]sample](context.Background(), s.config.Transport, clusterMap.GetNode(members[index]).Address, methodGetHistory, peerTimeout, struct{}{})
+		fetched[index], _ = rpc.CallJSON[[]sample](context.Background(), s.config.Transport, clusterMap.GetNode(members[index]).Address, rpc.MethodGetMetricHistory, peerTimeout, struct{}{})
 	})
 	samples := slices.Concat(append(fetched, s.history.listSamples())...)
 	now := time.Now()

@@ -14,13 +14,13 @@ var (
 		method rpc.Method
 		name   string
 	}{
-		{protocol.MethodWrite, "write"}, {protocol.MethodWriteDirect, "write_direct"}, {protocol.MethodRead, "read"},
-		{protocol.MethodScan, "scan"}, {protocol.MethodScanCatalog, "scan_catalog"},
-		{protocol.MethodDeletePrefix, "delete_prefix"}, {protocol.MethodDeleteLocalities, "delete_localities"},
-		{protocol.MethodPurge, "purge"}, {protocol.MethodFenceBucket, "fence_bucket"},
+		{rpc.MethodWrite, "write"}, {rpc.MethodWriteDirect, "write_direct"}, {rpc.MethodRead, "read"},
+		{rpc.MethodScan, "scan"}, {rpc.MethodScanCatalog, "scan_catalog"},
+		{rpc.MethodDeletePrefix, "delete_prefix"}, {rpc.MethodDeleteLocalities, "delete_localities"},
+		{rpc.MethodPurge, "purge"}, {rpc.MethodFenceBucket, "fence_bucket"},
 	}
 	// timedMethods leaves out reads, which the gateway times.
-	timedMethods = map[rpc.Method]string{protocol.MethodWrite: "write", protocol.MethodWriteDirect: "write_direct", protocol.MethodDeletePrefix: "delete_prefix"}
+	timedMethods = map[rpc.Method]string{rpc.MethodWrite: "write", rpc.MethodWriteDirect: "write_direct", rpc.MethodDeletePrefix: "delete_prefix"}
 	outcomeNames = [...]string{
 		protocol.StatusOK: "ok", protocol.StatusNotLeader: "not_leader", protocol.StatusWrongShard: "wrong_shard",
 		protocol.StatusStaleFence: "stale_fence", protocol.StatusFenceExpired: "fence_expired", protocol.StatusInterrupted: "interrupted",

@@ -9,7 +9,7 @@ import (
 
 func TestEveryStatusIsCounted(t *testing.T) {
 	server := countingServer{counts: &requestCounts{}}
-	for _, method := range []rpc.Method{protocol.MethodWriteDirect, protocol.MethodFenceBucket} {
+	for _, method := range []rpc.Method{rpc.MethodWriteDirect, rpc.MethodFenceBucket} {
 		counts := server.findCounts(method)
 		for status := protocol.StatusOK; status <= protocol.StatusCannotSeal; status++ {
 			counts.countResponse([][]byte{(&protocol.Header{Status: status}).Append(nil)})

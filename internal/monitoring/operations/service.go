@@ -96,7 +96,7 @@ func NewService(config Config) *Service {
 	s.Handle(s3.ExtraPathPrefix+"metrics", s.requireCredential(promhttp.HandlerFor(nodeRegistry, promhttp.HandlerOpts{})))
 	s.Handle(s3.ExtraPathPrefix+"metrics/cluster", s.requireCredential(promhttp.HandlerFor(clusterRegistry, promhttp.HandlerOpts{})))
 	s.Handle(s3.ExtraPathPrefix+"{$}", s.requireCredential(http.HandlerFunc(s.serveStatusPage)))
-	rpc.HandleJSON(config.Server, methodGetHistory, func(string, struct{}) ([]sample, error) { return s.history.listSamples(), nil })
+	rpc.HandleJSON(config.Server, rpc.MethodGetMetricHistory, func(string, struct{}) ([]sample, error) { return s.history.listSamples(), nil })
 	return s
 }
 

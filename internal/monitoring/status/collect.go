@@ -14,10 +14,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// MethodGetReport is the JSON method from ReportRequest to NodeReport. It needs a cluster-wide
-// admin credential.
-const MethodGetReport = 112 | rpc.Public
-
 const (
 	reportTimeout = 1500 * time.Millisecond
 	// settleTimeout bounds the repeats of a collection that met an election or a map change. A
@@ -154,7 +150,7 @@ func (c *collector) getReport(ctx context.Context, address string, includesMap b
 		return nil
 	}
 	startedAt := c.scheduler.Now()
-	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, MethodGetReport, reportTimeout, ReportRequest{IncludesMap: includesMap, Stopped: c.stopped})
+	report, err := rpc.CallJSON[*NodeReport](ctx, c.transport, address, rpc.MethodGetReport, reportTimeout, ReportRequest{IncludesMap: includesMap, Stopped: c.stopped})
 	if err != nil {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -17,10 +17,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// MethodEstimateRebalance is the JSON method from clustermap.RebalanceGoal to NodeEstimate. It needs a
-// cluster-wide admin credential.
-const MethodEstimateRebalance = 124 | rpc.Public
-
 const (
 	estimateTimeout = 30 * time.Second
 	// estimateAttemptCount bounds the rounds that meet a change of leader.
@@ -61,7 +57,7 @@ func PlanRebalance(ctx context.Context, scheduler sched.Scheduler, transport rpc
 		answers := make([]*NodeEstimate, len(current.Nodes))
 		sched.RunParallel(scheduler, len(answers), func(index int) {
 			if node := &current.Nodes[index]; node.IsReachable {
-				answers[index], _ = rpc.CallJSON[*NodeEstimate](ctx, transport, node.Address, MethodEstimateRebalance, estimateTimeout, plan.Goal) // Its shards are then missing.
+				answers[index], _ = rpc.CallJSON[*NodeEstimate](ctx, transport, node.Address, rpc.MethodEstimateRebalance, estimateTimeout, plan.Goal) // Its shards are then missing.
 			}
 		})
 		for _, answer := range answers {

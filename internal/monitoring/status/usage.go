@@ -23,10 +23,8 @@ import (
 // The usage of buckets is summed up a tree of nodes, so that no process receives more than usageFanOut
 // tables of buckets. See journal/decisions/bucket-usage.md.
 const (
-	// methodSumUsage takes usageTargets, of which the first is the receiver, and returns a shard.UsageByBucket.
-	methodSumUsage = 122 | rpc.Public
-	usageFanOut    = 32
-	usageTimeout   = 1500 * time.Millisecond
+	usageFanOut  = 32
+	usageTimeout = 1500 * time.Millisecond
 	// maxListedBucketCount limits the text and the page. The JSON and the metrics have all buckets.
 	maxListedBucketCount = 20
 )
@@ -59,7 +57,7 @@ func (c usageCollector) addTargets(ctx context.Context, sum shard.UsageByBucket,
 	sched.RunParallel(c.scheduler, len(groups), func(index int) {
 		failures[index] = errUsageUnknown
 		if node := c.clusterMap.GetNode(groups[index][0].Node); node != nil {
-			parts[index], failures[index] = rpc.CallJSON[shard.UsageByBucket](ctx, c.transport, node.Address, methodSumUsage, usageTimeout, groups[index])
+			parts[index], failures[index] = rpc.CallJSON[shard.UsageByBucket](ctx, c.transport, node.Address, rpc.MethodSumUsage, usageTimeout, groups[index])
 		}
 	})
 	for _, part := range parts {
@@ -82,7 +80,7 @@ type UsageSource struct {
 
 // Serve adds the handler that Collect needs for the usage of buckets.
 func (s UsageSource) Serve(server rpc.Server) {
-	rpc.HandleJSON(server, methodSumUsage, func(accessKey string, targets []usageTarget) (shard.UsageByBucket, error) {
+	rpc.HandleJSON(server, rpc.MethodSumUsage, func(accessKey string, targets []usageTarget) (shard.UsageByBucket, error) {
 		if err := s.AuthorizeAdmin(accessKey, ""); err != nil || len(targets) == 0 {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // PrefixQuery is the request of MethodFindPrefixDelete.
@@ -61,7 +62,7 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 	for start := slices.Min(localities); start != "" && start <= keys[len(keys)-1]; {
 		holder, body := clusterMap.FindShard(start).ID, codec.AppendRoutingKeys(wire.AppendBytes(nil, start), keys)
 		body = wire.AppendUvarint(body, uint64(sequencer.GetMinAge(since, r.term.Now())))
-		reader, err := r.routes.callShard(holder, codec.MethodFindPrefixDelete, body)
+		reader, err := r.routes.callShard(holder, rpc.MethodFindPrefixDelete, body)
 		if err == nil {
 			deleteAge, boundAge := time.Duration(reader.Uvarint()), time.Duration(reader.Uvarint())
 			isLogged = isLogged || deleteAge < -sequencer.Never

@@ -8,6 +8,7 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/transport/rpc"
 )
 
 // Purge removes this shard's catalog records of the empty localities under prefix, because a
@@ -41,7 +42,7 @@ func (r *Registry) sendUnregister(localities []tile.RoutingKey) error {
 		for count < len(localities) && owner.Range.Contains(localities[count]) {
 			count++
 		}
-		if _, err := r.term.Router.Call(context.Background(), owner.ID, codec.MethodUnregister, catalogTimeout, codec.AppendRoutingKeys(nil, localities[:count])); err != nil {
+		if _, err := r.term.Router.Call(context.Background(), owner.ID, rpc.MethodUnregister, catalogTimeout, codec.AppendRoutingKeys(nil, localities[:count])); err != nil {
 			return fmt.Errorf("remove empty localities of shard %d: %w", owner.ID, err)
 		}
 		localities = localities[count:]

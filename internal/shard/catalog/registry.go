@@ -229,7 +229,7 @@ func (r *Registry) sendCatalogChange(registrations []*registration, change state
 
 // callCatalog sends a CatalogOperation.
 func (r *Registry) callCatalog(holder clustermap.ShardID, body []byte) (*wire.Reader, error) {
-	return r.routes.callShard(holder, codec.MethodChangeCatalog, body)
+	return r.routes.callShard(holder, rpc.MethodChangeCatalog, body)
 }
 
 // PrepareCleanup returns the check of the localities that have shrunk, or nil if none is due.

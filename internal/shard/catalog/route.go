@@ -11,7 +11,6 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -91,7 +90,7 @@ func (t *routeTable) probeShard(shard clustermap.ShardID, route *indirectRoute) 
 		}
 	}
 	sched.RunParallel(t.term.Scheduler, len(addresses), func(index int) {
-		if _, err := t.callThrough(addresses[index], shard, codec.MethodGetLayouts, wire.AppendUvarint(nil, 0)); isUnreachable(err) {
+		if _, err := t.callThrough(addresses[index], shard, rpc.MethodGetLayouts, wire.AppendUvarint(nil, 0)); isUnreachable(err) {
 			return
 		}
 		t.mutex.Lock()
@@ -111,7 +110,7 @@ func (t *routeTable) callThrough(address string, shard clustermap.ShardID, metho
 		return t.term.Router.CallAfterPing(context.Background(), shard, method, catalogTimeout, body)
 	}
 	target := wire.AppendUvarint(wire.AppendUvarint(nil, shard), method)
-	response, err := t.transport.Call(context.Background(), address, codec.MethodForwardCatalogCall, catalogTimeout+rpc.SilenceTimeout, target, body)
+	response, err := t.transport.Call(context.Background(), address, rpc.MethodForwardCatalogCall, catalogTimeout+rpc.SilenceTimeout, target, body)
 	if err != nil {
 		return nil, protocol.NewError(protocol.ClassifyCallError(err), "forward through %s: %v", address, err)
 	}
@@ -122,9 +121,9 @@ func (t *routeTable) callThrough(address string, shard clustermap.ShardID, metho
 	return reader, reader.Err()
 }
 
-// ServeForwardedCalls adds codec.MethodForwardCatalogCall to server.
+// ServeForwardedCalls adds rpc.MethodForwardCatalogCall to server.
 func ServeForwardedCalls(server rpc.Server, shards *router.Router) {
-	server.Handle(codec.MethodForwardCatalogCall, func(incoming rpc.Request) ([][]byte, error) {
+	server.Handle(rpc.MethodForwardCatalogCall, func(incoming rpc.Request) ([][]byte, error) {
 		request := wire.NewReader(incoming.Body)
 		shard, method := clustermap.ShardID(request.Uvarint()), rpc.Method(request.Int(math.MaxUint16))
 		if request.Err() != nil {

@@ -2,29 +2,15 @@ package codec
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/kv"
 )
 
-// FormatVersion starts the value of every stored record.
-const FormatVersion = 1
-
 // A record's key is shardKeySpace, the shard's ID, its kind, and a suffix.
 const (
 	shardKeySpace = 's'
-
-	SegmentRecordKind      = 'g'
-	RangeStateRecordKind   = 'l'
-	PayloadRecordKind      = 'p'
-	PayloadUsageRecordKind = 'q'
-	TotalsRecordKind       = 't'
-	SegmentUsageRecordKind = 'u'
-	IndexRecordKind        = 'x'
-	ResultRecordKind       = 'y'
 
 	RecordKeyPrefixLength = 6
 )
@@ -56,17 +42,4 @@ func GetRecordSpan(id clustermap.ShardID) kv.Span {
 // GetShardSpan returns the span of all records of a shard.
 func GetShardSpan(id clustermap.ShardID) kv.Span {
 	return kv.Span{Start: GetRecordKey(id, 0), End: GetRecordKey(id, 0xff)}
-}
-
-// DecodeVersioned checks the format version of value and passes the rest to decode.
-func DecodeVersioned(name string, value []byte, decode func(reader *wire.Reader)) error {
-	reader := wire.NewReader(value)
-	if version := reader.Byte(); version > FormatVersion {
-		return fmt.Errorf("%s has format version %d, but this release reads up to %d", name, version, FormatVersion)
-	}
-	decode(reader)
-	if reader.Err() != nil {
-		return fmt.Errorf("decode %s: %w", name, reader.Err())
-	}
-	return nil
 }

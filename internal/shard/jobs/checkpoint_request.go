@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/leadership"
 	"stripeseal/internal/storage/checkpoint"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -75,7 +76,7 @@ func (c *Checkpointer) WaitForMap(version uint64) error {
 func waitForCheckpoint(term *leadership.Term, shard clustermap.ShardID, request CheckpointRequest, timeout time.Duration) (tile.Range, error) {
 	body := wire.AppendBool(wire.AppendUvarint(nil, request.mapVersion), request.isAwaited)
 	for deadline := term.Now() + timeout; term.Now() < deadline; {
-		reader, err := term.Router.Call(context.Background(), shard, codec.MethodRequireCheckpoint, splitCallTimeout, body)
+		reader, err := term.Router.Call(context.Background(), shard, rpc.MethodRequireCheckpoint, splitCallTimeout, body)
 		if err != nil {
 			return tile.Range{}, fmt.Errorf("ask shard %d for a checkpoint: %w", shard, err)
 		}

@@ -135,8 +135,8 @@ func (b *Budget) Update(s *leadership.Node, store kv.Store, sample BudgetSample)
 // store makes the estimate durable with the next flush of the index.
 func (b *Budget) store(store kv.Store) error {
 	batch := store.NewBatch()
-	batch.Set([]byte{clusterBudgetKey}, b.cluster.Append([]byte{codec.FormatVersion}))
-	batch.Set([]byte(totalLedgerKey), b.cluster.AppendTotalLedger([]byte{codec.FormatVersion}))
+	batch.Set([]byte{clusterBudgetKey}, b.cluster.Append([]byte{codec.RecordVersion1}))
+	batch.Set([]byte(totalLedgerKey), b.cluster.AppendTotalLedger([]byte{codec.RecordVersion1}))
 	return batch.Commit()
 }
 
@@ -148,10 +148,10 @@ func (b *Budget) Load(store kv.Store) error {
 	}
 	var loaded compaction.ClusterBudget
 	if value, isFound := iterator.Find([]byte{clusterBudgetKey}); isFound {
-		err = codec.DecodeVersioned("cluster budget", value, func(reader *wire.Reader) { loaded = compaction.ReadClusterBudget(reader) })
+		err = codec.DecodeVersioned("cluster budget", codec.RecordVersion1, value, func(reader *wire.Reader) { loaded = compaction.ReadClusterBudget(reader) })
 	}
 	if value, isFound := iterator.Find([]byte(totalLedgerKey)); isFound && err == nil {
-		err = codec.DecodeVersioned("cluster budget with forced writes", value, loaded.ReadTotalLedger)
+		err = codec.DecodeVersioned("cluster budget with forced writes", codec.RecordVersion1, value, loaded.ReadTotalLedger)
 	}
 	if err := errors.Join(err, iterator.Close()); err != nil {
 		return err

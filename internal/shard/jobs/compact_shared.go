@@ -13,6 +13,7 @@ import (
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A segment that shards share after a split is freed only once each has rewritten its part. Shards that chose
@@ -217,7 +218,7 @@ func (s *sharedCompactor) callShard(shard clustermap.ShardID, request SharedComp
 		ids[position] = request.ids[index]
 	}
 	body := wire.AppendBool(codec.AppendSlice(nil, ids), request.isEvacuation)
-	reader, err := s.term.Router.Call(context.Background(), shard, codec.MethodCompactShared, publicationTimeout, body)
+	reader, err := s.term.Router.Call(context.Background(), shard, rpc.MethodCompactShared, publicationTimeout, body)
 	if err != nil {
 		return err
 	}

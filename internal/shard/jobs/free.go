@@ -12,6 +12,7 @@ import (
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -191,7 +192,7 @@ func QueryOrphans(shards *router.Router, shard clustermap.ShardID, node clusterm
 		}
 		return orphans, undecided, nil
 	}
-	reader, err := shards.Call(context.Background(), shard, codec.MethodFindOrphans, findOrphansTimeout, codec.AppendSlice(wire.AppendUvarint(nil, node), ids))
+	reader, err := shards.Call(context.Background(), shard, rpc.MethodFindOrphans, findOrphansTimeout, codec.AppendSlice(wire.AppendUvarint(nil, node), ids))
 	if err != nil {
 		return nil, nil, err
 	}

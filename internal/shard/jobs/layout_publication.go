@@ -14,6 +14,7 @@ import (
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/rpc"
 )
 
 // After a split, other shards read a segment by their own copies of its layout. A chunk that has been
@@ -50,7 +51,7 @@ func (e *environment) publishLayouts(ids []chunkstore.SegmentID) error {
 		return errSegmentInUse
 	}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		if _, err := e.term.Router.Call(context.Background(), shard, codec.MethodRefreshLayouts, publicationTimeout, codec.AppendSlice(nil, byShard[shard])); err != nil {
+		if _, err := e.term.Router.Call(context.Background(), shard, rpc.MethodRefreshLayouts, publicationTimeout, codec.AppendSlice(nil, byShard[shard])); err != nil {
 			return fmt.Errorf("publish layouts to shard %d: %w", shard, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/rpc"
 )
 
 // Shards that are restored from checkpoints are of different times. This file makes them agree on the
@@ -58,7 +59,7 @@ func (r *Reclaimer) DropStaleReferences() error {
 }
 
 func (r *Reclaimer) dropStaleBatch(shard clustermap.ShardID, ids []chunkstore.SegmentID) error {
-	reader, err := r.term.Router.Call(context.Background(), shard, codec.MethodFindSegments, splitCallTimeout, codec.AppendSlice(nil, ids))
+	reader, err := r.term.Router.Call(context.Background(), shard, rpc.MethodFindSegments, splitCallTimeout, codec.AppendSlice(nil, ids))
 	if err != nil {
 		return err
 	}

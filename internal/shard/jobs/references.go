@@ -17,6 +17,7 @@ import (
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/rpc"
 )
 
 // This file is a leader's work on the segments that another shard owns after a split. The shard that
@@ -83,7 +84,7 @@ func (r *repairer) refreshFromOwner(owner clustermap.ShardID, records []state.Se
 	for index, record := range records {
 		ids[index] = record.Layout.ID
 	}
-	reader, err := r.term.Router.Call(context.Background(), owner, codec.MethodGetLayouts, splitCallTimeout, codec.AppendSlice(nil, ids))
+	reader, err := r.term.Router.Call(context.Background(), owner, rpc.MethodGetLayouts, splitCallTimeout, codec.AppendSlice(nil, ids))
 	if err != nil {
 		return fmt.Errorf("get layouts from shard %d: %w", owner, err)
 	}
@@ -136,7 +137,7 @@ func (r *Reclaimer) scheduleReferenceGrowth(clusterMap *clustermap.Map) {
 
 // sendAttribution commits a change of budget or attribution in another shard.
 func sendAttribution(term *leadership.Term, shard clustermap.ShardID, shared state.Operation) error {
-	if _, err := term.Router.Call(context.Background(), shard, codec.MethodAttribution, splitCallTimeout, shared.Append(nil)); err != nil {
+	if _, err := term.Router.Call(context.Background(), shard, rpc.MethodAttribution, splitCallTimeout, shared.Append(nil)); err != nil {
 		return fmt.Errorf("send a share to shard %d: %w", shard, err)
 	}
 	return nil

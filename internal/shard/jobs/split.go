@@ -19,6 +19,7 @@ import (
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A split copies the upper parts of a shard's index into new Raft groups, the children, on any nodes.
@@ -197,7 +198,7 @@ func (s *Splitter) reserveChildren(starts ...tile.RoutingKey) error {
 
 // callSplitStep commits a step in another shard, and returns the references of the response.
 func callSplitStep(term *leadership.Term, shard clustermap.ShardID, step *state.SplitOperation) ([]state.SegmentReference, error) {
-	reader, err := term.Router.Call(context.Background(), shard, codec.MethodSplitStep, splitCallTimeout, step.Append(nil))
+	reader, err := term.Router.Call(context.Background(), shard, rpc.MethodSplitStep, splitCallTimeout, step.Append(nil))
 	if err != nil {
 		return nil, fmt.Errorf("step %d in shard %d: %w", step.Step, shard, err)
 	}

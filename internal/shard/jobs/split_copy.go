@@ -7,12 +7,12 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
+	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -89,7 +89,7 @@ func (s *childCopy) copyKeys(keys []tile.RoutingKey) error {
 		sending := &sequencer.PendingCall{}
 		s.sending = sending
 		s.term.Scheduler.Go(func() {
-			_, err := s.term.Router.Call(context.Background(), s.childID, codec.MethodImport, splitCallTimeout, body...)
+			_, err := s.term.Router.Call(context.Background(), s.childID, rpc.MethodImport, splitCallTimeout, body...)
 			sending.Finish(err)
 		})
 	}

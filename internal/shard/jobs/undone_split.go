@@ -7,12 +7,12 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/segment"
+	"stripeseal/internal/transport/rpc"
 )
 
 // A forced recovery can undo a split after the child has compacted. The parent's index then locates tiles in freed segments,
@@ -109,7 +109,7 @@ func (j *Set) IsSearchingOrphans(clusterMap *clustermap.Map) bool {
 // awaits its recovery has no leader.
 func AreSearchesFinished(shards *router.Router) bool {
 	return !slices.ContainsFunc(shards.GetMap().Shards, func(record clustermap.Shard) bool {
-		reader, err := shards.Call(context.Background(), record.ID, codec.MethodCheckSearch, findOrphansTimeout)
+		reader, err := shards.Call(context.Background(), record.ID, rpc.MethodCheckSearch, findOrphansTimeout)
 		return err != nil || !reader.Bool()
 	})
 }

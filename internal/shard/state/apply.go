@@ -185,7 +185,7 @@ func (c *applyContext) getSegmentKey(kind byte, id chunkstore.SegmentID) []byte 
 }
 
 func (c *applyContext) storeSegment(record SegmentRecord) {
-	c.buffer = record.Append(append(c.buffer[:0], codec.FormatVersion))
+	c.buffer = record.Append(append(c.buffer[:0], codec.RecordVersion1))
 	c.batch.Set(c.getSegmentKey(codec.SegmentRecordKind, record.Layout.ID), c.buffer)
 }
 
@@ -218,7 +218,7 @@ func (c *applyContext) storeUsage() {
 	for _, changed := range c.changedPayloads {
 		changed.isChanged = false
 		if changed.LiveCount > 0 && changed.LiveBytes < changed.Ref.Size {
-			c.buffer = wire.AppendUvarint(wire.AppendUvarint(append(c.buffer[:0], codec.FormatVersion), changed.LiveBytes), changed.LiveCount)
+			c.buffer = wire.AppendUvarint(wire.AppendUvarint(append(c.buffer[:0], codec.RecordVersion1), changed.LiveBytes), changed.LiveCount)
 			c.batch.Set(codec.GetPayloadKey(c.id, codec.PayloadUsageRecordKind, changed.Ref.Index), c.buffer)
 			changed.isUsageStored = true
 		}

@@ -16,10 +16,7 @@ import (
 // whose records are missing or out of date counts its index again. See journal/decisions/bucket-usage.md.
 
 const (
-	// bucketUsageRecordKind is outside GetRecordSpan, as reclaimTimeRecordKind is. The key's suffix is a
-	// bucket's name, or empty for the header.
-	bucketUsageRecordKind = '~'
-	countSliceSize        = 1024
+	countSliceSize = 1024
 )
 
 // BucketUsage is the objects of one bucket in one shard. A large object counts in the shard of its key.
@@ -86,7 +83,7 @@ func (t *Totals) appendUsageStamp(buffer []byte) []byte {
 // storeBucketUsage writes the header, and the buckets that have changed.
 func (c *applyContext) storeBucketUsage() {
 	usage := &c.usage
-	headerKey := codec.GetRecordKey(c.id, bucketUsageRecordKind)
+	headerKey := codec.GetRecordKey(c.id, codec.BucketUsageRecordKind)
 	if usage.hasStaleRecords {
 		usage.hasStaleRecords = false
 		c.batch.DeleteSpan(c.getUsageSpan())
@@ -99,18 +96,18 @@ func (c *applyContext) storeBucketUsage() {
 			c.batch.Delete(key)
 			continue
 		}
-		c.buffer = wire.AppendUvarint(append(c.buffer[:0], codec.FormatVersion), counter.TileCount)
+		c.buffer = wire.AppendUvarint(append(c.buffer[:0], codec.RecordVersion1), counter.TileCount)
 		c.buffer = wire.AppendUvarint(wire.AppendUvarint(c.buffer, counter.Bytes), counter.StagedBytes)
 		c.batch.Set(key, c.buffer)
 	}
 	usage.changed = usage.changed[:0]
 	// The cursor is a tile's key, which a purge must erase. So a restart repeats an incomplete count.
-	c.buffer = c.totals.appendUsageStamp(wire.AppendBool(append(c.buffer[:0], codec.FormatVersion), usage.isComplete))
+	c.buffer = c.totals.appendUsageStamp(wire.AppendBool(append(c.buffer[:0], codec.RecordVersion1), usage.isComplete))
 	c.batch.Set(headerKey, c.buffer)
 }
 
 func (m *Machine) getUsageSpan() kv.Span {
-	return kv.Span{Start: codec.GetRecordKey(m.id, bucketUsageRecordKind), End: codec.GetRecordKey(m.id, bucketUsageRecordKind+1)}
+	return kv.Span{Start: codec.GetRecordKey(m.id, codec.BucketUsageRecordKind), End: codec.GetRecordKey(m.id, codec.BucketUsageRecordKind+1)}
 }
 
 // loadBucketUsage follows the loading of the totals. The caller holds the mutex.
@@ -125,7 +122,7 @@ func (m *Machine) loadBucketUsage() error {
 	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
 		hasRecord = true
 		name := string(iterator.Key()[codec.RecordKeyPrefixLength:])
-		err = codec.DecodeVersioned("bucket usage record", iterator.Value(), func(reader *wire.Reader) {
+		err = codec.DecodeRecord(codec.BucketUsageRecordKind, iterator.Value(), func(reader *wire.Reader) {
 			if name == "" {
 				m.usage.isComplete = reader.Bool() && bytes.Equal(reader.Rest(), m.totals.appendUsageStamp(nil))
 				return

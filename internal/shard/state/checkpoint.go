@@ -20,10 +20,7 @@ import (
 // segments that count as wholly live, so they are repaired, moved and scrubbed like any other.
 
 const (
-	// checkpointKind needs feature level 2.
-	checkpointKind = 71
-	// checkpointRecordKind has two records, with these suffixes. Both exist from the first checkpoint on.
-	checkpointRecordKind           = 0xc0
+	// codec.CheckpointRecordKind has two records, with these suffixes. Both exist from the first checkpoint on.
 	activitySuffix, manifestSuffix = 'a', 'm'
 	// firstKeyLogSize bounds the key log of a shard that needs it only while its first base is written.
 	firstKeyLogSize = 1 << 20
@@ -91,7 +88,7 @@ func (b *trackingBatch) DeleteSpan(span kv.Span) {
 // what is of no use without the journals, what a replica derives from its index, and themselves.
 func IsCheckpointed(key []byte) bool {
 	switch key[0] {
-	case codec.PayloadRecordKind, codec.PayloadUsageRecordKind, codec.ResultRecordKind, bucketUsageRecordKind, checkpointRecordKind:
+	case codec.PayloadRecordKind, codec.PayloadUsageRecordKind, codec.ResultRecordKind, codec.BucketUsageRecordKind, codec.CheckpointRecordKind:
 		return false
 	case codec.SegmentRecordKind, codec.SegmentUsageRecordKind:
 		return !checkpoint.IsPart(chunkstore.ReadSegmentID(wire.NewReader(key[1:])))
@@ -192,12 +189,12 @@ func (m *Machine) logChangedKeys() {
 }
 
 func (m *Machine) getCheckpointKey(suffix byte) []byte {
-	return append(codec.GetRecordKey(m.id, checkpointRecordKind), suffix)
+	return append(codec.GetRecordKey(m.id, codec.CheckpointRecordKind), suffix)
 }
 
 func (m *Machine) storeActivity() {
 	s := &m.checkpoints
-	value := wire.AppendUvarint(append(make([]byte, 0, 32), codec.FormatVersion), s.ChangeIndex)
+	value := wire.AppendUvarint(append(make([]byte, 0, 32), codec.RecordVersion1), s.ChangeIndex)
 	value = wire.AppendUvarint(wire.AppendUvarint(value, s.UrgentIndex), s.VacatedIndex)
 	value = wire.AppendUvarint(wire.AppendUvarint(value, s.lastOverwriteIndex), s.WaitingSince)
 	s.batch.Set(m.getCheckpointKey(activitySuffix), wire.AppendBool(value, len(m.urgentKeys) > 0))
@@ -215,7 +212,7 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 		return err
 	}
 	if value, isFound := iterator.Find(m.getCheckpointKey(activitySuffix)); isFound {
-		err = codec.DecodeVersioned("checkpoint activity", value, func(reader *wire.Reader) {
+		err = codec.DecodeRecord(codec.CheckpointRecordKind, value, func(reader *wire.Reader) {
 			s.Activity = checkpoint.Activity{ChangeIndex: reader.Uvarint(), UrgentIndex: reader.Uvarint(), VacatedIndex: reader.Uvarint()}
 			if reader.Len() > 0 { // The record of an earlier release ends here.
 				s.OverwrittenIndex, s.WaitingSince = reader.Uvarint(), int64(reader.Uvarint())
@@ -224,7 +221,7 @@ func (m *Machine) loadCheckpoints(appliedIndex uint64) error {
 		})
 	}
 	if value, isFound := iterator.Find(m.getCheckpointKey(manifestSuffix)); isFound && err == nil {
-		err = codec.DecodeVersioned("checkpoint manifest", value, func(reader *wire.Reader) {
+		err = codec.DecodeRecord(codec.CheckpointRecordKind, value, func(reader *wire.Reader) {
 			s.SpentBytes, s.Manifest = int64(reader.Uvarint()), checkpoint.ReadManifest(reader)
 		})
 	}
@@ -300,7 +297,7 @@ func (o *CheckpointOperation) apply(c *applyContext) WriteResult {
 		s.WaitingSince = max(s.WaitingSince, o.Manifest.Time)
 	}
 	s.keyLog.Trim(o.Manifest.Index)
-	c.batch.Set(c.getCheckpointKey(manifestSuffix), o.Manifest.Append(wire.AppendUvarint([]byte{codec.FormatVersion}, s.SpentBytes)))
+	c.batch.Set(c.getCheckpointKey(manifestSuffix), o.Manifest.Append(wire.AppendUvarint([]byte{codec.RecordVersion1}, s.SpentBytes)))
 	c.storeActivity()
 	return WriteResult{}
 }

@@ -82,7 +82,7 @@ func (Inspector) SummarizeRange(shard clustermap.Shard, store kv.Reader, unappli
 	current := RangeState{Keys: shard.Range}
 	value, isStored := iterator.Find(codec.GetRecordKey(shard.ID, codec.RangeStateRecordKind))
 	if isStored {
-		err = codec.DecodeVersioned("range state", value, func(reader *wire.Reader) { current = readRangeState(reader) })
+		err = codec.DecodeRecord(codec.RangeStateRecordKind, value, func(reader *wire.Reader) { current = readRangeState(reader) })
 	}
 	if err := errors.Join(err, iterator.Close()); err != nil {
 		return nil, err

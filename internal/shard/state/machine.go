@@ -46,7 +46,7 @@ func (t Totals) GetSealedLiveBytes() int64 { return t.LiveBytes - int64(t.Staged
 func (t Totals) GetCompactionBudget() int64 { return t.Ledger.GetBudget(t.GetSealedLiveBytes()) }
 
 func (t *Totals) append(buffer []byte) []byte {
-	buffer = t.position.Append(append(buffer, codec.FormatVersion))
+	buffer = t.position.Append(append(buffer, codec.RecordVersion1))
 	for _, counter := range [...]int64{t.LogicalWritten, t.LogicalSealed, t.TileCount, t.LiveBytes} {
 		buffer = wire.AppendUvarint(buffer, counter)
 	}
@@ -114,7 +114,7 @@ func (s *Segment) GetAttributedPart(size int) int {
 }
 
 func (s *Segment) appendUsage(buffer []byte) []byte {
-	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, codec.FormatVersion), s.LiveBytes), s.AttributedBytes)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, codec.RecordVersion1), s.LiveBytes), s.AttributedBytes)
 	return codec.AppendSlice(wire.AppendUvarint(buffer, s.OwnerShard), s.References)
 }
 
@@ -170,10 +170,8 @@ func (m *Machine) Load(appliedIndex uint64) ([]replication.PayloadRef, error) {
 		return nil, err
 	}
 	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
-		key := iterator.Key()
-		err = codec.DecodeVersioned("shard record", iterator.Value(), func(reader *wire.Reader) {
-			m.loadRecord(key[codec.RecordKeyPrefixLength-1], key[codec.RecordKeyPrefixLength:], reader)
-		})
+		kind, suffix := iterator.Key()[codec.RecordKeyPrefixLength-1], iterator.Key()[codec.RecordKeyPrefixLength:]
+		err = codec.DecodeRecord(kind, iterator.Value(), func(reader *wire.Reader) { m.loadRecord(kind, suffix, reader) })
 	}
 	if err := errors.Join(err, iterator.Close(), m.loadReclaimTimes(), m.loadBucketUsage()); err != nil {
 		return nil, fmt.Errorf("load shard %d: %w", m.id, err)
@@ -232,7 +230,7 @@ func newSealedSegment(record SegmentRecord, now time.Duration) *Segment {
 }
 
 func appendPayloadRecord(buffer []byte, ref replication.PayloadRef, keys []tile.RoutingKey) []byte {
-	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, codec.FormatVersion), ref.Term), ref.Size)
+	buffer = wire.AppendUvarint(wire.AppendUvarint(append(buffer, codec.RecordVersion1), ref.Term), ref.Size)
 	return codec.AppendRoutingKeys(wire.AppendUint32(buffer, ref.Checksum), keys)
 }
 

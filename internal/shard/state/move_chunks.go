@@ -5,9 +5,6 @@ import (
 	"stripeseal/internal/storage/segment"
 )
 
-// moveChunksKind needs feature level 2.
-const moveChunksKind = 75
-
 // MoveChunksOperation is a ReplaceChunksOperation whose new chunks are charged to the write budget.
 type MoveChunksOperation struct {
 	Layout *segment.Layout

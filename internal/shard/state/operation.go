@@ -23,63 +23,6 @@ type Operation interface {
 	apply(change *applyContext) WriteResult
 }
 
-// The first byte of an encoded operation is its kind.
-const (
-	writeKind = iota + 1
-	relocateKind
-	replaceChunksKind
-	removeSegmentsKind
-	CatalogKind
-	splitKind
-	importKind
-	inheritBudgetKind
-	growReferencesKind
-	mapVersionKind
-	insertKind
-	// prefixDeleteKind needs feature level 2.
-	prefixDeleteKind = 50
-	// loseKind needs feature level 2.
-	loseKind = 60
-)
-
-// ReadOperation reads what Operation.Append wrote.
-func ReadOperation(reader *wire.Reader) Operation {
-	switch kind := reader.Byte(); kind {
-	case writeKind, insertKind:
-		return readWriteOperation(reader, kind == insertKind)
-	case relocateKind:
-		return readRelocateOperation(reader)
-	case replaceChunksKind:
-		return &ReplaceChunksOperation{Layout: segment.ReadLayout(reader)}
-	case moveChunksKind:
-		return &MoveChunksOperation{Layout: segment.ReadLayout(reader)}
-	case removeSegmentsKind:
-		return &RemoveSegmentsOperation{IDs: codec.ReadSlice(reader, chunkstore.ReadSegmentID)}
-	case CatalogKind:
-		return ReadCatalogOperation(reader)
-	case splitKind:
-		return readSplitOperation(reader)
-	case importKind:
-		return readImportOperation(reader)
-	case prefixDeleteKind:
-		return &PrefixDeleteOperation{Key: tile.RoutingKey(reader.Text())}
-	case checkpointKind:
-		return readCheckpointOperation(reader)
-	case adoptKind:
-		return readAdoptOperation(reader)
-	case loseKind:
-		return readLoseOperation(reader)
-	case mapVersionKind:
-		return &MapVersionOperation{Version: reader.Uvarint()}
-	case inheritBudgetKind:
-		return readInheritBudgetOperation(reader)
-	case growReferencesKind:
-		return &GrowReferencesOperation{References: codec.ReadSlice(reader, ReadSegmentReference)}
-	}
-	reader.Fail()
-	return nil
-}
-
 // SegmentRecord is the immutable description of a segment.
 type SegmentRecord struct {
 	Layout   *segment.Layout

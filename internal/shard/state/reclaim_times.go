@@ -14,10 +14,6 @@ import (
 // They are Unix milliseconds from the log's write operations, so a replay gives the same ones.
 
 const (
-	// reclaimTimeRecordKind is outside GetRecordSpan, so the first release copies and deletes these
-	// records with their shard, and never reads them. The key's suffix is a segment's ID for its
-	// DueAt, or empty for loadSeenAt and loadSeenBytes.
-	reclaimTimeRecordKind = 'z'
 	// loadSampleDivisor is the share of a shard's live bytes whose writing counts as load.
 	loadSampleDivisor = 64
 )
@@ -36,31 +32,31 @@ func (c *applyContext) storeReclaimTimes() {
 		isWaiting := changed.LiveBytes > 0 && compaction.IsDue(changed.AttributedBytes, changed.LiveBytes)
 		if isWaiting && changed.DueAt != changed.storedDueAt {
 			changed.storedDueAt = changed.DueAt
-			c.batch.Set(c.getSegmentKey(reclaimTimeRecordKind, changed.Layout.ID), wire.AppendUvarint([]byte{codec.FormatVersion}, changed.DueAt))
+			c.batch.Set(c.getSegmentKey(codec.ReclaimTimeRecordKind, changed.Layout.ID), wire.AppendUvarint([]byte{codec.RecordVersion1}, changed.DueAt))
 		} else if !isWaiting && changed.storedDueAt != 0 {
 			changed.storedDueAt = 0
-			c.batch.Delete(c.getSegmentKey(reclaimTimeRecordKind, changed.Layout.ID))
+			c.batch.Delete(c.getSegmentKey(codec.ReclaimTimeRecordKind, changed.Layout.ID))
 		}
 	}
 	times := &c.reclaimTimes
 	if times.lastWriteAt != 0 && c.totals.LogicalWritten-times.loadSeenBytes > c.totals.LiveBytes/loadSampleDivisor {
 		times.loadSeenAt, times.loadSeenBytes = times.lastWriteAt, c.totals.LogicalWritten
-		value := wire.AppendUvarint(wire.AppendUvarint([]byte{codec.FormatVersion}, times.loadSeenAt), times.loadSeenBytes)
-		c.batch.Set(codec.GetRecordKey(c.id, reclaimTimeRecordKind), value)
+		value := wire.AppendUvarint(wire.AppendUvarint([]byte{codec.RecordVersion1}, times.loadSeenAt), times.loadSeenBytes)
+		c.batch.Set(codec.GetRecordKey(c.id, codec.ReclaimTimeRecordKind), value)
 	}
 }
 
 // loadReclaimTimes follows the loading of the segments. The caller holds the mutex.
 func (m *Machine) loadReclaimTimes() error {
 	m.reclaimTimes = reclaimTimes{}
-	span := kv.Span{Start: codec.GetRecordKey(m.id, reclaimTimeRecordKind), End: codec.GetRecordKey(m.id, reclaimTimeRecordKind+1)}
+	span := kv.Span{Start: codec.GetRecordKey(m.id, codec.ReclaimTimeRecordKind), End: codec.GetRecordKey(m.id, codec.ReclaimTimeRecordKind+1)}
 	iterator, err := m.store.NewIterator(span)
 	if err != nil {
 		return err
 	}
 	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
 		suffix := iterator.Key()[codec.RecordKeyPrefixLength:]
-		err = codec.DecodeVersioned("reclaim time record", iterator.Value(), func(reader *wire.Reader) {
+		err = codec.DecodeRecord(codec.ReclaimTimeRecordKind, iterator.Value(), func(reader *wire.Reader) {
 			storedAt := int64(reader.Uvarint())
 			if len(suffix) == 0 {
 				m.reclaimTimes.loadSeenAt, m.reclaimTimes.loadSeenBytes = storedAt, int64(reader.Uvarint())

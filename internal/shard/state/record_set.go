@@ -93,7 +93,7 @@ func (s *recordSet) store(id clustermap.ShardID, batch kv.Batch) {
 		case !stored.Exists:
 			batch.Delete(key)
 		case stored.Key.IsCatalog():
-			value = stored.Generation.Append(append(value[:0], codec.FormatVersion))
+			value = stored.Generation.Append(append(value[:0], codec.RecordVersion1))
 			batch.Set(key, value)
 		default:
 			value = stored.Entry.Append(value[:0])

@@ -13,9 +13,6 @@ import (
 	"stripeseal/internal/storage/segment"
 )
 
-// adoptKind needs feature level 2.
-const adoptKind = 72
-
 // Restorer turns the records of a checkpoint into those of a shard that has lost its journals.
 type Restorer struct {
 	// Target is the shard as the map has it. Source has written the checkpoint: Target, or an ancestor.
@@ -55,7 +52,7 @@ func (r *Restorer) Restore(readPart checkpoint.PartReader) error {
 			restored.Phase, restored.Peer = PhaseHandingOff, r.Target.ID
 		}
 	}
-	return r.Put(codec.GetRecordKey(r.Target.ID, codec.RangeStateRecordKind), restored.Append([]byte{codec.FormatVersion}))
+	return r.Put(codec.GetRecordKey(r.Target.ID, codec.RangeStateRecordKind), restored.Append([]byte{codec.RecordVersion1}))
 }
 
 // convertedKinds is the records that a restore may change. It copies all others.
@@ -74,8 +71,9 @@ func (r *Restorer) restoreRecord(key, value []byte) (err error) {
 // convertValue keeps the bytes that follow the fields which it changes.
 func (r *Restorer) convertValue(key, value []byte) (converted []byte, err error) {
 	kind, suffix := key[0], key[1:]
-	converted, isInherited := []byte{codec.FormatVersion}, r.Source != r.Target.ID
-	err = codec.DecodeVersioned("checkpoint record", value, func(reader *wire.Reader) {
+	isInherited := r.Source != r.Target.ID
+	err = codec.DecodeRecord(kind, value, func(reader *wire.Reader) {
+		converted = []byte{codec.GetRecordVersion(value)}
 		switch {
 		case kind == codec.IndexRecordKind && !tile.RoutingKey(suffix).IsCatalog():
 			location := tileindex.ReadLocation(reader)
@@ -123,7 +121,7 @@ func ListRecordKeys(key, value []byte) (keys []tile.RoutingKey, isKnown bool) {
 		reader := wire.NewReader(value[1:])
 		record := readSegmentRecord(reader)
 		return []tile.RoutingKey{record.FirstKey, record.LastKey}, reader.Err() == nil
-	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, reclaimTimeRecordKind:
+	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind:
 		return nil, true
 	}
 	return nil, false

@@ -49,7 +49,7 @@ func (r *Restorer) restorePayloads() error {
 		liveCounts[staged.payloadIndex]++
 	}
 	for _, index := range slices.Sorted(maps.Keys(liveCounts)) {
-		usage := wire.AppendUvarint(wire.AppendUvarint([]byte{codec.FormatVersion}, liveBytes[index]), liveCounts[index])
+		usage := wire.AppendUvarint(wire.AppendUvarint([]byte{codec.RecordVersion1}, liveBytes[index]), liveCounts[index])
 		err := errors.Join(
 			r.Put(codec.GetPayloadKey(r.Target.ID, codec.PayloadRecordKind, index), r.payloadRecords[index]),
 			r.Put(codec.GetPayloadKey(r.Target.ID, codec.PayloadUsageRecordKind, index), usage))

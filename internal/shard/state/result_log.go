@@ -75,7 +75,7 @@ func (m *Machine) getResultKey(generation, number int) []byte {
 
 // storeResults adds the record of commands, which follow position.
 func (c *applyContext) storeResults(commands []Command, results [][]WriteResult, position protocol.Fence) {
-	c.buffer = append(c.buffer[:0], codec.FormatVersion)
+	c.buffer = append(c.buffer[:0], codec.RecordVersion1)
 	writeCount, previousTime := 0, int64(0)
 	for commandIndex, applied := range commands {
 		for index, decoded := range applied.Operations {
@@ -138,12 +138,12 @@ func (v View) ReadResults() (*StoredResults, error) {
 	}
 	var stored Totals
 	if value, isFound := iterator.Find(codec.GetRecordKey(m.id, codec.TotalsRecordKind)); isFound {
-		err = codec.DecodeVersioned("shard record", value, stored.read)
+		err = codec.DecodeRecord(codec.TotalsRecordKind, value, stored.read)
 	}
 	loaded := &StoredResults{Floor: stored.results.floor, Results: map[uint64]WriteResult{}}
 	for generation, count := range stored.results.recordCounts {
 		for isValid := count > 0 && iterator.SeekGE(m.getResultKey(generation, 0)); isValid && count > 0 && err == nil; isValid = iterator.Next() {
-			err, count = codec.DecodeVersioned("result record", iterator.Value(), loaded.readRecord), count-1
+			err, count = codec.DecodeRecord(codec.ResultRecordKind, iterator.Value(), loaded.readRecord), count-1
 		}
 	}
 	if err := errors.Join(err, iterator.Close()); err != nil {
@@ -154,7 +154,7 @@ func (v View) ReadResults() (*StoredResults, error) {
 
 // storeTermEnd records that the next command after the last applied one is from nextTerm.
 func (c *applyContext) storeTermEnd(nextTerm uint64) {
-	c.buffer = wire.AppendUvarint(c.totals.position.Append(append(c.buffer[:0], codec.FormatVersion)), nextTerm)
+	c.buffer = wire.AppendUvarint(c.totals.position.Append(append(c.buffer[:0], codec.RecordVersion1)), nextTerm)
 	c.batch.Set(c.getResultKey(termEndGeneration, int(nextTerm%termEndCount)), c.buffer)
 }
 
@@ -167,7 +167,7 @@ func (v View) IsAfterTermEnd(fence protocol.Fence) (isAfter bool, err error) {
 		return false, err
 	}
 	for isValid := iterator.SeekGE(span.Start); isValid && !isAfter && err == nil; isValid = iterator.Next() {
-		err = codec.DecodeVersioned("term end record", iterator.Value(), func(reader *wire.Reader) {
+		err = codec.DecodeRecord(codec.ResultRecordKind, iterator.Value(), func(reader *wire.Reader) {
 			end, nextTerm := protocol.ReadFence(reader), reader.Uvarint()
 			isAfter = !fence.IsBefore(end) && fence.Term < nextTerm
 		})

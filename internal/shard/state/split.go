@@ -55,7 +55,7 @@ func readRangeState(reader *wire.Reader) RangeState {
 
 func (c *applyContext) setRangeState(next RangeState) {
 	c.rangeState.Store(&next)
-	c.batch.Set(codec.GetRecordKey(c.id, codec.RangeStateRecordKind), next.Append([]byte{codec.FormatVersion}))
+	c.batch.Set(codec.GetRecordKey(c.id, codec.RangeStateRecordKind), next.Append([]byte{codec.RecordVersion1}))
 }
 
 // SegmentReference is the tiles of a segment that a child has taken over. The owner keeps the segment until

@@ -117,7 +117,7 @@ func (v View) ReadPayloadKeys(payloadIndexes []uint64) ([][]tile.RoutingKey, err
 	keys := make([][]tile.RoutingKey, len(payloadIndexes))
 	for position, index := range payloadIndexes {
 		if value, isFound := iterator.Find(codec.GetPayloadKey(v.machine.id, codec.PayloadRecordKind, index)); isFound && err == nil {
-			err = codec.DecodeVersioned("payload record", value, func(reader *wire.Reader) {
+			err = codec.DecodeRecord(codec.PayloadRecordKind, value, func(reader *wire.Reader) {
 				readPayloadRef(reader, index)
 				keys[position] = codec.ReadRoutingKeys(reader)
 			})

@@ -73,7 +73,7 @@ func (e *Entry) IsLost() bool { return e.Info.Size > 0 && e.Location == Location
 
 // Append appends the stored encoding.
 func (e *Entry) Append(buffer []byte) []byte {
-	return e.Info.Append(e.Location.Append(append(buffer, codec.FormatVersion)))
+	return e.Info.Append(e.Location.Append(append(buffer, codec.RecordVersion1)))
 }
 
 // ComputeChecksum detects damage to a copy of the entry in memory. It is never stored.
@@ -89,7 +89,7 @@ func DecodeEntry(value []byte) (Entry, error) {
 	reader := wire.NewReader(value)
 	version := reader.Byte()
 	entry := Entry{Location: ReadLocation(reader), Info: tile.ReadInfo(reader)}
-	if version != codec.FormatVersion || reader.Err() != nil {
+	if version != codec.RecordVersion1 || reader.Err() != nil {
 		return entry, fmt.Errorf("decode index entry of format version %d: %w", version, wire.ErrMalformed)
 	}
 	entry.Info.Attributes = append([]byte(nil), entry.Info.Attributes...)

@@ -28,7 +28,7 @@ func ReadRecord(index *Reader, key tile.RoutingKey) Record {
 	loaded.Exists = isFound
 	if isFound && key.IsCatalog() {
 		var generation codec.CatalogGeneration
-		if err := codec.DecodeVersioned("catalog record", value, func(reader *wire.Reader) { generation = codec.CatalogGeneration(protocol.ReadFence(reader)) }); err != nil {
+		if err := codec.DecodeVersioned("catalog record", codec.RecordVersion1, value, func(reader *wire.Reader) { generation = codec.CatalogGeneration(protocol.ReadFence(reader)) }); err != nil {
 			index.err = err
 		}
 		loaded.Generation = generation

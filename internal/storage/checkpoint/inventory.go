@@ -19,12 +19,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// Every node serves these methods to holders of the node secret, also before it has joined.
-const (
-	methodListChunks rpc.Method = 177            // JSON: shard ID, chunkstore.Listing
-	methodReadChunk             = 178 | rpc.Bulk // chunk ID, its verified data
-)
-
 const (
 	callTimeout     = 30 * time.Second
 	callConcurrency = 32
@@ -40,10 +34,10 @@ type ChunkSource interface {
 
 // Serve adds the handlers.
 func Serve(server rpc.Server, getSource func() ChunkSource) {
-	rpc.HandleJSON(server, methodListChunks, func(_ string, shard clustermap.ShardID) (chunkstore.Listing, error) {
+	rpc.HandleJSON(server, rpc.MethodListChunks, func(_ string, shard clustermap.ShardID) (chunkstore.Listing, error) {
 		return getSource().ListShard(shard), nil
 	})
-	server.Handle(methodReadChunk, func(request rpc.Request) ([][]byte, error) {
+	server.Handle(rpc.MethodReadUnlocatedChunk, func(request rpc.Request) ([][]byte, error) {
 		data, err := getSource().ReadWhole(chunkstore.ReadChunkID(wire.NewReader(request.Body)))
 		return [][]byte{data}, err
 	})
@@ -104,7 +98,7 @@ func (f *Finder) ListChunks(shard clustermap.ShardID) (*Inventory, error) {
 
 func (f *Finder) listNode(address string, shard clustermap.ShardID) (chunkstore.Listing, error) {
 	for deadline := f.Scheduler.Now() + scanTimeout; ; sched.Sleep(f.Scheduler, scanPollInterval) {
-		listing, err := rpc.CallJSON[chunkstore.Listing](context.Background(), f.Transport, address, methodListChunks, callTimeout, shard)
+		listing, err := rpc.CallJSON[chunkstore.Listing](context.Background(), f.Transport, address, rpc.MethodListChunks, callTimeout, shard)
 		switch {
 		case err != nil:
 			return listing, fmt.Errorf("list the chunks of %s: %w", address, err)
@@ -169,7 +163,7 @@ func (v *Inventory) ReadPart(part PartID) ([]byte, error) {
 		batch := rest[:min(geometry.DataCount-readCount, len(rest))]
 		rest = rest[len(batch):]
 		sched.RunParallel(v.scheduler, len(batch), func(index int) {
-			data, err := v.transport.Call(context.Background(), batch[index].address, methodReadChunk, callTimeout, batch[index].id.Append(nil))
+			data, err := v.transport.Call(context.Background(), batch[index].address, rpc.MethodReadUnlocatedChunk, callTimeout, batch[index].id.Append(nil))
 			mutex.Lock()
 			defer mutex.Unlock()
 			if position := int(batch[index].id.Position); err == nil && position < len(chunks) && chunks[position] == nil {

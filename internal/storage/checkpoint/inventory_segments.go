@@ -25,7 +25,7 @@ func (v *Inventory) ReadChunks(id chunkstore.SegmentID) (chunks [][]byte, _ erro
 	copies := v.copies[id]
 	contents, failures := make([][]byte, len(copies)), make([]error, len(copies))
 	sched.RunParallel(v.scheduler, len(copies), func(index int) {
-		contents[index], failures[index] = v.transport.Call(context.Background(), copies[index].address, methodReadChunk, callTimeout, copies[index].id.Append(nil))
+		contents[index], failures[index] = v.transport.Call(context.Background(), copies[index].address, rpc.MethodReadUnlocatedChunk, callTimeout, copies[index].id.Append(nil))
 	})
 	for index, stored := range copies {
 		if _, isAnswer := errors.AsType[rpc.RemoteError](failures[index]); isAnswer {

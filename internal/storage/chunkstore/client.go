@@ -99,11 +99,11 @@ func (c rpcClient) call(address string, method rpc.Method, timeout time.Duration
 }
 
 func (c rpcClient) Write(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
-	return c.sendChunk(address, methodWrite, id, parts, checksum, cause)
+	return c.sendChunk(address, rpc.MethodWriteChunk, id, parts, checksum, cause)
 }
 
 func (c rpcClient) WriteThrough(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
-	return c.sendChunk(address, methodWriteThrough, id, parts, checksum, cause)
+	return c.sendChunk(address, rpc.MethodWriteChunkThrough, id, parts, checksum, cause)
 }
 
 func (c rpcClient) WriteReserved(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
@@ -111,7 +111,7 @@ func (c rpcClient) WriteReserved(address string, id ChunkID, parts [][]byte, che
 	if !errors.Is(err, ErrFull) {
 		return storageEpoch, err
 	}
-	if storageEpoch, err = c.sendChunk(address, methodWriteReserved, id, parts, checksum, cause); errors.Is(err, rpc.ErrNotSent) {
+	if storageEpoch, err = c.sendChunk(address, rpc.MethodWriteChunkReserved, id, parts, checksum, cause); errors.Is(err, rpc.ErrNotSent) {
 		return 0, ErrFull
 	}
 	return storageEpoch, err
@@ -136,9 +136,9 @@ func getReadTimeout(priority Priority) time.Duration {
 }
 
 func (c rpcClient) Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error) {
-	method := methodReadBulk
+	method := rpc.MethodReadChunkBulk
 	if priority != PriorityBackground && extent.Length <= maxSmallReadSize {
-		method = methodRead
+		method = rpc.MethodReadChunk
 	}
 	request := append(extent.Chunk.Append(newRequest()), byte(priority), byte(cause))
 	request = wire.AppendUvarint(wire.AppendUvarint(request, extent.Offset), extent.Length)
@@ -153,15 +153,15 @@ func (c rpcClient) Read(address string, extent Extent, priority Priority, cause 
 }
 
 func (c rpcClient) ReadVerified(address string, id ChunkID, priority Priority, cause device.Cause) ([]byte, error) {
-	return c.call(address, methodReadVerified, getReadTimeout(priority), append(id.Append(newRequest()), byte(priority), byte(cause)))
+	return c.call(address, rpc.MethodReadChunkVerified, getReadTimeout(priority), append(id.Append(newRequest()), byte(priority), byte(cause)))
 }
 
 func (c rpcClient) Free(address string, ids []ChunkID) error {
-	return c.sendIDs(address, methodFree, ids)
+	return c.sendIDs(address, rpc.MethodFreeChunks, ids)
 }
 
 func (c rpcClient) Abandon(address string, ids []ChunkID) error {
-	return c.sendIDs(address, methodAbandon, ids)
+	return c.sendIDs(address, rpc.MethodAbandonChunks, ids)
 }
 
 func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) error {
@@ -175,14 +175,14 @@ func (c rpcClient) sendIDs(address string, method rpc.Method, ids []ChunkID) err
 }
 
 func (c rpcClient) Erase(address string, shard clustermap.ShardID) error {
-	return c.callWithoutResult(address, methodErase, wire.AppendUvarint(newRequest(), shard))
+	return c.callWithoutResult(address, rpc.MethodEraseChunks, wire.AppendUvarint(newRequest(), shard))
 }
 
 // FindMissing returns the epoch of its first request, so a loss during later ones shows as a change.
 func (c rpcClient) FindMissing(address string, ids []ChunkID) (missing []int, storageEpoch uint64, err error) {
 	for start := 0; start == 0 || start < len(ids); start += maxBatchSize {
 		batch := ids[start:min(start+maxBatchSize, len(ids))]
-		response, err := c.call(address, methodFindMissing, interactiveTimeout, appendIDs(newRequest(), batch))
+		response, err := c.call(address, rpc.MethodFindMissingChunks, interactiveTimeout, appendIDs(newRequest(), batch))
 		if err != nil {
 			return nil, 0, err
 		}

@@ -39,7 +39,7 @@ func TestBoundClientIdentifiesAnEarlierReleaseByItsEpoch(t *testing.T) {
 		const epoch = 5
 		server := n.network.Attach(n.world.NewProcess(), testAddress, "")
 		for method, response := range map[rpc.Method][]byte{
-			methodWrite: wire.AppendUint64(nil, epoch), methodFindMissing: append(wire.AppendUint64(nil, epoch), 0), methodFree: nil, methodErase: nil,
+			rpc.MethodWriteChunk: wire.AppendUint64(nil, epoch), rpc.MethodFindMissingChunks: append(wire.AppendUint64(nil, epoch), 0), rpc.MethodFreeChunks: nil, rpc.MethodEraseChunks: nil,
 		} {
 			server.Handle(method, newHandler(func(*wire.Reader) ([]byte, error) { return response, nil }))
 		}

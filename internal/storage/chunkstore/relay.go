@@ -10,16 +10,12 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// A node that cannot reach the holder of a chunk has another node read it. The request is the
-// holder's address, the method, and that method's request. The response is the holder's.
-const methodRelay = 95 | rpc.Bulk
-
 // ServeRelay makes a node relay the reads of Client.NewRelayed.
 func ServeRelay(server rpc.Server, transport rpc.Transport) {
-	server.Handle(methodRelay, func(request rpc.Request) ([][]byte, error) {
+	server.Handle(rpc.MethodRelayChunkRead, func(request rpc.Request) ([][]byte, error) {
 		reader := wire.NewReader(request.Body)
 		address, method := reader.Text(), rpc.Method(reader.Int(math.MaxUint16))
-		if reader.Err() != nil || method != methodRead && method != methodReadBulk && method != methodReadVerified {
+		if reader.Err() != nil || method != rpc.MethodReadChunk && method != rpc.MethodReadChunkBulk && method != rpc.MethodReadChunkVerified {
 			return nil, fmt.Errorf("relayed method %d is not a chunk read", method)
 		}
 		response, err := transport.Call(context.Background(), address, method, defaultTimeout, reader.Rest())
@@ -34,7 +30,7 @@ type relayTransport struct {
 
 func (t relayTransport) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	header := wire.AppendUvarint(wire.AppendBytes(nil, address), method)
-	return t.Transport.Call(ctx, t.relayAddress, methodRelay, timeout, append([][]byte{header}, body...)...)
+	return t.Transport.Call(ctx, t.relayAddress, rpc.MethodRelayChunkRead, timeout, append([][]byte{header}, body...)...)
 }
 
 func (c rpcClient) NewRelayed(relayAddress string) Client {

@@ -14,19 +14,6 @@ import (
 // the right and then an index in statusErrors (1 byte); after an error it is only that index.
 // Earlier releases neither send nor read the node IDs.
 const (
-	methodWrite        = 64 | rpc.Bulk  // ID, cause, checksum, data -> epoch, node
-	methodRead         = rpc.Method(65) // ID, priority, cause, offset, length, flow unless 0 -> data
-	methodReadBulk     = 66 | rpc.Bulk  // as methodRead
-	methodReadVerified = 67 | rpc.Bulk  // ID, priority, cause -> data
-	methodFree         = rpc.Method(68) // count, IDs, the sender's incarnation, the recipient or 0 -> node
-	methodFindMissing  = rpc.Method(69) // count, IDs -> epoch, count, indexes, node
-	methodErase        = rpc.Method(70) // shard -> node
-	methodAbandon      = rpc.Method(71) // as methodFree
-	methodRevoke       = rpc.Method(72) // as methodFree; only earlier releases send it
-	methodWriteThrough = 73 | rpc.Bulk  // as methodWrite
-
-	methodWriteReserved = 74 | rpc.Bulk // as methodWrite; earlier releases lack it
-
 	protocolVersion = 1
 )
 
@@ -37,17 +24,17 @@ var (
 
 func (s *Store) addHandlers() {
 	server := s.config.Server
-	server.Handle(methodWrite, s.newWriteHandler(device.File.WriteAt, false))
-	server.Handle(methodWriteReserved, s.newWriteHandler(device.File.WriteAt, true))
-	server.Handle(methodWriteThrough, s.newWriteHandler(device.File.WriteThrough, false))
-	server.Handle(methodRead, newHandler(s.handleRead))
-	server.Handle(methodReadBulk, newHandler(s.handleRead))
-	server.Handle(methodReadVerified, newHandler(s.handleReadVerified))
-	server.Handle(methodFree, s.newFreeHandler(s.freeChunks))
-	server.Handle(methodAbandon, s.newFreeHandler(s.abandonChunks))
-	server.Handle(methodRevoke, s.newFreeHandler(s.revokeChunks))
-	server.Handle(methodErase, s.newIdentifiedHandler(s.handleErase))
-	server.Handle(methodFindMissing, s.newIdentifiedHandler(s.handleFindMissing))
+	server.Handle(rpc.MethodWriteChunk, s.newWriteHandler(device.File.WriteAt, false))
+	server.Handle(rpc.MethodWriteChunkReserved, s.newWriteHandler(device.File.WriteAt, true))
+	server.Handle(rpc.MethodWriteChunkThrough, s.newWriteHandler(device.File.WriteThrough, false))
+	server.Handle(rpc.MethodReadChunk, newHandler(s.handleRead))
+	server.Handle(rpc.MethodReadChunkBulk, newHandler(s.handleRead))
+	server.Handle(rpc.MethodReadChunkVerified, newHandler(s.handleReadVerified))
+	server.Handle(rpc.MethodFreeChunks, s.newFreeHandler(s.freeChunks))
+	server.Handle(rpc.MethodAbandonChunks, s.newFreeHandler(s.abandonChunks))
+	server.Handle(rpc.MethodRevokeChunks, s.newFreeHandler(s.revokeChunks))
+	server.Handle(rpc.MethodEraseChunks, s.newIdentifiedHandler(s.handleErase))
+	server.Handle(rpc.MethodFindMissingChunks, s.newIdentifiedHandler(s.handleFindMissing))
 }
 
 func newHandler(handle func(reader *wire.Reader) ([]byte, error)) rpc.Handler {

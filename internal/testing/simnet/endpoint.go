@@ -54,10 +54,20 @@ func (c *call) finish(response []byte, err error) {
 }
 
 // Handle implements rpc.Server.
-func (e *Endpoint) Handle(method rpc.Method, handler rpc.Handler) { e.handlers[method] = handler }
+func (e *Endpoint) Handle(method rpc.Method, handler rpc.Handler) {
+	e.requireNoHandler(method)
+	e.handlers[method] = handler
+}
+
+func (e *Endpoint) requireNoHandler(method rpc.Method) {
+	if e.handlers[method] != nil || e.inlineHandlers[method] != nil || e.messageHandlers[method] != nil {
+		panic(fmt.Sprintf("simnet: method %d already has a handler", method&^(rpc.Public|rpc.Bulk)))
+	}
+}
 
 // HandleInline implements rpc.Server.
 func (e *Endpoint) HandleInline(method rpc.Method, handler rpc.InlineHandler) {
+	e.requireNoHandler(method)
 	e.inlineHandlers[method] = handler
 }
 
@@ -74,6 +84,7 @@ func (r *inlineResponder) Flush() { r.respond(r.response, nil) }
 
 // HandleMessage implements rpc.Server.
 func (e *Endpoint) HandleMessage(method rpc.Method, handler rpc.MessageHandler) {
+	e.requireNoHandler(method)
 	e.messageHandlers[method] = handler
 }
 

@@ -29,11 +29,11 @@ type methodRule struct {
 
 type shardRequest interface{ Encode() [][]byte }
 
-// relayedRead is the request of protocol.MethodRelay.
+// relayedRead is the request of rpc.MethodRelay.
 type relayedRead struct{ *protocol.ReadRequest }
 
 func (r relayedRead) Encode() [][]byte {
-	return append([][]byte{wire.AppendUvarint(nil, uint64(protocol.MethodRead))}, r.ReadRequest.Encode()...)
+	return append([][]byte{wire.AppendUvarint(nil, uint64(rpc.MethodRead))}, r.ReadRequest.Encode()...)
 }
 
 // The indexes of matrixScopes.
@@ -57,26 +57,26 @@ func listMethodRules() []methodRule {
 	read, selection := &protocol.ReadRequest{Bucket: bucket, Keys: []string{key}}, protocol.Selection{LocalityPrefix: prefix, Prefix: prefix}
 	return []methodRule{
 		{rpc.MethodPing, nil, anyVerb, anyScope},
-		{protocol.MethodGetMap, nil, anyVerb, anyScope},
-		{protocol.MethodWrite, put, "write create", nameScope},
-		{protocol.MethodWrite, &protocol.WriteRequest{Bucket: bucket, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: key}}}, "delete", nameScope},
-		{protocol.MethodWriteDirect, put, "write create", nameScope},
-		{protocol.MethodRead, read, "read", nameScope},
-		{protocol.MethodRelay, relayedRead{read}, "read", nameScope},
-		{protocol.MethodRelayBulk, relayedRead{read}, "read", nameScope},
-		{protocol.MethodScan, &protocol.ScanRequest{Bucket: bucket, Limit: 1, Selections: []protocol.Selection{selection}}, "list", nameScope},
-		{protocol.MethodScanCatalog, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: 1}, "list delete", nameScope},
-		{protocol.MethodScanCatalog, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: 1, IsForDelete: true}, "delete", nameScope},
-		{protocol.MethodDeletePrefix, &protocol.DeletePrefixRequest{Bucket: bucket, Selection: selection}, "delete", nameScope},
-		{protocol.MethodDeleteLocalities, &protocol.DeleteLocalitiesRequest{Bucket: bucket, Prefix: prefix, LocalityPrefixes: []string{prefix}}, "delete", nameScope},
-		{protocol.MethodFindDirectory, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
-		{protocol.MethodPurge, &protocol.PurgeRequest{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
-		{protocol.MethodLogPurge, protocol.PurgeReceipt{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
-		{protocol.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix)}, "admin", nameScope},
-		{protocol.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix), IsForDelete: true}, "admin delete", nameScope},
-		{protocol.MethodFenceBucket, &protocol.FenceBucketRequest{Bucket: bucket}, "admin", bucketScope},
-		{protocol.MethodFenceLegalHolds, &protocol.FenceBucketRequest{Bucket: bucket}, "admin", bucketScope},
-		{protocol.MethodChangeBucket, protocol.BucketRequest{Action: protocol.BucketCreate, Name: bucket}, "admin", bucketScope},
+		{rpc.MethodGetMap, nil, anyVerb, anyScope},
+		{rpc.MethodWrite, put, "write create", nameScope},
+		{rpc.MethodWrite, &protocol.WriteRequest{Bucket: bucket, Mutations: []protocol.Mutation{{Kind: protocol.MutationDelete, Key: key}}}, "delete", nameScope},
+		{rpc.MethodWriteDirect, put, "write create", nameScope},
+		{rpc.MethodRead, read, "read", nameScope},
+		{rpc.MethodRelay, relayedRead{read}, "read", nameScope},
+		{rpc.MethodRelayBulk, relayedRead{read}, "read", nameScope},
+		{rpc.MethodScan, &protocol.ScanRequest{Bucket: bucket, Limit: 1, Selections: []protocol.Selection{selection}}, "list", nameScope},
+		{rpc.MethodScanCatalog, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: 1}, "list delete", nameScope},
+		{rpc.MethodScanCatalog, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix, Limit: 1, IsForDelete: true}, "delete", nameScope},
+		{rpc.MethodDeletePrefix, &protocol.DeletePrefixRequest{Bucket: bucket, Selection: selection}, "delete", nameScope},
+		{rpc.MethodDeleteLocalities, &protocol.DeleteLocalitiesRequest{Bucket: bucket, Prefix: prefix, LocalityPrefixes: []string{prefix}}, "delete", nameScope},
+		{rpc.MethodFindDirectory, &protocol.CatalogRequest{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
+		{rpc.MethodPurge, &protocol.PurgeRequest{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
+		{rpc.MethodLogPurge, protocol.PurgeReceipt{Bucket: bucket, Prefix: prefix}, "admin", nameScope},
+		{rpc.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix)}, "admin", nameScope},
+		{rpc.MethodListLegalHolds, protocol.ListLegalHoldsRequest{Bucket: bucket, Prefix: []byte(prefix), IsForDelete: true}, "admin delete", nameScope},
+		{rpc.MethodFenceBucket, &protocol.FenceBucketRequest{Bucket: bucket}, "admin", bucketScope},
+		{rpc.MethodFenceLegalHolds, &protocol.FenceBucketRequest{Bucket: bucket}, "admin", bucketScope},
+		{rpc.MethodChangeBucket, protocol.BucketRequest{Action: protocol.BucketCreate, Name: bucket}, "admin", bucketScope},
 		{100 | rpc.Public, control.AdminRequest{Action: control.ListCredentials}, "admin", clusterScope}, // methodAdminister
 		{101 | rpc.Public, nil, "admin", clusterScope},                                                   // methodRecordCounters
 		{112 | rpc.Public, nil, "admin", clusterScope},                                                   // MethodGetReport
@@ -86,10 +86,10 @@ func listMethodRules() []methodRule {
 		{122 | rpc.Public, nil, "admin", clusterScope},                                                   // methodSumUsage
 		{124 | rpc.Public, nil, "admin", clusterScope},                                                   // MethodEstimateRebalance
 		{173 | rpc.Public, nil, "admin", clusterScope},                                                   // methodPlan
-		{174 | rpc.Public, nil, "admin", clusterScope},                                                   // methodExecute
+		{174 | rpc.Public, nil, "admin", clusterScope},                                                   // rpc.MethodExecuteRecovery
 		{175 | rpc.Public, nil, "admin", clusterScope},                                                   // methodMarkReported
 		{176 | rpc.Public, nil, "admin", anyScope},                                                       // methodListUnreadable, which lists only the scope
-		{methodProbeCoordinator, nil, "admin", clusterScope},
+		{rpc.MethodProbeCoordinator, nil, "admin", clusterScope},
 	}
 }
 

@@ -110,8 +110,7 @@ func TestRefusedPurgeAndDeniedQueriesAreAudited(t *testing.T) {
 			"CheckDeletable":   reader.CheckDeletable(background, client.LegalHold{Bucket: simcluster.Bucket, Prefix: "study-1/"}),
 		})
 		transport := r.Network.Attach(r.Main, "READER:2", "READER")
-		const methodPlanRecovery = 173 | rpc.Public
-		_, _ = rpc.CallJSON[any](background, transport, r.Machines[0].Address, methodPlanRecovery, time.Second, nil)
+		_, _ = rpc.CallJSON[any](background, transport, r.Machines[0].Address, rpc.MethodPlanRecovery, time.Second, nil)
 		status.Collect(background, r.Main, transport, r.GetAddresses())
 		if _, err := auditlog.FlushCluster(background, r.Main, transport, r.GetAddresses()); !errors.Is(err, auditlog.ErrNotAuditor) {
 			r.Fatalf("FlushCluster returned %v, expected ErrNotAuditor", err)
@@ -135,12 +134,13 @@ func TestRefusedPurgeAndDeniedQueriesAreAudited(t *testing.T) {
 func TestUnknownOutcomeRecordsOnlyExistingAccessKey(t *testing.T) {
 	t.Parallel()
 	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Configure: enableAudit}, func(r *trial) {
-		const methodCallLeader = 96
 		// The leader receives the request, and its response is lost.
 		leader := r.findControlLeader()
 		sender := r.Machines[leader.Node.Identity.NodeID%5]
 		r.Main.Go(func() {
-			r.waitForStep(time.Second, func(step simcluster.Step) bool { return step.Machine == sender && step.Method == methodCallLeader })
+			r.waitForStep(time.Second, func(step simcluster.Step) bool {
+				return step.Machine == sender && step.Method == rpc.MethodCallControlLeader
+			})
 			for _, other := range r.Machines {
 				r.Network.BlockLink(other.Address, sender.Address)
 			}

@@ -14,7 +14,6 @@ import (
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/testing/simcluster"
-	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -104,7 +103,7 @@ type holdingTransport struct {
 }
 
 func (h *holdingTransport) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	if method == protocol.MethodGetMap {
+	if method == rpc.MethodGetMap {
 		return h.Transport.Call(ctx, address, method, timeout, body...)
 	}
 	h.deliver = func() { _, _ = h.Transport.Call(background, address, method, timeout, body...) }

@@ -119,7 +119,7 @@ func TestLeaderWithAnOldMapAcceptsNoPutToADeletedBucket(t *testing.T) {
 
 // changeBucket takes one step of a deletion.
 func (r *trial) changeBucket(request protocol.BucketRequest) protocol.MapResponse {
-	response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, r.Machines[0].Address, protocol.MethodChangeBucket, time.Second, request)
+	response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, r.Machines[0].Address, rpc.MethodChangeBucket, time.Second, request)
 	r.Require(err)
 	return response
 }

@@ -52,8 +52,7 @@ type partRejector struct {
 }
 
 func (r partRejector) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	const writeChunkMethod = 64 | rpc.Bulk
-	if *r.isActive && method == writeChunkMethod {
+	if *r.isActive && method == rpc.MethodWriteChunk {
 		if id := chunkstore.ReadChunkID(wire.NewReader(body[0][1:])); checkpoint.IsPart(id.Segment) && id.Write == id.Segment.WriteID {
 			return nil, rpc.RemoteError("injected failure of a checkpoint")
 		}

@@ -179,8 +179,7 @@ func TestShardLimitsTheCutoffOfAnOldControlLeader(t *testing.T) {
 type serverWithoutClock struct{ rpc.Server }
 
 func (s serverWithoutClock) Handle(method rpc.Method, handler rpc.Handler) {
-	const methodReadClock = 109
-	if method != methodReadClock {
+	if method != rpc.MethodReadClock {
 		s.Server.Handle(method, handler)
 	}
 }

@@ -29,10 +29,9 @@ func (d responseDelayer) Call(ctx context.Context, address string, method rpc.Me
 
 // Slow audits let the voters change faster than their payloads are copied.
 func TestDrainedNodesHoldNoNeededPayload(t *testing.T) {
-	const methodQueryHolder = 36
 	options := simcluster.Options{NodeCount: 5, Configure: func(config *node.Config) {
 		config.Transport = responseDelayer{config.Transport, func(method rpc.Method) {
-			if method == methodQueryHolder {
+			if method == rpc.MethodQueryHolder {
 				sched.Sleep(config.Scheduler, 5*time.Second)
 			}
 		}}
@@ -62,12 +61,11 @@ func TestDrainedNodesHoldNoNeededPayload(t *testing.T) {
 // two of the nodes have one of its chunks.
 func runStalledSeal(t *testing.T, scenario func(r *trial)) {
 	t.Parallel()
-	const methodWrite, methodWriteThrough = 64 | rpc.Bulk, 73 | rpc.Bulk
 	isStalled := false
 	runTrial(t, simcluster.Options{NodeCount: 10, ShardCount: 1, Configure: func(config *node.Config) {
 		config.PayloadCacheSize, config.CacheSize = -1, 1
 		config.Transport = responseDelayer{config.Transport, func(method rpc.Method) {
-			for isStalled && (method == methodWrite || method == methodWriteThrough) {
+			for isStalled && (method == rpc.MethodWriteChunk || method == rpc.MethodWriteChunkThrough) {
 				sched.Sleep(config.Scheduler, 100*time.Millisecond)
 			}
 		}}

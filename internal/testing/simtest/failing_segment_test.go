@@ -103,9 +103,8 @@ type segmentBlocker struct {
 }
 
 func (b segmentBlocker) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	const methodWrite, methodWriteThrough = 64 | rpc.Bulk, 73 | rpc.Bulk
 	isNamed := func(id chunkstore.SegmentID) bool { return bytes.Contains(slices.Concat(body...), id.Append(nil)) }
-	if (method == methodWrite || method == methodWriteThrough) && slices.ContainsFunc(*b.segments, isNamed) {
+	if (method == rpc.MethodWriteChunk || method == rpc.MethodWriteChunkThrough) && slices.ContainsFunc(*b.segments, isNamed) {
 		return nil, errInjected
 	}
 	return b.Transport.Call(ctx, address, method, timeout, body...)

@@ -256,14 +256,14 @@ func TestRelayKeepsTheSendersPermissions(t *testing.T) {
 			method   rpc.Method
 			expected protocol.Status
 		}{
-			{r.Admin, protocol.MethodRead, protocol.StatusOK},
-			{stranger, protocol.MethodRead, protocol.StatusDenied},
+			{r.Admin, rpc.MethodRead, protocol.StatusOK},
+			{stranger, rpc.MethodRead, protocol.StatusDenied},
 			{r.Admin, nodeOnlyMethod, protocol.StatusDenied},
 			{r.Admin, unknownMethod, protocol.StatusInvalid},
 		} {
 			for _, voter := range r.findShard()[:2] {
 				body := append([][]byte{wire.AppendUvarint([]byte{1}, test.method)}, read.Encode()...)
-				response, err := test.sender.Call(background, voter.Address, protocol.MethodRelay, time.Second, body...)
+				response, err := test.sender.Call(background, voter.Address, rpc.MethodRelay, time.Second, body...)
 				r.Require(err)
 				if header := protocol.ReadHeader(wire.NewReader(response)); header.Status != test.expected {
 					r.Fatalf("%s answered method %d with %+v, expected status %d", voter.Address, test.method, header, test.expected)

@@ -310,7 +310,7 @@ func TestDelayedReleaseDoesNotEndALaterHold(t *testing.T) {
 		r.Require(owner.SetLegalHolds(background, heldBucket, hold))
 		delayed := protocol.BucketRequest{Action: protocol.BucketReleaseLegalHolds, Name: heldBucket, LegalHolds: []client.LegalHold{hold}, KnownVersion: r.GetStatus().MapVersion}
 		r.Require(owner.SetLegalHolds(background, heldBucket, hold))
-		response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, r.Machines[0].Address, protocol.MethodChangeBucket, time.Second, delayed)
+		response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, r.Machines[0].Address, rpc.MethodChangeBucket, time.Second, delayed)
 		if count := r.GetStatus().LegalHoldCount; err != nil || response.Status != protocol.StatusInvalid || count != 1 {
 			r.Fatalf("the delayed release returned %+v and %v, and left %d holds; expected a refusal", response, err, count)
 		}

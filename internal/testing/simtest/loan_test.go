@@ -20,8 +20,7 @@ type layoutBlocker struct {
 }
 
 func (b layoutBlocker) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	const methodGetLayouts = 132
-	if *b.isBlocking && method == methodGetLayouts {
+	if *b.isBlocking && method == rpc.MethodGetLayouts {
 		return nil, rpc.RemoteError(errInjected.Error())
 	}
 	return b.Transport.Call(ctx, address, method, timeout, body...)

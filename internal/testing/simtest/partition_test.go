@@ -62,7 +62,7 @@ func TestCutOffNodeReturnsABucketChangePromptly(t *testing.T) {
 		isRefused := false
 		r.Require(r.requirePrompt("the change", func() error {
 			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: scratchBucket}
-			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, victim.Address, protocol.MethodChangeBucket, 5*time.Second, request)
+			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, victim.Address, rpc.MethodChangeBucket, 5*time.Second, request)
 			// The node sends nothing if its ping of the leader fails first.
 			isRefused = response.Status == protocol.StatusUnavailable
 			if err == nil && response.Status != protocol.StatusInterrupted && !isRefused {
@@ -103,7 +103,7 @@ func TestNodeThatIsCutOffAfterItsPingInterruptsABucketChangePromptly(t *testing.
 		isolate = func() { r.isolateMachines(victim) }
 		r.Require(r.requirePrompt("the change", func() error {
 			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: scratchBucket}
-			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, victim.Address, protocol.MethodChangeBucket, 5*time.Second, request)
+			response, err := rpc.CallJSON[protocol.MapResponse](background, r.Admin, victim.Address, rpc.MethodChangeBucket, 5*time.Second, request)
 			if err == nil && response.Status != protocol.StatusInterrupted {
 				return fmt.Errorf("status %d, expected an interruption", response.Status)
 			}

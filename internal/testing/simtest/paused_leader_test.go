@@ -10,8 +10,8 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/router"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/rpc"
 )
 
 // The leader has only followed the later delete, so it asks the other replicas for its age. Its clock stops
@@ -30,7 +30,7 @@ func TestLeaderClockThatStopsBeforeAHistoryQueryDoesNotHideDelete(t *testing.T) 
 		}
 		r.Sleep(5 * failoverTime)
 		r.onStep = func(step simcluster.Step) {
-			if step.Method == codec.MethodReadHistory {
+			if step.Method == rpc.MethodReadHistory {
 				r.onStep = nil
 				step.Machine.Process.PauseWithClock()
 				r.World.After(400*time.Millisecond, step.Machine.Process.Resume)
@@ -56,7 +56,7 @@ func TestLeaderClockThatStopsBeforeACatalogQueryDoesNotHidePrefixDelete(t *testi
 			// The first put of a directory needs a second fence, with which the gateway would read the clock again.
 			r.Require(r.observer.putTiles(background, r.newTile(directory+"1", 100)))
 			r.onStep = func(step simcluster.Step) {
-				if step.Method == codec.MethodFindPrefixDelete {
+				if step.Method == rpc.MethodFindPrefixDelete {
 					r.onStep = nil
 					step.Machine.Process.PauseWithClock()
 					r.World.After(100*time.Millisecond, step.Machine.Process.Resume)
@@ -80,7 +80,7 @@ func TestLongStopOfALeaderClockDoesNotHidePrefixDelete(t *testing.T) {
 		r.Require(r.observer.deletePrefix(background, directory))
 		r.Require(r.observer.putTiles(background, r.newTile(directory+"1", 100)))
 		r.onStep = func(step simcluster.Step) {
-			if step.Method != codec.MethodFindPrefixDelete {
+			if step.Method != rpc.MethodFindPrefixDelete {
 				return
 			}
 			r.onStep = nil

@@ -24,8 +24,7 @@ type shardPartRejector struct {
 }
 
 func (r shardPartRejector) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	const writeChunkMethod = 64 | rpc.Bulk
-	isActive := method == writeChunkMethod && chunkstore.ReadChunkID(wire.NewReader(body[0][1:])).Segment.Shard == *r.shard
+	isActive := method == rpc.MethodWriteChunk && chunkstore.ReadChunkID(wire.NewReader(body[0][1:])).Segment.Shard == *r.shard
 	return partRejector{r.Transport, &isActive}.Call(ctx, address, method, timeout, body...)
 }
 

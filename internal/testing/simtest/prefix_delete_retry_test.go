@@ -23,7 +23,7 @@ type sliceResponseDropper struct {
 }
 
 func (d *sliceResponseDropper) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	isSlice := method == protocol.MethodDeletePrefix || method == protocol.MethodDeleteLocalities
+	isSlice := method == rpc.MethodDeletePrefix || method == rpc.MethodDeleteLocalities
 	if isSlice && d.beforeFirstSlice != nil {
 		d.beforeFirstSlice()
 		d.beforeFirstSlice = nil

@@ -91,7 +91,7 @@ func TestReceiptOmitsANodeThatIsRemovedBeforeItIsAsked(t *testing.T) {
 		id := removed.Node.Identity.NodeID
 		r.dialWithVerbs("PURGER", clustermap.VerbAdmin)
 		purger := r.dialWithStub("PURGER", func(method rpc.Method, _ []byte) []byte {
-			if method == protocol.MethodPurge && removed.IsRunning() {
+			if method == rpc.MethodPurge && removed.IsRunning() {
 				removed.Kill()
 				r.Require(getError(r.Administer(control.AdminRequest{Action: control.RemoveNode, Node: id})))
 				r.Sleep(time.Second)

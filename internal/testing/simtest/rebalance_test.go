@@ -13,7 +13,6 @@ import (
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -137,7 +136,7 @@ type publicationBlocker struct {
 }
 
 func (b publicationBlocker) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	if *b.isBlocking && (method == codec.MethodRefreshLayouts || method == codec.MethodGetLayouts) {
+	if *b.isBlocking && (method == rpc.MethodRefreshLayouts || method == rpc.MethodGetLayouts) {
 		return nil, rpc.RemoteError(errInjected.Error())
 	}
 	return b.Transport.Call(ctx, address, method, timeout, body...)

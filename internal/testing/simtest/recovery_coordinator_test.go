@@ -14,14 +14,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-const (
-	methodProbeNode        rpc.Method = 98
-	methodSurveyReplicas   rpc.Method = 170
-	methodPlanRecovery                = 173 | rpc.Public
-	methodExecuteRecovery             = 174 | rpc.Public
-	methodProbeCoordinator            = 179 | rpc.Public
-)
-
 // handlerFilter fails the calls for which hasHandler is false, as a node without that handler does.
 type handlerFilter struct {
 	rpc.Transport
@@ -51,10 +43,10 @@ func TestNodeOfAnEarlierReleaseCoordinatesNoRecovery(t *testing.T) {
 				loseSSDs(s.Machines[len(s.Machines)-lostCount:])
 				s.recoverWithHandlers(func(address string, method rpc.Method) bool {
 					isEarlier := address == s.Machines[0].Address
-					if isEarlier && (method == methodPlanRecovery || method == methodExecuteRecovery) {
+					if isEarlier && (method == rpc.MethodPlanRecovery || method == rpc.MethodExecuteRecovery) {
 						s.Fatalf("the node of the earlier release got method %d", method&^rpc.Public)
 					}
-					return !isEarlier || method != methodProbeCoordinator
+					return !isEarlier || method != rpc.MethodProbeCoordinator
 				})
 			})
 		})
@@ -79,7 +71,7 @@ type rangeRemover struct {
 
 func (r rangeRemover) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	response, err := r.Transport.Call(ctx, address, method, timeout, body...)
-	if *r.isActive && method == methodSurveyReplicas {
+	if *r.isActive && method == rpc.MethodSurveyReplicas {
 		response = bytes.ReplaceAll(response, []byte(`"range":`), []byte(`"unknown":`))
 	}
 	return response, err
@@ -118,7 +110,7 @@ type earlierReleaseProbe struct {
 
 func (p earlierReleaseProbe) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	response, err := p.Transport.Call(ctx, address, method, timeout, body...)
-	if method == methodProbeNode && slices.Contains(*p.addresses, address) {
+	if method == rpc.MethodGetMembership && slices.Contains(*p.addresses, address) {
 		response = bytes.ReplaceAll(response, []byte(`"continues_stale_logs":`), []byte(`"unknown":`))
 	}
 	return response, err
@@ -151,7 +143,7 @@ func TestRecoveryWithOnlyEarlierSurvivorsAdvisesAnUpgrade(t *testing.T) {
 		loseSSDs(s.Machines[2:])
 		command := s.newCommand(&strings.Builder{})
 		command.NodeSecrets = []string{simcluster.NodeSecret}
-		command.Transport = handlerFilter{s.Network.Attach(s.Main, "operator:1", ""), func(_ string, method rpc.Method) bool { return method != methodProbeCoordinator }}
+		command.Transport = handlerFilter{s.Network.Attach(s.Main, "operator:1", ""), func(_ string, method rpc.Method) bool { return method != rpc.MethodProbeCoordinator }}
 		if err := command.Recover(background, true); err == nil || !strings.Contains(err.Error(), "restart the nodes") || strings.Contains(err.Error(), "--config") {
 			s.Fatalf("recover returned %v, expected the advice to restart the nodes", err)
 		}

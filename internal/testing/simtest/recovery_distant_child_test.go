@@ -14,7 +14,6 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -63,7 +62,7 @@ func TestParentKeepsSegmentsUntilARestoredChildIsReconciled(t *testing.T) {
 	})
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		stagedBytes := s.waitForCheckpoints().StagedBytes
-		delayedMethod = codec.MethodSplitStep
+		delayedMethod = rpc.MethodSplitStep
 		child, undo := s.waitForPendingChild(), s.allowUndo()
 		s.Sleep(50 * time.Millisecond) // A checkpoint starts together with the split.
 		var overwrites []client.Tile
@@ -74,7 +73,7 @@ func TestParentKeepsSegmentsUntilARestoredChildIsReconciled(t *testing.T) {
 		}
 		s.putTiles(overwrites)
 		undo()
-		delayedMethod = codec.MethodReconcile
+		delayedMethod = rpc.MethodReconcile
 		for len(s.findNewestMap().PendingShards) > 0 {
 			s.Sleep(time.Millisecond)
 		}

@@ -7,7 +7,6 @@ import (
 
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/transport/rpc"
 )
@@ -21,7 +20,7 @@ type activationRejector struct {
 }
 
 func (r activationRejector) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	if !*r.isActive || method != codec.MethodSplitStep || body[len(body)-1][1] != byte(state.StepActivate) {
+	if !*r.isActive || method != rpc.MethodSplitStep || body[len(body)-1][1] != byte(state.StepActivate) {
 		return r.Transport.Call(ctx, address, method, timeout, body...)
 	}
 	if r.isDelivered {

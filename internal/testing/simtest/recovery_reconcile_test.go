@@ -16,7 +16,6 @@ import (
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/device"
@@ -67,7 +66,7 @@ func TestPutToAnEmptySlideIsListedAfterACatalogRestore(t *testing.T) {
 func runInterruptedReconciliation(t *testing.T, check func(s *recoveryScenario, slide string)) {
 	isRejecting := false
 	options := simcluster.Options{NodeCount: 12, Configure: func(config *node.Config) {
-		config.Transport = methodRejector{config.Transport, codec.MethodReconcile, &isRejecting}
+		config.Transport = methodRejector{config.Transport, rpc.MethodReconcile, &isRejecting}
 	}}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		s.waitForCheckpoints()
@@ -136,7 +135,7 @@ func TestShardThatHasImportedNothingRefusesItsActivation(t *testing.T) {
 	runRecoveryScenario(t, singleShardOptions, func(s *recoveryScenario) {
 		shards := router.New(s.Main, s.Network.Attach(s.Main, "parent:1", ""), s.Machines[0].Node.Agent)
 		step := &state.SplitOperation{Step: state.StepActivate}
-		if _, err := shards.Call(background, 1, codec.MethodSplitStep, time.Second, step.Append(nil)); err == nil {
+		if _, err := shards.Call(background, 1, rpc.MethodSplitStep, time.Second, step.Append(nil)); err == nil {
 			s.Fatalf("the activation has succeeded")
 		}
 	})

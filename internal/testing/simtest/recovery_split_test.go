@@ -11,8 +11,8 @@ import (
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/node"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/rpc"
 )
 
 // splittingOptions puts shard 1 on the nodes 1 to 5, and its first child on the nodes 2 to 6.
@@ -92,7 +92,7 @@ func TestRecoveredParentServesNoKeyOfItsChild(t *testing.T) {
 	isRejecting, options := false, splittingOptions
 	options.Configure = func(config *node.Config) {
 		splittingOptions.Configure(config)
-		config.Transport = methodRejector{config.Transport, codec.MethodReconcile, &isRejecting}
+		config.Transport = methodRejector{config.Transport, rpc.MethodReconcile, &isRejecting}
 	}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		stagedBytes := s.waitForCheckpoints().StagedBytes

@@ -9,6 +9,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/protocol"
+	"stripeseal/internal/transport/rpc"
 )
 
 // The leader has forgotten the first attempt, so it cannot know how many tiles the request has deleted.
@@ -21,7 +22,7 @@ func TestForgottenPrefixDeleteReportsNoCount(t *testing.T) {
 		request.Prefix, request.LocalityPrefix = "gone/", "gone/"
 		sendAttempt := func() (protocol.Header, int) {
 			body := append([][]byte{wire.AppendUvarint(nil, leader.Node.Agent.GetMap().Shards[0].ID)}, request.Encode()...)
-			encoded, err := r.Admin.Call(background, leader.Address, protocol.MethodDeletePrefix, time.Second, body...)
+			encoded, err := r.Admin.Call(background, leader.Address, rpc.MethodDeletePrefix, time.Second, body...)
 			r.Require(err)
 			var response protocol.DeletePrefixResponse
 			reader := wire.NewReader(encoded)

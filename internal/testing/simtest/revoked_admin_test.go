@@ -74,13 +74,12 @@ func TestRevokedAdministratorChangesNothingWhenAPartitionEnds(t *testing.T) {
 		},
 		"recovery": func(c revocationCase, former rpc.Transport) bool {
 			// With three revoked nodes, the coordinator waits before its survey.
-			const methodExecute = 174 | rpc.Public
-			_, err := rpc.CallJSON[*recovery.Plan](background, former, c.island[0], methodExecute, time.Minute, map[string][]int{"fenced": {1, 2, 3}})
+			_, err := rpc.CallJSON[*recovery.Plan](background, former, c.island[0], rpc.MethodExecuteRecovery, time.Minute, map[string][]int{"fenced": {1, 2, 3}})
 			return !errors.Is(err, rpc.RemoteError(control.ErrNotAdmin.Error()))
 		},
 		"bucket": func(c revocationCase, former rpc.Transport) bool {
 			request := protocol.BucketRequest{Action: protocol.BucketCreate, Name: "successor"}
-			response, err := rpc.CallJSON[protocol.MapResponse](background, former, c.island[0], protocol.MethodChangeBucket, time.Minute, request)
+			response, err := rpc.CallJSON[protocol.MapResponse](background, former, c.island[0], rpc.MethodChangeBucket, time.Minute, request)
 			return err == nil && response.Status == protocol.StatusOK
 		},
 	} {
@@ -123,7 +122,7 @@ func TestKnownBugCutOffNodeAcceptsARevokedAdministrator(t *testing.T) {
 			c.Require(getError(control.Administer(background, c.Main, c.Admin, c.members, control.AdminRequest{Action: control.RevokeCredential, AccessKey: "FORMER"})))
 			c.Sleep(20 * time.Second)
 			former := c.Network.Attach(c.Main, "former:2", "FORMER")
-			if _, err := rpc.CallJSON[status.NodeReport](background, former, c.island[0], status.MethodGetReport, time.Second, status.ReportRequest{}); err == nil {
+			if _, err := rpc.CallJSON[status.NodeReport](background, former, c.island[0], rpc.MethodGetReport, time.Second, status.ReportRequest{}); err == nil {
 				c.Fatalf("a revoked administrator has read the status of a node that is cut off")
 			}
 		})

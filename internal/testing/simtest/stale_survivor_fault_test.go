@@ -18,9 +18,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// methodReadChunk is that of package checkpoint. It reads the parts of checkpoints, and the orphans that a leader may adopt.
-const methodReadChunk = 178 | rpc.Bulk
-
 // interceptedCall is a call or a one-way message of a node that is about to be sent.
 type interceptedCall struct {
 	scheduler      sched.Scheduler
@@ -34,7 +31,7 @@ func (c interceptedCall) getSegmentID() chunkstore.SegmentID {
 }
 
 func (c interceptedCall) isOrphanRead() bool {
-	return c.method == methodReadChunk && !checkpoint.IsPart(c.getSegmentID())
+	return c.method == rpc.MethodReadUnlocatedChunk && !checkpoint.IsPart(c.getSegmentID())
 }
 
 // callInterceptor passes the calls of all nodes to intercept, if that is not nil. Its error replaces the call.

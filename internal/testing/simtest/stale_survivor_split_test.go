@@ -12,13 +12,9 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
-
-// methodListChunks is that of package checkpoint. It starts a leader's search for orphans.
-const methodListChunks rpc.Method = 177
 
 // runWithSurvivorBeforeSplit stops a replica, lets the shard compact and then split, and erases the SSDs of the parent's
 // other replicas. The slides are small, so stripes of the compaction have tiles of both shards.
@@ -106,7 +102,7 @@ func TestAdoptionSearchesSegmentsThatAChildHasAsserted(t *testing.T) {
 	var interceptor callInterceptor
 	runWithSurvivorBeforeSplit(t, &interceptor, func(s *recoveryScenario) {
 		interceptor.intercept = func(call interceptedCall) error {
-			for recovery := s.findNewestMap().GetShard(1).Recovery; call.method == methodListChunks && recovery.Generation > 0 && !recovery.IsReported; {
+			for recovery := s.findNewestMap().GetShard(1).Recovery; call.method == rpc.MethodListChunks && recovery.Generation > 0 && !recovery.IsReported; {
 				sched.Sleep(call.scheduler, 100*time.Millisecond)
 				recovery = s.findNewestMap().GetShard(1).Recovery
 			}
@@ -129,7 +125,7 @@ func TestAdoptionKeepsReferencesThatAChildAssertsMeanwhile(t *testing.T) {
 			if call.isOrphanRead() && s.World.Now() < resumeAt {
 				sched.Sleep(call.scheduler, resumeAt-s.World.Now())
 			}
-			for call.method == codec.MethodAttribution && (resumeAt == 0 || s.World.Now() < resumeAt-time.Second) {
+			for call.method == rpc.MethodAttribution && (resumeAt == 0 || s.World.Now() < resumeAt-time.Second) {
 				sched.Sleep(call.scheduler, 100*time.Millisecond)
 			}
 			return nil

@@ -32,8 +32,7 @@ type partFaultInjector struct {
 }
 
 func (i partFaultInjector) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	const writeChunkMethod = 64 | rpc.Bulk
-	isPart := method == writeChunkMethod && checkpoint.IsPart(chunkstore.ReadChunkID(wire.NewReader(body[0][1:])).Segment)
+	isPart := method == rpc.MethodWriteChunk && checkpoint.IsPart(chunkstore.ReadChunkID(wire.NewReader(body[0][1:])).Segment)
 	if isPart && i.maxRequestSize > 0 && len(slices.Concat(body...)) > i.maxRequestSize {
 		return nil, chunkstore.ErrFull
 	}

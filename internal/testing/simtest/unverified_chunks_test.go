@@ -20,8 +20,7 @@ type presenceRejector struct {
 }
 
 func (r presenceRejector) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	const findMissingMethod = 69
-	if *r.isActive && method == findMissingMethod {
+	if *r.isActive && method == rpc.MethodFindMissingChunks {
 		return nil, rpc.ErrOverloaded
 	}
 	return r.Transport.Call(ctx, address, method, timeout, body...)

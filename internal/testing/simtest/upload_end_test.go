@@ -11,7 +11,6 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -22,7 +21,7 @@ type writeFilter struct {
 }
 
 func (w writeFilter) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	if joined := bytes.Join(body, nil); method == protocol.MethodWrite && bytes.Contains(joined, []byte(uploadKey)) {
+	if joined := bytes.Join(body, nil); method == rpc.MethodWrite && bytes.Contains(joined, []byte(uploadKey)) {
 		if err := w.filter(joined); err != nil {
 			return nil, err
 		}
@@ -94,7 +93,7 @@ func TestAbortThatClosesACommittedUploadFailsAcrossARestart(t *testing.T) {
 	runUploadScenario(t, func(r *trial) {
 		upload, hasRestarted := r.createScratchUpload().uploadSmallPart(), false
 		aborter := r.dialIntercepted(func(method rpc.Method, body []byte) error {
-			if !hasRestarted && method == protocol.MethodWrite && isRecordWrite(body) {
+			if !hasRestarted && method == rpc.MethodWrite && isRecordWrite(body) {
 				if _, err := r.observer.client.GetUpload(background, scratchBucket, uploadKey, upload.id); errors.Is(err, client.ErrNoSuchUpload) {
 					hasRestarted = true
 					r.replaceObjectAndRestart()

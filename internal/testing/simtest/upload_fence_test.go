@@ -14,7 +14,6 @@ import (
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/testing/simcluster"
-	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -81,7 +80,7 @@ func (r *trial) dialIntercepted(intercept func(method rpc.Method, body []byte) e
 func (r *trial) createUploadWithoutResponses(duration time.Duration) (string, error) {
 	end := r.World.Now() + duration
 	return r.dialIntercepted(func(method rpc.Method, body []byte) error {
-		if method == protocol.MethodWrite && bytes.Contains(body, []byte(uploadKey)) && r.World.Now() < end {
+		if method == rpc.MethodWrite && bytes.Contains(body, []byte(uploadKey)) && r.World.Now() < end {
 			return rpc.ErrTimeout
 		}
 		return nil
@@ -126,7 +125,7 @@ func TestFailedBucketDeletionKeepsUploads(t *testing.T) {
 		},
 		"unavailable shard": func(r *trial) (error, error) {
 			return r.dialIntercepted(func(method rpc.Method, _ []byte) error {
-				if method == protocol.MethodFenceBucket {
+				if method == rpc.MethodFenceBucket {
 					return rpc.ErrTimeout
 				}
 				return nil
@@ -134,7 +133,7 @@ func TestFailedBucketDeletionKeepsUploads(t *testing.T) {
 		},
 		"reopened during a pause": func(r *trial) (error, error) {
 			return r.dialIntercepted(func(method rpc.Method, _ []byte) error {
-				if method == protocol.MethodFenceBucket {
+				if method == rpc.MethodFenceBucket {
 					r.Sleep(20 * time.Second)
 				}
 				return nil
@@ -157,7 +156,7 @@ func TestBucketDeletionThatFailsAfterAnAbortIsNoRefusal(t *testing.T) {
 	runUploadScenario(t, func(r *trial) {
 		upload := r.createScratchUpload()
 		err := r.dialIntercepted(func(method rpc.Method, body []byte) error {
-			if method == protocol.MethodWrite && bytes.Contains(body, []byte(upload.id)) {
+			if method == rpc.MethodWrite && bytes.Contains(body, []byte(upload.id)) {
 				r.Sleep(20 * time.Second)
 				_, err := r.observer.client.Put(background, scratchBucket, client.Tile{Key: "tile"})
 				r.Require(err)

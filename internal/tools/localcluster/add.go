@@ -49,7 +49,7 @@ func (c *Cluster) waitUntilJoined(ctx context.Context, index int) error {
 	}
 	defer endpoint.Close()
 	waitUntil(ctx, listenTimeout, func() bool {
-		_, err = rpc.CallJSON[status.NodeReport](ctx, endpoint, c.Nodes[index].Address, status.MethodGetReport, time.Second, status.ReportRequest{})
+		_, err = rpc.CallJSON[status.NodeReport](ctx, endpoint, c.Nodes[index].Address, rpc.MethodGetReport, time.Second, status.ReportRequest{})
 		return err == nil || !c.IsRunning(index)
 	})
 	if !c.IsRunning(index) {

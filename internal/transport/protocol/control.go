@@ -2,13 +2,6 @@ package protocol
 
 import (
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/rpc"
-)
-
-// The JSON methods of the cluster map. Any node serves them, and forwards to the control group.
-const (
-	MethodGetMap       = 16 | rpc.Public // GetMapRequest, MapResponse
-	MethodChangeBucket = 17 | rpc.Public // BucketRequest, MapResponse
 )
 
 // GetMapRequest asks for the cluster map.
@@ -82,7 +75,7 @@ type MapResponse struct {
 	// HasBucketPages means that Map has only the buckets of BucketPages, and that the others are unchanged.
 	HasBucketPages bool  `json:"has_bucket_pages,omitempty"`
 	BucketPages    []int `json:"bucket_pages,omitempty"`
-	// LegalHolds is the result of MethodListLegalHolds.
+	// LegalHolds is the result of rpc.MethodListLegalHolds.
 	LegalHolds []clustermap.LegalHold `json:"legal_holds,omitempty"`
 }
 

@@ -5,16 +5,6 @@ import (
 	"strings"
 
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/rpc"
-)
-
-// The methods of legal holds. They need feature level 2.
-const (
-	// MethodListLegalHolds is a JSON method of the cluster map: ListLegalHoldsRequest, MapResponse.
-	MethodListLegalHolds = 18 | rpc.Public
-	// MethodFenceLegalHolds takes a FenceBucketRequest, and has no response. It returns once the shard has
-	// applied every write that it will ever accept under the holds from before MapVersion.
-	MethodFenceLegalHolds = 141 | rpc.Public
 )
 
 // The bucket actions that change BucketRequest.LegalHolds. Their sender then fences every shard.

@@ -13,26 +13,6 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-// The methods of a shard leader.
-const (
-	MethodWrite        = 1 | rpc.Public            // WriteRequest, WriteResponse
-	MethodWriteDirect  = 2 | rpc.Public | rpc.Bulk // as MethodWrite; full stripes skip the journal
-	MethodRead         = 3 | rpc.Public            // ReadRequest, ReadResponse
-	MethodScan         = 4 | rpc.Public            // ScanRequest, ScanResponse
-	MethodScanCatalog  = 5 | rpc.Public            // CatalogRequest, CatalogResponse
-	MethodDeletePrefix = 6 | rpc.Public            // DeletePrefixRequest, DeletePrefixResponse
-	MethodPurge        = 7 | rpc.Public            // PurgeRequest, PurgeResponse
-	MethodFenceBucket  = 8 | rpc.Public            // FenceBucketRequest, no response
-	// MethodFindDirectory takes a CatalogRequest. Its CatalogResponse has the prefix if that is known.
-	MethodFindDirectory    = 9 | rpc.Public
-	MethodDeleteLocalities = 13 | rpc.Public // DeleteLocalitiesRequest, DeleteLocalitiesResponse
-
-	// MethodRelay carries another method, as a varint after the shard's ID, and then its request. A
-	// follower passes it on to its leader, and names that leader in the response's Header.
-	MethodRelay     = 14 | rpc.Public
-	MethodRelayBulk = 15 | rpc.Public | rpc.Bulk
-)
-
 // Status is the outcome of a request to a shard.
 type Status uint8
 
@@ -62,8 +42,8 @@ const (
 	StatusInvalid
 	// StatusDenied means that the credential's scope excludes the request.
 	StatusDenied
-	// StatusCannotSeal means that too few nodes take the chunks of a MethodWriteDirect, or that its
-	// repeated keys have more than MaxWriteBytes. The sender stages the tiles with MethodWrite.
+	// StatusCannotSeal means that too few nodes take the chunks of a rpc.MethodWriteDirect, or that its
+	// repeated keys have more than MaxWriteBytes. The sender stages the tiles with rpc.MethodWrite.
 	StatusCannotSeal
 	// StatusDelayed means that the write could replace one that started after its caller gave up. Only
 	// a write with a Timing gets it, and only the caller can repeat that.

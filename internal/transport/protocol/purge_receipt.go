@@ -2,13 +2,7 @@ package protocol
 
 import (
 	"time"
-
-	"stripeseal/internal/transport/rpc"
 )
-
-// MethodLogPurge adds a PurgeReceipt to the audit log, and returns it with the fields that the node sets.
-// It is JSON, any node serves it, and it needs feature level 2.
-const MethodLogPurge = 121 | rpc.Public
 
 // PurgeCounts is the work of a purge. Deleted tiles that were already freed are in none of them.
 type PurgeCounts struct {

@@ -12,9 +12,9 @@ const (
 	MaxMutationCount = 8192
 	// MaxWriteHeaderBytes limits the keys and attributes together.
 	MaxWriteHeaderBytes = 1 << 20
-	// MaxWriteBytes limits the contents of a MethodWrite request.
+	// MaxWriteBytes limits the contents of a rpc.MethodWrite request.
 	MaxWriteBytes = tile.MaxSize
-	// MaxDirectWriteBytes limits the contents of a MethodWriteDirect request.
+	// MaxDirectWriteBytes limits the contents of a rpc.MethodWriteDirect request.
 	MaxDirectWriteBytes = 32 << 20
 )
 

@@ -24,7 +24,7 @@ func BenchmarkCall(b *testing.B) {
 		b.Run(fmt.Sprintf("size=%d/callers=%d", load.responseSize, load.callerCount), func(b *testing.B) {
 			server, caller := startNode(b, Config{}), startNode(b, Config{})
 			request, response := [][]byte{make([]byte, 64)}, [][]byte{make([]byte, load.responseSize)}
-			server.Handle(methodEcho, func(Request) ([][]byte, error) { return response, nil })
+			server.Handle(methodCustom, func(Request) ([][]byte, error) { return response, nil })
 			b.SetBytes(int64(load.responseSize))
 			b.ReportAllocs()
 			b.ResetTimer()
@@ -34,7 +34,7 @@ func BenchmarkCall(b *testing.B) {
 			for range load.callerCount {
 				group.Go(func() {
 					for callCount.Add(1) <= int64(b.N) {
-						if _, err := caller.Call(context.Background(), server.GetAddress(), methodEcho, testTimeout, request...); err != nil {
+						if _, err := caller.Call(context.Background(), server.GetAddress(), methodCustom, testTimeout, request...); err != nil {
 							b.Error(err)
 							return
 						}

@@ -71,21 +71,25 @@ func (d *dispatcher) HandleInline(method Method, handler InlineHandler) {
 }
 
 func (d *dispatcher) setCallHandler(method Method, handler callHandler) {
-	d.updateTable(func(table *handlerTable) { table.calls[method] = handler })
+	d.addHandler(method, func(table *handlerTable) { table.calls[method] = handler })
 }
 
 // HandleMessage implements Server.
 func (d *dispatcher) HandleMessage(method Method, handler MessageHandler) {
-	d.updateTable(func(table *handlerTable) { table.messages[method] = handler })
+	d.addHandler(method, func(table *handlerTable) { table.messages[method] = handler })
 }
 
-func (d *dispatcher) updateTable(update func(table *handlerTable)) {
+// addHandler panics if method has a handler, which update would otherwise replace.
+func (d *dispatcher) addHandler(method Method, update func(table *handlerTable)) {
 	d.tableMutex.Lock()
 	defer d.tableMutex.Unlock()
 	table := &handlerTable{map[Method]callHandler{}, map[Method]MessageHandler{}}
 	if previous := d.table.Load(); previous != nil {
 		maps.Copy(table.calls, previous.calls)
 		maps.Copy(table.messages, previous.messages)
+	}
+	if table.calls[method] != nil || table.messages[method] != nil {
+		panic(fmt.Sprintf("rpc: method %d already has a handler", method&^(Public|Bulk)))
 	}
 	update(table)
 	d.table.Store(table)

@@ -22,6 +22,7 @@ const (
 	methodEcho       = 1 | Public
 	methodBulkEcho   = 2 | Public | Bulk
 	methodBlock      = 3 | Public
+	methodCustom     = 4 | Public // has no handler until a test adds one
 	methodNodeEcho   = Method(40)
 	methodNodeNotify = Method(41)
 
@@ -193,16 +194,17 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 
 func TestMessagesArriveInOrder(t *testing.T) {
 	server := startNode(t, Config{})
-	for _, sender := range []*Endpoint{server, startNode(t, Config{})} {
+	for senderIndex, sender := range []*Endpoint{server, startNode(t, Config{})} {
+		method := methodNodeNotify + Method(senderIndex)
 		var nextIndex atomic.Uint32
-		server.HandleMessage(methodNodeNotify, func(request Request) {
+		server.HandleMessage(method, func(request Request) {
 			if index := binary.LittleEndian.Uint32(request.Body); !nextIndex.CompareAndSwap(index, index+1) {
 				t.Errorf("message %d arrived, expected %d", index, nextIndex.Load())
 			}
 		})
 		const messageCount = 5000
 		for index := range uint32(messageCount) {
-			if !sender.Send(server.GetAddress(), methodNodeNotify, binary.LittleEndian.AppendUint32(nil, index), make([]byte, index)) {
+			if !sender.Send(server.GetAddress(), method, binary.LittleEndian.AppendUint32(nil, index), make([]byte, index)) {
 				t.Fatalf("message %d was dropped", index)
 			}
 		}

@@ -38,14 +38,14 @@ func (g *groupedEcho) Start() {
 func TestGroupedCallsShareOneStart(t *testing.T) {
 	const callCount = 10
 	server, caller := startNode(t, Config{}), startNode(t, Config{})
-	server.HandleInline(methodEcho, new(groupedEcho).acceptCall)
+	server.HandleInline(methodCustom, new(groupedEcho).acceptCall)
 	// This also opens the connection, which would otherwise send a part of the group.
 	for _, endpoint := range []*Endpoint{caller, server} {
-		if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout); err != nil || string(response) != "1" {
+		if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodCustom, testTimeout); err != nil || string(response) != "1" {
 			t.Fatalf("a single call was started as one of %q, and its error is %v", response, err)
 		}
 	}
-	connection, err := caller.selectConnection(server.GetAddress(), methodEcho)
+	connection, err := caller.selectConnection(server.GetAddress(), methodCustom)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -56,7 +56,7 @@ func TestGroupedCallsShareOneStart(t *testing.T) {
 	}
 	group, responses := new(CallGroup), make(chan []byte, callCount)
 	for range callCount {
-		caller.StartCall(group, server.GetAddress(), methodEcho, testTimeout, func(response []byte, _ error) { responses <- response })
+		caller.StartCall(group, server.GetAddress(), methodCustom, testTimeout, func(response []byte, _ error) { responses <- response })
 	}
 	group.Flush()
 	for range callCount {
@@ -94,7 +94,7 @@ func TestGroupedResponsesOutliveTheirHandlers(t *testing.T) {
 
 func TestInlineHandlerAnswersAtOnceOrInATask(t *testing.T) {
 	server, caller := startNode(t, Config{}), startNode(t, Config{})
-	server.HandleInline(methodEcho, func(request Request, responder Responder) Starter {
+	server.HandleInline(methodCustom, func(request Request, responder Responder) Starter {
 		respond := func() {
 			responder.QueueResponse([][]byte{[]byte("answered "), request.Body})
 			responder.Flush()
@@ -108,12 +108,12 @@ func TestInlineHandlerAnswersAtOnceOrInATask(t *testing.T) {
 	})
 	for _, endpoint := range []*Endpoint{caller, server} {
 		for request, expected := range map[string]string{"at once": "answered at once", "later": "answered later"} {
-			if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodEcho, testTimeout, []byte(request)); err != nil || string(response) != expected {
+			if response, err := endpoint.Call(t.Context(), server.GetAddress(), methodCustom, testTimeout, []byte(request)); err != nil || string(response) != expected {
 				t.Errorf("%q returned %q and %v, expected %q", request, response, err, expected)
 			}
 		}
 	}
-	if count := server.classes[methodEcho>>trafficClassShift].handlerCount.Load(); count != 0 {
+	if count := server.classes[methodCustom>>trafficClassShift].handlerCount.Load(); count != 0 {
 		t.Errorf("%d calls are still admitted", count)
 	}
 }

@@ -44,13 +44,7 @@ type RemoteError string
 
 func (e RemoteError) Error() string { return string(e) }
 
-// Method selects a handler. Each package declares its methods in its own range:
-//
-//	 1..31  protocol (clients and shards)     32..63   replication
-//	64..95  chunkstore                        96..127  control and node
-//	128..159 shard (between nodes)
-//
-// The flags are part of the value: const methodRead = 64 | rpc.Bulk.
+// Method selects a handler. methods.go declares all of them.
 type Method uint16
 
 const (

@@ -1,0 +1,71 @@
+package state
+
+import (
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/storage/segment"
+)
+
+// The kinds of all operations of a shard's log. The kind is the first byte of an encoded operation. Each has a case
+// in ReadOperation, so a duplicate number does not compile. A released number is never reused.
+const (
+	// Feature level 1.
+	writeKind          = 1
+	relocateKind       = 2
+	replaceChunksKind  = 3
+	removeSegmentsKind = 4
+	CatalogKind        = 5
+	splitKind          = 6
+	importKind         = 7
+	inheritBudgetKind  = 8
+	growReferencesKind = 9
+	mapVersionKind     = 10
+	insertKind         = 11
+
+	// Feature level 2.
+	prefixDeleteKind = 50
+	loseKind         = 60
+	checkpointKind   = 71
+	adoptKind        = 72
+	moveChunksKind   = 75
+)
+
+// ReadOperation reads what Operation.Append wrote.
+func ReadOperation(reader *wire.Reader) Operation {
+	switch kind := reader.Byte(); kind {
+	case writeKind, insertKind:
+		return readWriteOperation(reader, kind == insertKind)
+	case relocateKind:
+		return readRelocateOperation(reader)
+	case replaceChunksKind:
+		return &ReplaceChunksOperation{Layout: segment.ReadLayout(reader)}
+	case moveChunksKind:
+		return &MoveChunksOperation{Layout: segment.ReadLayout(reader)}
+	case removeSegmentsKind:
+		return &RemoveSegmentsOperation{IDs: codec.ReadSlice(reader, chunkstore.ReadSegmentID)}
+	case CatalogKind:
+		return ReadCatalogOperation(reader)
+	case splitKind:
+		return readSplitOperation(reader)
+	case importKind:
+		return readImportOperation(reader)
+	case prefixDeleteKind:
+		return &PrefixDeleteOperation{Key: tile.RoutingKey(reader.Text())}
+	case checkpointKind:
+		return readCheckpointOperation(reader)
+	case adoptKind:
+		return readAdoptOperation(reader)
+	case loseKind:
+		return readLoseOperation(reader)
+	case mapVersionKind:
+		return &MapVersionOperation{Version: reader.Uvarint()}
+	case inheritBudgetKind:
+		return readInheritBudgetOperation(reader)
+	case growReferencesKind:
+		return &GrowReferencesOperation{References: codec.ReadSlice(reader, ReadSegmentReference)}
+	}
+	reader.Fail()
+	return nil
+}
