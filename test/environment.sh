@@ -7,9 +7,14 @@ install_environment() {
   shift
   list_checksum=$(cksum <<<"$*")
   environment_path=$cache_directory/$name-${list_checksum%% *}
-  if [[ ! -e $environment_path/.installed ]]; then
-    rm -rf "$environment_path"
-    micromamba create --quiet --yes --prefix "$environment_path" --channel conda-forge "$@"
-    touch "$environment_path/.installed"
-  fi
+  mkdir -p "$cache_directory"
+  # Concurrent tests share the environments and micromamba's package cache.
+  {
+    flock 9
+    if [[ ! -e $environment_path/.installed ]]; then
+      rm -rf "$environment_path"
+      micromamba create --quiet --yes --prefix "$environment_path" --channel conda-forge "$@"
+      touch "$environment_path/.installed"
+    fi
+  } 9>"$cache_directory/install.lock"
 }

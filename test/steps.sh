@@ -1,0 +1,29 @@
+# Sourced by the scripts that run checks concurrently.
+background_process_ids=()
+
+# run_step COMMAND... prints the command's duration and output in one piece when it has ended.
+run_step() {
+  local started_at=$SECONDS status=0 result=passed output_file
+  output_file=$(mktemp)
+  "$@" >"$output_file" 2>&1 || status=$?
+  ((status == 0)) || result="FAILED with status $status"
+  printf '\n== %s: %s in %d s\n%s\n' "$*" "$result" $((SECONDS - started_at)) "$(<"$output_file")"
+  rm "$output_file"
+  return "$status"
+}
+
+# start_background COMMAND... runs the command beside the others that were started.
+start_background() {
+  "$@" &
+  background_process_ids+=($!)
+}
+
+# wait_for_background waits for every started command, and fails if one has failed.
+wait_for_background() {
+  local status=0 process_id
+  for process_id in "${background_process_ids[@]}"; do
+    wait "$process_id" || status=$?
+  done
+  background_process_ids=()
+  return "$status"
+}
