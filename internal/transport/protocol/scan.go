@@ -72,7 +72,9 @@ func (r *ScanRequest) Decode(reader *wire.Reader) {
 		r.Selections[index] = readSelection(reader)
 	}
 	r.HasLocations = reader.Len() > 0 && reader.Bool()
-	r.Upload = readUploadQuery(reader)
+	if r.HasLocations {
+		r.Upload = readUploadQuery(reader)
+	}
 }
 
 // Item is a tile, or a common prefix that has at least one tile.

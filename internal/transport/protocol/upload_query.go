@@ -46,7 +46,11 @@ func readUploadQuery(reader *wire.Reader) UploadQuery {
 	if reader.Len() == 0 {
 		return UploadQuery{}
 	}
-	return UploadQuery{UploadQueryKind(reader.Int(int(QueryPiecesAndCheckpoint))), reader.Text(), reader.Text()}
+	kind := UploadQueryKind(reader.Int(int(QueryPiecesAndCheckpoint)))
+	if kind == 0 {
+		return UploadQuery{}
+	}
+	return UploadQuery{kind, reader.Text(), reader.Text()}
 }
 
 // UploadState is the answer to an UploadQuery.
