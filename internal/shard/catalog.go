@@ -69,11 +69,7 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 		err := l.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 			for _, ancestor := range protocol.ListAncestors(start[:min(len(start), tile.MaxStoredKeyLength+1)]) {
 				key := tile.NewCatalogKey(request.Bucket, ancestor)
-				isCandidate := !sender.keys.Contains(key)
-				if !isCandidate {
-					_, isCandidate = index.FindValue(key)
-				}
-				if isCandidate {
+				if !sender.keys.Contains(key) || index.HasKey(key) {
 					response.Ancestors = append(response.Ancestors, ancestor)
 				}
 			}
@@ -81,15 +77,17 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 		if err != nil {
 			return err
 		}
-		scan := keyScan{base: tile.NewCatalogKey(request.Bucket, ""), prefix: request.Prefix, from: request.From, gaps: &l.term.Caches.Gaps}
-		response.Cursor, err = scanKeys(l.term.Index, sender, scan, func(_ *tileindex.Reader, prefix string) (string, bool) {
-			if len(response.Prefixes) >= request.Limit {
-				return "", true
-			}
-			response.Prefixes = append(response.Prefixes, prefix)
-			return "", false
+		scan := keyScan{base: tile.NewCatalogKey(request.Bucket, ""), prefix: request.Prefix, from: request.From}
+		return l.term.Index.List(1, func(source tileindex.Scanner) (err error) {
+			response.Cursor, err = scanKeys(source, sender, scan, func(_ *tileindex.Reader, prefix string) (string, bool) {
+				if len(response.Prefixes) >= request.Limit {
+					return "", true
+				}
+				response.Prefixes = append(response.Prefixes, prefix)
+				return "", false
+			})
+			return err
 		})
-		return err
 	})
 }
 

@@ -3,10 +3,8 @@ package shard
 import (
 	"slices"
 
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
-	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/transport/protocol"
 )
 
@@ -24,23 +22,9 @@ func (w *tileWriter) checkInsert(write *state.WriteOperation, precondition *sequ
 		return
 	}
 	w.term.Sequencer.BeginLookup(precondition)
-	if len(precondition.PutLocalities) == 1 {
-		areNew, needsFilter := w.term.Caches.Filters.AreKeysNew(precondition.PutLocalities[0], precondition.Keys, w.term.Now())
-		if areNew {
-			write.IsInsert = true
-			return
-		}
-		if needsFilter {
-			w.jobs.ScheduleKeyFilter(precondition.PutLocalities[0])
-		}
-	}
-	exists := false
-	err := w.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
-		exists = slices.ContainsFunc(precondition.Keys, func(key tile.RoutingKey) bool {
-			_, isFound := index.FindValue(key)
-			return isFound
-		})
-	})
 	// After an error the apply repeats the lookups, and handles theirs.
-	write.IsInsert = !exists && err == nil
+	areNew, unfiltered := w.term.Index.AreKeysNew(precondition.PutLocalities, precondition.Keys, w.term.Now())
+	if write.IsInsert = areNew; unfiltered != nil {
+		w.jobs.ScheduleKeyFilter(unfiltered)
+	}
 }

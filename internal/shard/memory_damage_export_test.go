@@ -2,7 +2,6 @@ package shard
 
 import (
 	"reflect"
-	"sync/atomic"
 
 	"stripeseal/internal/shard/tileindex"
 )
@@ -30,8 +29,8 @@ func (s *Service) DamageCachedPayloads() (tileCount int) {
 func (s *Service) DamageCachedEntries() (entryCount int) {
 	for _, set := range getField(s.entryTable, "sets").Seq2() {
 		for _, way := range getField(set.Addr().Interface(), "entries").Seq2() {
-			if cached := way.Addr().Interface().(*atomic.Pointer[tileindex.CachedEntry]).Load(); cached != nil {
-				cached.Entry.Info.MD5[0] ^= 1
+			if cached := way.Addr().MethodByName("Load").Call(nil)[0]; !cached.IsNil() {
+				cached.Elem().FieldByName("Entry").Addr().Interface().(*tileindex.Entry).Info.MD5[0] ^= 1
 				entryCount++
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
@@ -115,12 +116,12 @@ func (p *readProgress) acceptEntries(isInfoOnly bool) {
 	}
 }
 
-// lookUp opens the index only for the entries that are not cached.
+// lookUp blocks only if an entry needs I/O.
 func (c *readCall) lookUp() error {
 	term := c.leader.term
 	hasMiss := false
 	for index := range c.listUnfinished {
-		c.states[index].entry = term.Caches.Entries.FindEntry(c.tiles[index].Key)
+		c.states[index].entry = term.Index.TryLookUp(c.tiles[index].Key)
 		hasMiss = hasMiss || c.states[index].entry == nil
 	}
 	if hasMiss && !c.mayBlock {
@@ -135,41 +136,26 @@ func (c *readCall) lookUp() error {
 	return nil
 }
 
-func (c *readCall) loadEntries() error {
-	entries := c.leader.term.Caches.Entries
-	version := entries.GetVersion()
-	loaded, err := c.readIndex()
-	if err == nil {
-		entries.AddEntries(version, loaded)
+// loadEntries sets the missing entries that exist.
+func (c *readCall) loadEntries() (err error) {
+	if len(c.tiles) == 1 {
+		c.states[0].entry, err = c.leader.term.Index.LookUp(c.tiles[0].Key)
+		return err
+	}
+	keys := make([]tile.RoutingKey, 0, len(c.tiles))
+	for index := range c.listUnfinished {
+		if c.states[index].entry == nil {
+			keys = append(keys, c.tiles[index].Key)
+		}
+	}
+	entries := make([]*tileindex.Entry, len(keys))
+	err = c.leader.term.Index.LookUpAll(keys, entries)
+	for index := range c.listUnfinished {
+		if c.states[index].entry == nil {
+			c.states[index].entry, entries = entries[0], entries[1:]
+		}
 	}
 	return err
-}
-
-// readIndex sets the missing entries that exist, and returns all that it has read.
-func (c *readCall) readIndex() (loaded []*tileindex.CachedEntry, err error) {
-	term := c.leader.term
-	if len(c.tiles) == 1 {
-		if keys, isNearby := term.Caches.ReadAhead.RecordMiss(c.tiles[0].Key); isNearby {
-			loaded, err = term.Index.LoadEntries(keys)
-			if len(loaded) > 0 && loaded[0].Key == keys.Start {
-				c.states[0].entry = &loaded[0].Entry
-			}
-			return loaded, err
-		}
-	}
-	err = term.Index.Read(tileindex.AllKeys, func(reader *tileindex.Reader) {
-		for index := range c.listUnfinished {
-			if c.states[index].entry != nil {
-				continue
-			}
-			if entry, isFound := reader.FindEntry(c.tiles[index].Key); isFound {
-				added := &tileindex.CachedEntry{Key: c.tiles[index].Key, Entry: entry}
-				c.states[index].entry = &added.Entry
-				loaded = append(loaded, added)
-			}
-		}
-	})
-	return loaded, err
 }
 
 // readCached takes the contents that are in memory.

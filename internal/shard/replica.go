@@ -61,14 +61,14 @@ func (r *shardReplica) Load(appliedIndex uint64) ([]replication.PayloadRef, erro
 // Apply implements replication.StateMachine.
 func (r *shardReplica) Apply(entries []replication.Entry, batch kv.Batch) error {
 	current := r.leader.Load()
-	var caches *tileindex.Caches
+	var leaderIndex *tileindex.Index
 	var currentSequencer *sequencer.Sequencer
 	var leaderTerm uint64
 	if current != nil {
-		caches, currentSequencer, leaderTerm = current.term.Caches, current.term.Sequencer, current.term.Number
+		leaderIndex, currentSequencer, leaderTerm = &current.term.Index, current.term.Sequencer, current.term.Number
 		currentSequencer.WaitForProposal(entries[len(entries)-1].Index)
 	}
-	applied, err := r.machine.Apply(entries, batch, caches)
+	applied, err := r.machine.Apply(entries, batch, leaderIndex)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (r *shardReplica) StartLeading(termNumber, _ uint64) {
 		Number:   termNumber,
 		Replica:  r.raft,
 		State:    r.state,
-		Caches:   &tileindex.Caches{Entries: service.entryTable.NewCache()},
+		Index:    r.state.GetIndex().WithCaches(service.entryTable),
 		Payloads: sequencer.NewPayloadCache(&service.payloadCacheFreeBytes),
 	}
 	term.Start()

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"strings"
 
 	"stripeseal/internal/base/tile"
@@ -17,8 +16,6 @@ type keyScan struct {
 	base   tile.RoutingKey
 	prefix string
 	from   string
-	// gaps is nil, unless callers may repeat the scan while they delete.
-	gaps *tileindex.GapCache
 }
 
 func newTileScan(bucket string, selection protocol.Selection) keyScan {
@@ -31,7 +28,7 @@ func newTileScan(bucket string, selection protocol.Selection) keyScan {
 
 // scanKeys calls visit for each key of scan in this shard, with the index positioned at it. visit
 // returns the least key to continue from, or "" for the next key, or isFull to stop before this key.
-func scanKeys(source tileindex.Source, sender caller, scan keyScan, visit func(index *tileindex.Reader, key string) (skipTo string, isFull bool)) (protocol.Cursor, error) {
+func scanKeys(source tileindex.Scanner, sender caller, scan keyScan, visit func(index *tileindex.Reader, key string) (skipTo string, isFull bool)) (protocol.Cursor, error) {
 	var cursor protocol.Cursor
 	keys := tile.Range{Start: scan.base + tile.RoutingKey(max(scan.prefix, scan.from)), End: tile.GetPrefixEnd(scan.base + tile.RoutingKey(scan.prefix))}
 	if keys.Start >= keys.End {
@@ -41,7 +38,7 @@ func scanKeys(source tileindex.Source, sender caller, scan keyScan, visit func(i
 		keys.End = sender.keys.End
 		cursor = protocol.Cursor{HasMore: true, From: string(keys.End[len(scan.base):])}
 	}
-	err := scan.gaps.ReadFirst(source, keys, func(index *tileindex.Reader) {
+	err := source.Scan(keys, func(index *tileindex.Reader) {
 		for isValid := true; isValid; {
 			key := string(index.GetKey()[len(scan.base):])
 			skipTo, isFull := visit(index, key)
@@ -74,14 +71,9 @@ func (r *tileReader) scan(sender caller, request *protocol.ScanRequest) (codec.E
 	}
 	response := &protocol.ScanResponse{Pages: make([]protocol.Page, len(request.Selections)), HasLocations: request.HasLocations}
 	err := r.term.ReadInRange(sender.keys, func() error {
-		if len(request.Selections) <= tileindex.MaxGapCount/2 {
-			return scanSelections(r.term.Index, &r.term.Caches.Gaps, sender, request, response.Pages)
-		}
-		var scanErr error
-		err := r.term.Index.Read(tileindex.AllKeys, func(shared *tileindex.Reader) {
-			scanErr = scanSelections(shared, nil, sender, request, response.Pages)
+		return r.term.Index.List(len(request.Selections), func(source tileindex.Scanner) error {
+			return scanSelections(source, sender, request, response.Pages)
 		})
-		return cmp.Or(scanErr, err)
 	})
 	if err == nil {
 		r.cleanEmptyLocalities(request, response)
@@ -110,12 +102,11 @@ func (r *tileReader) cleanEmptyLocalities(request *protocol.ScanRequest, respons
 	}
 }
 
-// scanSelections sets one of pages for each selection. gaps may be nil.
-func scanSelections(source tileindex.Source, gaps *tileindex.GapCache, sender caller, request *protocol.ScanRequest, pages []protocol.Page) (err error) {
+// scanSelections sets one of pages for each selection.
+func scanSelections(source tileindex.Scanner, sender caller, request *protocol.ScanRequest, pages []protocol.Page) (err error) {
 	remainingCount := protocol.MaxScanCount
 	for index, selection := range request.Selections {
 		scan := newTileScan(request.Bucket, selection)
-		scan.gaps = gaps
 		pages[index], err = scanPage(source, sender, scan, len(selection.Prefix), request.Delimiter, min(request.Limit, remainingCount))
 		if err != nil {
 			return err
@@ -126,7 +117,7 @@ func scanSelections(source tileindex.Source, gaps *tileindex.GapCache, sender ca
 }
 
 // scanPage folds the keys that have delimiter after their first prefixLength bytes.
-func scanPage(source tileindex.Source, sender caller, scan keyScan, prefixLength int, delimiter string, limit int) (page protocol.Page, err error) {
+func scanPage(source tileindex.Scanner, sender caller, scan keyScan, prefixLength int, delimiter string, limit int) (page protocol.Page, err error) {
 	page.Cursor, err = scanKeys(source, sender, scan, func(index *tileindex.Reader, key string) (string, bool) {
 		if len(page.Items) >= limit {
 			return "", true

@@ -210,8 +210,7 @@ func (w *tileWriter) submitWrite(write *state.WriteOperation, precondition *sequ
 	}
 	w.checkInsert(write, precondition)
 	if !write.IsInsert {
-		slots := w.term.Caches.Prefetched.Prefetch(w.term.Index, precondition.Keys)
-		defer w.term.Caches.Prefetched.Release(slots)
+		defer w.term.Index.Prefetch(precondition.Keys).Release()
 	}
 	deadline := w.term.Now() + sequencer.AdmissionTimeout
 	if len(payload) > 0 {

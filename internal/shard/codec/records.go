@@ -3,7 +3,6 @@ package codec
 import (
 	"encoding/binary"
 
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/kv"
 )
@@ -14,15 +13,6 @@ const (
 
 	RecordKeyPrefixLength = 6
 )
-
-// GetIndexSpan returns the span of a shard's index records in keys.
-func GetIndexSpan(id clustermap.ShardID, keys tile.Range) kv.Span {
-	span := kv.Span{Start: append(GetRecordKey(id, IndexRecordKind), keys.Start...), End: GetRecordKey(id, IndexRecordKind+1)}
-	if keys.End != "" {
-		span.End = append(GetRecordKey(id, IndexRecordKind), keys.End...)
-	}
-	return span
-}
 
 // GetRecordKey returns a record's key without its suffix.
 func GetRecordKey(id clustermap.ShardID, kind byte) []byte {

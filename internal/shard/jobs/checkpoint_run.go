@@ -13,13 +13,11 @@ import (
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/device"
-	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/storage/segment"
 	"stripeseal/internal/storage/stripe"
 )
@@ -257,35 +255,11 @@ func (r *checkpointRun) writeRun(startTime int64) (*checkpoint.Manifest, error) 
 }
 
 // addRecords adds all records to a base, and otherwise the totals and those of keys.
-func (r *checkpointRun) addRecords(snapshot kv.Reader, keys []string, writer *checkpoint.Writer) error {
-	const kindOffset = codec.RecordKeyPrefixLength - 1
-	span := codec.GetShardSpan(r.term.ID)
-	iterator, err := snapshot.NewIterator(span)
-	if err != nil {
-		return err
-	}
+func (r *checkpointRun) addRecords(snapshot state.Snapshot, keys []string, writer *checkpoint.Writer) error {
 	if r.isBase {
-		for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
-			if key := iterator.Key()[kindOffset:]; state.IsCheckpointed(key) {
-				err = writer.Add(key, iterator.Value())
-			}
-		}
-		return errors.Join(err, iterator.Close())
+		return snapshot.ExportAll(writer.Add)
 	}
-	keys = append(slices.Clip(keys), string(rune(codec.TotalsRecordKind)))
-	slices.Sort(keys)
-	storedKey := codec.GetRecordKey(r.term.ID, 0)
-	for _, key := range slices.Compact(keys) {
-		storedKey = append(storedKey[:kindOffset], key...)
-		value, isFound := iterator.Find(storedKey)
-		if !isFound {
-			value = nil
-		}
-		if err = writer.Add(storedKey[kindOffset:], value); err != nil {
-			break
-		}
-	}
-	return errors.Join(err, iterator.Close())
+	return snapshot.ExportChanged(keys, writer.Add)
 }
 
 // storePart writes one part as a stripe. Its write stays open until writeCheckpoint finishes it.

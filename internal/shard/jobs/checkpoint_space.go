@@ -5,9 +5,7 @@ import (
 	"math"
 	"time"
 
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
 	"stripeseal/internal/shard/state"
 	"stripeseal/internal/shard/tileindex"
@@ -150,11 +148,12 @@ func (r *checkpointRun) findNeededSegments() map[chunkstore.SegmentID]struct{} {
 	var visitErr error
 	err := r.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 		visitErr = r.visitRuns(r.previous.Runs, r.cause, func(storedKey, value []byte) error {
-			key := tile.RoutingKey(storedKey[1:])
-			if storedKey[0] != codec.IndexRecordKind || value == nil || key.IsCatalog() {
+			stored := tileindex.StoredRecord{Key: storedKey, Value: value}
+			if !stored.IsEntry() {
 				return nil
 			}
-			entry, err := tileindex.DecodeEntry(value)
+			record, err := stored.Decode()
+			key, entry := record.Key, record.Entry
 			if _, isNeeded := needed[entry.Location.Segment]; err != nil || isNeeded || !entry.Location.IsSealed() {
 				return err
 			}

@@ -116,7 +116,7 @@ func (j *Set) Schedule() {
 	j.startPrepared(jobLossMarking, func() func() error { return j.relocator.prepareLossMarking(status.LostPayloads) })
 	j.startPrepared(jobCatalogCleanup, j.catalog.PrepareCleanup)
 	j.scheduleCatalogSweep(clusterMap)
-	j.term.Caches.Filters.RemoveIdle(j.term.Now())
+	j.term.Index.RemoveIdleFilters(j.term.Now())
 	j.Splitter.scheduleSplit(clusterMap)
 }
 
@@ -151,7 +151,7 @@ func (j *Set) FinishApply(applied *state.Applied) {
 func (j *Set) ScheduleKeyFilter(locality *tileindex.WrittenLocality) {
 	j.runner.lock()
 	defer j.runner.unlock()
-	j.startPrepared(jobKeyFilter, func() func() error { return j.term.Caches.Filters.PrepareScan(j.term.Index, locality, j.term.Now()) })
+	j.startPrepared(jobKeyFilter, func() func() error { return j.term.Index.PrepareFilter(locality, j.term.Now()) })
 }
 
 // startPrepared runs the result of prepare, unless that is nil.

@@ -74,7 +74,7 @@ func BenchmarkLeaderScans(b *testing.B) {
 		fake.clusterMap.Nodes = append(fake.clusterMap.Nodes, clustermap.Node{ID: id + 1, State: clustermap.NodeUp, StorageEpoch: 1})
 	}
 	services := &leadership.Node{Scheduler: fake, Maps: fake, Stripes: fake, Clock: clock.Start(clock.Config{Scheduler: fake})}
-	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView(), Caches: &tileindex.Caches{}}
+	term := &leadership.Term{Node: services, ID: 1, Number: 2, Replica: fake, State: machine.GetView(), Index: machine.GetView().GetIndex().WithCaches(tileindex.NewEntryTable(1))}
 	node := NewNode(fake, nil, 0, 0)
 	surveyed := NewSet(node, term, catalog.NewRegistry(term, nil))
 	for _, sealed := range segments {

@@ -412,7 +412,8 @@ func (s *Splitter) finishSplit() error {
 // DropRecords removes the index records in keys, during the split attempt.
 func DropRecords(term *leadership.Term, keys tile.Range, attempt codec.SplitAttempt) error {
 	return visitKeySlices(term, keys, func(slice []tile.RoutingKey) error {
-		dropped := &state.ImportOperation{Attempt: attempt, Records: make([]state.ImportedRecord, len(slice))}
+		dropped := &state.ImportOperation{Attempt: attempt}
+		dropped.Records = make([]tileindex.ExportedRecord, len(slice))
 		for index, key := range slice {
 			dropped.Records[index].Key = key
 		}

@@ -15,13 +15,10 @@ import (
 	"stripeseal/internal/transport/rpc"
 )
 
-const (
-	// importSliceCount and importSliceBytes bound one ImportOperation.
-	importSliceCount = 1024
-	importSliceBytes = 1 << 20
-	// importSliceSegmentCount bounds its segment records.
-	importSliceSegmentCount = 256
-)
+// importSliceCount bounds the records of one ImportOperation.
+const importSliceCount = 1024
+
+var importSliceLimits = tileindex.ExportLimits{Bytes: 1 << 20, SegmentCount: 256}
 
 // childCopy sends index records to one child. One task uses it at a time.
 type childCopy struct {
@@ -72,12 +69,12 @@ func (s *childCopy) copyKeys(keys []tile.RoutingKey) error {
 	}
 	s.runner.unlock()
 	for len(keys) > 0 {
-		records, err := s.readRecords(keys)
+		exported, err := s.term.Index.Export(keys, importSliceLimits)
 		if err != nil {
 			return err
 		}
-		keys = keys[len(records):]
-		imported, err := s.buildImport(records)
+		keys = keys[len(exported.Records):]
+		imported, err := s.buildImport(exported)
 		if err != nil {
 			return err
 		}
@@ -85,7 +82,7 @@ func (s *childCopy) copyKeys(keys []tile.RoutingKey) error {
 		if err := s.waitForImport(); err != nil {
 			return err
 		}
-		s.parent.splitter.pacer.recordCopy(s.parent.keys, len(records))
+		s.parent.splitter.pacer.recordCopy(s.parent.keys, len(exported.Records))
 		sending := &sequencer.PendingCall{}
 		s.sending = sending
 		s.term.Scheduler.Go(func() {
@@ -106,27 +103,9 @@ func (s *childCopy) waitForImport() error {
 	return nil
 }
 
-// readRecords returns the records of as many of keys as fit one ImportOperation.
-func (s *childCopy) readRecords(keys []tile.RoutingKey) (records []state.ImportedRecord, err error) {
-	size, segments := 0, map[chunkstore.SegmentID]struct{}{}
-	err = s.term.Index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
-		for _, key := range keys {
-			read := tileindex.ReadRecord(index, key)
-			size += len(key) + len(read.Entry.Info.Attributes)
-			if read.Entry.Location.IsStaged() {
-				size += read.Entry.Info.Size
-			}
-			segments[read.Entry.Location.Segment] = struct{}{}
-			if len(records) > 0 && (size > importSliceBytes || len(segments) > importSliceSegmentCount) {
-				return
-			}
-			records = append(records, state.ImportedRecord{Key: key, Exists: read.Exists, Entry: read.Entry, CatalogAt: read.Generation})
-		}
-	})
-	return records, err
-}
-
-func (s *childCopy) buildImport(records []state.ImportedRecord) (*state.ImportOperation, error) {
+func (s *childCopy) buildImport(exported tileindex.Export) (*state.ImportOperation, error) {
+	records := exported.Records
+	exported.Records = nil
 	staged := make([]*liveTile, len(records))
 	for index, record := range records {
 		if record.Entry.Location.IsStaged() {
@@ -137,7 +116,7 @@ func (s *childCopy) buildImport(records []state.ImportedRecord) (*state.ImportOp
 		return nil, err
 	}
 	s.sequence++
-	imported := &state.ImportOperation{Attempt: s.parent.attempt, Sequence: s.sequence}
+	imported := &state.ImportOperation{Attempt: s.parent.attempt, Sequence: s.sequence, Export: exported}
 	s.runner.lock()
 	defer s.runner.unlock()
 	for index, record := range records {

@@ -48,7 +48,6 @@ type Term struct {
 	Replica   replication.Replica
 	State     state.View
 	Index     tileindex.Index
-	Caches    *tileindex.Caches
 	Payloads  *sequencer.PayloadCache
 	Sequencer *sequencer.Sequencer
 
@@ -59,7 +58,6 @@ type Term struct {
 // Start completes a term whose other exported fields are set.
 func (t *Term) Start() {
 	t.startedAt = t.Now()
-	t.Index = t.State.GetIndex()
 	t.Sequencer = sequencer.New(sequencer.Config{Scheduler: t.Scheduler, Maps: t.Maps, Governor: t.Governor, Proposer: t.Proposer, Replica: t.Replica, State: t.State, Term: t.Number, Cache: t.Payloads})
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -50,15 +51,15 @@ type applyContext struct {
 	buffer          []byte
 }
 
-// Apply is described at replication.StateMachine. caches is nil unless the replica leads.
+// Apply is described at replication.StateMachine. leaderIndex is nil unless the replica leads.
 //
 // The index is read and written without the mutex. Payloads and segments are added to memory
 // before the commit and removed after it, so a reader can always resolve a current index entry.
-func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *tileindex.Caches) (Applied, error) {
+func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, leaderIndex *tileindex.Index) (Applied, error) {
 	m.applyMutex.Lock()
 	defer m.applyMutex.Unlock()
 	commands := make([]Command, len(entries))
-	var records recordSet
+	update := cmp.Or(leaderIndex, new(m.GetView().GetIndex())).NewUpdate()
 	for index, entry := range entries {
 		decoded, err := decodeCommand(entry.Command)
 		if err != nil {
@@ -66,24 +67,25 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 		}
 		commands[index] = decoded
 		for _, included := range decoded.Operations {
-			included.loadRecords(&records)
+			included.loadRecords(update)
 		}
 	}
-	if err := records.load(m, caches); err != nil {
+	records, err := update.Load(m.rangeState.Load().Keys, m.findStagedEntries)
+	if err != nil {
 		return Applied{}, err
 	}
 
 	results := make([][]WriteResult, len(entries))
 	batch = m.checkpoints.beginBatch(batch, entries[0].Index, entries[len(entries)-1].Index)
-	c := applyContext{Machine: m, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records.records}}
+	c := applyContext{Machine: m, batch: batch, now: m.scheduler.Now(), applied: Applied{Commands: commands, Results: results, Records: records}}
 	m.mutex.Lock()
 	position := m.totals.position
-	m.usage.addRecords(records.records, -1)
+	m.usage.addRecords(records, -1)
 	for index, entry := range entries {
 		results[index] = c.applyEntry(entry, commands[index])
 	}
-	m.usage.addRecords(records.records, 1)
-	m.pruneUrgentKeys(records.records...)
+	m.usage.addRecords(records, 1)
+	m.pruneUrgentKeys(records...)
 	c.checkInvariants()
 	c.storeResults(commands, results, position)
 	c.storeReclaimTimes()
@@ -91,9 +93,9 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 	c.storeBucketUsage()
 	m.mutex.Unlock()
 
-	records.store(m.id, batch)
+	update.Write(batch)
 	m.logChangedKeys()
-	if err := caches.Commit(records.records, batch); err != nil {
+	if err := update.Commit(batch); err != nil {
 		return Applied{}, err
 	}
 	m.checkpoints.committedIndex.Store(m.checkpoints.lastIndex)
@@ -104,7 +106,7 @@ func (m *Machine) Apply(entries []replication.Entry, batch kv.Batch, caches *til
 func (c *applyContext) applyEntry(entry replication.Entry, decoded Command) []WriteResult {
 	c.payload, c.payloadOffset, c.payloadKeys = nil, 0, c.payloadKeys[:0]
 	if entry.Payload.Size > 0 {
-		c.payload = &Payload{Ref: entry.Payload, entries: &stagedEntries{}, isChanged: true}
+		c.payload = &Payload{Ref: entry.Payload, entries: tileindex.NewStagedEntries(entry.Index), isChanged: true}
 		c.payloads[entry.Index] = c.payload
 		c.totals.PinnedBytes += entry.Payload.Size
 		c.changedPayloads = append(c.changedPayloads, c.payload)
@@ -151,9 +153,9 @@ func (c *applyContext) updateLiveTotals(entry *tileindex.Entry, sign int) {
 		c.totals.StagedBytes += size
 		c.totals.StagedCount += sign
 		if sign > 0 {
-			payload.addEntry(entry, len(c.payloadKeys)-1)
+			payload.entries = payload.entries.Add(entry, len(c.payloadKeys)-1)
 		} else {
-			payload.removeEntry(entry.Location.Offset)
+			payload.entries = payload.entries.Remove(entry.Location.Offset)
 		}
 		if !payload.isChanged {
 			payload.isChanged = true

@@ -6,6 +6,7 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/shard/tileindex"
 )
 
 // This file keeps the write budget and the reclaim bound across splits. The budget follows the
@@ -29,7 +30,7 @@ func readInheritBudgetOperation(reader *wire.Reader) *InheritBudgetOperation {
 	return &InheritBudgetOperation{Ledger: compaction.ReadLedger(reader), SealedLiveBytes: int64(reader.Uvarint())}
 }
 
-func (o *InheritBudgetOperation) loadRecords(*recordSet) {}
+func (o *InheritBudgetOperation) loadRecords(*tileindex.Update) {}
 
 func (o *InheritBudgetOperation) apply(c *applyContext) WriteResult {
 	if c.rangeState.Load().Phase == PhaseImporting {
@@ -63,7 +64,7 @@ func (o *GrowReferencesOperation) Append(buffer []byte) []byte {
 	return codec.AppendSlice(append(buffer, growReferencesKind), o.References)
 }
 
-func (o *GrowReferencesOperation) loadRecords(*recordSet) {}
+func (o *GrowReferencesOperation) loadRecords(*tileindex.Update) {}
 
 func (o *GrowReferencesOperation) apply(c *applyContext) WriteResult {
 	for _, grown := range o.References {

@@ -260,7 +260,7 @@ func NewPartRecord(written *segment.Layout) SegmentRecord {
 	return SegmentRecord{Layout: written, FirstKey: redactedKey, LastKey: redactedKey}
 }
 
-func (o *CheckpointOperation) loadRecords(*recordSet) {}
+func (o *CheckpointOperation) loadRecords(*tileindex.Update) {}
 
 func (o *CheckpointOperation) apply(c *applyContext) WriteResult {
 	s := &c.checkpoints
@@ -310,6 +310,3 @@ func (v View) GetKeyLog() *checkpoint.KeyLog { return &v.machine.checkpoints.key
 
 // GetCommittedIndex returns an entry whose effect every later iterator has. It needs no lock.
 func (v View) GetCommittedIndex() uint64 { return v.machine.checkpoints.committedIndex.Load() }
-
-// NewSnapshot returns a fixed state of the store, which the caller closes. It needs no lock.
-func (v View) NewSnapshot() kv.Snapshot { return v.machine.store.NewSnapshot() }

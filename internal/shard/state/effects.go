@@ -20,10 +20,10 @@ type WriteResult struct {
 	Outcomes []protocol.Outcome
 }
 
-func (o *WriteOperation) loadRecords(records *recordSet) {
+func (o *WriteOperation) loadRecords(records *tileindex.Update) {
 	o.Records = make([]*tileindex.Record, len(o.Mutations))
 	for index := range o.Mutations {
-		records.request(recordRequest{key: tile.NewRoutingKey(o.Bucket, o.Mutations[index].Key), target: &o.Records[index], isAbsent: o.IsInsert})
+		records.Request(tile.NewRoutingKey(o.Bucket, o.Mutations[index].Key), &o.Records[index], o.IsInsert)
 	}
 }
 
@@ -123,10 +123,10 @@ func (c *applyContext) deleteTile(target *tileindex.Record) {
 	}
 }
 
-func (o *RelocateOperation) loadRecords(records *recordSet) {
+func (o *RelocateOperation) loadRecords(records *tileindex.Update) {
 	o.records = make([]*tileindex.Record, len(o.Moves))
 	for index := range o.Moves {
-		records.request(recordRequest{key: o.Moves[index].Key, target: &o.records[index], source: &o.Moves[index].Source})
+		records.RequestMoved(o.Moves[index].Key, &o.records[index], &o.Moves[index].Source)
 	}
 }
 
@@ -165,7 +165,7 @@ func (o *RelocateOperation) apply(c *applyContext) WriteResult {
 	return WriteResult{}
 }
 
-func (o *ReplaceChunksOperation) loadRecords(*recordSet) {}
+func (o *ReplaceChunksOperation) loadRecords(*tileindex.Update) {}
 
 func (o *ReplaceChunksOperation) apply(c *applyContext) WriteResult {
 	if repaired := c.segments[o.Layout.ID]; repaired != nil {
@@ -175,7 +175,7 @@ func (o *ReplaceChunksOperation) apply(c *applyContext) WriteResult {
 	return WriteResult{}
 }
 
-func (o *RemoveSegmentsOperation) loadRecords(*recordSet) {}
+func (o *RemoveSegmentsOperation) loadRecords(*tileindex.Update) {}
 
 func (o *RemoveSegmentsOperation) apply(c *applyContext) WriteResult {
 	for _, id := range o.IDs {
@@ -188,10 +188,10 @@ func (o *RemoveSegmentsOperation) apply(c *applyContext) WriteResult {
 	return WriteResult{}
 }
 
-func (o *CatalogOperation) loadRecords(records *recordSet) {
+func (o *CatalogOperation) loadRecords(records *tileindex.Update) {
 	o.records = make([]*tileindex.Record, len(o.Keys))
 	for index, key := range o.Keys {
-		records.request(recordRequest{key: key, target: &o.records[index]})
+		records.Request(key, &o.records[index], false)
 	}
 }
 

@@ -271,14 +271,12 @@ func BenchmarkFill(b *testing.B) {
 	b.ReportMetric(float64(index.directory.GetCounters().Written[device.CauseIndex])/float64(max(count-initialCount, 1)), "written-B/entry")
 }
 
-// BenchmarkErase is the index's part of a purge of one slide. Run it with -benchtime 1x.
+// BenchmarkErase is the index's part of a purge in one shard. Run it with -benchtime 1x.
 func BenchmarkErase(b *testing.B) {
 	index := openFilledIndex(b)
 	filled := index.shards[0]
-	slide, _ := filled.locateTile(0)
-	locality := tile.NewRoutingKey(fillBucket, filled.data.GetKey(slide, 0)).GetLocality()
 	b.ResetTimer()
-	if err := index.store.Compact(codec.GetIndexSpan(filled.id, tile.Range{Start: locality, End: tile.GetPrefixEnd(locality)})); err != nil {
+	if err := index.store.Compact(codec.GetShardSpan(filled.id)); err != nil {
 		b.Fatal(err)
 	}
 	b.ReportMetric(float64(index.directory.GetCounters().Written[device.CauseIndex])/1e6, "written-MB")

@@ -35,7 +35,7 @@ func listSampleOperations() []Operation {
 		&SplitOperation{Step: StepHandOff, Target: RangeState{Keys: tile.Range{End: key}, Attempt: codec.SplitAttempt(fence)}, References: []SegmentReference{{Segment: id, ReferencingShard: 2, Bytes: 9}}},
 		&ImportOperation{
 			Attempt: codec.SplitAttempt(fence), Sequence: 1, Segments: []SegmentRecord{record},
-			Records: []ImportedRecord{{Key: key, Exists: true, Entry: tileindex.Entry{Location: tileindex.Location{Segment: id}, Info: tile.Info{Size: 9000}}}},
+			Export: tileindex.Export{Records: []tileindex.ExportedRecord{{Key: key, Exists: true, Entry: tileindex.Entry{Location: tileindex.Location{Segment: id}, Info: tile.Info{Size: 9000}}}}},
 		},
 		&PrefixDeleteOperation{Key: tile.NewCatalogKey("bucket", "slide/")},
 		&LoseOperation{Tiles: RelocateOperation{Moves: []Move{{Key: key, Source: tileindex.Location{PayloadIndex: 4}}}}},
@@ -84,7 +84,7 @@ func FuzzDecodeRecords(f *testing.F) {
 		} {
 			request.Decode(wire.NewReader(input))
 		}
-		_, _ = tileindex.DecodeEntry(input)
+		_, _ = tileindex.StoredRecord{Key: []byte("x"), Value: input}.Decode()
 		new(Totals).read(wire.NewReader(input))
 		(&StoredResults{Results: map[uint64]WriteResult{}}).readRecord(wire.NewReader(input))
 	})

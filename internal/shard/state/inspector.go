@@ -10,6 +10,7 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/transport/protocol"
 )
@@ -19,11 +20,13 @@ type Inspector struct{ LegalHolds *clustermap.LegalHolds }
 
 // FindHeldChange implements replication.StateInspector. It takes every condition for true.
 func (i Inspector) FindHeldChange(shard clustermap.ShardID, store kv.Reader, unapplied []replication.Entry, commit uint64) (index uint64, err error) {
-	iterator, err := store.NewIterator(codec.GetShardSpan(shard))
-	if err != nil {
-		return 0, err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	readErr := tileindex.ReadStore(store, shard, tileindex.AllKeys, func(stored *tileindex.Reader) {
+		index, err = i.findHeldChange(stored, unapplied, commit)
+	})
+	return index, errors.Join(err, readErr)
+}
+
+func (i Inspector) findHeldChange(stored *tileindex.Reader, unapplied []replication.Entry, commit uint64) (uint64, error) {
 	isPut := map[tile.RoutingKey]bool{}
 	changesHeldTile := func(operation Operation) (isChanged bool) {
 		write, isWrite := operation.(*WriteOperation)
@@ -33,7 +36,7 @@ func (i Inspector) FindHeldChange(shard clustermap.ShardID, store kv.Reader, una
 		for _, mutation := range write.Mutations {
 			if i.LegalHolds.Find(write.Bucket, mutation.Key) != nil {
 				key := tile.NewRoutingKey(write.Bucket, mutation.Key)
-				_, isStored := iterator.Find(append(codec.GetRecordKey(shard, codec.IndexRecordKind), key...))
+				isStored := stored.HasKey(key)
 				isChanged = isChanged || mutation.Protection == protocol.ProtectionNone && (isStored || isPut[key])
 				isPut[key] = isPut[key] || mutation.Kind == protocol.MutationPut
 			}

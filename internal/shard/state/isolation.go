@@ -1,11 +1,7 @@
 package state
 
 import (
-	"slices"
-
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/storage/kv"
 )
 
 // minIsolatedDirectorySize is the directories of about 8,000 tiles. It limits a node with 333
@@ -30,17 +26,11 @@ func (s slideSizes) add(record SegmentRecord) bool {
 // do not cause to be rewritten. The caller holds the mutex.
 func (m *Machine) isolateSlides() {
 	m.slideSizes = slideSizes{}
-	var spans []kv.Span
+	var localities []tile.RoutingKey
 	for _, counted := range m.segments {
 		if m.slideSizes.add(counted.SegmentRecord) {
-			locality := counted.FirstKey.GetLocality()
-			spans = append(spans, codec.GetIndexSpan(m.id, tile.Range{Start: locality, End: tile.GetPrefixEnd(locality)}))
+			localities = append(localities, counted.FirstKey.GetLocality())
 		}
 	}
-	shardSpan := codec.GetShardSpan(m.id)
-	// A table that ends in another shard would overlap the snapshot of one between them, and cause it to be rewritten.
-	if len(spans) > 0 {
-		spans = append(spans, kv.Span{Start: shardSpan.Start, End: slices.Concat(shardSpan.Start, []byte{0xff, 0xff})})
-	}
-	m.store.IsolateSpans(shardSpan, spans)
+	m.GetView().GetIndex().IsolateLocalities(localities)
 }

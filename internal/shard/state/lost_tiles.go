@@ -22,7 +22,7 @@ func readLoseOperation(reader *wire.Reader) *LoseOperation {
 	return &LoseOperation{Tiles: *readRelocateOperation(reader)}
 }
 
-func (o *LoseOperation) loadRecords(records *recordSet) { o.Tiles.loadRecords(records) }
+func (o *LoseOperation) loadRecords(records *tileindex.Update) { o.Tiles.loadRecords(records) }
 
 func (o *LoseOperation) apply(c *applyContext) WriteResult {
 	for index, lost := range o.Tiles.Moves {

@@ -15,6 +15,7 @@ import (
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/compaction"
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/kv"
 	"stripeseal/internal/transport/protocol"
@@ -75,7 +76,7 @@ type Payload struct {
 	LiveBytes int
 	LiveCount int
 	// entries is nil if only the index has them: after Load, a change of attributes, or large attributes.
-	entries *stagedEntries
+	entries *tileindex.StagedEntries
 
 	isStored      bool
 	isUsageStored bool

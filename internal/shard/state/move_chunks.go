@@ -1,6 +1,7 @@
 package state
 
 import (
+	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/segment"
 )
@@ -15,7 +16,7 @@ func (o *MoveChunksOperation) Append(buffer []byte) []byte {
 	return o.Layout.Append(append(buffer, moveChunksKind))
 }
 
-func (o *MoveChunksOperation) loadRecords(*recordSet) {}
+func (o *MoveChunksOperation) loadRecords(*tileindex.Update) {}
 
 func (o *MoveChunksOperation) apply(c *applyContext) WriteResult {
 	if moved := c.segments[o.Layout.ID]; moved != nil {

@@ -19,7 +19,7 @@ type Operation interface {
 	// Append appends the operation's kind and fields.
 	Append(buffer []byte) []byte
 	// loadRecords registers the index records that apply reads or writes.
-	loadRecords(records *recordSet)
+	loadRecords(records *tileindex.Update)
 	apply(change *applyContext) WriteResult
 }
 
@@ -228,7 +228,7 @@ func (o *MapVersionOperation) Append(buffer []byte) []byte {
 	return wire.AppendUvarint(append(buffer, mapVersionKind), o.Version)
 }
 
-func (o *MapVersionOperation) loadRecords(*recordSet) {}
+func (o *MapVersionOperation) loadRecords(*tileindex.Update) {}
 
 func (o *MapVersionOperation) apply(c *applyContext) WriteResult {
 	c.totals.MinMapVersion = max(c.totals.MinMapVersion, o.Version)
@@ -246,7 +246,7 @@ func (o *PrefixDeleteOperation) Append(buffer []byte) []byte {
 	return wire.AppendBytes(append(buffer, prefixDeleteKind), o.Key)
 }
 
-func (o *PrefixDeleteOperation) loadRecords(*recordSet) {}
+func (o *PrefixDeleteOperation) loadRecords(*tileindex.Update) {}
 
 func (o *PrefixDeleteOperation) apply(*applyContext) WriteResult { return WriteResult{} }
 

@@ -5,6 +5,7 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/tileindex"
 )
 
 // prefixMarkerSequence is never the next sequence of an import, so every release applies that import without an effect.
@@ -15,7 +16,7 @@ func NewPrefixDelete(clusterMap *clustermap.Map, key tile.RoutingKey) Operation 
 	if clusterMap.HasLevel(clustermap.Level2) {
 		return &PrefixDeleteOperation{Key: key}
 	}
-	return &ImportOperation{Sequence: prefixMarkerSequence, Records: []ImportedRecord{{Key: key}}}
+	return &ImportOperation{Sequence: prefixMarkerSequence, Export: tileindex.Export{Records: []tileindex.ExportedRecord{{Key: key}}}}
 }
 
 // GetDeletedPrefix returns the key of an operation that is from NewPrefixDelete.

@@ -3,7 +3,6 @@ package state
 import (
 	"slices"
 
-	"stripeseal/internal/base/tile"
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
@@ -55,38 +54,38 @@ func (r *Restorer) Restore(readPart checkpoint.PartReader) error {
 	return r.Put(codec.GetRecordKey(r.Target.ID, codec.RangeStateRecordKind), restored.Append([]byte{codec.RecordVersion1}))
 }
 
-// convertedKinds is the records that a restore may change. It copies all others.
-var convertedKinds = [...]byte{codec.IndexRecordKind, codec.SegmentRecordKind, codec.SegmentUsageRecordKind, codec.TotalsRecordKind}
+// convertedKinds is the records that a restore may change, beside the index. It copies all others.
+var convertedKinds = [...]byte{codec.SegmentRecordKind, codec.SegmentUsageRecordKind, codec.TotalsRecordKind}
 
 func (r *Restorer) restoreRecord(key, value []byte) (err error) {
 	delete(r.stagedTiles, string(key))
-	if value != nil && slices.Contains(convertedKinds[:], key[0]) {
-		if value, err = r.convertValue(key, value); err != nil {
-			return err
-		}
+	if stored := (tileindex.StoredRecord{Key: key, Value: value}); stored.IsEntry() {
+		value, err = stored.Relocate(func(entry *tileindex.Entry) tileindex.Location { return r.locateTile(key, entry) })
+	} else if value != nil && slices.Contains(convertedKinds[:], key[0]) {
+		value, err = r.convertValue(key[0], value)
+	}
+	if err != nil {
+		return err
 	}
 	return r.Put(append(codec.GetRecordKey(r.Target.ID, key[0]), key[1:]...), value)
 }
 
+// locateTile returns the location of a restored tile. A staged tile has none unless its payload has a record.
+func (r *Restorer) locateTile(key []byte, entry *tileindex.Entry) tileindex.Location {
+	if r.payloadRecords[entry.Location.PayloadIndex] != nil {
+		r.stagedTiles[string(key)] = restoredTile{payloadIndex: entry.Location.PayloadIndex, size: entry.Info.Size}
+	} else if entry.Location.IsStaged() {
+		return tileindex.Location{}
+	}
+	return entry.Location
+}
+
 // convertValue keeps the bytes that follow the fields which it changes.
-func (r *Restorer) convertValue(key, value []byte) (converted []byte, err error) {
-	kind, suffix := key[0], key[1:]
+func (r *Restorer) convertValue(kind byte, value []byte) (converted []byte, err error) {
 	isInherited := r.Source != r.Target.ID
 	err = codec.DecodeRecord(kind, value, func(reader *wire.Reader) {
 		converted = []byte{codec.GetRecordVersion(value)}
 		switch {
-		case kind == codec.IndexRecordKind && !tile.RoutingKey(suffix).IsCatalog():
-			location := tileindex.ReadLocation(reader)
-			if r.payloadRecords[location.PayloadIndex] != nil {
-				info := tile.ReadInfo(reader)
-				r.stagedTiles[string(key)] = restoredTile{payloadIndex: location.PayloadIndex, size: info.Size}
-				converted = info.Append(location.Append(converted))
-				break
-			}
-			if location.IsStaged() {
-				location = tileindex.Location{}
-			}
-			converted = location.Append(converted)
 		case kind == codec.SegmentRecordKind:
 			converted = r.LocateChunks(segment.ReadLayout(reader)).Append(converted)
 		case kind == codec.SegmentUsageRecordKind && isInherited:
@@ -106,25 +105,6 @@ func (r *Restorer) convertValue(key, value []byte) (converted []byte, err error)
 		converted = append(converted, reader.Rest()...)
 	})
 	return converted, err
-}
-
-// ListRecordKeys returns the routing keys in a checkpoint's record, given its key from the kind on. isKnown is
-// false for a kind of record that may have keys in another form.
-func ListRecordKeys(key, value []byte) (keys []tile.RoutingKey, isKnown bool) {
-	switch key[0] {
-	case codec.IndexRecordKind:
-		return []tile.RoutingKey{tile.RoutingKey(key[1:])}, true
-	case codec.SegmentRecordKind:
-		if value == nil {
-			return nil, true
-		}
-		reader := wire.NewReader(value[1:])
-		record := readSegmentRecord(reader)
-		return []tile.RoutingKey{record.FirstKey, record.LastKey}, reader.Err() == nil
-	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind:
-		return nil, true
-	}
-	return nil, false
 }
 
 // AdoptOperation tells the owner of segments that a shard refers to them. The checkpoints of the two may be of
@@ -148,7 +128,7 @@ func readAdoptOperation(reader *wire.Reader) *AdoptOperation {
 	return o
 }
 
-func (o *AdoptOperation) loadRecords(*recordSet) {}
+func (o *AdoptOperation) loadRecords(*tileindex.Update) {}
 
 func (o *AdoptOperation) apply(c *applyContext) WriteResult {
 	for index, reference := range o.References {

@@ -111,7 +111,7 @@ func (o *SplitOperation) Decode(reader *wire.Reader) {
 	*o = *readSplitOperation(reader)
 }
 
-func (o *SplitOperation) loadRecords(*recordSet) {}
+func (o *SplitOperation) loadRecords(*tileindex.Update) {}
 
 // getNextRangeState returns current if the step does not change it.
 func (o *SplitOperation) getNextRangeState(current RangeState) RangeState {
@@ -173,21 +173,13 @@ func (c *applyContext) releaseReference(released SegmentReference) {
 	}
 }
 
-// ImportedRecord is the state of one index record. A staged tile's content is in the payload.
-type ImportedRecord struct {
-	Key       tile.RoutingKey
-	Exists    bool
-	Entry     tileindex.Entry
-	CatalogAt codec.CatalogGeneration
-}
-
 // ImportOperation sets index records: those that a child copies from its parent, or, with sequence
 // 0, those that a shard drops because they are from an earlier attempt or have been handed off.
 type ImportOperation struct {
 	Attempt  codec.SplitAttempt
 	Sequence uint64
 	Segments []SegmentRecord
-	Records  []ImportedRecord
+	tileindex.Export
 	// Contents is the payload: one part for each staged tile. It is sent after the operation.
 	Contents [][]byte
 
@@ -197,32 +189,12 @@ type ImportOperation struct {
 // Append implements Operation.
 func (o *ImportOperation) Append(buffer []byte) []byte {
 	buffer = codec.AppendSlice(wire.AppendUvarint(o.Attempt.Append(append(buffer, importKind)), o.Sequence), o.Segments)
-	buffer = wire.AppendUvarint(buffer, len(o.Records))
-	var previous tile.RoutingKey
-	for _, record := range o.Records {
-		buffer, previous = wire.AppendBool(wire.AppendKey(buffer, previous, record.Key), record.Exists), record.Key
-		if record.Exists && record.Key.IsCatalog() {
-			buffer = record.CatalogAt.Append(buffer)
-		} else if record.Exists {
-			buffer = record.Entry.Info.Append(record.Entry.Location.Append(buffer))
-		}
-	}
-	return buffer
+	return o.Export.Append(buffer)
 }
 
 func readImportOperation(reader *wire.Reader) *ImportOperation {
 	o := &ImportOperation{Attempt: codec.SplitAttempt(protocol.ReadFence(reader)), Sequence: reader.Uvarint(), Segments: codec.ReadSlice(reader, readSegmentRecord)}
-	var previous tile.RoutingKey
-	o.Records = codec.ReadSlice(reader, func(reader *wire.Reader) ImportedRecord {
-		previous = tile.RoutingKey(reader.Key(string(previous)))
-		record := ImportedRecord{Key: previous, Exists: reader.Bool()}
-		if record.Exists && record.Key.IsCatalog() {
-			record.CatalogAt = codec.CatalogGeneration(protocol.ReadFence(reader))
-		} else if record.Exists {
-			record.Entry = tileindex.Entry{Location: tileindex.ReadLocation(reader), Info: tile.ReadInfo(reader)}
-		}
-		return record
-	})
+	o.Export = tileindex.ReadExport(reader)
 	return o
 }
 
@@ -237,10 +209,10 @@ func (o *ImportOperation) Decode(reader *wire.Reader) {
 	}
 }
 
-func (o *ImportOperation) loadRecords(records *recordSet) {
+func (o *ImportOperation) loadRecords(records *tileindex.Update) {
 	o.targets = make([]*tileindex.Record, len(o.Records))
 	for index := range o.Records {
-		records.request(recordRequest{key: o.Records[index].Key, target: &o.targets[index]})
+		records.Request(o.Records[index].Key, &o.targets[index], false)
 	}
 }
 
@@ -275,7 +247,7 @@ func (o *ImportOperation) apply(c *applyContext) WriteResult {
 		if target.Exists && !record.Key.IsCatalog() {
 			c.updateLiveTotals(&target.Entry, -1)
 		}
-		target.Entry, target.Generation, target.Exists, target.IsChanged = record.Entry, record.CatalogAt, record.Exists, true
+		target.Import(&record)
 		if target.Exists && !record.Key.IsCatalog() {
 			c.updateLiveTotals(&target.Entry, 1)
 		}

@@ -1,2 +1,8 @@
-// Package tileindex reads a shard's index, and has the caches that a leader keeps of it.
+// Package tileindex owns a shard's index. Only this package encodes, keys and caches entries, so a caller
+// cannot tell how or where one is stored.
+//
+//   - Lookup: Index.LookUp, Index.LookUpAll and Index.TryLookUp serve reads. Index.Read gives one fixed state.
+//   - Scan: Index.Scan and Index.List visit keys in order.
+//   - Commit: an Update changes entries. Only the state machine makes one.
+//   - Export and import: a split sends ExportedRecords, and a checkpoint has StoredRecords.
 package tileindex

@@ -39,11 +39,11 @@ type entrySet struct {
 	hand  int
 	// tags has bits of each key's hash, so that a lookup loads only the entry that matches.
 	tags    [entryWayCount]atomic.Uint32
-	entries [entryWayCount]atomic.Pointer[CachedEntry]
+	entries [entryWayCount]atomic.Pointer[cachedEntry]
 }
 
-// CachedEntry is immutable.
-type CachedEntry struct {
+// cachedEntry is immutable.
+type cachedEntry struct {
 	ownerID uint64
 	Key     tile.RoutingKey
 	Entry   Entry
@@ -63,7 +63,7 @@ func (t *EntryTable) getSet(key tile.RoutingKey) (set *entrySet, tag uint32) {
 }
 
 // findWay returns the entry of key, or nil. A set has at most one for each owner.
-func (s *entrySet) findWay(tag uint32, ownerID uint64, key tile.RoutingKey) (int, *CachedEntry) {
+func (s *entrySet) findWay(tag uint32, ownerID uint64, key tile.RoutingKey) (int, *cachedEntry) {
 	for way := range s.tags {
 		if s.tags[way].Load()&^referencedBit == tag {
 			if cached := s.entries[way].Load(); cached != nil && cached.ownerID == ownerID && cached.Key == key {
@@ -90,10 +90,10 @@ func (s *entrySet) chooseVictim() int {
 	return s.hand
 }
 
-// EntryCache is one leader's view of the EntryTable. It holds an entry only while the index has the
+// entryCache is one leader's view of the EntryTable. It holds an entry only while the index has the
 // same one: a change removes its keys before it is committed, and a lookup that overlapped any
 // change adds nothing. The entries of other leaders and terms never match.
-type EntryCache struct {
+type entryCache struct {
 	table   *EntryTable
 	ownerID uint64
 
@@ -103,19 +103,19 @@ type EntryCache struct {
 	version atomic.Uint64
 }
 
-// NewCache returns an empty view for one term.
-func (t *EntryTable) NewCache() *EntryCache {
-	return &EntryCache{table: t, ownerID: t.lastOwnerID.Add(1)}
+// newCache returns an empty view for one term.
+func (t *EntryTable) newCache() *entryCache {
+	return &entryCache{table: t, ownerID: t.lastOwnerID.Add(1)}
 }
 
-// FindEntry returns nil if key is not cached, or if its entry is damaged. The result must not be modified.
-func (c *EntryCache) FindEntry(key tile.RoutingKey) *Entry {
+// findEntry returns nil if key is not cached, or if its entry is damaged. The result must not be modified.
+func (c *entryCache) findEntry(key tile.RoutingKey) *Entry {
 	set, tag := c.table.getSet(key)
 	way, cached := set.findWay(tag, c.ownerID, key)
 	if cached == nil {
 		return nil
 	}
-	if cached.Entry.ComputeChecksum() != cached.checksum {
+	if cached.Entry.computeChecksum() != cached.checksum {
 		set.entries[way].CompareAndSwap(cached, nil)
 		return nil
 	}
@@ -125,11 +125,11 @@ func (c *EntryCache) FindEntry(key tile.RoutingKey) *Entry {
 	return &cached.Entry
 }
 
-// GetVersion returns the argument of AddEntries. It must be called before the index is opened.
-func (c *EntryCache) GetVersion() uint64 { return c.version.Load() }
+// getVersion returns the argument of addEntries. It must be called before the index is opened.
+func (c *entryCache) getVersion() uint64 { return c.version.Load() }
 
-// AddEntries caches entries that were read from the index at version, if that is still current.
-func (c *EntryCache) AddEntries(version uint64, entries []*CachedEntry) {
+// addEntries caches entries that were read from the index at version, if that is still current.
+func (c *entryCache) addEntries(version uint64, entries []*cachedEntry) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if version%2 == 1 || version != c.version.Load() {
@@ -140,11 +140,11 @@ func (c *EntryCache) AddEntries(version uint64, entries []*CachedEntry) {
 	}
 }
 
-func (c *EntryCache) storeEntry(added *CachedEntry) {
+func (c *entryCache) storeEntry(added *cachedEntry) {
 	if len(added.Key)+len(added.Entry.Info.Attributes) > maxEntryVariableSize {
 		return
 	}
-	added.ownerID, added.checksum = c.ownerID, added.Entry.ComputeChecksum()
+	added.ownerID, added.checksum = c.ownerID, added.Entry.computeChecksum()
 	set, tag := c.table.getSet(added.Key)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
@@ -156,7 +156,7 @@ func (c *EntryCache) storeEntry(added *CachedEntry) {
 }
 
 // removeEntry reports whether key was cached. Only storeEntry could add it concurrently.
-func (c *EntryCache) removeEntry(key tile.RoutingKey) (wasCached bool) {
+func (c *entryCache) removeEntry(key tile.RoutingKey) (wasCached bool) {
 	set, tag := c.table.getSet(key)
 	way, cached := set.findWay(tag, c.ownerID, key)
 	return cached != nil && set.entries[way].CompareAndSwap(cached, nil)
@@ -164,12 +164,12 @@ func (c *EntryCache) removeEntry(key tile.RoutingKey) (wasCached bool) {
 
 // commitChange calls commit, which writes records to the index. It then caches the tiles that were
 // staged or had been cached. Calls must not overlap.
-func (c *EntryCache) commitChange(records []Record, commit func() error) error {
+func (c *entryCache) commitChange(records []Record, commit func() error) error {
 	c.mutex.Lock()
 	c.version.Add(1)
 	c.mutex.Unlock()
 	defer c.version.Add(1)
-	var kept []*CachedEntry
+	var kept []*cachedEntry
 	addsStaged := len(records) <= maxCachedChangeCount
 	for index := range records {
 		changed := &records[index]
@@ -178,7 +178,7 @@ func (c *EntryCache) commitChange(records []Record, commit func() error) error {
 		}
 		wasCached := !changed.IsInserted && c.removeEntry(changed.Key)
 		if changed.Exists && (wasCached || addsStaged && changed.IsChanged && changed.Entry.Location.IsStaged()) {
-			added := &CachedEntry{Key: changed.Key, Entry: changed.Entry}
+			added := &cachedEntry{Key: changed.Key, Entry: changed.Entry}
 			// The attributes may alias a whole log entry.
 			added.Entry.Info.Attributes = bytes.Clone(added.Entry.Info.Attributes)
 			kept = append(kept, added)

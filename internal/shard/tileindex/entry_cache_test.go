@@ -10,18 +10,18 @@ import (
 	"stripeseal/internal/storage/chunkstore"
 )
 
-func addTestEntry(cache *EntryCache, version uint64, key tile.RoutingKey) {
-	cache.AddEntries(version, []*CachedEntry{{Key: key, Entry: Entry{Info: tile.Info{Size: len(key)}}}})
+func addTestEntry(cache *entryCache, version uint64, key tile.RoutingKey) {
+	cache.addEntries(version, []*cachedEntry{{Key: key, Entry: Entry{Info: tile.Info{Size: len(key)}}}})
 }
 
 func TestEntryCacheHoldsOnlyCurrentEntries(t *testing.T) {
-	cache := NewEntryTable(DefaultEntryCacheSize).NewCache()
-	versionBefore := cache.GetVersion()
+	cache := NewEntryTable(DefaultEntryCacheSize).newCache()
+	versionBefore := cache.getVersion()
 	addTestEntry(cache, versionBefore, "changed")
 	addTestEntry(cache, versionBefore, "unchanged")
 	requireAbsent := func(when string) {
 		t.Helper()
-		if cache.FindEntry("changed") != nil {
+		if cache.findEntry("changed") != nil {
 			t.Fatalf("the changed key is cached %s", when)
 		}
 	}
@@ -29,7 +29,7 @@ func TestEntryCacheHoldsOnlyCurrentEntries(t *testing.T) {
 	errCommit := errors.New("result of the commit")
 	err := cache.commitChange([]Record{{Key: "changed", IsChanged: true}}, func() error {
 		requireAbsent("when the commit starts")
-		versionDuring = cache.GetVersion()
+		versionDuring = cache.getVersion()
 		addTestEntry(cache, versionBefore, "changed")
 		addTestEntry(cache, versionDuring, "changed")
 		requireAbsent("by a lookup that ended during the commit")
@@ -42,9 +42,9 @@ func TestEntryCacheHoldsOnlyCurrentEntries(t *testing.T) {
 	addTestEntry(cache, versionDuring, "changed")
 	requireAbsent("by a lookup that started before the commit ended")
 
-	addTestEntry(cache, cache.GetVersion(), "changed")
+	addTestEntry(cache, cache.getVersion(), "changed")
 	for _, key := range []tile.RoutingKey{"changed", "unchanged"} {
-		if entry := cache.FindEntry(key); entry == nil || entry.Info.Size != len(key) {
+		if entry := cache.findEntry(key); entry == nil || entry.Info.Size != len(key) {
 			t.Fatalf("the entry of %q is %v, expected one of size %d", key, entry, len(key))
 		}
 	}
@@ -52,15 +52,15 @@ func TestEntryCacheHoldsOnlyCurrentEntries(t *testing.T) {
 
 func TestEntryCacheMatchesKeyAndOwner(t *testing.T) {
 	table := NewEntryTable(1)
-	former, current := table.NewCache(), table.NewCache()
-	addTestEntry(former, former.GetVersion(), "key")
-	if former.FindEntry("colliding key") != nil || current.FindEntry("key") != nil {
+	former, current := table.newCache(), table.newCache()
+	addTestEntry(former, former.getVersion(), "key")
+	if former.findEntry("colliding key") != nil || current.findEntry("key") != nil {
 		t.Fatal("an entry matched another key or another leader")
 	}
 }
 
 func TestEntryCacheFollowsCommittedChanges(t *testing.T) {
-	cache := NewEntryTable(DefaultEntryCacheSize).NewCache()
+	cache := NewEntryTable(DefaultEntryCacheSize).newCache()
 	staged := Entry{Location: Location{PayloadIndex: 7}}
 	sealed := Entry{Location: Location{Segment: chunkstore.SegmentID{WriteID: chunkstore.WriteID{Term: 1}}}}
 	steps := []struct {
@@ -78,17 +78,17 @@ func TestEntryCacheFollowsCommittedChanges(t *testing.T) {
 		if err := cache.commitChange([]Record{step.change}, func() error { return nil }); err != nil {
 			t.Fatal(err)
 		}
-		if entry := cache.FindEntry("key"); !reflect.DeepEqual(entry, step.expected) {
+		if entry := cache.findEntry("key"); !reflect.DeepEqual(entry, step.expected) {
 			t.Fatalf("after %s the entry is %v, expected %v", step.name, entry, step.expected)
 		}
 	}
 }
 
 func TestEntryCacheKeepsReferencedEntry(t *testing.T) {
-	cache := NewEntryTable(1).NewCache()
+	cache := NewEntryTable(1).newCache()
 	addTestEntry(cache, 0, "hot")
 	for index := range 10 * entryWayCount {
-		if cache.FindEntry("hot") == nil {
+		if cache.findEntry("hot") == nil {
 			t.Fatalf("the entry was replaced by new entry %d", index)
 		}
 		addTestEntry(cache, 0, tile.RoutingKey(strconv.Itoa(index)))
@@ -97,11 +97,11 @@ func TestEntryCacheKeepsReferencedEntry(t *testing.T) {
 
 func TestEntryCacheHoldsTwoThirdsOfItsCapacityAndRemovesDeletedKeys(t *testing.T) {
 	const keyCount = 2 * DefaultEntryCacheSize / typicalEntrySize / 3
-	cache := NewEntryTable(DefaultEntryCacheSize).NewCache()
+	cache := NewEntryTable(DefaultEntryCacheSize).newCache()
 	deletes := make([]Record, keyCount)
 	countCached := func() (count int) {
 		for index := range deletes {
-			if cache.FindEntry(deletes[index].Key) != nil {
+			if cache.findEntry(deletes[index].Key) != nil {
 				count++
 			}
 		}

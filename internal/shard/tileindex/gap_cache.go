@@ -8,13 +8,13 @@ import (
 	"stripeseal/internal/base/tile"
 )
 
-// MaxGapCount bounds a GapCache.
-const MaxGapCount = 16
+// maxGapCount bounds a gapCache.
+const maxGapCount = 16
 
-// GapCache has key ranges in which a leader's index has no entry. A seek steps over every deleted
+// gapCache has key ranges in which a leader's index has no entry. A seek steps over every deleted
 // entry that the store has not compacted yet, so without it a caller that lists and deletes the first
 // page again and again would pay for all earlier pages each time.
-type GapCache struct {
+type gapCache struct {
 	mutex sync.Mutex
 	// gaps has the most recently started last.
 	gaps []*gap
@@ -37,37 +37,30 @@ func (g *gap) trim(records []Record) {
 	}
 }
 
-// ReadFirst is index.Read with a reader at the first entry of keys, which is bounded. It does not call read
-// if there is none. A nil receiver skips nothing. Any other needs an Index, which sees the current state.
-func (c *GapCache) ReadFirst(index Source, keys tile.Range, read func(reader *Reader)) error {
+// gapScanner is the Scanner that skips the known gaps.
+type gapScanner struct{ index Index }
+
+func (s gapScanner) Scan(keys tile.Range, read func(reader *Reader)) error {
+	gaps := &s.index.caches.gaps
 	var started *gap
-	if c != nil {
-		keys.Start, started = c.beginSeek(keys)
-	}
+	keys.Start, started = gaps.beginSeek(keys)
 	firstKey := keys.End
 	if keys.Start < keys.End {
-		err := index.Read(keys, func(reader *Reader) {
-			if !reader.Seek(keys.Start) {
-				return
-			}
-			if c != nil {
-				firstKey = reader.GetKey()
-			}
+		err := s.index.Scan(keys, func(reader *Reader) {
+			firstKey = reader.GetKey()
 			read(reader)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	if c != nil {
-		c.endSeek(started, firstKey)
-	}
+	gaps.endSeek(started, firstKey)
 	return nil
 }
 
 // beginSeek returns the key from which a seek in keys, which is bounded, may start. The caller creates
 // its iterator afterwards, and passes the result to endSeek.
-func (c *GapCache) beginSeek(keys tile.Range) (from tile.RoutingKey, started *gap) {
+func (c *gapCache) beginSeek(keys tile.Range) (from tile.RoutingKey, started *gap) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	started = &gap{start: keys.Start, knownEnd: keys.Start, limit: keys.End}
@@ -78,21 +71,21 @@ func (c *GapCache) beginSeek(keys tile.Range) (from tile.RoutingKey, started *ga
 	}
 	started.trim(c.committing)
 	c.gaps = append(c.gaps, started)
-	if len(c.gaps) > MaxGapCount {
+	if len(c.gaps) > maxGapCount {
 		c.gaps = slices.Delete(c.gaps, 0, 1)
 	}
 	return started.knownEnd, started
 }
 
 // endSeek records that the seek has found no entry before end.
-func (c *GapCache) endSeek(started *gap, end tile.RoutingKey) {
+func (c *gapCache) endSeek(started *gap, end tile.RoutingKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	started.knownEnd = min(end, started.limit)
 }
 
 // beginCommit precedes the commit of records, which are in key order, and endCommit follows it.
-func (c *GapCache) beginCommit(records []Record) {
+func (c *gapCache) beginCommit(records []Record) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.committing = records
@@ -101,4 +94,4 @@ func (c *GapCache) beginCommit(records []Record) {
 	}
 }
 
-func (c *GapCache) endCommit() { c.beginCommit(nil) }
+func (c *gapCache) endCommit() { c.beginCommit(nil) }

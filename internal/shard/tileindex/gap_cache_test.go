@@ -17,7 +17,7 @@ func TestGapCacheSkipsOnlyAbsentKeys(t *testing.T) {
 		"commit during the seek":     {duringSeek: added, expected: "f"},
 		"commit after the seek":      {afterSeek: added, expected: "f"},
 	} {
-		var cache GapCache
+		var cache gapCache
 		cache.beginCommit(test.beforeSeek)
 		_, started := cache.beginSeek(keys)
 		cache.beginCommit(test.duringSeek)

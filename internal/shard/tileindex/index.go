@@ -2,99 +2,13 @@ package tileindex
 
 import (
 	"errors"
-	"fmt"
-
-	"github.com/zeebo/xxh3"
+	"slices"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/codec"
-	"stripeseal/internal/storage/chunkstore"
 	"stripeseal/internal/storage/kv"
 )
-
-// Location is where a tile's content is: in a staged payload, in a segment, or nowhere if the tile
-// is empty or lost. No two other tiles ever have the same location.
-type Location struct {
-	PayloadIndex uint64
-	Segment      chunkstore.SegmentID
-	Offset       int
-}
-
-const (
-	locationNone = iota
-	locationStaged
-	locationSealed
-)
-
-// IsStaged reports whether the content is in a payload.
-func (l Location) IsStaged() bool { return l.PayloadIndex != 0 }
-
-// IsSealed reports whether the content is in a segment.
-func (l Location) IsSealed() bool { return l.Segment.Term != 0 }
-
-// Append appends the stored encoding.
-func (l Location) Append(buffer []byte) []byte {
-	switch {
-	case l.IsStaged():
-		buffer = wire.AppendUvarint(append(buffer, locationStaged), l.PayloadIndex)
-	case l.IsSealed():
-		buffer = l.Segment.Append(append(buffer, locationSealed))
-	default:
-		return append(buffer, locationNone)
-	}
-	return wire.AppendUvarint(buffer, l.Offset)
-}
-
-// ReadLocation reads what Location.Append wrote.
-func ReadLocation(reader *wire.Reader) Location {
-	var result Location
-	switch reader.Int(locationSealed) {
-	case locationStaged:
-		result.PayloadIndex = reader.Uvarint()
-	case locationSealed:
-		result.Segment = chunkstore.ReadSegmentID(reader)
-	default:
-		return result
-	}
-	result.Offset = int(reader.Uvarint())
-	return result
-}
-
-// Entry is the index's value for a tile.
-type Entry struct {
-	Location Location
-	Info     tile.Info
-}
-
-// IsLost reports that the content was lost together with a quorum of the shard.
-func (e *Entry) IsLost() bool { return e.Info.Size > 0 && e.Location == Location{} }
-
-// Append appends the stored encoding.
-func (e *Entry) Append(buffer []byte) []byte {
-	return e.Info.Append(e.Location.Append(append(buffer, codec.RecordVersion1)))
-}
-
-// ComputeChecksum detects damage to a copy of the entry in memory. It is never stored.
-func (e *Entry) ComputeChecksum() uint32 {
-	var buffer [128]byte
-	fixed := Entry{Location: e.Location, Info: e.Info}
-	fixed.Info.Attributes = nil
-	return uint32(xxh3.HashSeed(e.Info.Attributes, xxh3.Hash(fixed.Append(buffer[:0]))))
-}
-
-// DecodeEntry returns an entry that does not alias value.
-func DecodeEntry(value []byte) (Entry, error) {
-	reader := wire.NewReader(value)
-	version := reader.Byte()
-	entry := Entry{Location: ReadLocation(reader), Info: tile.ReadInfo(reader)}
-	if version != codec.RecordVersion1 || reader.Err() != nil {
-		return entry, fmt.Errorf("decode index entry of format version %d: %w", version, wire.ErrMalformed)
-	}
-	entry.Info.Attributes = append([]byte(nil), entry.Info.Attributes...)
-	return entry, nil
-}
 
 // AllKeys is the range without bounds.
 var AllKeys = tile.Range{}
@@ -107,10 +21,11 @@ type Reader struct {
 	err      error
 }
 
-// Index reads the index of one shard. Only the state machine writes it.
+// Index is the index of one shard. The methods that say so are only for a leader: they need WithCaches.
 type Index struct {
-	store kv.Store
-	id    clustermap.ShardID
+	store  kv.Store
+	id     clustermap.ShardID
+	caches *caches
 }
 
 // New returns the index of shard id in store.
@@ -120,36 +35,35 @@ func New(store kv.Store, id clustermap.ShardID) Index {
 
 // Read calls read with a reader of keys, and returns the first error of any of its calls.
 func (x Index) Read(keys tile.Range, read func(index *Reader)) error {
-	iterator, err := x.store.NewIterator(codec.GetIndexSpan(x.id, keys))
+	return ReadStore(x.store, x.id, keys, read)
+}
+
+// ReadStore is Index.Read for the index of shard id in any state of a store.
+func ReadStore(store kv.Reader, id clustermap.ShardID, keys tile.Range, read func(index *Reader)) error {
+	iterator, err := store.NewIterator(getIndexSpan(id, keys))
 	if err != nil {
 		return err
 	}
-	index := &Reader{id: x.id, iterator: iterator, key: codec.GetRecordKey(x.id, codec.IndexRecordKind)}
+	index := &Reader{id: id, iterator: iterator, key: codec.GetRecordKey(id, codec.IndexRecordKind)}
 	read(index)
 	return errors.Join(index.err, iterator.Close())
 }
 
-// Source is an Index, or a Reader that many small reads share.
-type Source interface {
-	Read(keys tile.Range, read func(index *Reader)) error
-}
-
-// Read is Index.Read in the state that r sees. It limits r to keys.
-func (r *Reader) Read(keys tile.Range, read func(index *Reader)) error {
-	r.iterator.SetSpan(codec.GetIndexSpan(r.id, keys))
-	read(r)
-	return r.err
-}
-
-// FindValue returns a value that is valid until the reader's next call.
-func (r *Reader) FindValue(key tile.RoutingKey) ([]byte, bool) {
+// findValue returns a value that is valid until the reader's next call.
+func (r *Reader) findValue(key tile.RoutingKey) ([]byte, bool) {
 	r.key = append(r.key[:codec.RecordKeyPrefixLength], key...)
 	return r.iterator.Find(r.key)
 }
 
+// HasKey reports whether a tile or a catalog record exists.
+func (r *Reader) HasKey(key tile.RoutingKey) bool {
+	_, isFound := r.findValue(key)
+	return isFound
+}
+
 // FindEntry returns the entry of a tile, if it exists.
 func (r *Reader) FindEntry(key tile.RoutingKey) (Entry, bool) {
-	value, isFound := r.FindValue(key)
+	value, isFound := r.findValue(key)
 	if !isFound {
 		return Entry{}, false
 	}
@@ -157,7 +71,7 @@ func (r *Reader) FindEntry(key tile.RoutingKey) (Entry, bool) {
 }
 
 func (r *Reader) decodeEntry(value []byte) Entry {
-	entry, err := DecodeEntry(value)
+	entry, err := decodeEntry(value)
 	if err != nil {
 		r.err = err
 	}
@@ -184,4 +98,30 @@ func (r *Reader) GetEntry() Entry { return r.decodeEntry(r.iterator.Value()) }
 // GetLocalityRange returns the range of the keys in locality.
 func GetLocalityRange(locality tile.RoutingKey) tile.Range {
 	return tile.Range{Start: locality, End: tile.GetPrefixEnd(locality)}
+}
+
+// IsolateLocalities replaces the localities whose entries get tables of their own in the store.
+func (x Index) IsolateLocalities(localities []tile.RoutingKey) {
+	var spans []kv.Span
+	for _, locality := range localities {
+		spans = append(spans, getIndexSpan(x.id, GetLocalityRange(locality)))
+	}
+	shardSpan := codec.GetShardSpan(x.id)
+	// A table that ends in another shard would overlap the snapshot of one between them, and cause it to be rewritten.
+	if len(spans) > 0 {
+		spans = append(spans, kv.Span{Start: shardSpan.Start, End: slices.Concat(shardSpan.Start, []byte{0xff, 0xff})})
+	}
+	x.store.IsolateSpans(shardSpan, spans)
+}
+
+// getIndexSpan returns the span of a shard's index records in keys.
+func getIndexSpan(id clustermap.ShardID, keys tile.Range) kv.Span {
+	span := kv.Span{
+		Start: append(codec.GetRecordKey(id, codec.IndexRecordKind), keys.Start...),
+		End:   codec.GetRecordKey(id, codec.IndexRecordKind+1),
+	}
+	if keys.End != "" {
+		span.End = append(codec.GetRecordKey(id, codec.IndexRecordKind), keys.End...)
+	}
+	return span
 }

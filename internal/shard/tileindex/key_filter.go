@@ -31,7 +31,7 @@ type keyFilter struct {
 	locality   tile.RoutingKey
 	isComplete atomic.Bool
 	words      []atomic.Uint64
-	// usedAt is guarded by KeyFilters.mutex.
+	// usedAt is guarded by keyFilters.mutex.
 	usedAt time.Duration
 }
 
@@ -50,15 +50,15 @@ func (f *keyFilter) mayContain(key tile.RoutingKey) bool {
 	return !f.isComplete.Load() || word.Load()&mask == mask
 }
 
-// KeyFilters is the filters of one leader.
-type KeyFilters struct {
+// keyFilters is the filters of one leader.
+type keyFilters struct {
 	mutex sync.Mutex
 	// filters is only appended to or replaced, so a copy of the slice may be read without the mutex.
 	filters []*keyFilter
 }
 
 // findFilter returns nil if locality has none.
-func (s *KeyFilters) findFilter(locality tile.RoutingKey, now time.Duration) *keyFilter {
+func (s *keyFilters) findFilter(locality tile.RoutingKey, now time.Duration) *keyFilter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, filter := range s.filters {
@@ -71,7 +71,7 @@ func (s *KeyFilters) findFilter(locality tile.RoutingKey, now time.Duration) *ke
 }
 
 // addFilter returns nil if there is no space.
-func (s *KeyFilters) addFilter(locality tile.RoutingKey, now time.Duration) *keyFilter {
+func (s *keyFilters) addFilter(locality tile.RoutingKey, now time.Duration) *keyFilter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.filters) == maxKeyFilterCount {
@@ -82,19 +82,19 @@ func (s *KeyFilters) addFilter(locality tile.RoutingKey, now time.Duration) *key
 	return added
 }
 
-func (s *KeyFilters) removeFilters(isRemoved func(*keyFilter) bool) {
+func (s *keyFilters) removeFilters(isRemoved func(*keyFilter) bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.filters = slices.DeleteFunc(slices.Clone(s.filters), isRemoved)
 }
 
-// RemoveIdle drops the filters that no write has used for keyFilterIdleTimeout.
-func (s *KeyFilters) RemoveIdle(now time.Duration) {
-	s.removeFilters(func(filter *keyFilter) bool { return now-filter.usedAt > keyFilterIdleTimeout })
+// RemoveIdleFilters drops the filters that no write has used for keyFilterIdleTimeout. It is only for a leader.
+func (x Index) RemoveIdleFilters(now time.Duration) {
+	x.caches.filters.removeFilters(func(filter *keyFilter) bool { return now-filter.usedAt > keyFilterIdleTimeout })
 }
 
 // addRecords takes records in key order. It follows their commit, and precedes the rise of sequencer.appliedSequence.
-func (s *KeyFilters) addRecords(records []Record) {
+func (s *keyFilters) addRecords(records []Record) {
 	s.mutex.Lock()
 	filters := s.filters
 	s.mutex.Unlock()
@@ -115,9 +115,28 @@ type WrittenLocality struct {
 	isTooLargeToScan     atomic.Bool
 }
 
-// AreKeysNew reports whether a filter shows that none of keys, which are in locality, is in the index.
-// needsFilter asks the caller to PrepareScan.
-func (s *KeyFilters) AreKeysNew(locality *WrittenLocality, keys []tile.RoutingKey, now time.Duration) (areNew, needsFilter bool) {
+// AreKeysNew reports whether none of keys, which are in localities, exists. It is false after any error.
+// unfiltered, unless nil, asks the caller to run PrepareFilter. It is only for a leader.
+func (x Index) AreKeysNew(
+	localities []*WrittenLocality, keys []tile.RoutingKey, now time.Duration,
+) (areNew bool, unfiltered *WrittenLocality) {
+	if len(localities) == 1 {
+		areExcluded, needsFilter := x.caches.filters.excludeKeys(localities[0], keys, now)
+		if areExcluded {
+			return true, nil
+		}
+		if needsFilter {
+			unfiltered = localities[0]
+		}
+	}
+	err := x.Read(AllKeys, func(index *Reader) { areNew = !slices.ContainsFunc(keys, index.HasKey) })
+	return areNew && err == nil, unfiltered
+}
+
+// excludeKeys reports whether a filter shows that none of keys, which are in locality, is in the index.
+func (s *keyFilters) excludeKeys(
+	locality *WrittenLocality, keys []tile.RoutingKey, now time.Duration,
+) (areExcluded, needsFilter bool) {
 	if filter := s.findFilter(locality.Key, now); filter != nil {
 		return !slices.ContainsFunc(keys, filter.mayContain), false
 	}
@@ -125,15 +144,17 @@ func (s *KeyFilters) AreKeysNew(locality *WrittenLocality, keys []tile.RoutingKe
 	return false, writeCount%keyFilterWriteCount == 0 && !locality.isTooLargeToScan.Load()
 }
 
-// PrepareScan adds a filter, and returns the function that completes it. It returns nil at the limit of filters.
-func (s *KeyFilters) PrepareScan(source Index, locality *WrittenLocality, now time.Duration) func() error {
+// PrepareFilter adds a filter, and returns the function that completes it. It returns nil at the limit of
+// filters. It is only for a leader.
+func (x Index) PrepareFilter(locality *WrittenLocality, now time.Duration) func() error {
+	s := &x.caches.filters
 	added := s.addFilter(locality.Key, now)
 	if added == nil {
 		return nil
 	}
 	return func() error {
 		hasMoreKeys := false
-		err := source.Read(GetLocalityRange(added.locality), func(index *Reader) {
+		err := x.Read(GetLocalityRange(added.locality), func(index *Reader) {
 			hasMoreKeys = index.Seek(added.locality)
 			for count := 0; hasMoreKeys && count < maxScannedKeyCount; count++ {
 				added.addKey(index.GetKey())

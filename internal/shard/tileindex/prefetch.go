@@ -7,29 +7,39 @@ import (
 	"stripeseal/internal/base/tile"
 )
 
-// PrefetchedRecords holds the index records of the writes in flight, which their own tasks have read.
+// prefetchedRecords holds the index records of the writes in flight, which their own tasks have read.
 // Old tiles are in no cache, so the ordered apply would wait for the SSD once for each block, with
 // all later writes of the shard behind it.
 //
 // A key is added before its record is read, and removed after each commit that changes it. So
 // between two applies, every record here is the one in the index.
-type PrefetchedRecords struct {
+type prefetchedRecords struct {
 	mutex sync.Mutex
-	slots map[tile.RoutingKey]*PrefetchSlot
+	slots map[tile.RoutingKey]*prefetchSlot
 }
 
-// PrefetchSlot holds the record of one key.
-type PrefetchSlot struct {
+// prefetchSlot holds the record of one key.
+type prefetchSlot struct {
 	// record may be used by other tasks only once isRead is set.
 	record Record
 	isRead bool
 }
 
-// Prefetch reads the records of keys. The caller passes the result to release once its write has ended.
-func (p *PrefetchedRecords) Prefetch(source Index, keys []tile.RoutingKey) []PrefetchSlot {
+// Prefetch is the records that one write has read for its apply.
+type Prefetch struct {
+	records *prefetchedRecords
+	slots   []prefetchSlot
+}
+
+// Release is called once the write has ended.
+func (p Prefetch) Release() { p.records.release(p.slots) }
+
+// Prefetch reads the records of keys, which a write is about to change. It is only for a leader.
+func (x Index) Prefetch(keys []tile.RoutingKey) Prefetch {
+	p := &x.caches.prefetched
 	slots := p.reserve(keys)
 	// After an error the apply repeats the reads, and handles theirs.
-	err := source.Read(AllKeys, func(index *Reader) {
+	err := x.Read(AllKeys, func(index *Reader) {
 		for position := range slots {
 			slots[position].record = ReadRecord(index, slots[position].record.Key)
 		}
@@ -37,19 +47,19 @@ func (p *PrefetchedRecords) Prefetch(source Index, keys []tile.RoutingKey) []Pre
 	if err == nil {
 		p.publish(slots)
 	}
-	return slots
+	return Prefetch{records: p, slots: slots}
 }
 
 // reserve returns a slot for each key, in key order.
-func (p *PrefetchedRecords) reserve(keys []tile.RoutingKey) []PrefetchSlot {
-	slots := make([]PrefetchSlot, len(keys))
+func (p *prefetchedRecords) reserve(keys []tile.RoutingKey) []prefetchSlot {
+	slots := make([]prefetchSlot, len(keys))
 	for position, key := range slices.Sorted(slices.Values(keys)) {
 		slots[position].record.Key = key
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.slots == nil {
-		p.slots = make(map[tile.RoutingKey]*PrefetchSlot, len(slots))
+		p.slots = make(map[tile.RoutingKey]*prefetchSlot, len(slots))
 	}
 	for position := range slots {
 		p.slots[slots[position].record.Key] = &slots[position]
@@ -57,7 +67,7 @@ func (p *PrefetchedRecords) reserve(keys []tile.RoutingKey) []PrefetchSlot {
 	return slots
 }
 
-func (p *PrefetchedRecords) publish(slots []PrefetchSlot) {
+func (p *prefetchedRecords) publish(slots []prefetchSlot) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for position := range slots {
@@ -65,8 +75,7 @@ func (p *PrefetchedRecords) publish(slots []PrefetchSlot) {
 	}
 }
 
-// Release ends a Prefetch.
-func (p *PrefetchedRecords) Release(slots []PrefetchSlot) {
+func (p *prefetchedRecords) release(slots []prefetchSlot) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for position := range slots {
@@ -80,8 +89,8 @@ func (p *PrefetchedRecords) Release(slots []PrefetchSlot) {
 	}
 }
 
-// FindRecord may be called only by the apply.
-func (p *PrefetchedRecords) FindRecord(key tile.RoutingKey) (Record, bool) {
+// findRecord may be called only by the apply.
+func (p *prefetchedRecords) findRecord(key tile.RoutingKey) (Record, bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if slot := p.slots[key]; slot != nil && slot.isRead {
@@ -91,7 +100,7 @@ func (p *PrefetchedRecords) FindRecord(key tile.RoutingKey) (Record, bool) {
 }
 
 // removeChanged is called by the apply, after it has committed records.
-func (p *PrefetchedRecords) removeChanged(records []Record) {
+func (p *prefetchedRecords) removeChanged(records []Record) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index := 0; index < len(records) && len(p.slots) > 0; index++ {

@@ -7,10 +7,10 @@ import (
 )
 
 func TestPrefetchedCellsAreCurrent(t *testing.T) {
-	var prefetched PrefetchedRecords
+	var prefetched prefetchedRecords
 	requireFound := func(key tile.RoutingKey, expected bool, when string) {
 		t.Helper()
-		if _, isFound := prefetched.FindRecord(key); isFound != expected {
+		if _, isFound := prefetched.findRecord(key); isFound != expected {
 			t.Fatalf("%s, findCell(%q) reports %t, expected %t", when, key, isFound, expected)
 		}
 	}
@@ -26,10 +26,10 @@ func TestPrefetchedCellsAreCurrent(t *testing.T) {
 
 	laterSlots := prefetched.reserve([]tile.RoutingKey{"shared"})
 	prefetched.publish(laterSlots)
-	prefetched.Release(slots)
+	prefetched.release(slots)
 	requireFound("unchanged", false, "after the release")
 	requireFound("shared", true, "after the release of an earlier write")
-	if prefetched.Release(laterSlots); prefetched.slots != nil {
+	if prefetched.release(laterSlots); prefetched.slots != nil {
 		t.Fatalf("%d slots are left", len(prefetched.slots))
 	}
 }

@@ -14,16 +14,16 @@ const (
 	maxMissDistance = 12
 )
 
-// ReadAhead decides whether a single read that misses the EntryCache also loads the entries after its
+// readAhead decides whether a single read that misses the entryCache also loads the entries after its
 // own. Viewports and scans ask for those next, and a step costs a small part of a seek. It remembers the
 // last miss of a shard, so that random reads load nothing. See journal/decisions/one-read-path.md.
-type ReadAhead struct {
+type readAhead struct {
 	mutex    sync.Mutex
 	lastMiss segment.GridKey
 }
 
-// RecordMiss returns the range for LoadEntries, which starts at key, if the last miss was nearby.
-func (r *ReadAhead) RecordMiss(key tile.RoutingKey) (keys tile.Range, isNearby bool) {
+// recordMiss returns the range for loadEntries, which starts at key, if the last miss was nearby.
+func (r *readAhead) recordMiss(key tile.RoutingKey) (keys tile.Range, isNearby bool) {
 	prefix, hasCoordinates := segment.CutLastDigit(key)
 	if !hasCoordinates {
 		return tile.Range{}, false
@@ -40,12 +40,12 @@ func (r *ReadAhead) RecordMiss(key tile.RoutingKey) (keys tile.Range, isNearby b
 	return tile.Range{Start: key, End: tile.GetPrefixEnd(prefix)}, true
 }
 
-// LoadEntries returns the first readAheadCount entries of keys.
-func (x Index) LoadEntries(keys tile.Range) (loaded []*CachedEntry, err error) {
-	loaded = make([]*CachedEntry, 0, readAheadCount)
+// loadEntries returns the first readAheadCount entries of keys.
+func (x Index) loadEntries(keys tile.Range) (loaded []*cachedEntry, err error) {
+	loaded = make([]*cachedEntry, 0, readAheadCount)
 	err = x.Read(keys, func(reader *Reader) {
 		for isValid := reader.Seek(keys.Start); isValid; isValid = len(loaded) < readAheadCount && reader.Next() {
-			loaded = append(loaded, &CachedEntry{Key: reader.GetKey(), Entry: reader.GetEntry()})
+			loaded = append(loaded, &cachedEntry{Key: reader.GetKey(), Entry: reader.GetEntry()})
 		}
 	})
 	return loaded, err

@@ -16,9 +16,9 @@ func TestOnlyNearbyMissesReadAhead(t *testing.T) {
 		{"s/17/30_41.jp2", "s/17/30_41.jp2", ""},
 		{"s/data", "s/data", ""},
 	} {
-		var readAhead ReadAhead
-		readAhead.RecordMiss(test.previous)
-		keys, isNearby := readAhead.RecordMiss(test.key)
+		var readAhead readAhead
+		readAhead.recordMiss(test.previous)
+		keys, isNearby := readAhead.recordMiss(test.key)
 		if keys.End != test.expectedEnd || isNearby != (keys.Start == test.key) {
 			t.Errorf("a miss of %s after %s loads %q, expected an end at %q", test.key, test.previous, keys, test.expectedEnd)
 		}

@@ -24,16 +24,30 @@ type Record struct {
 // ReadRecord looks up key.
 func ReadRecord(index *Reader, key tile.RoutingKey) Record {
 	loaded := Record{Key: key}
-	value, isFound := index.FindValue(key)
-	loaded.Exists = isFound
-	if isFound && key.IsCatalog() {
-		var generation codec.CatalogGeneration
-		if err := codec.DecodeVersioned("catalog record", codec.RecordVersion1, value, func(reader *wire.Reader) { generation = codec.CatalogGeneration(protocol.ReadFence(reader)) }); err != nil {
+	if value, isFound := index.findValue(key); isFound {
+		if err := loaded.decodeValue(value); err != nil {
 			index.err = err
 		}
-		loaded.Generation = generation
-	} else if isFound {
-		loaded.Entry = index.decodeEntry(value)
 	}
 	return loaded
+}
+
+// appendValue appends the stored value of a record that exists.
+func (r *Record) appendValue(buffer []byte) []byte {
+	if r.Key.IsCatalog() {
+		return r.Generation.Append(append(buffer, codec.RecordVersion1))
+	}
+	return r.Entry.append(buffer)
+}
+
+// decodeValue reads what appendValue wrote.
+func (r *Record) decodeValue(value []byte) (err error) {
+	r.Exists = true
+	if r.Key.IsCatalog() {
+		return codec.DecodeVersioned("catalog record", codec.RecordVersion1, value, func(reader *wire.Reader) {
+			r.Generation = codec.CatalogGeneration(protocol.ReadFence(reader))
+		})
+	}
+	r.Entry, err = decodeEntry(value)
+	return err
 }

@@ -15,12 +15,10 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/checkpoint"
 	"stripeseal/internal/storage/device"
@@ -75,16 +73,16 @@ func (r *randomRecovery) recordSeals(absent []*simcluster.Machine) {
 			continue
 		}
 		for _, report := range machine.Node.Shards.GetReports() {
-			iterator, err := machine.Store.Attach(r.Main).NewIterator(codec.GetShardSpan(report.Shard))
-			r.Require(err)
-			for key, versions := range r.versions {
-				last, routingKey := &versions[len(versions)-1], tile.NewRoutingKey(simcluster.Bucket, key)
-				value, isFound := iterator.Find(append(codec.GetRecordKey(report.Shard, codec.IndexRecordKind), routingKey...))
-				if isFound && last.sealedAt.IsZero() && tileindex.ReadLocation(wire.NewReader(value[1:])).IsSealed() {
-					last.sealedAt = r.Main.WallTime()
+			index := tileindex.New(machine.Store.Attach(r.Main), report.Shard)
+			r.Require(index.Read(tileindex.AllKeys, func(index *tileindex.Reader) {
+				for key, versions := range r.versions {
+					last, routingKey := &versions[len(versions)-1], tile.NewRoutingKey(simcluster.Bucket, key)
+					entry, isFound := index.FindEntry(routingKey)
+					if isFound && last.sealedAt.IsZero() && entry.Location.IsSealed() {
+						last.sealedAt = r.Main.WallTime()
+					}
 				}
-			}
-			r.Require(iterator.Close())
+			}))
 		}
 	}
 }

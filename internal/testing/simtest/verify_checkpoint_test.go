@@ -7,7 +7,6 @@ import (
 
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/tileindex"
 	"stripeseal/internal/storage/checkpoint"
 )
@@ -15,10 +14,10 @@ import (
 // sealedEntries is the encoded index entries of the tiles that are not staged.
 type sealedEntries map[tile.RoutingKey]string
 
-func (e sealedEntries) setEntry(key tile.RoutingKey, value []byte) {
-	delete(e, key)
-	if entry, err := tileindex.DecodeEntry(value); !key.IsCatalog() && err == nil && !entry.Location.IsStaged() {
-		e[key] = string(value)
+func (e sealedEntries) setEntry(record tileindex.Record) {
+	delete(e, record.Key)
+	if record.Exists && !record.Key.IsCatalog() && !record.Entry.Location.IsStaged() {
+		e[record.Key] = string(record.Entry.Info.Append(record.Entry.Location.Append(nil)))
 	}
 }
 
@@ -56,8 +55,10 @@ func (r *trial) compareCheckpoint(finder *checkpoint.Finder, current *clustermap
 	manifest, err := inventory.FindNewest(shard.Range)
 	if manifest != nil {
 		err = checkpoint.VisitRecords(manifest.Runs, inventory.ReadPart, func(key, value []byte) error {
-			if key[0] == codec.IndexRecordKind {
-				stored.setEntry(tile.RoutingKey(key[1:]), value)
+			if found := (tileindex.StoredRecord{Key: key, Value: value}); found.IsEntry() {
+				record, err := found.Decode()
+				stored.setEntry(record)
+				return err
 			}
 			return nil
 		})
@@ -70,7 +71,7 @@ func (r *trial) compareCheckpoint(finder *checkpoint.Finder, current *clustermap
 			err = tileindex.New(machine.Store.Attach(r.Main), shard.ID).Read(tileindex.AllKeys, func(index *tileindex.Reader) {
 				for isValid := index.Seek(""); isValid; isValid = index.Next() {
 					if key := index.GetKey(); !key.IsCatalog() {
-						expected.setEntry(key, new(index.GetEntry()).Append(nil))
+						expected.setEntry(tileindex.Record{Key: key, Exists: true, Entry: index.GetEntry()})
 					}
 				}
 			})

@@ -1,0 +1,145 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/shard/tileindex"
+	"stripeseal/internal/storage/kv"
+)
+
+// kindOffset is where a checkpoint's form of a stored key starts.
+const kindOffset = codec.RecordKeyPrefixLength - 1
+
+var errHasDeadRecord = errors.New("the checkpoint has a dead record of the purge's target")
+
+// Snapshot is a fixed state of a shard's records, for its checkpoints.
+type Snapshot struct {
+	id    clustermap.ShardID
+	store kv.Snapshot
+}
+
+// RecordVisitor takes a record as a checkpoint has it. See tileindex.StoredRecord.
+type RecordVisitor = func(key, value []byte) error
+
+// NewSnapshot returns a Snapshot, which the caller closes. It needs no lock.
+func (v View) NewSnapshot() Snapshot {
+	return Snapshot{id: v.machine.id, store: v.machine.store.NewSnapshot()}
+}
+
+// Close releases the snapshot.
+func (s Snapshot) Close() error { return s.store.Close() }
+
+// ExportAll visits the records of a checkpoint's base.
+func (s Snapshot) ExportAll(visit RecordVisitor) error {
+	span := codec.GetShardSpan(s.id)
+	iterator, err := s.store.NewIterator(span)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.SeekGE(span.Start); isValid && err == nil; isValid = iterator.Next() {
+		if key := iterator.Key()[kindOffset:]; IsCheckpointed(key) {
+			err = visit(key, iterator.Value())
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// ExportChanged visits the totals and the records of keys, in key order.
+func (s Snapshot) ExportChanged(keys []string, visit RecordVisitor) error {
+	finder, err := s.newFinder()
+	if err != nil {
+		return err
+	}
+	keys = append(slices.Clip(keys), string(rune(codec.TotalsRecordKind)))
+	slices.Sort(keys)
+	var buffer []byte
+	for _, key := range slices.Compact(keys) {
+		buffer = append(buffer[:0], key...)
+		if err = visit(buffer, finder.findValue(buffer)); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, finder.iterator.Close())
+}
+
+// recordFinder looks up records by the keys of a checkpoint.
+type recordFinder struct {
+	iterator kv.Iterator
+	key      []byte
+}
+
+func (s Snapshot) newFinder() (*recordFinder, error) {
+	iterator, err := s.store.NewIterator(codec.GetShardSpan(s.id))
+	return &recordFinder{iterator: iterator, key: codec.GetRecordKey(s.id, 0)}, err
+}
+
+// findValue returns nil if there is no such record.
+func (f *recordFinder) findValue(key []byte) []byte {
+	f.key = append(f.key[:kindOffset], key...)
+	if value, isFound := f.iterator.Find(f.key); isFound {
+		return value
+	}
+	return nil
+}
+
+// MayHaveDeadRecord reports whether a record that visitRecords visits tells anything about a dead tile that
+// matches. The keys of all such tiles start with prefix. It is also true after any error.
+func (s Snapshot) MayHaveDeadRecord(
+	prefix string, matches func(tile.RoutingKey) bool, visitRecords func(RecordVisitor) error,
+) bool {
+	finder, err := s.newFinder()
+	if err != nil {
+		return true
+	}
+	readErr := tileindex.ReadStore(s.store, s.id, tileindex.AllKeys, func(index *tileindex.Reader) {
+		checker := deadRecordChecker{prefix: []byte(prefix), matches: matches, index: index, finder: finder}
+		err = visitRecords(func(key, value []byte) error {
+			if checker.isDead(tileindex.StoredRecord{Key: key, Value: value}) {
+				return errHasDeadRecord
+			}
+			return nil
+		})
+	})
+	return errors.Join(err, readErr, finder.iterator.Close()) != nil
+}
+
+// deadRecordChecker compares the records of a checkpoint with the current ones.
+type deadRecordChecker struct {
+	prefix  []byte
+	matches func(tile.RoutingKey) bool
+	index   *tileindex.Reader
+	finder  *recordFinder
+}
+
+func (d *deadRecordChecker) isDead(stored tileindex.StoredRecord) bool {
+	if stored.IsEntry() {
+		return stored.DescribesDeadTile(d.index, d.matches)
+	}
+	switch stored.Key[0] {
+	case codec.TotalsRecordKind, codec.SegmentUsageRecordKind, codec.RangeStateRecordKind, codec.ReclaimTimeRecordKind:
+		return false
+	case codec.SegmentRecordKind:
+		if stored.Value == nil {
+			return false
+		}
+		reader := wire.NewReader(stored.Value[1:])
+		record := readSegmentRecord(reader)
+		return reader.Err() != nil || d.isDeadKey(record.FirstKey) || d.isDeadKey(record.LastKey)
+	}
+	// Any other kind of record may have keys in another form.
+	if !bytes.Contains(stored.Key, d.prefix) && !bytes.Contains(stored.Value, d.prefix) {
+		return false
+	}
+	current := d.finder.findValue(stored.Key)
+	return current == nil || stored.Value != nil && !bytes.Equal(current, stored.Value)
+}
+
+func (d *deadRecordChecker) isDeadKey(key tile.RoutingKey) bool {
+	return d.matches(key) && !d.index.HasKey(key)
+}

@@ -1,0 +1,86 @@
+package tileindex
+
+import (
+	"stripeseal/internal/base/tile"
+	"stripeseal/internal/base/wire"
+	"stripeseal/internal/shard/codec"
+	"stripeseal/internal/storage/chunkstore"
+	"stripeseal/internal/transport/protocol"
+)
+
+// ExportedRecord is the state of one index record, as a split sends it to a child.
+type ExportedRecord struct {
+	Key    tile.RoutingKey
+	Exists bool
+	// Entry is the value of a tile, and Generation that of a catalog record.
+	Entry      Entry
+	Generation codec.CatalogGeneration
+}
+
+// Export is a slice of a shard's index.
+type Export struct {
+	Records []ExportedRecord
+}
+
+// ExportLimits bounds an Export of more than one record.
+type ExportLimits struct {
+	// Bytes counts keys, attributes and the contents of staged tiles.
+	Bytes        int
+	SegmentCount int
+}
+
+// Export returns the current records of as many of keys as fit limits.
+func (x Index) Export(keys []tile.RoutingKey, limits ExportLimits) (exported Export, err error) {
+	size, segments := 0, map[chunkstore.SegmentID]struct{}{}
+	err = x.Read(AllKeys, func(index *Reader) {
+		for _, key := range keys {
+			read := ReadRecord(index, key)
+			size += len(key) + len(read.Entry.Info.Attributes)
+			if read.Entry.Location.IsStaged() {
+				size += read.Entry.Info.Size
+			}
+			segments[read.Entry.Location.Segment] = struct{}{}
+			if len(exported.Records) > 0 && (size > limits.Bytes || len(segments) > limits.SegmentCount) {
+				return
+			}
+			record := ExportedRecord{Key: key, Exists: read.Exists, Entry: read.Entry, Generation: read.Generation}
+			exported.Records = append(exported.Records, record)
+		}
+	})
+	return exported, err
+}
+
+// Import gives r the state of exported.
+func (r *Record) Import(exported *ExportedRecord) {
+	r.Entry, r.Generation, r.Exists, r.IsChanged = exported.Entry, exported.Generation, exported.Exists, true
+}
+
+// Append appends the encoding of the export.
+func (e *Export) Append(buffer []byte) []byte {
+	buffer = wire.AppendUvarint(buffer, len(e.Records))
+	var previous tile.RoutingKey
+	for _, record := range e.Records {
+		buffer, previous = wire.AppendBool(wire.AppendKey(buffer, previous, record.Key), record.Exists), record.Key
+		if record.Exists && record.Key.IsCatalog() {
+			buffer = record.Generation.Append(buffer)
+		} else if record.Exists {
+			buffer = record.Entry.Info.Append(record.Entry.Location.Append(buffer))
+		}
+	}
+	return buffer
+}
+
+// ReadExport reads what Export.Append wrote.
+func ReadExport(reader *wire.Reader) Export {
+	var previous tile.RoutingKey
+	return Export{Records: codec.ReadSlice(reader, func(reader *wire.Reader) ExportedRecord {
+		previous = tile.RoutingKey(reader.Key(string(previous)))
+		record := ExportedRecord{Key: previous, Exists: reader.Bool()}
+		if record.Exists && record.Key.IsCatalog() {
+			record.Generation = codec.CatalogGeneration(protocol.ReadFence(reader))
+		} else if record.Exists {
+			record.Entry = Entry{Location: ReadLocation(reader), Info: tile.ReadInfo(reader)}
+		}
+		return record
+	})}
+}
