@@ -16,6 +16,8 @@ const (
 	// framedCommandVersion puts its length before each operation. A later level can therefore append
 	// fields to a kind: its reader reads them if bytes remain.
 	framedCommandVersion = 2
+	// level3CommandVersion has the same framing. It tells the apply that it may store the records of feature level 3.
+	level3CommandVersion = 3
 )
 
 // Command is a decoded log entry.
@@ -26,8 +28,15 @@ type Command struct {
 	payloadSizes []int
 }
 
+// HasLevel3 reports that the cluster had feature level 3. A later command may report false, if its leader had an
+// older map.
+func (c *Command) HasLevel3() bool { return c.version >= level3CommandVersion }
+
 // ChooseCommandVersion returns the latest version that all nodes read.
 func ChooseCommandVersion(current *clustermap.Map) byte {
+	if current.HasLevel(clustermap.Level3) {
+		return level3CommandVersion
+	}
 	if current.HasLevel(clustermap.Level2) {
 		return framedCommandVersion
 	}
@@ -41,7 +50,7 @@ func AppendCommandHeader(buffer []byte, version byte, position protocol.Fence) [
 
 // AppendOperation appends an encoded operation to a command that has its header.
 func AppendOperation(command, encoded []byte) []byte {
-	if command[0] == framedCommandVersion {
+	if command[0] >= framedCommandVersion {
 		return wire.AppendBytes(command, encoded)
 	}
 	return append(command, encoded...)
@@ -50,12 +59,12 @@ func AppendOperation(command, encoded []byte) []byte {
 func decodeCommand(encoded []byte) (Command, error) {
 	reader := wire.NewReader(encoded)
 	result := Command{version: reader.Byte(), Position: protocol.ReadFence(reader)}
-	if result.version > framedCommandVersion {
-		return result, fmt.Errorf("log entry has format version %d, but this release reads up to %d", result.version, framedCommandVersion)
+	if result.version > level3CommandVersion {
+		return result, fmt.Errorf("log entry has format version %d, but this release reads up to %d", result.version, level3CommandVersion)
 	}
 	var frame wire.Reader
 	for reader.Len() > 0 {
-		if result.version != framedCommandVersion {
+		if result.version < framedCommandVersion {
 			result.readOperation(reader)
 			continue
 		}
