@@ -25,7 +25,7 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-const defaultRecoverySeedCount = 6
+const defaultRecoverySeedCount = 12
 
 // tileVersion is one acknowledged put, or a delete if content is nil.
 type tileVersion struct {
@@ -41,6 +41,8 @@ type randomRecovery struct {
 	versions   map[string][]tileVersion
 	slideCount int
 	failedAt   time.Time
+	// areCheckpointsFailing activates the partRejector of every node.
+	areCheckpointsFailing bool
 }
 
 func (r *randomRecovery) logEvent(format string, arguments ...any) {
@@ -257,7 +259,7 @@ func (r *randomRecovery) requireVersions() {
 	}
 }
 
-func (r *randomRecovery) run() {
+func (r *randomRecovery) run(endsWithCompaction bool) {
 	r.writeSlide(0)
 	r.Sleep(checkpointTime)
 	r.recordSeals(nil)
@@ -276,8 +278,13 @@ func (r *randomRecovery) run() {
 	}
 	lost := r.excludeMachines(absent)
 	r.random.Shuffle(len(lost), func(a, b int) { lost[a], lost[b] = lost[b], lost[a] })
-	lost = lost[:choose(r.random, len(lost), 3+r.random.IntN(len(lost)-2))]
+	if endsWithCompaction {
+		r.provokeCompaction(absent)
+	} else {
+		lost = lost[:choose(r.random, len(lost), 3+r.random.IntN(len(lost)-2))]
+	}
 	r.damageSSDs(lost)
+	r.areCheckpointsFailing = false
 	restore()
 	r.sleepRandomly(time.Second, 30*time.Second)
 	for range r.random.IntN(3) {
@@ -295,7 +302,8 @@ func (r *randomRecovery) run() {
 	r.verifyAfterUndo(0)
 }
 
-// TestRandomRecoveries loses three or more SSDs after random splits, drains, growth and purges.
+// TestRandomRecoveries loses three or more SSDs after random splits, drains, growth and purges. Even seeds lose
+// the SSD of every reachable machine, just after a compaction.
 func TestRandomRecoveries(t *testing.T) {
 	t.Parallel()
 	first, last := getSeedRange(t)
@@ -310,11 +318,14 @@ func TestRandomRecoveries(t *testing.T) {
 			Settings: clustermap.Settings{ChunkSize: 16 << 10, RepairDelay: choose(random, 5*time.Second, time.Hour), ReclaimTime: 4 * time.Second},
 		}
 		splitTileCount := choose[int64](random, 100, 250)
-		options.Configure = func(config *node.Config) { config.SplitTileCount = splitTileCount }
-		runSubtest(t, fmt.Sprint("seed-", seed), func(t *testing.T) {
+		r := &randomRecovery{random: random, versions: map[string][]tileVersion{}}
+		options.Configure = func(config *node.Config) {
+			config.SplitTileCount, config.Transport = splitTileCount, partRejector{config.Transport, &r.areCheckpointsFailing}
+		}
+		runSeedSubtest(t, seed, func(t *testing.T) {
 			simcluster.Run(t, options, func(c *simcluster.Cluster) {
-				scenario := &recoveryScenario{Cluster: c, client: c.Initialize(), allowed: map[string][][]byte{}}
-				(&randomRecovery{recoveryScenario: scenario, random: random, versions: map[string][]tileVersion{}}).run()
+				r.recoveryScenario = &recoveryScenario{Cluster: c, client: c.Initialize(), allowed: map[string][][]byte{}}
+				r.run(seed%2 == 0)
 			})
 		})
 	})

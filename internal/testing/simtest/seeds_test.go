@@ -41,6 +41,7 @@ var expectedEvents = []string{
 	"finalized an upgrade", "refused a finalization", "writes are accepted again",
 	"checked survivable failures: 1", "checked survivable failures: 2", "checked a drained node", "checked an approval of check-stop",
 	"swapped two addresses", "cancelled a drain after a split",
+	"abandoned signed write", "resent write", "ticketed write",
 	"outcome ok", "outcome unknown", "outcome refused", "outcome condition_failed",
 }
 
@@ -104,6 +105,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 			r.setDistantLifecycleRules()
 		}
 		load := r.startWorkload()
+		load.startS3Callers()
 		load.startRefusalCheck()
 		load.startRedundancyCheck()
 		if options.Settings.Level < clustermap.LatestLevel {
@@ -153,6 +155,15 @@ func runSubtest(t *testing.T, name string, test func(t *testing.T)) bool {
 	})
 }
 
+// runSeedSubtest prints a failed seed at once, for test/mutations/run.
+func runSeedSubtest(t *testing.T, seed uint64, test func(t *testing.T)) bool {
+	hasPassed := runSubtest(t, fmt.Sprint("seed-", seed), test)
+	if !hasPassed {
+		fmt.Printf("seed %d failed\n", seed)
+	}
+	return hasPassed
+}
+
 // TestRandomFaults runs GOMAXPROCS seeds at a time, and prints a summary in one line.
 func TestRandomFaults(t *testing.T) {
 	first, last := getSeedRange(t)
@@ -162,12 +173,11 @@ func TestRandomFaults(t *testing.T) {
 	seedCount := int(last - first + 1)
 	runAndCount := func(index int) {
 		seed, result := first+uint64(index), &trial{}
-		hasPassed := runSubtest(t, fmt.Sprint("seed-", seed), func(t *testing.T) { result = runSeed(t, seed) })
+		hasPassed := runSeedSubtest(t, seed, func(t *testing.T) { result = runSeed(t, seed) })
 		mutex.Lock()
 		defer mutex.Unlock()
 		if !hasPassed {
 			failedSeeds = append(failedSeeds, seed)
-			fmt.Printf("seed %d failed\n", seed)
 		}
 		operationCount += len(result.operations)
 		for name, count := range result.coverage {

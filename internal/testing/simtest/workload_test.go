@@ -31,6 +31,8 @@ const (
 type workload struct {
 	*trial
 	callers       []*caller
+	gateways      []*caller
+	hasFaults     bool
 	hotKeys       []string
 	bulkBytes     int
 	flatCallCount int
@@ -39,7 +41,7 @@ type workload struct {
 }
 
 func (r *trial) startWorkload() *workload {
-	w := &workload{trial: r}
+	w := &workload{trial: r, hasFaults: true}
 	for index := range choose(r.random, 4, 12) {
 		w.hotKeys = append(w.hotKeys, fmt.Sprintf("hot/p%d/%d", index%hotPrefixCount, index))
 	}
@@ -76,10 +78,14 @@ func (w *workload) startLoop(sender *caller, maxPause time.Duration, call func(c
 	})
 }
 
-func (w *workload) stop() {
+func (w *workload) stopCallers() {
 	for w.isStopped = true; w.runningCount > 0; {
 		w.Sleep(100 * time.Millisecond)
 	}
+}
+
+func (w *workload) stop() {
+	w.stopCallers()
 	w.waitUntil(w.emptyScratchBucket)
 }
 
@@ -220,7 +226,7 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	}
 	source := w.newHotTile(key)
 	w.notePuts(source)
-	remote, err := newRemoteCaller(gateway.process, 0), fmt.Errorf("%w: %w", client.ErrUnknownOutcome, context.Canceled)
+	remote, err := newRemoteCaller(gateway.process, 0), errNoResponse
 	remote.lastContact = gateway.process.Now()
 	var finished sched.Event
 	calledAt := w.observer.beginCall()
@@ -233,8 +239,7 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	gateway.process.Pause()
 	timeout := w.drawDuration(500 * time.Millisecond)
 	w.Sleep(timeout)
-	// Only time shows that a caller has left behind a proxy, and a fast clock overstates the age of the later write.
-	remote.hasLeft, remote.isBehindProxy = true, (timeout >= minCallerTimeout || w.drawBool(0.5)) && w.coverage[fastClockEvent] == 0
+	remote.hasLeft, remote.isBehindProxy = true, (timeout >= minCallerTimeout || w.drawBool(0.5)) && w.mayHideClose()
 	var recorded sched.Event
 	outcome := err
 	recordPut := func() {
