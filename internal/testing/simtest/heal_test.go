@@ -24,6 +24,7 @@ func (n *round) healAll() {
 	}
 	for _, machine := range n.Machines {
 		n.Network.SetExtraLatency(machine.Address, 0)
+		n.Network.SetNodeFaults(machine.Address, simnet.NodeFaults{})
 		machine.Process.Resume()
 		machine.Store.SetOverloaded(false)
 		machine.Store.InjectError(nil)
