@@ -116,28 +116,31 @@ func (c *Collector) collectRemoval(ctx context.Context, removed removal) error {
 	return c.client.freeGarbage(ctx, removed.uploadRef, removed.isObject, c)
 }
 
-// SweepUploads is that of Client, but keeps the pieces that a checkpoint may refer to.
-func (c *Collector) SweepUploads(ctx context.Context, bucket string, now time.Time) error {
-	return c.client.sweepBucket(ctx, bucket, now, c)
+// SweepUploads is that of Client, but keeps the pieces that a checkpoint may refer to. getCutoff returns the time
+// before which a record is older than its argument.
+func (c *Collector) SweepUploads(ctx context.Context, bucket string, now time.Time, getCutoff func(time.Duration) time.Time) error {
+	return c.client.sweepBucket(ctx, bucket, now, getCutoff, c)
 }
 
 // SweepUploads closes the uploads to bucket that are abandoned at now, and frees all pieces that
 // nothing refers to. now must not be after the cluster time.
 func (c *Client) SweepUploads(ctx context.Context, bucket string, now time.Time) error {
-	return c.sweepBucket(ctx, bucket, now, nil)
+	return c.sweepBucket(ctx, bucket, now, func(age time.Duration) time.Time { return now.Add(-age) }, nil)
 }
 
-func (c *Client) sweepBucket(ctx context.Context, bucket string, now time.Time, collector *Collector) error {
+func (c *Client) sweepBucket(ctx context.Context, bucket string, now time.Time, getCutoff func(time.Duration) time.Time, collector *Collector) error {
 	if !c.hasLargeObjects() {
 		return nil
 	}
 	return c.sweepPrefix(ctx, bucket, "", collector, func(upload uploadRef, record *Info) bool {
-		age := now.Sub(record.ModifiedAt)
 		// A wrong clock can date a record in the future, where it would not expire.
-		if age < -streamRenewInterval {
+		if record.ModifiedAt.Sub(now) > streamRenewInterval {
 			_ = c.renewUpload(ctx, upload, record.Attributes) // The next sweep repeats it.
 		}
-		return age > multipartTimeout || age > streamTimeout && getUploadKind(upload.id) == uploadKindStream
+		if getUploadKind(upload.id) == uploadKindStream {
+			return record.ModifiedAt.Before(getCutoff(streamTimeout))
+		}
+		return record.ModifiedAt.Before(getCutoff(multipartTimeout))
 	})
 }
 

@@ -101,6 +101,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "An index checkpoint lags by {{ $value | humanizeDuration }}."
+      - alert: StripesealExpiryPaused
+        expr: max by (job) (stripeseal_cluster_expiry_paused) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Expiry is paused until the clocks are corrected or the time is confirmed.
       - alert: StripesealDriveWorn
         expr: max by (job, kind) (stripeseal_cluster_max_wear_ratio) > 0.8
         labels: {severity: warning}

@@ -52,7 +52,7 @@ func (n *Node) getTime() time.Time {
 // runAuditExpiry deletes the records that have outlived the retention, while this node leads the control group.
 func (n *Node) runAuditExpiry() {
 	n.runLeaderRounds(lifecycleIdleFactor, func(startedAt time.Duration) {
-		now, err := n.Clock.ReadSince(startedAt, clusterTimeTimeout)
+		now, err := n.Clock.ReadExpiryTime(startedAt, clusterTimeTimeout)
 		if err != nil {
 			return
 		}
@@ -61,7 +61,7 @@ func (n *Node) runAuditExpiry() {
 		if err != nil || !current.HasLevel(clustermap.Level2) {
 			return
 		}
-		if err := auditlog.ExpireDays(context.Background(), n.Client, now.Elapsed.Add(-current.Settings.GetAuditRetention())); err != nil {
+		if err := auditlog.ExpireDays(context.Background(), n.Client, now.GetCutoff(current.Settings.GetAuditRetention())); err != nil {
 			n.config.Logger.Info("the expiry of audit records is postponed", "error", err)
 		}
 	})

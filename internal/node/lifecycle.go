@@ -8,6 +8,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 )
@@ -84,7 +85,7 @@ func (n *Node) runLeaderRounds(idleFactor time.Duration, runRound func(startedAt
 func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[ruleTarget]*client.Expirer) {
 	ctx := context.Background()
 	for index := 0; index < len(n.Agent.GetMap().Buckets[bucket].Lifecycle) && n.Agent.GetControlReport() != nil; index++ {
-		now, err := n.Clock.ReadSince(roundStart, clusterTimeTimeout)
+		now, err := n.Clock.ReadExpiryTime(roundStart, clusterTimeTimeout)
 		if err != nil {
 			n.config.Logger.Warn("lifecycle rules are postponed", "bucket", bucket, "error", err)
 			return
@@ -94,7 +95,7 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 			return
 		}
 		rule := current.Buckets[bucket].Lifecycle[index]
-		cutoff, isDue := rule.GetCutoff(now.Elapsed)
+		cutoff, isDue := now.GetRuleCutoff(rule)
 		if !isDue {
 			continue
 		}
@@ -103,8 +104,8 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 			states[target] = n.Client.NewExpirer(bucket, rule.Prefix)
 		}
 		// A tile that is written after the removal of the rule is then after the fence of every slice.
-		revoked := router.WithFenceCheck(ctx, func() error { return n.checkRuleInForce(ctx, target, cutoff, now.Elapsed) })
-		if count, err := states[target].RunRound(revoked, cutoff, now.Elapsed); err != nil {
+		revoked := router.WithFenceCheck(ctx, func() error { return n.checkRuleInForce(ctx, target, cutoff, now) })
+		if count, err := states[target].RunRound(revoked, cutoff, now.Now); err != nil {
 			n.config.Logger.Warn("lifecycle rule failed", "bucket", bucket, "rule_index", index, "error", err)
 		} else if count > 0 {
 			n.config.Logger.Info("expired tiles", "bucket", bucket, "rule_index", index, "tile_count", count)
@@ -113,13 +114,13 @@ func (n *Node) expireTiles(bucket string, roundStart time.Duration, states map[r
 }
 
 // checkRuleInForce returns nil if a current rule expires, at now, the tiles of target that were modified before cutoff.
-func (n *Node) checkRuleInForce(ctx context.Context, target ruleTarget, cutoff, now time.Time) error {
+func (n *Node) checkRuleInForce(ctx context.Context, target ruleTarget, cutoff time.Time, now clock.ExpiryTime) error {
 	current, err := n.Agent.RefreshMap(ctx)
 	if err != nil {
 		return err
 	}
 	for _, rule := range current.Buckets[target.bucket].Lifecycle {
-		if ruleCutoff, isDue := rule.GetCutoff(now); isDue && rule.Prefix == target.prefix && !ruleCutoff.Before(cutoff) {
+		if ruleCutoff, isDue := now.GetRuleCutoff(rule); isDue && rule.Prefix == target.prefix && !ruleCutoff.Before(cutoff) {
 			return nil
 		}
 	}

@@ -150,7 +150,7 @@ func Start(config Config) (*Node, error) {
 			return status.CheckReplaceable(context.Background(), config.Scheduler, config.Transport, seed)
 		},
 	}
-	clock.Serve(config.Server, config.Scheduler)
+	clockServer := clock.Serve(config.Server, config.Scheduler)
 	membership, err := control.Join(agentConfig)
 	if err != nil {
 		return nil, err
@@ -163,7 +163,10 @@ func Start(config Config) (*Node, error) {
 	if err := node.Agent.SaveBackup(); err != nil {
 		return nil, fmt.Errorf("save the identity in the index: %w", err)
 	}
-	node.Clock = clock.Start(clock.Config{Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent})
+	node.Clock = clock.Start(clock.Config{
+		Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent, Server: clockServer,
+	})
+	node.Agent.SetClock(node.Clock)
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, node.Clock, config.governor, config.CacheSize/hotTileDivisor)
 	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)

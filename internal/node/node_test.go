@@ -266,6 +266,7 @@ func TestIsolatedControlLeaderNeverReturnsAnOldMap(t *testing.T) {
 	})
 }
 
+// The test ends before the second save of the verified time, which TestIdleClusterSavesTheVerifiedTimeRarely measures.
 func TestIdleClusterWritesNothing(t *testing.T) {
 	runSimulation(t, 6, 6, func(c *simcluster.Cluster) {
 		putTiles(c, c.Initialize(), buildTiles("slide", 10))

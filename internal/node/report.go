@@ -70,7 +70,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		report.Certificates = n.config.listCertificates()
 	}
 	now, _ := n.Clock.Read()
-	report.ClockError = now.LocalError
+	report.ClockError, report.Time = now.LocalError, n.Clock.GetReport()
 	if request.IncludesMap {
 		report.Map = publicMap
 	}

@@ -157,7 +157,8 @@ func (p *process) getTime() time.Time {
 	if running == nil {
 		return time.Now()
 	}
-	return running.getTime()
+	now, _ := running.Clock.Read()
+	return now.ClusterTime
 }
 
 // recordDenial records a client whose credential is wrong, revoked or expired.

@@ -20,7 +20,9 @@ func (n *Node) sweepUploads(startedAt time.Duration) {
 	for _, bucket := range slices.Sorted(maps.Keys(n.Agent.GetMap().Buckets)) {
 		now, err := n.Clock.ReadSince(startedAt, clusterTimeTimeout)
 		if err == nil {
-			err = n.collector.SweepUploads(context.Background(), bucket, now.Elapsed)
+			// While expiry is paused, the sweep closes no upload, and still frees garbage.
+			expiry, _ := n.Clock.ReadExpiryTime(startedAt, clusterTimeTimeout)
+			err = n.collector.SweepUploads(context.Background(), bucket, now.Timestamp, expiry.GetCutoff)
 		}
 		if err != nil {
 			n.config.Logger.Info("the sweep of uploads is postponed", "bucket", bucket, "error", err)

@@ -35,8 +35,8 @@ func (w *tileWriter) correctSignatureAge(arrived *sequencer.WritePrecondition) {
 	// sentAt is when the gateway would have sent a write whose signature had no age.
 	sentAt := time.Unix(timing.SignedAt, 0).Add(timing.Age)
 	if now, isKnown := w.term.Clock.Read(); isKnown && now.Elapsed.Sub(sentAt) > max(timing.SignatureAge, protocol.MaxFreshSignatureAge) {
-		arrived.AgeCorrection = now.Timestamp.Sub(sentAt) - timing.SignatureAge
-		timing.SignatureAge, timing.StartedAt = now.Timestamp.Sub(sentAt), arrived.ReceivedAt
+		arrived.AgeCorrection = now.ClusterTime.Sub(sentAt) - timing.SignatureAge
+		timing.SignatureAge, timing.StartedAt = now.ClusterTime.Sub(sentAt), arrived.ReceivedAt
 	}
 }
 

@@ -52,3 +52,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, method: write, severity: warning}
             exp_annotations: {summary: Writes to the shards of a keep taking over 1.5 s.}
+  - name: a pause of expiry raises an alert once it lasts
+    interval: 1m
+    input_series:
+      - {series: 'stripeseal_cluster_expiry_paused{job="cluster"}', values: 0 1 0 1x10}
+    alert_rule_test:
+      - {eval_time: 6m, alertname: StripesealExpiryPaused}
+      - eval_time: 10m
+        alertname: StripesealExpiryPaused
+        exp_alerts:
+          - exp_labels: {job: cluster, severity: warning}
+            exp_annotations: {summary: Expiry is paused until the clocks are corrected or the time is confirmed.}

@@ -1,6 +1,7 @@
 // Package clock keeps the cluster time: the calendar time on which several machines agree, so that
 // no two wrong clocks can expire a tile early. A node samples the wall clocks of its peers, and
-// extrapolates with its monotonic clock. See journal/decisions/cluster-time.md.
+// extrapolates with its monotonic clock. The package also keeps the verified time, which protects
+// tiles when more clocks are wrong. See journal/decisions/cluster-time.md.
 package clock
 
 import (
@@ -30,6 +31,7 @@ type Config struct {
 	Transport rpc.Transport
 	NodeID    clustermap.NodeID
 	Maps      clustermap.Source
+	Server    *Server
 }
 
 // Clock is one node's estimate of the cluster time. It is safe for concurrent use.
@@ -37,6 +39,7 @@ type Clock struct {
 	config Config
 	// current is nil before the first successful round.
 	current     atomic.Pointer[estimate]
+	verified    *atomic.Pointer[verifiedOffset]
 	roundSignal sched.Signal
 	gains       *gainDetector
 
@@ -56,11 +59,12 @@ type estimate struct {
 
 // Reading is the cluster time at one moment. Its bounds hold while at most two clocks are wrong.
 type Reading struct {
-	// Timestamp is the time to store. It is at most Tolerance before the true time. It is from the
-	// local clock if that is right, so that it orders like the other times of this machine.
+	// ClusterTime is the time to compare with a client's. It is at most Tolerance before the true time. It is from
+	// the local clock if that is right, so that it orders like the other times of this machine.
+	ClusterTime time.Time
+	// Timestamp is the time to store: ClusterTime, or the verified time if that is over Tolerance later.
 	Timestamp time.Time
-	// Elapsed is at least Tolerance before the true time. So the difference of a later Elapsed and a
-	// Timestamp never exceeds the time that has passed.
+	// Elapsed is at least Tolerance before the true time. Use ExpiryTime to destroy anything by its age.
 	Elapsed time.Time
 	// LocalError is how far the local clock is ahead, or behind if negative. It is 0 within Tolerance.
 	LocalError time.Duration
@@ -69,16 +73,18 @@ type Reading struct {
 // Start returns a Clock that samples its peers in the background. They must call Serve.
 func Start(config Config) *Clock {
 	c := &Clock{config: config, roundSignal: config.Scheduler.NewSignal(), gains: newGainDetector(), nextEstimate: &sched.Event{}}
+	c.verified = &config.Server.verified
 	config.Scheduler.Go(c.runRounds)
 	return c
 }
 
 // Read returns the cluster time without blocking. Before the first successful round it returns false,
-// and only a Timestamp from the local clock.
+// and only the local clock's time.
 func (c *Clock) Read() (Reading, bool) {
 	current := c.current.Load()
 	if current == nil {
-		return Reading{Timestamp: c.config.Scheduler.WallTime()}, false
+		local := c.config.Scheduler.WallTime()
+		return Reading{ClusterTime: local, Timestamp: local}, false
 	}
 	reading, isOutdated := c.readEstimate(current)
 	if isOutdated {
@@ -126,14 +132,20 @@ func (c *Clock) readValidEstimate(current *estimate, since time.Duration) (readi
 func (c *Clock) readEstimate(current *estimate) (reading Reading, isOutdated bool) {
 	local, now := c.config.Scheduler.WallTime(), c.config.Scheduler.Now()
 	earliest, latest := convertToTime(current.earliest, now), convertToTime(current.latest, now)
-	reading = Reading{Timestamp: latest, Elapsed: earliest.Add(-Tolerance)}
+	reading = Reading{ClusterTime: latest, Elapsed: earliest.Add(-Tolerance)}
 	switch {
 	case local.Sub(latest).Abs() <= Tolerance:
-		reading.Timestamp = local
+		reading.ClusterTime = local
 	case local.After(latest):
 		reading.LocalError = local.Sub(latest)
 	case local.Before(reading.Elapsed):
 		reading.LocalError = local.Sub(earliest)
+	}
+	reading.Timestamp = reading.ClusterTime
+	if verified := c.verified.Load(); verified != nil {
+		if verifiedTime := convertToTime(verified.offset, now); verifiedTime.Sub(reading.ClusterTime) > Tolerance {
+			reading.Timestamp = verifiedTime
+		}
 	}
 	return reading, local.Sub(convertToTime(current.localOffset, now)) > Tolerance
 }
@@ -143,8 +155,8 @@ func (c *Clock) runRounds() {
 	for {
 		startedAt := scheduler.Now()
 		localOffset := time.Duration(scheduler.WallTime().UnixNano()) - scheduler.Now()
-		if samples := collectSamples(c.config, c.gains); samples != nil {
-			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset})
+		if samples, peers := collectSamples(c.config, c.gains, c.verified.Load()); samples != nil {
+			c.publishEstimate(&estimate{bounds: combineSamples(samples), startedAt: startedAt, localOffset: localOffset}, peers)
 		} else {
 			sched.Sleep(scheduler, retryInterval)
 		}
@@ -152,9 +164,15 @@ func (c *Clock) runRounds() {
 	}
 }
 
-func (c *Clock) publishEstimate(next *estimate) {
+func (c *Clock) publishEstimate(next *estimate, peers []verifiedSample) {
+	stored := newVerifiedOffset(c.config.Maps.GetMap().VerifiedTime, c.config.Scheduler.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	own := c.verified.Load()
+	if own != nil || len(peers) > 0 || stored == nil {
+		own = mergeVerifiedTimes(own, peers, next.bounds)
+	}
+	c.verified.Store(chooseLater(own, stored))
 	c.current.Store(next)
 	c.nextEstimate.Set()
 	c.nextEstimate = &sched.Event{}

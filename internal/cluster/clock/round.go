@@ -2,15 +2,13 @@ package clock
 
 import (
 	"context"
-	"errors"
-	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
 
@@ -22,45 +20,57 @@ const (
 
 type clockResponse struct {
 	UnixMicroseconds int64 `json:"unix_microseconds"`
+	// VerifiedMicroseconds is 0 if the node has no verified time.
+	VerifiedMicroseconds int64  `json:"verified_microseconds,omitempty"`
+	Epoch                uint64 `json:"epoch,omitempty"`
 }
 
-// Serve reports the local wall clock to peers. Call it before the node serves rpc.MethodGetMap.
-func Serve(server rpc.Server, scheduler sched.Scheduler) {
+// Server reports a node's times to its peers.
+type Server struct {
+	// verified is nil until the node has a verified time. Its writers hold Clock.mutex.
+	verified atomic.Pointer[verifiedOffset]
+}
+
+// Serve must precede the handler of rpc.MethodGetMap.
+func Serve(server rpc.Server, scheduler sched.Scheduler) *Server {
+	s := &Server{}
 	rpc.HandleJSON(server, rpc.MethodReadClock, func(string, struct{}) (clockResponse, error) {
-		return clockResponse{UnixMicroseconds: scheduler.WallTime().UnixMicro()}, nil
+		response := clockResponse{UnixMicroseconds: scheduler.WallTime().UnixMicro()}
+		if verified := s.verified.Load(); verified != nil {
+			response.VerifiedMicroseconds, response.Epoch = (verified.offset + scheduler.Now()).Microseconds(), verified.epoch
+		}
+		return response, nil
 	})
+	return s
 }
 
 // round is one reading of several clocks.
 type round struct {
 	Config
-	// hasOldPeers is set at clustermap.Level1, where a peer may lack rpc.MethodReadClock.
-	hasOldPeers bool
 	answered    sched.Signal
 	gains       *gainDetector
+	ownVerified *verifiedOffset
 
 	mutex        sync.Mutex
 	samples      []bounds
-	oldPeerCount int
+	verified     []verifiedSample
 	pendingCount int
 }
 
-// collectSamples returns samples of the local clock and of at least two others, or nil. Peers of
-// the first release count without a sample, so that the first upgraded nodes can accept writes.
-func collectSamples(config Config, gains *gainDetector) []bounds {
-	clusterMap := config.Maps.GetMap()
+// collectSamples returns samples of the local wall clock and of at least two others, or nil, and the verified times of those peers.
+func collectSamples(config Config, gains *gainDetector, ownVerified *verifiedOffset) ([]bounds, []verifiedSample) {
 	sentAt := config.Scheduler.Now()
 	wallTime := config.Scheduler.WallTime()
 	r := &round{
-		Config: config, hasOldPeers: !clusterMap.HasLevel(clustermap.Level2), answered: config.Scheduler.NewSignal(),
+		Config: config, answered: config.Scheduler.NewSignal(), ownVerified: ownVerified,
 		samples: []bounds{newSample(wallTime, sentAt, config.Scheduler.Now())}, gains: gains,
 	}
-	for addresses := range slices.Chunk(listPeers(clusterMap, config.NodeID), batchSize) {
-		if samples, oldPeerCount := r.sampleBatch(addresses); len(samples)+oldPeerCount >= minSampleCount {
-			return samples
+	for addresses := range slices.Chunk(listPeers(config.Maps.GetMap(), config.NodeID), batchSize) {
+		if samples, verified := r.sampleBatch(addresses); len(samples) >= minSampleCount {
+			return samples, verified
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // listPeers returns the distinct addresses of the other nodes. Those that share a group with self are
@@ -89,7 +99,7 @@ func listPeers(clusterMap *clustermap.Map, self clustermap.NodeID) (addresses []
 }
 
 // sampleBatch returns the results so far, once they are conclusive or all of addresses have answered or failed.
-func (r *round) sampleBatch(addresses []string) (samples []bounds, oldPeerCount int) {
+func (r *round) sampleBatch(addresses []string) (samples []bounds, verified []verifiedSample) {
 	r.mutex.Lock()
 	r.pendingCount = len(addresses)
 	r.mutex.Unlock()
@@ -99,48 +109,31 @@ func (r *round) sampleBatch(addresses []string) (samples []bounds, oldPeerCount 
 	for {
 		r.answered.Wait(context.Background(), sched.Forever)
 		r.mutex.Lock()
-		samples, oldPeerCount = slices.Clone(r.samples), r.oldPeerCount
+		samples, verified = slices.Clone(r.samples), slices.Clone(r.verified)
 		isFinished := r.pendingCount == 0
 		r.mutex.Unlock()
-		if isFinished || isConclusive(samples) {
-			return samples, oldPeerCount
+		if isFinished || isConclusive(samples) && areVerifiedTimesConclusive(r.ownVerified, verified) {
+			return samples, verified
 		}
 	}
 }
 
 func (r *round) samplePeer(address string) {
-	sample, err := r.readClock(address)
-	isOld := false
-	// A missing handler and a missing connection give the same error, so a method of every release tells them apart.
-	if r.hasOldPeers && errors.Is(err, rpc.ErrNotSent) && r.servesMap(address) {
-		sample, err = r.readClock(address)
-		isOld = errors.Is(err, rpc.ErrNotSent)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err == nil {
-		r.samples = append(r.samples, sample)
-		r.gains.addSample(address, sample, r.Scheduler.Now())
-	} else if isOld {
-		r.oldPeerCount++
-	}
-	r.pendingCount--
-	r.answered.Notify()
-}
-
-func (r *round) readClock(address string) (bounds, error) {
 	sentAt := r.Scheduler.Now()
 	response, err := rpc.CallJSON[clockResponse](context.Background(), r.Transport, address, rpc.MethodReadClock, sampleTimeout, struct{}{})
 	receivedAt := r.Scheduler.Now()
-	if err == nil && receivedAt-sentAt > sampleTimeout {
-		// This process was paused, so the sample's bounds are too wide.
-		err = rpc.ErrTimeout
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// After a pause of this process, the sample's bounds are too wide.
+	if err == nil && receivedAt-sentAt <= sampleTimeout {
+		sample := newSample(time.UnixMicro(response.UnixMicroseconds), sentAt, receivedAt)
+		r.samples = append(r.samples, sample)
+		r.gains.addSample(address, sample, r.Scheduler.Now())
+		if response.VerifiedMicroseconds != 0 {
+			verified := newSample(time.UnixMicro(response.VerifiedMicroseconds), sentAt, receivedAt)
+			r.verified = append(r.verified, verifiedSample{verified, response.Epoch})
+		}
 	}
-	return newSample(time.UnixMicro(response.UnixMicroseconds), sentAt, receivedAt), err
-}
-
-func (r *round) servesMap(address string) bool {
-	request := protocol.GetMapRequest{KnownVersion: math.MaxUint64}
-	_, err := rpc.CallJSON[protocol.MapResponse](context.Background(), r.Transport, address, rpc.MethodGetMap, sampleTimeout, request)
-	return err == nil
+	r.pendingCount--
+	r.answered.Notify()
 }

@@ -117,6 +117,8 @@ type Map struct {
 	ClusterID string   `json:"cluster_id"`
 	Version   uint64   `json:"version"`
 	Settings  Settings `json:"settings"`
+	// VerifiedTime is zero in a map that is sent to a client.
+	VerifiedTime VerifiedTime `json:"-"`
 	// Nodes has the node with ID n at index n-1.
 	Nodes   []Node `json:"nodes"`
 	Control Shard  `json:"control"`

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/monitoring/audit"
@@ -70,6 +71,7 @@ type Agent struct {
 	cache      mapCache
 	state      atomic.Pointer[state]
 	versions   versionHistory
+	clock      *clock.Clock
 	// group is the node's replica of the control group, or nil.
 	group           atomic.Pointer[group]
 	heartbeatSignal sched.Signal

@@ -12,11 +12,12 @@ import (
 )
 
 // ExportMap returns the whole map, with its secrets, for a checkpoint. stableContent differs between two maps only if
-// a recovery needs the later one: it leaves out the health of nodes and the placement of replicas.
+// a recovery needs the later one: it leaves out the time, the health of nodes and the placement of replicas.
 func (a *Agent) ExportMap() (version uint64, content, stableContent []byte) {
 	exported := a.state.Load().getDelta(0)
 	content, _ = json.Marshal(exported) // A delta has no value that JSON lacks.
 	version, exported.Version = exported.Version, 0
+	exported.VerifiedTime.Time = time.Time{}
 	for index, record := range exported.Nodes {
 		kept := clustermap.Node{ID: record.ID, Address: record.Address, Rack: record.Rack, IsDraining: record.IsDraining, Incarnation: record.Incarnation}
 		if record.State == clustermap.NodeRemoved {

@@ -160,7 +160,10 @@ func (g *group) applyCommand(applied *command, batch kv.Batch) error {
 	}
 	if changes := applied.Delta; next != g.state {
 		g.state = next
-		store(kindHeader, 0, delta{Format: changes.Format, ClusterID: next.ClusterID, Version: next.Version, Settings: next.Settings})
+		store(kindHeader, 0, delta{
+			Format: changes.Format, ClusterID: next.ClusterID, Version: next.Version,
+			Settings: next.Settings, VerifiedTime: next.VerifiedTime,
+		})
 		for _, record := range changes.Nodes {
 			store(kindNode, uint32(record.ID), record)
 		}

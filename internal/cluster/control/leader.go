@@ -187,6 +187,8 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 		}
 	case request.Admin != nil && request.Admin.Action == FinalizeUpgrade:
 		err = l.finalizeUpgrade(request.Admin.ID, request.Admin.Level)
+	case request.Admin != nil && request.Admin.Action == ConfirmTime:
+		err = l.confirmTime(request.Admin)
 	case request.Admin != nil:
 		plan := func(current *state) (*delta, error) { return planAdminChange(current, request.Admin) }
 		err = l.commitChange(request.Admin.ID, sched.Forever, l.subjects.applyFence(request.Admin.Fence, listAdminSubjects(request.Admin), true, plan))

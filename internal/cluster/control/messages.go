@@ -90,6 +90,7 @@ const (
 	StartRebalance   AdminAction = "start_rebalance"
 	CancelRebalance  AdminAction = "cancel_rebalance"
 	FinalizeUpgrade  AdminAction = "finalize_upgrade"
+	ConfirmTime      AdminAction = "confirm_time"
 )
 
 // AutomaticScrubPeriod in AdminRequest.Settings restores the default.
@@ -115,6 +116,8 @@ type AdminRequest struct {
 	// Goal and PlannedBytes are for StartRebalance.
 	Goal         clustermap.RebalanceGoal `json:"goal,omitzero"`
 	PlannedBytes int64                    `json:"planned_bytes,omitempty"`
+	// Time is the present time, for ConfirmTime.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // AdminResponse has the credentials after the request, without their secret keys.

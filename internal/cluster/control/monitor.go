@@ -104,6 +104,9 @@ func (l *leader) runMonitor() {
 	for !l.isStopped.Load() {
 		err := l.commit(planNodes)
 		if err == nil {
+			err = l.commit(l.planTimeSave)
+		}
+		if err == nil {
 			err = l.commit(planBuckets)
 		}
 		if err == nil {

@@ -60,7 +60,9 @@ type delta struct {
 	Access    *accessRecord       `json:"access,omitempty"`
 	// BucketPages needs feature level 2.
 	BucketPages []bucketPage `json:"bucket_pages,omitempty"`
-	// changesSettings marks a planned change of Settings, which have no record.
+	// VerifiedTime needs feature level 3.
+	VerifiedTime clustermap.VerifiedTime `json:"verified_time,omitzero"`
+	// changesSettings marks a planned change of Settings or VerifiedTime, which have no record.
 	changesSettings bool
 }
 
@@ -96,7 +98,10 @@ type state struct {
 
 // newDelta returns an empty change from s to the next version.
 func (s *state) newDelta() *delta {
-	return &delta{Format: s.Settings.GetLevel(), ClusterID: s.ClusterID, From: s.Version, Version: s.Version + 1, Settings: s.Settings}
+	return &delta{
+		Format: s.Settings.GetLevel(), ClusterID: s.ClusterID, From: s.Version, Version: s.Version + 1,
+		Settings: s.Settings, VerifiedTime: s.VerifiedTime,
+	}
 }
 
 // getDelta returns the changes after version from, or nil if there are none.
@@ -168,6 +173,7 @@ func (s *state) apply(changes *delta) (*state, error) {
 		next = state{} // The delta has every record, and s may have others that the recovery has lost.
 	}
 	next.ClusterID, next.Version, next.Settings = changes.ClusterID, changes.Version, changes.Settings
+	next.VerifiedTime = changes.VerifiedTime
 	if err := errors.Join(next.mergeNodes(changes.Nodes), next.mergeShards(changes.Shards), next.mergeAccess(changes)); err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (r *Router) GetMapFence(ctx context.Context, version uint64, timeout time.D
 		if err != nil {
 			return 0, protocol.NewError(protocol.StatusUnavailable, "read the cluster time: %v", err)
 		}
-		signedAt := r.scheduler.Now() - now.Timestamp.Sub(time.Unix(timing.SignedAt, 0))
+		signedAt := r.scheduler.Now() - now.ClusterTime.Sub(time.Unix(timing.SignedAt, 0))
 		if timing.StartedAt-signedAt-clock.Tolerance > max(timing.SignatureAge, protocol.MaxFreshSignatureAge) {
 			waitingAt = min(waitingAt, signedAt)
 		}

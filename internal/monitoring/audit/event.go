@@ -55,7 +55,7 @@ var Actions = []Action{
 	ActionRead, ActionList, ActionWrite, ActionDelete, ActionUpload, ActionExpire, ActionConnect,
 	ActionPurge, ActionPurgeReceipt, ActionCreateBucket, ActionDeleteBucket, ActionCloseBucket, ActionReopenBucket, ActionSetLegalHold, ActionReleaseLegalHold, ActionSetLifecycle, ActionSetCORS,
 	ActionJoinNode, ActionReloadNode, ActionRenewCertificate, ActionRecover, ActionDiscardRecords, ActionListLegalHolds, ActionReadStatus, ActionGap, ActionUnknown,
-	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade",
+	"create_credential", "revoke_credential", "list_credentials", "change_settings", "finalize_upgrade", "confirm_time",
 	"drain_node", "undrain_node", "remove_node", "hold_nodes", "start_rebalance", "cancel_rebalance",
 }
 

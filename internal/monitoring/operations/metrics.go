@@ -157,6 +157,8 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	output.writeGauge("cluster_reclaim_backlog_bytes", "Dead bytes in segments that are due for compaction.", float64(current.ReclaimBacklogBytes))
 	output.writeGauge("cluster_compaction_budget_bytes", "Capacity bytes that compaction may still write.", float64(current.CompactionBudgetBytes))
 	output.writeGauge("cluster_checkpoint_lag_seconds", "Longest time for which a delete or a seal has been waiting for an index checkpoint.", current.CheckpointLagSeconds)
+	output.writeGauge("cluster_unverified_time_seconds", "Cluster time minus verified time.", current.UnverifiedTimeSeconds)
+	output.writeFlag("cluster_expiry_paused", "Whether expiry waits for a confirmation of the time.", current.IsExpiryPaused)
 	output.writeGauge("cluster_segments", "Segments.", float64(current.SegmentCount))
 	output.writeGauge("cluster_degraded_segments", "Segments with a missing or unreachable chunk: the repair backlog.", float64(current.DegradedSegmentCount))
 	output.writeGauge("cluster_draining_chunks", "Chunks that remain on draining nodes.", float64(drainingChunkCount))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/shard"
@@ -76,6 +77,7 @@ type NodeReport struct {
 	Certificates         []Certificate `json:"certificates,omitempty"`
 	// ClockError is clock.Reading.LocalError.
 	ClockError time.Duration `json:"clock_error,omitempty"`
+	Time       clock.Report  `json:"time,omitzero"`
 }
 
 // isInService reports whether the node has answered, and has a working SSD.

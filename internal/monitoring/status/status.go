@@ -95,6 +95,9 @@ type Status struct {
 	// which a delete or a seal has been waiting for one.
 	CheckpointBytes      int64   `json:"checkpoint_bytes"`
 	CheckpointLagSeconds float64 `json:"checkpoint_lag_seconds"`
+	// UnverifiedTimeSeconds is how far the cluster time is ahead of the verified time, or behind it if negative.
+	UnverifiedTimeSeconds float64 `json:"unverified_time_seconds"`
+	IsExpiryPaused        bool    `json:"is_expiry_paused"`
 	// RebalanceRemainingBytes is absent unless a rebalance is running and every shard has planned its part.
 	RebalanceRemainingBytes *int64 `json:"rebalance_remaining_bytes,omitempty"`
 

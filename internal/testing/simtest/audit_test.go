@@ -117,9 +117,10 @@ func TestAuditLogSurvivesTwoMachinesAndExpires(t *testing.T) {
 		_, err := r.Administer(control.AdminRequest{Action: control.ChangeSettings, Settings: clustermap.Settings{AuditRetention: 3 * day, ReclaimTime: time.Minute}})
 		r.Require(err)
 		advanceClocks := func(offset time.Duration) {
-			for _, machine := range r.Machines {
-				machine.Process.WallClockOffset = offset
-			}
+			setClockOffsets(r.Machines, offset)
+			r.Sleep(20 * time.Second)
+			r.checkAuditedWrites("early", 5)
+			r.confirmPrintedTime()
 			r.Sleep(20 * time.Second)
 		}
 		advanceClocks(3*day - time.Hour)

@@ -12,9 +12,7 @@ import (
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
-	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
-	"stripeseal/internal/transport/rpc"
 )
 
 const (
@@ -131,6 +129,7 @@ func TestTilesExpireAtMidnightDespiteTwoWrongClocks(t *testing.T) {
 					machine.Process.WallClockOffset -= 400 * day
 				}
 			}
+			r.Require(r.confirmTime(now))
 			r.Sleep(10 * time.Second)
 		}
 		midnight := r.Main.WallTime().Truncate(day).Add(day)
@@ -171,24 +170,6 @@ func TestShardLimitsTheCutoffOfAnOldControlLeader(t *testing.T) {
 		if r.Require(err); count > 0 {
 			r.Fatalf("%d fresh tiles have expired", count)
 		}
-		r.verifyCluster()
-	})
-}
-
-// serverWithoutClock lacks the method of package clock, as a node of the first release does.
-type serverWithoutClock struct{ rpc.Server }
-
-func (s serverWithoutClock) Handle(method rpc.Method, handler rpc.Handler) {
-	if method != rpc.MethodReadClock {
-		s.Server.Handle(method, handler)
-	}
-}
-
-func TestNodeAmongOldPeersAcceptsPuts(t *testing.T) {
-	t.Parallel()
-	configure := func(config *node.Config) { config.Server = serverWithoutClock{config.Server} }
-	runTrial(t, simcluster.Options{Settings: clustermap.Settings{Level: clustermap.Level1}, Configure: configure}, func(r *trial) {
-		r.putTimedTile("slide/0")
 		r.verifyCluster()
 	})
 }

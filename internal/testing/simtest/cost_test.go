@@ -159,6 +159,8 @@ func TestStudyExpiresOnTimeAcrossRestarts(t *testing.T) {
 			r.killAll()
 			startIfStopped(r.Machines...)
 		}
+		// Each power failure has set the verified time back.
+		r.Require(r.confirmTime(r.Main.WallTime()))
 		if count := r.GetStatus().TileCount; count != tileCount {
 			r.Fatalf("%d tiles exist before the expiry, expected %d", count, tileCount)
 		}

@@ -44,6 +44,7 @@ var allFaults = []fault{
 	{"hung disk", 2, (*round).hangDisk},
 	{"clock jump", 1, (*round).jumpClock},
 	{"wrong leader clock", 3, (*round).misadjustLeaderClock},
+	{"common clock step", 2, (*round).stepManyClocks},
 	{"stopped clock", 3, (*round).pauseVirtualMachine},
 	{"slewed clock", 1, (*round).slewClock},
 	{"failed sync", 2, (*round).failSyncs},

@@ -322,15 +322,13 @@ func TestAbandonedUploadsExpire(t *testing.T) {
 func TestUploadThatIsDatedInTheFutureExpires(t *testing.T) {
 	t.Parallel()
 	runTrial(t, objectOptions, func(r *trial) {
-		setClockOffsets := func(offset time.Duration) {
-			for _, machine := range r.Machines {
-				machine.Process.WallClockOffset = offset
-			}
+		stepClocks := func(offset time.Duration) {
+			setClockOffsets(r.Machines, offset)
 			r.Sleep(30 * time.Second)
 		}
-		setClockOffsets(1000 * time.Hour)
+		stepClocks(1000 * time.Hour)
 		r.startStalledUpload("stream").process.Kill()
-		setClockOffsets(0)
+		stepClocks(0)
 		r.Sleep(abandonedUploadTimeout)
 		r.waitForLiveBytes(0)
 	})

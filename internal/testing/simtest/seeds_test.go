@@ -101,7 +101,7 @@ func runSeed(t *testing.T, seed uint64) *trial {
 	return runTrial(t, options, func(r *trial) {
 		r.logEvent("%s", description)
 		r.idleReader = &caller{trial: r, process: r.Main, client: r.Dial(r.Main, "reader:1")}
-		if hasFault(faults, "wrong leader clock") {
+		if hasFault(faults, "wrong leader clock") || hasFault(faults, "common clock step") {
 			r.setDistantLifecycleRules()
 		}
 		load := r.startWorkload()

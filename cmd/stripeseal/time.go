@@ -1,0 +1,26 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"stripeseal/internal/cluster/control"
+)
+
+type timeCommand struct {
+	Confirm timeConfirmCommand `cmd:"" help:"Confirm that the nodes' clocks are right. Whatever has expired by that time is then deleted."`
+}
+
+type timeConfirmCommand struct {
+	connectionFlags
+	Time time.Time `arg:"" help:"The present time in RFC 3339, such as 2031-05-04T09:30:00Z."`
+}
+
+func (c *timeConfirmCommand) Run(ctx context.Context) error {
+	if _, err := c.administer(ctx, control.AdminRequest{Action: control.ConfirmTime, Time: c.Time}); err != nil {
+		return err
+	}
+	fmt.Println("The time is confirmed, and expiry follows it.")
+	return nil
+}

@@ -1,0 +1,45 @@
+package control
+
+import (
+	"stripeseal/internal/base/sched"
+	"stripeseal/internal/cluster/clock"
+	"stripeseal/internal/cluster/clustermap"
+)
+
+// SetClock must precede the creation of the node's replicas.
+func (a *Agent) SetClock(clusterClock *clock.Clock) { a.clock = clusterClock }
+
+// planTimeSave stores the verified time for the next cold start.
+func (l *leader) planTimeSave(current *state) (command, error) {
+	record, isDue := l.group.agent.clock.PlanSave(current.VerifiedTime)
+	if !isDue || !current.HasLevel(clustermap.Level3) {
+		return command{}, nil
+	}
+	changes := current.newDelta()
+	changes.VerifiedTime, changes.changesSettings = record, true
+	return command{Delta: changes}, nil
+}
+
+// confirmTime sets the verified time to the cluster time. Below level 3 the map only supplies the number of the epoch.
+func (l *leader) confirmTime(request *AdminRequest) error {
+	clusterClock := l.group.agent.clock
+	now, err := clusterClock.CheckConfirmation(request.Time)
+	if err != nil {
+		return newInvalidError("%v", err)
+	}
+	var confirmed clustermap.VerifiedTime
+	checkedAt := l.config.Scheduler.Now()
+	err = l.commitChange(request.ID, sched.Forever, func(current *state) (*delta, error) {
+		changes := current.newDelta()
+		confirmed, changes.changesSettings = clock.StartEpoch(current.VerifiedTime, changes.Version, now), true
+		if current.HasLevel(clustermap.Level3) {
+			changes.VerifiedTime = confirmed
+		}
+		return changes, nil
+	})
+	if err == nil && confirmed.Epoch != 0 {
+		confirmed.Time = now.Add(l.config.Scheduler.Now() - checkedAt)
+		clusterClock.InstallEpoch(confirmed)
+	}
+	return err
+}
