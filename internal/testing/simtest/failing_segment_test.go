@@ -96,14 +96,15 @@ func TestUnreadableSharedSegmentsDoNotStopTheCompactionOfOthers(t *testing.T) {
 	})
 }
 
-// segmentBlocker fails each chunk write that names one of segments.
+// segmentBlocker fails each chunk write whose header names one of segments. The content of a checkpoint names them too.
 type segmentBlocker struct {
 	rpc.Transport
 	segments *[]chunkstore.SegmentID
 }
 
 func (b segmentBlocker) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	isNamed := func(id chunkstore.SegmentID) bool { return bytes.Contains(slices.Concat(body...), id.Append(nil)) }
+	// The ID follows the version byte.
+	isNamed := func(id chunkstore.SegmentID) bool { return bytes.HasPrefix(body[0][1:], id.Append(nil)) }
 	if (method == rpc.MethodWriteChunk || method == rpc.MethodWriteChunkThrough) && slices.ContainsFunc(*b.segments, isNamed) {
 		return nil, errInjected
 	}

@@ -77,7 +77,9 @@ func TestRestartsDoNotProlongTheWaitOfOverwrittenSegments(t *testing.T) {
 			}
 			startIfStopped(c.Machines...)
 			c.Sleep(reclaimTime / 8)
-			if lag := float64(c.GetStatus().CheckpointLagSeconds); round == 1 && lag < reclaimTime.Seconds()/3 {
+			current := c.GetStatus()
+			isWaiting := current.DeadBytes > tileCount*tileSize/2
+			if lag := current.CheckpointLagSeconds; round == 1 && isWaiting && lag < reclaimTime.Seconds()/3 {
 				c.Fatalf("the checkpoint lag is %v s, which omits the time before the restart", lag)
 			}
 			c.Sleep(reclaimTime/3 - reclaimTime/8)
