@@ -39,6 +39,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: StripesealNodeDemoted
+        expr: max by (job, id, address) (stripeseal_cluster_node_demoted) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.id }} ({{ $labels.address }}) is unreachable for its peers, or flapping."
       - alert: StripesealRepairStalled
         expr: >-
           min by (job) (min_over_time(stripeseal_cluster_degraded_segments[1h])) > 0

@@ -31,6 +31,7 @@ func (p *process) startGateway(tlsConfigs TLSConfigs) (attach func(*Node), err e
 		p.service.Attach(operations.Node{
 			ID: running.Identity.NodeID, Maps: running.Agent, GetDeviceCounters: running.GetDeviceCounters,
 			Logger: p.logger, SSD: running.config.SSD, IsSSDHung: running.IsSSDHung, GetRefusal: running.Shards.GetRefusal,
+			IsDemoted:       running.Prober.IsDemoted,
 			GetDiskStatuses: running.GetDiskStatuses, GetJournalUsage: running.Host.GetJournalUsage,
 			GetStagingCounts: running.Host.GetStagingCounts, VisitS3RequestCounts: p.gateway.VisitRequestCounts, HasCurrentCredentials: running.Agent.HasCurrentCredentials,
 		})

@@ -18,6 +18,7 @@ import (
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/health"
 	"stripeseal/internal/cluster/recovery"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/cluster/router"
@@ -107,6 +108,7 @@ type Node struct {
 	Chunks   *chunkstore.Store
 	Shards   *shard.Service
 	Clock    *clock.Clock
+	Prober   *health.Prober
 	// Client has all permissions.
 	Client *client.Client
 	// AuditLog is nil if Config.Audit is.
@@ -167,6 +169,7 @@ func Start(config Config) (*Node, error) {
 		Scheduler: config.Scheduler, Transport: config.Transport, NodeID: node.Identity.NodeID, Maps: node.Agent, Server: clockServer,
 	})
 	node.Agent.SetClock(node.Clock)
+	node.startProber()
 	node.Client = client.NewEmbedded(config.Scheduler, config.Transport, node.Agent, node.Clock, config.governor, config.CacheSize/hotTileDivisor)
 	node.collector = node.Client.NewCollector()
 	node.setAside = newSetAsideCollector(&node.config)
@@ -271,7 +274,7 @@ func (n *Node) openStorage(sources *chunkSources, membership *control.Membership
 		Disk: config.SSD, JournalCapacity: config.JournalCapacity, JournalExtentSize: config.JournalExtentSize, Store: config.Store,
 		Server: config.Server, Transport: config.Transport, Application: n.application, Maps: n.Agent, OnFailure: config.OnFailure,
 		TruncationLogSize: config.TruncationLogSize, SnapshotChunkSize: config.SnapshotChunkSize, ScrubInterval: config.ScrubPeriod,
-		CanServe: n.Agent.HasConfirmedMap, RollbackMarkerStore: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
+		CanServe: n.canLead, RollbackMarkerStore: n.Chunks, StagingCode: config.StagingCode, Governor: config.governor,
 	}); err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
 	}

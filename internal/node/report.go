@@ -1,6 +1,7 @@
 package node
 
 import (
+	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/version"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
@@ -21,6 +22,7 @@ func (n *Node) GetNodeReport() control.NodeReport {
 	return control.NodeReport{
 		StorageEpoch: storage.StorageEpoch, FillPercent: storage.FillPercent, IsFileSystemFull: storage.IsFileSystemFull,
 		CapacityBytes: storage.CapacityBytes, IsRebuilding: storage.IsRebuilding, Groups: n.application.getGroupReports(),
+		Observations: n.Prober.ListObservations(),
 	}
 }
 
@@ -39,6 +41,7 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		AuditFailure:     n.getAuditFailure(),
 		IsLeaseExpired:   !n.Agent.HasCurrentCredentials(),
 		IsStopping:       n.Host.IsStopping(),
+		Observations:     n.Prober.ListObservations(),
 		SetAside:         n.setAside.getNames(),
 		JournalUsedBytes: usage.Used, JournalCapacityBytes: usage.Capacity,
 	}
@@ -51,7 +54,13 @@ func (n *Node) handleGetReport(accessKey string, request status.ReportRequest) (
 		report.SSDFill = n.config.measureSSDFill(usage)
 	}
 	if len(request.Stopped) > 0 {
-		report.UnresponsiveDevices = n.findUnresponsiveDevices()
+		sched.RunParallel(n.config.Scheduler, 2, func(index int) {
+			if index == 0 {
+				report.UnresponsiveDevices = n.findUnresponsiveDevices()
+			} else {
+				report.NewObservations = n.Prober.ProbePeers(probeTimeout)
+			}
+		})
 	}
 	for index, disk := range disks {
 		info := &report.DeviceInfos[index]

@@ -63,3 +63,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: cluster, severity: warning}
             exp_annotations: {summary: Expiry is paused until the clocks are corrected or the time is confirmed.}
+  - name: a demoted node is named once, also if its fault changes
+    interval: 1m
+    input_series:
+      - {series: 'stripeseal_cluster_node_demoted{job="cluster", instance="a", id="7", address="g", fault="flapping"}', values: 1 stale}
+      - {series: 'stripeseal_cluster_node_demoted{job="cluster", instance="b", id="7", address="g", fault="unreachable"}', values: _ 1}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: StripesealNodeDemoted
+        exp_alerts:
+          - exp_labels: {job: cluster, id: "7", address: g, severity: warning}
+            exp_annotations: {summary: "Node 7 (g) is unreachable for its peers, or flapping."}

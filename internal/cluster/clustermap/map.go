@@ -32,11 +32,11 @@ const (
 type NodeState string
 
 const (
-	// NodeUp is a node that sends heartbeats.
+	// NodeUp is a node that sends heartbeats, and that its peers can fetch from.
 	NodeUp NodeState = "up"
-	// NodeDown is an unresponsive node. It gets no new chunks, and nothing is rebuilt yet.
+	// NodeDown is an unresponsive or unreachable node. It gets no new chunks, and nothing is rebuilt yet.
 	NodeDown NodeState = "down"
-	// NodeLost is a node that has been unresponsive for Settings.RepairDelay. Its data is rebuilt.
+	// NodeLost is a node that has been down for Settings.RepairDelay, or flapping for that long in all. Its data is rebuilt.
 	NodeLost NodeState = "lost"
 	// NodeRemoved is a node that an operator has removed permanently.
 	NodeRemoved NodeState = "removed"
@@ -49,6 +49,8 @@ type Node struct {
 	S3Endpoint string    `json:"s3_endpoint,omitempty"`
 	Rack       string    `json:"rack,omitempty"`
 	State      NodeState `json:"state"`
+	// Demotion is ignored by a node of feature level 2, which acts on State alone.
+	Demotion Demotion `json:"demotion,omitzero"`
 	// IsDraining marks a node whose replicas and chunks are being moved to other nodes.
 	IsDraining bool `json:"is_draining,omitempty"`
 	// HoldTime is what remains of a maintenance hold, during which a node that is down does not become lost.

@@ -11,6 +11,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/health"
 	"stripeseal/internal/cluster/replication"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -37,6 +38,7 @@ type leader struct {
 	mutex sync.Mutex
 	// sessions has the node with ID n at index n-1.
 	sessions []session
+	judge    health.Judge
 	reports  map[clustermap.ShardID]timedReport
 	// counters includes the reports that are not committed yet.
 	counters counterTable

@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/health"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
 )
@@ -30,6 +31,8 @@ type NodeReport struct {
 	CapacityBytes    int64         `json:"capacity_bytes,omitempty"`
 	IsRebuilding     bool          `json:"is_rebuilding,omitempty"`
 	Groups           []GroupReport `json:"groups,omitempty"`
+	// Observations is health.Prober.ListObservations. A node of feature level 2 neither sends nor reads it.
+	Observations []health.Observation `json:"observations,omitempty"`
 }
 
 type heartbeat struct {

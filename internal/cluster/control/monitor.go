@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/health"
 )
 
 const (
@@ -69,7 +70,7 @@ func (l *leader) recordHeartbeat(received *heartbeat, mapVersion uint64) {
 			l.reports[report.Shard] = timedReport{GroupReport: report, receivedAt: now}
 		}
 	}
-	if planNodeState(*node, received, 0, current.Settings) != *node {
+	if !node.IsDemoted() && planNodeState(*node, received, 0, current.Settings) != *node {
 		l.monitorSignal.Notify()
 	}
 }
@@ -84,8 +85,9 @@ func (l *leader) runMonitor() {
 		}
 		// Time in which this process did not run is not silence of the other nodes.
 		stall := max(0, scheduler.Now()-observedAt-2*monitorInterval)
+		elapsed := scheduler.Now() - observedAt - stall
 		observedAt = scheduler.Now()
-		return command{Delta: l.planNodeStates(current, stall, holds.takeElapsed(current.Nodes, observedAt))}, nil
+		return command{Delta: l.planNodeStates(current, elapsed, stall, holds.takeElapsed(current.Nodes, observedAt))}, nil
 	}
 	var separator rackSeparator
 	planRacks := func(current *state) (command, error) {
@@ -140,8 +142,9 @@ func (l *leader) planFirstMap() (command, error) {
 	return command{Delta: cached.getDelta(0)}, nil
 }
 
-// planNodeStates first subtracts stall from the silence of every node, and holdElapsed from its hold.
-func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration) *delta {
+// planNodeStates first subtracts stall from the silence of every node, and holdElapsed from its hold. elapsed is the
+// time since the last call, without stall.
+func (l *leader) planNodeStates(current *state, elapsed, stall, holdElapsed time.Duration) *delta {
 	changes, now := current.newDelta(), l.config.Scheduler.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -156,6 +159,12 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 		if isInMinority && planned[index].State == clustermap.NodeLost && node.State != clustermap.NodeLost {
 			planned[index].State = clustermap.NodeDown // Otherwise the minority would become a majority.
 		}
+	}
+	l.judge.PlanNodes(planned, health.Round{
+		Survey: l.buildSurvey(current), Elapsed: elapsed, IsInMinority: isInMinority,
+		GetStoredHistory: func(id clustermap.NodeID) health.History { return current.nodeRecords[id-1].History },
+	})
+	for index, node := range current.Nodes {
 		isNodeLost = isNodeLost || node.State != clustermap.NodeLost && planned[index].State == clustermap.NodeLost
 	}
 	for index, record := range current.nodeRecords {
@@ -164,6 +173,12 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 		if node.State != record.State {
 			l.config.Logger.Info("node state changed", "id", node.ID, "address", node.Address, "from", record.State, "to", node.State)
 		}
+		if node.Demotion != record.Demotion && node.IsDemoted() {
+			l.config.Logger.Warn("demoted a node", "id", node.ID, "address", node.Address, "reason", node.Demotion)
+		}
+		history := l.judge.GetHistory(node.ID)
+		isHistoryChanged := isHistoryDue(record, history, current.Settings)
+		record.History = history
 		isFillChanged := node.FillPercent != record.FillPercent || node.IsFileSystemFull != record.IsFileSystemFull
 		isHoldChanged := node.HoldTime != record.HoldTime
 		silence := planSilence(record.Silence, node.State, now-observed.unresponsiveSince, current.Settings)
@@ -172,7 +187,7 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 		if node != record.Node {
 			record.Node = node
 			changes.setNode(record)
-		} else if isFillChanged || isHoldChanged || isSilenceChanged {
+		} else if isFillChanged || isHoldChanged || isSilenceChanged || isHistoryChanged {
 			record.Version = changes.Version
 			changes.Nodes = append(changes.Nodes, record)
 		}
@@ -181,12 +196,33 @@ func (l *leader) planNodeStates(current *state, stall, holdElapsed time.Duration
 	return changes
 }
 
+// buildSurvey uses the nodes whose heartbeats arrive. It requires l.mutex.
+func (l *leader) buildSurvey(current *state) health.Survey {
+	now := l.config.Scheduler.Now()
+	return health.NewSurvey(&current.Map, func(id clustermap.NodeID) []health.Observation {
+		if observed := l.getSession(current, id); observed.last != nil && now-observed.unresponsiveSince < downTimeout {
+			return observed.last.Observations
+		}
+		return nil
+	})
+}
+
+func getSilenceStep(settings clustermap.Settings) time.Duration {
+	return min(settings.RepairDelay/silenceStepCount, maxSilenceStep)
+}
+
+// isHistoryDue reports whether history must replace that of record, even if nothing else of the node changes.
+func isHistoryDue(record nodeRecord, history health.History, settings clustermap.Settings) bool {
+	growth := history.Downtime - record.History.Downtime
+	return growth < 0 || record.IsDemoted() && growth >= getSilenceStep(settings)
+}
+
 // planSilence returns the next nodeRecord.Silence of a node that has been unresponsive for observed.
 func planSilence(recorded time.Duration, state clustermap.NodeState, observed time.Duration, settings clustermap.Settings) time.Duration {
 	if state != clustermap.NodeDown {
 		return 0
 	}
-	if observed-recorded < min(settings.RepairDelay/silenceStepCount, maxSilenceStep) {
+	if observed-recorded < getSilenceStep(settings) {
 		return recorded
 	}
 	return observed

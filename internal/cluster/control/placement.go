@@ -109,14 +109,16 @@ func (r ring) choosePosition(rack string) uint64 {
 }
 
 // findTarget returns up to VoterCount nodes from the ring index start onward. A node that is down
-// keeps its replicas but gets no new one. A draining node is used only if no other is left.
+// keeps its replicas but gets no new one. A draining node is used only if no other is left, and only then does
+// a demoted node get a new replica.
 func (r ring) findTarget(start int, current []clustermap.NodeID) []clustermap.NodeID {
 	target := make([]clustermap.NodeID, 0, clustermap.VoterCount)
-	for _, isDraining := range []bool{false, true} {
+	for _, isLastResort := range []bool{false, true} {
 		for offset := 0; offset < len(r) && len(target) < clustermap.VoterCount; offset++ {
 			node := &r[(start+offset)%len(r)]
 			isUsable := node.State == clustermap.NodeUp || (node.State == clustermap.NodeDown && slices.Contains(current, node.ID))
-			if isUsable && node.IsDraining == isDraining {
+			isAvoided := node.IsDraining || node.IsDemoted() && !slices.Contains(current, node.ID)
+			if isUsable && isAvoided == isLastResort {
 				target = append(target, node.ID)
 			}
 		}
@@ -158,7 +160,7 @@ func balanceHomes(current *state) []clustermap.NodeID {
 	findLeastLoaded := func() (least clustermap.NodeID) {
 		for index := range current.Nodes {
 			node := &current.Nodes[index]
-			if node.State == clustermap.NodeUp && !node.IsDraining && (least == 0 || homeCounts[node.ID] < homeCounts[least]) {
+			if node.IsInNormalService() && !node.IsDraining && (least == 0 || homeCounts[node.ID] < homeCounts[least]) {
 				least = node.ID
 			}
 		}

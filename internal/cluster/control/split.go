@@ -113,7 +113,7 @@ func (r ring) chooseHome(child clustermap.ShardID, parentHome clustermap.NodeID,
 	}
 	for offset := range r {
 		index := (offset*stride + int(child)*clustermap.VoterCount) % len(r)
-		if node := &r[index]; node.State == clustermap.NodeUp && !node.IsDraining && (best < 0 || getRank(node.ID) < getRank(r[best].ID)) {
+		if node := &r[index]; node.IsInNormalService() && !node.IsDraining && (best < 0 || getRank(node.ID) < getRank(r[best].ID)) {
 			best = index
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/cluster/health"
 )
 
 var errDeltaGap = errors.New("delta starts after the current map version")
@@ -24,13 +25,15 @@ var errDeltaGap = errors.New("delta starts after the current map version")
 type nodeRecord struct {
 	clustermap.Node
 	Version uint64 `json:"version"`
-	// HealthVersion is the last Version that changed more than FillPercent and Silence.
+	// HealthVersion is the last Version that changed more than FillPercent, Silence and History.
 	HealthVersion uint64 `json:"health_version"`
 	// RingPosition orders the nodes on the placement ring, which wraps around at 2^64.
 	RingPosition uint64 `json:"ring_position"`
 	// Silence is how long leaders have seen a node that is down stay unresponsive, in steps. A new leader
 	// continues from it, so that its predecessors' time counts toward Settings.RepairDelay.
 	Silence time.Duration `json:"silence,omitempty"`
+	// History is stored like Silence.
+	History health.History `json:"history,omitzero"`
 	// RevokedIncarnations is the earlier incarnations that forced recoveries have revoked.
 	RevokedIncarnations []uint64 `json:"fenced_incarnations,omitempty"`
 }

@@ -38,7 +38,7 @@ type Config struct {
 	Transport         rpc.Transport
 	Application       Application
 	Maps              clustermap.Source
-	// CanServe, unless nil, is false while the node could answer no client as a leader. It must not block.
+	// CanServe, unless nil, is false while the node may be unable to answer clients as a leader. It must not block.
 	CanServe func() bool
 	// RollbackMarkerStore may be nil.
 	RollbackMarkerStore RollbackMarkerStore

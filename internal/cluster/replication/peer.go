@@ -166,7 +166,9 @@ func (p *peer) acceptBatch(received *batch) bool {
 	p.space.Store(uint64(received.space))
 	if heard := &received.heartbeat; received.hasHeartbeat {
 		p.isReceivingFromThisNode = heard.hearsRecipient && heard.recipientPosition.bootID == p.host.boots.getCurrent().bootID
-		p.declinesLeadership.Store(heard.declinesLeadership || received.space.isSSDNearlyFull() && !p.host.getSpace().isSSDNearlyFull())
+		// A demoted peer may be unable to receive the map that says so.
+		declines := heard.declinesLeadership || p.host.config.Maps.GetMap().IsDemoted(p.node)
+		p.declinesLeadership.Store(declines || received.space.isSSDNearlyFull() && !p.host.getSpace().isSSDNearlyFull())
 		p.updateLiveness()
 	}
 	return true

@@ -116,6 +116,10 @@ func collectClusterMetrics(output metricWriter, current *status.Status) {
 	for _, node := range current.Nodes {
 		stateCounts[node.State]++
 		drainingChunkCount += node.DrainingChunkCount
+		if node.State != clustermap.NodeRemoved {
+			output.writeFlag("cluster_node_demoted", "Whether a node is unreachable or flapping.", node.IsDemoted(),
+				"id", strconv.Itoa(int(node.ID)), "address", node.Address, "fault", string(node.Demotion.Fault))
+		}
 	}
 	for state, count := range stateCounts {
 		output.writeGauge("cluster_nodes", "Nodes by their state in the cluster map.", float64(count), "state", string(state))

@@ -61,6 +61,7 @@ type Node struct {
 	GetJournalUsage  func() journal.Usage
 	GetStagingCounts func() replication.StagingCounts
 	IsSSDHung        func() bool
+	IsDemoted        func() bool
 	// HasCurrentCredentials is that of control.Agent.
 	HasCurrentCredentials func() bool
 	// GetRefusal is (*shard.Service).GetRefusal.
@@ -155,7 +156,8 @@ func writeProbeResult(writer http.ResponseWriter, isOK bool) {
 // every gateway when one shard is unavailable.
 func (s *Service) isReady() bool {
 	node := s.node.Load()
-	return node != nil && !s.isStopping.Load() && !node.IsSSDHung() && node.HasCurrentCredentials() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
+	return node != nil && !s.isStopping.Load() && !node.IsSSDHung() && !node.IsDemoted() &&
+		node.HasCurrentCredentials() && !node.Maps.GetMap().GetNode(node.ID).IsDraining && s.reachesPeer()
 }
 
 // pingPeers reports whether any of a random sample of the other nodes answers.

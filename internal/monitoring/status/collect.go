@@ -11,6 +11,7 @@ import (
 	"stripeseal/internal/cluster/clock"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/health"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/transport/rpc"
 )
@@ -68,6 +69,10 @@ type NodeReport struct {
 	AuditFailure string `json:"audit_failure,omitempty"`
 	// UnresponsiveDevices names the devices in service that have failed the probe of a CheckStop.
 	UnresponsiveDevices []string `json:"unresponsive_devices,omitempty"`
+	// Observations is health.Prober.ListObservations, and NewObservations has the probes of a CheckStop.
+	// A node of feature level 2 omits both.
+	Observations    []health.Observation `json:"observations,omitempty"`
+	NewObservations []health.Observation `json:"new_observations,omitempty"`
 	// DeviceInfos is indexed like NodeCounters.Devices.
 	DeviceInfos []DeviceInfo `json:"device_infos"`
 	// SetAside is described at Node.

@@ -138,6 +138,9 @@ func (s *Status) FormatNotes(node *Node) string {
 	if node.IsUnresponsive() {
 		notes = append(notes, "no answer")
 	}
+	if node.IsDemoted() {
+		notes = append(notes, string(node.Demotion.Fault))
+	}
 	if node.ID == s.ControlLeader {
 		notes = append(notes, "control leader")
 	}

@@ -22,7 +22,7 @@ func (n *Node) hasWornDevice() bool {
 
 // NeedsAttention reports whether the node, its clock or one of its drives is not in normal service.
 func (n *Node) NeedsAttention() bool {
-	return n.State != clustermap.NodeRemoved && (!n.IsReachable || n.State != clustermap.NodeUp || n.Refusal != "" || n.IsRebuilding || n.IsDraining ||
+	return n.State != clustermap.NodeRemoved && (!n.IsReachable || !n.IsInNormalService() || n.Refusal != "" || n.IsRebuilding || n.IsDraining ||
 		n.ClockErrorSeconds != 0 || len(n.SetAside) > 0 || n.hasFailedDevice() || n.hasWornDevice())
 }
 
@@ -48,6 +48,7 @@ func (s *Status) ListNextSteps() (steps []string) {
 	} else {
 		addNodeStep((*Node).IsUnresponsive, "Bring back %s with the same disks. Only if they are permanently lost, use `stripeseal recover` and `stripeseal unreadable`.")
 	}
+	addNodeStep((*Node).IsDemoted, "Check the MTU, the firewall and the link of %s, and whether the process keeps restarting.")
 	addNodeStep((*Node).hasFailedDevice, "Bring back or replace the failed drives of %s.")
 	isLost := func(node *Node) bool { return node.IsUnresponsive() && node.isLost() }
 	switch {

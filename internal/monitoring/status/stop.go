@@ -106,6 +106,9 @@ func (v *view) checkStop(summary *Status, stopped []clustermap.NodeID) (int, err
 			return 0, fmt.Errorf("%w: %s of node %d does not respond", ErrNotHealthy, report.UnresponsiveDevices[0], report.Node)
 		}
 	}
+	if err := v.confirmRemainingNodes(summary, stopped); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrNotHealthy, err)
+	}
 	holders := slices.DeleteFunc(slices.Clone(stopped), func(id clustermap.NodeID) bool { return !v.isHolder(summary, id) })
 	// This bound holds for any placement.
 	worstMargin := summary.SurvivableFailures - len(holders)

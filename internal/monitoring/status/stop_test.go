@@ -25,6 +25,7 @@ func buildRackCluster() (*clustermap.Map, []*NodeReport) {
 	}
 	reports[0].PlannedVoterCount, reports[1].Shards[0].Placement = new(1), &shard.PlacementReport{FutureStopMargin: new(0), FutureRackMargin: new(0)}
 	reports[0].PlannedRackVoterCount = new(1)
+	addSuccessfulProbes(current, reports)
 	return current, reports
 }
 

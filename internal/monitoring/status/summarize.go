@@ -30,6 +30,7 @@ func (v *view) summarize(records []control.CounterRecord, now time.Time) *Status
 		}
 		summary.addNode(node, v.nodes[index], record, now)
 	}
+	summary.addObservedFaults(v)
 	summary.addShards(v)
 	summary.addRebalanceProgress(v)
 	switch {
@@ -206,6 +207,9 @@ func (s *Status) checkNodes(v *view) {
 		problem := ""
 		switch {
 		case !report.isInService() && (node.State == clustermap.NodeLost || node.State == clustermap.NodeRemoved):
+		case node.IsDemoted() && node.State == clustermap.NodeLost:
+		case node.IsDemoted():
+			problem = "is " + node.Demotion.String()
 		case report == nil:
 			problem = "does not answer"
 		case !report.isInService():

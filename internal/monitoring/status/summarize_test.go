@@ -7,6 +7,7 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/control"
+	"stripeseal/internal/cluster/health"
 	"stripeseal/internal/shard"
 	"stripeseal/internal/storage/device"
 )
@@ -33,7 +34,17 @@ func buildHealthyCluster() (*clustermap.Map, []*NodeReport) {
 		Shard: 1, Term: 2, MapVersion: testMapVersion, Voters: voters, HealthyVoterCount: 5, IsFullyRedundant: true, SurvivableFailures: 2,
 		LogicalBytesWritten: 2000, LogicalBytesSealed: 1000,
 	}}
+	addSuccessfulProbes(current, reports)
 	return current, reports
+}
+
+func addSuccessfulProbes(current *clustermap.Map, reports []*NodeReport) {
+	for _, report := range reports {
+		report.NewObservations = nil
+		for _, peer := range health.ListPeers(current.Nodes, report.Node) {
+			report.NewObservations = append(report.NewObservations, health.Observation{Node: peer})
+		}
+	}
 }
 
 func TestLaggingVotersAreNotUnreadableData(t *testing.T) {

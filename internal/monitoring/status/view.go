@@ -45,10 +45,15 @@ func newView(clusterMap *clustermap.Map, nodesVersion uint64, nodes []*NodeRepor
 	return v
 }
 
+// countReachable counts the nodes that answer, apart from those of isExcluded.
 func (v *view) countReachable(ids []clustermap.NodeID) int {
 	count := 0
 	for _, id := range ids {
-		if node := v.clusterMap.GetNode(id); node != nil && v.nodes[id-1].isInService() && v.nodes[id-1].Incarnation == node.Incarnation {
+		node := v.clusterMap.GetNode(id)
+		if node == nil || v.isExcluded(node) {
+			continue
+		}
+		if report := v.nodes[id-1]; report.isInService() && report.Incarnation == node.Incarnation {
 			count++
 		}
 	}

@@ -58,6 +58,7 @@ func (s *Status) addWarnings() {
 	if ids := s.listNodeIDs(func(node *Node) bool { return node.AuditFailure != "" }); len(ids) > 0 {
 		s.addWarning("audit records wait in the memory of %s: %s", formatNodeIDs(ids), s.getNode(ids[0]).AuditFailure)
 	}
+	s.addDemotionWarnings()
 	s.addSSDFillWarnings()
 	s.addDeviceWarnings()
 	s.addWearWarnings()

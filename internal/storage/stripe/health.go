@@ -171,7 +171,7 @@ func (h *health) getWriteRank(node *clustermap.Node, cause device.Cause) writeRa
 		return rankIneligible
 	case now < observed.failingUntil:
 		return rankFailing
-	case now < observed.slowUntil:
+	case now < observed.slowUntil || node.IsDemoted():
 		return rankSlow
 	default:
 		return rankHealthy

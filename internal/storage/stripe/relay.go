@@ -35,7 +35,7 @@ func isUnreachable(err error) bool {
 	return errors.Is(err, rpc.ErrNotSent) || errors.Is(err, rpc.ErrConnectionLost)
 }
 
-// listUnreachable returns the positions on nodes that are up and do not answer, if the fetch needs them
+// listUnreachable returns the positions on nodes that are up or demoted and do not answer, if the fetch needs them
 // and they are enough for it.
 func (f *fetch) listUnreachable() (positions []int) {
 	if f.route != nil && len(f.route.triedNodes) == maxRelayCount || f.isComplete(f.getProgress()) {
@@ -47,8 +47,9 @@ func (f *fetch) listUnreachable() (positions []int) {
 		err := f.failures[position]
 		f.mutex.Unlock()
 		isPathFailure := isUnreachable(err) || f.isRelayed(position) && !errors.Is(err, chunkstore.ErrMissing) && !errors.Is(err, chunkstore.ErrBusy)
+		isStopped := f.getSourceRank(position) == sourceDown && !f.clusterMap.IsDemoted(f.layout.Chunks[position].Node)
 		switch {
-		case f.getSourceRank(position) == sourceDown, err != nil && !isPathFailure:
+		case isStopped, err != nil && !isPathFailure:
 			lostCount++
 		case err != nil, f.countUnresponsive([]int{position}) > 0:
 			positions = append(positions, position)

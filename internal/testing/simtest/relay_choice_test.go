@@ -10,7 +10,7 @@ import (
 
 // The leader reaches two followers. One of them is cut off as it is, and the other reaches all nodes.
 func TestLeaderTriesAnotherRelay(t *testing.T) {
-	runScenario(t, simcluster.Options{NodeCount: 7}, func(r *trial) {
+	runScenario(t, simcluster.Options{NodeCount: 7, Configure: disableProbes}, func(r *trial) {
 		for index := range 8 {
 			r.Require(r.observer.uploadTiles(background, r.newSlide(fmt.Sprint("slide-", index), 200)...))
 		}

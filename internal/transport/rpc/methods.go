@@ -139,3 +139,8 @@ const (
 	MethodProbeCoordinator   = 179 | Public // nothing -> nothing
 	MethodExportSetAsideMaps = Method(180)  // nothing -> the results of control.ExportCachedMap
 )
+
+// Package health: 300 to 309.
+const (
+	MethodProbePeer = 300 | Bulk // padding -> the node's ID, padding
+)
