@@ -66,11 +66,7 @@ func (c *Client) deleteClosedBucket(ctx context.Context, closed *clustermap.Map,
 	if err := c.checkBucketEmpty(ctx, request.Name); err != nil {
 		return err
 	}
-	var mayHaveAborted bool
-	var err error
-	if closed.HasLevel(clustermap.Level2) {
-		mayHaveAborted, err = c.closeAllUploads(router.WithFenceCheck(ctx, func() error { return c.checkBucketClosed(ctx, request) }), request.Name)
-	}
+	mayHaveAborted, err := c.closeAllUploads(router.WithFenceCheck(ctx, func() error { return c.checkBucketClosed(ctx, request) }), request.Name)
 	if err == nil {
 		err = c.freeUnusedPieces(ctx, request.Name)
 	}

@@ -129,9 +129,6 @@ func (c *Client) SweepUploads(ctx context.Context, bucket string, now time.Time)
 }
 
 func (c *Client) sweepBucket(ctx context.Context, bucket string, now time.Time, getCutoff func(time.Duration) time.Time, collector *Collector) error {
-	if !c.hasLargeObjects() {
-		return nil
-	}
 	return c.sweepPrefix(ctx, bucket, "", collector, func(upload uploadRef, record *Info) bool {
 		// A wrong clock can date a record in the future, where it would not expire.
 		if record.ModifiedAt.Sub(now) > streamRenewInterval {
@@ -147,9 +144,6 @@ func (c *Client) sweepBucket(ctx context.Context, bucket string, now time.Time, 
 // abortUploads closes the uploads to the selected keys under prefix, and frees all pieces under prefix
 // that nothing refers to.
 func (c *Client) abortUploads(ctx context.Context, bucket, prefix string, isSelected func(key string) bool) error {
-	if isEnabled, err := c.refreshLevel(ctx); err != nil || !isEnabled {
-		return err
-	}
 	return c.sweepPrefix(detachContext(ctx), bucket, prefix, nil, func(upload uploadRef, _ *Info) bool { return isSelected(upload.key) })
 }
 

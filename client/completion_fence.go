@@ -81,7 +81,7 @@ func (c *Client) findCommit(ctx context.Context, upload uploadRef) (protocol.Upl
 	if state.IsAnswered || err != nil && !errors.Is(err, ErrDenied) {
 		return state, err
 	}
-	// The leader is of an earlier release, or the credential lacks write. This finds nothing unless it may read and delete the key.
+	// The credential lacks write. This finds nothing unless it may read and delete the key.
 	var object *manifest
 	if err = c.fenceCommits(detachContext(ctx), upload); err == nil {
 		object, err = c.findObject(ctx, upload)

@@ -180,7 +180,7 @@ func (d *prefixDelete) deleteBatched(ctx context.Context, group *localityGroup) 
 		request.ID, request.Fence = id, fence
 		return request.Encode()
 	}
-	for count := protocol.MaxDeletedLocalityCount; len(group.batched) > 1 && d.client.maps.GetMap().HasLevel(clustermap.Level2); {
+	for count := protocol.MaxDeletedLocalityCount; len(group.batched) > 1; {
 		request.LocalityPrefixes = group.batched[:min(count, len(group.batched))]
 		var response protocol.DeleteLocalitiesResponse
 		err := d.writeSlice(ctx, write, &response)

@@ -56,7 +56,7 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 		t: t, tiles: map[string]protocol.Mutation{}, localities: map[string][]string{}, callCounts: map[rpc.Method]int{},
 		responses: map[protocol.RequestID]protocol.WriteResponse{},
 		limitPage: func(limit int) int { return limit }, editRead: func(*protocol.ReadResult) {},
-		clusterMap: &clustermap.Map{Settings: clustermap.Settings{ChunkSize: 2 << 20}, Buckets: map[string]clustermap.Bucket{testBucket: {}}},
+		clusterMap: &clustermap.Map{Settings: clustermap.Settings{Level: clustermap.LatestLevel, ChunkSize: 2 << 20}, Buckets: map[string]clustermap.Bucket{testBucket: {}}},
 	}
 	for id := range clustermap.NodeID(clustermap.VoterCount) {
 		c.clusterMap.Nodes = append(c.clusterMap.Nodes, clustermap.Node{ID: id + 1, Address: address, State: clustermap.NodeUp})
@@ -64,6 +64,9 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 	c.setShardCount(8)
 	rpc.HandleJSON(server, rpc.MethodGetMap, c.serveGetMap)
 	rpc.HandleJSON(server, rpc.MethodChangeBucket, c.serveChangeBucket)
+	rpc.HandleJSON(server, rpc.MethodListLegalHolds, func(string, protocol.ListLegalHoldsRequest) (protocol.MapResponse, error) {
+		return protocol.MapResponse{}, nil
+	})
 	for method, serve := range map[rpc.Method]func(*wire.Reader, tile.Range) [][]byte{
 		rpc.MethodWrite: func(reader *wire.Reader, keys tile.Range) [][]byte {
 			return c.serveWrite(reader, keys, protocol.MaxWriteBytes)
@@ -73,7 +76,8 @@ func newFakeCluster(t testing.TB, server rpc.Server, address string) *fakeCluste
 		},
 		rpc.MethodRead: c.serveRead, rpc.MethodScan: c.serveScan, rpc.MethodScanCatalog: c.serveCatalog,
 		rpc.MethodDeletePrefix: c.serveDeletePrefix, rpc.MethodPurge: c.servePurge,
-		rpc.MethodFenceBucket: func(*wire.Reader, tile.Range) [][]byte { return [][]byte{} },
+		rpc.MethodDeleteLocalities: skipLocalities,
+		rpc.MethodFenceBucket:      func(*wire.Reader, tile.Range) [][]byte { return [][]byte{} },
 	} {
 		server.Handle(method, func(request rpc.Request) ([][]byte, error) {
 			c.mutex.Lock()
@@ -312,6 +316,17 @@ func (c *fakeCluster) serveCatalog(reader *wire.Reader, keys tile.Range) [][]byt
 	}
 	response.Prefixes, response.Cursor = splitPage(selectRange(c.catalog, request.Prefix, start), c.limitPage(request.Limit))
 	c.scannedCount += len(response.Prefixes)
+	return response.Encode()
+}
+
+// skipLocalities leaves each locality to a DeletePrefixRequest of its own.
+func skipLocalities(reader *wire.Reader, _ tile.Range) [][]byte {
+	var request protocol.DeleteLocalitiesRequest
+	request.Decode(reader)
+	response := protocol.DeleteLocalitiesResponse{VisitedCount: len(request.LocalityPrefixes)}
+	for index := range request.LocalityPrefixes {
+		response.Skipped = append(response.Skipped, index)
+	}
 	return response.Encode()
 }
 

@@ -49,9 +49,6 @@ func (c *Client) changeLegalHolds(ctx context.Context, action protocol.BucketAct
 	if err != nil {
 		return err
 	}
-	if !known.HasLevel(clustermap.Level2) {
-		return fmt.Errorf("%w: legal holds need 'stripeseal upgrade finalize'", ErrInvalid)
-	}
 	var changed *clustermap.Map
 	for part := range slices.Chunk(holds, protocol.MaxChangedLegalHoldCount) {
 		next, err := c.commitBucketChange(ctx, protocol.BucketRequest{Action: action, Name: bucket, LegalHolds: part, KnownVersion: known.Version})
@@ -99,9 +96,6 @@ func (c *Client) fetchLegalHolds(ctx context.Context, request protocol.ListLegal
 		if _, err := c.getMapWithBucket(ctx, request.Bucket); err != nil {
 			return nil, err
 		}
-	}
-	if isLevel2, err := c.refreshLevel(ctx); err != nil || !isLevel2 {
-		return nil, err
 	}
 	response, _, err := c.control.call(ctx, rpc.MethodListLegalHolds, request, true)
 	return response.LegalHolds, convertError(err)

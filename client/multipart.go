@@ -272,7 +272,7 @@ func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUpl
 	if err := validatePrefix(bucket, options.Prefix); err != nil {
 		return page, err
 	}
-	if _, err := c.getMapWithBucket(ctx, bucket); err != nil || !c.hasLargeObjects() {
+	if _, err := c.getMapWithBucket(ctx, bucket); err != nil {
 		return page, err
 	}
 	listing := ListOptions{Prefix: options.Prefix}

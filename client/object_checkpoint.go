@@ -42,7 +42,7 @@ type checkpointWait struct {
 	requiredIndex uint64
 }
 
-// isPending sends one query. A deleted key needs no checkpoint, and a leader of an earlier release reports none as required.
+// isPending sends one query. A deleted key needs no checkpoint.
 func (w *checkpointWait) isPending(ctx context.Context, kind protocol.UploadQueryKind) bool {
 	state, shard, err := w.client.queryUpload(ctx, w.upload, kind)
 	if err != nil {

@@ -29,15 +29,11 @@ func (c *Client) issueReceipt(ctx context.Context, result *PurgeResult, bucket, 
 		return slices.Contains(result.PendingNodes, id) || !slices.Contains(members, id)
 	})
 	receipt.RemovedNodes, receipt.BoundaryShards = listRemovedIDs(c.maps.GetMap()), listBoundaryShards(c.maps.GetMap(), receipt)
-	if !c.maps.GetMap().HasLevel(clustermap.Level2) {
-		return
-	}
 	address, _ := c.control.findServingNode(ctx, true)
 	if address == nil {
 		return
 	}
 	if logged, err := rpc.CallJSON[PurgeReceipt](ctx, c.control.transport, *address, rpc.MethodLogPurge, c.timeout, receipt); err == nil {
-		// A node of an earlier release drops the fields that it does not know.
 		receipt.AccessKey, receipt.Owner, receipt.Source, receipt.IsLogged = logged.AccessKey, logged.Owner, logged.Source, logged.IsLogged
 	}
 }

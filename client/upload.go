@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/transport/protocol"
 	"stripeseal/internal/transport/rpc"
@@ -41,31 +40,9 @@ const (
 	uploadTimeDigitCount = 12
 )
 
-// GetMaxObjectSize returns MaxObjectSize, or the limit of a tile until the cluster's upgrade to feature level 2 is finalized.
+// GetMaxObjectSize returns MaxObjectSize.
 func (c *Client) GetMaxObjectSize() int {
-	if clusterMap := c.maps.GetMap(); clusterMap != nil && clusterMap.HasLevel(clustermap.Level2) {
-		return MaxObjectSize
-	}
-	return c.GetMaxTileSize()
-}
-
-func (c *Client) hasLargeObjects() bool { return c.GetMaxObjectSize() == MaxObjectSize }
-
-// refreshLevel is hasLargeObjects, which does not rely on a cached map to say no.
-func (c *Client) refreshLevel(ctx context.Context) (hasLargeObjects bool, err error) {
-	if !c.hasLargeObjects() {
-		_, err = c.refreshMap(ctx)
-	}
-	return c.hasLargeObjects(), err
-}
-
-// CheckLargeObjects returns an ErrTooLarge until the cluster's upgrade to feature level 2 is finalized.
-func (c *Client) CheckLargeObjects(ctx context.Context) error {
-	isEnabled, err := c.refreshLevel(ctx)
-	if err == nil && !isEnabled {
-		return newTooLargeError("objects above %d bytes and multipart uploads need 'stripeseal upgrade finalize'", c.GetMaxTileSize())
-	}
-	return err
+	return MaxObjectSize
 }
 
 func newTooLargeError(format string, arguments ...any) error {
@@ -112,9 +89,6 @@ func (c *Client) openUpload(ctx context.Context, bucket, kind string, target Til
 	}
 	if tile.IsInternalBucket(bucket) {
 		return uploadRef{}, validateBucketName(bucket)
-	}
-	if err := c.CheckLargeObjects(ctx); err != nil {
-		return uploadRef{}, err
 	}
 	upload := uploadRef{bucket, target.Key, c.newUploadID(kind)}
 	// An overwrite would count as the removal of the record, and close the upload.

@@ -58,7 +58,7 @@ func (n *Node) runAuditExpiry() {
 		}
 		// A retention that was raised before this point must hold.
 		current, err := n.Agent.RefreshMap(context.Background())
-		if err != nil || !current.HasLevel(clustermap.Level2) {
+		if err != nil {
 			return
 		}
 		if err := auditlog.ExpireDays(context.Background(), n.Client, now.GetCutoff(current.Settings.GetAuditRetention())); err != nil {

@@ -212,9 +212,6 @@ func Start(config Config) (*Node, error) {
 	return node, nil
 }
 
-// ChangeStorageEpoch implements control.Source.
-func (n *Node) ChangeStorageEpoch() { n.Chunks.ChangeEpoch() }
-
 // getDiskTraffic returns zeros while store is nil.
 func (n *Node) getDiskTraffic(store *chunkstore.Store) (traffic compaction.DiskTraffic) {
 	if store == nil {

@@ -131,7 +131,7 @@ func checkBootstrapNode(states SetAsideStates) error {
 	return err
 }
 
-// checkReassignedID implements control.AgentConfig.CheckDisplaced, and records the disks that may be relabeled.
+// checkReassignedID implements control.AgentConfig.CheckReassignedID, and records the disks that may be relabeled.
 // Without set-aside state, they may be those of a running node.
 func (c *Config) checkReassignedID(scanner *chunkstore.Scanner, seed, successor string) error {
 	names, err := c.SetAsideStates.List()
@@ -151,7 +151,7 @@ func (c *Config) checkReassignedID(scanner *chunkstore.Scanner, seed, successor 
 		}
 	}
 	finder := checkpoint.Finder{Scheduler: c.Scheduler, Transport: c.Transport, Addresses: []string{successor}}
-	// The control group has no chunks. After an error, as from version 1, the listing is empty and adds no disk.
+	// The control group has no chunks. After an error, the listing is empty and adds no disk.
 	inventory, _ := finder.ListChunks(clustermap.ControlShard)
 	return chunkstore.RecordFormerDisks(c.SSD, states, scanner.ListDisksNotIn(&inventory.Listings[0]))
 }

@@ -30,13 +30,12 @@ const maxClosedBucketWait = 1500 * time.Millisecond
 
 // fenceBucket serves rpc.MethodFenceBucket.
 func (w *tileWriter) fenceBucket(sender caller, request *protocol.FenceBucketRequest) (codec.Encodable, error) {
-	clusterMap, err := w.getFencedMap(sender, request)
-	if err != nil {
+	if _, err := w.getFencedMap(sender, request); err != nil {
 		return nil, err
 	}
 	// This stops an abandoned put that takes a new fence after the bucket has been created again.
 	if start := tile.NewCatalogKey(request.Bucket, ""); sender.keys.Contains(start) || strings.HasPrefix(string(sender.keys.Start), string(start)) {
-		if err := w.term.Sequencer.Commit(state.NewPrefixDelete(clusterMap, start)); err != nil {
+		if err := w.term.Sequencer.Commit(&state.PrefixDeleteOperation{Key: start}); err != nil {
 			return nil, err
 		}
 	}

@@ -60,7 +60,7 @@ func (l *leader) scanCatalog(sender caller, request *protocol.CatalogRequest) (c
 	}
 	if request.IsForDelete {
 		key := tile.NewCatalogKey(request.Bucket, request.Prefix[:min(len(request.Prefix), tile.MaxStoredKeyLength)])
-		if err := l.logPrefixDelete(sender.clusterMap, key); err != nil {
+		if err := l.logPrefixDelete(key); err != nil {
 			return nil, err
 		}
 	}

@@ -47,13 +47,6 @@ func (w *tileWriter) deleteNextSlice(sender caller, request *protocol.DeletePref
 		return nil, err
 	}
 	precondition.LegalHolds = holds
-	if isUnverifiedExpiry(sender, request) {
-		now, err := w.term.ReadClusterTime()
-		if err != nil {
-			return nil, err
-		}
-		request.ModifiedBefore = limitExpiry(request, sender.clusterMap.Buckets[request.Bucket].Lifecycle, now)
-	}
 	scan := newTileScan(request.Bucket, request.Selection)
 	// One of the two prefixes starts with the other.
 	precondition.DeletedPrefix = scan.base + tile.RoutingKey(max(request.Prefix, request.LocalityPrefix))

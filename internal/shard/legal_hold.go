@@ -119,14 +119,14 @@ func protectMutations(sender caller, request *protocol.WriteRequest, holds *clus
 	isInternal, isCreateOnly := tile.IsInternalBucket(request.Bucket), credential.IsCreateOnly()
 	for index := range request.Mutations {
 		mutation := &request.Mutations[index]
-		// Only a gateway may ask for protection, since it has checked the credential's feature level.
+		// Only a gateway may ask for protection.
 		isRequested := sender.accessKey == "" && mutation.Protection != protocol.ProtectionNone
 		mutation.Protection = protocol.ProtectionNone
 		switch {
 		case isInternal && (sender.accessKey == "" || !tile.IsObjectContent(request.Bucket, mutation.Key)):
 		case holds.Find(request.Bucket, mutation.Key) != nil:
 			mutation.Protection = protocol.ProtectionLegalHold
-		case isInternal && sender.clusterMap.HasLevel(clustermap.Level2), (isCreateOnly || isRequested) && mutation.Kind != protocol.MutationDelete:
+		case isInternal, (isCreateOnly || isRequested) && mutation.Kind != protocol.MutationDelete:
 			mutation.Protection = protocol.ProtectionCreateOnly
 		}
 	}
@@ -148,29 +148,10 @@ func newWriteResponse(request *protocol.WriteRequest, result state.WriteResult, 
 		default:
 		}
 	}
-	isFirstRelease := request.Timing == protocol.Timing{}
-	if len(response.Denials) == len(request.Mutations) && (isFirstRelease || len(slices.Compact(slices.Clone(response.Denials))) == 1) {
+	if len(response.Denials) == len(request.Mutations) && len(slices.Compact(slices.Clone(response.Denials))) == 1 {
 		return nil, &protocol.Error{Status: protocol.StatusDenied, Message: response.Denials[0]}
 	}
-	if isFirstRelease {
-		response.Outcomes, response.Denials = convertToFirstRelease(result.Outcomes), nil
-	}
 	return response, nil
-}
-
-// convertToFirstRelease returns the nearest outcomes that the Go client of that release knows.
-func convertToFirstRelease(outcomes []protocol.Outcome) []protocol.Outcome {
-	converted := slices.Clone(outcomes)
-	for index, outcome := range outcomes {
-		switch outcome {
-		case protocol.OutcomeUnchanged:
-			converted[index] = protocol.OutcomeOK
-		case protocol.OutcomeLegalHold, protocol.OutcomeCreateOnly:
-			converted[index] = protocol.OutcomeConditionFailed
-		default:
-		}
-	}
-	return converted
 }
 
 // checkPrefixDelete returns the holds in force, and an error if one forbids the delete. Nodes delete prefixes only

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"stripeseal/internal/base/tile"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/shard/catalog"
 	"stripeseal/internal/shard/codec"
 	"stripeseal/internal/shard/sequencer"
@@ -19,8 +18,8 @@ import (
 const queryDelayMargin = 20 * time.Millisecond
 
 // logPrefixDelete precedes a prefix delete's read of this shard's catalog records.
-func (l *leader) logPrefixDelete(clusterMap *clustermap.Map, key tile.RoutingKey) error {
-	if err := l.term.Sequencer.Commit(state.NewPrefixDelete(clusterMap, key)); err != nil {
+func (l *leader) logPrefixDelete(key tile.RoutingKey) error {
+	if err := l.term.Sequencer.Commit(&state.PrefixDeleteOperation{Key: key}); err != nil {
 		return err
 	}
 	l.deletions.Add(key)

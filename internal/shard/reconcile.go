@@ -51,7 +51,7 @@ type rawResponse []byte
 func (r rawResponse) Encode() [][]byte { return [][]byte{r} }
 
 // serveReconcile serves rpc.MethodReconcile. The response is whether the shard was ready, the start of the next
-// request or nothing, and the buckets that stepRegisterLocalities has visited, which version 2 does not send.
+// request or nothing, and the buckets that stepRegisterLocalities has visited.
 func (l *leader) serveReconcile(_ caller, request *reconcileRequest) (codec.Encodable, error) {
 	if l.term.State.GetRangeState().Phase != state.PhaseActive {
 		return rawResponse{0}, nil

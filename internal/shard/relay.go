@@ -30,11 +30,11 @@ func (s *Service) addRelayHandlers() {
 	}
 }
 
-// sourceSeparator precedes a client's address in the access key of a relayed request, at feature level 2. No access key has it.
+// sourceSeparator precedes a client's address in the access key of a relayed request. No access key has it.
 const sourceSeparator = "@"
 
 func (s *Service) encodeRelayedSender(origin rpc.Sender) []byte {
-	if origin.Source == "" || !s.Maps.GetMap().HasLevel(clustermap.Level2) {
+	if origin.Source == "" {
 		return wire.AppendBytes(nil, origin.AccessKey)
 	}
 	return wire.AppendBytes(nil, origin.AccessKey+sourceSeparator+origin.Source)

@@ -14,9 +14,6 @@ func checkBackdating(sender caller, bucket string, mutation *protocol.Mutation) 
 		return nil
 	case mutation.Kind != protocol.MutationPut || mutation.Info.ModifiedAt < 0 || tile.IsInternalBucket(bucket):
 		return protocol.NewError(protocol.StatusInvalid, "only the put of an object can have a modification time, from 1970 on")
-	case !sender.clusterMap.HasLevel(clustermap.Level2):
-		// The leader's map may be behind the sender's, so a retry can succeed.
-		return protocol.NewError(protocol.StatusUnavailable, "a given modification time needs 'stripeseal upgrade finalize'")
 	case sender.authorize(clustermap.VerbAdmin, bucket, mutation.Key) != nil:
 		return protocol.NewError(protocol.StatusDenied, "access key %q needs the verb admin in bucket %q to give a modification time", sender.accessKey, bucket)
 	}

@@ -13,7 +13,7 @@ import (
 //
 //	the object's key, NUL, the upload ID, 0xff
 //
-// An object's key is valid UTF-8, so it has no 0xff. All of this needs feature level 2.
+// An object's key is valid UTF-8, so it has no 0xff.
 //
 // The slash in the name of an internal bucket keeps S3 requests out of it, and the colons a
 // BUCKET/PREFIX that is mistaken for a bucket name.

@@ -32,7 +32,7 @@ type LifecycleRule struct {
 // Verb is a class of operations that a credential can be limited to.
 type Verb string
 
-// The verbs. VerbCreate is VerbWrite without overwrites, and needs Level2.
+// The verbs. VerbCreate is VerbWrite without overwrites.
 // VerbAdmin covers buckets, credentials, nodes, status and purge. VerbMonitor covers only
 // the metrics and the status page, and VerbAudit only queries of the audit log.
 const (
@@ -63,12 +63,11 @@ type Credential struct {
 	// Bucket limits the credential to one bucket, unless it is empty.
 	Bucket string `json:"bucket,omitempty"`
 	// Prefix limits the credential to the keys that it selects as a tile.Scope.
-	Prefix string `json:"prefix,omitempty"`
-	// ReadClass and ReadRate need Level2.
+	Prefix    string    `json:"prefix,omitempty"`
 	ReadClass ReadClass `json:"read_class,omitempty"`
 	// ReadRate limits the tiles read per second in the whole cluster, unless it is 0.
 	ReadRate int64 `json:"read_rate,omitempty"`
-	// Owner names the person or program that uses the credential. It and the fields after it need Level2.
+	// Owner names the person or program that uses the credential.
 	Owner string `json:"owner,omitempty"`
 	// ExpiresAt, unless zero, is the cluster time from which the credential is refused.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
@@ -76,7 +75,7 @@ type Credential struct {
 	MaxTokenLifetime time.Duration `json:"max_token_lifetime,omitempty"`
 }
 
-// DefaultMaxTokenLifetime is the MaxTokenLifetime of a credential that is created at Level2 without one.
+// DefaultMaxTokenLifetime is the MaxTokenLifetime of a credential that is created without one.
 const DefaultMaxTokenLifetime = 7 * 24 * time.Hour
 
 // StaleCredentialsMessage explains the refusal of a node that may have missed a revocation.

@@ -38,5 +38,5 @@ func (c *Credential) MayReadAuditLog() bool {
 // HasBucket reports whether name is one of Buckets, or the audit log at a level that has one.
 func (m *Map) HasBucket(name string) bool {
 	_, exists := m.Buckets[name]
-	return exists || name == tile.AuditBucket && m.HasLevel(Level2)
+	return exists || name == tile.AuditBucket
 }

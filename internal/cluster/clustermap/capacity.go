@@ -6,7 +6,6 @@ import (
 )
 
 // CanStoreChunks reports whether the node is a member with a capacity disk in service, which may be full.
-// A node of feature level 1 reports no CapacityBytes.
 func (n *Node) CanStoreChunks() bool {
 	return n.IsMember() && (n.CapacityBytes > 0 || n.FillPercent < 100 || n.IsRebuilding)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // LegalHold forbids deleting and overwriting some tiles of a bucket. Bucket, Prefix, IsPartial and Name
-// identify it, so the holds of different matters on one prefix are released separately. It needs Level2.
+// identify it, so the holds of different matters on one prefix are released separately.
 type LegalHold struct {
 	Bucket string `json:"bucket"`
 	// Prefix selects keys as a tile.Scope, or with IsPartial every key that starts with it.

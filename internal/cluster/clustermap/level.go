@@ -7,18 +7,20 @@ import "fmt"
 type Level uint32
 
 const (
-	// Level1 is the formats of the first release.
+	// Level1 is the formats of the first release, which are only read.
 	Level1 Level = 1
 	// Level2 adds the formats that docs/internals/formats.md lists for it.
 	Level2 Level = 2
 	// Level3 adds the formats that docs/formats.md lists for it.
 	Level3 Level = 3
+	// MinLevel is the lowest level at which this program runs. It raises stored data of a lower level when it starts.
+	MinLevel = Level2
 	// LatestLevel is the highest level that this program supports, and the level of a new cluster.
 	LatestLevel = Level3
 )
 
-// GetLevel returns the feature level in force. A map of the first release has no level field.
-func (s Settings) GetLevel() Level { return max(s.Level, Level1) }
+// GetLevel returns the feature level in force.
+func (s Settings) GetLevel() Level { return max(s.Level, MinLevel) }
 
 // HasLevel reports whether the formats of level may be written. It is false for a nil map.
 func (m *Map) HasLevel(level Level) bool { return m != nil && m.Settings.GetLevel() >= level }

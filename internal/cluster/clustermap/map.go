@@ -62,9 +62,9 @@ type Node struct {
 	// FillPercent is the allocated share of the node's capacity disks, in coarse steps. It is 100
 	// if the node has no working capacity disk.
 	FillPercent int `json:"fill_percent,omitempty"`
-	// IsFileSystemFull marks a node whose file systems refuse chunks, whatever FillPercent is. Earlier releases ignore it.
+	// IsFileSystemFull marks a node whose file systems refuse chunks, whatever FillPercent is.
 	IsFileSystemFull bool `json:"is_file_system_full,omitempty"`
-	// CapacityBytes is the size of the capacity disks that take chunks. A node of feature level 1 reports none.
+	// CapacityBytes is the size of the capacity disks that take chunks.
 	CapacityBytes int64 `json:"capacity_bytes,omitempty"`
 	// IsRebuilding marks a node that is rebuilding a slot table. It may have more space afterwards.
 	IsRebuilding bool `json:"is_rebuilding,omitempty"`
@@ -79,7 +79,7 @@ type Shard struct {
 	Nodes []NodeID `json:"nodes"`
 	// Parent is the shard that a pending shard is being split from.
 	Parent ShardID `json:"parent,omitempty"`
-	// SplitFrom remains after Parent is cleared. It needs feature level 2.
+	// SplitFrom remains after Parent is cleared. It is 0 after a split at feature level 1.
 	SplitFrom ShardID `json:"split_from,omitempty"`
 	// BootstrapNodes is the first members of a shard that a split has created, or of a recovered control group.
 	BootstrapNodes []BootstrapNode `json:"founders,omitempty"`
@@ -103,7 +103,7 @@ type Settings struct {
 	ReclaimTime time.Duration `json:"reclaim_time"`
 	// ScrubPeriod is the time in which every chunk is verified once. With 0, it depends on the disk.
 	ScrubPeriod time.Duration `json:"scrub_period,omitempty"`
-	// Audit and AuditRetention need Level2. Their zero values are the defaults.
+	// The zero values of Audit and AuditRetention are the defaults.
 	Audit          AuditMode     `json:"audit,omitempty"`
 	AuditRetention time.Duration `json:"audit_retention,omitempty"`
 	// Level is the feature level in force; see GetLevel.

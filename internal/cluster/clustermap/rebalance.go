@@ -1,6 +1,6 @@
 package clustermap
 
-// Rebalance says whether shards move old stripes. It needs feature level 2.
+// Rebalance says whether shards move old stripes.
 type Rebalance struct {
 	// Number counts the requests. IsRequested holds until the last is complete or canceled.
 	Number      uint64 `json:"number,omitempty"`
@@ -21,7 +21,7 @@ type RebalanceGoal struct {
 	KeepsGeometry bool `json:"keeps_geometry,omitempty"`
 	// FirstNewNode, unless 0, is the ID from which all nodes hold less than their share.
 	FirstNewNode NodeID `json:"first_new_node,omitempty"`
-	// IsRackRepair moves only the stripes that cannot lose a rack. An earlier release ignores it.
+	// IsRackRepair moves only the stripes that cannot lose a rack.
 	IsRackRepair bool `json:"is_rack_repair,omitempty"`
 }
 

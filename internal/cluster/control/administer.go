@@ -35,12 +35,6 @@ func sendWithNewFence(ctx context.Context, transport rpc.Transport, addresses []
 				request.Fence = current.Version
 			}
 		}
-		if err == nil {
-			err = checkCredentialLevel(request.Credential, func() (*clustermap.Map, error) { return readMap(ctx, transport, address) })
-			if _, isInvalid := errors.AsType[*protocol.Error](err); isInvalid {
-				return response, err
-			}
-		}
 		isSent := err == nil
 		if isSent {
 			response, err = rpc.CallJSON[AdminResponse](ctx, transport, address, rpc.MethodAdminister, 2*changeTimeout, request)

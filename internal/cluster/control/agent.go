@@ -58,8 +58,6 @@ type Source interface {
 	GetNodeReport() NodeReport
 	GetDeviceCounters() []device.Counters
 	NotifyMapChanged()
-	// ChangeStorageEpoch makes a leader of any release send the node's record again.
-	ChangeStorageEpoch()
 }
 
 // Agent is a node's clustermap.Source and its connection to the control group.
@@ -87,8 +85,6 @@ type Agent struct {
 	leaseEnd atomic.Int64
 	// confirmedAt is a scheduler time at which state had every committed change, or 0.
 	confirmedAt atomic.Int64
-	// staleRecordDeadline is a scheduler time, or 0. Only runHeartbeats uses it.
-	staleRecordDeadline time.Duration
 
 	mutex  sync.Mutex
 	source Source
@@ -121,6 +117,9 @@ func NewAgent(config AgentConfig, membership *Membership) (*Agent, error) {
 		cacheLock:       sched.NewSemaphore(config.Scheduler, 1),
 	}
 	if err := agent.loadMap(); err != nil {
+		return nil, err
+	}
+	if err := agent.startReleaseChecks(); err != nil {
 		return nil, err
 	}
 	agent.client.pinger = router.New(config.Scheduler, config.Transport, agent)
@@ -269,7 +268,6 @@ func (a *Agent) runHeartbeats(source Source) {
 			a.config.Logger.Info("heartbeats have resumed")
 		}
 		isConnected = failure == nil
-		a.checkStaleRecord(source, sent, isConnected)
 		interval := heartbeatInterval
 		if isConnected && a.leaseEnd.Load() == 0 {
 			// The shards that this node leads refuse clients. If all nodes start together, the second heartbeat gives the lease.

@@ -169,6 +169,11 @@ func callNodes(ctx context.Context, scheduler sched.Scheduler, addresses []strin
 }
 
 func chooseInitialMap(ctx context.Context, transport rpc.Transport, options BootstrapOptions, members []membershipResponse) (*delta, error) {
+	for _, member := range members {
+		if err := member.checkRelease(); err != nil {
+			return nil, fmt.Errorf("node %s: %w", member.Address, err)
+		}
+	}
 	if index := slices.IndexFunc(members, func(member membershipResponse) bool { return member.HasInitial }); index >= 0 {
 		holder, err := rpc.CallJSON[membershipResponse](ctx, transport, options.Addresses[index], rpc.MethodGetMembership, changeTimeout, membershipRequest{IncludesInitial: true})
 		if err == nil && holder.Initial == nil {
@@ -177,10 +182,7 @@ func chooseInitialMap(ctx context.Context, transport rpc.Transport, options Boot
 		return holder.Initial, err
 	}
 	// A cluster that is bootstrapped again under the same name must not take the disks of the earlier one for its own.
-	// An earlier release would refuse the suffix.
-	if !slices.ContainsFunc(members, func(member membershipResponse) bool { return member.BootstrapNodeRefusal == nil }) {
-		options.ClusterID = fmt.Sprintf("%s%s%08x", options.ClusterID, bootstrapSeparator, members[0].Incarnation>>32)
-	}
+	options.ClusterID = fmt.Sprintf("%s%s%08x", options.ClusterID, bootstrapSeparator, members[0].Incarnation>>32)
 	return planInitialMap(options, members)
 }
 
@@ -195,7 +197,7 @@ func planInitialMap(options BootstrapOptions, members []membershipResponse) (*de
 		return nil, err
 	}
 	options.Settings.Level = chooseInitialLevel(options.Settings.Level, members)
-	credential = limitTokenLifetime(options.Settings, credential)
+	credential = limitTokenLifetime(credential)
 	initial := (&state{Map: clustermap.Map{ClusterID: options.ClusterID, Settings: options.Settings}}).newDelta()
 	for index, member := range members {
 		if member.NodeID != 0 {

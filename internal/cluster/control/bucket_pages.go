@@ -10,8 +10,8 @@ import (
 	"stripeseal/internal/transport/protocol"
 )
 
-// bucketPage is the record of the buckets of one clustermap.GetBucketPage. At feature level 1 all buckets
-// are in the accessRecord, and the first change of one at level 2 moves them.
+// bucketPage is the record of the buckets of one clustermap.GetBucketPage. A map from feature level 1 has all
+// buckets in the accessRecord, and the first change of one moves them.
 type bucketPage struct {
 	Index   int    `json:"index"`
 	Version uint64 `json:"version"`
@@ -31,13 +31,6 @@ func planBucketRecords(current *state, changed map[string]*clustermap.Bucket) (*
 		}
 	}
 	access := current.access
-	if !current.HasLevel(clustermap.Level2) {
-		access.Buckets = cloneMap(access.Buckets)
-		for name := range changed {
-			setBucket(access.Buckets, name)
-		}
-		return planAccess(current, access)
-	}
 	pages := map[int]map[string]clustermap.Bucket{}
 	copyPage := func(name string) map[string]clustermap.Bucket {
 		index := clustermap.GetBucketPage(name)
@@ -134,7 +127,7 @@ func (d *delta) setAllBucketPages(source *state) {
 		page := source.getBucketPage(index)
 		page.Index, page.Version = index, d.Version
 		// Leaders may enforce later holds that a forced recovery has lost.
-		if index == 0 && source.HasLevel(clustermap.Level2) {
+		if index == 0 {
 			page.LegalHolds.Version = d.Version
 		}
 		d.BucketPages = append(d.BucketPages, page)

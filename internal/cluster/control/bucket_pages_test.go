@@ -18,7 +18,6 @@ func changeTestBucket(t *testing.T, current *state, request protocol.BucketReque
 
 func TestCostOfABucketDoesNotGrowWithTheirNumber(t *testing.T) {
 	current := newTestState(t, 12, 3, 96)
-	current.Settings.Level = clustermap.Level2
 	cache := mapCache{disk: device.NewMemoryDisk().Attach(sched.Real{})}
 	var sentSize int
 	var writtenSizes, sentSizes []int64
@@ -47,18 +46,18 @@ func TestCostOfABucketDoesNotGrowWithTheirNumber(t *testing.T) {
 
 func TestBucketsOfLevel1MoveIntoPages(t *testing.T) {
 	current := newTestState(t, 12, 3, 96)
-	current.Settings.Level = clustermap.Level1
 	var history []*state
 	change := func(request protocol.BucketRequest) {
 		history = append(history, current)
 		current = changeTestBucket(t, current, request)
 	}
-	change(protocol.BucketRequest{Action: protocol.BucketCreate, Name: "kept"})
-	change(protocol.BucketRequest{Action: protocol.BucketCreate, Name: "deleted"})
-	if current.bucketPages != nil {
-		t.Fatal("level 1 has written a bucket page")
+	created := clustermap.Bucket{CreatedAt: time.Unix(1e9, 0).UTC()}
+	for _, name := range []string{"kept", "deleted"} {
+		access := current.access
+		access.Buckets = cloneMap(access.Buckets)
+		access.Buckets[name] = created
+		history, current = append(history, current), mustApply(t, current)(planAccess(current, access))
 	}
-	current = mustApply(t, current)(planLevelChange(current, current, clustermap.Level2))
 	change(protocol.BucketRequest{Action: protocol.BucketClose, Name: "deleted"})
 	change(protocol.BucketRequest{Action: protocol.BucketCreate, Name: "new"})
 	change(protocol.BucketRequest{Action: protocol.BucketDelete, Name: "deleted", ClosedVersion: current.Buckets["deleted"].ClosedVersion})
@@ -69,7 +68,6 @@ func TestBucketsOfLevel1MoveIntoPages(t *testing.T) {
 	if restored := mustApply(t, current)(forced, nil); !reflect.DeepEqual(restored.Buckets, history[2].Buckets) {
 		t.Errorf("a forced recovery of an earlier map gives the buckets %v", restored.Buckets)
 	}
-	created := clustermap.Bucket{CreatedAt: time.Unix(1e9, 0).UTC()}
 	expected := map[string]clustermap.Bucket{"kept": created, "new": created}
 	for _, old := range append(history, &state{}) {
 		response := current.describeMap(protocol.GetMapRequest{KnownVersion: old.Version, AcceptsBucketPages: true})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 )
 
@@ -16,7 +15,7 @@ const (
 )
 
 // mapCache stores a node's map as a full base file and a chain of files of the changes since, so that
-// the change of one node or bucket costs each SSD one block. At feature level 1 the chain has one file.
+// the change of one node or bucket costs each SSD one block.
 //
 // A revocation always goes into the base, because the loss of a changes file cannot be detected.
 type mapCache struct {
@@ -127,7 +126,7 @@ func (c *mapCache) save(current *state) error {
 	}
 	if c.stored != nil && !c.hasRevoked(current) {
 		tail := c.tail
-		if tail.size > maxTailSize && c.stored.HasLevel(clustermap.Level2) {
+		if tail.size > maxTailSize {
 			tail = tail.getNext(c.stored.Version)
 		}
 		content, err := json.Marshal(current.getDelta(tail.from))

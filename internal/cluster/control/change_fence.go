@@ -31,7 +31,7 @@ func (s *subjectLog) prepare(current *state) {
 	}
 }
 
-// applyFence returns the result of a plan, unless fence is stale. A fence of 0, from an earlier release, never is.
+// applyFence returns the result of a plan, unless fence is stale. A fence of 0 never is.
 // With isLogged, the change makes earlier fences of its subjects stale.
 func (s *subjectLog) applyFence(fence uint64, subjects []string, isLogged bool, plan func(current *state) (*delta, error)) func(current *state) (*delta, error) {
 	return func(current *state) (*delta, error) {

@@ -152,7 +152,7 @@ func validateCredential(accessKey string, credential clustermap.Credential) erro
 	return nil
 }
 
-func validateReadLimits(settings clustermap.Settings, credential clustermap.Credential) error {
+func validateReadLimits(credential clustermap.Credential) error {
 	const maxReadRate = 1_000_000_000
 	class := credential.ReadClass
 	switch {
@@ -160,10 +160,6 @@ func validateReadLimits(settings clustermap.Settings, credential clustermap.Cred
 		return newInvalidError("read class %q is unknown; expected interactive or bulk", class)
 	case credential.ReadRate < 0 || credential.ReadRate > maxReadRate:
 		return newInvalidError("read rate is %d; expected 1 to %d tiles per second", credential.ReadRate, maxReadRate)
-	case slices.Contains(credential.Verbs, clustermap.VerbCreate) && settings.GetLevel() < clustermap.Level2:
-		return newInvalidError("the verb create needs feature level 2; run stripeseal upgrade finalize first")
-	case (class != clustermap.ReadClassAuto || credential.ReadRate > 0) && settings.GetLevel() < clustermap.Level2:
-		return newInvalidError("a read class or rate needs feature level 2; run stripeseal upgrade finalize first")
 	}
 	return nil
 }
@@ -172,10 +168,10 @@ func planCredentialCreation(current *state, accessKey string, credential cluster
 	if err := validateCredential(accessKey, credential); err != nil {
 		return nil, err
 	}
-	if err := validateReadLimits(current.Settings, credential); err != nil {
+	if err := validateReadLimits(credential); err != nil {
 		return nil, err
 	}
-	if err := validateValidity(current, credential); err != nil {
+	if err := validateValidity(credential); err != nil {
 		return nil, err
 	}
 	if _, exists := current.Credentials[accessKey]; exists {
@@ -183,7 +179,7 @@ func planCredentialCreation(current *state, accessKey string, credential cluster
 	}
 	access := current.access
 	access.Credentials = cloneMap(access.Credentials)
-	access.Credentials[accessKey] = limitTokenLifetime(current.Settings, credential)
+	access.Credentials[accessKey] = limitTokenLifetime(credential)
 	return planAccess(current, access)
 }
 

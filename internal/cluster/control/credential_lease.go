@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -146,12 +145,8 @@ func (a *Agent) IsLeaseVoter(id clustermap.NodeID) bool {
 
 // fetchRevocations reports whether this node then has every revocation that the node at address has.
 func (a *Agent) fetchRevocations(address string) bool {
-	if _, err := a.handleRevokedIncarnationNotice("", address); !errors.Is(err, rpc.ErrNotSent) || a.GetMap().HasLevel(clustermap.Level2) {
-		return err == nil
-	}
-	// A node of the first release does not serve its map, but answers an empty push with the map's version.
-	version, err := rpc.CallJSON[uint64](context.Background(), a.config.Transport, address, rpc.MethodPushDelta, refreshTimeout, (*delta)(nil))
-	return err == nil && version <= a.GetMap().Version
+	_, err := a.handleRevokedIncarnationNotice("", address)
+	return err == nil
 }
 
 // confirmRevocation sends the map change of version to the lease voters, and returns an error unless most have it.

@@ -193,6 +193,9 @@ func (g *group) StartLeading(term, _ uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.leader = startLeader(g, term, slices.Clone(g.counters))
+	if g.state.isLevelUncommitted {
+		g.agent.config.Scheduler.Go(g.leader.commitRaisedLevel)
+	}
 }
 
 // StopLeading implements replication.StateMachine.

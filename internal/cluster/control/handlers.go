@@ -56,8 +56,8 @@ func (a *Agent) handleLeaderRequest(_ string, request leaderRequest) (leaderResp
 	if request.ClusterID != "" && request.ClusterID != a.identity.ClusterID {
 		return leaderResponse{}, fmt.Errorf("the request is for cluster %s, but this node belongs to cluster %s", request.ClusterID, a.identity.ClusterID)
 	}
-	if current := a.state.Load(); current.isFromOutdatedNode(&request) {
-		return leaderResponse{Delta: current.getLockoutDelta(&request)}, nil
+	if request.isFromVersion1() {
+		return leaderResponse{Delta: a.state.Load().getLockoutDelta(&request)}, nil
 	}
 	if current := a.getLeader(); current != nil && !isLaterGeneration(request.KnownVersion, current.term) {
 		return current.handleRequest(&request), nil
@@ -152,9 +152,6 @@ func (a *Agent) handleAdminRequest(accessKey string, request AdminRequest) (Admi
 		return AdminResponse{}, err
 	}
 	if err := a.AuthorizeAdmin(accessKey, ""); err != nil {
-		return AdminResponse{}, err
-	}
-	if err := checkCredentialLevel(request.Credential, func() (*clustermap.Map, error) { return a.RefreshMap(context.Background()) }); err != nil {
 		return AdminResponse{}, err
 	}
 	switch result, failure := a.callLeader(leaderRequest{Admin: &request}, changeTimeout); {

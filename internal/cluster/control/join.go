@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +24,9 @@ type joinRequest struct {
 	// Replaces is the incarnation that the map has at Address, or 0 if the address is unknown.
 	Replaces uint64 `json:"replaces"`
 	// Predecessor, unless zero, is the node that the labels name and its incarnation in the map, or 0 if the map
-	// lacks it. It overrides Replaces. An earlier release ignores it.
+	// lacks it. It overrides Replaces.
 	Predecessor clustermap.BootstrapNode `json:"predecessor,omitzero"`
-	// IsNew asks for a new ID, although a node has Address. It overrides Replaces. An earlier release ignores it.
+	// IsNew asks for a new ID, although a node has Address. It overrides Replaces.
 	IsNew bool `json:"is_new,omitempty"`
 }
 
@@ -110,8 +111,7 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 		if err := m.releaseNodeID(successor, seed); err != nil {
 			return nil, fmt.Errorf("the capacity disks belong to node %d, which is up at %s: %w", id, successor.Address, err)
 		}
-		// No record has this incarnation, so a leader of an earlier release changes nothing.
-		return &joinRequest{Location: m.config.Location, Incarnation: incarnation, Replaces: incarnation, IsNew: true}, nil
+		return &joinRequest{Location: m.config.Location, Incarnation: incarnation, IsNew: true}, nil
 	}
 	request := &joinRequest{Location: m.config.Location, Incarnation: incarnation, Predecessor: clustermap.BootstrapNode{Node: id}}
 	if node := known.GetNode(id); node != nil && isRemoved(*node) {
@@ -128,9 +128,6 @@ func (m *Membership) buildJoinRequest(known *state, seed string, incarnation uin
 	}
 	if record != nil && !request.IsNew && (id == 0 || id == record.ID) {
 		request.Replaces = record.Incarnation
-	} else if id != 0 || request.IsNew {
-		// No record has this incarnation, so a leader of an earlier release changes nothing.
-		request.Replaces = incarnation
 	}
 	return request, nil
 }
@@ -152,7 +149,7 @@ func (m *Membership) joinThroughSeed(seed string, incarnation uint64) error {
 	ctx := context.Background()
 	peer, err := rpc.CallJSON[membershipResponse](ctx, m.config.Transport, seed, rpc.MethodGetMembership, refreshTimeout, membershipRequest{Incarnation: incarnation, JoinerAddress: m.config.Location.Address})
 	if err == nil {
-		err = m.checkCluster(peer.ClusterID)
+		err = cmp.Or(m.checkCluster(peer.ClusterID), peer.checkRelease())
 	}
 	if err != nil || peer.NodeID == 0 {
 		return err
@@ -183,7 +180,7 @@ func (m *Membership) joinThroughSeed(seed string, incarnation uint64) error {
 			return err
 		}
 		if known.findNodeByIncarnation(incarnation) == nil {
-			return errors.New("the control leader has not admitted this node; one of an earlier release does so only at the node's previous address")
+			return errors.New("the control leader has not admitted this node")
 		}
 	}
 	return m.acceptMap(known, false)

@@ -171,7 +171,7 @@ func (l *leader) handleRequest(request *leaderRequest) leaderResponse {
 	var response leaderResponse
 	var err error
 	switch {
-	case request.Heartbeat != nil && getSupportedLevel(request.MaxLevel) < l.group.getState().Settings.GetLevel():
+	case request.Heartbeat != nil && request.MaxLevel < l.group.getState().Settings.GetLevel():
 		// The sender does not count as up, and the delta of the response gives it a version error.
 	case request.Heartbeat != nil:
 		l.recordHeartbeat(request.Heartbeat, request.KnownVersion)

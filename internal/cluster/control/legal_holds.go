@@ -52,10 +52,7 @@ func validateLegalHold(hold clustermap.LegalHold) error {
 
 // planLegalHolds sets or releases the holds of request. Setting an existing hold keeps its record.
 func planLegalHolds(current *state, request *protocol.BucketRequest, now time.Time) (*delta, error) {
-	switch count := len(request.LegalHolds); {
-	case !current.HasLevel(clustermap.Level2):
-		return nil, newInvalidError("legal holds need feature level 2; run stripeseal upgrade finalize first")
-	case count == 0 || count > protocol.MaxChangedLegalHoldCount:
+	if count := len(request.LegalHolds); count == 0 || count > protocol.MaxChangedLegalHoldCount {
 		return nil, newInvalidError("the request has %d legal holds, expected 1 to %d", count, protocol.MaxChangedLegalHoldCount)
 	}
 	changed := map[int][]clustermap.LegalHold{}

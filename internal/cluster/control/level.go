@@ -86,7 +86,8 @@ func (m *Membership) pinLevel(level clustermap.Level) error {
 // acceptLevel precedes the installation of changes. It stops a node that does not support their
 // level, and pins a new level on an SSD that has missed the finalization because it is an old copy.
 func (a *Agent) acceptLevel(changes *delta) error {
-	if changes == nil || changes.ClusterID != a.identity.ClusterID || a.GetMap().HasLevel(changes.Format) {
+	// A delta without a version is the refusal of a program that this one has replaced.
+	if changes == nil || changes.Version == 0 || changes.ClusterID != a.identity.ClusterID || a.GetMap().HasLevel(changes.Format) {
 		return nil
 	}
 	if err := checkFormat(changes.Format); err != nil {
@@ -96,24 +97,19 @@ func (a *Agent) acceptLevel(changes *delta) error {
 	return a.membership.pinLevel(changes.Format)
 }
 
-// getSupportedLevel returns the highest level of a program. Version 1 does not report it.
-func getSupportedLevel(reported clustermap.Level) clustermap.Level {
-	return max(reported, clustermap.Level1)
-}
-
 // chooseInitialLevel returns the highest level up to limit that all bootstrap nodes support.
 func chooseInitialLevel(limit clustermap.Level, members []membershipResponse) clustermap.Level {
 	level := cmp.Or(limit, clustermap.LatestLevel)
 	for _, member := range members {
-		level = min(level, getSupportedLevel(member.MaxLevel))
+		level = min(level, member.MaxLevel)
 	}
 	return level
 }
 
 // checkJoiningLevel refuses a node whose program does not support the level in force.
 func checkJoiningLevel(current *state, maxLevel clustermap.Level) error {
-	if level, supported := current.Settings.GetLevel(), getSupportedLevel(maxLevel); supported < level {
-		return newInvalidError("the cluster is at feature level %d, but the joining program supports only level %d; install a later release", level, supported)
+	if level := current.Settings.GetLevel(); maxLevel < level {
+		return newInvalidError("the cluster is at feature level %d, but the joining program supports only level %d; install a later release", level, maxLevel)
 	}
 	return nil
 }
@@ -179,6 +175,22 @@ func planLevelChange(current, pinned *state, level clustermap.Level) (*delta, er
 			return nil, newInvalidError("the feature level is unchanged, because node %d (%s) has joined meanwhile; the other nodes can no longer be rolled back; finalize again", node.ID, node.Address)
 		}
 	}
-	changes.Format, changes.Settings.Level, changes.changesSettings = level, level, true
+	changes.setLevel(level)
 	return changes, nil
+}
+
+func (d *delta) setLevel(level clustermap.Level) {
+	d.Format, d.Settings.Level, d.changesSettings = level, level, true
+}
+
+// commitRaisedLevel stores the level of a map that state.apply has raised to clustermap.MinLevel.
+func (l *leader) commitRaisedLevel() {
+	for ; l.group.getState().isLevelUncommitted && !l.isStopped.Load(); sched.Sleep(l.config.Scheduler, heartbeatInterval) {
+		// The loop repeats a commit that fails.
+		_ = l.commitRequest(protocol.RequestID{}, func(current *state) (*delta, error) {
+			changes := current.newDelta()
+			changes.changesSettings = current.isLevelUncommitted
+			return changes, nil
+		})
+	}
 }

@@ -16,18 +16,8 @@ const (
 	minScrubPeriod = time.Minute
 )
 
-func checkLevel2(current *state, feature string) error {
-	if !current.HasLevel(clustermap.Level2) {
-		return newInvalidError("%s needs feature level 2; run stripeseal upgrade finalize first", feature)
-	}
-	return nil
-}
-
 // planHold sets the hold of the nodes with ids. A holdTime of 0 releases them.
 func planHold(current *state, ids []clustermap.NodeID, holdTime time.Duration) (*delta, error) {
-	if err := checkLevel2(current, "a maintenance hold"); err != nil {
-		return nil, err
-	}
 	if holdTime < 0 || holdTime > MaxHoldTime {
 		return nil, newInvalidError("a hold of %v is outside the range of 0 to %v", holdTime, MaxHoldTime)
 	}
@@ -78,9 +68,6 @@ func planHoldTime(node clustermap.Node, elapsed time.Duration, isOtherNodeLost b
 
 // planSettings replaces the settings that are not zero in changed.
 func planSettings(current *state, changed clustermap.Settings) (*delta, error) {
-	if err := checkLevel2(current, "a change of settings"); err != nil {
-		return nil, err
-	}
 	changes := current.newDelta()
 	settings := &changes.Settings
 	settings.RepairDelay = cmp.Or(changed.RepairDelay, settings.RepairDelay)

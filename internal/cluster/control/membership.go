@@ -54,13 +54,13 @@ type membershipResponse struct {
 	Location
 	HasInitial bool   `json:"has_initial"`
 	Initial    *delta `json:"initial,omitempty"`
-	// MaxLevel is the highest feature level of the node; see getSupportedLevel.
+	// MaxLevel is the highest feature level of the node.
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
-	// ContinuesStaleLogs is described at NodeProbe.
-	ContinuesStaleLogs bool `json:"continues_stale_logs,omitempty"`
+	// IsSupportedRelease is true from version 2.1 on.
+	IsSupportedRelease bool `json:"continues_stale_logs,omitempty"`
 	// Contacts is described at NodeProbe. A joining node gets none.
 	Contacts []string `json:"contacts,omitempty"`
-	// BootstrapNodeRefusal is the error of AgentConfig.CheckFounder, or empty. It is nil from an earlier release.
+	// BootstrapNodeRefusal is the error of AgentConfig.CheckBootstrapNode, or empty. It is nil unless requested.
 	BootstrapNodeRefusal *string `json:"founder_refusal,omitempty"`
 }
 
@@ -192,7 +192,7 @@ func (d *delta) hasIncarnation(incarnation uint64) bool {
 }
 
 func (m *Membership) handleGetMembership(_ string, request membershipRequest) (membershipResponse, error) {
-	response := membershipResponse{Identity: m.GetIdentity(), Location: m.config.Location, MaxLevel: clustermap.LatestLevel, ContinuesStaleLogs: true}
+	response := membershipResponse{Identity: m.GetIdentity(), Location: m.config.Location, MaxLevel: clustermap.LatestLevel, IsSupportedRelease: true}
 	if now := m.config.Scheduler.Now(); request.JoinerAddress != "" {
 		m.joiners.addAddress(request.JoinerAddress, now)
 	} else {

@@ -55,7 +55,7 @@ type leaderRequest struct {
 	Recovery     *recoveryRequest        `json:"recovery,omitempty"`
 	// RenewedBucket is that of protocol.GetMapRequest.
 	RenewedBucket string `json:"renewed_bucket,omitempty"`
-	// MaxLevel is the highest feature level of the sender; see getSupportedLevel.
+	// MaxLevel is the highest feature level of the sender.
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 	// UnreachableAddress asks a follower to relay the request if its leader has this address.
 	UnreachableAddress string `json:"unreachable_address,omitempty"`

@@ -22,7 +22,7 @@ func newTestState(t testing.TB, nodeCount, rackCount, shardCount int) *state {
 	t.Helper()
 	members := make([]membershipResponse, nodeCount)
 	for index := range members {
-		members[index].Incarnation = uint64(100 + index)
+		members[index].Incarnation, members[index].MaxLevel = uint64(100+index), clustermap.LatestLevel
 		members[index].Location = Location{Address: formatAddress(index), Rack: fmt.Sprint(index * rackCount / nodeCount)}
 	}
 	options := BootstrapOptions{ClusterID: "test", ShardCount: shardCount, Settings: DefaultSettings, AccessKey: testAccessKey, SecretKey: testSecretKey}

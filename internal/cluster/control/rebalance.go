@@ -9,9 +9,6 @@ import (
 
 // planRebalanceStart replaces a request that is still running.
 func planRebalanceStart(current *state, goal clustermap.RebalanceGoal, plannedBytes int64) (*delta, error) {
-	if err := checkLevel2(current, "a rebalance"); err != nil {
-		return nil, err
-	}
 	return changeRebalance(current, requestRebalance(current.Settings.Rebalance, goal, plannedBytes)), nil
 }
 
@@ -36,10 +33,10 @@ func planRebalanceProgress(current *state, reports map[clustermap.ShardID]GroupR
 	next := current.Settings.Rebalance
 	hasWork := func(group clustermap.Shard) bool { return reports[group.ID].CompletedRebalance != next.Number }
 	next.IsRequested = next.IsRequested && (len(current.PendingShards) > 0 || slices.ContainsFunc(current.Shards, hasWork))
-	next.IsLeveling = current.HasLevel(clustermap.Level2) && clustermap.NeedsLeveling(current.Nodes, next.IsLeveling)
+	next.IsLeveling = clustermap.NeedsLeveling(current.Nodes, next.IsLeveling)
 	switch hasLimit, isLiftedByLoss := stripe.CheckRackLimit(current.Nodes); {
 	case isLiftedByLoss:
-		next.NeedsRackRepair = current.HasLevel(clustermap.Level2)
+		next.NeedsRackRepair = true
 	case next.NeedsRackRepair && hasLimit && !next.IsRequested:
 		next = requestRebalance(next, clustermap.RebalanceGoal{KeepsGeometry: true, IsRackRepair: true}, 0)
 		next.NeedsRackRepair = false

@@ -27,6 +27,8 @@ type RecoveryChange struct {
 	Revoked []clustermap.BootstrapNode `json:"fenced,omitempty"`
 	// Admitted is the empty nodes that take the place of earlier incarnations without the control group.
 	Admitted []clustermap.BootstrapNode `json:"admitted,omitempty"`
+	// RaisesLevel sets the feature level to clustermap.LatestLevel.
+	RaisesLevel bool `json:"raises_level,omitempty"`
 }
 
 func (r *nodeRecord) replaceIncarnation(incarnation uint64) {
@@ -37,12 +39,13 @@ func (r *nodeRecord) replaceIncarnation(incarnation uint64) {
 	r.Incarnation = incarnation
 }
 
-// planRecovery also raises the feature level, because no earlier release keeps the records of a recovery.
-// A group's generation must rise, unless the change marks it as reported. That excludes a concurrent recovery.
+// planRecovery requires that a group's generation rises, unless the change marks it as reported. That excludes a
+// concurrent recovery.
 func planRecovery(current *state, change *RecoveryChange) (*delta, error) {
 	changes := current.newDelta()
-	changes.Settings.Level = max(changes.Settings.GetLevel(), clustermap.Level2)
-	changes.Format = changes.Settings.Level
+	if change.RaisesLevel {
+		changes.setLevel(clustermap.LatestLevel)
+	}
 	for _, record := range current.nodeRecords {
 		admittedIndex := slices.IndexFunc(change.Admitted, func(node clustermap.BootstrapNode) bool { return node.Node == record.ID })
 		switch {
@@ -179,18 +182,15 @@ type NodeProbe struct {
 	Identity
 	Location
 	MaxLevel clustermap.Level
-	// ContinuesStaleLogs is false for version 2. As the leader of a shard that is recovered from a log which ends before a
-	// compaction or a split, it frees the only copy of the moved tiles, or serves the keys of the children.
-	ContinuesStaleLogs bool
 	// Contacts is the addresses of the node's seeds, and of the empty nodes that wait to join through it.
 	Contacts []string
 }
 
-// ProbeNode asks the node at address for its identity.
+// ProbeNode asks the node at address for its identity. The error may match rpc.ErrUnsupportedRelease.
 func ProbeNode(transport rpc.Transport, address string) (NodeProbe, error) {
 	response, err := rpc.CallJSON[membershipResponse](context.Background(), transport, address, rpc.MethodGetMembership, refreshTimeout, membershipRequest{})
-	return NodeProbe{
-		Identity: response.Identity, Location: response.Location, MaxLevel: getSupportedLevel(response.MaxLevel),
-		ContinuesStaleLogs: response.ContinuesStaleLogs, Contacts: response.Contacts,
-	}, err
+	if err == nil {
+		err = response.checkRelease()
+	}
+	return NodeProbe{response.Identity, response.Location, response.MaxLevel, response.Contacts}, err
 }

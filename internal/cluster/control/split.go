@@ -80,9 +80,7 @@ func planReservation(current *state, parent shardRecord, ranges []tile.Range) (*
 			return nil, newInvalidError("a split needs %d nodes that are up, but there are %d", clustermap.VoterCount, len(child.Nodes))
 		}
 		child.Home = child.Nodes[0]
-		if current.HasLevel(clustermap.Level2) {
-			child.SplitFrom = parent.ID
-		}
+		child.SplitFrom = parent.ID
 		// A recovery may have lost an earlier shard with this ID, whose chunks must differ from the child's.
 		if generation := current.Control.Recovery.Generation; generation > 0 {
 			child.Recovery = clustermap.Recovery{Generation: generation, IsReported: true}

@@ -53,16 +53,15 @@ type accessRecord struct {
 
 // delta brings any state with a version from From onward to Version. Records are in ID order.
 type delta struct {
-	Format    clustermap.Level    `json:"format"`
-	ClusterID string              `json:"cluster_id"`
-	From      uint64              `json:"from"`
-	Version   uint64              `json:"version"`
-	Settings  clustermap.Settings `json:"settings"`
-	Nodes     []nodeRecord        `json:"nodes,omitempty"`
-	Shards    []shardRecord       `json:"shards,omitempty"`
-	Access    *accessRecord       `json:"access,omitempty"`
-	// BucketPages needs feature level 2.
-	BucketPages []bucketPage `json:"bucket_pages,omitempty"`
+	Format      clustermap.Level    `json:"format"`
+	ClusterID   string              `json:"cluster_id"`
+	From        uint64              `json:"from"`
+	Version     uint64              `json:"version"`
+	Settings    clustermap.Settings `json:"settings"`
+	Nodes       []nodeRecord        `json:"nodes,omitempty"`
+	Shards      []shardRecord       `json:"shards,omitempty"`
+	Access      *accessRecord       `json:"access,omitempty"`
+	BucketPages []bucketPage        `json:"bucket_pages,omitempty"`
 	// VerifiedTime needs feature level 3.
 	VerifiedTime clustermap.VerifiedTime `json:"verified_time,omitzero"`
 	// changesSettings marks a planned change of Settings or VerifiedTime, which have no record.
@@ -97,6 +96,8 @@ type state struct {
 	access       accessRecord
 	// bucketPages is nil, or has every page at its index.
 	bucketPages []bucketPage
+	// isLevelUncommitted means that the last applied delta had a level below clustermap.MinLevel.
+	isLevelUncommitted bool
 }
 
 // newDelta returns an empty change from s to the next version.
@@ -177,6 +178,8 @@ func (s *state) apply(changes *delta) (*state, error) {
 	}
 	next.ClusterID, next.Version, next.Settings = changes.ClusterID, changes.Version, changes.Settings
 	next.VerifiedTime = changes.VerifiedTime
+	next.Settings.Level = changes.Settings.GetLevel()
+	next.isLevelUncommitted = next.Settings.Level != changes.Settings.Level
 	if err := errors.Join(next.mergeNodes(changes.Nodes), next.mergeShards(changes.Shards), next.mergeAccess(changes)); err != nil {
 		return nil, err
 	}

@@ -216,7 +216,7 @@ func (s *survey) planFromCheckpoint(group *Group, record clustermap.Shard) (prob
 	}
 	isAbandoned := slices.Contains(s.options.AbandonedShards, record.ID)
 	switch {
-	case !isSearched, !isAbandoned && (search.source.HasChunks || !s.clusterMap.HasLevel(clustermap.Level2)):
+	case !isSearched, !isAbandoned && search.source.HasChunks:
 		return fmt.Sprintf("no node that serves has its index, and it has no readable checkpoint; start one of the nodes %v with its SSD, "+
 			"or add --abandon-shard %d to discard all of its tiles", record.Nodes, record.ID)
 	case search.source.isEmpty() && len(search.unlisted) > maxUnlistedCount:
@@ -246,7 +246,7 @@ func (s *survey) findHiddenCheckpoint(group *Group) (problem string) {
 	}
 	mayBeOutdated := group.Checkpoint != nil || !slices.ContainsFunc(group.Copies, hasRunWithLeader) || group.Copies[0].isBehind(search.incomplete)
 	// A running survivor may have been paused or cut off, and this many nodes can have a whole head of this release.
-	mayBeOutdated = mayBeOutdated || len(search.unlisted) >= checkpoint.MinPartWidth && s.clusterMap.HasLevel(clustermap.Level2)
+	mayBeOutdated = mayBeOutdated || len(search.unlisted) >= checkpoint.MinPartWidth
 	return s.describeUnsearchedNodes(search.unlisted, search.replacedCount, mayBeOutdated && !search.isConclusive)
 }
 

@@ -100,7 +100,8 @@ func (c *Command) recoverCluster(probes []control.NodeProbe, isApproved bool) (*
 		// A machine without labels has new capacity disks, and is known by its address.
 		if labeled := &inventory.Listings[probeIndex].NodeID; *labeled == node.ID || *labeled == 0 {
 			*labeled = node.ID // Another record may have the same address.
-			answers.nodes[index] = nodeSurvey{Incarnation: probes[probeIndex].Incarnation, isEmpty: true}
+			probe := &probes[probeIndex]
+			answers.nodes[index] = nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true, maxLevel: probe.MaxLevel}
 		}
 	}
 	if err := answers.checkHiddenMap(inventory, blankCount); err != nil {

@@ -154,12 +154,12 @@ func (s *Service) surveyNodes(request surveyRequest) (*survey, error) {
 func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (nodeSurvey, error) {
 	probe, err := control.ProbeNode(s.Transport, node.Address)
 	switch {
+	case errors.Is(err, rpc.ErrUnsupportedRelease):
+		return nodeSurvey{}, fmt.Errorf("node %d (%s): %w; restart it with this release", node.ID, node.Address, err)
 	case err != nil:
 		return nodeSurvey{}, nil //nolint:nilerr // A node that does not answer is a result of the survey.
-	case probe.MaxLevel < clustermap.Level2:
-		return nodeSurvey{}, fmt.Errorf("node %d (%s) runs a release without forced recovery; restart it with this one", node.ID, node.Address)
 	case probe.NodeID == 0:
-		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true, isEarlierRelease: !probe.ContinuesStaleLogs}, nil
+		return nodeSurvey{Incarnation: probe.Incarnation, isEmpty: true, maxLevel: probe.MaxLevel}, nil
 	case probe.ClusterID != s.Identity.ClusterID || probe.NodeID != node.ID:
 		return nodeSurvey{isIDReassigned: true}, nil
 	}
@@ -171,7 +171,7 @@ func (s *Service) surveyNode(node *clustermap.Node, request surveyRequest) (node
 	if _, isAnswer := errors.AsType[rpc.RemoteError](err); isAnswer {
 		return nodeSurvey{}, fmt.Errorf("survey node %d (%s): %w", node.ID, node.Address, err)
 	}
-	answer.isEarlierRelease = !probe.ContinuesStaleLogs
+	answer.maxLevel, answer.pinnedLevel = probe.MaxLevel, probe.Format
 	return answer, nil
 }
 
@@ -220,7 +220,7 @@ func (s *Service) searchDisks(answers *survey, plan *Plan, shards []clustermap.S
 	}
 	probes, _ := discoverNodes(s.Scheduler, s.Transport, slices.Concat(finder.Addresses, addresses))
 	for _, probe := range probes {
-		if probe.MaxLevel >= clustermap.Level2 && !slices.Contains(finder.Addresses, probe.Address) {
+		if !slices.Contains(finder.Addresses, probe.Address) {
 			finder.Addresses = append(finder.Addresses, probe.Address)
 		}
 	}

@@ -32,8 +32,8 @@ type nodeSurvey struct {
 	ReachedAddresses []string `json:"reached_addresses,omitempty"`
 	// isEmpty means that the node waits to join, and isIDReassigned that another node answers at its address.
 	isEmpty, isIDReassigned bool
-	// isEarlierRelease means that the node lacks control.NodeProbe.ContinuesStaleLogs.
-	isEarlierRelease bool
+	// maxLevel is the highest feature level of the node's program, and pinnedLevel the one that its SSD requires.
+	maxLevel, pinnedLevel clustermap.Level
 }
 
 // survey is the answers of the nodes of clusterMap, by index.
@@ -196,13 +196,12 @@ func (s *survey) buildPlan(isSelected func(clustermap.ShardID) bool) *Plan {
 		if !isSelected(record.ID) || hasQuorum(copies[record.ID]) && !isUndone {
 			continue
 		}
-		problem := s.markUnfilledCopies(record, copies[record.ID], isUndone)
+		markUnfilledCopies(record, copies[record.ID], isUndone)
 		group := s.planGroup(record, copies[record.ID], isUsable)
-		group.Problem = cmp.Or(problem, group.Problem)
 		plan.Groups = append(plan.Groups, group)
 		plan.Unlisted = clustermap.UniteNodes(slices.Concat(plan.Unlisted, s.searches[record.ID].unlisted))
 		if group.Problem == "" {
-			plan.RaisesLevel = !s.clusterMap.HasLevel(clustermap.Level2)
+			plan.RaisesLevel = plan.RaisesLevel || isControl(group.Shard) && s.mayHaveLostFinalization()
 			formerMembers = append(formerMembers, record.Nodes...)
 			for _, surviving := range group.Copies {
 				formerMembers = append(formerMembers, surviving.ListVoterNodes()...)
@@ -241,7 +240,7 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Problem = s.planFromCheckpoint(&group, record)
 	}
 	if group.Problem == "" {
-		group.Problem = cmp.Or(s.findHiddenCheckpoint(&group), s.findServingQuorum(record), s.findEarlierRelease(&group))
+		group.Problem = cmp.Or(s.findHiddenCheckpoint(&group), s.findServingQuorum(record))
 	}
 	if isUnreported(record) {
 		if group.Checkpoint == nil {
@@ -257,21 +256,6 @@ func (s *survey) planGroup(record clustermap.Shard, copies []Copy, isUsable func
 		group.Problem = fmt.Sprintf("it has reached the limit of %d recoveries", clustermap.MaxGeneration)
 	}
 	return group
-}
-
-// findEarlierRelease returns a problem if a shard would continue from a copy while a node runs an earlier release. Any copy
-// may be stale, and the placement may make any node the leader.
-func (s *survey) findEarlierRelease(group *Group) (problem string) {
-	var ids []clustermap.NodeID
-	for index, answer := range s.nodes {
-		if answer.isEarlierRelease {
-			ids = append(ids, s.clusterMap.Nodes[index].ID)
-		}
-	}
-	if len(ids) == 0 || isControl(group.Shard) || group.Checkpoint != nil {
-		return ""
-	}
-	return fmt.Sprintf("a leader of an earlier release could destroy tiles that its surviving log does not locate; restart the nodes %v with this release", ids)
 }
 
 // chooseMembers prefers the nodes with a copy, whose journals may have payloads, and then the placement. A
@@ -327,6 +311,7 @@ func (s *survey) buildChange(plan *Plan) (change control.RecoveryChange) {
 		record := clustermap.Shard{ID: group.Shard, Nodes: group.Members, Recovery: group.Recovery}
 		if group.Shard == clustermap.ControlShard {
 			record.BootstrapNodes, change.Admitted = s.listBootstrapNodes(group), s.listEmptyNodes()
+			change.RaisesLevel = s.mayHaveLostFinalization()
 		}
 		change.Groups = append(change.Groups, record)
 	}

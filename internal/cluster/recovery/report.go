@@ -134,7 +134,8 @@ func formatPlan(plan *Plan, isApproved bool) string {
 		fmt.Fprintf(&text, "  node %d (%s)\n", node.ID, node.Address)
 	}
 	if plan.RaisesLevel {
-		text.WriteString("\nThe feature level rises to 2, so no node can be rolled back afterwards.\n")
+		fmt.Fprintf(&text, "\nThe feature level rises to %d, because the upgrade may have been finalized. "+
+			"No node can be rolled back afterwards.\n", clustermap.LatestLevel)
 	}
 	if len(plan.Unreported) > 0 {
 		fmt.Fprintf(&text, "\nGroups whose recovery was interrupted before its report: %d\n", len(plan.Unreported))

@@ -51,9 +51,6 @@ func findSetAsideMap(finder checkpoint.Finder, clusterID string, locations map[c
 	sched.RunLimited(finder.Scheduler, len(found), callConcurrency, func(index int) {
 		address := finder.Addresses[index]
 		contents, err := rpc.CallJSON[[][]byte](context.Background(), finder.Transport, address, rpc.MethodExportSetAsideMaps, setAsideMapTimeout, struct{}{})
-		if errors.Is(err, rpc.ErrNotSent) {
-			_, err = control.ProbeNode(finder.Transport, address) // A node that still runs has an earlier release.
-		}
 		for _, content := range contents {
 			imported, importErr := control.ImportMap(content, locations)
 			if err = errors.Join(err, importErr); importErr == nil && imported.GetMap().ClusterID == clusterID {

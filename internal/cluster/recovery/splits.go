@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
 
 	"stripeseal/internal/cluster/clustermap"
@@ -46,25 +45,15 @@ func (p *Plan) undoesHandoff(child clustermap.Shard, copies map[clustermap.Shard
 }
 
 // markUnfilledCopies clears HasState in each copy of a published child that lacks the whole import, and in all copies
-// of a pending one whose handoff isUndone. It returns a problem if it cannot tell whether the best copy has the import.
-func (s *survey) markUnfilledCopies(record clustermap.Shard, copies []Copy, isUndone bool) (problem string) {
-	// A split at feature level 1 sets only Bootstrap nodes.
+// of a pending one whose handoff isUndone.
+func markUnfilledCopies(record clustermap.Shard, copies []Copy, isUndone bool) {
+	// A split at feature level 1 sets only BootstrapNodes.
 	if !isUndone && (record.Parent != 0 || isControl(record.ID) || record.SplitFrom == 0 && len(record.BootstrapNodes) == 0) {
-		return ""
+		return
 	}
-	for index := range copies {
-		switch surviving := &copies[index]; {
-		case isUndone || surviving.Range != nil:
-			surviving.HasState = surviving.HasState && !isUndone && isActivated(*surviving)
-		case s.searches[record.ID].own == nil:
-			// An earlier release sends no Range. Its copy is used only if it is not behind a checkpoint, which follows the activation.
-			if index == 0 && surviving.HasState {
-				problem = fmt.Sprintf("node %d has its longest log, but does not tell whether a split has filled it; restart that node with this release", surviving.Node)
-			}
-			surviving.HasState = false
-		}
+	for index, surviving := range copies {
+		copies[index].HasState = surviving.HasState && !isUndone && isActivated(surviving)
 	}
-	return problem
 }
 
 // listAncestors returns the shards that id was split from, the nearest first.

@@ -49,8 +49,8 @@ func (n *testNode) RefreshMap(context.Context) (*clustermap.Map, error) { return
 type clusterOptions struct {
 	nodeCount, groupCount int
 	config                Config
-	// level is 0 for feature level 1, at which no payload is coded.
-	level clustermap.Level
+	// isCoded makes config.StagingCode apply. Otherwise every payload is stored as copies.
+	isCoded bool
 }
 
 // testCluster is a simulated cluster. Group i starts on nodes i+1 to i+5 of the ring.
@@ -71,7 +71,10 @@ func runCluster(t *testing.T, seed uint64, options clusterOptions, scenario func
 	t.Helper()
 	c := &testCluster{T: t, options: options, world: sim.NewWorld(seed)}
 	c.network = simnet.New(c.world)
-	c.initialMap = &clustermap.Map{Version: 1, Settings: clustermap.Settings{RepairDelay: 3 * time.Second, Level: options.level}}
+	c.initialMap = &clustermap.Map{Version: 1, Settings: clustermap.Settings{RepairDelay: 3 * time.Second}}
+	if !options.isCoded {
+		c.options.config.StagingCode = 1
+	}
 	for index := range options.nodeCount {
 		node := &testNode{id: clustermap.NodeID(index + 1), address: fmt.Sprint("node", index+1), ssdImage: c.formatSSD(), knownMap: c.initialMap}
 		c.nodes = append(c.nodes, node)

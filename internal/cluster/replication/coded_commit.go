@@ -109,7 +109,7 @@ func (r *replica) forwardAcknowledgements() uint64 {
 // getDataCountLimit returns the data fragment count of the widest code that a new entry may use.
 func (r *replica) getDataCountLimit() int {
 	isStable := r.isServing() && r.applied.index >= r.leader.pendingConfigIndex && r.table.Load().outgoing == 0
-	if !isStable || !r.host.config.Maps.GetMap().HasLevel(clustermap.Level2) {
+	if !isStable {
 		return 1
 	}
 	return int(r.host.config.StagingCode)

@@ -12,7 +12,7 @@ import (
 	"stripeseal/internal/storage/kv"
 )
 
-var oneCodedGroup = clusterOptions{nodeCount: 5, groupCount: 1, level: clustermap.Level2}
+var oneCodedGroup = clusterOptions{nodeCount: 5, groupCount: 1, isCoded: true}
 
 func TestCommitLimit(t *testing.T) {
 	newEntry := func(index uint64, dataCount int, copyIndex uint64) codedEntry {

@@ -14,7 +14,7 @@
 //
 // # Coded entries
 //
-// At feature level 2, a leader with k+2 fast voters splits a payload into k fragments, adds parity,
+// A leader with k+2 fast voters splits a payload into k fragments, adds parity,
 // and sends each voter its own (3+2, or 2+2). With only three, it sends copies as above.
 //
 // Commit rule: a coded entry commits once k+2 voters have stored it, or together with a later copy
@@ -45,7 +45,7 @@
 // for a log that is behind a live voter's report, nor in a term that the report had reached. A voter
 // that cannot read the payload of an uncommitted entry withdraws that part of its reports.
 //
-// While only three voters of a group are live, a node also keeps its position on a capacity disk (rollback marker.go).
+// While only three voters of a group are live, a node also keeps its position on a capacity disk (rollback_marker.go).
 // An uncommitted entry is acknowledged only once the journal's manifest confirms it, so that damage to it is not taken for a torn write.
 //
 // Assumed otherwise: a node on an old disk reaches, within those 300 ms, one peer that heard from it after

@@ -25,9 +25,9 @@ const (
 )
 
 var callTimeouts = map[rpc.Method]time.Duration{
-	rpc.MethodReadPayload: 2 * time.Second, rpc.MethodCheckRemoval: 2 * time.Second,
-	rpc.MethodStorePayload: 10 * time.Second, rpc.MethodQueryHolder: 10 * time.Second,
-	rpc.MethodReadParts: 2 * time.Second, rpc.MethodStoreParts: 10 * time.Second, rpc.MethodQueryTail: 500 * time.Millisecond,
+	rpc.MethodCheckRemoval: 2 * time.Second,
+	rpc.MethodQueryHolder:  10 * time.Second,
+	rpc.MethodReadParts:    2 * time.Second, rpc.MethodStoreParts: 10 * time.Second, rpc.MethodQueryTail: 500 * time.Millisecond,
 	rpc.MethodRaftSnapshot: time.Minute, rpc.MethodEraseJournal: 10 * time.Minute,
 }
 

@@ -19,7 +19,7 @@ const (
 )
 
 // partTag says which part of a payload a voter stores: the whole, or the fragment at one position of
-// a code. A fragment's tag is even, because a leader of level 1 takes an odd byte for a whole copy.
+// a code. A fragment's tag is even.
 type partTag uint8
 
 const (

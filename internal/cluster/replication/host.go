@@ -147,8 +147,6 @@ func Open(config Config) (*Host, error) {
 	}
 	config.Server.HandleMessage(rpc.MethodRaftBatch, h.handleBatch)
 	h.registerHandler(rpc.MethodRaftSnapshot, h.handleSnapshot)
-	h.registerHandler(rpc.MethodReadPayload, h.handleReadPayload)
-	h.registerHandler(rpc.MethodStorePayload, h.handleStorePayload)
 	h.registerHandler(rpc.MethodReadParts, h.handleReadParts)
 	h.registerHandler(rpc.MethodStoreParts, h.handleStoreParts)
 	h.registerHandler(rpc.MethodQueryTail, h.handleQueryTail)

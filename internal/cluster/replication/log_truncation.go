@@ -194,7 +194,7 @@ func (h *Host) handleErase(key replicaKey, reader *wire.Reader) ([]byte, error) 
 	if reader.Err() != nil {
 		return nil, reader.Err()
 	}
-	// A request without a replica ID ends with its recipient, unless an earlier release has sent it.
+	// A request without a replica ID ends with its recipient.
 	if reader.Len() > 0 && readNodeID(reader) != h.config.NodeID {
 		return nil, errors.New("the erase request is for another node")
 	}

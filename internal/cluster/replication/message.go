@@ -79,7 +79,7 @@ const (
 	kindRedundancyCheckRequest
 	// kindReportWithdrawal shortens the log of the sender's kindStateReport to logTerm and index.
 	kindReportWithdrawal
-	// kindCommitNotice says that the entry with logTerm at index commit is committed. Earlier releases ignore it.
+	// kindCommitNotice says that the entry with logTerm at index commit is committed.
 	kindCommitNotice
 )
 

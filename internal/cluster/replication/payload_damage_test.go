@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/journal"
 )
@@ -48,7 +47,7 @@ func TestEveryDetectedCorruptFragmentIsRestored(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1, level: clustermap.Level2}, func(c *testCluster) {
+			runCluster(t, 1, clusterOptions{nodeCount: 5, groupCount: 1, isCoded: true}, func(c *testCluster) {
 				c.commitPuts(0, 1, 30_000)
 				c.sleepFor(2 * time.Second)
 				holder := c.nodes[4]

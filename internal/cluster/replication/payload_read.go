@@ -9,7 +9,6 @@ import (
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/base/wire"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/storage/journal"
 	"stripeseal/internal/transport/rpc"
@@ -244,8 +243,8 @@ func (r *replica) fetchParts(source *peer, reads []payloadRead, verifiesFragment
 		body = wire.AppendUint32(body, read.checksum)
 	}
 	response, err := r.host.callPeer(source, rpc.MethodReadParts, r.key, body)
-	if err != nil && !r.host.config.Maps.GetMap().HasLevel(clustermap.Level2) {
-		return r.fetchLevel1Copies(source, reads, cause)
+	if err != nil {
+		return nil
 	}
 	parts, reader := make([]partRange, len(reads)), wire.NewReader(response)
 	for index := range parts {

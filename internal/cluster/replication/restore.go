@@ -130,10 +130,7 @@ func (a *redundancyCheck) storeParts(memberIndex int, parts []offeredPart) (tags
 		body = append(append(body, appendPartHeader(header, part.tag, part.checksum)), part.content...)
 	}
 	response, err := a.callMember(memberIndex, rpc.MethodStoreParts, body...)
-	if err != nil && !a.replica.host.config.Maps.GetMap().HasLevel(clustermap.Level2) {
-		return a.storeLevel1Copies(memberIndex, parts)
-	}
-	if len(response) != len(parts) {
+	if err != nil || len(response) != len(parts) {
 		return nil
 	}
 	for _, tag := range response {

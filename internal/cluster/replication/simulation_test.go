@@ -166,8 +166,8 @@ func (c *testCluster) runFaultPhase() {
 	}
 }
 
-func runFaultSimulation(t *testing.T, seed uint64, level clustermap.Level) uint64 {
-	options := clusterOptions{nodeCount: 5 + int(seed%4), groupCount: 3, level: level, config: Config{
+func runFaultSimulation(t *testing.T, seed uint64, isCoded bool) uint64 {
+	options := clusterOptions{nodeCount: 5 + int(seed%4), groupCount: 3, isCoded: isCoded, config: Config{
 		StagingCode:     maxDataCount - StagingCode(seed%5/4),
 		JournalCapacity: 1 << (20 + seed/4%3*2), TruncationLogSize: 1 << (12 + seed/12%3*4), SnapshotChunkSize: 100, ScrubInterval: 20 * time.Second,
 	}}
@@ -197,21 +197,21 @@ func runFaultSimulation(t *testing.T, seed uint64, level clustermap.Level) uint6
 }
 
 func TestRandomFaults(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed, clustermap.Level1) })
+	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed, false) })
 }
 
 func TestRandomFaultsWithCodedPayloads(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed, clustermap.Level2) })
+	runSeeds(t, func(t *testing.T, seed uint64) { runFaultSimulation(t, seed, true) })
 }
 
 // In seed 3699, a restarted replica knows one current voter, which is elected after it has reported.
 func TestReporterThatLeadsLaterVerifiesReplica(t *testing.T) {
-	runFaultSimulation(t, 3699, clustermap.Level1)
+	runFaultSimulation(t, 3699, false)
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := uint64(2); seed < 4; seed++ {
-		if first, second := runFaultSimulation(t, seed, clustermap.Level2), runFaultSimulation(t, seed, clustermap.Level2); first != second {
+		if first, second := runFaultSimulation(t, seed, true), runFaultSimulation(t, seed, true); first != second {
 			t.Errorf("seed %d gave trace hashes %x and %x", seed, first, second)
 		}
 	}

@@ -28,7 +28,7 @@ type ReplicaSummary struct {
 	Age *time.Duration `json:"age,omitempty"`
 	// CommitTime is from a committed entry, so the log has every change that was acknowledged before it. It is zero if unknown.
 	CommitTime time.Time `json:"commit_time,omitzero"`
-	// Range is nil for the control group, without HasState, and from an earlier release.
+	// Range is nil for the control group, and without HasState.
 	Range *RangeSummary `json:"range,omitempty"`
 }
 

@@ -27,7 +27,7 @@ func WithFenceCheck(ctx context.Context, check func() error) context.Context {
 }
 
 // WithTargetCheck is WithFenceCheck for a check that reads the keys of the write. A fence does not guard against the writes
-// that were accepted before it, so check runs only once those are applied. A leader of version 2 does not wait for them.
+// that were accepted before it, so check runs only once those are applied.
 func WithTargetCheck(ctx context.Context, check func() error) context.Context {
 	return WithFenceCheck(context.WithValue(ctx, barrierKey{}, true), check)
 }

@@ -5,7 +5,6 @@ import "context"
 type modificationLimitKey struct{}
 
 // WithModificationLimit returns a context whose writes have limit as their protocol.Timing.ModificationLimit.
-// A leader of version 2 ignores it.
 func WithModificationLimit(ctx context.Context, limit int64) context.Context {
 	return context.WithValue(ctx, modificationLimitKey{}, limit)
 }

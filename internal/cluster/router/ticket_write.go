@@ -134,7 +134,7 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 			hasOtherTerm = hasOtherTerm || bodyCount == 1
 		case bodyCount == 1:
 			return encode(id, issued.fence)
-		case bodyCount == 2 && r.maps.GetMap().HasLevel(clustermap.Level2):
+		case bodyCount == 2:
 			// A leader refuses any old fence, such as that of a slow upload.
 			return append(encode(id, fence), protocol.EncodeTicketFence(issued.fence))
 		}
@@ -145,8 +145,8 @@ func (r *Router) writeWithTicket(ctx context.Context, current *TicketRequest, wr
 	if err != nil && hasOtherTerm {
 		return resolveEarlierCopy()
 	}
-	// A probe's refusal is protocol.StatusWrongShard unless the shard has the empty key. To version 2, the second body is invalid.
-	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && (isOutdated || bodyCount == 2 && refusal.Status == protocol.StatusInvalid) {
+	// A probe's refusal is protocol.StatusWrongShard unless the shard has the empty key.
+	if _, isRefusal := errors.AsType[*protocol.Error](err); isRefusal && isOutdated {
 		return nil, errTicketOutdated
 	}
 	return reader, err
@@ -157,7 +157,7 @@ func (r *Router) resolveWrite(ctx context.Context, write Write, fence protocol.F
 	state := r.newRequest(ctx, write.Shard, write.Timeout)
 	// The first probe covers the time since the ticket. The second stops the attempts in flight, whose fences may be newer.
 	for range 2 {
-		// A request without a Timing gets the outcomes of the first release.
+		// At feature level 2, a leader may simplify the outcomes of a request without a Timing.
 		body := append(prependShardID(write.Shard, encodeProbe(fence)), (&protocol.Timing{CallID: 1}).Append(nil))
 		answer, err := state.sendProbe(write, fence, body)
 		if err != nil {

@@ -17,8 +17,6 @@ import (
 // emptyUploadStore supports multipart uploads, and has none.
 type emptyUploadStore struct{ *fakeStore }
 
-func (emptyUploadStore) CheckLargeObjects(context.Context) error { return nil }
-
 func (emptyUploadStore) CreateUpload(context.Context, string, string, client.Attributes) (string, error) {
 	return "", client.ErrNoSuchUpload
 }

@@ -51,8 +51,6 @@ func (f *fakeStore) GetMaxTileSize() int { return fakeMaxTileSize }
 
 func (f *fakeStore) GetMaxObjectSize() int { return fakeMaxTileSize }
 
-func (f *fakeStore) CheckLargeObjects(context.Context) error { return client.ErrTooLarge }
-
 func (f *fakeStore) setFailure(err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -32,8 +32,6 @@ func (s *heldLookupStore) waitForGate() {
 	<-s.gate.Done()
 }
 
-func (s *heldLookupStore) CheckLargeObjects(context.Context) error { return nil }
-
 func (s *heldLookupStore) List(_ context.Context, _ string, options client.ListOptions) (client.ListPage, error) {
 	if options.Limit*infoMemory > unreservedSize {
 		s.waitForGate()

@@ -23,18 +23,6 @@ const (
 	maxCompleteDocumentSize = 400 * client.MaxPartCount
 )
 
-// checkMultipartLevel refuses multipart operations until the cluster's upgrade is finalized.
-func (r *request) checkMultipartLevel() error {
-	if !r.Query.Has(uploadsParameter) && !r.Query.Has(uploadIDParameter) && !r.Query.Has(partNumberParameter) {
-		return nil
-	}
-	err := r.server.store.CheckLargeObjects(r.connection.ctx)
-	if errors.Is(err, client.ErrTooLarge) {
-		return newNotImplemented("a tile holds at most %d bytes, and until 'stripeseal upgrade finalize', multipart upload", r.getTileLimit())
-	}
-	return err
-}
-
 // createUpload serves CreateMultipartUpload.
 func (r *request) createUpload() error {
 	attributes, err := r.parseAttributes()

@@ -19,7 +19,6 @@ const maxReadAttempts = 3
 // ObjectStore is the part of Store for large objects and multipart uploads.
 type ObjectStore interface {
 	GetMaxObjectSize() int
-	CheckLargeObjects(ctx context.Context) error
 	PutObject(ctx context.Context, bucket string, source client.Object) (client.Info, error)
 	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader
 	FindPart(ctx context.Context, bucket string, info client.Info, index int) (offset, length int, err error)

@@ -88,7 +88,7 @@ func TestInvalidBodyStoresNothing(t *testing.T) {
 func TestUnsupportedFeatures(t *testing.T) {
 	gateway := startGateway(t, Config{})
 	for _, request := range []string{
-		"POST /tiles/k?uploads", "PUT /tiles/k?partNumber=1&uploadId=a", "PUT /tiles/k?tagging", "PUT /tiles/k?acl", "GET /tiles/k?acl",
+		"PUT /tiles/k?tagging", "PUT /tiles/k?acl", "GET /tiles/k?acl",
 		"GET /tiles/k?versionId=a", "DELETE /tiles/k?tagging", "DELETE /tiles?policy", "PUT /tiles?versioning", "GET /tiles?versions",
 		"PUT /tiles/k?other=1", "POST /tiles", "PUT /tiles/k?x-amz-acl=public-read",
 	} {

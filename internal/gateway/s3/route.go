@@ -118,9 +118,6 @@ func (r *request) findOperation() *operation {
 
 // route sets r.operation.
 func (r *request) route() error {
-	if err := r.checkMultipartLevel(); err != nil {
-		return err
-	}
 	if r.operation = r.findOperation(); r.operation != nil {
 		return r.checkParameters()
 	}

@@ -22,8 +22,6 @@ type revokingStore struct {
 
 func (*revokingStore) GetMaxObjectSize() int { return 4 * fakeMaxTileSize }
 
-func (*revokingStore) CheckLargeObjects(context.Context) error { return nil }
-
 func (*revokingStore) GetUpload(context.Context, string, string, string) (client.MultipartUpload, error) {
 	return client.MultipartUpload{}, nil
 }

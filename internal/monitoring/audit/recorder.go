@@ -40,8 +40,8 @@ type Sink interface {
 	FlushActs(timeout time.Duration)
 }
 
-// Recorder collects the events of one node. It records nothing if it is nil, before Attach, and below
-// feature level 2. It is safe for concurrent use.
+// Recorder collects the events of one node. It records nothing if it is nil, and before Attach.
+// It is safe for concurrent use.
 type Recorder struct {
 	scheduler sched.Scheduler
 	sink      atomic.Pointer[Sink]
@@ -72,10 +72,7 @@ func (r *Recorder) getMap() *clustermap.Map {
 	if sink == nil {
 		return nil
 	}
-	if clusterMap := (*sink).GetMap(); clusterMap.HasLevel(clustermap.Level2) {
-		return clusterMap
-	}
-	return nil
+	return (*sink).GetMap()
 }
 
 // Add records count events. It does not block before SetWriteThrough, and retains no string of event.

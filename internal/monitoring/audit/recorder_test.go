@@ -35,7 +35,7 @@ var cutTime = time.Date(2030, 1, 31, 8, 0, 0, 0, time.UTC)
 
 func newTestRecorder(scheduler sched.Scheduler) (*Recorder, *fakeSink) {
 	sink := &fakeSink{clusterMap: clustermap.Map{
-		Settings:    clustermap.Settings{Level: clustermap.Level2, ChunkSize: 16 << 10},
+		Settings:    clustermap.Settings{ChunkSize: 16 << 10},
 		Credentials: map[string]clustermap.Credential{"viewer": {Owner: "clinic"}, "job": {}},
 	}}
 	recorder := NewRecorder(scheduler)
@@ -131,14 +131,13 @@ func TestFloodsAreCountedInBoundedSpaceAndSpareOtherCallers(t *testing.T) {
 	}
 }
 
-func TestLevelAndModeSelectWhatIsRecorded(t *testing.T) {
+func TestModeSelectsWhatIsRecorded(t *testing.T) {
 	for _, test := range []struct {
 		settings              clustermap.Settings
 		accessCount, actCount int
 	}{
-		{clustermap.Settings{}, 0, 0},
-		{clustermap.Settings{Level: clustermap.Level2}, 1, 1},
-		{clustermap.Settings{Level: clustermap.Level2, Audit: clustermap.AuditAdmin}, 0, 1},
+		{clustermap.Settings{}, 1, 1},
+		{clustermap.Settings{Audit: clustermap.AuditAdmin}, 0, 1},
 	} {
 		recorder, sink := newTestRecorder(&manualClock{})
 		sink.clusterMap.Settings = test.settings

@@ -28,7 +28,6 @@ var ErrNotAuditor = errors.New("access denied: the audit log needs the verb audi
 
 // Serve adds the methods of the audit log.
 func (w *Writer) Serve(server rpc.Server) {
-	rpc.HandleJSONFrom(server, rpc.MethodDiscardAuditBatch, w.replaceBatch)
 	rpc.HandleJSONFrom(server, rpc.MethodReplaceAuditBatch, w.replaceBatch)
 	rpc.HandleJSON(server, rpc.MethodFlushForPurge, w.serveFlushForPurge)
 	rpc.HandleJSONFrom(server, rpc.MethodLogPurge, w.logPurge)
@@ -56,9 +55,6 @@ func FlushCluster(ctx context.Context, scheduler sched.Scheduler, transport rpc.
 	}
 	if response.Map == nil {
 		return nil, errors.Join(fmt.Errorf("none of %d nodes sent the cluster map", len(addresses)), err)
-	}
-	if !response.Map.HasLevel(clustermap.Level2) {
-		return nil, errors.New("the audit log needs feature level 2; run stripeseal upgrade finalize first")
 	}
 	nodes := response.Map.Nodes
 	failures := make([]error, len(nodes))

@@ -32,6 +32,6 @@ func (w *Writer) logPurge(sender rpc.Sender, receipt protocol.PurgeReceipt) (pro
 		Caller: audit.NewRPCCaller(sender.AccessKey, sender.Source), Action: audit.ActionPurgeReceipt, Outcome: audit.OutcomeOK,
 		Bucket: receipt.Bucket, Slide: receipt.Prefix, IsPrefix: true,
 	}, detail)
-	receipt.IsLogged = clusterMap.HasLevel(clustermap.Level2) && w.flushKinds(flushTimeout, kindActs) == nil
+	receipt.IsLogged = w.flushKinds(flushTimeout, kindActs) == nil
 	return receipt, nil
 }

@@ -27,8 +27,6 @@ const (
 	// batchSizeDivisor leaves space in a tile for one large record, and for the digests that a purge adds.
 	batchSizeDivisor = 16
 	retryInterval    = time.Second
-	// levelPollInterval is how soon a Writer starts after the upgrade to feature level 2.
-	levelPollInterval = 100 * time.Millisecond
 )
 
 // ErrNotStored is the error of Flush.
@@ -81,17 +79,12 @@ func NewWriter(config WriterConfig) *Writer {
 	return &Writer{WriterConfig: config, queueChanged: config.Scheduler.NewSignal(), fileLock: sched.NewSemaphore(config.Scheduler, 1)}
 }
 
-// Start makes the Recorder record, and stores its records from feature level 2 on.
+// Start makes the Recorder record, and stores its records.
 func (w *Writer) Start() {
 	w.Recorder.Attach(w)
-	w.Scheduler.Go(func() {
-		for !w.GetMap().HasLevel(clustermap.Level2) {
-			sched.Sleep(w.Scheduler, levelPollInterval)
-		}
-		w.Scheduler.Go(w.runCuts)
-		w.Scheduler.Go(w.runPuts)
-		w.resumeFromStopFile()
-	})
+	w.Scheduler.Go(w.runCuts)
+	w.Scheduler.Go(w.runPuts)
+	w.Scheduler.Go(w.resumeFromStopFile)
 }
 
 // runCuts starts at a random phase, so that the puts of nodes that start together are spread.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 )
 
@@ -59,9 +58,6 @@ func (s *Service) persistHistory(node *Node) {
 		node.Logger.Warn("the saved samples of the status page's charts are unreadable", "file", historyFileName, "error", err)
 	}
 	for range s.historyChanges {
-		if !node.Maps.GetMap().HasLevel(clustermap.Level2) {
-			continue
-		}
 		if err := s.history.save(node.SSD); err != nil {
 			node.Logger.Warn("the samples of the status page's charts are not saved", "file", historyFileName, "error", err)
 		}

@@ -14,16 +14,6 @@ type Program struct {
 	MaxLevel clustermap.Level `json:"max_level,omitempty"`
 }
 
-// firstRelease is the program of a node whose report has none.
-var firstRelease = Program{Version: "1", MaxLevel: clustermap.Level1}
-
-func (r *NodeReport) getProgram() Program {
-	if r.MaxLevel == 0 {
-		return firstRelease
-	}
-	return r.Program
-}
-
 // GetHighestLevel returns the highest feature level that any reachable node supports.
 func (s *Status) GetHighestLevel() (level clustermap.Level) {
 	for index := range s.Nodes {

@@ -44,9 +44,6 @@ func PlanRebalance(ctx context.Context, scheduler sched.Scheduler, transport rpc
 	if !current.IsServing() {
 		return nil, fmt.Errorf("the cluster does not serve: %s", strings.Join(current.Problems, "; "))
 	}
-	if current.FeatureLevel < clustermap.Level2 {
-		return nil, fmt.Errorf("a rebalance needs feature level %d; run stripeseal upgrade finalize first", clustermap.Level2)
-	}
 	plan := &RebalancePlan{Goal: clustermap.RebalanceGoal{KeepsGeometry: keepsGeometry, FirstNewNode: current.findFirstNewNode()}, status: current}
 	estimates := map[clustermap.ShardID]shard.RebalanceEstimate{}
 	for attempt := 0; len(estimates) < current.ShardCount; attempt++ {

@@ -62,7 +62,7 @@ func (s *Status) addNode(member clustermap.Node, report *NodeReport, record cont
 		node.ClockErrorSeconds = report.ClockError.Seconds()
 		node.SetAside, node.AuditFailure, node.SSDFill = report.SetAside, report.AuditFailure, report.SSDFill
 		node.Certificates = report.Certificates
-		node.Program, node.Refusal = report.getProgram(), report.Refusal
+		node.Program, node.Refusal = report.Program, report.Refusal
 	}
 	for index, counters := range record.GetTotals() {
 		drive := Device{Kind: DeviceCapacity, BytesWritten: BytesByCause{}, BytesRead: BytesByCause{}}

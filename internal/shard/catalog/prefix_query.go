@@ -49,7 +49,7 @@ func (r *PrefixReport) Encode() [][]byte {
 // their prefixes reads: those from the key's locality to the key. isLogged means that one of them has such a delete in its log.
 func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, putKeys []tile.RoutingKey, since time.Duration) (startedBy time.Duration, isLogged bool, _ error) {
 	startedBy = sequencer.Never
-	if len(putKeys) == 0 || mayHaveVersion1Node(clusterMap) {
+	if len(putKeys) == 0 {
 		return startedBy, false, nil
 	}
 	var keys, localities []tile.RoutingKey
@@ -74,12 +74,4 @@ func (r *Registry) FindPrefixDelete(clusterMap *clustermap.Map, bucket string, p
 		}
 	}
 	return startedBy, isLogged, nil
-}
-
-// mayHaveVersion1Node reports whether a catalog shard's leader may lack MethodFindPrefixDelete.
-// A full node of version 1 looks like a later one without a capacity disk. If it is asked, the put is refused.
-func mayHaveVersion1Node(clusterMap *clustermap.Map) bool {
-	return !clusterMap.HasLevel(clustermap.Level2) && slices.ContainsFunc(clusterMap.Nodes, func(node clustermap.Node) bool {
-		return node.CanStoreChunks() && node.CapacityBytes == 0
-	})
 }

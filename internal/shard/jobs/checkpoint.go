@@ -94,15 +94,8 @@ type checkpointPlan struct {
 
 // scheduleCheckpoint starts a run if one is due. The caller holds the runner's lock.
 func (c *Checkpointer) scheduleCheckpoint(clusterMap *clustermap.Map) {
-	if !clusterMap.HasLevel(clustermap.Level2) {
-		c.locks.checkpointedIndex = math.MaxUint64
-		return
-	}
 	c.sealer.scheduleUrgentSeal()
 	status := c.state.GetCheckpointStatus()
-	if c.locks.checkpointedIndex == math.MaxUint64 {
-		c.locks.checkpointedIndex = c.state.GetCommittedIndex()
-	}
 	observation := c.observe(clusterMap, status)
 	c.locks.checkpointedIndex = max(c.locks.checkpointedIndex, observation.CoveredIndex)
 	isDue := c.pacer.Observe(observation) || c.isRequested || c.needsBase

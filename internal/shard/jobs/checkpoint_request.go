@@ -23,14 +23,14 @@ const (
 type CheckpointRequest struct {
 	// mapVersion, unless 0, asks only for a checkpoint of the map, of that version or later.
 	mapVersion uint64
-	// isAwaited means that a free, a purge or a legal hold in the sender waits for the checkpoint. An earlier release omits it.
+	// isAwaited means that a free, a purge or a legal hold in the sender waits for the checkpoint.
 	isAwaited bool
 }
 
 // Decode reads what waitForCheckpoint wrote.
 func (r *CheckpointRequest) Decode(reader *wire.Reader) {
 	r.mapVersion = reader.Uvarint()
-	r.isAwaited = reader.Len() > 0 && reader.Bool()
+	r.isAwaited = reader.Bool()
 }
 
 type checkpointResponse struct {

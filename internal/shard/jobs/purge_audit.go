@@ -15,7 +15,7 @@ type AuditLog interface {
 // redactAuditLog removes the purged names from this shard's part of the log, and returns the nodes that may
 // still hold some. A failure does not keep the purge from erasing the tiles.
 func (p *Purger) redactAuditLog(auditLog AuditLog, request *protocol.PurgeRequest) []clustermap.NodeID {
-	if auditLog == nil || !p.term.Maps.GetMap().HasLevel(clustermap.Level2) {
+	if auditLog == nil {
 		return nil
 	}
 	pending := auditLog.FlushForPurge(request.ID)

@@ -79,12 +79,11 @@ func verifyTiles(tiles []*liveTile) error {
 type stripeLimits struct {
 	geometry          segment.Geometry
 	maxChunkSize      int
-	allowsPartialKeys bool
 	allowsSmallStripe bool
 }
 
 func newStripeLimits(geometry segment.Geometry, clusterMap *clustermap.Map) stripeLimits {
-	return stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize, allowsPartialKeys: clusterMap.HasLevel(clustermap.Level2)}
+	return stripeLimits{geometry: geometry, maxChunkSize: clusterMap.Settings.ChunkSize}
 }
 
 func (s stripeLimits) getCapacity() int { return segment.GetStripeCapacity(s.geometry, s.maxChunkSize) }
@@ -119,7 +118,7 @@ func packStripes(tiles []*liveTile, limits stripeLimits, isEnough func(restBytes
 	}
 	for restBytes, restCount := sumSizes(tiles), len(tiles); restCount > 0 && !isEnough(restBytes, restCount); {
 		chosen := segment.Limits{
-			Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsPartialKeys: limits.allowsPartialKeys, AllowsSmallStripe: limits.allowsSmallStripe,
+			Geometry: limits.geometry, MaxChunkSize: limits.maxChunkSize, AllowsSmallStripe: limits.allowsSmallStripe,
 		}.PackStripe(groups)
 		if len(chosen) == 0 {
 			break

@@ -232,11 +232,8 @@ func (s *splitCopy) run() error {
 		return err
 	}
 	startedAt := s.term.Now()
-	// Children on an earlier release do not learn which staged tiles have overwritten sealed ones.
-	if s.term.Maps.GetMap().HasLevel(clustermap.Level2) {
-		if err := s.splitter.sealer.sealUrgentTiles(); err != nil {
-			return err
-		}
+	if err := s.splitter.sealer.sealUrgentTiles(); err != nil {
+		return err
 	}
 	s.waitForSeals()
 	if err := s.visitChildren((*childCopy).copyRange); err != nil {

@@ -6,7 +6,7 @@ import (
 )
 
 // LoseOperation gives staged tiles no location, because their payloads can never be decoded. They still
-// exist, and reading them gives an error. It needs feature level 2.
+// exist, and reading them gives an error.
 type LoseOperation struct {
 	// Tiles has only Moves, without offsets.
 	Tiles RelocateOperation

@@ -235,7 +235,7 @@ func (o *MapVersionOperation) apply(c *applyContext) WriteResult {
 	return WriteResult{}
 }
 
-// PrefixDeleteOperation puts a prefix delete into the ChangeLog of every replica. It needs feature level 2.
+// PrefixDeleteOperation puts a prefix delete into the ChangeLog of every replica.
 type PrefixDeleteOperation struct {
 	// Key is the catalog key of the prefix.
 	Key tile.RoutingKey

@@ -104,7 +104,7 @@ type Client interface {
 	Write(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
 	// WriteThrough is Write for a chunk that will soon be read. It stays in the node's page cache.
 	WriteThrough(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
-	// WriteReserved is Write beyond the ReserveLevel of cause. A node of an earlier release keeps to that level.
+	// WriteReserved is Write beyond the ReserveLevel of cause.
 	WriteReserved(address string, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (storageEpoch uint64, err error)
 	// Read returns a range without verifying it.
 	Read(address string, extent Extent, priority Priority, cause device.Cause) ([]byte, error)

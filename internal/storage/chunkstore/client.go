@@ -28,9 +28,8 @@ type rpcClient struct {
 	transport rpc.Transport
 	// incarnation is that of the calling node, or 0.
 	incarnation uint64
-	// recipient is the node of BindNode, or 0, and recipientEpoch its storage epoch in the map.
-	recipient      clustermap.NodeID
-	recipientEpoch uint64
+	// recipient is the node of BindNode, or 0.
+	recipient clustermap.NodeID
 }
 
 // NewClient returns a Client that calls nodes through transport.
@@ -44,21 +43,16 @@ func NewNodeClient(transport rpc.Transport, incarnation uint64) Client {
 }
 
 func (c rpcClient) BindNode(node *clustermap.Node) Client {
-	c.recipient, c.recipientEpoch = node.ID, node.StorageEpoch
+	c.recipient = node.ID
 	return c
 }
 
-// checkResponder reads the last field of a response. An earlier release sends none, and is identified by
-// storageEpoch, which is random.
-func (c rpcClient) checkResponder(address string, reader *wire.Reader, storageEpoch uint64) error {
+// checkResponder reads the last field of a response.
+func (c rpcClient) checkResponder(address string, reader *wire.Reader) error {
 	if c.recipient == 0 || reader.Err() != nil {
 		return reader.Err()
 	}
-	if reader.Len() == 0 {
-		if storageEpoch != c.recipientEpoch {
-			return fmt.Errorf("%s has storage epoch %d, but node %d has %d in the cluster map", address, storageEpoch, c.recipient, c.recipientEpoch)
-		}
-	} else if responder := clustermap.NodeID(reader.Uvarint()); responder != c.recipient {
+	if responder := clustermap.NodeID(reader.Uvarint()); responder != c.recipient {
 		return fmt.Errorf("%s is node %d, expected node %d", address, responder, c.recipient)
 	}
 	return nil
@@ -74,7 +68,7 @@ func (c rpcClient) callWithoutResult(address string, method rpc.Method, request 
 		_, _, err := c.FindMissing(address, nil) // Its response has the storage epoch.
 		return err
 	}
-	return c.checkResponder(address, wire.NewReader(response), 0)
+	return c.checkResponder(address, wire.NewReader(response))
 }
 
 func newRequest() []byte { return append(make([]byte, 0, 64), protocolVersion) }
@@ -111,10 +105,7 @@ func (c rpcClient) WriteReserved(address string, id ChunkID, parts [][]byte, che
 	if !errors.Is(err, ErrFull) {
 		return storageEpoch, err
 	}
-	if storageEpoch, err = c.sendChunk(address, rpc.MethodWriteChunkReserved, id, parts, checksum, cause); errors.Is(err, rpc.ErrNotSent) {
-		return 0, ErrFull
-	}
-	return storageEpoch, err
+	return c.sendChunk(address, rpc.MethodWriteChunkReserved, id, parts, checksum, cause)
 }
 
 func (c rpcClient) sendChunk(address string, method rpc.Method, id ChunkID, parts [][]byte, checksum uint32, cause device.Cause) (uint64, error) {
@@ -125,7 +116,7 @@ func (c rpcClient) sendChunk(address string, method rpc.Method, id ChunkID, part
 	}
 	reader := wire.NewReader(response)
 	storageEpoch := reader.Uint64()
-	return storageEpoch, c.checkResponder(address, reader, storageEpoch)
+	return storageEpoch, c.checkResponder(address, reader)
 }
 
 func getReadTimeout(priority Priority) time.Duration {
@@ -143,7 +134,7 @@ func (c rpcClient) Read(address string, extent Extent, priority Priority, cause 
 	request := append(extent.Chunk.Append(newRequest()), byte(priority), byte(cause))
 	request = wire.AppendUvarint(wire.AppendUvarint(request, extent.Offset), extent.Length)
 	if extent.Flow != 0 {
-		request = wire.AppendUint32(request, uint32(extent.Flow)) // A node of feature level 1 ignores it.
+		request = wire.AppendUint32(request, uint32(extent.Flow))
 	}
 	data, err := c.call(address, method, getReadTimeout(priority), request)
 	if err == nil && len(data) != extent.Length {
@@ -194,7 +185,7 @@ func (c rpcClient) FindMissing(address string, ids []ChunkID) (missing []int, st
 		for range reader.Int(len(batch)) {
 			missing = append(missing, start+reader.Int(len(batch)-1))
 		}
-		if err := c.checkResponder(address, reader, epoch); err != nil {
+		if err := c.checkResponder(address, reader); err != nil {
 			return nil, 0, err
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
-	"stripeseal/internal/transport/rpc"
 )
 
 func (n *testNode) requireReadableStart(number int) {
@@ -35,7 +34,7 @@ func TestCorruptChunkIsKeptUntilItIsFreed(t *testing.T) {
 				n.requireReadableStart(number)
 				n.restart()
 			}
-			n.requireError(n.client.(rpcClient).sendIDs(testAddress, rpc.MethodRevokeChunks, makeIDs(number, number+1)), nil)
+			n.requireError(n.store.revokeChunks(makeIDs(number, number+1)), nil)
 			n.requireError(n.client.Erase(testAddress, clustermap.ControlShard), nil)
 			n.requireErased(number)
 			n.writeRange(number, number+1)

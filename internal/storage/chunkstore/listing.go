@@ -23,11 +23,11 @@ type Listing struct {
 	HasFailedDisk bool `json:"has_failed_disk,omitempty"`
 	// Generation is the highest that has written any chunk, of any shard.
 	Generation clustermap.Generation `json:"generation"`
-	// MaxShards has, for each generation, the highest shard that has created a segment in it. An earlier release omits it.
+	// MaxShards has, for each generation, the highest shard that has created a segment in it.
 	MaxShards []clustermap.ShardID `json:"max_shards,omitempty"`
 	// FormatTime is the latest Label.FormatTime of the disks.
 	FormatTime int64 `json:"format_time,omitempty"`
-	// DiskIDs is empty from a Scanner, and from an earlier release.
+	// DiskIDs is empty from a Scanner.
 	DiskIDs []uint64 `json:"disk_ids,omitempty"`
 	// EncodedIDs is the concatenated results of ChunkID.Append.
 	EncodedIDs []byte `json:"ids"`

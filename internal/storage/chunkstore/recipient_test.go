@@ -6,7 +6,6 @@ import (
 	"stripeseal/internal/base/wire"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
-	"stripeseal/internal/transport/rpc"
 )
 
 // callAsBound sends each request whose response is evidence, and returns the errors by method name.
@@ -30,25 +29,6 @@ func TestBoundClientRefusesAnotherNode(t *testing.T) {
 				}
 			}
 			n.requireMissingCount(makeIDs(0, 1), freedCount)
-		}
-	})
-}
-
-func TestBoundClientIdentifiesAnEarlierReleaseByItsEpoch(t *testing.T) {
-	runSimulation(t, 1, 1, func(n *testNode) {
-		const epoch = 5
-		server := n.network.Attach(n.world.NewProcess(), testAddress, "")
-		for method, response := range map[rpc.Method][]byte{
-			rpc.MethodWriteChunk: wire.AppendUint64(nil, epoch), rpc.MethodFindMissingChunks: append(wire.AppendUint64(nil, epoch), 0), rpc.MethodFreeChunks: nil, rpc.MethodEraseChunks: nil,
-		} {
-			server.Handle(method, newHandler(func(*wire.Reader) ([]byte, error) { return response, nil }))
-		}
-		for _, expectedEpoch := range []uint64{epoch, epoch + 1} {
-			for name, err := range callAsBound(n.client, &clustermap.Node{ID: 1, StorageEpoch: expectedEpoch}) {
-				if (err == nil) != (expectedEpoch == epoch) {
-					t.Errorf("%s for epoch %d returned %v in epoch %d", name, expectedEpoch, err, epoch)
-				}
-			}
 		}
 	})
 }

@@ -12,10 +12,7 @@ import (
 
 // A request is protocolVersion (1 byte) and the fields on the left. A response is the fields on
 // the right and then an index in statusErrors (1 byte); after an error it is only that index.
-// Earlier releases neither send nor read the node IDs.
-const (
-	protocolVersion = 1
-)
+const protocolVersion = 1
 
 var (
 	statusErrors = [...]error{nil, ErrMissing, ErrFull, ErrBusy}
@@ -32,7 +29,6 @@ func (s *Store) addHandlers() {
 	server.Handle(rpc.MethodReadChunkVerified, newHandler(s.handleReadVerified))
 	server.Handle(rpc.MethodFreeChunks, s.newFreeHandler(s.freeChunks))
 	server.Handle(rpc.MethodAbandonChunks, s.newFreeHandler(s.abandonChunks))
-	server.Handle(rpc.MethodRevokeChunks, s.newFreeHandler(s.revokeChunks))
 	server.Handle(rpc.MethodEraseChunks, s.newIdentifiedHandler(s.handleErase))
 	server.Handle(rpc.MethodFindMissingChunks, s.newIdentifiedHandler(s.handleFindMissing))
 }
@@ -127,20 +123,14 @@ func (s *Store) handleReadVerified(reader *wire.Reader) ([]byte, error) {
 // newFreeHandler returns the handler of a method whose request is chunk IDs.
 func (s *Store) newFreeHandler(free func(ids []ChunkID) error) rpc.Handler {
 	return s.newIdentifiedHandler(func(reader *wire.Reader) ([]byte, error) {
-		ids := readIDs(reader)
-		if err := reader.Err(); err != nil {
-			return nil, err
-		}
-		// The first release sends no incarnation.
-		if reader.Len() > 0 {
-			if incarnation := reader.Uint64(); s.config.IsRevoked != nil && s.config.IsRevoked(incarnation) {
-				return nil, errors.New("a forced recovery has fenced the sender")
-			}
-		}
-		if reader.Len() > 0 {
-			if recipient := clustermap.NodeID(reader.Uvarint()); recipient != 0 && recipient != s.config.NodeID {
-				return nil, fmt.Errorf("the request is for node %d, but this is node %d", recipient, s.config.NodeID)
-			}
+		ids, incarnation, recipient := readIDs(reader), reader.Uint64(), clustermap.NodeID(reader.Uvarint())
+		switch {
+		case reader.Err() != nil:
+			return nil, reader.Err()
+		case s.config.IsRevoked != nil && s.config.IsRevoked(incarnation):
+			return nil, errors.New("a forced recovery has revoked the sender's incarnation")
+		case recipient != 0 && recipient != s.config.NodeID:
+			return nil, fmt.Errorf("the request is for node %d, but this is node %d", recipient, s.config.NodeID)
 		}
 		return nil, free(ids)
 	})

@@ -42,9 +42,6 @@ type Store struct {
 	tableOwners map[uint64]*capacityDisk
 }
 
-// ChangeEpoch changes Status.StorageEpoch although no chunk is lost. It does not block.
-func (s *Store) ChangeEpoch() { s.changeEpoch() }
-
 func (s *Store) changeEpoch() {
 	// Epochs are not zero, and are exact in a JSON number.
 	s.epoch.Store(s.config.Scheduler.Random()>>12 + 1)

@@ -12,7 +12,6 @@ import (
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/testing/knownbug"
-	"stripeseal/internal/transport/rpc"
 )
 
 func TestWriteIsCheckedAndIdempotent(t *testing.T) {
@@ -178,7 +177,7 @@ func TestRevokeChangesTheEpochOnlyIfAChunkWasHeld(t *testing.T) {
 		n.writeRange(0, 2)
 		for _, isHeld := range []bool{true, false} {
 			epoch := n.store.GetStatus().StorageEpoch
-			n.requireError(n.client.(rpcClient).sendIDs(testAddress, rpc.MethodRevokeChunks, makeIDs(0, 1)), nil)
+			n.requireError(n.store.revokeChunks(makeIDs(0, 1)), nil)
 			if isChanged := n.store.GetStatus().StorageEpoch != epoch; isChanged != isHeld {
 				t.Fatalf("epoch changed: %v, expected %v", isChanged, isHeld)
 			}

@@ -18,8 +18,6 @@ const (
 type Limits struct {
 	Geometry
 	MaxChunkSize int
-	// AllowsPartialKeys needs feature level 2.
-	AllowsPartialKeys bool
 	// AllowsSmallStripe makes PackStripe return a stripe whatever its size and padding.
 	AllowsSmallStripe bool
 }
@@ -27,7 +25,6 @@ type Limits struct {
 // keyBudget chooses the keys of consecutive directory entries. An entry has its tile's whole key if
 // the tiles so far pay for that, and otherwise a prefix, by which the index finds the tile.
 type keyBudget struct {
-	isLimited bool
 	// share is the directory bytes that one byte of tiles pays for.
 	share    float64
 	credit   float64
@@ -36,14 +33,14 @@ type keyBudget struct {
 
 func newKeyBudget(limits Limits) keyBudget {
 	share := maxSealAmplification*float64(limits.DataCount)/float64(limits.GetWidth()) - 1
-	return keyBudget{isLimited: limits.AllowsPartialKeys, share: share, credit: initialKeyCredit}
+	return keyBudget{share: share, credit: initialKeyCredit}
 }
 
 // addTile returns entry as the directory holds it, and the size of the tile with its entry.
 func (b *keyBudget) addTile(entry *Tile) (stored Tile, storedSize int) {
 	stored, storedSize = *entry, getStoredSize(b.previous, entry)
 	b.credit += b.share * float64(entry.Size)
-	if b.isLimited && float64(storedSize-entry.Size) > b.credit {
+	if float64(storedSize-entry.Size) > b.credit {
 		prefixLength, suffixLength := splitKey(b.previous, entry.Key)
 		if length := prefixLength + partialRestLength; length < len(entry.Key)-suffixLength {
 			stored.Key, stored.IsKeyPartial = entry.Key[:length], true

@@ -167,7 +167,7 @@ func BenchmarkPackSmallTiles(b *testing.B) {
 
 func TestLongKeysStayWithinTheAmplificationLimit(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	limits := Limits{Geometry: Geometry{3, 2}, MaxChunkSize: 256 << 10, AllowsPartialKeys: true}
+	limits := Limits{Geometry: Geometry{3, 2}, MaxChunkSize: 256 << 10}
 	for _, test := range []struct {
 		format                 string
 		randomLength, tileSize int

@@ -81,7 +81,6 @@ func listMethodRules() []methodRule {
 		{101 | rpc.Public, nil, "admin", clusterScope},                                                   // methodRecordCounters
 		{112 | rpc.Public, nil, "admin", clusterScope},                                                   // MethodGetReport
 		{118 | rpc.Public, nil, "admin", clusterScope},                                                   // methodReplace
-		{119 | rpc.Public, nil, "admin", clusterScope},                                                   // methodDiscard
 		{120 | rpc.Public, nil, "admin audit", clusterScope},                                             // methodFlush
 		{122 | rpc.Public, nil, "admin", clusterScope},                                                   // methodSumUsage
 		{124 | rpc.Public, nil, "admin", clusterScope},                                                   // MethodEstimateRebalance

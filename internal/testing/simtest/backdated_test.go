@@ -55,14 +55,10 @@ func TestBackdatedPutsKeepTheirTime(t *testing.T) {
 	})
 }
 
-func TestBackdatingNeedsLevel2AndTheVerbAdmin(t *testing.T) {
+func TestBackdatingNeedsTheVerbAdmin(t *testing.T) {
 	t.Parallel()
-	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
+	runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1}, func(r *trial) {
 		backdated := client.Tile{Key: "tile", ModifiedAt: time.UnixMilli(1)}
-		if _, err := r.observer.client.Put(background, simcluster.Bucket, backdated); !errors.Is(err, client.ErrRefused) {
-			r.Fatalf("the error at level 1 is %v", err)
-		}
-		r.Require(r.finalizeUpgrade())
 		credential := clustermap.Credential{SecretKey: "secret-of-the-writer", Verbs: []clustermap.Verb{clustermap.VerbWrite, clustermap.VerbDelete}}
 		_, err := r.Administer(control.AdminRequest{Action: control.CreateCredential, AccessKey: "WRITER", Credential: credential})
 		r.Require(err)

@@ -10,7 +10,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clock"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/testing/simcluster"
 )
@@ -157,20 +156,6 @@ func TestStatusNamesWrongClocks(t *testing.T) {
 		if warnings = r.GetStatus().Warnings; len(warnings) > 0 {
 			r.Fatalf("the warnings are %q after the clocks were corrected", warnings)
 		}
-	})
-}
-
-// A control leader of the first release sends the cutoff of its own clock.
-func TestShardLimitsTheCutoffOfAnOldControlLeader(t *testing.T) {
-	t.Parallel()
-	runTrial(t, simcluster.Options{Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
-		r.setDistantLifecycleRules()
-		r.putSlide("slide", 8)
-		count, err := r.Machines[0].Node.Client.DeletePrefix(background, simcluster.Bucket, "slide", r.Main.WallTime().Add(35*day))
-		if r.Require(err); count > 0 {
-			r.Fatalf("%d fresh tiles have expired", count)
-		}
-		r.verifyCluster()
 	})
 }
 

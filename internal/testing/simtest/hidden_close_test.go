@@ -162,9 +162,9 @@ func TestFastReplicaClockDoesNotHideDelete(t *testing.T) {
 	}
 }
 
-func TestHiddenCloseDoesNotUndoPrefixDeleteAtLevel1(t *testing.T) {
+func TestHiddenCloseDoesNotUndoPrefixDeleteAtLevel2(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
-		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
+		runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level2}}, func(r *trial) {
 			r.Sleep(time.Second)
 			gateway, release := r.Dial(r.Main, "gateway:1"), r.abandonBehindProxy(false)
 			r.Sleep(time.Second)

@@ -14,7 +14,6 @@ import (
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
-	"stripeseal/internal/cluster/control"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
@@ -351,19 +350,4 @@ func TestThousandsOfLegalHoldsSurviveSplitsAndForcedRecovery(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestLegalHoldsAndCreateOnlyCredentialsNeedLevel2(t *testing.T) {
-	t.Parallel()
-	runTrial(t, simcluster.Options{Settings: clustermap.Settings{Level: clustermap.Level1}}, func(r *trial) {
-		credential := clustermap.Credential{SecretKey: simcluster.SecretKey, Verbs: []clustermap.Verb{clustermap.VerbCreate}}
-		for _, err := range []error{
-			r.observer.client.SetLegalHolds(background, simcluster.Bucket, newLegalHold("case-1")),
-			getError(r.Administer(control.AdminRequest{Action: control.CreateCredential, AccessKey: "SCANNER", Credential: credential})),
-		} {
-			if err == nil || !strings.Contains(err.Error(), "upgrade finalize") {
-				r.Fatalf("got the error %v, expected one that asks for the finalization", err)
-			}
-		}
-	})
 }

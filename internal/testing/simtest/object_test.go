@@ -405,17 +405,6 @@ func TestScopesApplyToLargeObjects(t *testing.T) {
 	})
 }
 
-func TestLargeObjectsNeedLevel2(t *testing.T) {
-	t.Parallel()
-	runTrial(t, simcluster.Options{Settings: clustermap.Settings{ChunkSize: 128 << 10, Level: clustermap.Level1}}, func(r *trial) {
-		_, putError := r.observer.client.PutObject(background, simcluster.Bucket, newObject("key", r.newObjectContent(600_000)))
-		_, createError := r.observer.client.CreateUpload(background, simcluster.Bucket, "key", client.Attributes{})
-		if !errors.Is(putError, client.ErrTooLarge) || !errors.Is(createError, client.ErrTooLarge) {
-			r.Fatalf("PutObject returned %v and CreateUpload %v, expected ErrTooLarge", putError, createError)
-		}
-	})
-}
-
 func TestLargeObjectsAreSealedDirectly(t *testing.T) {
 	t.Parallel()
 	options := simcluster.Options{NodeCount: 24, ShardCount: 2, CapacitySize: 64 << 20, Settings: clustermap.Settings{ChunkSize: 2 << 20}}

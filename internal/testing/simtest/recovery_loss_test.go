@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/monitoring/status"
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/checkpoint"
@@ -43,17 +42,18 @@ func (s *recoveryScenario) countChunks() (count int) {
 }
 
 // The two survivors were down while a slide was sealed and a tile was deleted. No checkpoint has that either:
-// level 1 has none, and at level 2 the other members fail before it is due.
+// none is found, or the other members fail before it is due.
 func TestChunksOfLostEntriesStayUntilTheReport(t *testing.T) {
 	t.Parallel()
-	t.Run("level 1", func(t *testing.T) {
-		testChunksOfLostEntries(t, clustermap.Level1, 3*time.Second, "its node last ran with a leader")
+	options := simcluster.Options{NodeCount: 9, ShardCount: 1}
+	t.Run("no checkpoint", func(t *testing.T) {
+		testChunksOfLostEntries(t, hideCheckpoints(options), 3*time.Second, "its node last ran with a leader")
 	})
-	t.Run("level 2", func(t *testing.T) { testChunksOfLostEntries(t, clustermap.Level2, checkpoint.QuietDelay/2, "20") })
+	t.Run("earlier checkpoint", func(t *testing.T) { testChunksOfLostEntries(t, options, checkpoint.QuietDelay/2, "20") })
 }
 
-func testChunksOfLostEntries(t *testing.T, level clustermap.Level, failureDelay time.Duration, lossStart string) {
-	runRecoveryScenario(t, simcluster.Options{NodeCount: 9, ShardCount: 1, Settings: clustermap.Settings{Level: level}}, func(s *recoveryScenario) {
+func testChunksOfLostEntries(t *testing.T, options simcluster.Options, failureDelay time.Duration, lossStart string) {
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
 		stagedBytes, members := s.GetStatus().StagedBytes, s.chooseMembers(1, 5)
 		survivors, lost := members[:2], members[2:]
 		for _, machine := range survivors {

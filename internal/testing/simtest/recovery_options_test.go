@@ -17,9 +17,8 @@ import (
 	"stripeseal/internal/testing/simcluster"
 )
 
-// The recovery of the control group raises the level, which gives shard 1 no checkpoint, in that run or a later one.
 func TestRecoveryEmptiesAShardWithSegmentsOnlyIfItIsAbandoned(t *testing.T) {
-	runRecoveryScenario(t, simcluster.Options{NodeCount: 10, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(s *recoveryScenario) {
+	runRecoveryScenario(t, hideCheckpoints(simcluster.Options{NodeCount: 10}), func(s *recoveryScenario) {
 		chunkCount := s.countChunks()
 		loseSSDs(s.chooseMembers(1, 5))
 		for range 2 {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"stripeseal/client"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/node"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/testing/simcluster"
@@ -56,9 +55,9 @@ func TestRecoveryReadsTheMapInSetAsideState(t *testing.T) {
 	}
 }
 
-// Feature level 1 writes no checkpoint.
-func TestRecoveryAtLevel1ReadsTheMapInSetAsideState(t *testing.T) {
-	runRecoveryScenario(t, simcluster.Options{NodeCount: 5, Settings: clustermap.Settings{Level: clustermap.Level1}}, func(s *recoveryScenario) {
+func TestRecoveryWithoutACheckpointReadsTheMapInSetAsideState(t *testing.T) {
+	rejectCheckpoints := func(config *node.Config) { config.Transport = partRejector{config.Transport, new(true)} }
+	runRecoveryScenario(t, simcluster.Options{NodeCount: 5, Configure: rejectCheckpoints}, func(s *recoveryScenario) {
 		corruptJournals(s.Machines)
 		for _, machine := range s.Machines[2:] {
 			s.Sleep(time.Second)

@@ -244,16 +244,6 @@ func TestRecoveryRefusesGroupsWithAQuorum(t *testing.T) {
 	})
 }
 
-func TestRecoveryRaisesTheFeatureLevel(t *testing.T) {
-	runRecoveryScenario(t, simcluster.Options{Settings: clustermap.Settings{Level: clustermap.Level1}}, func(s *recoveryScenario) {
-		stagedBytes, lost := s.GetStatus().StagedBytes, s.chooseMembers(2, 3)
-		s.failUnderLoad(lost, (*simcluster.Machine).WipeSSD)
-		startIfStopped(lost...)
-		s.runRecovery(true, "The feature level rises to 2")
-		s.verifyRecovered(stagedBytes)
-	})
-}
-
 // No tile may be lost, since the set-aside journals have every fragment.
 func TestRecoveryFromSetAsideState(t *testing.T) {
 	t.Parallel()

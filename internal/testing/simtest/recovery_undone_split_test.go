@@ -20,8 +20,8 @@ func runWithUndoneSplit(t *testing.T, interceptor *callInterceptor, scenario fun
 		splittingOptions.Configure(config)
 		interceptor.configureNode(config)
 	}}
-	options.Settings = clustermap.Settings{Level: clustermap.Level1, ReclaimTime: 10 * time.Second, ChunkSize: 32 << 10}
-	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+	options.Settings = clustermap.Settings{ReclaimTime: 10 * time.Second, ChunkSize: 32 << 10}
+	runRecoveryScenario(t, hideCheckpoints(options), func(s *recoveryScenario) {
 		defer func() { interceptor.intercept = nil }()
 		s.Machines[0].Kill()
 		s.Sleep(2 * failoverTime)

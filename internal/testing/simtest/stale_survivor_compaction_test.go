@@ -9,6 +9,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/node"
 	"stripeseal/internal/testing/simcluster"
 	"stripeseal/internal/transport/rpc"
 )
@@ -17,9 +18,14 @@ import (
 func TestAdoptionSearchesAStripeWithPartlyCommittedMoves(t *testing.T) {
 	const batchCount, batchSize, sealedBatchCount, minEntrySize = 80, 100, 40, 8 << 10
 	var interceptor callInterceptor
-	options := simcluster.Options{NodeCount: 6, ShardCount: 1, Configure: interceptor.configureNode}
-	options.Settings = clustermap.Settings{Level: clustermap.Level1, ReclaimTime: 20 * time.Second, ChunkSize: 128 << 10}
+	rejectsCheckpoints := true
+	options := simcluster.Options{NodeCount: 6, ShardCount: 1, Configure: func(config *node.Config) {
+		interceptor.configureNode(config)
+		config.Transport = partRejector{config.Transport, &rejectsCheckpoints}
+	}}
+	options.Settings = clustermap.Settings{ReclaimTime: 20 * time.Second, ChunkSize: 128 << 10}
 	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		rejectsCheckpoints = true
 		var deletedKeys []string
 		sealed := map[string][][]byte{}
 		for batchIndex := range batchCount {
@@ -61,7 +67,7 @@ func TestAdoptionSearchesAStripeWithPartlyCommittedMoves(t *testing.T) {
 		}
 		index := slices.Index(s.GetAddresses(), survivorAddress)
 		s.Machines[index].Kill()
-		interceptor.intercept = nil
+		interceptor.intercept, rejectsCheckpoints = nil, false
 		loseSSDs(slices.Delete(slices.Clone(s.Machines), index, index+1))
 		startIfStopped(s.Machines[index])
 		s.requireRecovery(true, "it continues from node")

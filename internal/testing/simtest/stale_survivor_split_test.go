@@ -24,8 +24,8 @@ func runWithSurvivorBeforeSplit(t *testing.T, interceptor *callInterceptor, scen
 		interceptor.configureNode(config)
 		config.SplitTileCount = splitTileCount
 	}}
-	options.Settings = clustermap.Settings{Level: clustermap.Level1, RepairDelay: time.Hour, ReclaimTime: 10 * time.Second, ChunkSize: 32 << 10}
-	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+	options.Settings = clustermap.Settings{RepairDelay: time.Hour, ReclaimTime: 10 * time.Second, ChunkSize: 32 << 10}
+	runRecoveryScenario(t, hideCheckpoints(options), func(s *recoveryScenario) {
 		defer func() { interceptor.intercept = nil }()
 		putTiles := func(name string, size int) (keys []string) {
 			for first := 0; first < tileCount; first += batchSize {

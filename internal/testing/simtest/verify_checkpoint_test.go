@@ -35,7 +35,7 @@ func (r *trial) verifyCheckpoints() {
 			}
 		}
 		var err error
-		for index := 0; index < len(current.Shards) && err == nil && current.HasLevel(clustermap.Level2); index++ {
+		for index := 0; index < len(current.Shards) && err == nil; index++ {
 			err = r.compareCheckpoint(&finder, current, &current.Shards[index])
 		}
 		if err == nil {

@@ -9,7 +9,6 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/sched"
-	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/cluster/router"
 	"stripeseal/internal/testing/faulttest/history"
 	"stripeseal/internal/testing/simcluster"
@@ -258,18 +257,10 @@ func (w *workload) writeThroughPausedGateway(ctx context.Context, gateway *calle
 	case 1:
 		_ = w.observer.deleteTiles(ctx, key)
 	default:
-		remote.isBehindProxy = remote.isBehindProxy && w.logsPrefixDeletes()
 		_ = w.observer.deletePrefix(ctx, key[:strings.LastIndex(key, "/")+1])
 	}
 	gateway.process.Resume()
 	finished.Wait(background, w.Main, sched.Forever)
 	_ = w.observer.headTile(ctx, source.Key)
 	recorded.Wait(background, w.Main, sched.Forever)
-}
-
-// logsPrefixDeletes reports whether every node has feature level 2, from which on prefix deletes are logged.
-func (w *workload) logsPrefixDeletes() bool {
-	return !slices.ContainsFunc(w.Machines, func(machine *simcluster.Machine) bool {
-		return machine.Node != nil && !machine.Node.Agent.GetMap().HasLevel(clustermap.Level2)
-	})
 }

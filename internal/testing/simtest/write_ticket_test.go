@@ -88,7 +88,7 @@ func TestWriteWithTicketIsStoppedAtAnyAge(t *testing.T) {
 			return nil
 		},
 	} {
-		for _, settings := range []clustermap.Settings{{Level: clustermap.Level1}, {Level: clustermap.Level2}} {
+		for _, settings := range []clustermap.Settings{{Level: clustermap.Level2}, {Level: clustermap.Level3}} {
 			t.Run(fmt.Sprintf("%s, level %d", name, settings.Level), func(t *testing.T) {
 				runTrial(t, simcluster.Options{NodeCount: 5, ShardCount: 1, Settings: settings}, func(r *trial) {
 					write := r.newTicketWrite()

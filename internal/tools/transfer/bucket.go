@@ -82,11 +82,6 @@ func (i *bucketImporter) prepareImport(ctx context.Context) error {
 	if err := i.checkSource(ctx); err != nil {
 		return err
 	}
-	if err := i.store.CheckLargeObjects(ctx); errors.Is(err, client.ErrTooLarge) {
-		return errors.New("the destination keeps modification times only after 'stripeseal upgrade finalize'")
-	} else if err != nil {
-		return fmt.Errorf("check the feature level of the destination: %w", err)
-	}
 	bucket, err := i.store.GetBucket(ctx, i.Destination.Bucket)
 	if errors.Is(err, client.ErrNoSuchBucket) {
 		if err = nil; i.OnDryRun == nil {

@@ -6,7 +6,6 @@ import "stripeseal/internal/base/wire"
 const MaxDeletedLocalityCount = 1024
 
 // DeleteLocalitiesRequest is a DeletePrefixRequest for many small localities that start in one shard.
-// It needs feature level 2.
 type DeleteLocalitiesRequest struct {
 	ID               RequestID
 	Fence            Fence

@@ -27,7 +27,7 @@ type ListLegalHoldsRequest struct {
 	IsPartial  bool `json:"is_partial,omitempty"`
 }
 
-// Protection keeps a Mutation from changing an existing tile. It needs feature level 2.
+// Protection keeps a Mutation from changing an existing tile.
 type Protection uint8
 
 // The protections, which differ only in their outcome.

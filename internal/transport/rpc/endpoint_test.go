@@ -381,7 +381,7 @@ func TestTruncatedRequestReleasesItsAdmission(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := authenticateAsDialer(stream, "", "node secret", func() {}); err != nil {
+	if err := authenticateAsDialer(stream, offeredVersion, "", "node secret", func() {}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := stream.Write(frameHeader{size: 1 << 20, kind: frameRequest, method: methodNodeEcho}.append(nil)); err != nil {

@@ -22,9 +22,12 @@ import (
 //
 // A proof is the HMAC-SHA256, under the shared secret, of the sender's role, the first two
 // messages and the TLS exporter value. The acceptor reveals its proof only to a valid dialer.
-// The acceptor of feature level 1 closes the connection unless the dialer's version is 1.
 const (
-	protocolVersion    = 1
+	protocolVersion = 1
+	// offeredVersion is the dialer's highest version. It equals protocolVersion in all but its number, which the
+	// nodes of release 1 refuse. They could misread what this release sends.
+	offeredVersion = 2
+
 	protocolMagic      = "SSRP"
 	nonceSize          = 32
 	helloSize          = 1 + len(protocolMagic) + nonceSize + 1
@@ -33,6 +36,15 @@ const (
 
 	roleDialer   = "dialer"
 	roleAcceptor = "acceptor"
+)
+
+var (
+	// ErrUnsupportedRelease means that the peer is too old to run beside this program.
+	ErrUnsupportedRelease = errors.New("the node runs an unsupported release")
+	// ErrVersion1Peer is the ErrUnsupportedRelease that the handshake detects.
+	ErrVersion1Peer = fmt.Errorf("%w: version 1", ErrUnsupportedRelease)
+
+	errNoVerdict = errors.New("handshake ended without a verdict")
 )
 
 func appendNonce(buffer []byte) []byte {
@@ -75,8 +87,8 @@ func computeProof(secret, role string, transcript []byte) []byte {
 }
 
 // authenticateAsDialer calls onProgress when the peer's first message arrives.
-func authenticateAsDialer(stream net.Conn, accessKey, secret string, onProgress func()) error {
-	hello := appendNonce(append([]byte{protocolVersion}, protocolMagic...))
+func authenticateAsDialer(stream net.Conn, version byte, accessKey, secret string, onProgress func()) error {
+	hello := appendNonce(append([]byte{version}, protocolMagic...))
 	hello = append(append(hello, byte(len(accessKey))), accessKey...)
 	challenge, err := exchangeMessages(stream, hello, 1+nonceSize)
 	if err != nil {
@@ -93,7 +105,7 @@ func authenticateAsDialer(stream net.Conn, accessKey, secret string, onProgress 
 	verdict, err := exchangeMessages(stream, computeProof(secret, roleDialer, transcript), 1+sha256.Size)
 	switch {
 	case err != nil:
-		return fmt.Errorf("handshake: %w", err)
+		return fmt.Errorf("%w: %w", errNoVerdict, err)
 	case verdict[0] != 1:
 		return fmt.Errorf("%w: peer rejected the credential", ErrDenied)
 	case !hmac.Equal(verdict[1:], computeProof(secret, roleAcceptor, transcript)):

@@ -1,7 +1,8 @@
 package rpc
 
 // This file is the table of all methods. The flags are part of a method's value. A new method takes the next
-// free number of its block, and the value of a released method is never reused.
+// free number of its block, and the value of a released method is never reused. The numbers 34, 35, 72 and 119
+// are retired.
 
 // Calls of clients to a shard leader: 1 to 15, 141 and 200 to 219. The messages are in package protocol.
 const (
@@ -35,8 +36,6 @@ const (
 const (
 	MethodRaftBatch    = Method(32)
 	MethodRaftSnapshot = 33 | Bulk
-	MethodReadPayload  = Method(34)
-	MethodStorePayload = 35 | Bulk
 	MethodQueryHolder  = Method(36)
 	MethodCheckRemoval = Method(37)
 	MethodEraseJournal = Method(38)
@@ -55,7 +54,6 @@ const (
 	MethodFindMissingChunks  = Method(69) // count, IDs -> epoch, count, indexes, node
 	MethodEraseChunks        = Method(70) // shard -> node
 	MethodAbandonChunks      = Method(71) // as MethodFreeChunks
-	MethodRevokeChunks       = Method(72) // as MethodFreeChunks; only earlier releases send it
 	MethodWriteChunkThrough  = 73 | Bulk  // as MethodWriteChunk
 	MethodWriteChunkReserved = 74 | Bulk  // as MethodWriteChunk
 	// MethodRelayChunkRead reads a chunk for a node that cannot reach its holder. The request is the
@@ -91,7 +89,6 @@ const (
 	MethodGetReport          = 112 | Public // ReportRequest -> NodeReport
 	MethodGetMetricHistory   = Method(113)  // nothing -> []sample
 	MethodReplaceAuditBatch  = 118 | Public // the batch's key -> replacement
-	MethodDiscardAuditBatch  = 119 | Public // as MethodReplaceAuditBatch
 	MethodFlushAuditLog      = 120 | Public // flushRequest -> nothing
 	MethodReload             = Method(120)  // nothing -> ReloadResult
 	MethodLogPurge           = 121 | Public // PurgeReceipt -> PurgeReceipt, as the audit log has it

@@ -84,6 +84,23 @@ func openConnection(endpoint *Endpoint, address, secret string) *outgoingConnect
 }
 
 func (c *outgoingConnection) dial(ctx context.Context, address string) (*socket, error) {
+	socket, err := c.dialVersion(ctx, address, offeredVersion)
+	if !errors.Is(err, errNoVerdict) {
+		return socket, err
+	}
+	// A node of release 1 gives no reason, so it is recognized by accepting only protocolVersion.
+	probe, probeErr := c.dialVersion(ctx, address, protocolVersion)
+	if probeErr != nil {
+		return nil, err
+	}
+	probe.close()
+	if socket, err = c.dialVersion(ctx, address, offeredVersion); errors.Is(err, errNoVerdict) {
+		return nil, ErrVersion1Peer
+	}
+	return socket, err
+}
+
+func (c *outgoingConnection) dialVersion(ctx context.Context, address string, version byte) (*socket, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAliveIdle}
 	stream, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -91,14 +108,14 @@ func (c *outgoingConnection) dial(ctx context.Context, address string) (*socket,
 		return nil, errors.New(err.Error())
 	}
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	socket, err := c.authenticate(stream.(*net.TCPConn), address)
+	socket, err := c.authenticate(stream.(*net.TCPConn), address, version)
 	if err != nil {
 		stream.Close()
 	}
 	return socket, err
 }
 
-func (c *outgoingConnection) authenticate(tcp *net.TCPConn, address string) (*socket, error) {
+func (c *outgoingConnection) authenticate(tcp *net.TCPConn, address string, version byte) (*socket, error) {
 	config := &c.endpoint.config
 	if err := tcp.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
@@ -118,7 +135,7 @@ func (c *outgoingConnection) authenticate(tcp *net.TCPConn, address string) (*so
 	if err != nil {
 		return nil, err
 	}
-	if err := authenticateAsDialer(socket.getStream(), config.AccessKey, c.secret, func() { c.recordRead(false) }); err != nil {
+	if err := authenticateAsDialer(socket.getStream(), version, config.AccessKey, c.secret, func() { c.recordRead(false) }); err != nil {
 		return nil, err
 	}
 	c.recordRead(false)

@@ -2,54 +2,19 @@ package control
 
 import (
 	"errors"
-	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"stripeseal/internal/base/sched"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/storage/device"
 	"stripeseal/internal/transport/protocol"
-	"stripeseal/internal/transport/rpc"
 )
 
-func TestRestrictedCredentialIsNotSentToLevel1Cluster(t *testing.T) {
-	// This node answers as the first release does: it accepts a credential whose restrictions it does not know.
-	node, err := rpc.NewEndpoint(rpc.Config{ListenAddress: "127.0.0.1:0", NodeSecret: "secret"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer node.Close()
-	var createdCount atomic.Int64
-	rpc.HandleJSON(node, rpc.MethodGetMap, func(string, protocol.GetMapRequest) (protocol.MapResponse, error) {
-		return protocol.MapResponse{Map: &clustermap.Map{Version: 1}}, nil
-	})
-	rpc.HandleJSON(node, rpc.MethodAdminister, func(string, AdminRequest) (AdminResponse, error) {
-		createdCount.Add(1)
-		return AdminResponse{}, nil
-	})
-	createCredential := func(credential clustermap.Credential) error {
-		_, err := Administer(t.Context(), sched.Real{}, node, []string{node.GetAddress()}, AdminRequest{Action: CreateCredential, Credential: credential})
-		return err
-	}
-	for _, credential := range []clustermap.Credential{
-		{ExpiresAt: time.Now().Add(time.Hour)}, {ReadRate: 1}, {ReadClass: clustermap.ReadClassBulk}, {MaxTokenLifetime: time.Minute}, {Owner: "contractor"},
-	} {
-		if err := createCredential(credential); err == nil || !strings.Contains(err.Error(), "feature level 2") {
-			t.Errorf("creating %+v returned %v, expected an error that names the feature level", credential, err)
-		}
-	}
-	if err := createCredential(clustermap.Credential{}); err != nil || createdCount.Load() != 1 {
-		t.Errorf("created %d credentials with error %v, expected only the unrestricted one", createdCount.Load(), err)
-	}
-}
-
-func TestFirstReleaseNodeLosesCredentialsAfterFinalization(t *testing.T) {
+func TestNodeOfVersion1LosesItsCredentials(t *testing.T) {
 	const nodeID = 7
 	cached := newTestState(t, 8, 1, 4)
 	cached.Settings.Level = clustermap.Level1
-	finalized := mustApply(t, cached)(planLevelChange(cached, cached, clustermap.Level2))
+	finalized := mustApply(t, cached)(cached.newDelta(), nil)
 	for _, current := range []*state{finalized, mustApply(t, finalized)(planNodeChange(finalized, RemoveNode, nodeID))} {
 		agent := &Agent{identity: Identity{ClusterID: current.ClusterID}}
 		agent.state.Store(current)

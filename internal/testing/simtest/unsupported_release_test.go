@@ -1,0 +1,108 @@
+package simtest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"stripeseal/internal/cluster/clustermap"
+	"stripeseal/internal/node"
+	"stripeseal/internal/testing/simcluster"
+	"stripeseal/internal/transport/rpc"
+)
+
+// probeEdit replaces text in the probes of the node at address, so that it appears to run another release.
+type probeEdit struct{ address, text, replacement string }
+
+type probeEditor struct {
+	rpc.Transport
+	*probeEdit
+}
+
+func (p probeEditor) Call(ctx context.Context, address string, method rpc.Method, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	response, err := p.Transport.Call(ctx, address, method, timeout, body...)
+	if method == rpc.MethodGetMembership && address == p.address {
+		response = bytes.ReplaceAll(response, []byte(p.text), []byte(p.replacement))
+	}
+	return response, err
+}
+
+func (e *probeEdit) buildOptions() simcluster.Options {
+	return simcluster.Options{
+		Seed: 1, NodeCount: 5, ShardCount: 1, Settings: clustermap.Settings{Level: clustermap.Level2},
+		Configure: func(config *node.Config) { config.Transport = probeEditor{config.Transport, e} },
+	}
+}
+
+func (s *recoveryScenario) requireLevel(expected clustermap.Level) {
+	s.T.Helper()
+	if level := s.findNewestMap().Settings.Level; level != expected {
+		s.Fatalf("the feature level is %d, expected %d", level, expected)
+	}
+}
+
+// Node 2 has a copy, and node 5 is empty.
+func TestRecoveryRefusesANodeOfAnUnsupportedRelease(t *testing.T) {
+	var edit probeEdit
+	runRecoveryScenario(t, edit.buildOptions(), func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		loseSSDs(s.Machines[2:])
+		for _, id := range []int{2, 5} {
+			edit = probeEdit{s.Machines[id-1].Address, `"continues_stale_logs":`, `"unknown":`}
+			s.requireRefusal(fmt.Sprintf("node %d (%s): %v", id, edit.address, rpc.ErrUnsupportedRelease))
+		}
+		if generation := s.findNewestMap().GetShard(1).Recovery.Generation; generation != 0 {
+			s.Fatalf("shard 1 has generation %d after the refusals, expected 0", generation)
+		}
+		edit = probeEdit{}
+		s.requireRecovery(true, "it continues from node")
+		s.verifyAfterUndo(stagedBytes)
+	})
+}
+
+func TestRecoveryKeepsTheLevelThatASurvivingSSDConfirms(t *testing.T) {
+	runRecoveryScenario(t, new(probeEdit).buildOptions(), func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		loseSSDs(s.Machines[1:])
+		s.requireRecovery(true, "Recovered groups")
+		s.verifyAfterUndo(stagedBytes)
+		s.requireLevel(clustermap.Level2)
+	})
+}
+
+func TestRecoveryKeepsTheLevelWhileANodeRunsThePreviousRelease(t *testing.T) {
+	var edit probeEdit
+	runRecoveryScenario(t, edit.buildOptions(), func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		edit = probeEdit{s.Machines[3].Address, fmt.Sprint(`"max_level":`, clustermap.LatestLevel), `"max_level":2`}
+		loseSSDs(s.Machines)
+		command := s.newCommand(&strings.Builder{})
+		command.Transport = probeEditor{s.Network.Attach(s.Main, "operator:1", ""), &edit}
+		command.NodeSecrets = []string{simcluster.NodeSecret}
+		s.Require(command.Recover(background, true))
+		s.verifyAfterUndo(stagedBytes)
+		s.requireLevel(clustermap.Level2)
+	})
+}
+
+// The last checkpoint of the map precedes the finalization.
+func TestRecoveryRepeatsALostFinalization(t *testing.T) {
+	isFailing, options := false, new(probeEdit).buildOptions()
+	options.Configure = func(config *node.Config) { config.Transport = partRejector{config.Transport, &isFailing} }
+	runRecoveryScenario(t, options, func(s *recoveryScenario) {
+		stagedBytes := s.waitForCheckpoints().StagedBytes
+		isFailing = true
+		s.Require((&trial{Cluster: s.Cluster}).finalizeUpgrade())
+		loseSSDs(s.Machines)
+		isFailing = false
+		output, err := s.recoverAsNode(true, simcluster.NodeSecret)
+		if s.Require(err); !strings.Contains(output, "The feature level rises") {
+			s.Fatalf("the plan does not mention the feature level:\n%s", output)
+		}
+		s.verifyAfterUndo(stagedBytes)
+		s.requireLevel(clustermap.LatestLevel)
+	})
+}
