@@ -92,7 +92,11 @@ func (r *request) listTiles() error {
 	response.Prefix, response.Delimiter = response.encodeKey(options.Prefix), response.encodeOptionalKey(options.Delimiter)
 	response.addPage(page, !isVersion2 || r.Query.Get("fetch-owner") == "true")
 	if !isVersion2 {
-		response.Marker, response.NextMarker = new(response.encodeKey(options.StartAfter)), response.encodeOptionalKey(page.NextStartAfter)
+		response.Marker = new(response.encodeKey(options.StartAfter))
+		// Without a delimiter, S3 omits NextMarker, and clients continue after the last key.
+		if options.Delimiter != "" {
+			response.NextMarker = response.encodeOptionalKey(page.NextStartAfter)
+		}
 		return r.writeListing(response)
 	}
 	response.KeyCount = new(len(page.Tiles) + len(page.CommonPrefixes))
