@@ -181,7 +181,7 @@ func isHeaderParameter(name string) bool {
 // check the further keys that they access.
 func (r *request) authorize() error {
 	switch {
-	case r.authorization.IsVersion2() && slices.Contains(r.operation.parameters, "prefix") && !r.isWholeBucketListing():
+	case r.authorization.IsVersion2() && slices.Contains(r.operation.parameters, "prefix"):
 		return sigv4.ErrUnsignedPrefix
 	case r.hasUnsignedKeys():
 		return errUnsignedKeys
@@ -210,9 +210,4 @@ func (r *request) checkScope(verb clustermap.Verb, bucket, key string) error {
 func (r *request) hasUnsignedKeys() bool {
 	hasKeysInBody := r.Method == http.MethodPost && (r.operation.subresource == archiveParameter || r.operation.subresource == "delete")
 	return hasKeysInBody && sigv4.IsPresigned(r.Query) && !r.authorization.HasSignedDigest(&r.Request)
-}
-
-// isWholeBucketListing is true only for the bare path of a bucket. boto3 signs a final slash, with or without a prefix.
-func (r *request) isWholeBucketListing() bool {
-	return r.bucket != "" && r.Path == "/"+r.bucket && r.operation.subresource == "" && r.Query.Get("prefix") == ""
 }

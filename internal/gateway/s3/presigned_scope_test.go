@@ -6,8 +6,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"testing"
-
-	"stripeseal/internal/testing/knownbug"
 )
 
 func TestHolderOfPresignedURLCannotChooseKeys(t *testing.T) {
@@ -53,13 +51,9 @@ func TestVersion2URLCannotMergeOverrides(t *testing.T) {
 }
 
 // Without its prefix, the URL is byte for byte that of the whole bucket's listing.
-func TestKnownBugVersion2ListingOfBarePathLosesItsPrefix(t *testing.T) {
+func TestVersion2ListingOfBarePathIsRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "the URL lists the whole bucket", func(t *testing.T) {
-		gateway, target := startGateway(t, Config{}), "/tiles?"+presignVersion2(adminKey, "GET", "/tiles")
-		gateway.checkRequest("403 AccessDenied", "", "GET", target+"&prefix=study-1/", "")
-		if gateway.sendText(gateway.formatHead("", "GET", target)).outcome == "200" {
-			t.Error("without its prefix, the URL lists the whole bucket")
-		}
-	})
+	gateway, target := startGateway(t, Config{}), "/tiles?"+presignVersion2(adminKey, "GET", "/tiles")
+	gateway.checkRequest("403 AccessDenied", "", "GET", target+"&prefix=study-1/", "")
+	gateway.checkRequest("403 AccessDenied", "", "GET", target, "")
 }

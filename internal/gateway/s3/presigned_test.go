@@ -77,9 +77,6 @@ func TestVersion2URLCannotList(t *testing.T) {
 		gateway.checkRequest("403 AccessDenied", "", "GET", target, "")
 		gateway.checkRequest("403 AccessDenied", "", "GET", target+"&prefix=study-1/", "")
 	}
-	whole := "/tiles?" + presignVersion2(adminKey, "GET", "/tiles")
-	gateway.checkRequest("200", "", "GET", whole, "")
-	gateway.checkRequest("403 AccessDenied", "", "GET", whole+"&prefix=study-1/", "")
 	gateway.checkRequest("200", "", "GET", gateway.presignVersion4(adminKey, "GET", "/tiles?prefix=study-1"), "")
 	gateway.checkRequest("200", "", "HEAD", "/tiles?"+presignVersion2(adminKey, "HEAD", "/tiles/"), "")
 	gateway.checkRequest("403 SignatureDoesNotMatch", "", "GET", "/tiles/k?"+presignVersion2(adminKey, "GET", "/tiles/k/"), "")

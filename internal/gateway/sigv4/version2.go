@@ -47,10 +47,6 @@ func verifyVersion2(request *Request, signature, secretKey string) error {
 	err := checkSignature(signVersion2(request, request.Path, secretKey), signature)
 	if err != nil && request.HostBucket == "" && strings.Count(request.Path, "/") == 1 {
 		err = checkSignature(signVersion2(request, request.Path+"/", secretKey), signature)
-		hasSubresource := slices.ContainsFunc(slices.Concat(version2Subresources, request.Subresources), request.Query.Has)
-		if err == nil && request.Method == "GET" && !hasSubresource {
-			return ErrUnsignedPrefix
-		}
 	}
 	return err
 }
