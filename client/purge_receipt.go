@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"slices"
-	"strings"
 	"time"
 
 	"stripeseal/internal/base/tile"
@@ -61,7 +60,7 @@ func listRemovedIDs(clusterMap *clustermap.Map) (ids []int) {
 func listBoundaryShards(clusterMap *clustermap.Map, receipt *PurgeReceipt) (ids []int) {
 	for _, shard := range clusterMap.Shards {
 		bucket, name := shard.Range.Start.SplitBoundary()
-		isSelected := strings.HasPrefix(name, receipt.Prefix) && (!receipt.IsWholeName || tile.Scope(receipt.Prefix).Contains(name))
+		isSelected := tile.Selection{Prefix: receipt.Prefix, IsPartial: !receipt.IsWholeName}.Contains(name)
 		if name != "" && tile.GetOwnerBucket(bucket) == receipt.Bucket && (isSelected || name+"/" == receipt.Prefix) {
 			ids = append(ids, int(shard.ID))
 		}

@@ -83,7 +83,7 @@ func (c *deleteCommand) askConfirmation(ctx context.Context) error {
 }
 
 func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.Client) (deletedCount int, err error) {
-	keys, prefixes := c.expandSelection()
+	keys, prefixes := c.getSelection().Expand()
 	// A whole name takes several requests, and a hold may forbid only a later one.
 	if len(keys)+len(prefixes) > 1 {
 		if err := connection.CheckDeletable(ctx, client.LegalHold{Bucket: c.Bucket, Prefix: c.Prefix}); err != nil {
@@ -112,7 +112,7 @@ func (c *deleteCommand) deleteSelection(ctx context.Context, connection *client.
 
 // checkPartialMatch fails if --prefix is only a part of names, so that a script that means those notices.
 func (c *deleteCommand) checkPartialMatch(ctx context.Context, connection *client.Client) error {
-	if keys, _ := c.expandSelection(); len(keys) == 0 {
+	if keys, _ := c.getSelection().Expand(); len(keys) == 0 {
 		return nil
 	}
 	page, err := connection.List(ctx, c.Bucket, client.ListOptions{Prefix: c.Prefix, Limit: 1})

@@ -23,7 +23,7 @@ const (
 
 type importCommand struct {
 	connectionFlags
-	Source      string            `arg:"" name:"source" help:"A directory, or s3://BUCKET[/PREFIX] of another store. A key is the destination's PREFIX/ and the path below the source."`
+	Source      string            `arg:"" name:"source" help:"A directory, or s3://BUCKET[/PREFIX] of another store. A key is the destination's PREFIX/ and the path below the source. From s3://BUCKET/NAME to BUCKET/NAME, the key NAME, NAME.dzi and NAME_files/ are copied too."`
 	Destination transfer.Location `arg:"" name:"bucket[/prefix]" help:"Destination. The bucket is created if needed."`
 	sourceFlags `group:"For an s3:// source:"`
 }

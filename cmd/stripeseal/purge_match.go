@@ -33,7 +33,7 @@ func (c *purgeCommand) isCatalogDirectory() bool { return tile.GetLocalityPrefix
 
 // checkSelectionKnown returns nil if the cluster confirms that a selected directory has had tiles.
 func (c *purgeCommand) checkSelectionKnown(ctx context.Context, connection *client.Client) error {
-	_, prefixes := c.expandSelection()
+	_, prefixes := c.getSelection().Expand()
 	for _, prefix := range prefixes {
 		isKnown, err := connection.IsDirectoryKnown(ctx, c.Bucket, prefix)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"stripeseal/client"
 	"stripeseal/internal/base/tile"
+	"stripeseal/internal/tools/transfer"
 )
 
 // prefixFlags selects the tiles of a bucket.
@@ -28,41 +29,20 @@ func (f *prefixFlags) dialForPrefix(ctx context.Context) (*client.Client, error)
 	return f.dial(ctx)
 }
 
-// expandSelection returns the selected keys and key prefixes.
-func (f *prefixFlags) expandSelection() (keys, prefixes []string) {
-	if f.IsPartial {
-		return nil, []string{f.Prefix}
-	}
-	return tile.Scope(f.Prefix).Expand()
+func (f *prefixFlags) getSelection() tile.Selection {
+	return tile.Selection{Prefix: f.Prefix, IsPartial: f.IsPartial}
 }
 
 // visitTiles calls visit for each selected tile, until it returns false.
 func (f *prefixFlags) visitTiles(ctx context.Context, connection *client.Client, visit func(client.Info) bool) error {
-	keys, prefixes := f.expandSelection()
-	for _, key := range keys {
-		info, err := connection.Head(ctx, f.Bucket, key)
-		if errors.Is(err, client.ErrNotFound) {
-			continue
-		}
-		if err != nil || !visit(info) {
+	for tiles, err := range transfer.ListSelection(ctx, connection, f.Bucket, f.getSelection()) {
+		if err != nil {
 			return err
 		}
-	}
-	for _, prefix := range prefixes {
-		for options := (client.ListOptions{Prefix: prefix}); ; {
-			page, err := connection.List(ctx, f.Bucket, options)
-			if err != nil {
-				return err
+		for _, info := range tiles {
+			if !visit(info) {
+				return nil
 			}
-			for _, info := range page.Tiles {
-				if !visit(info) {
-					return nil
-				}
-			}
-			if page.NextStartAfter == "" {
-				break
-			}
-			options.StartAfter = page.NextStartAfter
 		}
 	}
 	return nil

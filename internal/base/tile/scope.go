@@ -15,7 +15,8 @@ var (
 	scopeDirectorySuffixes = []string{"/", "_files/"}
 )
 
-func (s Scope) isDirectory() bool { return s == "" || strings.HasSuffix(string(s), "/") }
+// IsDirectory reports whether the scope selects exactly the keys that start with it.
+func (s Scope) IsDirectory() bool { return s == "" || strings.HasSuffix(string(s), "/") }
 
 // Contains reports whether the scope selects key.
 func (s Scope) Contains(key string) bool {
@@ -26,14 +27,14 @@ func (s Scope) Contains(key string) bool {
 // ContainsPrefix reports whether the scope selects every key that starts with prefix.
 func (s Scope) ContainsPrefix(prefix string) bool {
 	suffix, hasName := strings.CutPrefix(prefix, string(s))
-	return hasName && (s.isDirectory() || slices.ContainsFunc(scopeDirectorySuffixes, func(directory string) bool {
+	return hasName && (s.IsDirectory() || slices.ContainsFunc(scopeDirectorySuffixes, func(directory string) bool {
 		return strings.HasPrefix(suffix, directory)
 	}))
 }
 
 // Expand returns the scope as single keys and key prefixes, which do not overlap.
 func (s Scope) Expand() (keys, prefixes []string) {
-	if s.isDirectory() {
+	if s.IsDirectory() {
 		return nil, []string{string(s)}
 	}
 	return s.appendSuffixes(scopeKeySuffixes), s.appendSuffixes(scopeDirectorySuffixes)

@@ -30,10 +30,7 @@ type LegalHold struct {
 
 // Expand returns the held keys as single keys and key prefixes.
 func (h *LegalHold) Expand() (keys, prefixes []string) {
-	if h.IsPartial {
-		return nil, []string{h.Prefix}
-	}
-	return tile.Scope(h.Prefix).Expand()
+	return tile.Selection{Prefix: h.Prefix, IsPartial: h.IsPartial}.Expand()
 }
 
 // Overlaps reports whether the hold has one of keys, or a key that starts with one of prefixes.

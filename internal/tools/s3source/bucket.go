@@ -142,6 +142,9 @@ func getStatusCode(err error) int {
 	return 0
 }
 
+// IsDenied reports whether the source has refused a request with the status 403.
+func IsDenied(err error) bool { return getStatusCode(err) == http.StatusForbidden }
+
 // isRetryable takes a failed request. One with the status 200 had a truncated or malformed body.
 func isRetryable(err error) bool {
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {

@@ -14,6 +14,7 @@ import (
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
 )
 
 const pageSize = 1000
@@ -80,6 +81,29 @@ func (b *Bucket) FindKey(ctx context.Context, key string) (*Entry, error) {
 	return nil, nil
 }
 
+// LookUpKey returns the entry of key, or nil. Unlike FindKey, it needs only the permission to read key, and does not
+// list the longer keys if key is absent.
+func (b *Bucket) LookUpKey(ctx context.Context, key string) (*Entry, error) {
+	if isAbsent, err := b.IsAbsent(ctx, key); err != nil {
+		return nil, fmt.Errorf("look up %q in the source: %w", key, err)
+	} else if isAbsent {
+		return nil, nil
+	}
+	// Only a listing can have the milliseconds of the modification time.
+	if entry, err := b.FindKey(ctx, key); entry != nil || err != nil && !IsDenied(err) {
+		return entry, err
+	}
+	output, err := sendRequest(ctx, b, func(target *endpoint) (*s3.HeadObjectOutput, error) {
+		return target.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.config.Bucket, Key: &key})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("look up %q in the source: %w", key, err)
+	}
+	object := types.Object{Key: &key, Size: output.ContentLength, ETag: output.ETag, LastModified: output.LastModified}
+	entry, err := convertObject(object, getResponseTime(output.ResultMetadata))
+	return &entry, err
+}
+
 func (b *Bucket) listPages(ctx context.Context, prefix, delimiter string, limit int32) iter.Seq2[[]Entry, error] {
 	return func(yield func([]Entry, error) bool) {
 		input := s3.ListObjectsV2Input{Bucket: &b.config.Bucket, Prefix: &prefix, MaxKeys: &limit, EncodingType: types.EncodingTypeUrl}
@@ -116,19 +140,11 @@ func convertPage(read *pageRead) ([]Entry, error) {
 		return nil, errors.New("the listing is truncated, and has no new continuation token")
 	}
 	entries := make([]Entry, 0, len(output.Contents)+len(output.CommonPrefixes))
-	listedAt, hasDate := awsmiddleware.GetServerTime(output.ResultMetadata)
-	if !hasDate {
-		listedAt = time.Now()
-	}
+	listedAt := getResponseTime(output.ResultMetadata)
 	for _, object := range output.Contents {
-		if aws.ToInt64(object.Size) < 0 || object.LastModified == nil {
-			return nil, fmt.Errorf("the entry %q has a negative Size, or no LastModified", aws.ToString(object.Key))
-		}
-		// The store has milliseconds since 1970.
-		modifiedAt := time.UnixMilli(max(object.LastModified.UnixMilli(), 0)).UTC()
-		entry := Entry{Key: aws.ToString(object.Key), Size: int(aws.ToInt64(object.Size)), ETag: trimETag(aws.ToString(object.ETag)), ModifiedAt: modifiedAt}
-		if entry.CompareTime(listedAt) >= 0 {
-			entry.readableAt = time.Now().Add(time.Second)
+		entry, err := convertObject(object, listedAt)
+		if err != nil {
+			return nil, err
 		}
 		entries = append(entries, entry)
 	}
@@ -148,6 +164,26 @@ func convertPage(read *pageRead) ([]Entry, error) {
 	}
 	SortEntries(entries)
 	return entries, nil
+}
+
+func getResponseTime(metadata middleware.Metadata) time.Time {
+	if date, hasDate := awsmiddleware.GetServerTime(metadata); hasDate {
+		return date
+	}
+	return time.Now()
+}
+
+func convertObject(object types.Object, listedAt time.Time) (Entry, error) {
+	if aws.ToInt64(object.Size) < 0 || object.LastModified == nil {
+		return Entry{}, fmt.Errorf("the entry %q has a negative Size, or no LastModified", aws.ToString(object.Key))
+	}
+	// The store has milliseconds since 1970.
+	modifiedAt := time.UnixMilli(max(object.LastModified.UnixMilli(), 0)).UTC()
+	entry := Entry{Key: aws.ToString(object.Key), Size: int(aws.ToInt64(object.Size)), ETag: trimETag(aws.ToString(object.ETag)), ModifiedAt: modifiedAt}
+	if entry.CompareTime(listedAt) >= 0 {
+		entry.readableAt = time.Now().Add(time.Second)
+	}
+	return entry, nil
 }
 
 func trimETag(text string) string { return strings.Trim(strings.TrimPrefix(text, "W/"), `"`) }

@@ -55,10 +55,21 @@ func runWithRetries[Item any](ctx context.Context, items []Item, run func([]Item
 	return retryResults(ctx, items, isRepeatable, run)
 }
 
-// listWithRetries is runWithRetries for one page of a listing.
-func listWithRetries(ctx context.Context, store Store, bucket string, options client.ListOptions) (page client.ListPage, err error) {
+// retryingLister applies runWithRetries to each call of a Lister.
+type retryingLister struct{ store Lister }
+
+func (l retryingLister) HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result {
+	results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result {
+		return l.store.HeadBatch(ctx, bucket, keys)
+	})
+	return results
+}
+
+func (l retryingLister) List(
+	ctx context.Context, bucket string, options client.ListOptions,
+) (page client.ListPage, err error) {
 	runWithRetries(ctx, []client.ListOptions{options}, func([]client.ListOptions) []client.Result {
-		page, err = store.List(ctx, bucket, options)
+		page, err = l.store.List(ctx, bucket, options)
 		return []client.Result{{Err: err}}
 	})
 	return page, err

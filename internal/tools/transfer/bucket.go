@@ -79,6 +79,9 @@ func ImportBucket(ctx context.Context, store *client.Client, job BucketImport, o
 }
 
 func (i *bucketImporter) prepareImport(ctx context.Context) error {
+	if err := i.resolveLocations(ctx); err != nil {
+		return err
+	}
 	if err := i.checkSource(ctx); err != nil {
 		return err
 	}
@@ -92,53 +95,8 @@ func (i *bucketImporter) prepareImport(ctx context.Context) error {
 	if len(bucket.Lifecycle) > 0 {
 		i.policy.holds, err = i.listHolds(ctx)
 	}
-	i.Source.DetectBatchReads(ctx, i.SourceLocation.Prefix)
+	i.Source.DetectBatchReads(ctx, i.SourceLocation.getDirectory().Prefix)
 	return err
-}
-
-// checkSource refuses an empty source, which is more often a mistake or a loss than a reason to delete
-// a backup. It also refuses a source that contains the destination, or is inside it.
-func (i *bucketImporter) checkSource(ctx context.Context) error {
-	source, destination := i.SourceLocation, i.Destination
-	first, err := i.Source.FindEntry(ctx, source.Prefix)
-	switch {
-	case err != nil:
-		return err
-	case first == nil && (source.Prefix != "" || i.Deletes):
-		return fmt.Errorf("no key in the source bucket %q starts with %q", source.Bucket, source.Prefix)
-	case first == nil || source.Bucket != destination.Bucket || source.Prefix == destination.Prefix:
-		return nil
-	case !strings.HasPrefix(source.Prefix, destination.Prefix) && !strings.HasPrefix(destination.Prefix, source.Prefix):
-		return nil
-	}
-	if err = i.checkNotShared(ctx, first); !errors.Is(err, client.ErrDenied) {
-		return err
-	}
-	// A credential for the destination's prefix alone can compare only a key there.
-	if first, err = i.Source.FindEntry(ctx, destination.Prefix); err != nil || first == nil {
-		return err
-	}
-	return i.checkNotShared(ctx, first)
-}
-
-// checkNotShared returns nil only if the destination's store shows that it lacks this version of listed under the same key.
-func (i *bucketImporter) checkNotShared(ctx context.Context, listed *s3source.Entry) error {
-	bucket := i.Destination.Bucket
-	results, _ := runWithRetries(ctx, []string{listed.Key}, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, bucket, keys) })
-	switch existing, err := results[0].Info, results[0].Err; {
-	case isTileError(err) || errors.Is(err, client.ErrNoSuchBucket):
-	case err != nil:
-		return fmt.Errorf("look up %q in the destination, to check that it is not the source: %w", listed.Key, err)
-	case existing.Size == listed.Size && listed.CompareTime(existing.ModifiedAt) == 0:
-		return fmt.Errorf("the source and the destination overlap: both stores have %q in the bucket %q", listed.Key, bucket)
-	}
-	return nil
-}
-
-func (i *bucketImporter) listSource(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
-	return i.Partition.listPages(func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
-		return i.Source.ListPages(ctx, prefix, delimiter)
-	}, i.SourceLocation.Prefix)
 }
 
 // copyObjects does not rely on the order of the listing.
@@ -210,7 +168,7 @@ func (i *bucketImporter) planCopies(ctx context.Context, entries []s3source.Entr
 	for index, listed := range entries {
 		keys[index] = i.Destination.Prefix + listed.Key[len(i.SourceLocation.Prefix):]
 	}
-	results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, i.Destination.Bucket, keys) })
+	results := retryingLister{i.store}.HeadBatch(ctx, i.Destination.Bucket, keys)
 	var copies []objectCopy
 	var counts Summary
 	now := time.Now()

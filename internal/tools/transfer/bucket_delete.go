@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 	"stripeseal/internal/cluster/clustermap"
 	"stripeseal/internal/tools/s3source"
 )
@@ -103,8 +104,7 @@ func (i *bucketImporter) headDestination(ctx context.Context, relativeKeys []str
 	for index, key := range relativeKeys {
 		keys[index] = i.Destination.Prefix + key
 	}
-	results, _ := runWithRetries(ctx, keys, func(keys []string) []client.Result { return i.store.HeadBatch(ctx, i.Destination.Bucket, keys) })
-	return results
+	return retryingLister{i.store}.HeadBatch(ctx, i.Destination.Bucket, keys)
 }
 
 // readSizes returns the set of the sizes that relativeKeys have in the destination.
@@ -126,8 +126,7 @@ func (i *bucketImporter) readSizes(ctx context.Context, relativeKeys []string) (
 // those of other partitions, whose processes may have finished. An overwrite before a rename changes the size.
 func (i *bucketImporter) listRenameCandidates(ctx context.Context, sizes map[int]bool) iter.Seq2[[]s3source.Entry, error] {
 	return func(yield func([]s3source.Entry, error) bool) {
-		for entries, err := range i.Source.ListPages(ctx, i.SourceLocation.Prefix, "") {
-			entries = slices.DeleteFunc(entries, func(entry s3source.Entry) bool { return entry.IsCommonPrefix })
+		for entries, err := range i.listPartition(ctx, Partition{}) {
 			keys := make([]string, len(entries))
 			for index, entry := range entries {
 				keys[index] = entry.Key[len(i.SourceLocation.Prefix):]
@@ -146,7 +145,8 @@ func (i *bucketImporter) listRenameCandidates(ctx context.Context, sizes map[int
 }
 
 func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3source.Entry, error] {
-	return i.Partition.listPages(func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
+	findKey := func(key string) (*s3source.Entry, error) { return i.findDestinationKey(ctx, key) }
+	listPages := func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error] {
 		return func(yield func([]s3source.Entry, error) bool) {
 			for options := (client.ListOptions{Prefix: prefix, Delimiter: delimiter}); ; {
 				page, err := i.listDestinationPage(ctx, options)
@@ -164,11 +164,23 @@ func (i *bucketImporter) listDestination(ctx context.Context) iter.Seq2[[]s3sour
 				}
 			}
 		}
-	}, i.Destination.Prefix)
+	}
+	return i.Partition.listScope(tile.Scope(i.Destination.Prefix), findKey, listPages)
+}
+
+func (i *bucketImporter) findDestinationKey(ctx context.Context, key string) (*s3source.Entry, error) {
+	switch err := (retryingLister{i.store}).HeadBatch(ctx, i.Destination.Bucket, []string{key})[0].Err; {
+	case err == nil:
+		return &s3source.Entry{Key: key}, nil
+	case errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrNoSuchBucket) && i.OnDryRun != nil:
+		return nil, nil
+	default:
+		return nil, fmt.Errorf("look up %q in the destination: %w", key, err)
+	}
 }
 
 func (i *bucketImporter) listDestinationPage(ctx context.Context, options client.ListOptions) (page client.ListPage, err error) {
-	page, err = listWithRetries(ctx, i.store, i.Destination.Bucket, options)
+	page, err = retryingLister{i.store}.List(ctx, i.Destination.Bucket, options)
 	if err == nil || errors.Is(err, client.ErrNoSuchBucket) && i.OnDryRun != nil {
 		return page, nil
 	}

@@ -42,8 +42,9 @@ func TestImportBucket(t *testing.T) {
 		"attributes": testConcurrentChangeOfAttributes, "restore": testRestoreKeepsNewerAttributes, "held-again": testHeldCopyOfARepeatedPut, "empty-part": testEmptyLastPart,
 		"rename": testRenameDuringTheRun, "large-files": testDamagedLargeFiles, "rename-partitions": testRenameAcrossPartitions,
 		"resize-partitions": testOverwriteAndRenameAcrossPartitions,
-		"known-bug-rename":  testKnownBugRepeatedRenames,
-		"overlap":           func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
+		"names":             testImportByName, "denied-siblings": testDeniedSiblings, "name-partitions": testPartitionsOfAName,
+		"known-bug-rename": testKnownBugRepeatedRenames,
+		"overlap":          func(r *importTrial) { testOverlapCheckNeedsAnAnswer(r, cluster.GetClientConfig()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

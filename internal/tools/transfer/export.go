@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 	"strings"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"stripeseal/client"
+	"stripeseal/internal/base/tile"
 )
 
 var errFileAndDirectory = errors.New("a path is both a file and a directory; remove what the output directory has there, or export to an empty directory")
@@ -33,8 +35,25 @@ type exporter struct {
 	wasEmpty bool
 }
 
-// Export copies the tiles below source to outputDirectory, which it creates if needed, and replaces
-// existing files. It never writes outside outputDirectory, or through a link at a file's own name.
+// ResolveExportSource returns the directory of source, so that Export writes its content without its name. It fails
+// if that would omit a sibling which the credential can read.
+func ResolveExportSource(ctx context.Context, store Lister, source Location) (Location, error) {
+	keys, prefixes := source.getSiblings()
+	for tiles, err := range listTiles(ctx, retryingLister{store}, source.Bucket, keys, prefixes) {
+		switch {
+		case err == nil:
+			return source, fmt.Errorf("the name %q also selects %q; pass --keep-name to export that too, "+
+				"or append a slash to export only the directory", source.Prefix, tiles[0].Key)
+		case !errors.Is(err, client.ErrDenied):
+			return source, fmt.Errorf("list the bucket %q: %w", source.Bucket, err)
+		}
+	}
+	return source.getDirectory(), nil
+}
+
+// Export copies the tiles of source to outputDirectory, which it creates if needed, and replaces existing files.
+// The path of a file is its key after the last slash of source.Prefix.
+// It never writes outside outputDirectory, or through a link at a file's own name.
 // What a file cannot hold of its tile goes into the manifest of its directory, for Import.
 // A nil error implies that the copies are durable, but not that Summary.FailureCount is zero.
 // It deletes no file, but fails after the copy if outputDirectory has other files, whose paths observer gets.
@@ -52,13 +71,15 @@ func ExportAndMerge(ctx context.Context, store Store, source Location, outputDir
 }
 
 func exportAndSync(ctx context.Context, store Store, source Location, outputDirectory string, observer Observer, syncOutput func(*os.File) error) (Summary, error) {
-	options := client.ListOptions{Prefix: source.Prefix}
-	page, err := store.List(ctx, source.Bucket, options)
+	selection := tile.Selection{Prefix: source.Prefix}
+	getNextPage, stopListing := iter.Pull2(ListSelection(ctx, retryingLister{store}, source.Bucket, selection))
+	defer stopListing()
+	page, err, hasPage := getNextPage()
 	if err != nil {
 		return Summary{}, fmt.Errorf("list the bucket %q: %w", source.Bucket, err)
 	}
-	if len(page.Tiles) == 0 && page.NextStartAfter == "" && source.Prefix != "" {
-		return Summary{}, fmt.Errorf("no key in the bucket %q starts with %q", source.Bucket, source.Prefix)
+	if !hasPage && source.Prefix != "" {
+		return Summary{}, fmt.Errorf("no key in the bucket %q is selected by %q", source.Bucket, source.Prefix)
 	}
 	e := &exporter{tracker: tracker{observer: observer}, store: store, source: source}
 	if err = os.MkdirAll(outputDirectory, 0o777); err == nil {
@@ -77,19 +98,17 @@ func exportAndSync(ctx context.Context, store Store, source Location, outputDire
 	downloads, ctx := errgroup.WithContext(ctx)
 	downloads.SetLimit(batchConcurrency)
 	var namer fileNamer
-	for err == nil {
-		e.addProgress(len(page.Tiles), 0, 0)
-		for _, batch := range e.splitPage(page.Tiles, &namer) {
+	for hasPage && err == nil {
+		e.addProgress(len(page), 0, 0)
+		for _, batch := range e.splitPage(page, &namer) {
 			downloads.Go(func() error { return e.downloadBatch(ctx, batch) })
 		}
-		if options.StartAfter = page.NextStartAfter; options.StartAfter == "" {
-			break
-		}
-		if page, err = listWithRetries(ctx, store, source.Bucket, options); err != nil {
+		page, err, hasPage = getNextPage()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			err = fmt.Errorf("list the bucket %q: %w", source.Bucket, err)
 		}
 	}
-	// A failed download cancels the listing, so its error is the cause.
+	// A failed download cancels ctx, so its error is the cause.
 	if downloadError := downloads.Wait(); downloadError != nil {
 		err = downloadError
 	}
@@ -114,7 +133,7 @@ func (e *exporter) splitPage(tiles []client.Info, namer *fileNamer) (batches []d
 		}
 		batch := &batches[len(batches)-1]
 		batch.keys = append(batch.keys, listed.Key)
-		batch.files = append(batch.files, namer.assignFile(strings.TrimPrefix(listed.Key, e.source.Prefix)))
+		batch.files = append(batch.files, namer.assignFile(strings.TrimPrefix(listed.Key, e.source.getParentPrefix())))
 		byteCount += listed.Size
 	}
 	return batches
@@ -193,7 +212,7 @@ func (e *exporter) checkDuplicateFiles(key string, written exportedFile) error {
 	if e.wasEmpty {
 		return nil
 	}
-	if paths := findDuplicateFiles(e.root.Name(), strings.TrimPrefix(key, e.source.Prefix), written.directory+written.name); len(paths) > 0 {
+	if paths := findDuplicateFiles(e.root.Name(), strings.TrimPrefix(key, e.source.getParentPrefix()), written.directory+written.name); len(paths) > 0 {
 		return fmt.Errorf("an earlier export has left another file for this key, so an import would refuse both; remove %s", strings.Join(paths, " and "))
 	}
 	return nil

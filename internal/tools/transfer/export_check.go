@@ -24,7 +24,7 @@ func checkExportedFiles(ctx context.Context, store Store, source Location, outpu
 	case fileCount < writtenCount:
 		return fmt.Errorf("%d files were written, but %q has only %d; its file system may ignore the case of names", writtenCount, outputDirectory, fileCount)
 	}
-	err = visitDirectories(ctx, outputDirectory, source.Prefix, func(directory, prefix string, names []string) {
+	err = visitDirectories(ctx, outputDirectory, source.getParentPrefix(), func(directory, prefix string, names []string) {
 		records, _ := readManifest(filepath.Join(directory, manifestName)) // Without it, an escaped file has no tile.
 		for batch := range slices.Chunk(names, maxBatchFileCount) {
 			keys := make([]string, len(batch))

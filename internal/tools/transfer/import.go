@@ -58,7 +58,7 @@ type importer struct {
 	duplicates map[string]string
 }
 
-// Import copies the regular files below inputDirectory to destination, whose bucket it creates if
+// Import copies the regular files below inputDirectory to the directory of destination, whose bucket it creates if
 // needed. It does not follow symbolic links below inputDirectory. A nil error does not imply that
 // Summary.FailureCount is zero.
 func Import(ctx context.Context, store Store, inputDirectory string, destination Location, observer Observer) (Summary, error) {
@@ -73,7 +73,7 @@ func Import(ctx context.Context, store Store, inputDirectory string, destination
 	uploads.SetLimit(batchConcurrency)
 	i := &importer{tracker: tracker{observer: observer}, store: store, destination: destination, uploads: uploads, duplicates: map[string]string{}}
 	i.batches.startBatch = func(batch []sourceFile, byteCount int) { i.startUpload(uploadContext, batch, byteCount) }
-	i.addEntries(uploadContext, inputDirectory, destination.Prefix, entries)
+	i.addEntries(uploadContext, inputDirectory, destination.getDirectory().Prefix, entries)
 	i.batches.flush()
 	if err = uploads.Wait(); err == nil {
 		err = ctx.Err()

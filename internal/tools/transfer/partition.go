@@ -51,14 +51,36 @@ func (p Partition) contains(relativeKey string) bool {
 // pageLister yields the pages of a listing, and ends after an error.
 type pageLister func(prefix, delimiter string) iter.Seq2[[]s3source.Entry, error]
 
-// listPages yields the objects of the partition below root, in the order of listPages.
-func (p Partition) listPages(listPages pageLister, root string) iter.Seq2[[]s3source.Entry, error] {
+// keyFinder returns the entry of key, or nil.
+type keyFinder func(key string) (*s3source.Entry, error)
+
+// listScope yields the objects of the partition in scope, and ends after an error. They are in byte order if
+// those of listPages are.
+func (p Partition) listScope(
+	scope tile.Scope, findKey keyFinder, listPages pageLister,
+) iter.Seq2[[]s3source.Entry, error] {
 	return func(yield func([]s3source.Entry, error) bool) {
+		keys, prefixes := scope.Expand()
+		for _, key := range keys {
+			if !p.contains(key[len(scope):]) {
+				continue
+			}
+			if entry, err := findKey(key); err != nil {
+				yield(nil, err)
+				return
+			} else if entry != nil && !yield([]s3source.Entry{*entry}, nil) {
+				return
+			}
+		}
 		depth := p.Depth
 		if p.Count <= 1 {
 			depth = 0
 		}
-		partitionWalk{p, listPages, root, yield}.visitDirectory(root, depth)
+		for _, root := range prefixes {
+			if !(partitionWalk{p, listPages, root, yield}).visitDirectory(root, depth) {
+				return
+			}
+		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +29,7 @@ const (
 
 // Store is the part of client.Client that a transfer uses.
 type Store interface {
+	Lister
 	CreateBucket(ctx context.Context, name string) error
 	GetBucket(ctx context.Context, name string) (client.Bucket, error)
 	GetMaxTileSize() int
@@ -38,27 +38,6 @@ type Store interface {
 	OpenRange(ctx context.Context, bucket string, info client.Info, offset, length int) *client.RangeReader
 	Upload(ctx context.Context, bucket string, tiles []client.Tile) []client.Result
 	GetBatch(ctx context.Context, bucket string, keys []string) []client.Result
-	HeadBatch(ctx context.Context, bucket string, keys []string) []client.Result
-	List(ctx context.Context, bucket string, options client.ListOptions) (client.ListPage, error)
-}
-
-// Location is a bucket and a key prefix that stands for a directory.
-type Location struct {
-	Bucket string
-	// Prefix is empty or ends with a slash.
-	Prefix string
-}
-
-// UnmarshalText parses BUCKET[/PREFIX].
-func (l *Location) UnmarshalText(text []byte) error {
-	l.Bucket, l.Prefix, _ = strings.Cut(string(text), "/")
-	if l.Bucket == "" || strings.Contains(l.Bucket, ":") {
-		return fmt.Errorf("location %q is invalid; expected BUCKET or BUCKET/PREFIX", text)
-	}
-	if l.Prefix != "" && !strings.HasSuffix(l.Prefix, "/") {
-		l.Prefix += "/"
-	}
-	return nil
 }
 
 // Summary counts the files of a transfer.

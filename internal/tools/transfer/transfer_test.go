@@ -81,6 +81,7 @@ func (s *memoryStore) GetBatch(_ context.Context, _ string, keys []string) (resu
 func (s *memoryStore) HeadBatch(_ context.Context, _ string, keys []string) []client.Result {
 	results := make([]client.Result, len(keys))
 	for index, key := range keys {
+		results[index].Info.Key = key
 		if _, exists := s.tiles[key]; !exists {
 			results[index].Err = client.ErrNotFound
 		}
@@ -157,8 +158,9 @@ func TestRoundTrip(t *testing.T) {
 	store, failures, outputDirectory := newMemoryStore(map[string]string{"study-2/other": "x"}), map[string]string{}, filepath.Join(t.TempDir(), "new")
 	requireNoError(t, location.UnmarshalText([]byte("bucket/study")))
 	imported, importError := Import(t.Context(), store, createTree(t, files), location, recordFailures(failures))
-	exported, exportError := Export(t.Context(), store, location, outputDirectory, recordFailures(failures))
-	requireNoError(t, importError, exportError)
+	source, sourceError := ResolveExportSource(t.Context(), store, location)
+	exported, exportError := Export(t.Context(), store, source, outputDirectory, recordFailures(failures))
+	requireNoError(t, importError, sourceError, exportError)
 	checkFailures(t, failures, nil)
 	checkTree(t, outputDirectory, files)
 	if !store.hasBucket || imported != exported || imported.CopiedCount != int64(len(files)) {

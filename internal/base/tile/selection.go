@@ -1,0 +1,27 @@
+package tile
+
+import "strings"
+
+// Selection is the keys that a command is given, as by --prefix and --partial.
+type Selection struct {
+	// Prefix selects keys as a Scope, or with IsPartial every key that starts with it.
+	Prefix    string
+	IsPartial bool
+}
+
+// Contains reports whether key is selected.
+func (s Selection) Contains(key string) bool {
+	if s.IsPartial {
+		return strings.HasPrefix(key, s.Prefix)
+	}
+	return Scope(s.Prefix).Contains(key)
+}
+
+// Expand returns the selection as single keys and key prefixes. They do not overlap, and keys followed by
+// prefixes is in byte order.
+func (s Selection) Expand() (keys, prefixes []string) {
+	if s.IsPartial {
+		return nil, []string{s.Prefix}
+	}
+	return Scope(s.Prefix).Expand()
+}
